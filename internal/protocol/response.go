@@ -1,0 +1,60 @@
+package protocol
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/record"
+)
+
+// Response answers a Request. RequestKind lists the fields that each kind sets.
+type Response struct {
+	// LogIndex is the index that a read reflects, or the index after a write.
+	LogIndex uint64
+
+	Txn       *TxnResult
+	Session   uint64
+	Lease     *Lease
+	Leases    []int64
+	Lock      *Lock
+	Members   *membership.List
+	Status    []byte // the JSON document of the node's /status
+	StateHash *StateHash
+}
+
+// Lease describes a live lease.
+type Lease struct {
+	ID        int64
+	TTL       time.Duration
+	Remaining time.Duration
+	Keys      [][]byte
+}
+
+// Lock is an acquired lock. It is held while Key exists with CreateIndex Token.
+// Deleting Key under that compare releases it.
+type Lock struct {
+	Key   []byte
+	Token uint64
+}
+
+// StateHash summarizes the keys within some prefixes at one log index.
+type StateHash struct {
+	Hash     [16]byte
+	KeyCount uint64
+}
+
+// WatchEvent is one put, delete or appended event.
+type WatchEvent struct {
+	record.Change
+	// Previous is the replaced version, if it was requested and is still known.
+	Previous *record.KeyValue
+}
+
+// WatchResponse carries the events of whole log indexes, in order. The first
+// response of a watch is empty and confirms its start.
+type WatchResponse struct {
+	// LogIndex is the index through which every matching event has been
+	// delivered. A watch resumes at LogIndex+1.
+	LogIndex uint64
+	Events   []WatchEvent
+}
