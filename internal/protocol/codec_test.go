@@ -1,0 +1,133 @@
+package protocol
+
+import (
+	"encoding/hex"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/record"
+)
+
+var (
+	sampleKeyValue = record.KeyValue{Key: []byte("k"), Value: []byte{0, 0xff}, CreateIndex: 2, ModIndex: 300, Version: 4, Lease: -5}
+	sampleVoter    = membership.Member{Name: "a1", Key: identity.Key{1}, Role: membership.RoleVoter}
+)
+
+// checkCodec checks that each sample survives a round trip and that no proper
+// prefix of it decodes, then fuzzes the decoder from the samples.
+func checkCodec[T any](f *testing.F, encode func([]byte, *T) []byte, decode func([]byte) (*T, error), samples ...*T) {
+	for _, sample := range samples {
+		encoded := encode(nil, sample)
+		decoded, err := decode(encoded)
+		require.NoError(f, err)
+		require.Equal(f, sample, decoded)
+		for length := range encoded {
+			_, err := decode(encoded[:length])
+			require.Error(f, err, "prefix of %d bytes", length)
+		}
+		_, err = decode(append([]byte{FormatVersion + 1}, encoded[1:]...))
+		require.ErrorContains(f, err, "format version")
+		f.Add(encoded)
+	}
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		decoded, err := decode(encoded)
+		if err != nil {
+			return
+		}
+		decodedAgain, err := decode(encode(nil, decoded))
+		require.NoError(t, err)
+		require.Equal(t, decoded, decodedAgain)
+	})
+}
+
+func FuzzRequest(f *testing.F) {
+	keyRange := KeyRange{Key: []byte("a"), End: []byte("b")}
+	checkCodec(f, AppendRequest, DecodeRequest,
+		&Request{Kind: KindOpenSession},
+		&Request{Kind: KindTxn, Txn: &Txn{}},
+		&Request{
+			Kind:   KindTxn,
+			ID:     RequestID{Session: 1 << 63, Sequence: 9, FirstPending: 7, Name: "id"},
+			Origin: Origin{Forwarded: true, Key: identity.Key{9}},
+			Read:   ReadOptions{Local: true, MinIndex: 8, MaxStaleness: time.Second},
+			Txn: &Txn{
+				Compares: []Compare{{KeyRange: keyRange, Field: FieldLease, Relation: RelationLess, Number: -1, Value: []byte("v")}},
+				Then: []Operation{
+					{Kind: OperationPut, KeyRange: keyRange, Value: []byte("v"), Lease: -3, KeepValue: true, KeepLease: true, PreviousValue: true},
+					{Kind: OperationTxn, Txn: &Txn{Else: []Operation{{Kind: OperationDelete, KeyRange: keyRange}}}},
+				},
+				Else: []Operation{{Kind: OperationRange, Range: &RangeOptions{
+					Limit: 1, AtIndex: 2, SortField: FieldValue, Descending: true, KeysOnly: true, CountOnly: true, SkipCount: true,
+					PageBytes: 3, MinModIndex: 5, MaxModIndex: 6, MinCreateIndex: 7, MaxCreateIndex: 8,
+				}}},
+			},
+		},
+		&Request{
+			Kind: KindChangeMembers, Lease: 1, TTL: -2, IncludeKeys: true, Name: "n", Index: 3, Prefixes: membership.Prefixes{"", "p"},
+			MemberChange: &MemberChange{Add: []membership.Member{sampleVoter}, Update: []membership.Member{{Name: "b"}}, Remove: []string{"c"}},
+		})
+}
+
+func FuzzResponse(f *testing.F) {
+	members, err := membership.NewList([]membership.Member{sampleVoter})
+	require.NoError(f, err)
+	checkCodec(f, AppendResponse, DecodeResponse,
+		&Response{Txn: &TxnResult{}},
+		&Response{
+			LogIndex: 9,
+			Txn: &TxnResult{Succeeded: true, Results: []OperationResult{
+				{LogIndex: 8, KeyValues: []record.KeyValue{sampleKeyValue}, Count: 2, More: true},
+				{LogIndex: 10, Txn: &TxnResult{Results: []OperationResult{{LogIndex: 9}}}},
+			}},
+			Session: 3, Lease: &Lease{ID: -1, TTL: 2, Remaining: 3, Keys: [][]byte{[]byte("k")}}, Leases: []int64{4, -5},
+			Lock: &Lock{Key: []byte("l"), Token: 6}, Members: members, Status: []byte("{}"), StateHash: &StateHash{Hash: [16]byte{7}, KeyCount: 8},
+		})
+}
+
+func FuzzError(f *testing.F) {
+	checkCodec(f, AppendError, DecodeError, &Error{Code: CodeOverloaded}, &Error{Code: CodeNotLeader, Message: "m", Leader: identity.Key{1}, Index: 2})
+}
+
+func FuzzWatchRequest(f *testing.F) {
+	checkCodec(f, AppendWatchRequest, DecodeWatchRequest, &WatchRequest{}, &WatchRequest{
+		KeyRange: NewPrefixRange([]byte("p")), StartIndex: 1, EndIndex: 2, ProgressInterval: 3,
+		IncludeEvents: true, OmitPuts: true, OmitDeletes: true, PreviousValue: true,
+	})
+}
+
+func FuzzWatchResponse(f *testing.F) {
+	checkCodec(f, AppendWatchResponse, DecodeWatchResponse, &WatchResponse{}, &WatchResponse{LogIndex: 1, Events: []WatchEvent{
+		{Change: record.Change{Kind: record.KindPut, KeyValue: sampleKeyValue}, Previous: &sampleKeyValue},
+		{Change: record.Change{Kind: record.KindEvent}},
+	}})
+}
+
+func TestDecodeRequestEnforcesTxnLimits(t *testing.T) {
+	decodeTxn := func(txn *Txn) error {
+		_, err := DecodeRequest(AppendRequest(nil, &Request{Kind: KindTxn, Txn: txn}))
+		return err
+	}
+	nested := &Txn{}
+	for range MaxTxnDepth - 1 {
+		nested = &Txn{Then: []Operation{{Kind: OperationTxn, Txn: nested}}}
+	}
+	require.NoError(t, decodeTxn(nested))
+	require.Equal(t, CodeTooManyOperations, GetCode(decodeTxn(&Txn{Else: []Operation{{Kind: OperationTxn, Txn: nested}}})))
+
+	wide := &Txn{Compares: make([]Compare, MaxTxnOperations)}
+	require.NoError(t, decodeTxn(wide))
+	wide.Then = []Operation{{Kind: OperationRange}}
+	require.Equal(t, CodeTooManyOperations, GetCode(decodeTxn(wide)))
+}
+
+// Existing logs hold responses and hashes of request bodies, so these bytes must not change.
+func TestStoredFormatsAreStable(t *testing.T) {
+	put := &Request{Kind: KindTxn, Txn: &Txn{Then: []Operation{{Kind: OperationPut, KeyRange: KeyRange{Key: []byte("k")}, Value: []byte("v")}}}}
+	require.Equal(t, "010100010202016b017600", hex.EncodeToString(AppendRequestBody(nil, put)))
+	response := &Response{LogIndex: 300, Txn: &TxnResult{Succeeded: true, Results: []OperationResult{{LogIndex: 300}}}}
+	require.Equal(t, "0101ac02010100", hex.EncodeToString(AppendResponse(nil, response)))
+}
