@@ -1,0 +1,156 @@
+package record
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+func generateValue(random *rand.Rand, size int, isCompressible bool) []byte {
+	var value []byte
+	for len(value) < size {
+		if isCompressible {
+			value = fmt.Appendf(value, `{"truck":%d,"status":%q,"latitude":%.4f,"stops_remaining":%d},`,
+				random.IntN(240), []string{"loading", "en_route", "idle"}[random.IntN(3)], 48+random.Float64(), random.IntN(30))
+		} else {
+			value = binary.LittleEndian.AppendUint64(value, random.Uint64())
+		}
+	}
+	return value[:size]
+}
+
+func generateBatch(random *rand.Rand, changeCount, maxValueBytes int) *Batch {
+	batch := &Batch{BaseLogIndex: 1 + random.Uint64N(1<<40), ClusterTime: time.Duration(random.Int64())}
+	batch.LastLogIndex = batch.BaseLogIndex
+	for index := range changeCount {
+		change := Change{Kind: KindPut + Kind(random.IntN(5)), KeyValue: KeyValue{Key: fmt.Appendf(nil, "key/%d", index)}}
+		if !change.Kind.IsSystem() {
+			batch.LastLogIndex += random.Uint64N(3)
+			change.ModIndex = batch.LastLogIndex
+		}
+		if change.Kind.hasValue() {
+			change.Value = generateValue(random, random.IntN(1+maxValueBytes>>random.IntN(16)), random.IntN(4) > 0)
+		}
+		if change.Kind == KindPut {
+			change.CreateIndex, change.Version, change.Lease = 1+random.Uint64N(change.ModIndex), random.Uint64(), int64(random.Uint64())
+		}
+		batch.Changes = append(batch.Changes, change)
+	}
+	return batch
+}
+
+func TestBatchRoundTrips(t *testing.T) {
+	members, err := membership.NewList([]membership.Member{{Name: "a", Key: identity.Key{1}, Role: membership.RoleVoter}})
+	require.NoError(t, err)
+	for seed := range uint64(100) {
+		expected := generateBatch(rand.New(rand.NewPCG(seed, 0)), int(seed), 64<<10)
+		if seed%3 == 1 {
+			expected.Members = members
+		}
+		data := expected.Encode()
+		actual, err := Decode(data)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+
+		header, err := DecodeHeader(data[:min(len(data), MaxHeaderBytes)])
+		require.NoError(t, err)
+		require.Equal(t, Header{expected.BaseLogIndex, expected.LastLogIndex, expected.ClusterTime, expected.Members != nil}, header)
+
+		actual, locations, err := DecodeMetadata(data)
+		require.NoError(t, err)
+		for index, location := range locations {
+			require.Nil(t, actual.Changes[index].Value)
+			if location != (ValueLocation{}) {
+				content, err := DecodeBlock(make([]byte, 0, 1024), data[location.BlockOffset:][:location.BlockLength])
+				require.NoError(t, err)
+				actual.Changes[index].Value = content[location.Offset:][:location.Length]
+			}
+		}
+		require.Equal(t, expected, actual)
+	}
+}
+
+func TestDecodeRejectsEveryBitFlipAndTruncation(t *testing.T) {
+	data := generateBatch(rand.New(rand.NewPCG(1, 0)), 30, 2000).Encode()
+	for bit := range len(data) * 8 {
+		damaged := bytes.Clone(data)
+		damaged[bit/8] ^= 1 << (bit % 8)
+		_, err := Decode(damaged)
+		require.ErrorIs(t, err, ErrCorrupt, "bit %d", bit)
+		_, _, err = DecodeMetadata(data[:bit/8])
+		require.ErrorIs(t, err, ErrCorrupt, "length %d", bit/8)
+	}
+}
+
+func TestDecodeBlockRejectsExcessiveExpansion(t *testing.T) {
+	_, err := DecodeBlock(nil, disk.AppendChecksum(binary.AppendUvarint([]byte{encodingS2}, MaxValueBytes+1), 0))
+	require.ErrorContains(t, err, "above the limit")
+}
+
+// FuzzDecode adds valid checksums, so that mutations reach the parsers.
+func FuzzDecode(f *testing.F) {
+	for seed := range uint64(8) {
+		data := generateBatch(rand.New(rand.NewPCG(seed, 0)), 8, 1000).Encode()
+		end := prefixBytes + int(binary.LittleEndian.Uint32(data[1:]))
+		f.Add(data[prefixBytes:end], data[end+disk.ChecksumBytes:max(len(data)-disk.ChecksumBytes, end+disk.ChecksumBytes)])
+	}
+	f.Fuzz(func(t *testing.T, metadata, block []byte) {
+		data := binary.LittleEndian.AppendUint32([]byte{formatVersion}, uint32(len(metadata)))
+		data = disk.AppendChecksum(append(data, metadata...), 0)
+		if len(block) > 0 {
+			data = disk.AppendChecksum(append(data, block...), len(data))
+		}
+		batch, err := Decode(data)
+		if err != nil {
+			require.ErrorIs(t, err, ErrCorrupt)
+			return
+		}
+		reencoded, err := Decode(batch.Encode())
+		require.NoError(t, err)
+		require.Equal(t, batch, reencoded)
+	})
+}
+
+func BenchmarkCodec(b *testing.B) {
+	const changeCount, valueBytes = 256, 1024
+	for _, content := range []string{"json", "random"} {
+		random := rand.New(rand.NewPCG(1, 0))
+		batch := &Batch{BaseLogIndex: 1, LastLogIndex: 1 + changeCount}
+		for index := range uint64(changeCount) {
+			batch.Changes = append(batch.Changes, Change{KindPut, KeyValue{Key: generateValue(random, 40, false),
+				Value: generateValue(random, valueBytes, content == "json"), CreateIndex: 1, ModIndex: 2 + index, Version: 1}})
+		}
+		data := batch.Encode()
+		_, locations, err := DecodeMetadata(data)
+		require.NoError(b, err)
+		scratch, block := make([]byte, changeCount*valueBytes), data[locations[0].BlockOffset:][:locations[0].BlockLength]
+		for _, operation := range []struct {
+			name       string
+			valueCount int
+			run        func()
+		}{
+			{"Encode", changeCount, func() { batch.Encode() }},
+			{"Decode", changeCount, func() { _, err = Decode(data) }},
+			{"DecodeMetadata", changeCount, func() { _, _, err = DecodeMetadata(data) }},
+			{"DecodeBlock", 1, func() { _, err = DecodeBlock(scratch, block) }},
+		} {
+			b.Run(content+"/"+operation.name, func(b *testing.B) {
+				for b.Loop() {
+					operation.run()
+				}
+				require.NoError(b, err)
+				b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*operation.valueCount), "ns/value")
+				b.ReportMetric(float64(len(data))/changeCount, "stored-B/value")
+			})
+		}
+	}
+}
