@@ -1,0 +1,126 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+
+	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+// PublicKey names a node or a client. Its text form is 64 hexadecimal digits.
+type PublicKey = identity.Key
+
+// ParsePublicKey parses the text form of a public key.
+func ParsePublicKey(text string) (PublicKey, error) { return identity.ParseKey(text) }
+
+// ClusterID names one history of a cluster. Its text form is 32 hexadecimal digits.
+type ClusterID = identity.ClusterID
+
+// Duration wraps a time.Duration so that it has a text form, as in "300ms".
+type Duration = configfile.Duration
+
+// Role is what a member does in the cluster.
+type Role = membership.Role
+
+// The roles.
+const (
+	RoleVoter    = membership.RoleVoter    // in the Raft group; holds every key
+	RoleFollower = membership.RoleFollower // read-only; holds every key
+	RoleLeaf     = membership.RoleLeaf     // read-only; holds its Read prefixes
+	RoleClient   = membership.RoleClient   // holds nothing
+	RoleRelay    = membership.RoleRelay    // splices connections
+)
+
+// Seed is a node through which the client first reaches the cluster.
+type Seed struct {
+	Key  PublicKey `toml:"key"`
+	Role Role      `toml:"role"`
+	// Addresses are host:port dial hints. A seed without any is reached through a relay.
+	Addresses []string `toml:"addresses"`
+}
+
+// Config is the content of a client configuration file.
+type Config struct {
+	ClusterID ClusterID `toml:"cluster_id"`
+	// KeyFile is the path of the client's private key. Any number of processes may share it.
+	KeyFile string `toml:"key_file"`
+	// DialProxy is the host:port of an optional SOCKS5 proxy for every connection.
+	DialProxy string `toml:"dial_proxy,omitempty"`
+	// Node is the name or public key of the node that serves reads and watches.
+	// Other nodes serve them while it is unreachable. By default the leader does.
+	Node string `toml:"node,omitempty"`
+	// NodeOnly makes reads and watches fail instead of using a node other than Node.
+	NodeOnly bool `toml:"node_only,omitempty"`
+	// RetryTimeout bounds how long a request is retried while no node can serve
+	// it, as on the minority side of a partition. The default is 5 s.
+	RetryTimeout Duration `toml:"retry_timeout,omitempty"`
+	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
+	Seeds []Seed `toml:"seeds"`
+
+	// Logger receives connection events. The default discards them.
+	Logger *slog.Logger `toml:"-"`
+}
+
+// LoadConfig reads a TOML file. A relative key_file is relative to that file.
+func LoadConfig(path string) (Config, error) {
+	var config Config
+	if err := configfile.Load(path, &config); err != nil {
+		return Config{}, err
+	}
+	if err := config.validate(); err != nil {
+		return Config{}, fmt.Errorf("%s: %w", path, err)
+	}
+	configfile.ResolvePaths(path, &config.KeyFile)
+	return config, nil
+}
+
+// Save writes c as a TOML file.
+func (c Config) Save(path string) error { return configfile.Save(path, c) }
+
+func (c Config) validate() error {
+	switch {
+	case c.ClusterID == ClusterID{}:
+		return errors.New("cluster_id is missing")
+	case c.KeyFile == "":
+		return errors.New("key_file is missing")
+	case c.NodeOnly && c.Node == "":
+		return errors.New("node_only is set, but node is missing")
+	}
+	if _, _, err := net.SplitHostPort(c.DialProxy); err != nil && c.DialProxy != "" {
+		return fmt.Errorf("dial_proxy: expected host:port: %w", err)
+	}
+	hasReplica, hasAddress := false, false
+	for index, seed := range c.Seeds {
+		if err := seed.validate(); err != nil {
+			return fmt.Errorf("seed %d: %w", index+1, err)
+		}
+		hasReplica = hasReplica || seed.Role != RoleRelay
+		hasAddress = hasAddress || len(seed.Addresses) > 0
+	}
+	switch {
+	case !hasReplica:
+		return errors.New("seeds: expected at least one voter, follower or leaf")
+	case !hasAddress:
+		return errors.New("seeds: expected at least one seed with addresses")
+	}
+	return nil
+}
+
+func (s Seed) validate() error {
+	if s.Key.IsZero() {
+		return errors.New("key is missing")
+	}
+	if !s.Role.IsFullReplica() && s.Role != RoleLeaf && s.Role != RoleRelay {
+		return errors.New("role must be voter, follower, leaf or relay")
+	}
+	for _, address := range s.Addresses {
+		if _, _, err := net.SplitHostPort(address); err != nil {
+			return fmt.Errorf("addresses: expected host:port: %w", err)
+		}
+	}
+	return nil
+}

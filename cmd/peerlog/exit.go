@@ -1,0 +1,35 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+)
+
+// Exit codes. Scripts depend on them.
+const (
+	exitFailure        = 1
+	exitUsage          = 2
+	exitNoMatch        = 3 // key not found or compare failed
+	exitNotApplied     = 4
+	exitUnknownOutcome = 5
+)
+
+// exitError is an error with an explicit exit code. An empty message prints nothing.
+type exitError struct {
+	code int
+	error
+}
+
+func (e *exitError) Unwrap() error { return e.error }
+
+// newUsageError reports a bad flag or argument.
+func newUsageError(format string, arguments ...any) error {
+	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
+}
+
+func getExitCode(err error) int {
+	if explicit, ok := errors.AsType[*exitError](err); ok {
+		return explicit.code
+	}
+	return exitFailure
+}

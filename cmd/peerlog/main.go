@@ -1,0 +1,82 @@
+// Command peerlog runs the nodes of a cluster and is its command-line client.
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+func main() {
+	// The first signal cancels the command's context; a second one ends the process.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+func newRootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:   "peerlog",
+		Short: "A replicated log and key-value store whose nodes are addressed by public key",
+		Long: `A replicated log and key-value store whose nodes are addressed by public key.
+
+Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed,
+4 write not applied, 5 outcome of the write unknown.`,
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	// Cluster commands.
+
+	// Client commands.
+	return root
+}
+
+// runCommand executes one command line and returns its exit code.
+func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	root.SetArgs(arguments)
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	hasStarted := false
+	wrapCommands(root, func() { hasStarted = true })
+	command, err := root.ExecuteContextC(ctx)
+	if err == nil {
+		return 0
+	}
+	if !hasStarted { // cobra has no error type for bad flags, arguments or command names
+		err = &exitError{exitUsage, err}
+	}
+	if message := err.Error(); message != "" {
+		fmt.Fprintln(stderr, "peerlog:", message)
+	}
+	code := getExitCode(err)
+	if code == exitUsage && err.Error() != "" {
+		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+	}
+	return code
+}
+
+// wrapCommands makes each subcommand call onStart once its command line is
+// accepted, and makes a missing or unknown subcommand of a group an error.
+func wrapCommands(parent *cobra.Command, onStart func()) {
+	for _, command := range parent.Commands() {
+		wrapCommands(command, onStart)
+		if run := command.RunE; run != nil {
+			command.RunE = func(command *cobra.Command, arguments []string) error {
+				onStart()
+				return run(command, arguments)
+			}
+		} else if command.HasSubCommands() {
+			command.Args = cobra.NoArgs
+			command.RunE = func(command *cobra.Command, _ []string) error {
+				return newUsageError("%s needs a subcommand", command.Name())
+			}
+		}
+	}
+}
