@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sort"
 	"strings"
 	"time"
 
@@ -26,7 +27,9 @@ func Load(path string, value any) error {
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	err = toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(value)
+	if err = decode(content, value); err == nil {
+		return nil
+	}
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ := decodeError.Position()
 		message := strings.TrimPrefix(decodeError.Error(), "toml: ")
@@ -35,10 +38,18 @@ func Load(path string, value any) error {
 		}
 		return fmt.Errorf("%s: line %d: %s", path, line, message)
 	}
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
+	// The library gives no position when UnmarshalText rejects a number or a
+	// boolean, so search for the shortest prefix of content with the same error.
+	lines := bytes.SplitAfter(content, []byte("\n"))
+	index := sort.Search(len(lines)-1, func(index int) bool {
+		prefixError := decode(bytes.Join(lines[:index+1], nil), value)
+		return prefixError != nil && prefixError.Error() == err.Error()
+	})
+	return fmt.Errorf("%s: line %d: %s: %w", path, index+1, bytes.TrimSpace(lines[index]), err)
+}
+
+func decode(content []byte, value any) error {
+	return toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(value)
 }
 
 // Save writes value to the file at path, replacing any previous content.

@@ -36,7 +36,7 @@ func TestLoadErrorsNameLineAndKey(t *testing.T) {
 	for text, expected := range map[string]string{
 		"name = 'a'\nnmae = 'b'":      `sample.toml: line 2: key "nmae": unknown field`,
 		"[[peers]]\n\nport = 'x'":     `line 3: key "peers.port"`,
-		"name = 'a'\ntimeout = 300":   `line 2: key "timeout": invalid duration "300"`,
+		"name = 'a'\ntimeout = 300":   `line 2: timeout = 300: invalid duration "300"`,
 		"name = 'a'\ntimeout = '-1s'": `line 2: key "timeout": invalid duration "-1s"`,
 		"\nname = 'a":                 `line 2`,
 	} {
