@@ -1,0 +1,54 @@
+package history
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Interval is a span of the recorder's clock.
+type Interval struct{ Start, End time.Duration }
+
+// Length returns the duration of the interval.
+func (i Interval) Length() time.Duration { return i.End - i.Start }
+
+// Contains reports whether instant is within the interval.
+func (i Interval) Contains(instant time.Duration) bool { return instant >= i.Start && instant <= i.End }
+
+// FindLongestAckGap returns the longest part of window in which no write was acknowledged.
+func FindLongestAckGap(operations []Operation, window Interval) Interval {
+	instants := []time.Duration{window.Start, window.End}
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind.IsWrite() && operation.Outcome == Acknowledged && window.Contains(operation.Return) {
+			instants = append(instants, operation.Return)
+		}
+	}
+	slices.Sort(instants)
+	longest := Interval{window.Start, window.Start}
+	for index, end := range instants[1:] {
+		if gap := (Interval{instants[index], end}); gap.Length() > longest.Length() {
+			longest = gap
+		}
+	}
+	return longest
+}
+
+// GetWriteLatencies returns the latency of each acknowledged write that began within window.
+func GetWriteLatencies(operations []Operation, window Interval) []time.Duration {
+	var latencies []time.Duration
+	for index := range operations {
+		if operation := &operations[index]; operation.Kind.IsWrite() && operation.Outcome == Acknowledged && window.Contains(operation.Call) {
+			latencies = append(latencies, operation.Return-operation.Call)
+		}
+	}
+	return latencies
+}
+
+// GetQuantile returns the nearest-rank quantile of samples, or 0 if there are none.
+func GetQuantile(samples []time.Duration, quantile float64) time.Duration {
+	if len(samples) == 0 {
+		return 0
+	}
+	rank := int(math.Ceil(quantile * float64(len(samples))))
+	return slices.Sorted(slices.Values(samples))[max(rank, 1)-1]
+}
