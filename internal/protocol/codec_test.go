@@ -1,7 +1,9 @@
 package protocol
 
 import (
+	"crypto/rand"
 	"encoding/hex"
+	"slices"
 	"testing"
 	"time"
 
@@ -130,4 +132,35 @@ func TestStoredFormatsAreStable(t *testing.T) {
 	require.Equal(t, "010100010202016b017600", hex.EncodeToString(AppendRequestBody(nil, put)))
 	response := &Response{LogIndex: 300, Txn: &TxnResult{Succeeded: true, Results: []OperationResult{{LogIndex: 300}}}}
 	require.Equal(t, "0101ac02010100", hex.EncodeToString(AppendResponse(nil, response)))
+}
+
+func FuzzView(f *testing.F) {
+	checkCodec(f, AppendView, DecodeView, &View{}, &View{Term: 300, Leader: identity.Key{1}, MembersVersion: 2})
+}
+
+type assemblingWriter struct {
+	assembler MessageAssembler
+	messages  [][]byte
+}
+
+func (w *assemblingWriter) WriteFrame(frameType uint8, parts ...[]byte) error {
+	message, err := w.assembler.Add(frameType, slices.Concat(parts...))
+	if err == nil && frameType != FramePart {
+		w.messages = append(w.messages, message)
+	}
+	return err
+}
+
+func TestMessagesAreSplitAndJoined(t *testing.T) {
+	stream := &assemblingWriter{assembler: MessageAssembler{MaxBytes: 3*maxPartBytes + 1}}
+	writer := MessageWriter{Stream: stream}
+	var expected [][]byte
+	for _, size := range []int{0, maxPartBytes, maxPartBytes + 1, 3 * maxPartBytes, 1} {
+		body := make([]byte, size)
+		rand.Read(body)
+		require.NoError(t, writer.Write(FrameRequest, []byte{7}, body))
+		expected = append(expected, append([]byte{7}, body...))
+	}
+	require.Equal(t, expected, stream.messages)
+	require.ErrorContains(t, writer.Write(FrameRequest, []byte{7}, make([]byte, 3*maxPartBytes+1)), "above the limit")
 }

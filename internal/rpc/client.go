@@ -1,0 +1,243 @@
+// Package rpc sends requests to a cluster over the keyed transport. It promises:
+//
+//   - Requests are pipelined and batched, with no goroutine or timer per request,
+//     and are bounded in bytes. Concurrent requests have no order.
+//   - Writes follow the leader. Every attempt carries the same request ID, which
+//     comes from a session unless the caller set one.
+//   - Every error has a *protocol.Error in its chain. Its code is
+//     CodeUnknownOutcome if any attempt of a write may have applied.
+//   - A request that no node can serve fails after Config.RetryTimeout.
+//   - A local read reflects at least the log index of every earlier read.
+//
+// Each connected node pushes its view of the leader, so a new leader is used as
+// soon as one voter knows it, even if the old one is silent.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// Defaults of Config.
+const (
+	// DefaultRetryTimeout covers an election and the detection of a silent address change.
+	DefaultRetryTimeout = 5 * time.Second
+	// DefaultMaxPendingBytes holds over 5 s of 1 KB writes at 30,000 per second.
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// ErrClosed is in the chain of the errors that Close causes.
+var ErrClosed = errors.New("client is closed")
+
+// Config configures a Client.
+type Config struct {
+	Transport *transport.Transport
+	// Seeds are the replicas to contact until the member list is known. They are trusted.
+	Seeds []identity.Key
+	// Node or NodeName selects the node that serves reads and watches, instead of the leader.
+	Node     identity.Key
+	NodeName string
+	// NodeOnly forbids reads and watches on any other node.
+	NodeOnly bool
+	// GetMembers, if set, supplies the member list instead of the peers. It may return nil.
+	GetMembers func() *membership.List
+	// OnMembers receives each newer member list from a peer, in order.
+	OnMembers       func(*membership.List)
+	RetryTimeout    time.Duration
+	MaxPendingBytes int64
+	Logger          *slog.Logger
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config       Config
+	ctx          context.Context // ends in Close
+	cancel       context.CancelFunc
+	goroutines   sync.WaitGroup
+	closeOnce    sync.Once
+	pendingBytes *semaphore.Weighted
+	wakeTicker   chan struct{}
+	// membersMutex orders the calls of OnMembers. It is taken before mutex.
+	membersMutex sync.Mutex
+
+	// mutex guards the fields below, and every call, link and session. Code that
+	// can finish a call releases it with unlockAndDeliver.
+	mutex     sync.Mutex
+	isClosed  bool
+	isTicking bool
+	// now advances only while ticks run, so a pause of this process expires nothing.
+	now           time.Duration
+	pending       callList
+	waiting       []*call // calls with no link; may hold finished ones
+	finished      []*call // calls whose done function is due
+	links         map[identity.Key]*link
+	leader        *link
+	members       *membership.List
+	voters        []identity.Key
+	lastCallID    uint64
+	readFloor     uint64 // the highest log index that a read has returned
+	hasDiscovered bool   // since the last tick
+	session       *session
+	isOpening     bool // a request for a session is pending
+	watchCount    int
+	isMonitoring  bool
+	currentNode   identity.Key // the node that last served a linearizable read of monitorWatches
+}
+
+// New returns a client, which connects on its first request.
+func New(config Config) *Client {
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{
+		config:       config,
+		pendingBytes: semaphore.NewWeighted(config.MaxPendingBytes),
+		wakeTicker:   make(chan struct{}, 1),
+		links:        map[identity.Key]*link{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	c.goroutines.Go(c.runTicker)
+	return c
+}
+
+// Submit starts request and does not block. It copies what it needs of request.
+// done is called exactly once, possibly before Submit returns, and must not block.
+// Beyond MaxPendingBytes the error is CodeOverloaded.
+func (c *Client) Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
+	call, err := c.newCall(ctx, route{}, request)
+	if err == nil && !c.pendingBytes.TryAcquire(call.chargedBytes) {
+		err = protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", c.config.MaxPendingBytes)
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	call.done = done
+	c.start(call)
+}
+
+// Execute is the blocking form of Submit. Beyond MaxPendingBytes it waits.
+func (c *Client) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	return Target{client: c}.Execute(ctx, request)
+}
+
+// Watch calls send with the responses of request, in order and with no gap or
+// duplicate, until ctx ends, send fails or the end index is passed. After the
+// first response it reconnects without a time limit.
+func (c *Client) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+	return Target{client: c}.Watch(ctx, request, send)
+}
+
+// Target is a Client whose reads and watches go to one node. Writes still go to the leader.
+type Target struct {
+	client *Client
+	route  route
+}
+
+// OnNode returns the target that reads from the node key only.
+func (c *Client) OnNode(key identity.Key) Target { return Target{c, route{node: key}} }
+
+// OnLeader returns the target that reads from the current leader.
+func (c *Client) OnLeader() Target { return Target{c, route{isLeader: true}} }
+
+// Execute is like Client.Execute.
+func (t Target) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	call, err := t.client.newCall(ctx, t.route, request)
+	if err != nil {
+		return nil, err
+	}
+	return t.client.execute(call)
+}
+
+func (c *Client) execute(call *call) (*protocol.Response, error) {
+	if err := c.pendingBytes.Acquire(call.ctx, call.chargedBytes); err != nil {
+		return nil, newLocalError(err)
+	}
+	delivered := make(chan struct{})
+	call.done = func(*protocol.Response, error) { close(delivered) }
+	c.start(call)
+	select {
+	case <-delivered:
+	case <-call.ctx.Done():
+		c.mutex.Lock()
+		c.abandonLocked(call, call.ctx.Err())
+		c.unlockAndDeliver()
+		<-delivered
+	}
+	return call.response, call.err
+}
+
+func (c *Client) start(call *call) {
+	c.mutex.Lock()
+	c.startLocked(call)
+	c.unlockAndDeliver()
+}
+
+func (c *Client) startLocked(call *call) {
+	c.pending.add(call)
+	if c.isClosed && call.kind != protocol.KindCloseSession {
+		c.abandonLocked(call, ErrClosed)
+		return
+	}
+	if !c.isTicking {
+		c.isTicking = true
+		signal(c.wakeTicker)
+		c.refreshMembersLocked()
+	}
+	c.dispatchLocked(call)
+}
+
+// unlockAndDeliver releases the mutex and then calls the done functions that are due.
+func (c *Client) unlockAndDeliver() {
+	finished := c.finished
+	c.finished = nil
+	c.mutex.Unlock()
+	if len(finished) == 0 {
+		return
+	}
+	var releasedBytes int64
+	for _, call := range finished {
+		releasedBytes += call.chargedBytes
+	}
+	c.pendingBytes.Release(releasedBytes)
+	for _, call := range finished {
+		call.done(call.response, call.err)
+	}
+}
+
+// Close fails the pending requests, ends the watches and joins the goroutines.
+// It does not close the transport, and must not be called from a done function.
+func (c *Client) Close() {
+	c.closeOnce.Do(func() {
+		c.mutex.Lock()
+		c.isClosed = true
+		for call := range c.pending.all {
+			c.abandonLocked(call, ErrClosed)
+		}
+		session, hasLeader := c.session, c.leader != nil && c.leader.isUsable()
+		c.unlockAndDeliver()
+		if session != nil && hasLeader {
+			c.closeSession(session)
+		}
+		c.cancel()
+		c.goroutines.Wait()
+	})
+}
+
+func signal(channel chan struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,124 @@
+package rpc
+
+import (
+	"errors"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const (
+	minRedialBackoff = 10 * time.Millisecond
+	maxRedialBackoff = 250 * time.Millisecond
+	// readPenalty is how long reads avoid a node that could not serve one.
+	readPenalty = time.Second
+	minWindow   = 64
+	maxWindow   = 1 << 20
+)
+
+// link is the client's state for one node. It outlives the streams to that node.
+type link struct {
+	key       identity.Key
+	createdAt time.Duration
+
+	isRunning     bool // a goroutine is dialing or serving a stream
+	redialAt      time.Duration
+	redialBackoff time.Duration
+	lastError     error
+
+	stream   *transport.Stream // nil until the node's first view
+	view     protocol.View
+	heardAt  time.Duration
+	isSilent bool
+
+	wakeWriter chan struct{}
+	// priorityQueue bypasses the window, so that a backlog cannot cost a lease.
+	priorityQueue []*call
+	queue         []*call // both queues may hold finished calls
+	sent          map[uint64]*call
+	// window limits len(sent) after the node reports overload.
+	window       int
+	cancelledIDs []uint64
+	needsMembers bool
+
+	readIndex uint64 // the highest log index that a read on this node has returned
+	// A node that is cut off still serves local reads, so their penalty is separate.
+	avoidUntil, avoidLocalUntil time.Duration
+}
+
+// connectLocked returns the link to key, and dials it if it is down and its backoff has passed.
+func (c *Client) connectLocked(key identity.Key) *link {
+	target := c.links[key]
+	if target == nil {
+		target = &link{key: key, createdAt: c.now, wakeWriter: make(chan struct{}, 1), sent: map[uint64]*call{}, window: maxWindow}
+		c.links[key] = target
+	}
+	if !target.isRunning && c.now >= target.redialAt && !c.isClosed {
+		target.isRunning = true
+		c.goroutines.Go(func() { c.handleStreamEnd(target, c.serveStream(target)) })
+	}
+	return target
+}
+
+// handleStreamEnd retries the calls of a link whose dial or stream has failed.
+func (c *Client) handleStreamEnd(link *link, err error) {
+	c.config.Logger.Debug("request stream ended", "node", link.key, "error", err)
+	c.mutex.Lock()
+	defer c.unlockAndDeliver()
+	link.isRunning, link.stream, link.view, link.isSilent, link.lastError = false, nil, protocol.View{}, false, err
+	link.redialAt = c.now + link.redialBackoff
+	link.redialBackoff = min(max(2*link.redialBackoff, minRedialBackoff), maxRedialBackoff)
+	c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.getNameLocked(link.key), err), func(*call) bool { return true })
+	link.cancelledIDs = nil
+	c.updateLeaderLocked()
+}
+
+func (l *link) isUsable() bool { return l.stream != nil && !l.isSilent }
+
+func (l *link) getDialError() error {
+	if l.lastError == nil {
+		return errors.New("no response to the dial")
+	}
+	return l.lastError
+}
+
+func (l *link) enqueue(call *call) {
+	call.link = l
+	if call.kind == protocol.KindRenewLease || call.kind == protocol.KindOpenSession {
+		l.priorityQueue = append(l.priorityQueue, call)
+	} else {
+		l.queue = append(l.queue, call)
+	}
+	signal(l.wakeWriter)
+}
+
+// cancelAttempt makes the link ignore the response to the attempt of call.
+func (l *link) cancelAttempt(call *call) {
+	delete(l.sent, call.callID)
+	if call.isBlocking || call.waitsForFloor {
+		l.cancelledIDs = append(l.cancelledIDs, call.callID)
+		signal(l.wakeWriter)
+	}
+}
+
+func (l *link) getAvoidUntil(call *call) *time.Duration {
+	if call.read.Local && call.read.MaxStaleness == 0 {
+		return &l.avoidLocalUntil
+	}
+	return &l.avoidUntil
+}
+
+func (l *link) avoidFor(call *call, now time.Duration) { *l.getAvoidUntil(call) = now + readPenalty }
+
+// shrinkWindow runs for each refusal, so the window ends at about the number of calls that the node accepted.
+func (l *link) shrinkWindow() { l.window = max(min(l.window, len(l.sent)), minWindow) }
+
+// growWindow runs on each tick. Growth by time, unlike growth by responses, cannot stall behind blocked calls.
+func (l *link) growWindow() {
+	l.window = min(l.window+l.window/32, maxWindow)
+	if len(l.queue) > 0 {
+		signal(l.wakeWriter)
+	}
+}

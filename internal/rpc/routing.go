@@ -1,0 +1,272 @@
+package rpc
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// route says which nodes may serve a call. The zero value follows Config.
+type route struct {
+	isLeader bool
+	node     identity.Key
+}
+
+// dispatchLocked queues call on a link, or leaves it waiting.
+func (c *Client) dispatchLocked(call *call) {
+	link := c.selectLinkLocked(call)
+	switch {
+	case call.isFinished:
+	case link == nil || (call.needsSession && call.session == nil && !c.joinSessionLocked(call)):
+		call.markFailing(c.now)
+		c.waiting = append(c.waiting, call)
+	case call.kind == 0:
+		call.node = link.key
+		c.finishLocked(call, nil, nil)
+	default:
+		link.enqueue(call)
+	}
+}
+
+// dispatchWaitingLocked dispatches the waiting calls whose backoff has passed, or all of them.
+func (c *Client) dispatchWaitingLocked(ignoreBackoff bool) {
+	waiting := c.waiting
+	c.waiting = nil
+	for _, call := range waiting {
+		switch {
+		case call.isFinished:
+		case ignoreBackoff || c.now >= call.retryAt:
+			c.dispatchLocked(call)
+		default:
+			c.waiting = append(c.waiting, call)
+		}
+	}
+}
+
+// selectLinkLocked returns the link for the next attempt of call, or nil if there
+// is none yet. It finishes a call that can never have one.
+func (c *Client) selectLinkLocked(call *call) *link {
+	if call.route.isLeader {
+		c.discoverLocked()
+		if c.leader != nil && c.leader.isUsable() {
+			return c.leader
+		}
+		return nil
+	}
+	key, isPinned := c.getPreferredNodeLocked(call.route)
+	if key.IsZero() && c.config.NodeName != "" {
+		if c.members == nil {
+			c.discoverLocked()
+		} else {
+			c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "no voter, follower or leaf has the name %q", c.config.NodeName))
+		}
+		return nil
+	}
+	var preferred *link
+	if !key.IsZero() {
+		preferred = c.connectLocked(key)
+		if preferred.isUsable() && (isPinned || c.now >= *preferred.getAvoidUntil(call)) {
+			return preferred
+		}
+		isFirstDial := preferred.lastError == nil && preferred.stream == nil && c.now-preferred.createdAt < silenceTimeout
+		if isPinned || isFirstDial {
+			return nil
+		}
+	}
+	c.discoverLocked()
+	if c.leader != nil && c.leader.isUsable() && c.now >= *c.leader.getAvoidUntil(call) {
+		return c.leader
+	}
+	var best *link // the usable link whose last refusal is the oldest
+	for _, link := range c.links {
+		if link.isUsable() && (link == preferred || c.isTrustedLocked(link.key)) &&
+			(best == nil || *link.getAvoidUntil(call) < *best.getAvoidUntil(call)) {
+			best = link
+		}
+	}
+	return best
+}
+
+// getPreferredNodeLocked returns the first choice for a read, or zero, and whether it is the only choice.
+func (c *Client) getPreferredNodeLocked(route route) (key identity.Key, isPinned bool) {
+	if !route.node.IsZero() {
+		return route.node, true
+	}
+	if member := c.members.FindByName(c.config.NodeName); member != nil && (member.Role.IsFullReplica() || member.Role == membership.RoleLeaf) {
+		return member.Key, c.config.NodeOnly
+	}
+	return c.config.Node, c.config.NodeOnly
+}
+
+// isTrustedLocked reports whether key may name the leader and the members. A leaf may not, unless it is a seed.
+func (c *Client) isTrustedLocked(key identity.Key) bool {
+	if member := c.members.FindByKey(key); member != nil && member.Role.IsFullReplica() {
+		return true
+	}
+	return slices.Contains(c.config.Seeds, key)
+}
+
+// discoverLocked connects to every voter, at most once per tick. An open stream
+// to the next leader saves three round trips when it takes over.
+func (c *Client) discoverLocked() {
+	if c.hasDiscovered {
+		return
+	}
+	c.hasDiscovered = true
+	for _, key := range c.voters {
+		c.connectLocked(key)
+	}
+	if c.leader != nil {
+		c.connectLocked(c.leader.key)
+	}
+	if c.members == nil || c.leader == nil {
+		for _, key := range c.config.Seeds {
+			if c.members == nil || c.members.FindByKey(key) != nil {
+				c.connectLocked(key)
+			}
+		}
+	}
+}
+
+// updateLeaderLocked derives the leader from the views of the open streams, and
+// moves the calls that the previous leader has not answered.
+func (c *Client) updateLeaderLocked() {
+	var newest protocol.View
+	for _, link := range c.links {
+		if view := link.view; !view.Leader.IsZero() && view.Term >= newest.Term && c.isTrustedLocked(link.key) {
+			newest = view
+		}
+	}
+	var leader *link
+	if !newest.Leader.IsZero() {
+		leader = c.connectLocked(newest.Leader)
+		if own := leader.view; own.Term >= newest.Term && leader.stream != nil && own.Leader != leader.key {
+			leader = nil // it has stepped down
+		}
+	}
+	if leader == c.leader {
+		return
+	}
+	c.leader = leader
+	if leader == nil {
+		return // the calls in flight may still get their results
+	}
+	c.config.Logger.Debug("following a new leader", "leader", leader.key, "term", newest.Term)
+	leader.redialAt = 0
+	c.connectLocked(leader.key)
+	cause := protocol.Errorf(protocol.CodeNotLeader, "the leader changed")
+	for _, link := range c.links {
+		if link == leader {
+			continue
+		}
+		c.recallLocked(link, cause, func(call *call) bool {
+			if call.route.isLeader {
+				return call.kind != protocol.KindTransferLeader // a second attempt would move the leadership again
+			}
+			preferred, _ := c.getPreferredNodeLocked(call.route)
+			return link.key != preferred
+		})
+	}
+}
+
+// recallLocked retries the calls of link that match.
+func (c *Client) recallLocked(link *link, cause *protocol.Error, matches func(*call) bool) {
+	recall := func(call *call) bool {
+		if !call.isFinished && matches(call) {
+			c.retryLocked(call, cause)
+		}
+		return call.link == nil
+	}
+	for _, call := range link.sent {
+		recall(call)
+	}
+	link.priorityQueue = slices.DeleteFunc(link.priorityQueue, recall)
+	link.queue = slices.DeleteFunc(link.queue, recall)
+}
+
+func (c *Client) refreshMembersLocked() {
+	if c.config.GetMembers != nil {
+		c.setMembersLocked(c.config.GetMembers())
+	}
+}
+
+func (c *Client) isNewerListLocked(version uint64) bool {
+	return version != 0 && (c.members == nil || version > c.members.Version())
+}
+
+func (c *Client) setMembersLocked(members *membership.List) {
+	if members == nil || !c.isNewerListLocked(members.Version()) {
+		return
+	}
+	c.members, c.voters, c.hasDiscovered = members, nil, false
+	for _, voter := range members.FilterByRole(membership.RoleVoter) {
+		c.voters = append(c.voters, voter.Key)
+	}
+}
+
+// handleMembers adopts a member list from a trusted peer.
+func (c *Client) handleMembers(link *link, members *membership.List) {
+	c.membersMutex.Lock()
+	c.mutex.Lock()
+	isAccepted := c.isTrustedLocked(link.key) && c.isNewerListLocked(members.Version())
+	c.mutex.Unlock()
+	if isAccepted && c.config.OnMembers != nil {
+		c.config.OnMembers(members) // the transport must know a key before it is dialed
+	}
+	c.mutex.Lock()
+	c.membersMutex.Unlock()
+	if isAccepted {
+		c.setMembersLocked(members)
+		for _, link := range c.links {
+			link.redialAt = 0
+		}
+		c.updateLeaderLocked()
+		c.dispatchWaitingLocked(true)
+	}
+	c.unlockAndDeliver()
+}
+
+// describeFailureLocked says why call has no result yet.
+func (c *Client) describeFailureLocked(call *call) string {
+	link := call.link
+	if key, isPinned := c.getPreferredNodeLocked(call.route); link == nil && isPinned && !call.route.isLeader {
+		link = c.links[key]
+	} else if link == nil && call.route.isLeader {
+		link = c.leader
+	}
+	switch {
+	case link != nil && link.isSilent:
+		return fmt.Sprintf("node %s does not respond", c.getNameLocked(link.key))
+	case link != nil && link.stream == nil:
+		return fmt.Sprintf("node %s is unreachable: %v", c.getNameLocked(link.key), link.getDialError())
+	}
+	connectedCount, dialError := 0, errors.New("no node is known")
+	for _, other := range c.links {
+		if other.isUsable() {
+			connectedCount++
+		} else if other.lastError != nil || errors.Unwrap(dialError) == nil {
+			dialError = fmt.Errorf("node %s: %w", c.getNameLocked(other.key), other.getDialError())
+		}
+	}
+	switch {
+	case connectedCount == 0:
+		return fmt.Sprintf("no node is reachable: %v", dialError)
+	case call.route.isLeader && link == nil:
+		return fmt.Sprintf("none of the %d reachable nodes knows a leader", connectedCount)
+	case call.lastError != nil:
+		return call.lastError.Message
+	default:
+		return "no response yet"
+	}
+}
+
+func (c *Client) getNameLocked(key identity.Key) string {
+	if member := c.members.FindByKey(key); member != nil {
+		return member.Name
+	}
+	return key.ShortString()
+}
