@@ -165,6 +165,8 @@ func (c *Client) expireLocked(call *call) {
 	code := protocol.CodeUnavailable
 	if call.isUnknown {
 		code = protocol.CodeUnknownOutcome
+	} else if c.isRejectedLocked() {
+		code = protocol.CodePermissionDenied
 	} else if call.lastError != nil && call.lastError.Code == protocol.CodeOverloaded {
 		code = protocol.CodeOverloaded
 	}

@@ -79,7 +79,7 @@ func (l *link) isUsable() bool { return l.stream != nil && !l.isSilent }
 
 func (l *link) getDialError() error {
 	if l.lastError == nil {
-		return errors.New("no response to the dial")
+		return errors.New("no response")
 	}
 	return l.lastError
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/transport"
 )
 
 // route says which nodes may serve a call. The zero value follows Config.
@@ -28,6 +29,7 @@ func (c *Client) dispatchLocked(call *call) {
 		call.node = link.key
 		c.finishLocked(call, nil, nil)
 	default:
+		call.sentAt = c.now
 		link.enqueue(call)
 	}
 }
@@ -244,17 +246,19 @@ func (c *Client) describeFailureLocked(call *call) string {
 	case link != nil && link.stream == nil:
 		return fmt.Sprintf("node %s is unreachable: %v", c.getNameLocked(link.key), link.getDialError())
 	}
-	connectedCount, dialError := 0, errors.New("no node is known")
+	connectedCount, example := 0, link
 	for _, other := range c.links {
 		if other.isUsable() {
 			connectedCount++
-		} else if other.lastError != nil || errors.Unwrap(dialError) == nil {
-			dialError = fmt.Errorf("node %s: %w", c.getNameLocked(other.key), other.getDialError())
+		} else if example == nil || example.lastError == nil || isRejection(other.lastError) {
+			example = other
 		}
 	}
 	switch {
+	case len(c.links) == 0:
+		return "no node is known"
 	case connectedCount == 0:
-		return fmt.Sprintf("no node is reachable: %v", dialError)
+		return fmt.Sprintf("no node is reachable; node %s: %v", c.getNameLocked(example.key), example.getDialError())
 	case call.route.isLeader && link == nil:
 		return fmt.Sprintf("none of the %d reachable nodes knows a leader", connectedCount)
 	case call.lastError != nil:
@@ -262,6 +266,21 @@ func (c *Client) describeFailureLocked(call *call) string {
 	default:
 		return "no response yet"
 	}
+}
+
+// isRejectedLocked reports whether no node is usable and some refuse this key or cluster ID.
+func (c *Client) isRejectedLocked() (isRejected bool) {
+	for _, link := range c.links {
+		if link.isUsable() {
+			return false
+		}
+		isRejected = isRejected || isRejection(link.lastError)
+	}
+	return isRejected
+}
+
+func isRejection(err error) bool {
+	return errors.Is(err, transport.ErrNotMember) || errors.Is(err, transport.ErrWrongCluster) || errors.Is(err, transport.ErrVersion)
 }
 
 func (c *Client) getNameLocked(key identity.Key) string {

@@ -232,7 +232,7 @@ func (c *Client) handleView(link *link, stream *transport.Stream, view protocol.
 	if link.stream != nil && view == link.view {
 		return // a heartbeat
 	}
-	link.stream, link.view = stream, view
+	link.stream, link.view, link.lastError = stream, view, nil
 	if c.config.GetMembers == nil && c.isNewerListLocked(view.MembersVersion) && c.isTrustedLocked(link.key) {
 		link.needsMembers = true
 		signal(link.wakeWriter)

@@ -71,8 +71,8 @@ func (c *Client) checkLinksLocked() {
 		link.growWindow()
 		if len(link.sent)+len(link.queue)+len(link.priorityQueue) == 0 {
 			link.heardAt = c.now
-		} else if !link.isSilent && c.now-link.heardAt >= silenceTimeout {
-			link.isSilent = true
+		} else if !link.isSilent && (c.now-link.heardAt >= silenceTimeout || (len(link.sent) > 0 && link.stream.IsStalled())) {
+			link.isSilent = true // until the next frame, which a live node owes for the attempts in flight
 			// A write stays: only the leader can serve it, and it may yet respond.
 			c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s does not respond", c.getNameLocked(link.key)), func(call *call) bool {
 				call.markFailing(link.heardAt)

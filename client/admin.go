@@ -1,0 +1,138 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// Prefixes is a set of key prefixes. The empty prefix matches every key; an empty set matches none.
+type Prefixes = membership.Prefixes
+
+// Member is one key's entry in the member list.
+type Member struct {
+	Name string    `json:"name" toml:"name"`
+	Key  PublicKey `json:"key" toml:"key"`
+	Role Role      `json:"role" toml:"role"`
+	Site string    `json:"site,omitempty" toml:"site,omitempty"`
+	// Addresses are optional dial hints, as host:port.
+	Addresses []string `json:"addresses,omitempty" toml:"addresses,omitempty"`
+	// Read lists the prefixes that a client may read or that a leaf holds.
+	Read Prefixes `json:"read,omitempty" toml:"read,omitempty"`
+	// Write lists the prefixes that a client, follower or leaf may write.
+	Write Prefixes `json:"write,omitempty" toml:"write,omitempty"`
+	// Admin permits member changes, backups and compaction.
+	Admin bool `json:"admin,omitempty" toml:"admin,omitempty"`
+
+	// RaftID is assigned to each voter by the cluster.
+	RaftID uint64 `json:"raft_id,omitempty" toml:"-"`
+	// Learner is set by the cluster while a new voter catches up.
+	Learner bool `json:"learner,omitempty" toml:"-"`
+}
+
+// MemberList is one version of the member list.
+type MemberList struct {
+	Version uint64   `json:"version"`
+	Members []Member `json:"members"`
+}
+
+// MemberChange is applied atomically. It may change at most one voter.
+type MemberChange struct {
+	// Add lists new members. A voter starts as a learner, which the cluster promotes once it has caught up.
+	Add []Member
+	// Update replaces every field of the members with these names, the key included.
+	Update []Member
+	// Remove lists names.
+	Remove []string
+}
+
+func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) (MemberList, error) {
+	response, err := c.execute(ctx, request)
+	if err != nil {
+		return MemberList{}, err
+	}
+	if response.Members == nil { // the stored outcome of a repeated change omits the list
+		return c.ListMembers(ctx)
+	}
+	list := MemberList{Version: response.Members.Version()}
+	for _, member := range response.Members.Members() {
+		list.Members = append(list.Members, Member(member))
+	}
+	return list, nil
+}
+
+// ListMembers returns the member list.
+func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) (MemberList, error) {
+	return c.executeMembers(ctx, &protocol.Request{Kind: protocol.KindListMembers, Read: collectOptions(options).read})
+}
+
+// ChangeMembers applies change and returns the new list. It needs the admin grant.
+// A change that would lose the quorum fails with [ErrMembershipRefused].
+func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
+	convert := func(members []Member) (converted []membership.Member) {
+		for _, member := range members {
+			member.RaftID, member.Learner = 0, false // a retry must have the same payload after a promotion
+			converted = append(converted, membership.Member(member))
+		}
+		return converted
+	}
+	return c.executeMembers(ctx, &protocol.Request{
+		Kind: protocol.KindChangeMembers, ID: getRequestID(id),
+		MemberChange: &protocol.MemberChange{Add: convert(change.Add), Update: convert(change.Update), Remove: change.Remove},
+	})
+}
+
+// MoveLeader hands the leadership to the voter name, or if that is empty to the
+// most suitable one. It needs the admin grant.
+func (c *Client) MoveLeader(ctx context.Context, name string) error {
+	_, err := c.execute(ctx, &protocol.Request{Kind: protocol.KindTransferLeader, Name: name})
+	return err
+}
+
+// NodeStatus is what one node reports about itself.
+type NodeStatus struct {
+	Role     Role   `json:"role"`
+	IsLeader bool   `json:"is_leader"`
+	Term     uint64 `json:"term"`
+	// LogIndex is the index that the node has applied and can read.
+	LogIndex uint64 `json:"log_index"`
+	// Document is the whole status, as served at /status.
+	Document json.RawMessage `json:"-"`
+}
+
+// GetStatus returns the status of the node with the given key.
+func (c *Client) GetStatus(ctx context.Context, node PublicKey) (NodeStatus, error) {
+	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
+		return NodeStatus{}, convertError(err, false)
+	}
+	status := NodeStatus{Document: response.Status}
+	return status, convertError(json.Unmarshal(response.Status, &status), false)
+}
+
+// StateHash summarizes some keys at one log index. Replicas that agree have equal values.
+type StateHash struct {
+	Hash     [16]byte
+	KeyCount uint64
+}
+
+// GetStateHash hashes the keys within prefixes, as the given node had them at
+// logIndex. It waits for the node to reach that index.
+func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes) (StateHash, error) {
+	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{
+		Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes,
+		Read: protocol.ReadOptions{Local: true, MinIndex: logIndex},
+	})
+	if err != nil {
+		return StateHash{}, convertError(err, false)
+	}
+	return StateHash(*response.StateHash), nil
+}
+
+// GetLogIndex returns the current log index, by a read with the given consistency.
+func (c *Client) GetLogIndex(ctx context.Context, options ...ConsistencyOption) (uint64, error) {
+	result, err := c.executeTxn(ctx, Txn{}, collectOptions(options))
+	return result.LogIndex, err
+}

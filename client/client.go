@@ -1,0 +1,112 @@
+// Package client is the Go client of peerlog, a replicated log and key-value
+// store whose nodes are addressed by public key.
+//
+// A Client finds the leader, follows it through elections, and reconnects when
+// either side changes its address. Callers see none of that. It promises:
+//
+//   - A write applies at most once, however often the client retries it.
+//   - The error of a write matches either [ErrNotApplied] or [ErrUnknownOutcome].
+//   - A request that no node can serve fails after [Config.RetryTimeout].
+//   - Reads are linearizable unless given [Local]. A local read may lag, but
+//     never reflects less than an earlier read of the same Client.
+//   - A watch delivers every event once and in order, or ends with an error.
+//
+// The log index numbers the writes of a cluster. Every result reports the index
+// that it reflects, and every key the index of its last change.
+package client
+
+import (
+	"context"
+	"fmt"
+	"sync"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/rpc"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// Client is a connection to a cluster. It is safe for concurrent use, and one
+// is enough for a process: concurrent requests are batched.
+type Client struct {
+	transport *transport.Transport
+	rpc       *rpc.Client
+
+	ctx    context.Context // ends in Close
+	cancel context.CancelCauseFunc
+	// mutex orders the start of a goroutine against Close.
+	mutex      sync.Mutex
+	goroutines sync.WaitGroup
+}
+
+// Open returns a client for the configuration file at path.
+func Open(path string) (*Client, error) {
+	config, err := LoadConfig(path)
+	if err != nil {
+		return nil, err
+	}
+	return New(config)
+}
+
+// New returns a client, which connects on its first request.
+func New(config Config) (*Client, error) {
+	if err := config.validate(); err != nil {
+		return nil, fmt.Errorf("client configuration: %w", err)
+	}
+	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
+	if config.DialProxy != "" {
+		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
+	}
+	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
+	for _, seed := range config.Seeds {
+		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
+		if seed.Role != RoleRelay {
+			rpcConfig.Seeds = append(rpcConfig.Seeds, seed.Key)
+		}
+	}
+	if rpcConfig.Node, err = identity.ParseKey(config.Node); err != nil { // a name is shorter than a key
+		rpcConfig.Node, rpcConfig.NodeName = identity.Key{}, config.Node
+	}
+	keyed, err := transport.New(transportConfig)
+	if err != nil {
+		return nil, err
+	}
+	if err := keyed.Start(); err != nil {
+		keyed.Close()
+		return nil, err
+	}
+	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
+	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig)}
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+// Close fails pending requests and watches with [ErrClosed] and stops renewing
+// leases, which then expire. It must not be called from a callback of [Client.TxnAsync].
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	c.cancel(ErrClosed)
+	c.mutex.Unlock()
+	c.rpc.Close()
+	c.goroutines.Wait()
+	return c.transport.Close()
+}
+
+// startGoroutine runs task, which must end with c.ctx, unless the client is closed.
+func (c *Client) startGoroutine(task func()) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.ctx.Err() == nil {
+		c.goroutines.Go(task)
+	}
+}
+
+func (c *Client) execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	response, err := c.rpc.Execute(ctx, request)
+	return response, convertError(err, request.NeedsLeader())
+}

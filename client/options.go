@@ -1,0 +1,123 @@
+package client
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// options collects every kind of option. The interfaces below make an option
+// that a method would ignore a compile error.
+type options struct {
+	read         protocol.ReadOptions
+	rangeOptions protocol.RangeOptions
+	requestID    string
+	compares     []Compare
+	lease        LeaseID
+}
+
+type option interface{ apply(*options) }
+
+func collectOptions[T option](list []T) options {
+	if len(list) == 0 {
+		return options{}
+	}
+	collected := new(options)
+	for _, option := range list {
+		option.apply(collected)
+	}
+	return *collected
+}
+
+// ReadOption is a [ConsistencyOption] or a [RangeOption].
+type ReadOption interface {
+	option
+	isReadOption()
+}
+
+// TxnOption is a [ConsistencyOption], which affects a transaction that cannot write, or a [RequestID].
+type TxnOption interface {
+	option
+	isTxnOption()
+}
+
+// WriteOption is a [RequestID] or the result of [If].
+type WriteOption interface {
+	PutOption
+	isWriteOption()
+}
+
+// PutOption is a [WriteOption] or the result of [WithLease].
+type PutOption interface {
+	option
+	isPutOption()
+}
+
+// ConsistencyOption selects how current a read is. The default is linearizable.
+type ConsistencyOption func(*options)
+
+func (o ConsistencyOption) apply(target *options) { o(target) }
+func (ConsistencyOption) isReadOption()           {}
+func (ConsistencyOption) isTxnOption()            {}
+
+// Local reads the state of one node, which may lag. It needs no quorum, so it works offline.
+func Local() ConsistencyOption { return func(o *options) { o.read.Local = true } }
+
+// MinIndex waits until the node has applied logIndex. With [Local] and the index
+// of a write, the read reflects that write.
+func MinIndex(logIndex uint64) ConsistencyOption {
+	return func(o *options) { o.read.MinIndex = logIndex }
+}
+
+// MaxStaleness is a [Local] read that reflects every write acknowledged at least
+// limit before it began. A limit that is not positive is a linearizable read.
+func MaxStaleness(limit time.Duration) ConsistencyOption {
+	return func(o *options) { o.read.Local, o.read.MaxStaleness = limit > 0, max(limit, 0) }
+}
+
+// RangeOption selects which versions and fields a read returns.
+type RangeOption func(*options)
+
+func (o RangeOption) apply(target *options) { o(target) }
+func (RangeOption) isReadOption()           {}
+
+// AtIndex reads the state at a past log index. Outside the node's history window the error is [ErrCompacted].
+func AtIndex(logIndex uint64) RangeOption {
+	return func(o *options) { o.rangeOptions.AtIndex = logIndex }
+}
+
+// KeysOnly omits the values.
+func KeysOnly() RangeOption { return func(o *options) { o.rangeOptions.KeysOnly = true } }
+
+// Limit returns at most keyCount keys. 0 means no limit.
+func Limit(keyCount uint64) RangeOption { return func(o *options) { o.rangeOptions.Limit = keyCount } }
+
+// Descending returns the keys from last to first.
+func Descending() RangeOption { return func(o *options) { o.rangeOptions.Descending = true } }
+
+// RequestID names a write, so that repeating it within 24 hours, from any process
+// with the same key, returns the first result instead of applying it again. The
+// client's own retries are safe without it.
+type RequestID string
+
+func (id RequestID) apply(target *options) { target.requestID = string(id) }
+func (RequestID) isTxnOption()             {}
+func (RequestID) isWriteOption()           {}
+func (RequestID) isPutOption()             {}
+
+type guardOption []Compare
+
+func (o guardOption) apply(target *options) { target.compares = append(target.compares, o...) }
+func (guardOption) isWriteOption()          {}
+func (guardOption) isPutOption()            {}
+
+// If makes a write fail with [ErrCompareFailed] unless every compare holds.
+func If(compares ...Compare) WriteOption { return guardOption(compares) }
+
+type leaseOption LeaseID
+
+func (o leaseOption) apply(target *options) { target.lease = LeaseID(o) }
+func (leaseOption) isPutOption()            {}
+
+// WithLease deletes the key when the lease ends.
+func WithLease(id LeaseID) PutOption { return leaseOption(id) }
