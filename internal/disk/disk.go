@@ -62,14 +62,24 @@ func ReadFile(fileSystem vfs.FS, path string) ([]byte, error) {
 // ReplaceFile durably sets the content of path. After a crash or an error, path
 // has its old content or the new one.
 func ReplaceFile(fileSystem vfs.FS, path string, content []byte) error {
+	return ReplaceFileWith(fileSystem, path, func(file vfs.File) error {
+		writer := NewBulkWriter(file)
+		_, _ = writer.Write(content) // Flush returns the error
+		return writer.Flush()
+	})
+}
+
+// ReplaceFileWith is ReplaceFile with the content that write puts in an empty file.
+func ReplaceFileWith(fileSystem vfs.FS, path string, write func(vfs.File) error) error {
 	temporaryPath := path + TemporarySuffix
 	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("replace %s: %w", path, err)
 	}
-	writer := NewBulkWriter(file)
-	_, err = writer.Write(content)
-	if err = errors.Join(err, writer.Sync(), file.Close()); err == nil {
+	if err = write(file); err == nil {
+		err = file.SyncData()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
 		err = fileSystem.Rename(temporaryPath, path)
 	}
 	if err != nil {

@@ -27,9 +27,9 @@ const (
 	minCompressibleBytes = 128
 )
 
-// appendBlock appends the block that holds content. It compresses only if that
+// AppendBlock appends the block that holds content. It compresses only if that
 // saves 1/16 or more, because every reader pays for decompression.
-func appendBlock(buffer, content []byte) []byte {
+func AppendBlock(buffer, content []byte) []byte {
 	start := len(buffer)
 	if len(content) >= minCompressibleBytes {
 		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(content))+blockOverhead)

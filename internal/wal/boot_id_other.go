@@ -1,0 +1,12 @@
+//go:build !darwin
+
+package wal
+
+import "os"
+
+// readBootID returns a string that changes at each boot, or "" if there is none,
+// as on every system other than Linux and macOS.
+func readBootID() string {
+	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
+	return string(id)
+}

@@ -1,0 +1,191 @@
+package wal
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/disk"
+)
+
+const (
+	// A log starts with small segments. Their size quadruples while they fill
+	// quickly, and otherwise follows the log's size, which bounds unused space.
+	initialSegmentBytes = 256 << 10
+	fastFillDuration    = 5 * time.Second
+	logToSegmentRatio   = 8
+
+	// Overwriting zeros spares each sync a metadata update, but doubles the bytes
+	// written. That pays only for small syncs; see journal/log.md.
+	maxZeroFillSyncBytes = 32 << 10
+
+	// sealReserveBytes covers one more slot, a sync record, and the header and
+	// padding of the seal.
+	sealReserveBytes = slotBytes + 3*recordHeaderBytes
+)
+
+var zeros [64 << 10]byte
+
+// getFreeBytes returns the size of the largest record that still fits.
+func (w *writer) getFreeBytes() int64 {
+	return w.capacity - w.getEndOffset() - int64(w.count)*slotBytes - sealReserveBytes
+}
+
+// spare is the next segment, which a goroutine creates ahead of the rotation.
+type spare struct {
+	segment      *segment
+	stopZeroFill context.CancelFunc
+	done         chan struct{}
+	err          error // valid after done
+}
+
+func (s *spare) isReady() bool {
+	if s == nil {
+		return false
+	}
+	select {
+	case <-s.done:
+		return s.err == nil
+	default:
+		return false
+	}
+}
+
+func (l *Log) chooseCapacity() int64 {
+	capacity := max(initialSegmentBytes, l.Size()/logToSegmentRatio/sectorBytes*sectorBytes)
+	if w := &l.writer; time.Since(w.startTime) < fastFillDuration {
+		capacity = max(capacity, 4*w.capacity)
+	}
+	return min(capacity, l.options.SegmentBytes)
+}
+
+func (l *Log) startSpare() {
+	w := &l.writer
+	ctx, cancel := context.WithCancel(l.ctx)
+	if w.offset-w.startOffset > w.syncCount*maxZeroFillSyncBytes {
+		cancel()
+	}
+	next := &spare{segment: l.newSegment(w.sequence+1, l.chooseCapacity()), stopZeroFill: cancel, done: make(chan struct{})}
+	w.spare = next
+	l.goroutines.Go(func() {
+		defer close(next.done)
+		next.err = l.createSegment(next.segment, func() bool { return ctx.Err() == nil })
+	})
+}
+
+// takeSpare returns the next segment, durably created and with at least
+// minCapacity bytes. It retries a failed creation, as the disk may have been full
+// only briefly, and fallbackCapacity is the size that it then uses.
+func (l *Log) takeSpare(minCapacity, fallbackCapacity int64) (*segment, error) {
+	next := l.writer.spare
+	l.writer.spare = nil
+	if next != nil {
+		next.stopZeroFill()
+		if <-next.done; next.err == nil && next.segment.capacity >= minCapacity {
+			return next.segment, nil
+		}
+	}
+	created := l.newSegment(l.writer.sequence+1, max(minCapacity, fallbackCapacity))
+	return created, l.createSegment(created, nil)
+}
+
+// createSegment gives the file its name only once its header and size are
+// durable. It writes zeros for as long as shouldZeroFill, which may be nil, agrees.
+func (l *Log) createSegment(s *segment, shouldZeroFill func() bool) error {
+	return disk.ReplaceFileWith(l.options.FS, s.path, func(file vfs.File) error {
+		if err := file.Preallocate(0, s.capacity); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+			return fmt.Errorf("allocate %d bytes: %w", s.capacity, err)
+		}
+		if _, err := file.WriteAt(zeros[:1], s.capacity-1); err != nil {
+			return err
+		}
+		if shouldZeroFill != nil {
+			if err := writeZeros(file, 0, s.capacity, shouldZeroFill); err != nil {
+				return err
+			}
+		}
+		_, err := file.WriteAt(encodeBlock(headerMagic, segmentHeader{l.id, s.sequence, s.capacity}), 0)
+		return err
+	})
+}
+
+// writeZeros overwrites [offset, end), or stops early if shouldContinue says so.
+func writeZeros(file vfs.File, offset, end int64, shouldContinue func() bool) error {
+	const writebackBytes = 4 * int64(len(zeros))
+	for offset < end && shouldContinue() {
+		size := min(end-offset, int64(len(zeros))-offset%int64(len(zeros)))
+		if _, err := file.WriteAt(zeros[:size], offset); err != nil {
+			return err
+		}
+		if offset += size; offset%writebackBytes == 0 {
+			if _, err := file.SyncTo(offset); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// rotate seals the active segment and starts one that has room for recordBytes.
+// Recovery relies on the order: the successor exists before the seal is written,
+// and gets its first record after the seal is durable.
+func (l *Log) rotate(recordBytes int64) error {
+	if err := l.flush(); err != nil {
+		return err
+	}
+	next, err := l.takeSpare(firstRecordOffset+recordBytes+sealReserveBytes, l.chooseCapacity())
+	if err != nil {
+		return err
+	}
+	w := &l.writer
+	start := w.beginRecord()
+	slotsOffset := w.getEndOffset()
+	for _, value := range w.slots {
+		w.buffer = w.appendSlot(w.buffer, w.getEndOffset(), value)
+	}
+	w.endRecord(start, kindSeal)
+	sealed := w.view
+	sealed.slots, sealed.slotsOffset, sealed.sealState = nil, slotsOffset, w.state
+	if err := l.writeSummary(w.file, &sealed); err != nil {
+		return err
+	}
+	if err := l.writeAndSync(); err != nil {
+		return err
+	}
+	if err := l.activate(view{segment: next, last: sealed.last}, firstRecordOffset); err != nil {
+		return err
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	*l.getActiveLocked() = sealed
+	l.views = append(l.views, w.view)
+	l.sizeBytes += next.capacity
+	return nil
+}
+
+func (l *Log) writeSummary(file vfs.File, v *view) error {
+	summary := segmentSummary{l.id, v.sequence, v.slotsOffset, int64(v.count), v.firstIndex, v.last.index, v.last.term, v.commonTerm, v.sealState}
+	if _, err := file.WriteAt(encodeBlock(summaryMagic, summary), summaryOffset); err != nil {
+		return fmt.Errorf("write summary of %s: %w", v.path, err)
+	}
+	return nil
+}
+
+// activate points the writer at offset in the segment of v.
+func (l *Log) activate(v view, offset int64) error {
+	file, err := l.options.FS.OpenReadWrite(v.path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("open segment for writing: %w", err)
+	}
+	w := &l.writer
+	if w.file != nil {
+		w.file.Close() // its content is synced or discarded
+	}
+	w.view, w.file, w.isDirty = v, file, false
+	w.offset, w.syncedOffset, w.startOffset = offset, offset, offset
+	w.startTime, w.syncCount = time.Now(), 0
+	return nil
+}
