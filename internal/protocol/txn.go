@@ -2,6 +2,7 @@ package protocol
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/membership"
@@ -39,6 +40,17 @@ func (r KeyRange) GetUpperBound() []byte {
 		return nil
 	default:
 		return r.End
+	}
+}
+
+func (r KeyRange) String() string {
+	switch end := r.GetUpperBound(); {
+	case r.IsSingleKey():
+		return fmt.Sprintf("key %q", r.Key)
+	case end == nil:
+		return fmt.Sprintf("the keys from %q on", r.Key)
+	default:
+		return fmt.Sprintf("the keys in [%q, %q)", r.Key, end)
 	}
 }
 
@@ -170,4 +182,23 @@ type OperationResult struct {
 	Count uint64
 	More  bool
 	Txn   *TxnResult
+}
+
+// GetSize returns the bytes of keys and values in the transaction, which may be nil.
+func (t *Txn) GetSize() int {
+	if t == nil {
+		return 0
+	}
+	size := 0
+	for index := range t.Compares {
+		compare := &t.Compares[index]
+		size += len(compare.Key) + len(compare.End) + len(compare.Value)
+	}
+	for _, branch := range [][]Operation{t.Then, t.Else} {
+		for index := range branch {
+			operation := &branch[index]
+			size += len(operation.Key) + len(operation.End) + len(operation.Value) + operation.Txn.GetSize()
+		}
+	}
+	return size
 }

@@ -1,0 +1,138 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// Access is what the caller of one request may do.
+type Access struct {
+	// Sender delivered the request to this node, and owns the session.
+	Sender *membership.Member
+	// Principal is the caller. It differs from Sender only for a forwarded write of
+	// a caller with a certificate, and then both need the grant.
+	Principal *membership.Member
+	// Scope separates the named request IDs of different callers. It is zero for
+	// all loopback etcd callers, so that they can retry through any node.
+	Scope identity.Key
+}
+
+// NewAccess resolves the sender and the origin of a request in members.
+func NewAccess(members *membership.List, sender identity.Key, origin protocol.Origin) (Access, error) {
+	member := members.FindByKey(sender)
+	if member == nil {
+		return Access{}, newNotMemberError(sender)
+	}
+	access := Access{Sender: member, Principal: member, Scope: sender}
+	if !origin.Forwarded {
+		return access, nil
+	}
+	// A leaf is not trusted to vouch for another key.
+	if !member.Role.IsFullReplica() && (member.Role != membership.RoleLeaf || !origin.Key.IsZero()) {
+		return Access{}, protocol.Errorf(protocol.CodePermissionDenied, "%s %q may not forward a request for another key", member.Role, member.Name)
+	}
+	access.Scope = origin.Key
+	if !origin.Key.IsZero() {
+		if access.Principal = members.FindByKey(origin.Key); access.Principal == nil {
+			return Access{}, newNotMemberError(origin.Key)
+		}
+	}
+	return access, nil
+}
+
+func newNotMemberError(key identity.Key) error {
+	return protocol.Errorf(protocol.CodePermissionDenied, "key %s is not a member", key)
+}
+
+// findDenied returns the first of the two members that isGranted refuses, or nil.
+func (a *Access) findDenied(isGranted func(*membership.Member) bool) *membership.Member {
+	switch {
+	case !isGranted(a.Principal):
+		return a.Principal
+	case a.Sender != a.Principal && !isGranted(a.Sender):
+		return a.Sender
+	default:
+		return nil
+	}
+}
+
+// CheckRead verifies that the caller may read all of keyRange.
+func (a *Access) CheckRead(keyRange protocol.KeyRange) error {
+	return a.checkRange(keyRange, "read", (*membership.Member).GetReadPrefixes)
+}
+
+func (a *Access) checkWrite(keyRange protocol.KeyRange) error {
+	return a.checkRange(keyRange, "write", (*membership.Member).GetWritePrefixes)
+}
+
+func (a *Access) checkRange(keyRange protocol.KeyRange, verb string, getPrefixes func(*membership.Member) membership.Prefixes) error {
+	denied := a.findDenied(func(member *membership.Member) bool { return keyRange.IsWithin(getPrefixes(member)) })
+	if denied == nil {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodePermissionDenied, "%s %q may not %s %s; its %s prefixes are %q",
+		denied.Role, denied.Name, verb, keyRange, verb, getPrefixes(denied))
+}
+
+func (a *Access) mayUseLease(owner identity.Key) bool {
+	return owner == a.Principal.Key || a.findDenied(func(member *membership.Member) bool {
+		return member.IsAdmin() || slices.Contains(member.GetWritePrefixes(), "")
+	}) == nil
+}
+
+// Authorize verifies the grants for every branch of a validated request. Lease
+// ownership depends on the state and is checked at evaluation.
+func (a *Access) Authorize(request *protocol.Request) error {
+	switch request.Kind {
+	case protocol.KindTxn:
+		return VisitRanges(request.Txn, a.CheckRead, a.checkWrite)
+	case protocol.KindGetStateHash:
+		for _, prefix := range request.Prefixes {
+			if err := a.CheckRead(protocol.NewPrefixRange([]byte(prefix))); err != nil {
+				return err
+			}
+		}
+	case protocol.KindCompact, protocol.KindChangeMembers, protocol.KindTransferLeader:
+		if denied := a.findDenied((*membership.Member).IsAdmin); denied != nil {
+			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q is not an admin", denied.Role, denied.Name)
+		}
+	case protocol.KindOpenSession, protocol.KindCloseSession, protocol.KindGrantLease, protocol.KindRenewLease, protocol.KindRevokeLease:
+		isWriter := func(member *membership.Member) bool { return member.IsAdmin() || len(member.Write) > 0 }
+		if denied := a.findDenied(isWriter); denied != nil {
+			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q has no write grant", denied.Role, denied.Name)
+		}
+	}
+	return nil
+}
+
+// VisitRanges calls onRead and onWrite for every range that either branch of txn
+// can read or write, and returns the first error.
+func VisitRanges(txn *protocol.Txn, onRead, onWrite func(protocol.KeyRange) error) error {
+	for index := range txn.Compares {
+		if err := onRead(txn.Compares[index].KeyRange); err != nil {
+			return err
+		}
+	}
+	for _, branch := range [][]protocol.Operation{txn.Then, txn.Else} {
+		for index := range branch {
+			var err error
+			switch operation := &branch[index]; operation.Kind {
+			case protocol.OperationTxn:
+				err = VisitRanges(operation.Txn, onRead, onWrite)
+			case protocol.OperationRange:
+				err = onRead(operation.KeyRange)
+			default:
+				if err = onWrite(operation.KeyRange); err == nil && operation.PreviousValue {
+					err = onRead(operation.KeyRange)
+				}
+			}
+			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

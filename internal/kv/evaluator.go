@@ -1,0 +1,204 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+)
+
+const (
+	// maxEffectBytes and maxOutcomeBytes bound what one request adds to a batch.
+	maxEffectBytes  = 16 << 20
+	maxOutcomeBytes = 6 << 20
+	// BatchBytes is the size at which a batch is full.
+	BatchBytes = 512 << 10
+	// ClockInterval is how often an idle leader logs the cluster time while leases
+	// exist. A leader change extends a lease by at most this plus the leaderless time.
+	ClockInterval = 250 * time.Millisecond
+)
+
+// Write is a validated, authorized write request.
+type Write struct {
+	Request *protocol.Request
+	Access  Access
+	// PayloadHash is HashPayload(Request), for a named request.
+	PayloadHash uint64
+}
+
+// Evaluator turns writes into batches. It is valid for one leadership: its
+// batches must be proposed in order, and if one is not applied, the evaluator and
+// every later batch must be discarded. It is not safe for concurrent use.
+type Evaluator struct {
+	state            State
+	overlay          *overlay
+	health           VoterHealth
+	maxNamedRequests uint64
+
+	now      time.Duration
+	logIndex uint64
+	members  *membership.List
+	sessions map[uint64]*session
+
+	// The batch under construction.
+	baseLogIndex  uint64
+	entries       []*overlayEntry
+	superseded    []*overlayEntry // parallel to entries, for rollback
+	size          int
+	requestStart  int // size before the current request
+	newMembers    *membership.List
+	dirtySessions []*session
+}
+
+// Batch is a finished batch whose changes stay in the overlay until Release.
+type Batch struct {
+	header  record.Batch
+	entries []*overlayEntry
+	// Size approximates the uncompressed size in bytes.
+	Size int
+}
+
+// NewEvaluator returns an evaluator for a state in which every logged entry is applied.
+func NewEvaluator(state State, health VoterHealth, maxNamedRequests int) *Evaluator {
+	position := state.Position()
+	return &Evaluator{
+		state: state, overlay: newOverlay(state), maxNamedRequests: uint64(maxNamedRequests),
+		now: position.ClusterTime, logIndex: position.LogIndex, baseLogIndex: position.LogIndex,
+		members: state.Members(), health: health, sessions: map[uint64]*session{},
+	}
+}
+
+// SetClusterTime advances the clock. It must be read after the arrival of the
+// writes that are evaluated next, or their leases could end early.
+func (e *Evaluator) SetClusterTime(now time.Duration) { e.now = max(e.now, now) }
+
+// IsBatchFull reports whether FinishBatch must be called before the next write.
+func (e *Evaluator) IsBatchFull() bool { return e.size >= BatchBytes || e.newMembers != nil }
+
+// IsBatchEmpty reports whether the batch under construction has no effect.
+func (e *Evaluator) IsBatchEmpty() bool { return e.size == 0 && e.newMembers == nil }
+
+// Evaluate adds the effects of write to the current batch. The outcome, error or
+// not, may depend on unapplied batches, so it holds only once this batch is applied.
+func (e *Evaluator) Evaluate(write *Write) (*protocol.Response, error) {
+	switch request := write.Request; {
+	case request.ID.Name != "":
+		return e.evaluateNamed(write)
+	case request.ID.Session != 0 && request.Kind != protocol.KindCloseSession:
+		return e.evaluateInSession(write)
+	default:
+		return e.execute(write)
+	}
+}
+
+// execute runs write atomically: after an error the batch is unchanged.
+func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
+	start := e.createSavepoint()
+	e.requestStart = e.size
+	request, access := write.Request, &write.Access
+	var response *protocol.Response
+	var err error
+	if request.Kind == protocol.KindTxn {
+		execution := txnExecution{
+			source: e.overlay, baseIndex: e.logIndex, logIndex: e.logIndex, remainingBytes: maxOutcomeBytes, evaluator: e, access: access,
+		}
+		response, err = execution.run(request.Txn)
+		e.logIndex = execution.logIndex
+	} else {
+		response, err = e.executeCommand(request, access)
+	}
+	if err != nil {
+		e.rollBack(start)
+		return nil, err
+	}
+	response.LogIndex = e.logIndex
+	return response, nil
+}
+
+func (e *Evaluator) executeCommand(request *protocol.Request, access *Access) (response *protocol.Response, err error) {
+	response = &protocol.Response{}
+	switch request.Kind {
+	case protocol.KindOpenSession:
+		response.Session, err = e.openSession(access)
+	case protocol.KindCloseSession:
+		err = e.closeSession(request.ID.Session, access)
+	case protocol.KindGrantLease:
+		response.Lease, err = e.grantLease(request.Lease, request.TTL, access)
+	case protocol.KindRenewLease:
+		response.Lease, err = e.renewLease(request.Lease, access)
+	case protocol.KindRevokeLease:
+		err = e.revokeLease(request.Lease, access)
+	case protocol.KindCompact:
+		err = e.compact(request.Index)
+	case protocol.KindChangeMembers:
+		response.Members, err = e.changeMembers(request.MemberChange)
+	default:
+		panic("kv: Evaluate got a request that is not a write")
+	}
+	return response, err
+}
+
+func (e *Evaluator) addChange(kind record.Kind, keyValue record.KeyValue) {
+	entry := &overlayEntry{Change: record.Change{Kind: kind, KeyValue: keyValue}}
+	e.entries = append(e.entries, entry)
+	e.superseded = append(e.superseded, e.overlay.insert(entry))
+	e.size += getSize(&keyValue)
+}
+
+func (e *Evaluator) checkEffectSize(plannedBytes int) error {
+	if e.size-e.requestStart+plannedBytes > maxEffectBytes {
+		return protocol.Errorf(protocol.CodeTooLarge,
+			"request changes more than the limit of %d bytes of keys and values; split it into smaller ranges", maxEffectBytes)
+	}
+	return nil
+}
+
+type savepoint struct {
+	entryCount, size int
+	logIndex         uint64
+}
+
+func (e *Evaluator) createSavepoint() savepoint { return savepoint{len(e.entries), e.size, e.logIndex} }
+
+func (e *Evaluator) rollBack(to savepoint) {
+	for index := len(e.entries) - 1; index >= to.entryCount; index-- {
+		e.overlay.remove(e.entries[index], e.superseded[index])
+	}
+	e.entries, e.superseded = e.entries[:to.entryCount], e.superseded[:to.entryCount]
+	e.size, e.logIndex = to.size, to.logIndex
+}
+
+// FinishBatch returns the current batch, which may be empty, and starts the next.
+func (e *Evaluator) FinishBatch() *Batch {
+	e.flushSessions()
+	batch := &Batch{
+		header:  record.Batch{BaseLogIndex: e.baseLogIndex, LastLogIndex: e.logIndex, ClusterTime: e.now, Members: e.newMembers},
+		entries: e.entries,
+		Size:    e.size,
+	}
+	clear(e.superseded)
+	e.entries, e.superseded = make([]*overlayEntry, 0, min(len(e.entries), 1024)), e.superseded[:0]
+	e.baseLogIndex, e.size, e.newMembers = e.logIndex, 0, nil
+	return batch
+}
+
+// Release drops an applied batch from the overlay. Batches are released in order.
+func (e *Evaluator) Release(batch *Batch) {
+	for _, entry := range batch.entries {
+		e.overlay.remove(entry, nil)
+	}
+}
+
+// Members returns the member list that the batch introduces, or nil.
+func (b *Batch) Members() *membership.List { return b.header.Members }
+
+// Encode returns the batch as the payload of a log entry. Any goroutine may call it.
+func (b *Batch) Encode() []byte {
+	encoded := b.header
+	encoded.Changes = make([]record.Change, len(b.entries))
+	for index, entry := range b.entries {
+		encoded.Changes[index] = entry.Change
+	}
+	return encoded.Encode()
+}

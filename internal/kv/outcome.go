@@ -1,0 +1,47 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/wire"
+)
+
+// An outcome is one byte, 0 for a response or 1 for an error, and then its protocol encoding.
+const (
+	outcomeResponse = iota
+	outcomeError
+)
+
+// isFinal reports whether err, which may be nil, is the outcome that a retry must
+// repeat. A refusal is final too: otherwise a delayed duplicate could apply after
+// the caller was told that the write failed.
+func isFinal(err error) bool {
+	if err == nil {
+		return true
+	}
+	code := protocol.GetCode(err)
+	return code != 0 && !code.IsRetryable()
+}
+
+func appendOutcome(buffer []byte, response *protocol.Response, err error) []byte {
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
+		return protocol.AppendError(append(buffer, outcomeError), refusal)
+	}
+	return protocol.AppendResponse(append(buffer, outcomeResponse), response)
+}
+
+func decodeOutcome(outcome []byte) (*protocol.Response, error) {
+	switch {
+	case len(outcome) == 0:
+		return nil, fmt.Errorf("%w: stored outcome is empty", wire.ErrMalformed)
+	case outcome[0] == outcomeResponse:
+		return protocol.DecodeResponse(outcome[1:])
+	}
+	stored, err := protocol.DecodeError(outcome[1:])
+	if err != nil {
+		return nil, err
+	}
+	return nil, stored
+}

@@ -1,0 +1,149 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store"
+)
+
+// keyValueOverhead is charged for each key of a result or a batch, besides its key and value.
+const keyValueOverhead = 32
+
+func getSize(keyValue *record.KeyValue) int {
+	return len(keyValue.Key) + len(keyValue.Value) + keyValueOverhead
+}
+
+// scanRange visits the keys of keyRange.
+func scanRange(source view, keyRange protocol.KeyRange, query store.Query, visit func(record.KeyValue) bool) error {
+	if !keyRange.IsSingleKey() {
+		end := keyRange.GetUpperBound()
+		if end != nil && bytes.Compare(keyRange.Key, end) >= 0 {
+			return nil
+		}
+		return source.Scan(keyRange.Key, end, query, visit)
+	}
+	keyValue, found, err := source.Get(keyRange.Key, query)
+	if found {
+		visit(keyValue)
+	}
+	return err
+}
+
+// rangeReader executes one range operation. It scans keys only and reads a value
+// only for a key that is returned, because a value may cost a disk read.
+type rangeReader struct {
+	source    view
+	options   *protocol.RangeOptions
+	atIndex   uint64
+	maxBytes  int
+	hasValues bool // the scan already yields values
+
+	result     protocol.OperationResult
+	resultSize int
+	candidates []record.KeyValue // matches that await sorting
+	bufferSize int
+	err        error
+}
+
+func (r *rangeReader) read(keyRange protocol.KeyRange) error {
+	options := r.options
+	needsSort := options.SortField != protocol.FieldKey
+	r.hasValues = !options.CountOnly &&
+		(options.SortField == protocol.FieldValue || (keyRange.IsSingleKey() && !options.KeysOnly))
+	query := store.Query{AtIndex: r.atIndex, KeysOnly: !r.hasValues, Descending: options.Descending && !needsSort}
+	err := scanRange(r.source, keyRange, query, func(keyValue record.KeyValue) bool {
+		r.result.Count++
+		switch {
+		case options.CountOnly || !matchesFilters(&keyValue, options):
+		case needsSort:
+			r.addCandidate(keyValue)
+		case !r.addResult(keyValue) && options.SkipCount:
+			return false
+		}
+		return r.err == nil
+	})
+	r.sortCandidates()
+	for _, candidate := range r.candidates {
+		if r.err != nil || !r.addResult(candidate) {
+			break
+		}
+	}
+	return cmp.Or(err, r.err)
+}
+
+// addResult appends keyValue, or sets More and returns false if the result is full.
+func (r *rangeReader) addResult(keyValue record.KeyValue) bool {
+	limit, pageBytes := r.options.Limit, r.options.PageBytes
+	if (limit > 0 && uint64(len(r.result.KeyValues)) == limit) || (pageBytes > 0 && uint64(r.resultSize) >= pageBytes) {
+		r.result.More = true
+		return false
+	}
+	if r.options.KeysOnly {
+		keyValue.Value = nil
+	} else if !r.hasValues {
+		keyValue, _, r.err = r.source.Get(keyValue.Key, store.Query{AtIndex: r.atIndex})
+	}
+	r.result.KeyValues = append(r.result.KeyValues, keyValue)
+	if r.resultSize += getSize(&keyValue); r.resultSize > r.maxBytes {
+		r.err = newResultSizeError()
+	}
+	return true
+}
+
+// addCandidate keeps memory proportional to the limit, not to the range.
+func (r *rangeReader) addCandidate(keyValue record.KeyValue) {
+	r.candidates = append(r.candidates, keyValue)
+	r.bufferSize += getSize(&keyValue)
+	if limit := r.options.Limit; limit > 0 && uint64(len(r.candidates))/2 > limit {
+		r.sortCandidates()
+		r.candidates, r.bufferSize = r.candidates[:limit+1], 0 // one extra shows that there are more
+		for index := range r.candidates {
+			r.bufferSize += getSize(&r.candidates[index])
+		}
+	}
+	if r.bufferSize > 2*protocol.MaxResponseBytes {
+		r.err = newResultSizeError()
+	}
+}
+
+func (r *rangeReader) sortCandidates() {
+	field := r.options.SortField
+	slices.SortStableFunc(r.candidates, func(a, b record.KeyValue) int {
+		if r.options.Descending {
+			a, b = b, a
+		}
+		if field == protocol.FieldValue {
+			return bytes.Compare(a.Value, b.Value)
+		}
+		return cmp.Compare(getNumber(&a, field), getNumber(&b, field))
+	})
+}
+
+func newResultSizeError() error {
+	return protocol.Errorf(protocol.CodeTooLarge,
+		"result is above the limit of %d bytes for a read or %d bytes for a write; read the range in pages",
+		protocol.MaxResponseBytes, maxOutcomeBytes)
+}
+
+func matchesFilters(keyValue *record.KeyValue, options *protocol.RangeOptions) bool {
+	isBetween := func(value, low, high uint64) bool { return value >= low && (high == 0 || value <= high) }
+	return isBetween(keyValue.ModIndex, options.MinModIndex, options.MaxModIndex) &&
+		isBetween(keyValue.CreateIndex, options.MinCreateIndex, options.MaxCreateIndex)
+}
+
+func getNumber(keyValue *record.KeyValue, field protocol.Field) int64 {
+	switch field {
+	case protocol.FieldVersion:
+		return int64(keyValue.Version)
+	case protocol.FieldCreateIndex:
+		return int64(keyValue.CreateIndex)
+	case protocol.FieldModIndex:
+		return int64(keyValue.ModIndex)
+	default:
+		return keyValue.Lease
+	}
+}

@@ -1,0 +1,201 @@
+package kv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/wire"
+)
+
+const (
+	sessionIdleTimeout = 10 * time.Minute
+	// sessionSlack is added to each deadline, so that a busy session rewrites it rarely.
+	sessionSlack       = time.Minute
+	maxSessions        = 100_000
+	maxSessionOutcomes = 1 << 18
+	maxSessionBytes    = 256 << 20
+)
+
+// session caches one session's system keys. All its outcomes in one batch share
+// one key, so a busy client adds two changes per batch and none per write.
+type session struct {
+	id           uint64
+	owner        identity.Key
+	deadline     time.Duration
+	firstPending uint64
+	outcomes     map[uint64][]byte // by sequence
+	outcomeBytes int
+	groups       []outcomeGroup // logged, oldest first
+	unlogged     []uint64       // sequences evaluated in the current batch
+}
+
+// outcomeGroup is one 'o' key.
+type outcomeGroup struct {
+	number       uint64
+	sequences    []uint64
+	lastSequence uint64
+}
+
+func makeSessionKey(id uint64) []byte { return makeSystemKey(tagSession, id, nil) }
+
+func makeOutcomesKey(id, number uint64) []byte {
+	return makeSystemKey(tagOutcomes, id, binary.BigEndian.AppendUint64(nil, number))
+}
+
+// openSession picks the ID itself, so a delayed duplicate of this request cannot
+// revive an expired session.
+func (e *Evaluator) openSession(access *Access) (uint64, error) {
+	if err := e.incrementCount(tagSession, maxSessions, "client sessions"); err != nil {
+		return 0, err
+	}
+	opened := &session{id: rand.Uint64() | 1<<63, owner: access.Sender.Key}
+	e.extendSession(opened)
+	return opened.id, nil
+}
+
+func (e *Evaluator) extendSession(s *session) {
+	s.deadline = e.now + sessionIdleTimeout + sessionSlack
+	e.putSystem(makeSessionKey(s.id), wire.AppendUint(append([]byte(nil), s.owner[:]...), uint64(s.deadline)))
+	e.scheduleExpiry(makeSessionKey(s.id), s.deadline)
+}
+
+// loadSession returns a session of access. A nil access is the leader itself.
+func (e *Evaluator) loadSession(id uint64, access *Access) (*session, error) {
+	loaded := e.sessions[id]
+	if loaded == nil {
+		loaded = &session{id: id, outcomes: map[uint64][]byte{}}
+		found, err := e.readSession(loaded)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, protocol.Errorf(protocol.CodeRequestIDExpired, "session %x has expired, so its requests cannot be checked against earlier attempts", id)
+		}
+		e.sessions[id] = loaded
+	}
+	if access != nil && loaded.owner != access.Sender.Key {
+		return nil, protocol.Errorf(protocol.CodePermissionDenied, "session %x belongs to another key", id)
+	}
+	return loaded, nil
+}
+
+func (e *Evaluator) readSession(s *session) (bool, error) {
+	found, err := readSystemValue(e.overlay, makeSessionKey(s.id), func(decoder *wire.Decoder) {
+		decoder.ReadFixed(s.owner[:])
+		s.deadline = time.Duration(decoder.ReadUint())
+	})
+	if !found || err != nil {
+		return false, err
+	}
+	var decodeErr error
+	err = scanSystemPrefix(e.overlay, makeSystemKey(tagOutcomes, s.id, nil), systemQuery, func(keyValue record.KeyValue) bool {
+		group := outcomeGroup{number: binary.BigEndian.Uint64(keyValue.Key[taggedKeyBytes:])}
+		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) {
+			s.firstPending = decoder.ReadUint()
+			for decoder.Len() > 0 {
+				sequence, outcome := decoder.ReadUint(), decoder.ReadBytes()
+				s.outcomes[sequence] = outcome
+				s.outcomeBytes += len(outcome)
+				group.sequences, group.lastSequence = append(group.sequences, sequence), max(group.lastSequence, sequence)
+			}
+		})
+		s.groups = append(s.groups, group)
+		return decodeErr == nil
+	})
+	return true, cmp.Or(err, decodeErr)
+}
+
+func (e *Evaluator) closeSession(id uint64, access *Access) error {
+	closed, err := e.loadSession(id, access)
+	if err != nil {
+		return err
+	}
+	if err := e.decrementCount(tagSession); err != nil {
+		return err
+	}
+	for _, group := range closed.groups {
+		e.deleteSystem(makeOutcomesKey(id, group.number))
+	}
+	e.deleteSystem(makeSessionKey(id))
+	e.cancelExpiry(makeSessionKey(id), closed.deadline)
+	closed.unlogged = nil
+	delete(e.sessions, id)
+	return nil
+}
+
+func (e *Evaluator) evaluateInSession(write *Write) (*protocol.Response, error) {
+	id := write.Request.ID
+	current, err := e.loadSession(id.Session, &write.Access)
+	if err != nil {
+		return nil, err
+	}
+	if id.Sequence < current.firstPending {
+		return nil, protocol.Errorf(protocol.CodeRequestIDExpired,
+			"sequence %d of session %x is below %d, the first that the client declared pending", id.Sequence, id.Session, current.firstPending)
+	}
+	if outcome, ok := current.outcomes[id.Sequence]; ok {
+		return decodeOutcome(outcome)
+	}
+	// The first pending request is always admitted: completing it frees the rest.
+	firstPending := max(current.firstPending, id.FirstPending)
+	if id.Sequence > firstPending && (id.Sequence-firstPending >= maxSessionOutcomes || current.outcomeBytes >= maxSessionBytes) {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "session %x has too many outcomes above its pending sequence %d", id.Session, firstPending)
+	}
+	response, err := e.execute(write)
+	if !isFinal(err) {
+		return nil, err
+	}
+	if len(current.unlogged) == 0 {
+		e.dirtySessions = append(e.dirtySessions, current)
+	}
+	outcome := appendOutcome(make([]byte, 0, 32), response, err)
+	current.firstPending = firstPending
+	current.outcomes[id.Sequence] = outcome
+	current.outcomeBytes += len(outcome)
+	current.unlogged = append(current.unlogged, id.Sequence)
+	e.size += len(outcome)
+	return response, err
+}
+
+// flushSessions logs the outcomes of the current batch and deletes those that no client can ask for.
+func (e *Evaluator) flushSessions() {
+	for _, current := range e.dirtySessions {
+		if len(current.unlogged) == 0 { // closed within this batch
+			continue
+		}
+		group := outcomeGroup{sequences: current.unlogged}
+		if count := len(current.groups); count > 0 {
+			group.number = current.groups[count-1].number + 1
+		}
+		value := wire.AppendUint(make([]byte, 0, 16+24*len(group.sequences)), current.firstPending)
+		for _, sequence := range group.sequences {
+			value = wire.AppendBytes(wire.AppendUint(value, sequence), current.outcomes[sequence])
+			group.lastSequence = max(group.lastSequence, sequence)
+		}
+		e.putSystem(makeOutcomesKey(current.id, group.number), value)
+		e.deleteCompletedGroups(current)
+		current.groups, current.unlogged = append(current.groups, group), make([]uint64, 0, len(group.sequences))
+		if current.deadline < e.now+sessionIdleTimeout {
+			e.cancelExpiry(makeSessionKey(current.id), current.deadline)
+			e.extendSession(current)
+		}
+	}
+	clear(e.dirtySessions)
+	e.dirtySessions = e.dirtySessions[:0]
+}
+
+func (e *Evaluator) deleteCompletedGroups(s *session) {
+	for len(s.groups) > 0 && s.groups[0].lastSequence < s.firstPending {
+		for _, sequence := range s.groups[0].sequences {
+			s.outcomeBytes -= len(s.outcomes[sequence])
+			delete(s.outcomes, sequence)
+		}
+		e.deleteSystem(makeOutcomesKey(s.id, s.groups[0].number))
+		s.groups = s.groups[1:]
+	}
+}

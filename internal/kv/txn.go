@@ -1,0 +1,225 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store"
+)
+
+var defaultRangeOptions protocol.RangeOptions
+
+// txnExecution runs one transaction, for a read or for a write.
+type txnExecution struct {
+	source view
+	// readIndex pins the reads of a read-only transaction. It is 0 for a write,
+	// which reads the overlay.
+	readIndex uint64
+	// baseIndex is the log index before the transaction, and logIndex the one reached.
+	baseIndex, logIndex uint64
+	remainingBytes      int
+
+	evaluator *Evaluator // nil for a read-only transaction
+	access    *Access
+}
+
+// ReadTxn executes a transaction that has no write at the current log index.
+func ReadTxn(state State, txn *protocol.Txn) (*protocol.Response, error) {
+	index := state.Position().LogIndex
+	execution := txnExecution{
+		source: state, readIndex: index, baseIndex: index, logIndex: index, remainingBytes: protocol.MaxResponseBytes,
+	}
+	return execution.run(txn)
+}
+
+func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
+	result, err := t.selectBranches(txn)
+	if err == nil {
+		err = t.executeBranch(txn, result)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &protocol.Response{LogIndex: t.logIndex, Txn: result}, nil
+}
+
+func getBranch(txn *protocol.Txn, succeeded bool) []protocol.Operation {
+	if succeeded {
+		return txn.Then
+	}
+	return txn.Else
+}
+
+// selectBranches evaluates every compare, nested ones included, before any
+// operation runs, as etcd does.
+func (t *txnExecution) selectBranches(txn *protocol.Txn) (*protocol.TxnResult, error) {
+	result := &protocol.TxnResult{Succeeded: true}
+	var err error
+	for index := 0; index < len(txn.Compares) && result.Succeeded; index++ {
+		if result.Succeeded, err = t.evaluateCompare(&txn.Compares[index]); err != nil {
+			return nil, err
+		}
+	}
+	branch := getBranch(txn, result.Succeeded)
+	result.Results = make([]protocol.OperationResult, len(branch))
+	for index := range branch {
+		if branch[index].Kind == protocol.OperationTxn {
+			if result.Results[index].Txn, err = t.selectBranches(branch[index].Txn); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return result, nil
+}
+
+func (t *txnExecution) evaluateCompare(compare *protocol.Compare) (bool, error) {
+	comparesValue := compare.Field == protocol.FieldValue
+	isEmpty, holds := true, true
+	err := scanRange(t.source, compare.KeyRange, store.Query{AtIndex: t.readIndex, KeysOnly: !comparesValue},
+		func(keyValue record.KeyValue) bool {
+			isEmpty, holds = false, satisfiesCompare(&keyValue, compare)
+			return holds
+		})
+	if isEmpty {
+		holds = !comparesValue && satisfiesCompare(&record.KeyValue{}, compare)
+	}
+	return holds, err
+}
+
+func satisfiesCompare(keyValue *record.KeyValue, compare *protocol.Compare) bool {
+	order := cmp.Compare(getNumber(keyValue, compare.Field), compare.Number)
+	if compare.Field == protocol.FieldValue {
+		order = bytes.Compare(keyValue.Value, compare.Value)
+	}
+	switch compare.Relation {
+	case protocol.RelationEqual:
+		return order == 0
+	case protocol.RelationGreater:
+		return order > 0
+	case protocol.RelationLess:
+		return order < 0
+	default:
+		return order != 0
+	}
+}
+
+func (t *txnExecution) executeBranch(txn *protocol.Txn, txnResult *protocol.TxnResult) error {
+	branch := getBranch(txn, txnResult.Succeeded)
+	for index := range branch {
+		operation, result := &branch[index], &txnResult.Results[index]
+		var err error
+		switch operation.Kind {
+		case protocol.OperationRange:
+			err = t.executeRange(operation, result)
+		case protocol.OperationPut:
+			err = t.executePut(operation, result)
+		case protocol.OperationDelete:
+			err = t.executeDelete(operation, result)
+		case protocol.OperationAppend:
+			t.addChange(record.KindEvent, record.KeyValue{Key: operation.Key, Value: operation.Value})
+		case protocol.OperationTxn:
+			err = t.executeBranch(operation.Txn, result.Txn)
+		}
+		if err != nil {
+			return err
+		}
+		result.LogIndex = t.logIndex
+	}
+	return nil
+}
+
+func (t *txnExecution) executeRange(operation *protocol.Operation, result *protocol.OperationResult) error {
+	options := cmp.Or(operation.Range, &defaultRangeOptions)
+	if options.AtIndex != 0 {
+		if err := t.checkPastIndex(options.AtIndex); err != nil {
+			return err
+		}
+	}
+	reader := rangeReader{source: t.source, options: options, atIndex: cmp.Or(options.AtIndex, t.readIndex), maxBytes: t.remainingBytes}
+	err := reader.read(operation.KeyRange)
+	*result = reader.result
+	t.remainingBytes -= reader.resultSize
+	return err
+}
+
+func (t *txnExecution) checkPastIndex(index uint64) error {
+	if index > t.baseIndex {
+		return newFutureIndexError(index, t.baseIndex)
+	}
+	if t.evaluator != nil && index > t.evaluator.state.Position().LogIndex {
+		return protocol.Errorf(protocol.CodeOverloaded, "log index %d is not applied yet", index)
+	}
+	return checkNotCompacted(t.source, index)
+}
+
+func (t *txnExecution) addChange(kind record.Kind, keyValue record.KeyValue) {
+	t.logIndex = t.baseIndex + 1
+	keyValue.ModIndex = t.logIndex
+	t.evaluator.addChange(kind, keyValue)
+}
+
+func (t *txnExecution) addPrevious(result *protocol.OperationResult, previous record.KeyValue) error {
+	result.KeyValues = append(result.KeyValues, previous)
+	if t.remainingBytes -= getSize(&previous); t.remainingBytes < 0 {
+		return newResultSizeError()
+	}
+	return nil
+}
+
+func (t *txnExecution) executePut(operation *protocol.Operation, result *protocol.OperationResult) error {
+	previous, exists, err := t.source.Get(operation.Key, store.Query{KeysOnly: !operation.PreviousValue && !operation.KeepValue})
+	if err != nil {
+		return err
+	}
+	next := record.KeyValue{Key: operation.Key, Value: operation.Value, CreateIndex: t.baseIndex + 1, Version: 1, Lease: operation.Lease}
+	if exists {
+		next.CreateIndex, next.Version = previous.CreateIndex, previous.Version+1
+	} else if operation.KeepValue || operation.KeepLease {
+		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
+	}
+	if operation.KeepValue {
+		next.Value = previous.Value
+	}
+	if operation.KeepLease {
+		next.Lease = previous.Lease
+	}
+	if err := t.evaluator.moveAttachment(operation.Key, previous.Lease, next.Lease, t.access); err != nil {
+		return err
+	}
+	t.addChange(record.KindPut, next)
+	if exists && operation.PreviousValue {
+		err = t.addPrevious(result, previous)
+	}
+	return cmp.Or(err, t.evaluator.checkEffectSize(0))
+}
+
+func (t *txnExecution) executeDelete(operation *protocol.Operation, result *protocol.OperationResult) error {
+	var deleted []record.KeyValue
+	var limitErr error
+	effectBytes := 0
+	err := scanRange(t.source, operation.KeyRange, store.Query{KeysOnly: !operation.PreviousValue}, func(keyValue record.KeyValue) bool {
+		deleted = append(deleted, keyValue)
+		effectBytes += len(keyValue.Key) + keyValueOverhead
+		if limitErr = t.evaluator.checkEffectSize(effectBytes); limitErr == nil && operation.PreviousValue {
+			limitErr = t.addPrevious(result, keyValue)
+		}
+		return limitErr == nil
+	})
+	if err = cmp.Or(err, limitErr); err != nil {
+		return err
+	}
+	for _, keyValue := range deleted {
+		if err := t.evaluator.moveAttachment(keyValue.Key, keyValue.Lease, 0, t.access); err != nil {
+			return err
+		}
+		t.addChange(record.KindDelete, record.KeyValue{Key: keyValue.Key})
+	}
+	result.Count = uint64(len(deleted))
+	return t.evaluator.checkEffectSize(0)
+}
+
+func newFutureIndexError(requested, current uint64) error {
+	return protocol.Errorf(protocol.CodeFutureIndex, "log index %d is above the current index %d", requested, current)
+}
