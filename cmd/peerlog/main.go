@@ -31,6 +31,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 		SilenceUsage:  true,
 	}
 	// Cluster commands.
+	root.AddCommand(newDevCommand())
 
 	// Client commands.
 	return root
