@@ -1,0 +1,209 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	fullDiskRetryDelay  = 5 * time.Second
+	// holdTimeout is how long the log stays held after an export ends, and after
+	// a restart, which forgets every hold.
+	holdTimeout = 2 * time.Minute
+	// maxFreeReserveBytes caps the tenth of the disk that retention leaves free.
+	maxFreeReserveBytes = 32 << 30
+)
+
+type maintenanceState struct {
+	mutex     sync.Mutex // guards the fields below; never held across I/O
+	interrupt context.CancelFunc
+	garbage   []datafile.File
+	holds     []expiringHold
+}
+
+type expiringHold struct {
+	hold     *wal.Hold
+	deadline time.Time
+}
+
+func (s *Store) startMaintenance() {
+	if s.log.Size() > s.retentionBytes { // it was held before the restart
+		baseIndex, _ := s.log.Base()
+		s.releaseLater(s.log.Hold(baseIndex))
+	}
+	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(func() {
+		for delay := maintenanceInterval; sleep(s.lifetime, delay) == nil; {
+			delay = maintenanceInterval
+			if err := s.Maintain(s.lifetime); errors.Is(err, syscall.ENOSPC) {
+				s.logger.Error("the disk is full; retrying the checkpoint later", "error", err)
+				delay = fullDiskRetryDelay
+			}
+		}
+	})
+}
+
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
+}
+
+// Maintain runs one round of checkpointing, cleaning and retention, which also
+// run in the background. An error is fatal unless ctx ended or the disk is full.
+func (s *Store) Maintain(ctx context.Context) error {
+	s.discardObsoleteStaged()
+	s.releaseHolds(false)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	s.maintenance.interrupt = cancel
+	s.maintenance.mutex.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	// Freeing space comes first as well, because the checkpoint may need it.
+	err := s.freeSpace(ctx)
+	if err == nil {
+		files := s.engine.ListFiles()
+		err = s.engine.Maintain(ctx, s.getReleaseTarget())
+		s.discardFiles(datafile.SubtractFiles(files, s.engine.ListFiles()))
+	}
+	if err == nil {
+		err = s.freeSpace(ctx)
+	}
+	if err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, syscall.ENOSPC) {
+		return err
+	}
+	return s.fail(fmt.Errorf("maintain store: %w", err))
+}
+
+// interruptMaintenance asks a round in progress to return early.
+func (s *Store) interruptMaintenance() {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	if s.maintenance.interrupt != nil {
+		s.maintenance.interrupt()
+	}
+}
+
+func (s *Store) discardObsoleteStaged() {
+	if !s.importMutex.TryLock() {
+		return
+	}
+	defer s.importMutex.Unlock()
+	if !s.isImporting && s.checkOpen() == nil && s.isStagedObsolete() {
+		_ = s.discardStaged() // an error is latched
+	}
+}
+
+// discardFiles schedules the removal of files that no manifest lists.
+func (s *Store) discardFiles(files []datafile.File) {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	s.maintenance.garbage = append(s.maintenance.garbage, files...)
+}
+
+// releaseLater releases hold after holdTimeout.
+func (s *Store) releaseLater(hold *wal.Hold) {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	s.maintenance.holds = append(s.maintenance.holds, expiringHold{hold, time.Now().Add(holdTimeout)})
+}
+
+// releaseHolds releases the holds of releaseLater that have expired, or all of them.
+func (s *Store) releaseHolds(releaseAll bool) {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	s.maintenance.holds = slices.DeleteFunc(s.maintenance.holds, func(entry expiringHold) bool {
+		isExpired := releaseAll || time.Now().After(entry.deadline)
+		if isExpired {
+			entry.hold.Release()
+		}
+		return isExpired
+	})
+}
+
+// freeSpace removes garbage files, and the log segments that are both beyond
+// retention and released by the engine.
+func (s *Store) freeSpace(ctx context.Context) error {
+	s.maintenance.mutex.Lock()
+	garbage := s.maintenance.garbage
+	s.maintenance.garbage = nil
+	s.maintenance.mutex.Unlock()
+	for index, file := range garbage {
+		if err := errors.Join(ctx.Err(), s.directory.Remove(ctx, file)); err != nil {
+			s.discardFiles(garbage[index:])
+			return err
+		}
+	}
+	limit, heldLimit := s.getRetentionLimits()
+	if s.log.Size() <= limit {
+		return nil
+	}
+	segments := s.log.Segments()
+	through := findCut(segments, limit)
+	if heldIndex, isHeld := s.log.GetOldestHold(); isHeld && heldIndex < through {
+		// A snapshot's log tail can approach the size of the state on a slow link.
+		allowance := max(s.retentionBytes, 2*s.EstimateSnapshotBytes(0, s.Filter()))
+		through = max(heldIndex, findCut(segments, min(heldLimit, limit+allowance)))
+	}
+	if through = min(through, s.engine.GetStatistics().ReleasedIndex); through < segments[0].LastIndex {
+		return nil
+	}
+	return s.log.Compact(through)
+}
+
+// getReleaseTarget returns the Raft index through which the engine must release
+// the log, or 0. Each release costs a checkpoint, so it covers more than is due.
+func (s *Store) getReleaseTarget() uint64 {
+	limit, _ := s.getRetentionLimits()
+	if s.log.Size() <= limit {
+		return 0
+	}
+	segments, statistics := s.log.Segments(), s.engine.GetStatistics()
+	if findCut(segments, limit) <= statistics.ReleasedIndex {
+		return 0
+	}
+	const stepBytesPerKey = 512 // about 8 times the size of a key in a checkpoint
+	step := min(max(statistics.KeyCount*stepBytesPerKey, limit/8), limit/2)
+	return min(findCut(segments, limit-step), s.Position().RaftIndex)
+}
+
+// getRetentionLimits returns the log's size limit, and the most that free space
+// allows it to reach while it is held.
+func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
+	usage, err := s.directory.FS.GetDiskUsage(s.directory.Path)
+	if err != nil { // not every file system reports its usage
+		return s.retentionBytes, 1 << 62
+	}
+	usable, reserve := s.log.Size()+int64(usage.AvailBytes), min(int64(usage.TotalBytes/10), maxFreeReserveBytes)
+	// On a disk that others have filled, the log still gets a share of the rest.
+	return min(s.retentionBytes, max(usable-reserve, usable/4)), max(usable-reserve/2, usable/2)
+}
+
+// findCut returns the last index of the oldest segments that must go for the
+// rest to fit in limit bytes, or 0. The newest segment always stays.
+func findCut(segments []wal.Segment, limit int64) uint64 {
+	var size int64
+	for index, segment := range slices.Backward(segments) {
+		if size += segment.Bytes; size > limit && index < len(segments)-1 {
+			return segment.LastIndex
+		}
+	}
+	return 0
+}

@@ -1,0 +1,58 @@
+package storetest
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/engine"
+)
+
+// RunSeededOperations runs random writes, reads, retention, crashes and snapshots
+// on one replica per engine, and compares each with the model and with the
+// others. A nil engine is the default one.
+func RunSeededOperations(t *testing.T, seedCount uint64, engines ...func(engine.Options) (engine.Engine, error)) {
+	for seed := range seedCount {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			model := NewModel(seed, []int{30, 300, 3000}[seed%3], 400)
+			var replicas []*Replica
+			for _, openEngine := range engines {
+				replicas = append(replicas, NewReplica(t, store.Options{OpenEngine: openEngine, RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2)}))
+			}
+			for range 40 {
+				runStep(t, model, replicas)
+			}
+		})
+	}
+}
+
+func runStep(t *testing.T, model *Model, replicas []*Replica) {
+	random := model.Random
+	model.Generate(random.IntN(30))
+	offset := random.IntN(len(replicas))
+	subject, source := replicas[offset], replicas[(offset+1)%len(replicas)]
+	source.CatchUp(t, model)
+	switch random.IntN(10) {
+	case 0:
+		subject.InstallFrom(t, source, FullFilter, nil)
+	case 1:
+		subject.Reopen(t, subject.Options.FS.(*vfs.MemFS).CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50, RNG: random}))
+	case 2, 3, 4:
+		require.NoError(t, subject.Maintain(t.Context()))
+	}
+	for _, replica := range replicas {
+		replica.CatchUp(t, model)
+		replica.CheckRandomReads(t, model, 20)
+	}
+	subject.CheckState(t, model)
+	expected, err := source.ComputeHash(t.Context(), 0, membership.AllPrefixes)
+	require.NoError(t, err)
+	actual, err := subject.ComputeHash(t.Context(), 0, membership.AllPrefixes)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}
