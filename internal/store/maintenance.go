@@ -191,7 +191,8 @@ func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
 	if err != nil { // not every file system reports its usage
 		return s.retentionBytes, 1 << 62
 	}
-	usable, reserve := s.log.Size()+int64(usage.AvailBytes), min(int64(usage.TotalBytes/10), maxFreeReserveBytes)
+	usable := s.log.Size() + s.log.GetObsoleteBytes() + int64(usage.AvailBytes)
+	reserve := min(int64(usage.TotalBytes/10), maxFreeReserveBytes)
 	// On a disk that others have filled, the log still gets a share of the rest.
 	return min(s.retentionBytes, max(usable-reserve, usable/4)), max(usable-reserve/2, usable/2)
 }

@@ -1,0 +1,120 @@
+package indexstore
+
+import (
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/store/engine"
+	"github.com/delvane/peerlog/internal/wire"
+)
+
+const (
+	manifestName = "CHECKPOINT"
+
+	// Replay costs about 1 µs per change, 1 µs per KiB and entryReplayCost per
+	// entry. A checkpoint is due when that exceeds minReplayCost plus a share of the
+	// key count, so both the restart time and the cost per write stay bounded.
+	entryReplayCost   = 2
+	minReplayCost     = 500_000
+	keysPerReplayCost = 4
+
+	// stepSize is the number of keys handled under one acquisition of the lock.
+	stepSize = 512
+)
+
+// checkpoint is the manifest:
+//
+//	state | replay through | released index | key files | value files
+//
+// The key files are a scan of the index that began at State and ran while
+// entries were applied, so they are consistent only after the log is replayed
+// from State through replayThrough. No location in them is at or below releasedIndex.
+type checkpoint struct {
+	engine.Snapshot
+	replayThrough, releasedIndex uint64
+}
+
+func (c *checkpoint) encode() []byte {
+	buffer := wire.AppendUint(wire.AppendUint(c.State.Append(nil), c.replayThrough), c.releasedIndex)
+	return datafile.AppendFiles(datafile.AppendFiles(buffer, c.KeyFiles), c.ValueFiles)
+}
+
+func (c *checkpoint) read(decoder *wire.Decoder) {
+	c.State, c.replayThrough, c.releasedIndex = engine.ReadState(decoder), decoder.ReadUint(), decoder.ReadUint()
+	c.KeyFiles, c.ValueFiles = datafile.ReadFiles(decoder), datafile.ReadFiles(decoder)
+}
+
+// Maintain is the only writer of checkpoint and valueFiles besides Install, so it reads them without the lock.
+func (e *indexEngine) Maintain(ctx context.Context, releaseThrough uint64) error {
+	e.mutex.RLock()
+	isDue := e.replayCost > minReplayCost+e.index.GetStatistics().KeyCount/keysPerReplayCost
+	e.mutex.RUnlock()
+	if !isDue && releaseThrough <= e.checkpoint.releasedIndex {
+		return nil
+	}
+	emptiedFiles, err := e.clean(ctx, releaseThrough)
+	if err != nil {
+		return fmt.Errorf("copy live values: %w", err)
+	}
+	next := checkpoint{releasedIndex: max(releaseThrough, e.checkpoint.releasedIndex)}
+	next.ValueFiles = datafile.SubtractFiles(e.valueFiles, emptiedFiles)
+	e.mutex.RLock()
+	next.State = e.state
+	coveredCost := e.replayCost
+	e.mutex.RUnlock()
+	if next.KeyFiles, err = e.writeKeyFiles(ctx); err != nil {
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	e.mutex.RLock()
+	next.replayThrough = e.state.RaftIndex
+	e.mutex.RUnlock()
+	if err := e.Directory.WriteManifest(manifestName, next.encode()); err != nil {
+		// Either manifest may survive, so no file can be removed. %v hides a full
+		// disk from the store, which makes this error fatal.
+		return fmt.Errorf("commit checkpoint: %v", err) //nolint:errorlint // see above
+	}
+	e.valuesMutex.Lock()
+	defer e.valuesMutex.Unlock()
+	e.values.Drop(emptiedFiles)
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.checkpoint, e.valueFiles = next, next.ValueFiles
+	e.replayCost -= coveredCost
+	e.checkpointCount++
+	return nil
+}
+
+// writeKeyFiles writes the current version of every key in order. It leaves no file after an error.
+func (e *indexEngine) writeKeyFiles(ctx context.Context) (files []datafile.File, err error) {
+	writer := e.Directory.NewWriter()
+	defer func() {
+		if err != nil {
+			writer.Abort()
+			for _, file := range files {
+				_ = e.Directory.Remove(ctx, file) // otherwise removed at the next start
+			}
+		}
+	}()
+	for _, space := range []engine.Space{engine.SpaceUser, engine.SpaceSystem} {
+		request := engine.PageRequest{Query: engine.Query{Space: space, KeysOnly: true}, MaxItems: stepSize, MaxBytes: 1 << 20}
+		for hasMore := true; hasMore; {
+			page, err := e.ReadPage(request)
+			if err == nil {
+				err = writer.WriteKeys(page.Items)
+			}
+			if err == nil && writer.IsFull() {
+				files, err = writer.Finish(files)
+			}
+			if err == nil {
+				err = ctx.Err()
+			}
+			if err != nil {
+				return files, err
+			}
+			request.Start, hasMore = append(slices.Clip(page.LastKey), 0), page.LastKey != nil
+		}
+	}
+	return writer.Finish(files)
+}

@@ -1,0 +1,170 @@
+package indexstore
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/store/engine"
+	"github.com/delvane/peerlog/internal/store/keyindex"
+)
+
+const (
+	// maxRewriteBytes bounds the live bytes taken from value files in one round,
+	// and so its temporary disk space and the delay of its checkpoint.
+	maxRewriteBytes = 2 << 30
+	// Files below smallFileBytes are merged once there are more than maxSmallFiles.
+	smallFileBytes = 4 << 20
+	maxSmallFiles  = 16
+	// References are sorted by location in groups, so that most blocks are read once.
+	maxGroupSize = 1 << 20
+	maxCopyBytes = 1 << 20
+)
+
+// clean copies the live values out of the log through releaseThrough and out of
+// the value files that it returns. Afterwards the index refers to neither.
+func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]datafile.File, error) {
+	// History ends with the log's retention; otherwise it could keep unbounded bytes on disk.
+	for hasMore := true; hasMore; {
+		e.mutex.Lock()
+		hasMore = e.index.TrimHistory(stepSize, func(_ int, _, raftIndex uint64) bool { return raftIndex <= releaseThrough })
+		e.mutex.Unlock()
+	}
+	victims := e.selectVictims()
+	if len(victims) == 0 && releaseThrough <= e.checkpoint.releasedIndex {
+		return nil, nil
+	}
+	isVictim := map[datafile.Source]bool{}
+	for _, file := range victims {
+		isVictim[datafile.NewFileSource(file.Number)] = true
+	}
+	var group []keyindex.Reference
+	collect := func(reference keyindex.Reference) {
+		if source := reference.Location.Source; (source.IsFile() && isVictim[source]) || (!source.IsFile() && source.Number() <= releaseThrough) {
+			group = append(group, reference)
+		}
+	}
+	for _, area := range keyindex.Areas {
+		for walk, hasMore := (keyindex.Walk{Area: area}), true; hasMore; {
+			if hasMore = e.stepWalk(&walk, collect); !hasMore || len(group) >= maxGroupSize {
+				if err := e.relocate(ctx, area, group); err != nil {
+					return nil, err
+				}
+				group = group[:0]
+			}
+		}
+	}
+	return victims, ctx.Err()
+}
+
+func (e *indexEngine) stepWalk(walk *keyindex.Walk, visit func(keyindex.Reference)) (hasMore bool) {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return walk.Step(e.index, 4*stepSize, visit)
+}
+
+// selectVictims returns the value files that are less than half live, emptiest
+// first. Counting here keeps the accounting out of Apply.
+func (e *indexEngine) selectVictims() (victims []datafile.File) {
+	if len(e.valueFiles) == 0 {
+		return nil
+	}
+	liveBytes := map[uint64]int64{}
+	for _, area := range keyindex.Areas {
+		walk := keyindex.Walk{Area: area}
+		for hasMore := true; hasMore; {
+			hasMore = e.stepWalk(&walk, func(reference keyindex.Reference) {
+				if location := reference.Location; location.Source.IsFile() {
+					liveBytes[location.Source.Number()] += int64(location.Length)
+				}
+			})
+		}
+	}
+	getLiveShare := func(file datafile.File) float64 { return float64(liveBytes[file.Number]) / float64(file.ValueBytes) }
+	files := slices.SortedFunc(slices.Values(e.valueFiles), func(a, b datafile.File) int { return cmp.Compare(getLiveShare(a), getLiveShare(b)) })
+	smallCount := 0
+	for _, file := range files {
+		if file.Bytes < smallFileBytes {
+			smallCount++
+		}
+	}
+	var rewriteBytes int64
+	for _, file := range files {
+		if rewriteBytes < maxRewriteBytes && (getLiveShare(file) < 0.5 || (file.Bytes < smallFileBytes && smallCount > maxSmallFiles)) {
+			victims, rewriteBytes = append(victims, file), rewriteBytes+liveBytes[file.Number]
+		}
+	}
+	return victims
+}
+
+// relocate copies the values of references to new value files, and updates the
+// index as each file becomes durable.
+func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, references []keyindex.Reference) error {
+	slices.SortFunc(references, func(a, b keyindex.Reference) int {
+		return cmp.Or(cmp.Compare(a.Location.Source, b.Location.Source), cmp.Compare(a.Location.BlockOffset, b.Location.BlockOffset))
+	})
+	writer := e.Directory.NewWriter()
+	defer writer.Abort()
+	var targets []datafile.Location
+	var blocks []byte
+	for len(references) > 0 {
+		copies, err := e.readValues(references[len(targets):])
+		if err == nil {
+			blocks = datafile.PackValues(blocks[:0], copies)
+			err = cmp.Or(writer.WriteValues(blocks, copies), ctx.Err())
+		}
+		if err != nil {
+			return err
+		}
+		for index := range copies {
+			targets = append(targets, copies[index].Location)
+		}
+		if len(targets) < len(references) && !writer.IsFull() {
+			continue
+		}
+		if err := e.addValueFile(writer); err != nil {
+			return err
+		}
+		for step := range slices.Chunk(targets, stepSize/2) {
+			e.mutex.Lock()
+			for index, target := range step {
+				e.index.Relocate(area, references[index], target)
+			}
+			e.mutex.Unlock()
+			references = references[len(step):]
+		}
+		targets = targets[:0]
+	}
+	return nil
+}
+
+// readValues reads the first values of references, about maxCopyBytes in all.
+func (e *indexEngine) readValues(references []keyindex.Reference) ([]datafile.Change, error) {
+	count := 0
+	for byteCount := 0; count < min(len(references), 4*stepSize) && byteCount < maxCopyBytes; count++ {
+		byteCount += int(references[count].Location.Length)
+	}
+	copies := make([]datafile.Change, count)
+	return copies, engine.RunInParallel(count, func(index int) (err error) {
+		copies[index].Value, err = e.values.Read(references[index].Location)
+		return err
+	})
+}
+
+func (e *indexEngine) addValueFile(writer *datafile.Writer) error {
+	files, err := writer.Finish(nil)
+	if err != nil {
+		return err
+	}
+	e.valuesMutex.Lock()
+	defer e.valuesMutex.Unlock()
+	if err := e.values.Add(files); err != nil {
+		return err
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	e.valueFiles = slices.Concat(e.valueFiles, files)
+	e.relocatedValueBytes += files[0].ValueBytes
+	return nil
+}

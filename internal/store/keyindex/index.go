@@ -1,0 +1,249 @@
+// Package keyindex is the in-memory index from keys to value locations, with a
+// window of history for the user space. It does no I/O.
+//
+// Keys and their metadata live in an arena without pointers. A hash table serves
+// point operations, and a B+tree, which updates do not touch, serves scans. Each
+// user change costs one entry in an undo queue; a deleted key stays as a
+// tombstone until that entry expires.
+//
+// The caller provides the locking: methods that say so modify the index, and the
+// others may run concurrently.
+package keyindex
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"runtime"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/store/engine"
+)
+
+// table is one key space.
+type table struct {
+	slots  arena
+	hashes hashTable
+	order  keyOrder
+}
+
+// Index holds both key spaces. Close frees its memory.
+type Index struct {
+	seed    maphash.Seed
+	tables  [2]table // by space
+	history history
+}
+
+// New returns an empty index.
+func New() *Index {
+	x := &Index{seed: maphash.MakeSeed()}
+	for space := range x.tables {
+		x.tables[space].order.initialize(&x.tables[space].slots)
+	}
+	return x
+}
+
+// Close frees the memory. The index must not be used afterwards.
+func (x *Index) Close() {
+	for space := range x.tables {
+		x.tables[space].slots.close()
+		x.tables[space].hashes.close()
+	}
+	*x = Index{}
+}
+
+// Prefetch appends the hashes that Apply needs for changes, and loads the memory
+// that it will touch. These loads are independent, so their cache misses overlap.
+func (x *Index) Prefetch(hashes []uint64, changes []datafile.Change) []uint64 {
+	for index := range changes {
+		hashes = append(hashes, maphash.Bytes(x.seed, changes[index].Key))
+	}
+	var sum uint64
+	for index := range changes {
+		sum += x.getTable(&changes[index]).hashes.getFirstCell(hashes[index])
+	}
+	var ids [64]slotID
+	for offset := 0; offset < len(changes); offset += len(ids) {
+		group := changes[offset:min(offset+len(ids), len(changes))]
+		for index := range group {
+			ids[index] = x.getTable(&group[index]).hashes.find(nil, nil, hashes[offset+index])
+		}
+		for index := range group {
+			if ids[index] != 0 {
+				sum += x.getTable(&group[index]).slots.touch(ids[index])
+			}
+		}
+	}
+	runtime.KeepAlive(sum)
+	return hashes
+}
+
+func (x *Index) getTable(change *datafile.Change) *table {
+	return &x.tables[engine.GetSpace(change.Kind)]
+}
+
+// Apply modifies the index with puts and deletes, and the hashes from Prefetch.
+// raftIndex is their entry's index, or 0 to record no history, which is valid
+// only before the history starts.
+func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint64) error {
+	for index := range changes {
+		change, hash := &changes[index], hashes[index]
+		t, isPut := x.getTable(change), change.Kind == record.KindPut || change.Kind == record.KindSystemPut
+		id := t.hashes.find(&t.slots, change.Key, hash)
+		if id == 0 && isPut {
+			if len(change.Key) > engine.MaxKeyBytes {
+				return fmt.Errorf("key has %d bytes, above the limit of %d", len(change.Key), engine.MaxKeyBytes)
+			}
+			if !t.slots.hasRoom() {
+				return errors.New("the key index has reached its limit of 64 GiB")
+			}
+			id = t.slots.allocate(change.Key)
+			t.hashes.insert(id, hash)
+			t.order.insert(id, change.Key)
+		} else if id == 0 {
+			continue
+		}
+		s := t.slots.get(id)
+		if raftIndex != 0 && !change.Kind.IsSystem() {
+			x.history.record(id, s, change.ModIndex, raftIndex, !isPut)
+		} else if !isPut {
+			t.remove(id, hash)
+			continue
+		}
+		s.version, s.isLive = version{change.CreateIndex, change.ModIndex, change.Version, change.Lease, change.Location}, isPut
+	}
+	return nil
+}
+
+func (t *table) remove(id slotID, hash uint64) {
+	t.order.remove(t.slots.get(id).getKey())
+	t.hashes.remove(id, hash)
+	t.slots.free(id)
+}
+
+// StartHistory modifies the index so that its history starts at logIndex, the
+// current log index. No history may have been recorded.
+func (x *Index) StartHistory(logIndex uint64) { x.history.oldestIndex = logIndex }
+
+// TrimHistory modifies the index by expiring up to maxCount of the oldest
+// changes, for as long as canExpire agrees. It reports whether it hit maxCount.
+func (x *Index) TrimHistory(maxCount int, canExpire func(changeCount int, logIndex, raftIndex uint64) bool) (hasMore bool) {
+	h, t := &x.history, &x.tables[engine.SpaceUser]
+	for ; maxCount > 0 && h.count > 0; maxCount-- {
+		entry := h.get(h.first)
+		if !canExpire(int(h.count), entry.logIndex, entry.raftIndex) {
+			return false
+		}
+		if entry.isDelete {
+			if s := t.slots.get(entry.slot); s.undo == h.first {
+				t.remove(entry.slot, maphash.Bytes(x.seed, s.getKey()))
+			}
+		}
+		h.removeFirst()
+	}
+	return h.count > 0
+}
+
+// getReadIndex returns the log index to pass to findVersion.
+func (x *Index) getReadIndex(query engine.Query) (uint64, error) {
+	if query.AtIndex == 0 {
+		return math.MaxUint64, nil
+	}
+	if query.AtIndex < x.history.oldestIndex {
+		return 0, protocol.NewCompactedError(query.AtIndex, x.history.oldestIndex)
+	}
+	return query.AtIndex, nil
+}
+
+func (v *version) getKeyValue(key []byte) record.KeyValue {
+	return record.KeyValue{Key: key, CreateIndex: v.createIndex, ModIndex: v.modIndex, Version: v.number, Lease: v.lease}
+}
+
+// Get returns the metadata of key and the location of its value.
+func (x *Index) Get(key []byte, query engine.Query) (_ record.KeyValue, _ datafile.Location, isFound bool, err error) {
+	atIndex, err := x.getReadIndex(query)
+	t := &x.tables[query.Space]
+	if id := t.hashes.find(&t.slots, key, maphash.Bytes(x.seed, key)); id != 0 && err == nil {
+		if found := x.history.findVersion(t.slots.get(id), atIndex); found != nil {
+			return found.getKeyValue(key), found.location, true, nil
+		}
+	}
+	return record.KeyValue{}, datafile.Location{}, false, err
+}
+
+// ReadPage returns a page with copied keys and no values. Tombstones count
+// toward request.MaxItems, which bounds the time under the caller's lock.
+func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err error) {
+	atIndex, err := x.getReadIndex(request.Query)
+	if err != nil {
+		return page, err
+	}
+	t := &x.tables[request.Space]
+	ids, hasMore := t.order.collect(make([]slotID, 0, request.MaxItems), request.Start, request.End, request.Descending)
+	var sum uint64
+	for _, id := range ids {
+		sum += t.slots.touch(id)
+	}
+	runtime.KeepAlive(sum)
+	keyBytes := 0
+	for _, id := range ids {
+		keyBytes += int(t.slots.get(id).keyLength)
+	}
+	keys, byteCount := make([]byte, 0, min(keyBytes, request.MaxBytes)), 0
+	page.Items = make([]datafile.Change, 0, len(ids))
+	for index, id := range ids {
+		s := t.slots.get(id)
+		if found := x.history.findVersion(s, atIndex); found != nil {
+			start := len(keys)
+			keys = append(keys, s.getKey()...)
+			page.Items = append(page.Items, datafile.Change{
+				Change:   record.Change{Kind: request.Space.GetPutKind(), KeyValue: found.getKeyValue(keys[start:len(keys):len(keys)])},
+				Location: found.location,
+			})
+			if byteCount += int(s.keyLength); request.NeedsValue(found.modIndex) {
+				byteCount += int(found.location.Length)
+			}
+		}
+		if isLast := index == len(ids)-1; (isLast && hasMore) || (!isLast && byteCount >= request.MaxBytes) {
+			page.LastKey = bytes.Clone(s.getKey())
+			break
+		}
+	}
+	return page, nil
+}
+
+// EstimateBytes estimates, from a sample, the encoded size of the keys in
+// [start, end) and of their values with a ModIndex above omitThrough.
+func (x *Index) EstimateBytes(space engine.Space, start, end []byte, omitThrough uint64) int64 {
+	const metadataBytes = 16
+	var keyBytes, valueBytes, storedBytes, decodedBytes float64
+	t := &x.tables[space]
+	t.order.sample(start, end, func(id slotID, weight float64) {
+		s := t.slots.get(id)
+		if s.isLive {
+			keyBytes += weight * float64(int(s.keyLength)+metadataBytes)
+		}
+		if location := s.location; location.Length > 0 && (space == engine.SpaceSystem || s.modIndex > omitThrough) {
+			valueBytes += weight * float64(location.Length)
+			// On average a value is in the middle of its block, which gives the block's decoded size.
+			storedBytes += float64(location.BlockLength)
+			decodedBytes += 2*float64(location.Offset) + float64(location.Length)
+		}
+	})
+	return int64(keyBytes + valueBytes*min(storedBytes/max(decodedBytes, 1), 1))
+}
+
+// GetStatistics returns the fields that the index knows.
+func (x *Index) GetStatistics() engine.Statistics {
+	statistics := engine.Statistics{OldestIndex: x.history.oldestIndex, IndexBytes: x.history.getUsedBytes()}
+	for space := range x.tables {
+		t := &x.tables[space]
+		statistics.KeyCount += int64(t.hashes.count)
+		statistics.IndexBytes += t.slots.getUsedBytes() + t.hashes.getUsedBytes() + t.order.getUsedBytes()
+	}
+	return statistics
+}
