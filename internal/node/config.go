@@ -46,7 +46,7 @@ type Config struct {
 	// TrustDiskOffline lets a follower or leaf serve local reads after a reboot
 	// without reaching the cluster. It is off because a disk that was replaced by
 	// an old copy would make reads go backwards; turn it on for a truck that must
-	// start offline. See journal/recovery.md.
+	// start offline. See journal/feed-tree.md.
 	TrustDiskOffline bool       `toml:"trust_disk_offline,omitempty"`
 	LogLevel         slog.Level `toml:"log_level,omitempty"`
 

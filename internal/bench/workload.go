@@ -1,0 +1,76 @@
+package bench
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"strconv"
+)
+
+const (
+	// PartitionCount is the number of key prefixes, one for each leaf of a full fleet.
+	PartitionCount = 240
+	zipfExponent   = 1.1
+	// corpusBytes is large enough that the values of one batch rarely overlap.
+	corpusBytes = 16 << 20
+	// headerBytes holds a value's sequence number, so that a read identifies the write.
+	headerBytes = 16
+	// MinValueBytes and MaxValueBytes bound Options.ValueBytes.
+	MinValueBytes = headerBytes
+	MaxValueBytes = 1 << 20
+)
+
+// workload derives keys and values from numbers, so that verification stores neither.
+type workload struct {
+	prefix     string
+	runID      string
+	valueBytes int
+	corpus     []byte
+}
+
+func newWorkload(options *Options, random *rand.Rand) *workload {
+	w := &workload{prefix: options.Prefix, runID: fmt.Sprintf("bench-%08x-", rand.Uint32()), valueBytes: options.ValueBytes}
+	states := []string{"planned", "assigned", "loading", "en_route", "delayed", "delivered"}
+	for len(w.corpus) < corpusBytes+MaxValueBytes {
+		if options.Incompressible {
+			w.corpus = append(w.corpus, byte(random.Uint32()))
+			continue
+		}
+		w.corpus = fmt.Appendf(w.corpus,
+			`{"stop_id":%d,"depot":"depot-%d","status":%q,"position":{"lat":%.4f,"lon":%.4f},"pallet_count":%d,"requires_signature":%t},`,
+			random.IntN(1e6), random.IntN(40), states[random.IntN(len(states))],
+			45+random.Float64()*8, 4+random.Float64()*12, random.IntN(33), random.IntN(2) == 0)
+	}
+	return w
+}
+
+// getPartitionPrefix returns the prefix of this run's keys in a partition, from 1.
+func (w *workload) getPartitionPrefix(partition int) string {
+	return w.prefix + strconv.Itoa(partition) + "/" + w.runID
+}
+
+func getPartition(keyNumber uint32) int { return int(keyNumber%PartitionCount) + 1 }
+
+func (w *workload) getKey(keyNumber uint32) string {
+	return w.getPartitionPrefix(getPartition(keyNumber)) + strconv.FormatUint(uint64(keyNumber), 10)
+}
+
+func (w *workload) getBody(sequence uint64) []byte {
+	offset := (sequence * 0x9e3779b97f4a7c15 >> 32) % corpusBytes
+	return w.corpus[offset:][:w.valueBytes-headerBytes]
+}
+
+func (w *workload) appendValue(buffer []byte, sequence uint64) []byte {
+	// The high digit pads the number to headerBytes digits.
+	return append(strconv.AppendUint(buffer, sequence|1<<60, 16), w.getBody(sequence)...)
+}
+
+// parseValue returns the sequence number in value, and whether value is intact.
+func (w *workload) parseValue(value []byte) (sequence uint64, isIntact bool) {
+	if len(value) != w.valueBytes {
+		return 0, false
+	}
+	header, err := strconv.ParseUint(string(value[:headerBytes]), 16, 64)
+	sequence = header &^ (1 << 60)
+	return sequence, err == nil && bytes.Equal(value[headerBytes:], w.getBody(sequence))
+}

@@ -1,0 +1,28 @@
+package service
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+type metrics struct {
+	committedWrites  prometheus.Counter
+	overloadedWrites prometheus.Counter
+	commitSeconds    prometheus.Histogram
+}
+
+func newMetrics(registerer prometheus.Registerer) *metrics {
+	factory := promauto.With(registerer)
+	return &metrics{
+		committedWrites: factory.NewCounter(prometheus.CounterOpts{
+			Name: "peerlog_writes_committed_total", Help: "Write requests that this node answered as leader.",
+		}),
+		overloadedWrites: factory.NewCounter(prometheus.CounterOpts{
+			Name: "peerlog_writes_overloaded_total", Help: "Write requests refused because the leader's queue was full.",
+		}),
+		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
+			Name: "peerlog_batch_commit_seconds", Help: "Time from the encoding of a batch to its application on the leader.",
+			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+		}),
+	}
+}

@@ -1,0 +1,290 @@
+// Package service is the one implementation of reads, writes, leases, locks and
+// watches. Both front ends call it, and it enforces every limit and grant.
+//
+// A write's outcome is released only after its batch is applied with the term
+// that it was proposed in. A linearizable read waits for a quorum-confirmed index.
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/consensus"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/kv"
+	"github.com/delvane/peerlog/internal/lock"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/watch"
+)
+
+// maxBlockingRequests bounds the reads, and separately the lock waits, in progress.
+const maxBlockingRequests = 1 << 16
+
+// Caller identifies who sent a request, and how.
+type Caller struct {
+	// Key is zero for a loopback etcd caller, who has the grants of this node.
+	Key identity.Key
+	// Forward sends a write on to the leader and retries it across leader changes,
+	// instead of refusing it with CodeNotLeader.
+	Forward bool
+}
+
+// Replica is what keeps the store current: consensus on a voter, the feed elsewhere.
+type Replica interface {
+	// CheckReadable reports why the store must not be read yet, or nil.
+	CheckReadable() error
+	// ReadIndex returns a raft index that covers every write acknowledged before the call.
+	ReadIndex(ctx context.Context) (uint64, error)
+}
+
+// Forwarder sends requests to the leader and retries them with a request ID.
+type Forwarder interface {
+	Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
+}
+
+// Config holds the parts of a node that the service uses.
+type Config struct {
+	Self      identity.Key
+	Store     *store.Store
+	Log       *wal.Log
+	Replica   Replica
+	Consensus *consensus.Node // nil unless the node is a voter
+	Forwarder Forwarder
+	// GetLeader returns the leader, or a zero key if the node knows none.
+	GetLeader func() (leader identity.Key, term uint64)
+	// HasLeader reports whether the node is in contact with a leader, directly or through the feed.
+	HasLeader func() bool
+	// GetStatus returns the node's status as JSON.
+	GetStatus func() []byte
+
+	MaxRequestBytes  int
+	MaxNamedRequests int
+	Logger           *slog.Logger
+	Registerer       prometheus.Registerer
+}
+
+// Service executes requests on one node.
+type Service struct {
+	config    Config
+	hub       *watch.Hub
+	proposer  *proposer // nil unless the node is a voter
+	freshness freshness
+	watches   sync.Map // set of *func() error; each rechecks the grant of one watch
+
+	readSlots, lockSlots *semaphore.Weighted
+	// ctx ends when intake stops; it cancels the blocking requests.
+	ctx      context.Context
+	cancel   context.CancelFunc
+	mutex    sync.RWMutex // orders blocking.Add before blocking.Wait
+	blocking sync.WaitGroup
+}
+
+var errStopping = protocol.Errorf(protocol.CodeUnavailable, "node is shutting down")
+
+// New starts a service.
+func New(config Config) *Service {
+	config.MaxRequestBytes = cmp.Or(config.MaxRequestBytes, protocol.DefaultMaxRequestBytes)
+	config.MaxNamedRequests = cmp.Or(config.MaxNamedRequests, kv.DefaultMaxNamedRequests)
+	s := &Service{
+		config: config, hub: watch.NewHub(config.Store, config.Log),
+		readSlots: semaphore.NewWeighted(maxBlockingRequests), lockSlots: semaphore.NewWeighted(maxBlockingRequests),
+	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	if config.Consensus != nil {
+		s.proposer = startProposer(&s.config)
+	}
+	return s
+}
+
+// Close refuses new requests and ends reads, lock waits and watches. On a voter,
+// call it after consensus has shut down, which answers the writes in flight.
+func (s *Service) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	if s.proposer != nil {
+		s.proposer.close()
+	}
+	s.hub.Close()
+	s.blocking.Wait()
+}
+
+// Self returns this node's key.
+func (s *Service) Self() identity.Key { return s.config.Self }
+
+// Members returns the applied member list, or nil if the node has none yet.
+func (s *Service) Members() *membership.List { return s.config.Store.Members() }
+
+// GetLogIndex returns the applied log index.
+func (s *Service) GetLogIndex() uint64 { return s.config.Store.Position().LogIndex }
+
+// GetLeader returns the leader, or a zero key if this node knows none.
+func (s *Service) GetLeader() (leader identity.Key, term uint64) { return s.config.GetLeader() }
+
+// HasLeader reports whether the node is in contact with a leader, directly or through the feed.
+func (s *Service) HasLeader() bool { return s.config.HasLeader() }
+
+// Submit starts a request and does not block. It calls done exactly once, on any
+// goroutine, with a response or a *protocol.Error; done must not block.
+func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error)) {
+	if request.Kind == protocol.KindGetStatus { // works while the node is not ready, and says why
+		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus()}, nil)
+		return
+	}
+	if err := kv.Validate(request, s.config.MaxRequestBytes); err != nil {
+		done(nil, err)
+		return
+	}
+	if request.NeedsLeader() && !caller.Forward && !s.isLeader() {
+		// The leader judges the grants: this node's member list may lag.
+		done(nil, s.newNotLeaderError())
+		return
+	}
+	access, err := s.authorize(caller, request)
+	switch {
+	case err != nil:
+		done(nil, err)
+	case request.IsWrite():
+		s.submitWrite(ctx, caller, request, access, done)
+	case request.Kind == protocol.KindLock:
+		s.startBlocking(ctx, s.lockSlots, done, func(ctx context.Context) (*protocol.Response, error) {
+			acquired, logIndex, err := lock.Acquire(ctx, s.Bind(caller), []byte(request.Name), request.Lease, nil)
+			if err != nil && ctx.Err() != nil {
+				err = protocol.Errorf(protocol.CodeUnavailable, "wait for lock %q ended: %v", request.Name, err)
+			}
+			return &protocol.Response{LogIndex: logIndex, Lock: acquired}, err
+		})
+	case request.Kind == protocol.KindTransferLeader:
+		s.startBlocking(ctx, s.readSlots, done, func(ctx context.Context) (*protocol.Response, error) {
+			return &protocol.Response{LogIndex: s.GetLogIndex()}, s.transferLeadership(ctx, request.Name)
+		})
+	default:
+		s.startBlocking(ctx, s.readSlots, done, func(ctx context.Context) (*protocol.Response, error) {
+			return s.read(ctx, caller, request)
+		})
+	}
+}
+
+// Execute runs a request and waits for its outcome.
+func (s *Service) Execute(ctx context.Context, caller Caller, request *protocol.Request) (*protocol.Response, error) {
+	type outcome struct {
+		response *protocol.Response
+		err      error
+	}
+	result := make(chan outcome, 1)
+	s.Submit(ctx, caller, request, func(response *protocol.Response, err error) { result <- outcome{response, err} })
+	var cancelled <-chan struct{} // only a proposed write cannot be cancelled
+	if request.IsWrite() {
+		cancelled = ctx.Done()
+	}
+	select {
+	case finished := <-result:
+		return finished.response, finished.err
+	case <-cancelled:
+		return nil, protocol.Errorf(protocol.CodeUnknownOutcome, "write is still in progress: %v", ctx.Err())
+	}
+}
+
+// startBlocking runs work on a goroutine that Close cancels and joins.
+func (s *Service) startBlocking(
+	ctx context.Context, slots *semaphore.Weighted, done func(*protocol.Response, error),
+	work func(context.Context) (*protocol.Response, error),
+) {
+	if !slots.TryAcquire(1) {
+		done(nil, protocol.Errorf(protocol.CodeOverloaded, "node has its limit of %d waiting requests", maxBlockingRequests))
+		return
+	}
+	ctx, finish, err := s.registerBlocking(ctx)
+	if err != nil {
+		slots.Release(1)
+		done(nil, err)
+		return
+	}
+	go func() {
+		defer finish()
+		response, err := work(ctx)
+		slots.Release(1)
+		if err != nil {
+			response, err = nil, convertError(ctx, err)
+		}
+		done(response, err)
+	}()
+}
+
+// registerBlocking returns a context that Close cancels. Close waits for finish.
+func (s *Service) registerBlocking(parent context.Context) (ctx context.Context, finish func(), err error) {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	if s.ctx.Err() != nil {
+		return nil, nil, errStopping
+	}
+	s.blocking.Add(1)
+	ctx, cancel := context.WithCancelCause(parent)
+	stop := context.AfterFunc(s.ctx, func() { cancel(errStopping) })
+	return ctx, func() {
+		stop()
+		cancel(nil)
+		s.blocking.Done()
+	}, nil
+}
+
+// convertError gives every error of a read a code.
+func convertError(ctx context.Context, err error) error {
+	if typed, ok := errors.AsType[*protocol.Error](err); ok {
+		return typed
+	}
+	if ctx.Err() != nil {
+		return protocol.Errorf(protocol.CodeUnavailable, "%v", context.Cause(ctx))
+	}
+	return protocol.Errorf(protocol.CodeStorageFailure, "%v", err)
+}
+
+func (s *Service) resolveAccess(caller Caller, origin protocol.Origin) (kv.Access, error) {
+	members := s.Members()
+	if members == nil {
+		return kv.Access{}, protocol.Errorf(protocol.CodeUnavailable, "node has not received the member list yet")
+	}
+	if caller.Forward {
+		// A local etcd caller has the same access here as after forwarding.
+		return kv.NewAccess(members, s.config.Self, protocol.Origin{Forwarded: true, Key: caller.Key})
+	}
+	return kv.NewAccess(members, caller.Key, origin)
+}
+
+func (s *Service) authorize(caller Caller, request *protocol.Request) (kv.Access, error) {
+	if request.Kind == protocol.KindTxn && !request.IsWrite() {
+		if err := kv.VisitRanges(request.Txn, s.checkHeld, nil); err != nil {
+			return kv.Access{}, err
+		}
+	}
+	access, err := s.resolveAccess(caller, request.Origin)
+	if err == nil {
+		err = access.Authorize(request)
+	}
+	return access, err
+}
+
+// Bind returns the service as one caller sees it.
+func (s *Service) Bind(caller Caller) lock.Backend { return boundService{s, caller} }
+
+type boundService struct {
+	service *Service
+	caller  Caller
+}
+
+func (b boundService) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	return b.service.Execute(ctx, b.caller, request)
+}
+
+func (b boundService) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+	return b.service.Watch(ctx, b.caller, request, send)
+}
