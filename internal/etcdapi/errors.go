@@ -1,0 +1,59 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// etcdErrors holds the conditions that etcd has too. Clients match these strings.
+var etcdErrors = map[protocol.Code]error{
+	protocol.CodeUnknownOutcome:    rpctypes.ErrGRPCTimeout,
+	protocol.CodeNotLeader:         rpctypes.ErrGRPCNoLeader,
+	protocol.CodeOverloaded:        rpctypes.ErrGRPCRequestTooManyRequests,
+	protocol.CodeEmptyKey:          rpctypes.ErrGRPCEmptyKey,
+	protocol.CodeTooLarge:          rpctypes.ErrGRPCRequestTooLarge,
+	protocol.CodeTooManyOperations: rpctypes.ErrGRPCTooManyOps,
+	protocol.CodeDuplicateKey:      rpctypes.ErrGRPCDuplicateKey,
+	protocol.CodeKeyNotFound:       rpctypes.ErrGRPCKeyNotFound,
+	protocol.CodePermissionDenied:  rpctypes.ErrGRPCPermissionDenied,
+	protocol.CodeCompacted:         rpctypes.ErrGRPCCompacted,
+	protocol.CodeFutureIndex:       rpctypes.ErrGRPCFutureRev,
+	protocol.CodeLeaseNotFound:     rpctypes.ErrGRPCLeaseNotFound,
+	protocol.CodeLeaseExists:       rpctypes.ErrGRPCLeaseExist,
+	protocol.CodeLeaseTTLTooLarge:  rpctypes.ErrGRPCLeaseTTLTooLarge,
+}
+
+// statusCodes classifies the other conditions, which keep their own message.
+var statusCodes = map[protocol.Code]codes.Code{
+	protocol.CodeUnavailable:       codes.Unavailable,
+	protocol.CodeStorageFailure:    codes.Unavailable,
+	protocol.CodeInvalidArgument:   codes.InvalidArgument,
+	protocol.CodeRequestIDConflict: codes.InvalidArgument,
+	protocol.CodeRequestIDExpired:  codes.FailedPrecondition,
+	protocol.CodeNotHeld:           codes.FailedPrecondition,
+	protocol.CodeQuotaExceeded:     codes.ResourceExhausted,
+}
+
+// convertError returns err as a gRPC status error.
+func convertError(err error) error {
+	if _, isStatus := status.FromError(err); isStatus { // nil too
+		return err
+	}
+	code := protocol.GetCode(err)
+	if converted, ok := etcdErrors[code]; ok {
+		return converted
+	}
+	if statusCode, ok := statusCodes[code]; ok {
+		return status.Errorf(statusCode, "peerlog: %v", err)
+	}
+	if errors.Is(err, context.Canceled) || errors.Is(err, context.DeadlineExceeded) {
+		return status.FromContextError(err).Err()
+	}
+	return status.Errorf(codes.Internal, "peerlog: %v", err)
+}
