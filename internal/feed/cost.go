@@ -1,0 +1,64 @@
+package feed
+
+import (
+	"math/bits"
+	"time"
+
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+// A cost ranks an upstream for one child; lower is better. It is the sum of the
+// upstream's depth and of the terms below. From costVoterForLeaf upward, each
+// term outweighs all the smaller ones together.
+const (
+	costOtherSite    = 4
+	maxDepthCost     = 11
+	costVoterForLeaf = 16  // the cluster has followers, and voters have other work
+	costRelayed      = 32  // the upstream is itself fed through a relay
+	costLeader       = 64  // and there is another voter
+	costStale        = 128 // the upstream cannot confirm that it is current
+	costExhausted    = 256 // stale, and it has nothing that the child lacks
+	maxCost          = 2*costExhausted - 1
+
+	// leafFreeDepth spreads the leaves over all followers but the deepest.
+	leafFreeDepth = 3
+)
+
+// computePlacementCost returns the part of the cost that follows from the
+// member list and from the upstream's depth, which is 0 for a voter.
+func computePlacementCost(child, upstream *membership.Member, depth int, hasFollowers bool) int {
+	cost := 0
+	if child.Site != upstream.Site {
+		cost += costOtherSite
+	}
+	if child.Role == membership.RoleLeaf {
+		depth = max(0, depth-leafFreeDepth)
+		if upstream.Role == membership.RoleVoter && hasFollowers {
+			cost += costVoterForLeaf
+		}
+	}
+	return cost + min(depth, maxDepthCost)
+}
+
+// getStalenessLimit returns the staleness above which the children of an
+// upstream at depth look for another. It grows with depth, so that only the top
+// of a stale subtree moves, and the rest recovers through it.
+func getStalenessLimit(depth int) time.Duration {
+	return 1500*time.Millisecond + time.Duration(depth)*time.Second
+}
+
+// getImprovementPolicy returns the highest cost for which a child at cost would
+// move, and the mean delay before it looks. A delay of 0 means never.
+func getImprovementPolicy(cost int) (limit int, delay time.Duration) {
+	switch {
+	case cost < 2:
+		return 0, 0
+	case cost < costVoterForLeaf:
+		return cost - 1, 20 * time.Second
+	}
+	limit = 1<<(bits.Len(uint(cost))-1) - 1 // the move must remove the largest term
+	if cost < costStale {
+		return limit, 3 * time.Second
+	}
+	return limit, 300 * time.Millisecond
+}

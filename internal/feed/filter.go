@@ -1,0 +1,196 @@
+package feed
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+const (
+	// maxCacheBytes covers several leaf send intervals at 100 MB/s.
+	maxCacheBytes     = 48 << 20
+	maxLeafBatchBytes = 1 << 20
+	changeBytes       = 128 // the approximate memory of a decoded change, without key and value
+)
+
+// decodedEntry is an entry that is decoded at most once, by the first leaf's
+// sender to need it. A value block is decompressed only if a leaf needs it.
+type decodedEntry struct {
+	wal.Entry
+	cachedBytes int
+
+	once      sync.Once
+	batch     *record.Batch
+	locations []record.ValueLocation
+	err       error
+
+	mutex  sync.Mutex
+	blocks map[uint32][]byte // by block offset
+}
+
+func (e *decodedEntry) decodeMetadata(cache *batchCache) error {
+	e.once.Do(func() {
+		e.batch, e.locations, e.err = record.DecodeMetadata(e.Data)
+		if e.err == nil {
+			cache.charge(e, changeBytes*len(e.locations))
+		}
+	})
+	return e.err
+}
+
+func (e *decodedEntry) readValue(cache *batchCache, location record.ValueLocation) ([]byte, error) {
+	if location.Length == 0 {
+		return nil, nil
+	}
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	block, isDecoded := e.blocks[location.BlockOffset]
+	if !isDecoded {
+		var err error
+		if block, err = record.DecodeBlock(nil, e.Data[location.BlockOffset:][:location.BlockLength]); err != nil {
+			return nil, err
+		}
+		if e.blocks == nil {
+			e.blocks = make(map[uint32][]byte)
+		}
+		e.blocks[location.BlockOffset] = block
+		cache.charge(e, len(block))
+	}
+	if end := uint64(location.Offset) + uint64(location.Length); end > uint64(len(block)) {
+		return nil, fmt.Errorf("%w: value ends at offset %d of a block of %d bytes", record.ErrCorrupt, end, len(block))
+	}
+	return block[location.Offset:][:location.Length], nil
+}
+
+// batchCache shares the newest entries among the senders of leaves. A leaf that
+// replays older entries decodes its own copies, and evicts nothing.
+type batchCache struct {
+	mutex      sync.Mutex      // also guards decodedEntry.cachedBytes, which is 0 outside the cache
+	entries    []*decodedEntry // ascending by index
+	totalBytes int
+}
+
+func (c *batchCache) lookUpEntries(entries []wal.Entry) []*decodedEntry {
+	results := make([]*decodedEntry, len(entries))
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	cursor, _ := slices.BinarySearchFunc(c.entries, entries[0].Index, func(e *decodedEntry, index uint64) int { return cmp.Compare(e.Index, index) })
+	for position, entry := range entries {
+		if cursor < len(c.entries) && c.entries[cursor].Index == entry.Index {
+			results[position] = c.entries[cursor]
+			cursor++
+			continue
+		}
+		results[position] = &decodedEntry{Entry: entry}
+		if cursor == len(c.entries) {
+			results[position].cachedBytes = changeBytes + len(entry.Data)
+			c.totalBytes += results[position].cachedBytes
+			c.entries = append(c.entries, results[position])
+			cursor++
+		}
+	}
+	c.evictLocked()
+	return results
+}
+
+func (c *batchCache) charge(entry *decodedEntry, size int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if entry.cachedBytes > 0 {
+		entry.cachedBytes += size
+		c.totalBytes += size
+		c.evictLocked()
+	}
+}
+
+func (c *batchCache) evictLocked() {
+	for c.totalBytes > maxCacheBytes {
+		c.totalBytes -= c.entries[0].cachedBytes
+		c.entries[0].cachedBytes = 0
+		c.entries[0] = nil
+		c.entries = c.entries[1:]
+	}
+}
+
+// leafBatch coalesces consecutive entries into one that holds only the changes
+// within prefixes. It keeps the member list and drops the system keys.
+type leafBatch struct {
+	prefixes            membership.Prefixes
+	lastIndex, lastTerm uint64
+	batch               *record.Batch // nil until an entry has a batch
+	// arena holds copies of the keys and values, so that a few matches in a long
+	// replay do not keep every entry that they came from in memory.
+	arena []byte
+}
+
+// isEmpty reports whether the batch would only advance the leaf's position.
+func (b *leafBatch) isEmpty() bool {
+	return b.batch == nil || (len(b.batch.Changes) == 0 && b.batch.Members == nil)
+}
+
+// addEntries adds entries, and calls send whenever the batch is full.
+func (b *leafBatch) addEntries(cache *batchCache, entries []wal.Entry, send func(...wal.Entry) error) error {
+	for _, entry := range cache.lookUpEntries(entries) {
+		if err := b.addEntry(cache, entry); err != nil {
+			return fmt.Errorf("filter raft index %d: %w", entry.Index, err)
+		}
+		if b.batch != nil && len(b.arena)+changeBytes*len(b.batch.Changes) >= maxLeafBatchBytes {
+			if err := send(b.takeEntry()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *leafBatch) addEntry(cache *batchCache, entry *decodedEntry) error {
+	b.lastIndex, b.lastTerm = entry.Index, entry.Term
+	if len(entry.Data) == 0 {
+		return nil
+	}
+	if err := entry.decodeMetadata(cache); err != nil {
+		return err
+	}
+	source := entry.batch
+	if b.batch == nil {
+		b.batch = &record.Batch{BaseLogIndex: source.BaseLogIndex}
+	}
+	b.batch.LastLogIndex, b.batch.ClusterTime = source.LastLogIndex, source.ClusterTime
+	b.batch.Members = cmp.Or(source.Members, b.batch.Members)
+	for index := range source.Changes {
+		if change := &source.Changes[index]; change.Kind.IsSystem() || !b.prefixes.ContainsKey(change.Key) {
+			continue
+		}
+		value, err := entry.readValue(cache, entry.locations[index])
+		if err != nil {
+			return err
+		}
+		change := source.Changes[index]
+		change.Key, change.Value = b.copyToArena(change.Key), b.copyToArena(value)
+		b.batch.Changes = append(b.batch.Changes, change)
+	}
+	return nil
+}
+
+func (b *leafBatch) copyToArena(content []byte) []byte {
+	b.arena = append(b.arena, content...)
+	return b.arena[len(b.arena)-len(content):]
+}
+
+// takeEntry returns the coalesced entry and empties the batch.
+func (b *leafBatch) takeEntry() wal.Entry {
+	entry := wal.Entry{Index: b.lastIndex, Term: b.lastTerm}
+	if b.batch != nil {
+		entry.Data = b.batch.Encode()
+	}
+	b.batch, b.arena = nil, b.arena[:0]
+	if cap(b.arena) > maxLeafBatchBytes/8 {
+		b.arena = nil
+	}
+	return entry
+}

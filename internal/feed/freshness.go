@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"context"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"time"
+)
+
+// UnknownStaleness is the staleness of a node that has not been in contact with
+// a quorum, through any chain of upstreams, since its start.
+const UnknownStaleness = time.Duration(math.MaxInt64)
+
+// freshness tracks the fresh time of a store: the store reflects every write
+// that was acknowledged before it. Times are readings of getClock, so no two
+// nodes' clocks need to agree.
+type freshness struct {
+	origin time.Time
+
+	mutex     sync.Mutex
+	isKnown   bool
+	freshTime time.Duration
+	changed   chan struct{}
+}
+
+func newFreshness() *freshness { return &freshness{origin: time.Now(), changed: make(chan struct{})} }
+
+// getClock consults the wall clock too, because the monotonic one can stop in suspend.
+func (f *freshness) getClock() time.Duration {
+	now := time.Now()
+	return max(now.Sub(f.origin), now.Round(0).Sub(f.origin.Round(0)))
+}
+
+func (f *freshness) advance(freshTime time.Duration) {
+	freshTime = min(freshTime, f.getClock())
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if !f.isKnown || freshTime > f.freshTime {
+		f.isKnown, f.freshTime = true, freshTime
+		close(f.changed)
+		f.changed = make(chan struct{})
+	}
+}
+
+// getFreshTime also returns a channel that is closed at the next advance.
+func (f *freshness) getFreshTime() (freshTime time.Duration, isKnown bool, changed <-chan struct{}) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.freshTime, f.isKnown, f.changed
+}
+
+func (f *freshness) getStaleness() time.Duration {
+	freshTime, isKnown, _ := f.getFreshTime()
+	if !isKnown {
+		return UnknownStaleness
+	}
+	return max(0, f.getClock()-freshTime)
+}
+
+// sleep returns ctx's error if ctx ends within duration.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return ctx.Err()
+}
+
+// addJitter returns a random duration of 0.5 to 1.5 times mean.
+func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }
+
+// notify wakes the receiver of a channel of capacity 1 without blocking.
+func notify(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,279 @@
+package feed
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/wire"
+)
+
+// The conversation on one feed stream, version 1:
+//
+//	child                          upstream
+//	join                     -->
+//	                         <--   accept, or refuse
+//	start                    -->
+//	                         <--   snapshotOffer             \
+//	cursor                   -->                              | if a snapshot
+//	                         <--   chunk..., snapshotEnd      | is needed
+//	start                    -->                             /
+//	                         <--   entries..., or diverged
+//	ping, readRequest        -->                             any time after
+//	                         <--   heartbeat, readReply      the first start
+//
+// Numbers are varints, times are nanoseconds, and keys have 32 bytes.
+//
+//	join:          version | role (1 byte) | member list version | raft index | maximum cost | child's clock
+//	accept:        cost | depth | raft index | term
+//	refuse:        reason (1 byte) | cost | text | count | vacancy... | member list (bytes, empty if not newer)
+//	vacancy:       key | depth
+//	start:         raft index | term | log index | cluster time | member list version | filter
+//	filter:        prefixes | includes system keys
+//	snapshotOffer: filter
+//	entries:       count | wal.Entry...
+//	ping:          child's clock | raft index | vacancy
+//	heartbeat:     cost | depth | log index | backlog bytes | has fresh time | fresh time on the child's clock
+//	readRequest:   ID
+//	readReply:     ID | raft index | error text (empty on success)
+//	cursor, chunk: opaque bytes of the store
+//	diverged:      text
+const protocolVersion = 1
+
+const (
+	messageJoin uint8 = iota + 1
+	messageAccept
+	messageRefuse
+	messageStart
+	messageSnapshotOffer
+	messageCursor
+	messageChunk
+	messageSnapshotEnd
+	messageEntries
+	messageDiverged
+	messagePing
+	messageHeartbeat
+	messageReadRequest
+	messageReadReply
+)
+
+const (
+	// A start or a cursor lists prefixes, which only the size of the member list bounds.
+	maxUpwardBytes   = membership.MaxEncodedBytes + 64<<10
+	maxDownwardBytes = 64 << 20
+	maxNumber        = 1 << 20 // of a cost or a depth
+)
+
+// decodeMessage decodes a whole payload with read.
+func decodeMessage[T any](payload []byte, read func(*wire.Decoder) T) (T, error) {
+	decoder := wire.NewDecoder(payload)
+	message := read(decoder)
+	if err := decoder.Finish(); err != nil {
+		return message, fmt.Errorf("decode %T: %w", message, err)
+	}
+	return message, nil
+}
+
+func newUnexpectedMessageError(messageType uint8) error {
+	return fmt.Errorf("%w: unexpected feed message of type %d", wire.ErrMalformed, messageType)
+}
+
+func appendNumbers(buffer []byte, numbers ...uint64) []byte {
+	for _, number := range numbers {
+		buffer = wire.AppendUint(buffer, number)
+	}
+	return buffer
+}
+
+func readNumber(decoder *wire.Decoder) int { return int(min(decoder.ReadUint(), maxNumber)) }
+
+func readDuration(decoder *wire.Decoder) time.Duration { return time.Duration(decoder.ReadInt()) }
+
+type joinRequest struct {
+	role           membership.Role
+	membersVersion uint64
+	raftIndex      uint64
+	maxCost        int
+	clock          time.Duration
+}
+
+func (m joinRequest) encode() []byte {
+	buffer := appendNumbers([]byte{protocolVersion, byte(m.role)}, m.membersVersion, m.raftIndex, uint64(m.maxCost))
+	return wire.AppendInt(buffer, int64(m.clock))
+}
+
+func readJoinRequest(d *wire.Decoder) joinRequest {
+	if version := d.ReadUint(); version != protocolVersion {
+		d.Failf("feed protocol version is %d, expected %d", version, protocolVersion)
+	}
+	return joinRequest{membership.Role(d.ReadUint8()), d.ReadUint(), d.ReadUint(), readNumber(d), readDuration(d)}
+}
+
+// acceptance carries the upstream's position and its distance from a voter.
+type acceptance struct {
+	cost, depth     int
+	raftIndex, term uint64
+}
+
+func (m acceptance) encode() []byte {
+	return appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term)
+}
+
+func readAcceptance(d *wire.Decoder) acceptance {
+	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint()}
+}
+
+// vacancy names a follower that can take another follower. The zero value names none.
+type vacancy struct {
+	key   identity.Key
+	depth int
+}
+
+func (v vacancy) append(buffer []byte) []byte {
+	return wire.AppendUint(append(buffer, v.key[:]...), uint64(v.depth))
+}
+
+func readVacancy(d *wire.Decoder) (v vacancy) {
+	d.ReadFixed(v.key[:])
+	v.depth = readNumber(d)
+	return v
+}
+
+type refusalReason uint8
+
+const (
+	refusedUnavailable refusalReason = iota + 1 // not verified, detached or closing
+	refusedDenied                               // the member list does not allow this subscription
+	refusedFull
+	refusedCost // the cost exceeds the request's maxCost
+)
+
+type refusal struct {
+	reason    refusalReason
+	cost      int
+	text      string
+	vacancies []vacancy
+	members   *membership.List
+}
+
+func (m *refusal) Error() string { return m.text }
+
+func (m *refusal) encode() []byte {
+	buffer := wire.AppendBytes(wire.AppendUint([]byte{byte(m.reason)}, uint64(m.cost)), m.text)
+	buffer = wire.AppendUint(buffer, uint64(len(m.vacancies)))
+	for _, vacancy := range m.vacancies {
+		buffer = vacancy.append(buffer)
+	}
+	var members []byte
+	if m.members != nil {
+		members = m.members.Append(nil)
+	}
+	return wire.AppendBytes(buffer, members)
+}
+
+func readRefusal(d *wire.Decoder) *refusal {
+	m := &refusal{reason: refusalReason(d.ReadUint8()), cost: readNumber(d), text: d.ReadString()}
+	for range d.ReadCount(len(identity.Key{}) + 1) {
+		m.vacancies = append(m.vacancies, readVacancy(d))
+	}
+	if encoded := d.ReadBytes(); len(encoded) > 0 {
+		var err error
+		if m.members, err = membership.DecodeList(encoded); err != nil {
+			d.Failf("%v", err)
+		}
+	}
+	return m
+}
+
+func appendFilter(buffer []byte, filter store.Filter) []byte {
+	return wire.AppendBool(wire.AppendStrings(buffer, filter.Prefixes), filter.IncludeSystem)
+}
+
+func readFilter(d *wire.Decoder) store.Filter {
+	return store.Filter{Prefixes: d.ReadStrings(), IncludeSystem: d.ReadBool()}
+}
+
+// startRequest says what the child holds. The upstream decides what it may have.
+type startRequest struct {
+	position       store.Position
+	membersVersion uint64
+	filter         store.Filter
+}
+
+func (m startRequest) encode() []byte {
+	buffer := appendNumbers(nil, m.position.RaftIndex, m.position.Term, m.position.LogIndex)
+	buffer = wire.AppendUint(wire.AppendInt(buffer, int64(m.position.ClusterTime)), m.membersVersion)
+	return appendFilter(buffer, m.filter)
+}
+
+func readStartRequest(d *wire.Decoder) startRequest {
+	position := store.Position{RaftIndex: d.ReadUint(), Term: d.ReadUint(), LogIndex: d.ReadUint(), ClusterTime: readDuration(d)}
+	return startRequest{position, d.ReadUint(), readFilter(d)}
+}
+
+// encodeEntries returns the parts of an entries message. It copies no batch.
+func encodeEntries(entries []wal.Entry) [][]byte {
+	prefixes := wire.AppendUint(make([]byte, 0, 16*len(entries)+2), uint64(len(entries)))
+	parts := make([][]byte, 0, 2*len(entries))
+	for _, entry := range entries {
+		prefixes = entry.AppendPrefix(prefixes)
+		parts = append(parts, prefixes, entry.Data)
+		prefixes = prefixes[len(prefixes):]
+	}
+	return parts
+}
+
+func readEntries(d *wire.Decoder) []wal.Entry {
+	entries := make([]wal.Entry, d.ReadCount(wal.MinEncodedEntryBytes))
+	for index := range entries {
+		entries[index] = wal.ReadEntry(d)
+	}
+	return entries
+}
+
+type ping struct {
+	clock     time.Duration
+	raftIndex uint64
+	vacancy   vacancy // the shallowest in the child's subtree
+}
+
+func (m ping) encode() []byte {
+	return m.vacancy.append(wire.AppendUint(wire.AppendInt(nil, int64(m.clock)), m.raftIndex))
+}
+
+func readPing(d *wire.Decoder) ping { return ping{readDuration(d), d.ReadUint(), readVacancy(d)} }
+
+type heartbeat struct {
+	cost, depth  int
+	logIndex     uint64
+	backlogBytes int64 // 0 unless the child is catching up
+	// Once the child has applied the messages before this one, it reflects every
+	// write acknowledged before freshTime.
+	hasFreshTime bool
+	freshTime    time.Duration
+}
+
+func (m heartbeat) encode() []byte {
+	buffer := wire.AppendInt(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.logIndex), m.backlogBytes)
+	return wire.AppendInt(wire.AppendBool(buffer, m.hasFreshTime), int64(m.freshTime))
+}
+
+func readHeartbeat(d *wire.Decoder) heartbeat {
+	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadInt(), d.ReadBool(), readDuration(d)}
+}
+
+type readReply struct {
+	id, raftIndex uint64
+	errorText     string
+}
+
+func (m readReply) encode() []byte {
+	return wire.AppendBytes(appendNumbers(nil, m.id, m.raftIndex), m.errorText)
+}
+
+func readReadReply(d *wire.Decoder) readReply {
+	return readReply{d.ReadUint(), d.ReadUint(), d.ReadString()}
+}

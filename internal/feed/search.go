@@ -1,0 +1,325 @@
+package feed
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/fragment"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const (
+	joinTimeout = 5 * time.Second
+	// joinStagger is how long an unanswered attempt delays the next one.
+	joinStagger      = 500 * time.Millisecond
+	maxJoinsInFlight = 4
+	// After fastJoinCount attempts, the delay between two grows by joinDelayStep up to maxJoinDelay.
+	fastJoinCount = 12
+	joinDelayStep = 25 * time.Millisecond
+	maxJoinDelay  = 500 * time.Millisecond
+	// minRetryDelay separates two attempts at one candidate.
+	minRetryDelay = 200 * time.Millisecond
+
+	// An upstream of costRelayed or more is a last resort: it is tried after
+	// lastResortDelay, or up to maxLastResortDelay while better ones are merely full.
+	lastResortDelay    = 2 * time.Second
+	maxLastResortDelay = 8 * time.Second
+
+	maxImprovementJoins = 5
+	followersPerRound   = 3
+	assumedDepth        = 2 // of a follower that is known only from the member list
+	costTolerance       = 3 // by which an upstream may exceed its estimate without a new ranking
+)
+
+var errNoImprovement = errors.New("no better upstream was found")
+
+// attachment is an accepted subscription that has not started.
+type attachment struct {
+	acceptance
+	upstream identity.Key
+	stream   *transport.Stream
+	conn     *fragment.Conn
+	endJoin  func()
+}
+
+func (a *attachment) close() {
+	a.stream.Close()
+	a.endJoin()
+}
+
+type candidate struct {
+	key  identity.Key
+	cost int // an estimate, until the candidate refuses because of it
+	// round orders the attempts: every candidate of one round precedes the next.
+	round      int
+	retryTime  time.Time
+	isInFlight bool
+}
+
+type joinResult struct {
+	candidate  *candidate
+	maxCost    int
+	attachment *attachment
+	err        error
+}
+
+// search is a best-first search for an upstream. It starts from a random sample
+// of the member list, and follows the vacancies that refusals name.
+type search struct {
+	receiver   *receiver
+	members    *membership.List
+	candidates []*candidate
+	excluded   identity.Key
+
+	limit          int       // the highest acceptable cost
+	lastResortTime time.Time // when limit rises to maxCost; zero for an improvement
+	startTime      time.Time
+}
+
+// findUpstream searches until it succeeds or ctx ends. It tries previous first, unless that is nil.
+func (r *receiver) findUpstream(ctx context.Context, previous *candidate) (*attachment, error) {
+	s := &search{receiver: r, limit: costRelayed - 1, startTime: time.Now(), lastResortTime: time.Now().Add(lastResortDelay)}
+	if r.role == membership.RoleVoter {
+		s.limit = maxCost // the quorum may depend on this voter
+	}
+	if previous != nil {
+		s.candidates = append(s.candidates, previous)
+	}
+	return s.run(ctx)
+}
+
+// findBetterUpstream makes a few attempts to join an upstream that costs at most limit.
+func (r *receiver) findBetterUpstream(ctx context.Context, current identity.Key, limit int) (*attachment, error) {
+	return (&search{receiver: r, excluded: current, limit: limit}).run(ctx)
+}
+
+func (s *search) isImprovement() bool { return s.lastResortTime.IsZero() }
+
+func (s *search) run(ctx context.Context) (*attachment, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	results := make(chan joinResult)
+	inFlightCount, joinCount := 0, 0
+	defer func() {
+		cancel()
+		for range inFlightCount {
+			if result := <-results; result.err == nil {
+				result.attachment.close()
+			}
+		}
+	}()
+	s.addListedCandidates()
+	var nextJoinTime time.Time
+	for {
+		now := time.Now()
+		if !s.isImprovement() && !now.Before(s.lastResortTime) {
+			s.limit = maxCost
+		}
+		next := s.selectCandidate(now)
+		if s.isImprovement() && (next == nil || joinCount == maxImprovementJoins) {
+			if next = nil; inFlightCount == 0 {
+				return nil, errNoImprovement
+			}
+		}
+		if next != nil && inFlightCount < maxJoinsInFlight && !now.Before(nextJoinTime) {
+			next.isInFlight = true
+			inFlightCount++
+			joinCount++
+			nextJoinTime = now.Add(joinStagger)
+			result := joinResult{candidate: next, maxCost: min(s.limit, next.cost+costTolerance)}
+			isFollower := s.isFollower(next.key)
+			go func() {
+				result.attachment, result.err = s.receiver.joinUpstream(ctx, next.key, isFollower, result.maxCost)
+				results <- result
+			}()
+		}
+		delay := nextJoinTime.Sub(now)
+		if delay <= 0 {
+			delay = minRetryDelay / 2
+		}
+		select {
+		case result := <-results:
+			inFlightCount--
+			if result.err == nil {
+				return result.attachment, nil
+			}
+			s.handleFailure(result)
+			nextJoinTime = time.Now().Add(addJitter(min(time.Duration(max(0, joinCount-fastJoinCount))*joinDelayStep, maxJoinDelay)))
+		case <-time.After(delay):
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// selectCandidate returns nil if no candidate is due. One that was above the
+// limit is asked again in later rounds, because its cost may have fallen.
+func (s *search) selectCandidate(now time.Time) (best *candidate) {
+	for _, c := range s.candidates {
+		if c.isInFlight || now.Before(c.retryTime) || (s.isImprovement() && (c.round > 0 || c.cost > s.limit)) {
+			continue
+		}
+		if best == nil || cmp.Or(c.round-best.round, c.cost-best.cost) < 0 {
+			best = c
+		}
+	}
+	return best
+}
+
+func (s *search) handleFailure(result joinResult) {
+	c := result.candidate
+	c.isInFlight = false
+	refused, isRefusal := errors.AsType[*refusal](result.err)
+	if isRefusal && refused.reason == refusedCost && refused.cost > result.maxCost {
+		c.cost = refused.cost
+	}
+	// A candidate that was only ranked too well keeps its round and waits for its turn.
+	if !isRefusal || refused.reason != refusedCost || c.cost <= result.maxCost || c.cost > s.limit {
+		c.round = max(c.round, 0) + 1
+		c.retryTime = time.Now().Add(minRetryDelay)
+	} else {
+		c.round = max(c.round, 0)
+	}
+	if !s.isImprovement() && (!isRefusal || refused.reason != refusedCost) {
+		s.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), result.err))
+	}
+	if !isRefusal {
+		return
+	}
+	if refused.reason == refusedFull && !s.isImprovement() && time.Since(s.startTime) < maxLastResortDelay-lastResortDelay {
+		s.lastResortTime = time.Now().Add(lastResortDelay)
+	}
+	if refused.members != nil {
+		s.receiver.learnMembers(refused.members)
+	}
+	s.addListedCandidates()
+	if s.receiver.role == membership.RoleFollower {
+		for _, vacancy := range refused.vacancies {
+			if s.isFollower(vacancy.key) {
+				s.addCandidate(vacancy.key, vacancy.depth, 0, true)
+			}
+		}
+	}
+}
+
+func (s *search) isFollower(key identity.Key) bool {
+	member := s.members.FindByKey(key)
+	return member != nil && member.Role == membership.RoleFollower
+}
+
+// addListedCandidates adds the members of a new list, or the seeds if there is none.
+func (s *search) addListedCandidates() {
+	members := s.receiver.getMembers()
+	if members != nil && members == s.members {
+		return
+	}
+	s.members = members
+	if members == nil {
+		for _, index := range rand.Perm(len(s.receiver.seeds)) {
+			s.addCandidate(s.receiver.seeds[index], 0, 0, false)
+		}
+		return
+	}
+	s.candidates = slices.DeleteFunc(s.candidates, func(c *candidate) bool {
+		member := members.FindByKey(c.key)
+		return member == nil || !member.Role.IsFullReplica()
+	})
+	voters := members.FilterByRole(membership.RoleVoter)
+	for _, index := range rand.Perm(len(voters)) {
+		s.addCandidate(voters[index].Key, 0, 0, false)
+	}
+	if s.receiver.role != membership.RoleFollower && s.receiver.role != membership.RoleLeaf {
+		return
+	}
+	// Each round samples a few followers, so that offline ones cannot delay the voters for long.
+	self, followers := members.FindByKey(s.receiver.transport.Self()), members.FilterByRole(membership.RoleFollower)
+	localCount, remoteCount := 0, 0
+	for _, index := range rand.Perm(len(followers)) {
+		follower, round := followers[index], remoteCount
+		if self == nil || follower.Site == self.Site {
+			round = localCount / followersPerRound
+			localCount++
+		} else {
+			remoteCount++
+		}
+		s.addCandidate(follower.Key, assumedDepth, round, false)
+	}
+}
+
+func (s *search) addCandidate(key identity.Key, depth, round int, isVacancy bool) {
+	if key == s.excluded || key == s.receiver.transport.Self() {
+		return
+	}
+	cost := 0
+	if self, upstream := s.members.FindByKey(s.receiver.transport.Self()), s.members.FindByKey(key); self != nil && upstream != nil {
+		hasFollowers := self.Role == membership.RoleLeaf && depth == 0 && len(s.members.FilterByRole(membership.RoleFollower)) > 0
+		cost = computePlacementCost(self, upstream, depth, hasFollowers)
+	}
+	index := slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.key == key })
+	if index < 0 {
+		s.candidates = append(s.candidates, &candidate{key: key, cost: cost, round: round})
+	} else if c := s.candidates[index]; !isVacancy {
+		c.cost = max(c.cost, cost)
+	} else if c.retryTime.IsZero() && c.round > 0 {
+		c.cost, c.round = cost, round // promotes a follower that was not in the first sample
+	}
+}
+
+// joinUpstream makes one attempt. A refusal is returned as a *refusal.
+func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, isFollower bool, maxCost int) (*attachment, error) {
+	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	defer cancel()
+	stream, err := r.transport.OpenStream(ctx, key, transport.StreamFeed)
+	if err != nil {
+		return nil, err
+	}
+	a := &attachment{upstream: key, stream: stream, conn: fragment.NewConn(stream), endJoin: func() {}}
+	// A seed that the node knows no role for may be a follower too.
+	if r.role == membership.RoleFollower && (isFollower || r.getMembers() == nil) {
+		a.endJoin = r.reads.beginJoin()
+	}
+	stopClosing := context.AfterFunc(ctx, func() { stream.Close() })
+	a.acceptance, err = r.exchangeJoin(a.conn, maxCost)
+	if !stopClosing() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		a.close()
+		return nil, err
+	}
+	return a, nil
+}
+
+func (r *receiver) exchangeJoin(conn *fragment.Conn, maxCost int) (acceptance, error) {
+	join := joinRequest{r.role, getVersion(r.getMembers()), r.replica.store.Position().RaftIndex, maxCost, r.freshness.getClock()}
+	if err := conn.WriteMessage(messageJoin, join.encode()); err != nil {
+		return acceptance{}, err
+	}
+	messageType, payload, err := conn.ReadMessage(maxDownwardBytes, joinTimeout)
+	switch {
+	case err != nil:
+		return acceptance{}, err
+	case messageType == messageAccept:
+		return decodeMessage(payload, readAcceptance)
+	case messageType != messageRefuse:
+		return acceptance{}, newUnexpectedMessageError(messageType)
+	}
+	refused, err := decodeMessage(payload, readRefusal)
+	if err != nil {
+		return acceptance{}, err
+	}
+	return acceptance{}, refused
+}
+
+func getVersion(members *membership.List) uint64 {
+	if members == nil {
+		return 0
+	}
+	return members.Version()
+}

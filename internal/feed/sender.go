@@ -1,0 +1,325 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/snapshot"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+// Each message costs the child a sync, so under sustained load a sender waits
+// between messages. The first few after an idle period leave at once, and so
+// does anything that a ReadIndex waits for.
+const (
+	replicaSendInterval = 20 * time.Millisecond
+	leafSendInterval    = 100 * time.Millisecond
+	sendBurst           = 3
+	// progressInterval is the time between a leaf's messages while none of its keys change.
+	progressInterval = time.Second
+
+	maxReadBytes = 1 << 20
+	// behindAfter is how long a sender may trail its store before it is paced.
+	behindAfter = 500 * time.Millisecond
+)
+
+// sender produces the snapshots and entries of one subscription.
+type sender struct {
+	*child
+	log   *wal.Log
+	store *store.Store
+
+	hold      *wal.Hold // keeps the log that the child has not applied
+	holdIndex uint64
+	// isRecovering is true from the start of a snapshot until the replay after it ends.
+	isRecovering bool
+}
+
+func (s *sender) run(ctx context.Context) error {
+	defer s.releaseHold()
+	for {
+		payload, err := s.waitForRequest(ctx, messageStart)
+		if err != nil {
+			return err
+		}
+		start, err := decodeMessage(payload, readStartRequest)
+		if err != nil {
+			return err
+		}
+		s.appliedIndex.Store(start.position.RaftIndex)
+		s.scannedIndex.Store(start.position.RaftIndex)
+		if s.hold == nil && s.role != membership.RoleRelay {
+			s.hold, s.holdIndex = s.log.Hold(start.position.RaftIndex), start.position.RaftIndex
+		}
+		// A child that is ahead waits for this node, so it never goes backwards.
+		if err := s.store.WaitForRaftIndex(ctx, start.position.RaftIndex); err != nil {
+			return err
+		}
+		if err := s.checkHistory(start.position); err != nil {
+			return err
+		}
+		switch {
+		case s.needsSnapshot(start):
+			if err := s.sendSnapshot(ctx); err != nil {
+				return err
+			}
+		case s.role == membership.RoleRelay:
+			return s.sendMemberLists(ctx, start.position, start.membersVersion)
+		default:
+			s.server.idleHolds.Release(s.key)
+			return s.sendEntries(ctx, start.position.RaftIndex)
+		}
+	}
+}
+
+func (s *sender) waitForRequest(ctx context.Context, expectedType uint8) ([]byte, error) {
+	select {
+	case request := <-s.requests:
+		if request.messageType != expectedType {
+			return nil, newUnexpectedMessageError(request.messageType)
+		}
+		return request.payload, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// checkHistory detects a child that applied an entry which this cluster does
+// not have. Only a forced recovery that lost committed entries can cause that.
+func (s *sender) checkHistory(position store.Position) error {
+	term, err := s.log.Term(position.RaftIndex)
+	if err != nil || position.RaftIndex == 0 || term == position.Term {
+		return nil
+	}
+	text := fmt.Sprintf("raft index %d has term %d on the child and term %d on the upstream", position.RaftIndex, position.Term, term)
+	return errors.Join(errors.New(text), s.conn.WriteMessage(messageDiverged, []byte(text)))
+}
+
+func (s *sender) needsSnapshot(start startRequest) bool {
+	baseIndex, _ := s.log.Base()
+	switch {
+	case start.position.RaftIndex == 0 || !isSameFilter(start.filter, s.filter):
+		return true
+	case s.role == membership.RoleRelay:
+		return false
+	case start.position.RaftIndex < baseIndex:
+		return true
+	}
+	// Sizes are compared once, or a slow child would get one snapshot after another.
+	return !s.isRecovering && snapshot.IsSmallerThanReplay(s.log, s.store, start.position, s.filter)
+}
+
+func (s *sender) advanceHold(raftIndex uint64) {
+	if s.hold != nil && raftIndex > s.holdIndex {
+		s.holdIndex = raftIndex
+		s.hold.Advance(raftIndex)
+	}
+}
+
+func (s *sender) releaseHold() {
+	switch {
+	case s.hold == nil:
+	case s.isRecovering:
+		s.server.idleHolds.Keep(s.key, s.hold)
+	default:
+		s.hold.Release()
+	}
+}
+
+func (s *sender) setBehind(isBehind bool) {
+	if s.isBehind.Swap(isBehind) != isBehind {
+		s.stream.SetPaced(isBehind)
+		notify(s.heartbeatDue)
+	}
+}
+
+// readPaced runs read, and limits the concurrency of the senders that are behind.
+func readPaced[T any](ctx context.Context, s *sender, read func() (T, error)) (result T, err error) {
+	if s.isBehind.Load() {
+		if err := s.server.diskReaders.Acquire(ctx, 1); err != nil {
+			return result, err
+		}
+		defer s.server.diskReaders.Release(1)
+	}
+	return read()
+}
+
+// sendChecked sends data that was read from the store. The grant is checked
+// after the read, so nothing committed after a narrowing reaches the child.
+func (s *sender) sendChecked(messageType uint8, parts ...[]byte) error {
+	if err := s.checkGrant(); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		s.server.metrics.sentBytes.Add(float64(len(part)))
+	}
+	return s.conn.WriteMessage(messageType, parts...)
+}
+
+func (s *sender) sendSnapshot(ctx context.Context) error {
+	if err := s.conn.WriteMessage(messageSnapshotOffer, appendFilter(nil, s.filter)); err != nil {
+		return err
+	}
+	cursor, err := s.waitForRequest(ctx, messageCursor)
+	if err != nil {
+		return err
+	}
+	export, err := s.store.OpenExport(cursor, s.filter)
+	if err != nil {
+		return fmt.Errorf("open snapshot: %w", err)
+	}
+	defer export.Close()
+	s.isRecovering = true
+	s.advanceHold(export.RaftIndex())
+	s.server.idleHolds.Release(s.key)
+	s.scannedIndex.Store(export.RaftIndex())
+	s.setBehind(true)
+	for {
+		chunk, err := readPaced(ctx, s, func() ([]byte, error) { return export.Next(ctx) })
+		if errors.Is(err, io.EOF) {
+			s.server.metrics.snapshots.Inc()
+			return s.conn.WriteMessage(messageSnapshotEnd)
+		} else if err != nil {
+			return fmt.Errorf("read snapshot: %w", err)
+		}
+		if err := s.sendChecked(messageChunk, chunk); err != nil {
+			return err
+		}
+		s.scannedIndex.Store(export.RaftIndex())
+	}
+}
+
+// sendEntries sends the log after sentIndex, and then follows the store.
+func (s *sender) sendEntries(ctx context.Context, sentIndex uint64) error {
+	var pending *leafBatch // nil for a full replica
+	interval := replicaSendInterval
+	if s.role == membership.RoleLeaf {
+		pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafSendInterval
+	}
+	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
+	var sendTime time.Time
+	send := func(entries ...wal.Entry) error {
+		sentIndex, sendTime = entries[len(entries)-1].Index, time.Now()
+		return s.sendChecked(messageEntries, encodeEntries(entries)...)
+	}
+	isDemanded := func() bool { return s.demandedIndex.Load() > sentIndex }
+	s.setBehind(s.isRecovering || snapshot.EstimateBytesAfter(s.log, sentIndex) > maxReadBytes)
+	for {
+		// The fresh time is read first, so the position is at least that fresh.
+		freshTime, isFresh, freshnessChanged := s.server.freshness.getFreshTime()
+		storeChanged := s.store.Changed()
+		targetIndex, roundStart := s.store.Position().RaftIndex, time.Now()
+		hasEntries := s.scannedIndex.Load() < targetIndex
+		if err := s.scanLog(ctx, targetIndex, pending, send); err != nil {
+			return err
+		}
+		var progressDue <-chan time.Time
+		if pending != nil && pending.lastIndex > sentIndex {
+			if delay := progressInterval - time.Since(sendTime); pending.isEmpty() && !isDemanded() && delay > 0 {
+				progressDue = time.After(delay)
+			} else if err := send(pending.takeEntry()); err != nil {
+				return err
+			}
+		}
+		if time.Since(roundStart) < behindAfter {
+			s.isRecovering = false
+			s.setBehind(false)
+		}
+		if isFresh {
+			if err := s.publishFreshTime(freshTime); err != nil {
+				return err
+			}
+		}
+		if hasEntries && !isDemanded() {
+			limiter.Allow()
+			if missingTokens := 1 - limiter.Tokens(); missingTokens > 0 {
+				storeChanged, freshnessChanged, progressDue = nil, nil, time.After(time.Duration(missingTokens*float64(interval))+1)
+			}
+		}
+		select {
+		case <-storeChanged:
+		case <-freshnessChanged:
+		case <-progressDue:
+		case <-s.demandChanged:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// scanLog sends the log through targetIndex, or adds it to pending if that is not nil.
+func (s *sender) scanLog(ctx context.Context, targetIndex uint64, pending *leafBatch, send func(...wal.Entry) error) error {
+	for startTime := time.Now(); s.scannedIndex.Load() < targetIndex && ctx.Err() == nil; {
+		s.advanceHold(min(s.appliedIndex.Load(), s.scannedIndex.Load()))
+		if time.Since(startTime) >= behindAfter {
+			s.setBehind(true)
+		}
+		from := s.scannedIndex.Load() + 1
+		entries, err := readPaced(ctx, s, func() ([]wal.Entry, error) { return s.log.Read(from, targetIndex, maxReadBytes) })
+		if err != nil {
+			return fmt.Errorf("read the log from raft index %d: %w", from, err)
+		}
+		if pending == nil {
+			err = send(entries...)
+		} else {
+			err = pending.addEntries(&s.server.batches, entries, send)
+		}
+		if err != nil {
+			return err
+		}
+		s.scannedIndex.Store(entries[len(entries)-1].Index)
+	}
+	return ctx.Err()
+}
+
+// publishFreshTime lets heartbeats claim freshTime. Followers get one at once,
+// so that staleness does not grow by a heartbeat interval at each depth.
+func (s *sender) publishFreshTime(freshTime time.Duration) error {
+	if err := s.checkGrant(); err != nil {
+		return err
+	}
+	if previous := s.deliveredFreshTime.Swap(&freshTime); previous == nil || (*previous != freshTime && s.role == membership.RoleFollower) {
+		notify(s.heartbeatDue)
+	}
+	return nil
+}
+
+// sendMemberLists feeds a relay: one entry per member list, and nothing for writes.
+func (s *sender) sendMemberLists(ctx context.Context, sent store.Position, sentVersion uint64) error {
+	s.setBehind(false)
+	for {
+		freshTime, isFresh, freshnessChanged := s.server.freshness.getFreshTime()
+		storeChanged := s.store.Changed()
+		// The list may be newer than the position, which is harmless on a relay.
+		position, members := s.store.Position(), s.store.Members()
+		if members.Version() > sentVersion && position.RaftIndex > sent.RaftIndex {
+			batch := record.Batch{BaseLogIndex: sent.LogIndex, LastLogIndex: position.LogIndex, ClusterTime: position.ClusterTime, Members: members}
+			entry := wal.Entry{Index: position.RaftIndex, Term: position.Term, Data: batch.Encode()}
+			if err := s.sendChecked(messageEntries, encodeEntries([]wal.Entry{entry})...); err != nil {
+				return err
+			}
+			sent, sentVersion = position, members.Version()
+		}
+		if isFresh {
+			if err := s.publishFreshTime(freshTime); err != nil {
+				return err
+			}
+		}
+		select {
+		case <-storeChanged:
+		case <-freshnessChanged:
+		case <-ctx.Done():
+		}
+		if err := sleep(ctx, memberCheckInterval); err != nil {
+			return err
+		}
+	}
+}

@@ -1,0 +1,65 @@
+// Package snapshot holds the rules of a snapshot transfer: when a replica needs
+// one, how long its sender keeps the log for it, and how fast it progresses.
+// The store produces and installs the chunks, and the feed carries them.
+package snapshot
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+// A snapshot ends the receiver's watches and skips its events, so a short or
+// small backlog is replayed even if a snapshot would be smaller.
+const (
+	minBacklogBytes = 16 << 20
+	minBacklogTime  = 10 * time.Second
+
+	// minShare accounts for the sender's work: it reads the whole log to replay
+	// a part of it, however small the part.
+	minShare = 1.0 / 256
+)
+
+// Everything is the filter of a voter or a follower.
+var Everything = store.Filter{Prefixes: membership.AllPrefixes, IncludeSystem: true}
+
+// IsSmallerThanReplay reports whether a replica at position, which holds what
+// filter selects, should receive a snapshot although log could bring it up to date.
+func IsSmallerThanReplay(log *wal.Log, source *store.Store, position store.Position, filter store.Filter) bool {
+	if source.Position().ClusterTime-position.ClusterTime < minBacklogTime {
+		return false
+	}
+	backlogBytes := EstimateBytesAfter(log, position.RaftIndex)
+	if backlogBytes < minBacklogBytes {
+		return false
+	}
+	replayBytes := float64(backlogBytes) * max(EstimateShare(source, filter), minShare)
+	return float64(source.EstimateSnapshotBytes(position.LogIndex, filter)) < replayBytes
+}
+
+// EstimateShare returns the fraction of the stored bytes that filter selects.
+// It stands in for the fraction of the log, which only a replay could measure.
+func EstimateShare(source *store.Store, filter store.Filter) float64 {
+	if filter.IncludeSystem {
+		return 1
+	}
+	return min(1, float64(source.EstimateSnapshotBytes(0, filter))/float64(max(1, source.EstimateSnapshotBytes(0, Everything))))
+}
+
+// EstimateBytesAfter returns the size of the entries above raftIndex, assuming
+// that the entries within one segment have equal sizes.
+func EstimateBytesAfter(log *wal.Log, raftIndex uint64) int64 {
+	var total int64
+	for _, segment := range log.Segments() {
+		switch {
+		case segment.LastIndex <= raftIndex:
+		case segment.FirstIndex > raftIndex:
+			total += segment.Bytes
+		default:
+			total += int64(float64(segment.Bytes) * float64(segment.LastIndex-raftIndex) / float64(segment.LastIndex-segment.FirstIndex+1))
+		}
+	}
+	return total
+}
