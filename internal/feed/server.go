@@ -401,5 +401,5 @@ func (s *Server) getRoster() roster {
 
 func isRelayed(t *transport.Transport, key identity.Key) bool {
 	peer, _ := t.GetPeer(key)
-	return peer.IsRelayed
+	return peer.Path == transport.PathRelayed
 }
