@@ -53,9 +53,6 @@ func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) 
 	if err != nil {
 		return MemberList{}, err
 	}
-	if response.Members == nil { // the stored outcome of a repeated change omits the list
-		return c.ListMembers(ctx)
-	}
 	list := MemberList{Version: response.Members.Version()}
 	for _, member := range response.Members.Members() {
 		list.Members = append(list.Members, Member(member))
@@ -123,7 +120,6 @@ type StateHash struct {
 func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes) (StateHash, error) {
 	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{
 		Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes,
-		Read: protocol.ReadOptions{Local: true, MinIndex: logIndex},
 	})
 	if err != nil {
 		return StateHash{}, convertError(err, false)

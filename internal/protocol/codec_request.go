@@ -155,6 +155,33 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 // and has a Txn if its kind is KindTxn and a MemberChange if it is KindChangeMembers.
 // Errors are *Error, with CodeTooManyOperations or CodeInvalidArgument.
 func DecodeRequest(encoded []byte) (*Request, error) {
+	decoder := wire.NewDecoder(encoded)
+	readVersion(decoder)
+	header := readFields(decoder, headerFieldsEnd)
+	id := RequestID{
+		Session:      header.readUint(headerSession),
+		Sequence:     header.readUint(headerSession),
+		FirstPending: header.readUint(headerSession),
+		Name:         string(header.readBytes(headerName)),
+	}
+	origin := Origin{Forwarded: header.has(headerForwarded)}
+	if header.has(headerOriginKey) {
+		decoder.ReadFixed(origin.Key[:])
+	}
+	read := ReadOptions{
+		Local:        header.has(headerLocal),
+		MinIndex:     header.readUint(headerMinIndex),
+		MaxStaleness: time.Duration(header.readUint(headerMaxStaleness)),
+	}
+	return readRequestBody(decoder, id, origin, read)
+}
+
+// DecodeRequestBody is like DecodeRequest for the output of AppendRequestBody.
+func DecodeRequestBody(body []byte, id RequestID, origin Origin, read ReadOptions) (*Request, error) {
+	return readRequestBody(wire.NewDecoder(body), id, origin, read)
+}
+
+func readRequestBody(decoder *wire.Decoder, id RequestID, origin Origin, read ReadOptions) (*Request, error) {
 	// One allocation holds the whole of a plain put or get.
 	storage := &struct {
 		request Request
@@ -162,25 +189,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 		then    [1]Operation
 	}{}
 	request := &storage.request
-	decoder := wire.NewDecoder(encoded)
-	readVersion(decoder)
-	header := readFields(decoder, headerFieldsEnd)
-	request.ID = RequestID{
-		Session:      header.readUint(headerSession),
-		Sequence:     header.readUint(headerSession),
-		FirstPending: header.readUint(headerSession),
-		Name:         string(header.readBytes(headerName)),
-	}
-	request.Origin.Forwarded = header.has(headerForwarded)
-	if header.has(headerOriginKey) {
-		decoder.ReadFixed(request.Origin.Key[:])
-	}
-	request.Read = ReadOptions{
-		Local:        header.has(headerLocal),
-		MinIndex:     header.readUint(headerMinIndex),
-		MaxStaleness: time.Duration(header.readUint(headerMaxStaleness)),
-	}
-
+	request.ID, request.Origin, request.Read = id, origin, read
 	request.Kind = RequestKind(decoder.ReadUint8())
 	body := readFields(decoder, bodyFieldsEnd)
 	if body.has(bodyTxn) {

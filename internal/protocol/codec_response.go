@@ -1,6 +1,7 @@
 package protocol
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -204,6 +205,14 @@ func readTxnResult(decoder *wire.Decoder, budget *txnBudget, txn *TxnResult, log
 			readTxnResult(decoder, budget, result.Txn, logIndex, depth+1)
 		}
 	}
+}
+
+// ConvertError returns the wire form of err, with fallback as the code of an untyped error.
+func ConvertError(err error, fallback Code) *Error {
+	if typed, ok := errors.AsType[*Error](err); ok {
+		return typed
+	}
+	return &Error{Code: fallback, Message: err.Error()}
 }
 
 // AppendError appends the encoding of err.

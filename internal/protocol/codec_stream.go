@@ -29,6 +29,9 @@ const (
 // HeartbeatInterval is the longest that a node stays silent on a request stream with pending requests.
 const HeartbeatInterval = 200 * time.Millisecond
 
+// IsBlocking reports whether a healthy node may hold a request of this kind indefinitely, so that FrameCancel applies.
+func (k RequestKind) IsBlocking() bool { return k == KindLock || k == KindGetStateHash }
+
 // Limits of an encoded message, with slack for the fields around the keys and values.
 const (
 	MaxRequestMessageBytes  = MaxRequestBytesCeiling + 64<<10

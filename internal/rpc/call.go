@@ -36,18 +36,16 @@ type call struct {
 	isBlocking   bool // a healthy node may hold it indefinitely
 	isProbe      bool // no caller sees its result
 
-	session *session
-	link    *link  // nil while waiting
-	callID  uint64 // of the attempt in link.sent, or 0
-	sentAt  time.Duration
-	// waitsForFloor is set if this attempt may wait for an index that another node returned.
-	waitsForFloor bool
-	isUnknown     bool // an earlier attempt may have applied
-	isFailing     bool // the retry timeout is running
-	failingSince  time.Duration
-	retryAt       time.Duration
-	backoff       time.Duration
-	lastError     *protocol.Error
+	session      *session
+	link         *link  // nil while waiting
+	callID       uint64 // of the attempt in link.sent, or 0
+	sentAt       time.Duration
+	isUnknown    bool // an earlier attempt may have applied
+	isFailing    bool // the retry timeout is running
+	failingSince time.Duration
+	retryAt      time.Duration
+	backoff      time.Duration
+	lastError    *protocol.Error
 
 	previous, next *call
 	isFinished     bool
@@ -73,7 +71,7 @@ func (c *Client) newCall(ctx context.Context, route route, request *protocol.Req
 		ctx: ctx, kind: request.Kind, body: body, id: request.ID, origin: request.Origin, read: request.Read, route: route,
 		chargedBytes: min(int64(len(body))+callOverheadBytes, c.config.MaxPendingBytes),
 		isWrite:      request.NeedsLeader(),
-		isBlocking:   request.Kind == protocol.KindLock || request.Kind == protocol.KindGetStateHash || request.Read.MinIndex != 0,
+		isBlocking:   request.Kind.IsBlocking(),
 	}
 	switch request.Kind {
 	case protocol.KindOpenSession, protocol.KindCloseSession, protocol.KindRenewLease, protocol.KindLock, protocol.KindTransferLeader:
@@ -131,7 +129,7 @@ func (c *Client) handleResponseLocked(link *link, call *call, response *protocol
 	switch {
 	case refusal == nil:
 		if call.readsState() {
-			c.readFloor, link.readIndex = max(c.readFloor, response.LogIndex), max(link.readIndex, response.LogIndex)
+			c.readFloor = max(c.readFloor, response.LogIndex)
 		}
 		call.node = link.key
 		c.finishLocked(call, response, nil)

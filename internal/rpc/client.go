@@ -52,6 +52,10 @@ type Config struct {
 	NodeOnly bool
 	// GetMembers, if set, supplies the member list instead of the peers. It may return nil.
 	GetMembers func() *membership.List
+	// Local and GetLocalLeader, on a node, replace the stream to Transport.Self().
+	// Local must not block, and may keep the request.
+	Local          func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
+	GetLocalLeader func() (leader identity.Key, term uint64)
 	// OnMembers receives each newer member list from a peer, in order.
 	OnMembers       func(*membership.List)
 	RetryTimeout    time.Duration
@@ -82,6 +86,7 @@ type Client struct {
 	waiting       []*call // calls with no link; may hold finished ones
 	finished      []*call // calls whose done function is due
 	links         map[identity.Key]*link
+	local         *link // nil without Config.Local
 	leader        *link
 	members       *membership.List
 	voters        []identity.Key
@@ -107,6 +112,9 @@ func New(config Config) *Client {
 		links:        map[identity.Key]*link{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if config.Local != nil {
+		c.startLocalLink()
+	}
 	c.goroutines.Go(c.runTicker)
 	return c
 }
@@ -193,7 +201,7 @@ func (c *Client) startLocked(call *call) {
 	if !c.isTicking {
 		c.isTicking = true
 		signal(c.wakeTicker)
-		c.refreshMembersLocked()
+		c.pollLocalNodeLocked()
 	}
 	c.dispatchLocked(call)
 }

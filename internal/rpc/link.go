@@ -28,10 +28,11 @@ type link struct {
 	redialBackoff time.Duration
 	lastError     error
 
-	stream   *transport.Stream // nil until the node's first view
-	view     protocol.View
-	heardAt  time.Duration
-	isSilent bool
+	isConnected bool              // from the node's first view on
+	stream      *transport.Stream // nil for the local link
+	view        protocol.View
+	heardAt     time.Duration
+	isSilent    bool
 
 	wakeWriter chan struct{}
 	// priorityQueue bypasses the window, so that a backlog cannot cost a lease.
@@ -43,17 +44,20 @@ type link struct {
 	cancelledIDs []uint64
 	needsMembers bool
 
-	readIndex uint64 // the highest log index that a read on this node has returned
 	// A node that is cut off still serves local reads, so their penalty is separate.
 	avoidUntil, avoidLocalUntil time.Duration
+}
+
+func (c *Client) addLinkLocked(key identity.Key) *link {
+	c.links[key] = &link{key: key, createdAt: c.now, wakeWriter: make(chan struct{}, 1), sent: map[uint64]*call{}, window: maxWindow}
+	return c.links[key]
 }
 
 // connectLocked returns the link to key, and dials it if it is down and its backoff has passed.
 func (c *Client) connectLocked(key identity.Key) *link {
 	target := c.links[key]
 	if target == nil {
-		target = &link{key: key, createdAt: c.now, wakeWriter: make(chan struct{}, 1), sent: map[uint64]*call{}, window: maxWindow}
-		c.links[key] = target
+		target = c.addLinkLocked(key)
 	}
 	if !target.isRunning && c.now >= target.redialAt && !c.isClosed {
 		target.isRunning = true
@@ -67,7 +71,8 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	c.config.Logger.Debug("request stream ended", "node", link.key, "error", err)
 	c.mutex.Lock()
 	defer c.unlockAndDeliver()
-	link.isRunning, link.stream, link.view, link.isSilent, link.lastError = false, nil, protocol.View{}, false, err
+	link.isRunning, link.isConnected, link.isSilent = false, false, false
+	link.stream, link.view, link.lastError = nil, protocol.View{}, err
 	link.redialAt = c.now + link.redialBackoff
 	link.redialBackoff = min(max(2*link.redialBackoff, minRedialBackoff), maxRedialBackoff)
 	c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.getNameLocked(link.key), err), func(*call) bool { return true })
@@ -75,7 +80,7 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	c.updateLeaderLocked()
 }
 
-func (l *link) isUsable() bool { return l.stream != nil && !l.isSilent }
+func (l *link) isUsable() bool { return l.isConnected && !l.isSilent }
 
 func (l *link) getDialError() error {
 	if l.lastError == nil {
@@ -97,7 +102,7 @@ func (l *link) enqueue(call *call) {
 // cancelAttempt makes the link ignore the response to the attempt of call.
 func (l *link) cancelAttempt(call *call) {
 	delete(l.sent, call.callID)
-	if call.isBlocking || call.waitsForFloor {
+	if call.isBlocking {
 		l.cancelledIDs = append(l.cancelledIDs, call.callID)
 		signal(l.wakeWriter)
 	}

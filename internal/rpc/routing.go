@@ -74,7 +74,7 @@ func (c *Client) selectLinkLocked(call *call) *link {
 		if preferred.isUsable() && (isPinned || c.now >= *preferred.getAvoidUntil(call)) {
 			return preferred
 		}
-		isFirstDial := preferred.lastError == nil && preferred.stream == nil && c.now-preferred.createdAt < silenceTimeout
+		isFirstDial := preferred.lastError == nil && !preferred.isConnected && c.now-preferred.createdAt < silenceTimeout
 		if isPinned || isFirstDial {
 			return nil
 		}
@@ -146,7 +146,7 @@ func (c *Client) updateLeaderLocked() {
 	var leader *link
 	if !newest.Leader.IsZero() {
 		leader = c.connectLocked(newest.Leader)
-		if own := leader.view; own.Term >= newest.Term && leader.stream != nil && own.Leader != leader.key {
+		if own := leader.view; own.Term >= newest.Term && leader.isConnected && own.Leader != leader.key {
 			leader = nil // it has stepped down
 		}
 	}
@@ -190,24 +190,19 @@ func (c *Client) recallLocked(link *link, cause *protocol.Error, matches func(*c
 	link.queue = slices.DeleteFunc(link.queue, recall)
 }
 
-func (c *Client) refreshMembersLocked() {
-	if c.config.GetMembers != nil {
-		c.setMembersLocked(c.config.GetMembers())
-	}
-}
-
 func (c *Client) isNewerListLocked(version uint64) bool {
 	return version != 0 && (c.members == nil || version > c.members.Version())
 }
 
-func (c *Client) setMembersLocked(members *membership.List) {
+func (c *Client) setMembersLocked(members *membership.List) (isNewer bool) {
 	if members == nil || !c.isNewerListLocked(members.Version()) {
-		return
+		return false
 	}
 	c.members, c.voters, c.hasDiscovered = members, nil, false
 	for _, voter := range members.FilterByRole(membership.RoleVoter) {
 		c.voters = append(c.voters, voter.Key)
 	}
+	return true
 }
 
 // handleMembers adopts a member list from a trusted peer.
@@ -243,7 +238,7 @@ func (c *Client) describeFailureLocked(call *call) string {
 	switch {
 	case link != nil && link.isSilent:
 		return fmt.Sprintf("node %s does not respond", c.getNameLocked(link.key))
-	case link != nil && link.stream == nil:
+	case link != nil && !link.isConnected:
 		return fmt.Sprintf("node %s is unreachable: %v", c.getNameLocked(link.key), link.getDialError())
 	}
 	connectedCount, example := 0, link

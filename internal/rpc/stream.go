@@ -52,6 +52,7 @@ type attempt struct {
 	origin protocol.Origin
 	read   protocol.ReadOptions
 	body   []byte
+	ctx    context.Context
 }
 
 func (c *Client) writeRequests(ctx context.Context, link *link, stream *transport.Stream) error {
@@ -115,13 +116,12 @@ func (c *Client) takeAttemptsLocked(link *link, attempts []attempt) []attempt {
 		c.lastCallID++
 		call.callID, call.sentAt = c.lastCallID, c.now
 		link.sent[call.callID] = call
-		next := attempt{call.callID, call.id, call.origin, call.read, call.body}
+		next := attempt{call.callID, call.id, call.origin, call.read, call.body, call.ctx}
 		if call.session != nil {
 			next.id.FirstPending = call.session.firstPending
 		}
 		if call.read.Local && call.readsState() {
 			next.read.MinIndex = max(call.read.MinIndex, c.readFloor)
-			call.waitsForFloor = c.readFloor > max(call.read.MinIndex, link.readIndex)
 		}
 		attempts = append(attempts, next)
 		batchBytes += len(call.body)
@@ -229,10 +229,10 @@ func (c *Client) handleControlMessage(link *link, stream *transport.Stream, fram
 func (c *Client) handleView(link *link, stream *transport.Stream, view protocol.View) {
 	c.mutex.Lock()
 	defer c.unlockAndDeliver()
-	if link.stream != nil && view == link.view {
+	if link.isConnected && view == link.view {
 		return // a heartbeat
 	}
-	link.stream, link.view, link.lastError = stream, view, nil
+	link.isConnected, link.stream, link.view, link.lastError = true, stream, view, nil
 	if c.config.GetMembers == nil && c.isNewerListLocked(view.MembersVersion) && c.isTrustedLocked(link.key) {
 		link.needsMembers = true
 		signal(link.wakeWriter)

@@ -42,7 +42,7 @@ func (c *Client) runTicker() {
 			c.now += min(elapsed, maxTickStep)
 		}
 		c.hasDiscovered = false
-		c.refreshMembersLocked()
+		c.pollLocalNodeLocked()
 		c.checkLinksLocked()
 		if c.now-sweptAt >= sweepInterval {
 			sweptAt = c.now
@@ -69,7 +69,7 @@ func (c *Client) shortenPenaltiesLocked(idle time.Duration) {
 func (c *Client) checkLinksLocked() {
 	for _, link := range c.links {
 		link.growWindow()
-		if len(link.sent)+len(link.queue)+len(link.priorityQueue) == 0 {
+		if link == c.local || len(link.sent)+len(link.queue)+len(link.priorityQueue) == 0 {
 			link.heardAt = c.now
 		} else if !link.isSilent && (c.now-link.heardAt >= silenceTimeout || (len(link.sent) > 0 && link.stream.IsStalled())) {
 			link.isSilent = true // until the next frame, which a live node owes for the attempts in flight
@@ -91,10 +91,6 @@ func (c *Client) sweepCallsLocked() {
 			c.abandonLocked(call, err)
 		case isStalled && call.isFailing && c.now-call.failingSince >= c.config.RetryTimeout:
 			c.expireLocked(call)
-		case call.waitsForFloor && call.callID != 0 && c.now-call.sentAt >= silenceTimeout:
-			call.link.avoidFor(call, c.now)
-			c.retryLocked(call, protocol.Errorf(protocol.CodeUnavailable,
-				"node %s has not reached log index %d, which an earlier read returned", c.getNameLocked(call.link.key), c.readFloor))
 		}
 	}
 }

@@ -1,0 +1,128 @@
+// Package nativeapi serves the request and watch streams of internal/rpc. It promises:
+//
+//   - Responses are batched, and completing a request never blocks the backend.
+//   - The memory of a stream is bounded. A client that sends faster than the node
+//     answers, or reads slower, is held back by the stream's flow control.
+//   - Every request stream learns of a new leader or member list within viewInterval.
+package nativeapi
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/service"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const (
+	viewInterval = 10 * time.Millisecond
+	// flushTimeout bounds how long Close waits for a client to accept its last responses.
+	flushTimeout = 250 * time.Millisecond
+)
+
+// Backend executes requests. *service.Service implements it.
+type Backend interface {
+	Submit(ctx context.Context, caller service.Caller, request *protocol.Request, done func(*protocol.Response, error))
+	Watch(ctx context.Context, caller service.Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error
+	GetLeader() (leader identity.Key, term uint64)
+	Members() *membership.List
+}
+
+// Server handles the streams of one transport.
+type Server struct {
+	backend    Backend
+	ctx        context.Context // ends in Close
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	mutex     sync.Mutex // guards the fields below, and orders goroutines.Add against Close
+	streams   map[*requestStream]struct{}
+	isPolling bool
+}
+
+// Register serves backend on the request and watch streams of t.
+func Register(t *transport.Transport, backend Backend) *Server {
+	s := &Server{backend: backend, streams: map[*requestStream]struct{}{}}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
+	t.Handle(transport.StreamRequest, s.trackHandler(s.serveRequests))
+	t.Handle(transport.StreamWatch, s.trackHandler(s.serveWatch))
+	return s
+}
+
+// Close sends the responses that are ready, closes every stream and joins the
+// handlers. Clients retry the unanswered requests elsewhere.
+func (s *Server) Close() {
+	s.mutex.Lock()
+	s.cancel()
+	s.mutex.Unlock()
+	s.goroutines.Wait()
+}
+
+func (s *Server) trackHandler(handler func(*transport.Stream)) func(*transport.Stream) {
+	return func(stream *transport.Stream) {
+		s.mutex.Lock()
+		if s.ctx.Err() != nil {
+			s.mutex.Unlock()
+			return
+		}
+		s.goroutines.Add(1)
+		s.mutex.Unlock()
+		defer s.goroutines.Done()
+		handler(stream)
+	}
+}
+
+func (s *Server) getView() protocol.View {
+	var view protocol.View
+	view.Leader, view.Term = s.backend.GetLeader()
+	if members := s.backend.Members(); members != nil {
+		view.MembersVersion = members.Version()
+	}
+	return view
+}
+
+func (s *Server) addStream(stream *requestStream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.streams[stream] = struct{}{}
+	if !s.isPolling {
+		s.isPolling = true
+		s.goroutines.Go(s.pollView)
+	}
+}
+
+func (s *Server) removeStream(stream *requestStream) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.streams, stream)
+}
+
+// pollView wakes the writers when the view changes or a heartbeat is due. It runs while any stream is open.
+func (s *Server) pollView() {
+	ticker := time.NewTicker(viewInterval)
+	defer ticker.Stop()
+	var previous protocol.View
+	heartbeatAt := time.Now()
+	for isPolling := true; isPolling; {
+		now := <-ticker.C
+		view := s.getView()
+		isHeartbeatDue := now.Sub(heartbeatAt) >= protocol.HeartbeatInterval/2
+		if isHeartbeatDue {
+			heartbeatAt = now
+		}
+		s.mutex.Lock()
+		if view != previous || isHeartbeatDue {
+			for stream := range s.streams {
+				stream.notify(view, isHeartbeatDue)
+			}
+		}
+		isPolling = len(s.streams) > 0
+		s.isPolling = isPolling
+		s.mutex.Unlock()
+		previous = view
+	}
+}

@@ -1,0 +1,55 @@
+package nativeapi
+
+import (
+	"context"
+	"time"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/service"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const (
+	watchRequestTimeout = 10 * time.Second
+	minProgressInterval = 10 * time.Millisecond
+)
+
+// serveWatch runs one watch. A slow client blocks the send function, and so only its own watch.
+func (s *Server) serveWatch(stream *transport.Stream) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	stream.SetReadDeadline(time.Now().Add(watchRequestTimeout))
+	frameType, payload, err := stream.ReadFrame()
+	if err != nil || frameType != protocol.FrameWatchRequest {
+		return
+	}
+	stream.SetReadDeadline(time.Time{})
+	s.goroutines.Go(func() {
+		_, _, _ = stream.ReadFrame() // returns when the client closes the stream
+		cancel()
+	})
+
+	writer := protocol.MessageWriter{Stream: stream}
+	send := func(frameType uint8, message []byte) error {
+		if err := writer.Write(frameType, nil, message); err != nil {
+			return err
+		}
+		return stream.Flush()
+	}
+	request, err := protocol.DecodeWatchRequest(payload)
+	if err == nil {
+		if request.ProgressInterval > 0 {
+			request.ProgressInterval = max(request.ProgressInterval, minProgressInterval)
+		}
+		err = s.backend.Watch(ctx, service.Caller{Key: stream.Peer()}, request, func(response *protocol.WatchResponse) error {
+			return send(protocol.FrameWatchResponse, protocol.AppendWatchResponse(nil, response))
+		})
+	}
+	// If the last frame is lost, the client resumes and gets the same ending.
+	if err == nil {
+		_ = send(protocol.FrameWatchEnd, nil)
+	} else {
+		_ = send(protocol.FrameError, protocol.AppendError([]byte{0}, protocol.ConvertError(err, protocol.CodeUnavailable)))
+	}
+}
