@@ -22,6 +22,7 @@ var (
 	ErrCompareFailed     = errors.New("compare failed")
 	ErrUnavailable       = errors.New("no node can serve the request")
 	ErrOverloaded        = errors.New("overloaded")
+	ErrQuotaExceeded     = errors.New("the cluster is at its limit of request IDs, sessions or leases")
 	ErrInvalidArgument   = errors.New("invalid argument")
 	ErrTooLarge          = errors.New("above a size limit")
 	ErrPermissionDenied  = errors.New("permission denied")
@@ -40,7 +41,7 @@ var causesByCode = map[protocol.Code]error{
 	protocol.CodeUnavailable:       ErrUnavailable,
 	protocol.CodeStorageFailure:    ErrUnavailable,
 	protocol.CodeOverloaded:        ErrOverloaded,
-	protocol.CodeQuotaExceeded:     ErrOverloaded,
+	protocol.CodeQuotaExceeded:     ErrQuotaExceeded,
 	protocol.CodeInvalidArgument:   ErrInvalidArgument,
 	protocol.CodeEmptyKey:          ErrInvalidArgument,
 	protocol.CodeDuplicateKey:      ErrInvalidArgument,

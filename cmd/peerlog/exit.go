@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"fmt"
+
+	"github.com/delvane/peerlog/client"
 )
 
 // Exit codes. Scripts depend on them.
@@ -31,5 +33,14 @@ func getExitCode(err error) int {
 	if explicit, ok := errors.AsType[*exitError](err); ok {
 		return explicit.code
 	}
-	return exitFailure
+	switch {
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return exitUnknownOutcome
+	case errors.Is(err, client.ErrKeyNotFound) || errors.Is(err, client.ErrCompareFailed):
+		return exitNoMatch
+	case errors.Is(err, client.ErrNotApplied):
+		return exitNotApplied
+	default:
+		return exitFailure
+	}
 }

@@ -34,6 +34,8 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 	root.AddCommand(newDevCommand())
 
 	// Client commands.
+	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
+	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand())
 	return root
 }
 

@@ -1,0 +1,188 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/protocol"
+)
+
+// invocation is what one client command works with: its common flags, and the client once it runs.
+type invocation struct {
+	configPath   string
+	node         string
+	retryTimeout time.Duration
+	requestID    string
+	isLocal      bool
+	minIndex     uint64
+	maxStaleness time.Duration
+
+	command *cobra.Command
+	client  *client.Client
+	output
+}
+
+// flagSet selects the common flags of a command besides those of the connection.
+type flagSet int
+
+const (
+	readFlags flagSet = 1 << iota
+	writeFlags
+)
+
+// bindClient adds the common flags to command, and makes it call run with an open client.
+func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Context, in *invocation, arguments []string) error) *cobra.Command {
+	in := &invocation{command: command}
+	flags := command.Flags()
+	flags.StringVar(&in.configPath, "config", "", "client configuration `file` (default $PEERLOG_CONFIG)")
+	flags.BoolVar(&in.isJSON, "json", false, "print JSON")
+	flags.StringVar(&in.node, "node", "", "`name` of the only node to read from; writes always go to the leader")
+	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s)")
+	if extra&writeFlags != 0 {
+		flags.StringVar(&in.requestID, "request-id", "", "`ID` under which the write applies at most once (default a new UUID)")
+	}
+	if extra&readFlags != 0 {
+		flags.BoolVar(&in.isLocal, "local", false, "read one node's own state, which may lag")
+		flags.Uint64Var(&in.minIndex, "min-index", 0, "wait until the node has applied this log `index`")
+		flags.DurationVar(&in.maxStaleness, "max-staleness", 0, "read locally, but at most this far behind")
+	}
+	command.RunE = func(command *cobra.Command, arguments []string) error {
+		if err := in.open(); err != nil {
+			return err
+		}
+		defer in.client.Close()
+		in.output = newOutput(command.OutOrStdout(), in.isJSON)
+		err := run(command.Context(), in, arguments)
+		return errors.Join(err, in.Flush())
+	}
+	return command
+}
+
+func (in *invocation) open() error {
+	path := cmp.Or(in.configPath, os.Getenv("PEERLOG_CONFIG"))
+	switch {
+	case path == "":
+		return newUsageError("no client configuration: pass --config FILE or set PEERLOG_CONFIG")
+	case in.retryTimeout < 0 || in.maxStaleness < 0:
+		return newUsageError("--retry-timeout and --max-staleness must not be negative")
+	case in.hasFlag("request-id") && in.requestID == "":
+		return newUsageError("--request-id is empty")
+	case in.hasFlag("node") && in.node == "":
+		return newUsageError("--node is empty")
+	}
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	if in.node != "" {
+		config.Node, config.NodeOnly = in.node, true
+	}
+	config.RetryTimeout.Duration = cmp.Or(in.retryTimeout, config.RetryTimeout.Duration)
+	in.client, err = client.New(config)
+	return err
+}
+
+func (in *invocation) hasFlag(name string) bool { return in.command.Flags().Changed(name) }
+
+// getConsistency returns the read flags as options of type T, which ConsistencyOption must implement.
+func getConsistency[T any](in *invocation) []T {
+	options := []T{any(client.MinIndex(in.minIndex)).(T)}
+	if in.hasFlag("max-staleness") {
+		return append(options, any(client.MaxStaleness(in.maxStaleness)).(T))
+	}
+	if in.isLocal {
+		return append(options, any(client.Local()).(T))
+	}
+	return options
+}
+
+// runWrite calls write with a request ID. A generated UUID takes one commit, where a session would take three.
+func (in *invocation) runWrite(write func(client.RequestID) error) error {
+	isGenerated := in.requestID == ""
+	if isGenerated {
+		in.requestID = uuid.Must(uuid.NewV7()).String()
+	}
+	err := write(client.RequestID(in.requestID))
+	// The cluster is at its limit of named IDs, or this machine's clock is a day slow.
+	if isGenerated && (errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, client.ErrRequestIDExpired)) {
+		in.requestID = ""
+		err = write("")
+	}
+	if errors.Is(err, client.ErrUnknownOutcome) && in.requestID != "" {
+		return fmt.Errorf("%w\nTo learn the outcome, repeat the command with --request-id %s", err, in.requestID)
+	}
+	return err
+}
+
+// readValue returns the optional last argument, or standard input if that is missing or "-".
+func (in *invocation) readValue(arguments []string) ([]byte, error) {
+	if len(arguments) > 0 && arguments[0] != "-" {
+		return []byte(arguments[0]), nil
+	}
+	return readLimited(in.command.InOrStdin(), "standard input", protocol.MaxRequestBytesCeiling)
+}
+
+func readLimited(source io.Reader, name string, maxBytes int64) ([]byte, error) {
+	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("read %s: %w", name, err)
+	}
+	if int64(len(content)) > maxBytes {
+		return nil, &exitError{exitNotApplied, fmt.Errorf("%s has more than %d bytes, which no node accepts", name, maxBytes)}
+	}
+	return content, nil
+}
+
+// rangeFlags turns a KEY argument into a range.
+type rangeFlags struct {
+	isPrefix bool
+	end      string
+	command  *cobra.Command
+}
+
+func addRangeFlags(command *cobra.Command) *rangeFlags {
+	flags := &rangeFlags{command: command}
+	command.Flags().BoolVar(&flags.isPrefix, "prefix", false, "select every key that starts with KEY")
+	command.Flags().StringVar(&flags.end, "end", "", "select the keys from KEY up to, but not including, this `key`")
+	command.MarkFlagsMutuallyExclusive("prefix", "end")
+	return flags
+}
+
+func (f *rangeFlags) isSingleKey() bool { return !f.isPrefix && !f.command.Flags().Changed("end") }
+
+func (f *rangeFlags) getRange(key string) (client.Range, error) {
+	switch {
+	case f.isPrefix:
+		return client.Prefix(key), nil
+	case f.isSingleKey() && key == "":
+		return client.Range{}, newUsageError("KEY is empty")
+	case f.isSingleKey():
+		return client.Key(key), nil
+	case f.end <= key:
+		return client.Range{}, newUsageError("--end %q is not above KEY %q", f.end, key)
+	default:
+		return client.Between(key, f.end), nil
+	}
+}
+
+// requireArguments accepts the named arguments, of which those in brackets are optional.
+func requireArguments(names ...string) cobra.PositionalArgs {
+	return func(_ *cobra.Command, arguments []string) error {
+		if len(arguments) > len(names) {
+			return fmt.Errorf("unexpected argument %q", arguments[len(names)])
+		}
+		if len(arguments) < len(names) && names[len(arguments)][0] != '[' {
+			return fmt.Errorf("argument %s is missing", names[len(arguments)])
+		}
+		return nil
+	}
+}

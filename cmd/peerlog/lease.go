@@ -1,0 +1,134 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+)
+
+type leaseJSON struct {
+	Lease            client.LeaseID `json:"lease"`
+	TTLSeconds       float64        `json:"ttl_seconds,omitempty"`
+	RemainingSeconds float64        `json:"remaining_seconds,omitempty"`
+	Keys             []keyJSON      `json:"keys,omitempty"`
+}
+
+func newLeaseJSON(info client.LeaseInfo) leaseJSON {
+	converted := leaseJSON{Lease: info.ID, TTLSeconds: info.TTL.Seconds(), RemainingSeconds: info.Remaining.Seconds()}
+	for _, key := range info.Keys {
+		converted.Keys = append(converted.Keys, newKeyValueJSON(client.KeyValue{Key: key}, false).keyJSON)
+	}
+	return converted
+}
+
+func newLeaseCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "lease",
+		Short: "Manage leases, which delete their keys when they end",
+		Example: `  lease=$(peerlog lease grant 30s)
+  peerlog put truck/7/online yes --lease $lease
+  peerlog lease renew $lease --keep-alive`,
+	}
+	renew := &cobra.Command{Use: "renew ID", Short: "Restart the TTL of a lease", Args: requireArguments("ID")}
+	keepsAlive := renew.Flags().Bool("keep-alive", false, "keep renewing until interrupted")
+	command.AddCommand(
+		bindClient(&cobra.Command{Use: "grant TTL", Short: "Create a lease, such as for 30s, and print its ID", Args: requireArguments("TTL")}, writeFlags, runLeaseGrant),
+		bindLease(renew, writeFlags, func(ctx context.Context, in *invocation, id client.LeaseID) error {
+			return runLeaseRenew(ctx, in, id, *keepsAlive)
+		}),
+		bindLease(&cobra.Command{Use: "revoke ID", Short: "End a lease and delete its keys", Args: requireArguments("ID")}, writeFlags, runLeaseRevoke),
+		bindLease(&cobra.Command{Use: "get ID", Short: "Print the remaining time and the keys of a lease", Args: requireArguments("ID")}, readFlags, runLeaseGet),
+		bindClient(&cobra.Command{Use: "list", Short: "Print the IDs of the live leases", Args: requireArguments()}, readFlags, runLeaseList),
+	)
+	return command
+}
+
+// bindLease is bindClient for a command whose argument is a lease ID.
+func bindLease(command *cobra.Command, extra flagSet, run func(context.Context, *invocation, client.LeaseID) error) *cobra.Command {
+	return bindClient(command, extra, func(ctx context.Context, in *invocation, arguments []string) error {
+		var id client.LeaseID
+		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
+			return newUsageError("%w", err)
+		}
+		err := run(ctx, in, id)
+		if errors.Is(err, client.ErrLeaseNotFound) {
+			return &exitError{exitNoMatch, err}
+		}
+		return err
+	})
+}
+
+func runLeaseGrant(ctx context.Context, in *invocation, arguments []string) error {
+	ttl, err := time.ParseDuration(arguments[0])
+	if err != nil || ttl <= 0 {
+		return newUsageError("TTL is %q, expected a positive number and a unit, such as 30s", arguments[0])
+	}
+	return in.runWrite(func(id client.RequestID) error {
+		info, err := in.client.GrantLease(ctx, ttl, id)
+		if err == nil {
+			in.printResult(newLeaseJSON(info), "%s", info.ID)
+		}
+		return err
+	})
+}
+
+func runLeaseRenew(ctx context.Context, in *invocation, id client.LeaseID, keepsAlive bool) error {
+	lease, err := in.client.ResumeLease(ctx, id)
+	if err != nil {
+		return err
+	}
+	in.printResult(newLeaseJSON(client.LeaseInfo{ID: id, TTL: lease.TTL()}), "renewed lease %s for %v", id, lease.TTL())
+	if err := in.Flush(); err != nil || !keepsAlive {
+		return err
+	}
+	select {
+	case <-ctx.Done():
+		return nil
+	case <-lease.Done():
+		return lease.Err()
+	}
+}
+
+func runLeaseRevoke(ctx context.Context, in *invocation, lease client.LeaseID) error {
+	return in.runWrite(func(id client.RequestID) error {
+		err := in.client.RevokeLease(ctx, lease, id)
+		if err == nil {
+			in.printResult(leaseJSON{Lease: lease}, "revoked lease %s", lease)
+		}
+		return err
+	})
+}
+
+func runLeaseGet(ctx context.Context, in *invocation, id client.LeaseID) error {
+	info, err := in.client.GetLease(ctx, id, getConsistency[client.ConsistencyOption](in)...)
+	if err != nil {
+		return err
+	}
+	in.printResult(newLeaseJSON(info), "lease %s has %v of %v left", id, info.Remaining.Truncate(time.Millisecond), info.TTL)
+	if !in.isJSON {
+		for _, key := range info.Keys {
+			fmt.Fprintln(in, quoteIfNeeded(key))
+		}
+	}
+	return nil
+}
+
+func runLeaseList(ctx context.Context, in *invocation, _ []string) error {
+	ids, err := in.client.ListLeases(ctx, getConsistency[client.ConsistencyOption](in)...)
+	if err != nil {
+		return err
+	}
+	if in.isJSON {
+		in.printJSON(map[string]any{"leases": ids})
+		return nil
+	}
+	for _, id := range ids {
+		fmt.Fprintln(in, id)
+	}
+	return nil
+}

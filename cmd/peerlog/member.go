@@ -1,0 +1,270 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/configfile"
+)
+
+// memberFile is the content of the file of --file.
+type memberFile struct {
+	Members []client.Member `toml:"members"`
+}
+
+func newMemberCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "member",
+		Short: "List and change the members",
+		Long: `List and change the members. A change needs the admin grant, is atomic, and may add or remove at most one voter.
+
+--file takes TOML:
+
+  [[members]]
+  name = "truck-7"
+  key = "64 hexadecimal digits, from peerlog keygen"
+  role = "leaf"
+  read = ["truck/7/"]`,
+	}
+	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand(), newMoveLeaderCommand())
+	return command
+}
+
+func newMemberListCommand() *cobra.Command {
+	command := &cobra.Command{Use: "list", Short: "Print the members", Args: requireArguments()}
+	var role client.Role
+	command.Flags().Func("role", "print only the members with this `role`", func(text string) error { return role.UnmarshalText([]byte(text)) })
+	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, _ []string) error {
+		list, err := in.client.ListMembers(ctx, getConsistency[client.ConsistencyOption](in)...)
+		if err != nil {
+			return err
+		}
+		list.Members = slices.DeleteFunc(list.Members, func(member client.Member) bool { return role != 0 && member.Role != role })
+		if in.isJSON {
+			in.printJSON(list)
+			return nil
+		}
+		rows := [][]string{{"NAME", "ROLE", "SITE", "KEY", "ADDRESSES", "GRANTS"}}
+		for _, member := range list.Members {
+			rows = append(rows, []string{
+				member.Name, formatRole(member), cmp.Or(member.Site, "-"), member.Key.String(), cmp.Or(strings.Join(member.Addresses, ","), "-"), formatGrants(member),
+			})
+		}
+		in.printTable(rows)
+		return nil
+	})
+}
+
+func formatRole(member client.Member) string {
+	if member.Learner {
+		return "learner"
+	}
+	return member.Role.String()
+}
+
+func formatGrants(member client.Member) string {
+	var grants []string
+	if member.Admin {
+		grants = append(grants, "admin")
+	}
+	for _, prefix := range member.Read {
+		grants = append(grants, "read="+strconv.Quote(prefix))
+	}
+	for _, prefix := range member.Write {
+		grants = append(grants, "write="+strconv.Quote(prefix))
+	}
+	return strings.Join(grants, " ")
+}
+
+// addMemberFlags returns the member that the flags fill, and the path of --file.
+func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
+	member, flags := &client.Member{}, command.Flags()
+	flags.Func("key", "public `key`", func(text string) error { return member.Key.UnmarshalText([]byte(text)) })
+	flags.StringVar(&member.Site, "site", "", "`name` of the site")
+	flags.StringArrayVar(&member.Addresses, "address", nil, "dial hint, as `host:port`; repeatable")
+	flags.StringArrayVar((*[]string)(&member.Read), "read", nil, "`prefix` that a client may read or a leaf holds, '' for all keys; repeatable")
+	flags.StringArrayVar((*[]string)(&member.Write), "write", nil, "`prefix` that the member may write, '' for all keys; repeatable")
+	flags.BoolVar(&member.Admin, "admin", false, "permit member changes and backups")
+	path := flags.String("file", "", "TOML `file` of [[members]], instead of NAME")
+	for _, name := range []string{"key", "site", "address", "read", "write", "admin"} {
+		command.MarkFlagsMutuallyExclusive("file", name)
+	}
+	return member, path
+}
+
+// loadMembers returns the members in the file at path, or nil if the command names members instead.
+func loadMembers(path string, arguments []string) ([]client.Member, error) {
+	if (path == "") == (len(arguments) == 0) {
+		return nil, newUsageError("expected either NAME or --file")
+	}
+	if path == "" {
+		return nil, nil
+	}
+	var file memberFile
+	if err := configfile.Load(path, &file); err != nil {
+		return nil, err
+	}
+	if len(file.Members) == 0 {
+		return nil, fmt.Errorf("%s has no [[members]]", path)
+	}
+	if index := slices.IndexFunc(file.Members, func(member client.Member) bool { return member.Name == "" }); index >= 0 {
+		return nil, fmt.Errorf("%s: member %d has no name", path, index+1)
+	}
+	return file.Members, nil
+}
+
+func changeMembers(ctx context.Context, in *invocation, verb string, change client.MemberChange) error {
+	return in.runWrite(func(id client.RequestID) error {
+		list, err := in.client.ChangeMembers(ctx, change, id)
+		if err != nil {
+			return err
+		}
+		in.printResult(list, "%s %d; the member list is at version %d", verb, len(change.Add)+len(change.Update)+len(change.Remove), list.Version)
+		if !in.isJSON && slices.ContainsFunc(change.Add, func(member client.Member) bool { return member.Role == client.RoleVoter }) {
+			fmt.Fprintln(in, "The new voter is a learner until it has caught up; the cluster then promotes it.")
+		}
+		return nil
+	})
+}
+
+func newMemberAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add NAME --role ROLE --key KEY | --file FILE",
+		Short: "Add members",
+		Example: `  peerlog member add truck-7 --role leaf --key $KEY --read truck/7/
+  peerlog member add dispatch --role client --key $KEY --read '' --write ''
+  peerlog member add voter-8 --role voter --key $KEY --site B --address 10.0.2.8:7100
+  peerlog member add --file trucks.toml`,
+		Args: requireArguments("[NAME]"),
+	}
+	member, path := addMemberFlags(command)
+	command.Flags().Func("role", "`role`: voter, follower, leaf, client or relay", func(text string) error { return member.Role.UnmarshalText([]byte(text)) })
+	command.MarkFlagsMutuallyExclusive("file", "role")
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		members, err := loadMembers(*path, arguments)
+		if err != nil {
+			return err
+		}
+		if members == nil {
+			if !in.hasFlag("key") || !in.hasFlag("role") {
+				return newUsageError("NAME needs --role and --key")
+			}
+			member.Name = arguments[0]
+			members = append(members, *member)
+		}
+		return changeMembers(ctx, in, "added", client.MemberChange{Add: members})
+	})
+}
+
+func newMemberUpdateCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "update NAME | --file FILE",
+		Short: "Change the key, site, addresses or grants of members",
+		Long: `Change the key, site, addresses or grants of members.
+
+Each flag replaces its field and leaves the others. An entry of --file replaces the whole member.
+To change a role, or the key of a voter, add a new member and remove the old one.`,
+		Example: `  peerlog member update truck-7 --key $NEW_KEY
+  peerlog member update truck-7 --read truck/7/ --read depot/north/
+  peerlog member update dispatch --clear write --admin=false`,
+		Args: requireArguments("[NAME]"),
+	}
+	changes, path := addMemberFlags(command)
+	cleared := command.Flags().StringSlice("clear", nil, "`fields` to empty: address, read or write")
+	command.MarkFlagsMutuallyExclusive("file", "clear")
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		members, err := loadMembers(*path, arguments)
+		if err == nil && members == nil {
+			members = make([]client.Member, 1)
+			members[0], err = mergeMember(ctx, in, arguments[0], changes, *cleared)
+		}
+		if err != nil {
+			return err
+		}
+		return changeMembers(ctx, in, "updated", client.MemberChange{Update: members})
+	})
+}
+
+// mergeMember returns the current member name, with the fields of changes that a flag set or cleared.
+func mergeMember(ctx context.Context, in *invocation, name string, changes *client.Member, cleared []string) (member client.Member, err error) {
+	for _, field := range cleared {
+		if !slices.Contains([]string{"address", "read", "write"}, field) || in.hasFlag(field) {
+			return member, newUsageError("--clear has %q, expected address, read or write, and not also as a flag", field)
+		}
+	}
+	if member, err = findMember(ctx, in, name); err != nil {
+		return member, err
+	}
+	hasChange := false
+	for field, replace := range map[string]func(){
+		"key":     func() { member.Key = changes.Key },
+		"site":    func() { member.Site = changes.Site },
+		"address": func() { member.Addresses = changes.Addresses },
+		"read":    func() { member.Read = changes.Read },
+		"write":   func() { member.Write = changes.Write },
+		"admin":   func() { member.Admin = changes.Admin },
+	} {
+		if in.hasFlag(field) || slices.Contains(cleared, field) {
+			replace()
+			hasChange = true
+		}
+	}
+	if !hasChange {
+		return member, newUsageError("no flag names a field to change")
+	}
+	return member, nil
+}
+
+func findMember(ctx context.Context, in *invocation, name string) (client.Member, error) {
+	list, err := in.client.ListMembers(ctx)
+	if err != nil {
+		return client.Member{}, &exitError{exitNotApplied, err}
+	}
+	index := slices.IndexFunc(list.Members, func(member client.Member) bool { return member.Name == name })
+	if index < 0 {
+		return client.Member{}, &exitError{exitNotApplied, fmt.Errorf("no member has the name %q", name)}
+	}
+	return list.Members[index], nil
+}
+
+func newMemberRemoveCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "remove NAME... | --file FILE",
+		Short:   "Remove members, and close their connections",
+		Example: `  peerlog member remove truck-7 truck-8`,
+	}
+	path := command.Flags().String("file", "", "TOML `file` of [[members]], instead of NAME")
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
+		members, err := loadMembers(*path, names)
+		if err != nil {
+			return err
+		}
+		for _, member := range members {
+			names = append(names, member.Name)
+		}
+		return changeMembers(ctx, in, "removed", client.MemberChange{Remove: names})
+	})
+}
+
+func newMoveLeaderCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:     "move-leader [NAME]",
+		Short:   "Hand the leadership to a voter; without NAME the leader chooses one",
+		Example: `  peerlog member move-leader voter-2`,
+		Args:    requireArguments("[NAME]"),
+	}
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		err := in.client.MoveLeader(ctx, strings.Join(arguments, ""))
+		if err == nil {
+			in.printResult(map[string]bool{"moved": true}, "moved the leadership")
+		}
+		return err
+	})
+}

@@ -1,0 +1,115 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"unicode/utf8"
+
+	"github.com/delvane/peerlog/client"
+)
+
+// output prints results as text or JSON. Flush returns the first write error.
+type output struct {
+	*bufio.Writer
+	isJSON bool
+}
+
+func newOutput(writer io.Writer, isJSON bool) output { return output{bufio.NewWriter(writer), isJSON} }
+
+// printResult prints value as one line of JSON, or else the formatted line.
+func (o output) printResult(value any, format string, arguments ...any) {
+	if o.isJSON {
+		o.printJSON(value)
+	} else {
+		fmt.Fprintf(o, format+"\n", arguments...)
+	}
+}
+
+func (o output) printJSON(value any) { fmt.Fprintf(o, "%s\n", encodeJSON(value)) }
+
+func encodeJSON(value any) []byte {
+	var encoded bytes.Buffer
+	encoder := json.NewEncoder(&encoded)
+	encoder.SetEscapeHTML(false)
+	if err := encoder.Encode(value); err != nil {
+		panic(err) // every printed type is encodable
+	}
+	return bytes.TrimSuffix(encoded.Bytes(), []byte("\n"))
+}
+
+func (o output) printTable(rows [][]string) {
+	var text strings.Builder
+	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintln(table, strings.Join(row, "\t"))
+	}
+	table.Flush()
+	for line := range strings.Lines(text.String()) {
+		fmt.Fprintln(o, strings.TrimRight(line, " \n"))
+	}
+}
+
+// quoteIfNeeded keeps a key or value on one line and in one column, and control codes off the terminal.
+func quoteIfNeeded(text string) string {
+	isPlain := utf8.ValidString(text) && !strings.HasPrefix(text, `"`) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) })
+	if isPlain {
+		return text
+	}
+	return strconv.Quote(text)
+}
+
+// keyJSON and valueJSON hold text if the bytes are valid UTF-8, and otherwise base64.
+type keyJSON struct {
+	Key       *string `json:"key,omitempty"`
+	KeyBase64 []byte  `json:"key_base64,omitempty"`
+}
+
+type valueJSON struct {
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+}
+
+func splitText(content string) (text *string, binary []byte) {
+	if utf8.ValidString(content) {
+		return &content, nil
+	}
+	return nil, []byte(content)
+}
+
+type keyValueJSON struct {
+	keyJSON
+	valueJSON
+	CreateIndex uint64         `json:"create_index,omitempty"`
+	ModIndex    uint64         `json:"mod_index,omitempty"`
+	Version     uint64         `json:"version,omitempty"`
+	Lease       client.LeaseID `json:"lease,omitempty"`
+}
+
+func newKeyValueJSON(source client.KeyValue, hasValue bool) keyValueJSON {
+	converted := keyValueJSON{CreateIndex: source.CreateIndex, ModIndex: source.ModIndex, Version: source.Version, Lease: source.Lease}
+	converted.Key, converted.KeyBase64 = splitText(source.Key)
+	if hasValue {
+		converted.Value, converted.ValueBase64 = splitText(string(source.Value))
+	}
+	return converted
+}
+
+func formatKeyValue(keyValue client.KeyValue, hasValue bool) string {
+	if !hasValue {
+		return quoteIfNeeded(keyValue.Key)
+	}
+	return quoteIfNeeded(keyValue.Key) + "\t" + quoteIfNeeded(string(keyValue.Value))
+}
+
+// writeJSON is the result of a write.
+type writeJSON struct {
+	LogIndex  uint64  `json:"log_index"`
+	Deleted   *uint64 `json:"deleted,omitempty"`
+	RequestID string  `json:"request_id,omitempty"`
+}

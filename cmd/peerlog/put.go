@@ -1,0 +1,138 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+)
+
+// conditionFlags are the compares of a single write.
+type conditionFlags struct {
+	modIndex  uint64
+	value     string
+	isMissing bool
+	guard     string
+}
+
+func addGuardFlag(command *cobra.Command) *conditionFlags {
+	conditions := &conditionFlags{}
+	command.Flags().StringVar(&conditions.guard, "guard", "", "only while a lock is held; `KEY=TOKEN`, as printed by 'peerlog lock'")
+	return conditions
+}
+
+func addConditionFlags(command *cobra.Command) *conditionFlags {
+	conditions := addGuardFlag(command)
+	command.Flags().Uint64Var(&conditions.modIndex, "if-mod-index", 0, "only if KEY was last put at this log `index`")
+	command.Flags().StringVar(&conditions.value, "if-value", "", "only if KEY has this `value`")
+	return conditions
+}
+
+func (f *conditionFlags) getOption(in *invocation, key string) (client.WriteOption, error) {
+	var compares []client.Compare
+	if in.hasFlag("if-mod-index") {
+		compares = append(compares, client.ModIndex(key).Equal(f.modIndex))
+	}
+	if in.hasFlag("if-value") {
+		compares = append(compares, client.Value(key).Equal([]byte(f.value)))
+	}
+	if f.isMissing {
+		compares = append(compares, client.Missing(key))
+	}
+	if in.hasFlag("guard") {
+		separator := strings.LastIndexByte(f.guard, '=')
+		token, err := strconv.ParseUint(f.guard[separator+1:], 10, 64)
+		if separator <= 0 || err != nil || token == 0 {
+			return nil, newUsageError("--guard is %q, expected KEY=TOKEN with a positive TOKEN", f.guard)
+		}
+		compares = append(compares, client.CreateIndex(f.guard[:separator]).Equal(token))
+	}
+	return client.If(compares...), nil
+}
+
+func newPutCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "put KEY [VALUE]",
+		Short: "Set a key",
+		Long:  "Set a key. Without VALUE, or with \"-\", the value is all of standard input.",
+		Example: `  peerlog put truck/7/route 'north loop'
+  peerlog put truck/7/map < map.bin
+  peerlog put job/42/owner truck-7 --if-missing
+  peerlog put truck/7/route 'south loop' --if-mod-index 18 --request-id reroute-7`,
+		Args: requireArguments("KEY", "[VALUE]"),
+	}
+	var lease client.LeaseID
+	conditions := addConditionFlags(command)
+	command.Flags().BoolVar(&conditions.isMissing, "if-missing", false, "only if KEY does not exist")
+	command.Flags().Func("lease", "delete the key when the lease with this `ID` ends", func(text string) error { return lease.UnmarshalText([]byte(text)) })
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		return runValueWrite(in, conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
+			return in.client.Put(ctx, arguments[0], value, condition, client.WithLease(lease), id)
+		})
+	})
+}
+
+// runValueWrite runs a put or an append, whose arguments are a key and an optional value.
+func runValueWrite(in *invocation, conditions *conditionFlags, arguments []string, write func([]byte, client.WriteOption, client.RequestID) (uint64, error)) error {
+	if arguments[0] == "" {
+		return newUsageError("the first argument is empty")
+	}
+	condition, err := conditions.getOption(in, arguments[0])
+	if err != nil {
+		return err
+	}
+	value, err := in.readValue(arguments[1:])
+	if err != nil {
+		return err
+	}
+	return in.runWrite(func(id client.RequestID) error {
+		logIndex, err := write(value, condition, id)
+		if err == nil {
+			in.printResult(writeJSON{LogIndex: logIndex, RequestID: string(id)}, "committed at log index %d", logIndex)
+		}
+		return err
+	})
+}
+
+func newDelCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "del KEY",
+		Short: "Delete a key or a range of keys",
+		Long:  "Delete a key or a range of keys. The exit code is 3 if a single key does not exist.",
+		Example: `  peerlog del truck/7/route
+  peerlog del --prefix truck/7/`,
+		Args: requireArguments("KEY"),
+	}
+	selection, conditions := addRangeFlags(command), addConditionFlags(command)
+	allowsAll := command.Flags().Bool("all", false, "allow an empty KEY with --prefix or --end")
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		keys, err := selection.getRange(arguments[0])
+		switch {
+		case err != nil:
+			return err
+		case arguments[0] == "" && !*allowsAll: // an unset shell variable must not empty the store
+			return newUsageError("an empty KEY deletes from the first key of the store on; pass --all to confirm")
+		case !selection.isSingleKey() && (in.hasFlag("if-mod-index") || in.hasFlag("if-value")):
+			return newUsageError("--if-mod-index and --if-value need a single key")
+		}
+		condition, err := conditions.getOption(in, arguments[0])
+		if err != nil {
+			return err
+		}
+		return in.runWrite(func(id client.RequestID) error {
+			result, err := in.client.DeleteRange(ctx, keys, condition, id)
+			if err != nil {
+				return err
+			}
+			in.printResult(writeJSON{result.LogIndex, &result.Count, string(id)}, "deleted %d at log index %d", result.Count, result.LogIndex)
+			if result.Count == 0 && selection.isSingleKey() {
+				return fmt.Errorf("%w: %q", client.ErrKeyNotFound, arguments[0])
+			}
+			return nil
+		})
+	})
+}
