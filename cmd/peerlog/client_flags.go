@@ -112,8 +112,9 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 		in.requestID = uuid.Must(uuid.NewV7()).String()
 	}
 	err := write(client.RequestID(in.requestID))
-	// The cluster is at its limit of named IDs, or this machine's clock is a day slow.
-	if isGenerated && (errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, client.ErrRequestIDExpired)) {
+	// A session works when the cluster is at its limit of named IDs, and when it
+	// refuses the UUID's time because this machine's clock is slow or fast.
+	if isGenerated && (errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, client.ErrRequestIDExpired) || errors.Is(err, client.ErrInvalidArgument)) {
 		in.requestID = ""
 		err = write("")
 	}
