@@ -31,7 +31,8 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 		SilenceUsage:  true,
 	}
 	// Cluster commands.
-	root.AddCommand(newDevCommand())
+	root.AddCommand(newDevCommand(), newDemoCommand(), newBenchCommand())
+	root.AddCommand(newNodeCommand(), newRelayCommand(), newKeygenCommand(), newInitCommand())
 
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())

@@ -127,6 +127,11 @@ func (s *Service) Members() *membership.List { return s.config.Store.Members() }
 // GetLogIndex returns the applied log index.
 func (s *Service) GetLogIndex() uint64 { return s.config.Store.Position().LogIndex }
 
+// WaitForLogIndex waits until this node has applied index.
+func (s *Service) WaitForLogIndex(ctx context.Context, index uint64) error {
+	return s.config.Store.WaitForLogIndex(ctx, index)
+}
+
 // GetLeader returns the leader, or a zero key if this node knows none.
 func (s *Service) GetLeader() (leader identity.Key, term uint64) { return s.config.GetLeader() }
 

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"fmt"
+	"net"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+func newKeygenCommand() *cobra.Command {
+	var showsExisting bool
+	command := &cobra.Command{
+		Use:     "keygen FILE",
+		Short:   "Create a private key file and print its public key",
+		Example: "  peerlog keygen key.pem\n  peerlog keygen --show key.pem",
+		Args:    cobra.ExactArgs(1),
+		RunE: func(command *cobra.Command, arguments []string) (err error) {
+			privateKey := identity.GeneratePrivateKey()
+			if showsExisting {
+				privateKey, err = identity.LoadPrivateKey(arguments[0])
+			} else {
+				err = privateKey.Save(arguments[0])
+			}
+			if err == nil {
+				_, err = fmt.Fprintln(command.OutOrStdout(), privateKey.Public())
+			}
+			return err
+		},
+	}
+	command.Flags().BoolVar(&showsExisting, "show", false, "print the public key of an existing file")
+	return command
+}
+
+func newInitCommand() *cobra.Command {
+	var membersPath, directory string
+	command := &cobra.Command{
+		Use:   "init --members FILE --dir DIR",
+		Short: "Create a cluster: a cluster ID, and a directory of configuration for each member",
+		Long: `Create a cluster: a cluster ID, and a directory of configuration for each member.
+
+A member with no key in FILE gets a new key.pem. A node with addresses listens on
+the port of the first. Copy each directory to its machine and run "peerlog node".`,
+		Example: `  cat > members.toml <<EOF
+  [[members]]
+  name = "voter-1"
+  role = "voter"
+  addresses = ["127.0.0.1:7100"]
+
+  [[members]]
+  name = "admin"
+  role = "client"
+  read = [""]
+  write = [""]
+  admin = true
+  EOF
+  peerlog init --members members.toml --dir cluster`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if membersPath == "" || directory == "" {
+				return newUsageError("--members and --dir are required")
+			}
+			specs, err := loadMemberSpecs(membersPath)
+			if err != nil {
+				return err
+			}
+			clusterID, members, err := node.WriteCluster(directory, specs)
+			if err != nil {
+				return err
+			}
+			output := command.OutOrStdout()
+			fmt.Fprintln(output, "cluster", clusterID)
+			for index, member := range members.Members() {
+				fmt.Fprintf(output, "%-8s %s %s", member.Role, member.Key, node.GetConfigPath(directory, &member))
+				if !specs[index].Member.Key.IsZero() {
+					fmt.Fprintf(output, " (needs its %s)", node.KeyFileName)
+				}
+				fmt.Fprintln(output)
+			}
+			return nil
+		},
+	}
+	command.Flags().StringVar(&membersPath, "members", "", "TOML `FILE` with one [[members]] table for each member")
+	command.Flags().StringVar(&directory, "dir", "", "output `DIR`")
+	return command
+}
+
+func loadMemberSpecs(path string) ([]node.MemberSpec, error) {
+	var file node.MembersFile
+	if err := configfile.Load(path, &file); err != nil {
+		return nil, err
+	}
+	var specs []node.MemberSpec
+	hasEntryPoint := false
+	for _, member := range file.Members {
+		spec := node.MemberSpec{Member: member}
+		switch {
+		case len(member.Addresses) > 0:
+			host, port, err := net.SplitHostPort(member.Addresses[0])
+			if err != nil {
+				return nil, fmt.Errorf("%s: member %q: expected host:port: %w", path, member.Name, err)
+			}
+			if !net.ParseIP(host).IsLoopback() {
+				host = "" // the advertised address may belong to a NAT, not to this machine
+			}
+			spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = net.JoinHostPort(host, port), member.Addresses
+			hasEntryPoint = hasEntryPoint || member.Role == membership.RoleVoter || member.Role == membership.RoleRelay
+		case member.Role == membership.RoleRelay:
+			return nil, fmt.Errorf("%s: relay %q needs addresses", path, member.Name)
+		case member.Role.IsFullReplica():
+			spec.Config.ListenAddress = ":0" // discovery publishes the port
+		}
+		specs = append(specs, spec)
+	}
+	if !hasEntryPoint {
+		return nil, fmt.Errorf("%s: at least one relay or voter needs addresses", path)
+	}
+	return specs, nil
+}

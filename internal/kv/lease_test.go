@@ -1,0 +1,63 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/store"
+)
+
+func TestLeaseExpiresWithItsKeysAndNeverEarly(t *testing.T) {
+	f := newFixture(t)
+	id := f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, TTL: 5 * time.Second}).Lease.ID
+	f.mustEvaluate(makeTxn(makeLeasedPut("a", id), makeLeasedPut("b", id), makeLeasedPut("detached", id)))
+	f.mustEvaluate(makeTxn(makePut("detached", "")))
+	f.advanceClock(4 * time.Second)
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindRenewLease, Lease: id})
+	f.commit()
+	f.changeLeader()
+	f.advanceClock(9 * time.Second)
+	described, err := GetLease(f.replica.Store, id, true, f.getAccess(adminKey))
+	require.NoError(t, err)
+	require.Equal(t, [][]byte{[]byte("a"), []byte("b")}, described.Keys)
+
+	f.changeLeader()
+	f.advanceClock(9*time.Second + 1)
+	require.Equal(t, []string{"detached"}, f.listKeys(store.SpaceUser))
+	require.EqualValues(t, 4, f.replica.Position().LogIndex, "both keys are deleted at one index")
+	require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+	f.requireRefusal(protocol.CodeLeaseNotFound, &protocol.Request{Kind: protocol.KindRenewLease, Lease: id})
+}
+
+func TestMassExpirySpansBatches(t *testing.T) {
+	f := newFixture(t)
+	for range 2*maxExpiriesPerCall + 1 {
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease})
+	}
+	f.advanceClock(2 * MinLeaseTTL)
+	hasLeases, err := f.evaluator.HasLeases()
+	require.NoError(t, err)
+	require.False(t, hasLeases)
+}
+
+func TestLeaseBelongsToItsOwner(t *testing.T) {
+	f := newFixture(t)
+	granted, err := f.evaluateAs(truckKey, &protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Minute})
+	require.NoError(t, err)
+	id := granted.Lease.ID
+	f.commit()
+	for _, request := range []*protocol.Request{
+		{Kind: protocol.KindRenewLease, Lease: id}, {Kind: protocol.KindRevokeLease, Lease: id}, makeTxn(makeLeasedPut("truck/2/a", id)),
+	} {
+		_, err := f.evaluateAs(truck2Key, request)
+		require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+	}
+	for caller, expected := range map[*Access][]int64{f.getAccess(truckKey): {id}, f.getAccess(adminKey): {id}, f.getAccess(truck2Key): nil} {
+		ids, err := ListLeases(f.replica.Store, caller)
+		require.NoError(t, err)
+		require.Equal(t, expected, ids, caller.Principal.Name)
+	}
+}

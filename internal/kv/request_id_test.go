@@ -1,0 +1,98 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/store"
+)
+
+func TestRetryReturnsTheFirstOutcome(t *testing.T) {
+	f := newFixture(t)
+	session := f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession}).Session
+	for _, id := range []protocol.RequestID{{Name: "job-1"}, {Session: session, Sequence: 1, FirstPending: 1}} {
+		request := withID(id, makeTxn(makePut("a", "1")))
+		first := f.mustEvaluate(request)
+		require.Equal(t, first.LogIndex, f.mustEvaluate(request).LogIndex, "within the batch")
+		f.commit()
+		f.changeLeader()
+		require.Equal(t, first.LogIndex, f.mustEvaluate(request).LogIndex, "on the next leader")
+		f.commit()
+		require.Equal(t, first.LogIndex, f.replica.Position().LogIndex)
+	}
+}
+
+func TestRefusalIsFinal(t *testing.T) {
+	f := newFixture(t)
+	request := withID(protocol.RequestID{Name: "job-1"}, makeTxn(makeLeasedPut("a", 5)))
+	f.requireRefusal(protocol.CodeLeaseNotFound, request)
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: 5, TTL: time.Minute})
+	f.requireRefusal(protocol.CodeLeaseNotFound, request)
+}
+
+func TestLostBatchLeavesNoOutcome(t *testing.T) {
+	f := newFixture(t)
+	request := withID(protocol.RequestID{Name: "job-1"}, makeTxn(makePut("a", "1")))
+	f.mustEvaluate(request)
+	f.changeLeader()
+	f.mustEvaluate(request)
+	f.commit()
+	require.Equal(t, []string{"a"}, f.listKeys(store.SpaceUser))
+}
+
+func TestNamedIDsAreScopedCheckedAndCapped(t *testing.T) {
+	f := newFixture(t)
+	makeNamed := func(name, value string) *protocol.Request {
+		return withID(protocol.RequestID{Name: name}, makeTxn(makePut("inbox/a", value)))
+	}
+	f.mustEvaluate(makeNamed("1", "x"))
+	f.requireRefusal(protocol.CodeRequestIDConflict, makeNamed("1", "y"))
+	other, err := f.evaluateAs(truckKey, makeNamed("1", "y"))
+	require.NoError(t, err)
+	require.EqualValues(t, 3, other.LogIndex)
+	f.mustEvaluate(makeNamed("2", "x"))
+	f.advanceClock(namedRetention)
+	f.requireRefusal(protocol.CodeQuotaExceeded, makeNamed("3", "x"))
+	require.EqualValues(t, 2, f.mustEvaluate(makeNamed("1", "x")).LogIndex, "the cap must not evict")
+	f.advanceClock(namedRetention + 1)
+	require.EqualValues(t, 5, f.mustEvaluate(makeNamed("3", "x")).LogIndex)
+}
+
+func TestForgottenUUIDIsRefusedWhateverTheWallClock(t *testing.T) {
+	f := newFixture(t)
+	request := withID(protocol.RequestID{Name: uuid.Must(uuid.NewV7()).String()}, makeTxn(makePut("a", "1")))
+	f.mustEvaluate(request)
+	f.advanceClock(namedRetention + 1) // the wall clock stands still, as after being set back
+	f.requireRefusal(protocol.CodeRequestIDExpired, request)
+	f.requireRefusal(protocol.CodeRequestIDExpired, withID(protocol.RequestID{Name: "01000000-0000-7000-8000-000000000000"}, makeTxn(makePut("a", "1"))))
+}
+
+func TestUUIDFromTheFutureIsRefused(t *testing.T) {
+	id := protocol.RequestID{Name: "f0000000-0000-7000-8000-000000000000"}
+	newFixture(t).requireRefusal(protocol.CodeInvalidArgument, withID(id, makeTxn(makePut("a", "1"))))
+}
+
+func TestSessionDiscardsCompletedOutcomesAndExpires(t *testing.T) {
+	f := newFixture(t)
+	session := f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession}).Session
+	makeRequest := func(sequence uint64) *protocol.Request {
+		return withID(protocol.RequestID{Session: session, Sequence: sequence, FirstPending: sequence}, makeTxn(makePut("a", "1")))
+	}
+	for sequence := uint64(1); sequence <= 30; sequence++ {
+		f.advanceClock(time.Duration(sequence) * (sessionIdleTimeout - time.Second))
+		f.mustEvaluate(makeRequest(sequence))
+		f.commit()
+	}
+	require.Len(t, f.listKeys(store.SpaceSystem), 4, "count, session, expiry and the last outcome")
+	f.changeLeader()
+	f.requireRefusal(protocol.CodeRequestIDExpired, makeRequest(29))
+	_, err := f.evaluateAs(truckKey, makeRequest(30))
+	require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+	f.advanceClock(32 * sessionIdleTimeout)
+	f.requireRefusal(protocol.CodeRequestIDExpired, makeRequest(30))
+	require.Equal(t, []string{"ns"}, f.listKeys(store.SpaceSystem))
+}

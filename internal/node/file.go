@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"log/slog"
+	"os"
+	"os/signal"
+	"syscall"
+)
+
+// RunFile runs the node that the config file at path describes. SIGHUP reloads
+// advertise_addresses from it and tells the node that its network has changed.
+func RunFile(ctx context.Context, path string, options Options) error {
+	hangups := make(chan os.Signal, 1)
+	signal.Notify(hangups, syscall.SIGHUP)
+	defer signal.Stop(hangups)
+	config, err := LoadConfig(path)
+	if err != nil {
+		return err
+	}
+	if options.Logger == nil {
+		options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	changes := make(chan []string)
+	options.NetworkChanges = changes
+	go forwardNetworkChanges(ctx, path, hangups, changes, options.Logger)
+	return Run(ctx, config, options)
+}
+
+func forwardNetworkChanges(ctx context.Context, path string, hangups <-chan os.Signal, changes chan<- []string, logger *slog.Logger) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-hangups:
+		}
+		config, err := LoadConfig(path)
+		if err != nil {
+			logger.Error("cannot reload the config file", "error", err)
+			continue
+		}
+		select {
+		case <-ctx.Done():
+		case changes <- config.AdvertiseAddresses:
+		}
+	}
+}

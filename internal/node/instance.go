@@ -1,0 +1,321 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/consensus"
+	"github.com/delvane/peerlog/internal/etcdapi"
+	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/nativeapi"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/relay"
+	"github.com/delvane/peerlog/internal/rpc"
+	"github.com/delvane/peerlog/internal/service"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+const (
+	// handoverTimeout and drainTimeout add up to less than shutdownTimeout.
+	handoverTimeout = 4 * time.Second
+	drainTimeout    = time.Second
+	// superviseInterval bounds how long a new member list takes to reach the transport.
+	superviseInterval = 50 * time.Millisecond
+	// maxLeaderSilence is the staleness at which a read-only node counts as having no leader.
+	maxLeaderSilence = 3 * time.Second
+)
+
+// replica keeps the store current: consensus on a voter, a subscriber elsewhere.
+type replica interface {
+	service.Replica
+	Failed() <-chan struct{}
+	Err() error
+}
+
+// instance is one run of a node on open storage, with its own boot ID.
+type instance struct {
+	*process
+	registry *prometheus.Registry
+
+	log       *wal.Log
+	store     *store.Store
+	marker    *wal.MarkerFile
+	transport *transport.Transport
+	replica   replica
+
+	consensus  *consensus.Node  // voters
+	catchUp    *feed.CatchUp    // voters
+	subscriber *feed.Subscriber // all but voters
+	feedServer *feed.Server     // voters and followers
+	service    *service.Service // all but relays
+
+	closers []func() error // run in reverse
+}
+
+func (i *instance) onStop(close func()) {
+	i.closers = append(i.closers, func() error { close(); return nil })
+}
+
+func (i *instance) start() error {
+	i.registry = prometheus.NewRegistry()
+	if err := i.openStorage(); err != nil {
+		return storageError{err}
+	}
+	if err := i.createTransport(); err != nil {
+		return err
+	}
+	if err := i.startReplica(); err != nil {
+		return storageError{err}
+	}
+	if i.config.Role.IsFullReplica() {
+		i.startUpstream()
+	}
+	start := i.startFrontEnds
+	if i.config.Role == membership.RoleRelay {
+		start = i.startRelay
+	}
+	if err := start(); err != nil {
+		return err
+	}
+	i.registerMetrics()
+	return i.transport.Start()
+}
+
+// stop hands over and answers the writes in flight first, while every other part still works.
+func (i *instance) stop() error {
+	var err error
+	if i.consensus != nil {
+		ctx, cancel := context.WithTimeout(context.Background(), handoverTimeout)
+		defer cancel()
+		err = i.consensus.Shutdown(ctx)
+	}
+	for _, close := range slices.Backward(i.closers) {
+		err = errors.Join(err, close())
+	}
+	return err
+}
+
+func (i *instance) openStorage() (err error) {
+	config, isSparse := &i.config, !i.config.Role.IsFullReplica()
+	if i.marker, err = wal.OpenMarker(i.options.MarkerFS, config.MarkerFile); err != nil {
+		return err
+	}
+	i.closers = append(i.closers, i.marker.Close)
+	i.log, err = wal.Open(wal.Options{
+		FS: i.directory.fs, Directory: i.directory.GetLogPath(), Sparse: isSparse, Logger: i.logger, Registerer: i.registry,
+	})
+	if err != nil {
+		return err
+	}
+	i.closers = append(i.closers, i.log.Close)
+	options := store.Options{
+		FS: i.directory.fs, Directory: i.directory.GetStatePath(), Log: i.log,
+		RetentionBytes: config.RetentionBytes, HistoryChanges: config.HistoryChanges, Logger: i.logger, Registerer: i.registry,
+	}
+	if isSparse {
+		options.RetentionBytes = cmp.Or(options.RetentionBytes, store.LeafRetentionBytes)
+		options.HistoryChanges = cmp.Or(options.HistoryChanges, store.LeafHistoryChanges)
+	}
+	// Voters that lost their data must never found a new, empty history.
+	if !i.directory.isRepairing() {
+		options.InitialMembers = i.initialMembers
+	}
+	if i.store, err = store.Open(options); err != nil {
+		return err
+	}
+	i.closers = append(i.closers, i.store.Close)
+	return nil
+}
+
+func (i *instance) createTransport() (err error) {
+	config, network := &i.config, i.options.Network
+	if network == nil && config.DialProxy != "" {
+		network = transport.NewSOCKSNetwork(config.DialProxy)
+	}
+	i.transport, err = transport.New(transport.Config{
+		PrivateKey: i.privateKey, ClusterID: config.ClusterID, BootID: identity.NewBootID(), Role: config.Role,
+		ListenAddress: config.ListenAddress, AdvertiseAddresses: config.AdvertiseAddresses, RelayOnly: config.RelayOnly,
+		Seeds: config.Seeds, Network: network, Logger: i.logger, Registerer: i.registry,
+	})
+	if err != nil {
+		return err
+	}
+	i.closers = append(i.closers, i.transport.Close)
+	if members := i.store.Members(); members != nil {
+		i.transport.SetMembers(members)
+	}
+	return nil
+}
+
+// listReplicaSeeds returns the seeds that can feed this node.
+func (i *instance) listReplicaSeeds() []identity.Key {
+	var keys []identity.Key
+	for _, seed := range i.config.Seeds {
+		if seed.Role.IsFullReplica() && seed.Key != i.privateKey.Public() {
+			keys = append(keys, seed.Key)
+		}
+	}
+	return keys
+}
+
+func (i *instance) startReplica() (err error) {
+	config := &i.config
+	if config.Role != membership.RoleVoter {
+		i.subscriber = feed.StartSubscriber(feed.SubscriberConfig{
+			Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, Role: config.Role,
+			Seeds: i.listReplicaSeeds(), TrustDiskOffline: config.TrustDiskOffline, Logger: i.logger, Registerer: i.registry,
+		})
+		i.replica = i.subscriber
+		i.onStop(i.subscriber.Close)
+		return nil
+	}
+	i.catchUp = feed.NewCatchUp(feed.CatchUpConfig{
+		Transport: i.transport, Log: i.log, Store: i.store, Seeds: i.listReplicaSeeds(), Logger: i.logger,
+	})
+	i.consensus, err = consensus.Start(consensus.Config{
+		Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, CatchUp: i.catchUp.Run,
+		ElectionTimeout: config.ElectionTimeout.Duration, ForceRecovery: i.options.ForceRecovery, Logger: i.logger, Registerer: i.registry,
+	})
+	i.replica = i.consensus
+	return err
+}
+
+// startUpstream lets other nodes copy from this one.
+func (i *instance) startUpstream() {
+	config := feed.ServerConfig{
+		Transport: i.transport, Log: i.log, Store: i.store, Subscriber: i.subscriber, MaxChildren: i.config.MaxChildren,
+		IsServing: func() bool { return i.replica.CheckReadable() == nil }, Logger: i.logger, Registerer: i.registry,
+	}
+	if i.consensus != nil {
+		// A verified voter must feed a lagging one even before there is a leader.
+		config.IsServing = func() bool { return i.consensus.GetStatus().IsVerified }
+		config.IsLeader = func() bool { return i.consensus.GetStatus().IsLeader }
+		config.ReadIndex = i.consensus.ReadIndex
+	}
+	i.feedServer = feed.NewServer(config)
+	i.onStop(i.feedServer.Close)
+}
+
+func (i *instance) startRelay() error {
+	server, err := relay.New(i.transport, relay.Config{Logger: i.logger, Registerer: i.registry})
+	if err == nil {
+		i.closers = append(i.closers, server.Close)
+	}
+	return err
+}
+
+func (i *instance) startFrontEnds() error {
+	config, self := &i.config, i.privateKey.Public()
+	forwarder := rpc.New(rpc.Config{
+		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, GetLocalLeader: i.getLeader, Logger: i.logger,
+		Local: func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
+			i.service.Submit(ctx, service.Caller{Key: self}, request, done)
+		},
+	})
+	i.onStop(forwarder.Close)
+	i.service = service.New(service.Config{
+		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, Forwarder: forwarder,
+		GetLeader: i.getLeader, HasLeader: i.hasLeader, MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
+		GetStatus: func() []byte {
+			document, _ := json.Marshal(i.getStatus()) // Status has no field that can fail
+			return document
+		},
+		Logger: i.logger, Registerer: i.registry,
+	})
+	// The service closes first, so that the native front end can still send its refusals.
+	i.onStop(nativeapi.Register(i.transport, i.service).Close)
+	i.onStop(i.service.Close)
+	if config.EtcdAddress == "" {
+		return nil
+	}
+	server, err := etcdapi.Start(etcdapi.Config{
+		Address: config.EtcdAddress, CertFile: config.EtcdCertFile, KeyFile: config.EtcdKeyFile, Endpoints: config.EtcdEndpoints,
+		ClusterID: config.ClusterID, MaxRequestBytes: config.MaxRequestBytes, Logger: i.logger,
+	}, i.service)
+	if err != nil {
+		return fmt.Errorf("etcd_address: %w", err)
+	}
+	i.onStop(func() {
+		ctx, cancel := context.WithTimeout(context.Background(), drainTimeout)
+		defer cancel()
+		_ = server.Shutdown(ctx) // a caller that does not read its replies is cut off
+	})
+	return nil
+}
+
+// getLeader returns the leader on a voter. Other nodes do not track it.
+func (i *instance) getLeader() (leader identity.Key, term uint64) {
+	if i.consensus == nil {
+		return identity.Key{}, 0
+	}
+	status := i.consensus.GetStatus()
+	return status.Leader, status.Term
+}
+
+func (i *instance) hasLeader() bool {
+	if i.subscriber != nil {
+		return i.subscriber.GetStaleness() < maxLeaderSilence
+	}
+	return !i.consensus.GetStatus().Leader.IsZero()
+}
+
+// supervise follows changes of the members and the network until ctx ends or a part fails.
+func (i *instance) supervise(ctx context.Context) error {
+	ticker := time.NewTicker(superviseInterval)
+	defer ticker.Stop()
+	var members *membership.List
+	wasReady := false
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-i.log.Failed():
+			return storageError{i.log.Err()}
+		case <-i.store.Failed():
+			return storageError{i.store.Err()}
+		case <-i.replica.Failed():
+			return storageError{i.replica.Err()}
+		case addresses := <-i.options.NetworkChanges:
+			i.config.AdvertiseAddresses = addresses
+			i.transport.NotifyNetworkChange(addresses)
+		case <-ticker.C:
+		}
+		if latest := i.store.Members(); latest != members {
+			members = latest
+			if err := i.applyMembers(members); err != nil {
+				return err
+			}
+		}
+		if !wasReady && i.replica.CheckReadable() == nil {
+			wasReady = true
+			i.logger.Info("ready", "log_index", i.store.Position().LogIndex)
+			if i.directory.isRepairing() {
+				if err := i.directory.discard(damagedName); err != nil {
+					return storageError{err}
+				}
+			}
+		}
+	}
+}
+
+func (i *instance) applyMembers(members *membership.List) error {
+	if self := members.FindByKey(i.privateKey.Public()); self != nil && self.Role != i.config.Role {
+		return fmt.Errorf("role is %s, but the member list has this key as the %s %q", i.config.Role, self.Role, self.Name)
+	}
+	i.transport.SetMembers(members)
+	if i.service != nil {
+		i.service.NotifyMembersChanged()
+	}
+	return nil
+}

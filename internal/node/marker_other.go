@@ -1,0 +1,18 @@
+//go:build !linux
+
+package node
+
+import (
+	"os"
+	"path/filepath"
+)
+
+// createMarkerDirectory returns a private directory that backups leave out.
+func createMarkerDirectory() (string, error) {
+	cache, err := os.UserCacheDir()
+	if err != nil {
+		return "", err
+	}
+	path := filepath.Join(cache, "peerlog")
+	return path, os.MkdirAll(path, 0o700)
+}

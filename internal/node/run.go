@@ -1,0 +1,171 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/consensus"
+	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/wal"
+)
+
+const (
+	// shutdownTimeout leaves room within the promised 10 s for the process to exit.
+	shutdownTimeout = 8 * time.Second
+	// reopenDelay is the wait before storage that failed is opened again.
+	reopenDelay = time.Second
+)
+
+// Options are the parts of a node's environment that a config file does not set.
+type Options struct {
+	// FS holds the data directory. The default is the operating system's.
+	FS vfs.FS
+	// MarkerFS holds the marker file. The default is the operating system's.
+	MarkerFS vfs.FS
+	// Network defaults to TCP, through dial_proxy if that is set.
+	Network transport.Network
+	// Logger defaults to slog.Default; RunFile logs to standard error at log_level.
+	Logger *slog.Logger
+	// NetworkChanges delivers new advertise_addresses when the local network changes.
+	NetworkChanges <-chan []string
+	// ForceRecovery is described at consensus.Config.ForceRecovery.
+	ForceRecovery bool
+}
+
+// process is what outlives the instances of one node.
+type process struct {
+	config         Config
+	options        Options
+	logger         *slog.Logger
+	privateKey     identity.PrivateKey
+	initialMembers *membership.List
+	directory      *DataDirectory
+
+	instance atomic.Pointer[instance] // nil while storage is being opened
+	problem  atomic.Pointer[error]    // why instance is nil
+}
+
+// storageError marks a failure that reopening the storage may heal.
+type storageError struct{ error }
+
+func (e storageError) Unwrap() error { return e.error }
+
+// Run runs a node until ctx ends or it fails for good. After a storage failure it
+// starts again from the disk, or from its peers if the disk is damaged. It
+// returns within 10 s of the end of ctx, even if a disk or a peer is stuck.
+func Run(ctx context.Context, config Config, options Options) error {
+	finished := make(chan error, 1)
+	go func() { finished <- runProcess(ctx, config, options) }()
+	select {
+	case err := <-finished:
+		return err
+	case <-ctx.Done():
+	}
+	select {
+	case err := <-finished:
+		return err
+	case <-time.After(shutdownTimeout):
+		return fmt.Errorf("storage did not close within %s; no write was acknowledged without being synced", shutdownTimeout)
+	}
+}
+
+func runProcess(ctx context.Context, config Config, options Options) (err error) {
+	p := &process{config: config, options: options}
+	p.logger = cmp.Or(options.Logger, slog.Default())
+	if err := p.loadIdentity(); err != nil {
+		return err
+	}
+	if p.directory, err = OpenDataDirectory(cmp.Or(options.FS, vfs.Default), &p.config, p.privateKey.Public()); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, p.directory.Close()) }()
+	p.setProblem(errors.New("node is opening its storage"))
+	stopHTTP, err := p.startHTTP()
+	if err != nil {
+		return err
+	}
+	defer stopHTTP()
+	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
+	for {
+		err := p.runInstance(ctx)
+		if _, isStorageError := errors.AsType[storageError](err); !isStorageError || ctx.Err() != nil {
+			return err
+		}
+		p.handleStorageError(err)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(reopenDelay):
+		}
+	}
+}
+
+func (p *process) setProblem(err error) { p.problem.Store(&err) }
+
+func (p *process) loadIdentity() (err error) {
+	config := &p.config
+	if err := config.validate(); err != nil {
+		return err
+	}
+	if p.privateKey, err = identity.LoadPrivateKey(config.KeyFile); err != nil {
+		return err
+	}
+	if config.MembersFile != "" {
+		if p.initialMembers, err = LoadMembers(config.MembersFile); err != nil {
+			return err
+		}
+		if self := p.initialMembers.FindByKey(p.privateKey.Public()); self == nil || self.Role != membership.RoleVoter {
+			return fmt.Errorf("key_file holds the key %s, which is not a voter in %s", p.privateKey.Public(), config.MembersFile)
+		}
+	}
+	if config.MarkerFile == "" {
+		directory, err := createMarkerDirectory()
+		if err != nil {
+			return fmt.Errorf("create the default directory of marker_file: %w", err)
+		}
+		config.MarkerFile = filepath.Join(directory, fmt.Sprintf("%s-%s.marker", config.ClusterID, p.privateKey.Public()))
+	}
+	return nil
+}
+
+func (p *process) handleStorageError(err error) {
+	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
+	if isDamaged {
+		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
+		err = errors.Join(err, p.directory.quarantineReplica())
+	} else if previous := *p.problem.Load(); previous.Error() != err.Error() {
+		p.logger.Error("storage failed; reopening it until it works", "error", err)
+	}
+	p.setProblem(err)
+}
+
+func (p *process) runInstance(ctx context.Context) error {
+	running := &instance{process: p}
+	err := running.start()
+	if err == nil {
+		p.instance.Store(running)
+		if err = running.supervise(ctx); err != nil {
+			p.options.ForceRecovery = false // the operator's consent covers one start
+		}
+		p.setProblem(cmp.Or(err, errors.New("node is shutting down")))
+		p.instance.Store(nil)
+	}
+	closeErr := running.stop()
+	if errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, feed.ErrDiverged) {
+		return errors.New(err.Error()) // drops the storageError mark: a restart cannot help
+	}
+	return cmp.Or(err, closeErr)
+}
