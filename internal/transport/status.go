@@ -1,6 +1,10 @@
 package transport
 
 import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -51,4 +55,60 @@ type ConnectionStatus struct {
 	StreamCount   int           `json:"stream_count"`
 	SentBytes     uint64        `json:"sent_bytes"`
 	ReceivedBytes uint64        `json:"received_bytes"`
+}
+
+// GetPeers returns the status of every key that is connected or was used recently, in key order.
+func (t *Transport) GetPeers() []PeerStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byKey := map[identity.Key]PeerStatus{}
+	for id, peer := range t.peers {
+		byKey[id.key] = t.addStatusLocked(byKey[id.key], peer)
+	}
+	return slices.SortedFunc(maps.Values(byKey), func(a, b PeerStatus) int { return a.Key.Compare(b.Key) })
+}
+
+// GetPeer returns the status of the node with key, and whether it is connected.
+func (t *Transport) GetPeer(key identity.Key) (PeerStatus, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	status := PeerStatus{Key: key, Path: PathNone}
+	if peer := t.peers[peerID{key: key}]; peer != nil {
+		status = t.addStatusLocked(status, peer)
+	}
+	return status, status.Path != PathNone
+}
+
+// addStatusLocked adds one process to the status of its key.
+func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
+	status.Key, status.Path = peer.id.key, cmp.Or(status.Path, PathNone)
+	status.HasDuplicate = status.HasDuplicate || peer.hasDuplicate()
+	if peer.lastContactTime.After(status.LastContact) {
+		status.LastContact = peer.lastContactTime
+	}
+	if peer.lastErr != nil {
+		status.LastError = peer.lastErr.Error()
+	}
+	for conn := range peer.allConnections {
+		stats := conn.session.GetStats()
+		if stats.IsClosed {
+			continue
+		}
+		state, dialerBootID := StateStandby, conn.peerBootID
+		if stats.IsDraining {
+			state = StateDraining
+		} else if conn == peer.lanes[conn.lane].selectConnection() {
+			state, status.Path, status.RTT = StateActive, conn.getPathName(), stats.RTT
+		}
+		if conn.isOutbound {
+			dialerBootID = t.config.BootID
+		}
+		status.IsResponsive = status.IsResponsive || !conn.isStalled.Load()
+		status.Connections = append(status.Connections, ConnectionStatus{
+			ID: fmt.Sprintf("%x-%d", dialerBootID[:4], conn.dialSequence), Lane: conn.lane.String(), Path: conn.getPathName(),
+			Relay: conn.relay, State: state, IsStalled: conn.isStalled.Load(), IsOutbound: conn.isOutbound, RTT: stats.RTT,
+			StreamCount: stats.StreamCount, SentBytes: stats.SentBytes, ReceivedBytes: conn.socket.receivedBytes.Load(),
+		})
+	}
+	return status
 }

@@ -1,0 +1,295 @@
+package transport
+
+import (
+	"bytes"
+	"context"
+	"net"
+	"net/netip"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+// Address records spread in three ways, none of them all-to-all:
+//
+//   - A node gives its own record to each peer it is connected to, its relays included.
+//   - The records of voters and relays, which are few, flood over existing connections.
+//   - Any other record is looked up on demand, at the owner's relays. A node that
+//     has no relay gives its record to a majority of the voters instead.
+const (
+	relayRegistrationCount = 2
+	lookupTimeout          = 2 * time.Second
+	// publishDelay is how long a node goes without a relay before it turns to the voters.
+	publishDelay = time.Second
+	// minReissueInterval stops two processes with one key from outbidding each other in a loop.
+	minReissueInterval = 10 * time.Second
+)
+
+type directory struct {
+	records            map[identity.Key]*addressRecord
+	ownRecord          *addressRecord // nil on a client
+	advertiseAddresses []string
+	localIPs           []netip.Addr
+	reissueTime        time.Time
+	lastRelayTime      time.Duration                // on the run clock
+	publications       map[identity.Key]publication // by voter
+}
+
+// publication names the record that a voter was given, and the start of the voter that has it.
+type publication struct{ ownSequence, voterSequence uint64 }
+
+func newDirectory(advertiseAddresses []string) directory {
+	return directory{
+		records:            map[identity.Key]*addressRecord{},
+		advertiseAddresses: advertiseAddresses,
+		publications:       map[identity.Key]publication{},
+	}
+}
+
+func (t *Transport) listOwnAddressesLocked() []string {
+	if t.listener == nil {
+		return nil
+	}
+	if len(t.advertiseAddresses) > 0 {
+		return t.advertiseAddresses
+	}
+	bound, err := netip.ParseAddrPort(t.listener.Addr().String())
+	if err != nil || !bound.Addr().IsUnspecified() {
+		return []string{t.listener.Addr().String()}
+	}
+	var addresses []string
+	for _, ip := range t.localIPs[:min(len(t.localIPs), maxAddresses)] {
+		addresses = append(addresses, net.TCPAddrFromAddrPort(netip.AddrPortFrom(ip, bound.Port())).String())
+	}
+	return addresses
+}
+
+// refreshOwnRecordLocked signs and sends a new record if the addresses have
+// changed or the sequence is below minSequence.
+func (t *Transport) refreshOwnRecordLocked(minSequence uint64) {
+	addresses := t.listOwnAddressesLocked()
+	if t.hasRole(membership.RoleClient) || t.ownRecord != nil && t.ownRecord.sequence >= minSequence && slices.Equal(addresses, t.ownRecord.addresses) {
+		return
+	}
+	sequence := max(uint64(max(time.Now().UnixMicro(), 0)), t.ownRecord.getSequence()+1, minSequence)
+	t.ownRecord = signAddressRecord(t.config.PrivateKey, t.config.ClusterID, sequence, addresses)
+	t.floodRecordLocked(t.ownRecord, nil)
+}
+
+func (t *Transport) floodRecordLocked(record *addressRecord, source *peer) {
+	for _, peer := range t.peers {
+		if conn := peer.selectAnyConnection(); conn != nil && peer != source {
+			conn.sendNotice(messageRecord, record.encoded)
+		}
+	}
+}
+
+// sendRecordsLocked starts a new connection. It repeats the own record, which may have changed since the hello.
+func (t *Transport) sendRecordsLocked(conn *connection, includesCore bool) {
+	if t.hasRole(membership.RoleClient) {
+		return
+	}
+	conn.sendNotice(messageRecord, t.ownRecord.encoded)
+	if includesCore {
+		for _, key := range slices.Concat(t.voters, t.relays) {
+			if record := t.records[key]; record != nil {
+				conn.sendNotice(messageRecord, record.encoded)
+			}
+		}
+	}
+}
+
+// learnOwnerRecord handles the record in a hello. If a newer one is known, the
+// owner's clock has gone back; it is shown that one, and signs a higher sequence.
+func (t *Transport) learnOwnerRecord(conn *connection, encoded []byte) {
+	if len(encoded) == 0 {
+		return
+	}
+	record, err := t.learnRecord(encoded, conn.peer)
+	if err != nil {
+		conn.session.Abort(err)
+		return
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if known := t.records[record.key]; known != nil && !bytes.Equal(known.encoded, record.encoded) {
+		conn.sendNotice(messageRecord, known.encoded)
+	}
+}
+
+// learnRecord decodes a record, and keeps it if it is news about a trusted key.
+func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, error) {
+	record, err := decodeAddressRecord(encoded)
+	if err != nil {
+		return nil, err
+	}
+	t.mutex.Lock()
+	isNews := t.isNewsLocked(record)
+	t.mutex.Unlock()
+	if !isNews {
+		return record, nil
+	}
+	if err := record.verify(t.config.ClusterID); err != nil {
+		return nil, err
+	}
+
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	switch {
+	case !t.isNewsLocked(record):
+	case record.key == t.self && t.ownRecord != nil:
+		t.reissueTime = time.Now()
+		t.refreshOwnRecordLocked(record.sequence + 1)
+	default:
+		t.records[record.key] = record
+		if peer := t.peers[peerID{key: record.key}]; peer != nil {
+			peer.wasRelayed = false
+			peer.resetBackoff()
+		}
+		if t.isCoreLocked(record.key) && !t.hasRole(membership.RoleClient) {
+			t.floodRecordLocked(record, source)
+		}
+	}
+	return record, nil
+}
+
+func (t *Transport) isNewsLocked(record *addressRecord) bool {
+	if record.key == t.self && t.ownRecord != nil {
+		return record.sequence >= t.ownRecord.sequence && !bytes.Equal(record.encoded, t.ownRecord.encoded) &&
+			time.Since(t.reissueTime) >= minReissueInterval
+	}
+	return t.getRoleLocked(record.key) != 0 && record.sequence > t.records[record.key].getSequence()
+}
+
+// listAddressesLocked returns where peer may be listening, most likely first.
+func (t *Transport) listAddressesLocked(peer *peer) []string {
+	candidates := t.getHintsLocked(peer.id.key)
+	record := t.records[peer.id.key]
+	if record != nil {
+		candidates = slices.Concat(record.addresses, candidates)
+	}
+	var addresses []string
+	if slices.Contains(candidates, peer.lastAddress) {
+		addresses = append(addresses, peer.lastAddress)
+	}
+	for _, address := range candidates {
+		if !slices.Contains(addresses, address) {
+			addresses = append(addresses, address)
+		}
+	}
+	return addresses
+}
+
+// lookUpAddresses asks for the record of key, and returns once a server has it or all have answered.
+func (t *Transport) lookUpAddresses(ctx context.Context, key identity.Key) {
+	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
+	defer cancel()
+	t.mutex.Lock()
+	// Dials to relays and voters look up their addresses in turn. To rule out a
+	// cycle, a relay's lookup dials nobody, and a voter's dials only relays.
+	var relays, voters []identity.Key
+	if t.getRoleLocked(key) != membership.RoleRelay {
+		relays = sortByRendezvous(t.relays, key)
+		relays = relays[:min(len(relays), relayRegistrationCount)]
+	}
+	if t.hasRole(membership.RoleRelay) {
+		relays = nil // every node registers at relays, and a relay dials no control connection
+	} else if !t.isCoreLocked(key) {
+		voters = t.listDirectoryVotersLocked(key)
+	}
+	for _, voter := range t.voters {
+		if peer := t.peers[peerID{key: voter}]; t.isCoreLocked(key) && len(voters) < 2 && peer != nil && peer.lanes[laneControl].hasMet(goalAny) {
+			voters = append(voters, voter)
+		}
+	}
+	t.mutex.Unlock()
+
+	relayCtx, cancelRelays := context.WithTimeout(ctx, lookupTimeout/2)
+	defer cancelRelays()
+	if !t.askForRecord(relayCtx, relays, key) {
+		t.askForRecord(ctx, voters, key)
+	}
+}
+
+// askForRecord asks every server at once, and reports whether any had a record.
+// It returns early only for a record that is newer than the known one.
+func (t *Transport) askForRecord(ctx context.Context, servers []identity.Key, key identity.Key) (isFound bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	t.mutex.Lock()
+	knownSequence := t.records[key].getSequence()
+	t.mutex.Unlock()
+	results := make(chan *addressRecord)
+	for _, server := range servers {
+		go func() {
+			var record *addressRecord
+			if conn, err := t.getConnection(ctx, server, laneControl); err == nil {
+				if reply, err := t.sendQuery(ctx, conn, query{kind: queryLookup, key: key}); err == nil {
+					record, _ = t.learnRecord(reply, conn.peer) // an empty or bad reply is no record
+				}
+			}
+			results <- record
+		}()
+	}
+	for range servers {
+		if record := <-results; record != nil && record.key == key {
+			isFound = true
+			if record.sequence > knownSequence {
+				cancel()
+			}
+		}
+	}
+	return isFound
+}
+
+// listDirectoryVotersLocked returns the voters, other than self, that hold the
+// record of key when it has no relay. They are a majority, so a cluster that works has one running.
+func (t *Transport) listDirectoryVotersLocked(key identity.Key) []identity.Key {
+	voters := sortByRendezvous(t.voters, key)
+	return voters[:min(len(voters), len(voters)/2+1)]
+}
+
+// maintainRegistrationsLocked keeps this node findable.
+func (t *Transport) maintainRegistrationsLocked() {
+	if t.hasRole(membership.RoleClient) || t.hasRole(membership.RoleRelay) {
+		return
+	}
+	registeredCount := 0
+	for _, key := range t.relays {
+		if registeredCount == relayRegistrationCount {
+			break
+		}
+		relay := t.getPeerLocked(peerID{key: key})
+		relay.lanes[laneControl].isMaintained = true
+		t.startDialLocked(relay, laneControl, goalAny)
+		if relay.lanes[laneControl].hasMet(goalAny) {
+			t.lastRelayTime = t.clock.now
+			registeredCount++
+		} else if relay.lastErr == nil {
+			registeredCount++
+		}
+	}
+	if t.hasRole(membership.RoleVoter) || len(t.relays) > 0 && t.clock.now-t.lastRelayTime < publishDelay {
+		return
+	}
+	// Addresses that the member list already has need no publication.
+	member := t.members.FindByKey(t.self)
+	if !slices.ContainsFunc(t.ownRecord.addresses, func(address string) bool { return member == nil || !slices.Contains(member.Addresses, address) }) {
+		return
+	}
+	for _, key := range t.listDirectoryVotersLocked(t.self) {
+		// A voter that restarts forgets every record, and signs a new one of its own.
+		current := publication{t.ownRecord.sequence, t.records[key].getSequence()}
+		if t.publications[key] == current {
+			continue
+		}
+		voter := t.getPeerLocked(peerID{key: key})
+		if conn := voter.selectAnyConnection(); conn == nil {
+			t.startDialLocked(voter, laneControl, goalAny)
+		} else if conn.probeSequence == 0 && !conn.isStalled.Load() {
+			t.publications[key] = current
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package transport
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/transport/mux"
+)
+
+// The liveness timers. Each timeout also allows two round trips. See journal/liveness.md.
+const (
+	tickInterval       = 100 * time.Millisecond
+	clientTickInterval = 50 * time.Millisecond // while a client has traffic
+	fastTickInterval   = 20 * time.Millisecond // while paths are compared or probes are outstanding
+
+	pingInterval       = 500 * time.Millisecond
+	voterPingInterval  = 200 * time.Millisecond
+	clientPingInterval = 100 * time.Millisecond // while a client has traffic
+	rttSampleInterval  = 2 * time.Second
+	// A connection has traffic for trafficDuration after its last stream data.
+	trafficDuration = time.Second
+
+	// stallTimeout marks a connection as stalled, which is only advice.
+	stallTimeout = 150 * time.Millisecond
+	// silenceTimeout closes it.
+	silenceTimeout = 1500 * time.Millisecond
+	// congestedSilenceTimeout applies instead while bulk data arrives on the same
+	// link, because the peer's pings may be waiting in the same queue.
+	congestedSilenceTimeout = 6 * time.Second
+	bulkBytesPerTick        = 4 << 10
+	// probeTimeout closes a connection that there is a reason to doubt: the
+	// network has changed, or its key has connected with a new boot ID.
+	probeTimeout = 150 * time.Millisecond
+
+	// A connection lags once another to the same peer has delivered for
+	// lagThreshold while its own reply was overdue. It is avoided for holdDown more.
+	lagThreshold = 5 * fastTickInterval / 2
+	holdDown     = 2 * time.Second
+
+	drainTimeout = 5 * time.Second
+	idleTimeout  = 20 * time.Second
+)
+
+var errSilent = errors.New("peer is silent")
+
+// runClock counts only the time during which the monitor was running. A
+// process that is paused or starved of CPU has not read its sockets either, and
+// must not blame its peers for the silence.
+type runClock struct {
+	now      time.Duration
+	lastTime time.Time
+}
+
+func (c *runClock) advance() time.Duration {
+	now := time.Now()
+	c.now += min(now.Sub(c.lastTime), tickInterval*5/4)
+	c.lastTime = now
+	return c.now
+}
+
+type health uint8
+
+const (
+	healthGood       health = iota
+	healthRecovering        // in hold-down
+	healthLagging
+)
+
+const pingHistoryLength = 128
+
+// liveness is the monitor's view of one connection. Times are on the run clock.
+type liveness struct {
+	stats         mux.Stats // as of the last tick
+	receivedBytes uint64
+	hasReceived   bool // during the last tick
+
+	receiveTime, sendTime, pingTime time.Duration
+	useTime                         time.Duration // when it last had a stream
+	drainTime                       time.Duration // when it was last seen not draining
+	trafficEndTime, bulkEndTime     time.Duration
+	pingTimes                       [pingHistoryLength]time.Duration // by sequence
+
+	probeSequence uint64 // of the unanswered probe, or 0
+	isDoubted     bool   // probeTimeout applies, from doubtTime
+	doubtTime     time.Duration
+
+	lagDuration     time.Duration
+	holdDownEndTime time.Duration
+	health          health
+}
+
+func (c *connection) startLiveness(now time.Duration) {
+	c.stats = c.session.GetStats()
+	c.receiveTime, c.sendTime, c.useTime, c.drainTime = now, now, now, now
+}
+
+func (c *connection) sendPing(now time.Duration) uint64 {
+	sequence := c.session.SendPing()
+	c.pingTime, c.pingTimes[sequence%pingHistoryLength] = now, now
+	stats := c.session.GetStats()
+	c.sendTime, c.stats.SentBytes = now, stats.SentBytes
+	return sequence
+}
+
+// sendProbe sends a ping whose answer confirms the connection.
+func (c *connection) sendProbe(now time.Duration, isDoubted bool) uint64 {
+	if isDoubted && !c.isDoubted {
+		c.isDoubted, c.doubtTime = true, now
+	}
+	c.probeSequence = c.sendPing(now)
+	return c.probeSequence
+}
+
+// observe reads the counters, and reports whether a probe has just been answered.
+func (c *connection) observe(now time.Duration) (isConfirmed bool) {
+	previous := c.stats
+	c.stats = c.session.GetStats()
+	receivedBytes := c.socket.receivedBytes.Load()
+	if c.hasReceived = receivedBytes != c.receivedBytes; c.hasReceived {
+		c.receiveTime = now
+	}
+	if receivedBytes-c.receivedBytes >= bulkBytesPerTick {
+		c.bulkEndTime = now + silenceTimeout
+	}
+	c.receivedBytes = receivedBytes
+	if c.stats.SentBytes != previous.SentBytes {
+		c.sendTime = now
+	}
+	if c.stats.DataBytes != previous.DataBytes {
+		c.trafficEndTime, c.useTime = now+trafficDuration, now
+	}
+	if c.stats.StreamCount > 0 {
+		c.useTime = now
+	}
+	if !c.stats.IsDraining {
+		c.drainTime = now
+	}
+	if c.stats.AnsweredPing != previous.AnsweredPing || c.hasReceived && c.lane == laneData {
+		c.lagDuration = 0
+	}
+	if c.probeSequence == 0 || c.stats.AnsweredPing < c.probeSequence {
+		return false
+	}
+	c.probeSequence, c.isDoubted = 0, false
+	return true
+}
+
+// getPingAge returns the age of the oldest unanswered ping, or 0.
+func (c *connection) getPingAge(now time.Duration) time.Duration {
+	if c.stats.AnsweredPing >= c.stats.SentPing {
+		return 0
+	}
+	oldest := c.stats.AnsweredPing + 1
+	if c.stats.SentPing-oldest >= pingHistoryLength-8 { // probes may have been sent since the last tick
+		oldest = c.stats.SentPing - (pingHistoryLength - 8)
+	}
+	return now - c.pingTimes[oldest%pingHistoryLength]
+}
+
+// checkTimeouts ends a connection that has been silent or draining for too long.
+// Any received byte counts, since a pong may be waiting behind data.
+func (c *connection) checkTimeouts(now time.Duration, isCongested bool) (hasTimedOut bool) {
+	if c.stats.IsClosed {
+		return false
+	}
+	silence, allowance, timeout := now-c.receiveTime, 2*c.stats.RTT, silenceTimeout
+	if isCongested {
+		timeout = congestedSilenceTimeout
+	}
+	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance)
+	if silence > timeout+allowance || c.isDoubted && min(silence, now-c.doubtTime) > probeTimeout+allowance {
+		c.session.Abort(fmt.Errorf("%w: nothing received for %v", errSilent, silence.Round(time.Millisecond)))
+		return true
+	}
+	if now-c.drainTime > drainTimeout {
+		c.session.Shutdown(errReplaced, encodeRefusal(errReplaced))
+	}
+	return false
+}
+
+// updateLag compares the connection with the others to the same peer. A pause
+// of either process delays all of them alike, so it can use a far shorter
+// threshold than a timeout could. A control connection carries no bulk data, so
+// there a late pong is evidence by itself, and reveals a one-way black hole too.
+func (c *connection) updateLag(now, step time.Duration, hasOtherReceived bool) {
+	isOverdue := c.isStalled.Load() || c.lane == laneControl && c.getPingAge(now) > c.stats.RTT
+	if isOverdue && hasOtherReceived {
+		c.lagDuration += min(step, fastTickInterval)
+	}
+	switch {
+	case c.lagDuration >= lagThreshold:
+		c.health, c.holdDownEndTime = healthLagging, now+holdDown
+	case now < c.holdDownEndTime:
+		c.health = healthRecovering
+	default:
+		c.health = healthGood
+	}
+}
+
+// pingIfDue keeps both directions from going quiet. The acceptor waits longer,
+// so that on an idle connection the dialer's pings serve both ends.
+func (c *connection) pingIfDue(now, interval time.Duration) {
+	if !c.isOutbound && interval > 0 {
+		interval += 2 * tickInterval
+	}
+	interval -= fastTickInterval / 2 // ticks are not exact
+	sincePing := now - c.pingTime
+	if sincePing >= rttSampleInterval || sincePing >= interval && now-min(c.receiveTime, c.sendTime) >= interval {
+		c.sendPing(now)
+	}
+}

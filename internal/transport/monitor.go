@@ -1,0 +1,252 @@
+package transport
+
+import (
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+const (
+	// minTickInterval batches the wake-ups of a redial storm.
+	minTickInterval = 5 * time.Millisecond
+	// A longer gap in the wall clock between two ticks means a sleep or a long pause.
+	sleepThreshold        = 2 * time.Second
+	interfacePollInterval = 500 * time.Millisecond
+	// The other end dials back at once, so the dialer of a relayed connection lets it go first.
+	upgradeDelay = 300 * time.Millisecond
+	// standbyDelay lets the voter with the lower key go first, so that both use the same relay.
+	standbyDelay  = time.Second
+	peerRetention = time.Minute
+)
+
+func (t *Transport) wakeMonitor() {
+	select {
+	case t.monitorWakeUp <- struct{}{}:
+	default:
+	}
+}
+
+// runMonitor is the one goroutine that owns every liveness and maintenance timer.
+func (t *Transport) runMonitor() {
+	timer := time.NewTimer(0)
+	defer timer.Stop()
+	// Round(0) strips the monotonic reading, which can stop while the machine sleeps.
+	lastWallTime, lastTickTime := time.Now().Round(0), time.Duration(0)
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-timer.C:
+		case <-t.monitorWakeUp:
+			if elapsed := time.Since(lastWallTime); elapsed >= 0 && elapsed < minTickInterval {
+				timer.Reset(minTickInterval - elapsed)
+				continue
+			}
+		}
+		t.mutex.Lock()
+		now, wallTime := t.clock.advance(), time.Now().Round(0)
+		if gap := wallTime.Sub(lastWallTime); gap > sleepThreshold {
+			t.logger.Info("resumed after a sleep or pause", "duration", gap.Round(time.Millisecond))
+			t.handleNetworkChangeLocked()
+		}
+		timer.Reset(t.tickLocked(now - lastTickTime))
+		lastWallTime, lastTickTime = wallTime, now
+		t.mutex.Unlock()
+	}
+}
+
+// tickLocked returns the delay before the next tick.
+func (t *Transport) tickLocked(step time.Duration) time.Duration {
+	// A leaf has one slow link, which all of its connections share.
+	isLinkCongested := false
+	for _, peer := range t.peers {
+		peer.lanes[laneControl].isMaintained, peer.lanes[laneData].isMaintained = false, false
+		for conn := range peer.allConnections {
+			if conn.observe(t.clock.now) {
+				drainDuplicates(conn)
+			}
+			if conn.hasReceived {
+				peer.lastContactTime = t.clock.lastTime
+			}
+			isLinkCongested = isLinkCongested || t.hasRole(membership.RoleLeaf) && t.clock.now < conn.bulkEndTime
+		}
+	}
+	t.maintainRegistrationsLocked()
+	if t.hasRole(membership.RoleVoter) {
+		for _, key := range t.voters {
+			voter := t.getPeerLocked(peerID{key: key})
+			voter.lanes[laneControl].isMaintained, voter.lanes[laneData].isMaintained = true, true
+		}
+	}
+
+	delay := tickInterval
+	for id, peer := range t.peers {
+		t.checkHealthLocked(peer, step, isLinkCongested)
+		for lane := range laneCount {
+			delay = min(delay, t.sendPingsLocked(peer, lane))
+			t.maintainLaneLocked(peer, lane)
+		}
+		if peer.isUnused() {
+			delete(t.peers, id)
+		}
+	}
+	return delay
+}
+
+// drainDuplicates retires what a connection that has just answered a probe outranks.
+func drainDuplicates(confirmed *connection) {
+	for _, other := range confirmed.peer.lanes[confirmed.lane].connections {
+		if confirmed.duplicates(other) && confirmed.outranks(other) {
+			other.session.Drain()
+		}
+	}
+}
+
+func (t *Transport) checkHealthLocked(peer *peer, step time.Duration, isLinkCongested bool) {
+	now := t.clock.now
+	for conn := range peer.allConnections {
+		isCongested, hasOtherReceived := isLinkCongested, false
+		for other := range peer.allConnections {
+			if other != conn {
+				isCongested = isCongested || other.relay == conn.relay && now < other.bulkEndTime
+				hasOtherReceived = hasOtherReceived || other.hasReceived && (conn.lane == laneData || other.lane == laneControl)
+			}
+		}
+		if conn.checkTimeouts(now, isCongested) {
+			t.metrics.timeouts.Inc()
+		}
+		previous := conn.health
+		conn.updateLag(now, step, hasOtherReceived)
+		// The control connection, which comes first, speaks for its whole path.
+		if control := peer.lanes[laneControl].findPath(conn.relay); control != nil && conn.isBetweenVoters && control.health > conn.health {
+			conn.health, conn.holdDownEndTime = control.health, control.holdDownEndTime
+		}
+		if conn.health == healthLagging && previous == healthGood && conn.lane == laneData && len(peer.lanes[laneData].connections) > 1 {
+			t.metrics.failovers.Inc()
+			t.logger.Debug("path is lagging", "peer", peer.id.key.ShortString(), "path", conn.getPathName())
+		}
+	}
+}
+
+// sendPingsLocked returns the tick interval that the lane needs.
+func (t *Transport) sendPingsLocked(peer *peer, lane lane) time.Duration {
+	now, delay := t.clock.now, tickInterval
+	connections := peer.lanes[lane].connections
+	hasTraffic := func(conn *connection) bool { return now < conn.trafficEndTime }
+	// Paths are compared closely only while it matters: between voters that
+	// exchange data, and until a duplicate is resolved.
+	isComparing := len(connections) > 1 && slices.ContainsFunc(connections, func(conn *connection) bool {
+		return slices.ContainsFunc(connections, conn.duplicates) ||
+			conn.isBetweenVoters && lane == laneControl && slices.ContainsFunc(peer.lanes[laneData].connections, hasTraffic)
+	})
+	for _, conn := range connections {
+		interval := pingInterval
+		switch {
+		case isComparing:
+			interval, delay = 0, fastTickInterval
+		case t.hasRole(membership.RoleClient) && hasTraffic(conn):
+			interval, delay = clientPingInterval, min(delay, clientTickInterval)
+		case conn.isBetweenVoters:
+			interval = voterPingInterval
+		}
+		conn.pingIfDue(now, interval)
+		if conn.isDoubted {
+			delay = fastTickInterval
+		}
+	}
+	return delay
+}
+
+// maintainLaneLocked moves streams to the best connection, dials what is missing and retires what is idle.
+func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
+	state := &peer.lanes[lane]
+	active := state.selectConnection()
+	if active == nil {
+		if state.isMaintained {
+			t.startDialLocked(peer, lane, goalAny)
+		}
+		return
+	}
+	isInUse := state.isMaintained || lane == laneControl && time.Since(peer.lastMessageTime) < idleTimeout
+	for _, conn := range state.connections {
+		// A bulk transfer is not worth restarting for a lag that may be brief.
+		if conn != active && (conn.health > active.health || conn.isBetweenVoters && active.outranks(conn) && active.isDirect() != conn.isDirect()) {
+			conn.session.RequestMigration(active.outranks(conn))
+		}
+		if !isInUse && conn.isOutbound && t.clock.now-conn.useTime > idleTimeout {
+			conn.session.Drain()
+		}
+	}
+	if peer.id.isClient() {
+		return
+	}
+	age := time.Since(active.startTime)
+	if (isInUse || active.stats.StreamCount > 0) && (!active.isOutbound || age >= upgradeDelay) {
+		t.startDialLocked(peer, lane, goalDirect)
+	}
+	if active.isBetweenVoters && (t.self.Compare(peer.id.key) < 0 || age >= standbyDelay) {
+		t.startDialLocked(peer, lane, goalStandby)
+	}
+}
+
+func (p *peer) isUnused() bool {
+	for range p.allConnections {
+		return false
+	}
+	for dial := range p.allDials {
+		if dial.isRunning() {
+			return false
+		}
+	}
+	return p.waiterCount == 0 && (p.id.isClient() || time.Since(p.lastUseTime) > peerRetention)
+}
+
+// NotifyNetworkChange replaces Config.AdvertiseAddresses, closes the
+// connections that do not answer a ping promptly, and resets every backoff.
+func (t *Transport) NotifyNetworkChange(advertiseAddresses []string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if err := validateAddresses(advertiseAddresses); err != nil {
+		t.logger.Error("keeping the previous advertise addresses", "error", err)
+	} else {
+		t.advertiseAddresses = slices.Clone(advertiseAddresses)
+	}
+	t.handleNetworkChangeLocked()
+}
+
+func (t *Transport) handleNetworkChangeLocked() {
+	if !t.isStarted || t.isClosed {
+		return
+	}
+	t.metrics.networkChanges.Inc()
+	t.refreshOwnRecordLocked(0)
+	now := t.clock.advance()
+	for _, peer := range t.peers {
+		for conn := range peer.allConnections {
+			conn.sendProbe(now, true)
+		}
+		peer.restartDials()
+	}
+	t.wakeMonitor()
+}
+
+func (t *Transport) watchInterfaces(lister interfaceLister) {
+	ticker := time.NewTicker(interfacePollInterval)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-t.ctx.Done():
+			return
+		case <-ticker.C:
+		}
+		ips, err := lister.ListLocalIPs()
+		t.mutex.Lock()
+		if err == nil && !slices.Equal(ips, t.localIPs) {
+			t.logger.Info("local addresses changed", "addresses", ips)
+			t.localIPs = ips
+			t.handleNetworkChangeLocked()
+		}
+		t.mutex.Unlock()
+	}
+}
