@@ -149,8 +149,8 @@ func (t *Transport) checkPeerLocked(link *link, received *hello) error {
 		return errPeerShutdown
 	case received.clusterID != t.config.ClusterID:
 		return newRefusal(ErrWrongCluster, time.Second, "node %s does not belong to cluster %s", t.self.ShortString(), received.clusterID)
-	case link.peerKey == t.self && received.role == membership.RoleClient:
-		return nil // a command-line client that uses this node's key
+	case link.peerKey == t.self && (received.role == membership.RoleClient || t.hasRole(membership.RoleClient)):
+		return nil // a command-line client that uses a node's key
 	case link.peerKey == t.self:
 		return newRefusal(ErrDuplicateKey, duplicateRetryAfter, "both ends have the key %s", t.self.ShortString())
 	case t.getRoleLocked(link.peerKey) != 0:

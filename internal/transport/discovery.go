@@ -187,23 +187,7 @@ func (t *Transport) lookUpAddresses(ctx context.Context, key identity.Key) {
 	ctx, cancel := context.WithTimeout(ctx, lookupTimeout)
 	defer cancel()
 	t.mutex.Lock()
-	// Dials to relays and voters look up their addresses in turn. To rule out a
-	// cycle, a relay's lookup dials nobody, and a voter's dials only relays.
-	var relays, voters []identity.Key
-	if t.getRoleLocked(key) != membership.RoleRelay {
-		relays = sortByRendezvous(t.relays, key)
-		relays = relays[:min(len(relays), relayRegistrationCount)]
-	}
-	if t.hasRole(membership.RoleRelay) {
-		relays = nil // every node registers at relays, and a relay dials no control connection
-	} else if !t.isCoreLocked(key) {
-		voters = t.listDirectoryVotersLocked(key)
-	}
-	for _, voter := range t.voters {
-		if peer := t.peers[peerID{key: voter}]; t.isCoreLocked(key) && len(voters) < 2 && peer != nil && peer.lanes[laneControl].hasMet(goalAny) {
-			voters = append(voters, voter)
-		}
-	}
+	relays, voters := t.listLookupServersLocked(key)
 	t.mutex.Unlock()
 
 	relayCtx, cancelRelays := context.WithTimeout(ctx, lookupTimeout/2)
@@ -211,6 +195,32 @@ func (t *Transport) lookUpAddresses(ctx context.Context, key identity.Key) {
 	if !t.askForRecord(relayCtx, relays, key) {
 		t.askForRecord(ctx, voters, key)
 	}
+}
+
+// listLookupServersLocked chooses whom to ask about key. A dial to a server may
+// need a lookup in turn, so servers are ordered to rule out a cycle: other nodes,
+// then voters with no known address, then the other voters, then relays. A lookup
+// dials only servers later in that order than key.
+func (t *Transport) listLookupServersLocked(key identity.Key) (relays, voters []identity.Key) {
+	role := t.getRoleLocked(key)
+	// A relay dials no control connection, because every node registers at it.
+	mayDial := role != membership.RoleRelay && !t.hasRole(membership.RoleRelay)
+	if mayDial {
+		relays = sortByRendezvous(t.relays, key)
+		relays = relays[:min(len(relays), relayRegistrationCount)]
+		if role != membership.RoleVoter {
+			return relays, t.listDirectoryVotersLocked(key)
+		}
+	}
+	hasAddress := func(key identity.Key) bool { return t.records[key] != nil || len(t.getHintsLocked(key)) > 0 }
+	for _, voter := range t.voters {
+		peer := t.peers[peerID{key: voter}]
+		isConnected := peer != nil && peer.lanes[laneControl].hasMet(goalAny)
+		if len(voters) < 3 && (isConnected || mayDial && !hasAddress(key) && hasAddress(voter)) {
+			voters = append(voters, voter)
+		}
+	}
+	return relays, voters
 }
 
 // askForRecord asks every server at once, and reports whether any had a record.

@@ -1,0 +1,229 @@
+package transport_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+func (c *cluster) getRelayOf(conn transport.ConnectionStatus) *node {
+	for _, node := range c.nodes {
+		if node.key == conn.Relay {
+			return node
+		}
+	}
+	c.t.Fatalf("connection %+v is not relayed", conn)
+	return nil
+}
+
+func TestRelayOnlyNodesTakePart(t *testing.T) {
+	runCluster(t, "voter1 relay1 relay2 relay3 relay4 follower1 leaf1 client1", func(t *testing.T, c *cluster) {
+		for _, name := range []string{"voter1", "follower1", "leaf1"} {
+			c.nodes[name].config.RelayOnly = true
+		}
+		c.startAll()
+		for _, pair := range [][2]string{{"leaf1", "follower1"}, {"follower1", "voter1"}, {"client1", "leaf1"}} {
+			from, to := c.nodes[pair[0]], c.nodes[pair[1]]
+			stream := from.connect(t, to, transport.StreamFeed)
+			time.Sleep(10 * time.Second)
+			require.NoError(t, exchangeFrame(stream))
+			require.Equal(t, transport.PathRelayed, from.getPath(to))
+		}
+		relay := c.nodes["relay1"]
+		if relay.getPath(c.nodes["voter1"]) == transport.PathNone { // the voter registers at two of the four
+			relay = c.getRelayOf(c.nodes["follower1"].listConnections(c.nodes["voter1"], "data")[0])
+		}
+		relay.connect(t, c.nodes["voter1"], transport.StreamFeed)
+	})
+}
+
+func TestNodeBehindNATDialsBack(t *testing.T) {
+	runCluster(t, "voter1 relay1 follower1 leaf1", func(t *testing.T, c *cluster) {
+		c.network.SetNAT("follower1", true)
+		c.startAll()
+		leaf, follower := c.nodes["leaf1"], c.nodes["follower1"]
+		require.Less(t, measureDuration(func() { leaf.connect(t, follower, transport.StreamFeed) }), 400*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		connections := leaf.listConnections(follower, "data")
+		require.Len(t, connections, 1)
+		require.Equal(t, transport.PathDirect, connections[0].Path)
+		require.False(t, connections[0].IsOutbound)
+	})
+}
+
+func TestUpgradeToDirectLosesNoRequest(t *testing.T) {
+	runCluster(t, "voter1 relay1 client1", func(t *testing.T, c *cluster) {
+		c.network.Partition([]string{"voter1"}, []string{"client1"})
+		c.startAll()
+		client, voter := c.nodes["client1"], c.nodes["voter1"]
+		stream := client.connect(t, voter, transport.StreamRequest)
+		abandoned := client.connect(t, voter, transport.StreamRequest)
+		time.Sleep(30 * time.Second)
+		require.Equal(t, transport.PathRelayed, client.getPath(voter))
+
+		c.network.Heal()
+		require.Less(t, measureDuration(func() { <-stream.Draining() }), 6*time.Second)
+		require.NoError(t, exchangeFrame(stream), "the old path still answers")
+		require.Equal(t, 20*time.Millisecond, measureDuration(func() { client.connect(t, voter, transport.StreamRequest) }))
+		stream.Close()
+		require.InDelta(t, 5, measureDuration(func() { <-abandoned.Done() }).Seconds(), 0.3)
+		require.Len(t, client.listConnections(voter, "data"), 1)
+	})
+}
+
+func TestLossOfOneRelay(t *testing.T) {
+	for fault, limit := range map[string]time.Duration{"stop": 400 * time.Millisecond, "isolate": 2500 * time.Millisecond} {
+		t.Run(fault, func(t *testing.T) {
+			runCluster(t, "voter1 relay1 relay2 leaf1", func(t *testing.T, c *cluster) {
+				leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+				leaf.config.RelayOnly = true
+				c.startAll()
+				stream := leaf.connect(t, voter, transport.StreamFeed)
+				used := c.getRelayOf(leaf.listConnections(voter, "data")[0])
+				require.Less(t, measureDuration(func() {
+					if fault == "stop" {
+						used.stop()
+					} else {
+						c.network.Isolate(used.name)
+					}
+					<-stream.Done()
+					leaf.connect(t, voter, transport.StreamFeed)
+				}), limit)
+			})
+		})
+	}
+}
+
+func TestRelayLimitsCircuitsPerKey(t *testing.T) {
+	runCluster(t, "voter1 relay1 client1 client2", func(t *testing.T, c *cluster) {
+		c.relayConfig.MaxCircuitsPerKey = 2
+		c.addTwin("client3", c.nodes["client1"])
+		for _, name := range []string{"client1", "client2", "client3"} {
+			c.nodes[name].config.RelayOnly = true
+		}
+		c.startAll()
+		voter := c.nodes["voter1"]
+		c.nodes["client1"].connect(t, voter, transport.StreamRequest)
+		c.nodes["client1"].connect(t, voter, transport.StreamFeedControl)
+		_, err := c.nodes["client3"].tryConnect(voter, transport.StreamRequest)
+		require.ErrorIs(t, err, transport.ErrRelayLimit)
+		c.nodes["client2"].connect(t, voter, transport.StreamRequest)
+
+		c.crash("client1")
+		time.Sleep(2 * time.Second)
+		c.nodes["client3"].connect(t, voter, transport.StreamRequest)
+	})
+}
+
+func TestRelayLimitsBytesPerKey(t *testing.T) {
+	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
+		c.relayConfig.MaxBytesPerSecondPerKey = 1 << 20
+		c.nodes["leaf1"].config.RelayOnly = true
+		c.startAll()
+		stream := c.nodes["leaf1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
+		require.InDelta(t, 8, measureDuration(func() { // 4 MiB there, then back
+			require.NoError(t, stream.WriteFrame(1, make([]byte, 4<<20)))
+			_, _, err := stream.ReadFrame()
+			require.NoError(t, err)
+		}).Seconds(), 0.5)
+	})
+}
+
+func TestRelayClosesCircuitsOfARemovedKey(t *testing.T) {
+	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
+		c.nodes["leaf1"].config.RelayOnly = true
+		c.startAll()
+		stream := c.nodes["leaf1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
+		reduced, err := c.members.Replace(c.members.Members()[:2])
+		require.NoError(t, err)
+		c.nodes["relay1"].SetMembers(reduced) // the voter has not heard yet
+		require.Less(t, measureDuration(func() { <-stream.Done() }), 50*time.Millisecond)
+	})
+}
+
+func TestDiscoveryWithoutRelays(t *testing.T) {
+	runCluster(t, "voter1 voter2 voter3 voter4 voter5 follower1 leaf1 client1", func(t *testing.T, c *cluster) {
+		c.startAll()
+		leaf, follower := c.nodes["leaf1"], c.nodes["follower1"]
+		stream := leaf.connect(t, follower, transport.StreamFeed)
+
+		c.network.Roam("follower1", "depot")
+		follower.NotifyNetworkChange(nil)
+		require.Less(t, measureDuration(func() {
+			<-stream.Done()
+			leaf.connect(t, follower, transport.StreamFeed)
+		}), 2500*time.Millisecond)
+
+		// Every voter forgets the record, and then a minority is lost.
+		time.Sleep(time.Minute)
+		for index := 1; index <= 5; index++ {
+			name := fmt.Sprint("voter", index)
+			c.crash(name)
+			c.start(name)
+		}
+		leaf.reconnect(t, c.nodes["voter1"], transport.StreamFeed)
+		time.Sleep(5 * time.Second)
+		c.crash("voter2")
+		c.crash("voter3")
+		c.nodes["client1"].connect(t, follower, transport.StreamRequest)
+	})
+}
+
+func TestOneConfiguredAddressIsEnough(t *testing.T) {
+	for _, known := range []string{"relay1", "voter1"} {
+		t.Run(known, func(t *testing.T) {
+			runCluster(t, "voter1 voter2 voter3 relay1 client1", func(t *testing.T, c *cluster) {
+				seeds := slices.Clone(c.nodes["voter1"].config.Seeds)
+				for index := range seeds {
+					if seeds[index].Key != c.nodes[known].key {
+						seeds[index].Addresses = nil
+					}
+				}
+				for _, node := range c.nodes {
+					node.config.Seeds = seeds
+				}
+				c.startAll()
+				c.nodes["client1"].connect(t, c.nodes["voter3"], transport.StreamRequest)
+				require.Equal(t, transport.PathDirect, c.nodes["client1"].getPath(c.nodes["voter3"]))
+				require.Equal(t, transport.PathDirect, c.nodes["voter2"].getPath(c.nodes["voter3"]))
+			})
+		})
+	}
+}
+
+func TestAddressChangeOfAFollowerReachesOnlyItsPeers(t *testing.T) {
+	runCluster(t, "voter1 relay1 follower1 follower2", func(t *testing.T, c *cluster) {
+		c.startAll()
+		bystander := c.nodes["follower2"]
+		bystander.connect(t, c.nodes["voter1"], transport.StreamFeed)
+		c.nodes["follower1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
+		countReceived := func(action func()) (total int64) {
+			add := func(sign int64) {
+				for _, peer := range bystander.GetPeers() {
+					for _, conn := range peer.Connections {
+						total += sign * int64(conn.ReceivedBytes)
+					}
+				}
+			}
+			add(-1)
+			action()
+			time.Sleep(time.Second)
+			add(1)
+			return total
+		}
+		changeAddress := func(name string) func() {
+			return func() {
+				for port := range 100 {
+					c.nodes[name].NotifyNetworkChange([]string{name + ":1", fmt.Sprint(name, ":", port+2)})
+				}
+			}
+		}
+		require.Less(t, countReceived(changeAddress("follower1")), int64(1000))
+		require.Greater(t, countReceived(changeAddress("voter1")), int64(10_000))
+	})
+}
