@@ -1,0 +1,88 @@
+package node
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+func writeSingleVoter(t *testing.T) (configPath string) {
+	directory, member := t.TempDir(), membership.Member{Name: "voter", Role: membership.RoleVoter}
+	_, _, err := WriteCluster(directory, []MemberSpec{{Member: member, Config: Config{MarkerFile: "marker"}}})
+	require.NoError(t, err)
+	_, _, err = WriteCluster(directory, []MemberSpec{{Member: member}})
+	require.ErrorContains(t, err, "already exists")
+	return GetConfigPath(directory, &member)
+}
+
+func TestLoadConfigNamesTheProblem(t *testing.T) {
+	path := writeSingleVoter(t)
+	valid, err := os.ReadFile(path)
+	require.NoError(t, err)
+	for expected, content := range map[string]string{
+		"listen_adress":                    "listen_adress = 'x'\n" + string(valid),
+		"listen_address must be host:port": "listen_address = '7100'\n" + string(valid),
+		"below the minimum of 100ms":       "election_timeout = '5ms'\n" + string(valid),
+		"retention_bytes is -1":            "retention_bytes = -1\n" + string(valid),
+		"must be outside data_dir":         strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
+		"unknown role":                     strings.Replace(string(valid), "'voter'", "'leader'", 1),
+		"cluster_id is missing":            "",
+	} {
+		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
+		_, err := LoadConfig(path)
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestRunRefusesAKeyThatIsNotAFoundingVoter(t *testing.T) {
+	config, err := LoadConfig(writeSingleVoter(t))
+	require.NoError(t, err)
+	config.KeyFile += ".other"
+	require.NoError(t, identity.GeneratePrivateKey().Save(config.KeyFile))
+	require.ErrorContains(t, Run(context.Background(), config, Options{}), "is not a voter in")
+}
+
+func TestDataDirectoryHasOneOwnerAndOneUser(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir(), ClusterID: identity.NewClusterID(), Role: membership.RoleVoter}
+	key := identity.Key{1}
+	first, err := OpenDataDirectory(vfs.Default, &config, key)
+	require.NoError(t, err)
+	_, err = OpenDataDirectory(vfs.Default, &config, key)
+	require.ErrorContains(t, err, "in use by another process")
+	require.NoError(t, first.Close())
+
+	_, err = OpenDataDirectory(vfs.Default, &config, identity.Key{2})
+	require.ErrorContains(t, err, "belongs to the node with key")
+	otherCluster, otherRole := config, config
+	otherCluster.ClusterID, otherRole.Role = identity.NewClusterID(), membership.RoleLeaf
+	_, err = OpenDataDirectory(vfs.Default, &otherCluster, key)
+	require.ErrorContains(t, err, "belongs to cluster")
+	_, err = OpenDataDirectory(vfs.Default, &otherRole, key)
+	require.ErrorContains(t, err, "belongs to a voter")
+
+	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, ownerFileName), []byte(`{"format_version": 2}`), 0o600))
+	_, err = OpenDataDirectory(vfs.Default, &config, key)
+	require.ErrorContains(t, err, "format version 2")
+}
+
+func TestRepairKeepsTheFirstDamagedReplica(t *testing.T) {
+	config := Config{DataDirectory: t.TempDir(), Role: membership.RoleVoter}
+	directory, err := OpenDataDirectory(vfs.Default, &config, identity.Key{1})
+	require.NoError(t, err)
+	defer directory.Close()
+	for _, name := range []string{"original", "partial"} {
+		require.NoError(t, os.MkdirAll(directory.join(replicaName, name), 0o700))
+		require.NoError(t, directory.quarantineReplica())
+		require.True(t, directory.isRepairing())
+		require.DirExists(t, directory.join(damagedName, "original"))
+		require.NoDirExists(t, directory.join(replicaName))
+	}
+}
