@@ -37,6 +37,7 @@ type process struct {
 	exited      chan struct{}
 	exitError   error // valid once exited is closed
 	isSignalled atomic.Bool
+	isPaused    atomic.Bool
 }
 
 // Start starts a process for the node, which must not have a live one. Its output is appended to LogPath.
@@ -141,8 +142,14 @@ func (n *Node) Signal(signal os.Signal) error {
 	if err := current.Signal(signal); err != nil {
 		return fmt.Errorf("signal %s: %w", n.Name, err)
 	}
+	if signal == pauseSignal || signal == resumeSignal {
+		current.isPaused.Store(signal == pauseSignal)
+	}
 	return nil
 }
+
+// IsPaused reports whether Pause has stopped the node's live process.
+func (n *Node) IsPaused() bool { return n.IsRunning() && n.process.Load().isPaused.Load() }
 
 // Pause sends SIGSTOP.
 func (n *Node) Pause() error { return n.Signal(pauseSignal) }

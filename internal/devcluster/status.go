@@ -61,7 +61,7 @@ func (n *Node) GetStatus(ctx context.Context) (Status, error) {
 	return status, err
 }
 
-// GetStatuses fetches the statuses of nodes concurrently. It omits nodes that do not answer within a second.
+// GetStatuses fetches the statuses of nodes concurrently. It omits nodes that are paused or do not answer within a second.
 func GetStatuses(ctx context.Context, nodes ...*Node) map[*Node]Status {
 	ctx, cancel := context.WithTimeout(ctx, pollTimeout)
 	defer cancel()
@@ -69,6 +69,9 @@ func GetStatuses(ctx context.Context, nodes ...*Node) map[*Node]Status {
 	var mutex sync.Mutex
 	var fetches sync.WaitGroup
 	for _, n := range nodes {
+		if n.IsPaused() {
+			continue
+		}
 		fetches.Go(func() {
 			if status, err := n.GetStatus(ctx); err == nil {
 				mutex.Lock()

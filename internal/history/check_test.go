@@ -102,7 +102,7 @@ func TestScanCoversMissingAndUnexpectedKeys(t *testing.T) {
 	recorder.Begin(Request{Kind: Put, Key: "kept", WriteID: 1})(Result{Outcome: Acknowledged, LogIndex: 2})
 	recorder.Begin(Request{Kind: Put, Key: "lost", WriteID: 2})(Result{Outcome: Acknowledged, LogIndex: 3})
 	recorder.RecordScan(recorder.Now(), 4, map[string]Version{"kept": {1, 2, 1}, "unexpected": {9, 4, 1}})
-	violations := Check(recorder.GetOperations(0), time.Minute)
+	violations := Check(recorder.GetOperations(), time.Minute)
 	require.ElementsMatch(t, []string{CheckDurable, CheckReadValue, CheckLinearizable}, getCheckNames(violations))
 	for _, violation := range violations {
 		require.NotContains(t, violation.Message, "kept")
@@ -124,5 +124,6 @@ func TestMeasurements(t *testing.T) {
 	require.Equal(t, Interval{15, 45}, FindLongestAckGap(operations, Interval{0, 80}))
 	require.Equal(t, Interval{75, 200}, FindLongestAckGap(operations, Interval{0, 200}))
 	require.Equal(t, []time.Duration{5, 5}, GetWriteLatencies(operations, Interval{10, 60}))
+	require.Equal(t, map[string][]Interval{"leaf": {{15, 20}, {80, 80}}}, GetReadLags(operations, Interval{0, 200}))
 	require.EqualValues(t, 9, GetQuantile([]time.Duration{10, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 0.9))
 }

@@ -120,9 +120,10 @@ func (o *Operation) String() string {
 
 // Recorder collects operations. It is safe for concurrent use.
 type Recorder struct {
-	start      time.Time
-	mutex      sync.Mutex
-	operations []*Operation
+	start        time.Time
+	mutex        sync.Mutex
+	operations   []*Operation
+	pendingCount int
 }
 
 // NewRecorder returns a recorder whose clock starts now.
@@ -137,11 +138,13 @@ func (r *Recorder) Begin(request Request) (finish func(Result)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.operations = append(r.operations, operation)
+	r.pendingCount++
 	return func(result Result) {
 		now := r.Now()
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
 		operation.Result, operation.Return = result, now
+		r.pendingCount--
 	}
 }
 
@@ -168,26 +171,20 @@ func (r *Recorder) RecordScan(call time.Duration, logIndex uint64, found map[str
 	}
 }
 
-// GetOperations returns a copy of the operations that began at or after since.
-func (r *Recorder) GetOperations(since time.Duration) []Operation {
-	// Recorded operations only change in finish, so the lock is taken in short
-	// turns: a long copy would delay answers and show up as an acknowledgement gap.
-	const operationsPerTurn = 1024
+// PendingCount returns the number of operations that have no answer yet.
+func (r *Recorder) PendingCount() int {
 	r.mutex.Lock()
-	recorded := r.operations
-	r.mutex.Unlock()
-	var operations []Operation
-	turn := make([]Operation, 0, operationsPerTurn)
-	for ; len(recorded) > 0; recorded = recorded[min(len(recorded), operationsPerTurn):] {
-		turn = turn[:0]
-		r.mutex.Lock()
-		for _, operation := range recorded[:min(len(recorded), operationsPerTurn)] {
-			if operation.Call >= since {
-				turn = append(turn, *operation)
-			}
-		}
-		r.mutex.Unlock()
-		operations = append(operations, turn...)
+	defer r.mutex.Unlock()
+	return r.pendingCount
+}
+
+// GetOperations returns a copy of the history. It holds up recording, so call it after the load.
+func (r *Recorder) GetOperations() []Operation {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	operations := make([]Operation, len(r.operations))
+	for index, operation := range r.operations {
+		operations[index] = *operation
 	}
 	return operations
 }

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -42,6 +43,31 @@ func GetWriteLatencies(operations []Operation, window Interval) []time.Duration 
 		}
 	}
 	return latencies
+}
+
+// GetReadLags returns, by node, one interval for each local read within window:
+// from the acknowledgement of the first write that it did not reflect until its
+// call. The interval is empty if that write was acknowledged after the call.
+func GetReadLags(operations []Operation, window Interval) map[string][]Interval {
+	var writes, reads []*Operation
+	for index := range operations {
+		if operation := &operations[index]; operation.hasWritten() {
+			writes = append(writes, operation)
+		} else if operation.Kind == LocalRead && operation.Outcome == Acknowledged && window.Contains(operation.Call) {
+			reads = append(reads, operation)
+		}
+	}
+	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.LogIndex, b.LogIndex) })
+	lags := map[string][]Interval{}
+	for _, read := range reads {
+		lag := Interval{read.Call, read.Call}
+		position, _ := slices.BinarySearchFunc(writes, read.LogIndex+1, func(write *Operation, index uint64) int { return cmp.Compare(write.LogIndex, index) })
+		if position < len(writes) {
+			lag.Start = min(lag.Start, writes[position].Return)
+		}
+		lags[read.Node] = append(lags[read.Node], lag)
+	}
+	return lags
 }
 
 // GetQuantile returns the nearest-rank quantile of samples, or 0 if there are none.

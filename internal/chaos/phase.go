@@ -1,0 +1,105 @@
+package chaos
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/devcluster"
+	"github.com/delvane/peerlog/internal/history"
+)
+
+// Limit names a measured duration and bounds it. A zero bound is not checked.
+type Limit struct {
+	Name          string
+	P90, P99, Max time.Duration
+}
+
+const electionTimeout = 300 * time.Millisecond
+
+// The targets that several scenarios share.
+var (
+	SteadyAckGap   = Limit{Name: "ack gap under a stable leader", Max: 150 * time.Millisecond}
+	FailoverAckGap = Limit{Name: "ack gap at a leader failure", P90: 700 * time.Millisecond, Max: 1500 * time.Millisecond}
+	// HandoverAckGap is 100 ms plus two of the longest round trips between sites.
+	HandoverAckGap    = Limit{Name: "ack gap at a planned handover", Max: 100*time.Millisecond + 2*devcluster.ReferenceSiteRTT[2]}
+	SeenChangeResume  = Limit{Name: "replication resumes after a change that the node sees", Max: time.Second}
+	SilentFaultResume = Limit{Name: "replication resumes after a silent fault", Max: 3 * time.Second}
+)
+
+// Phase states what may happen during part of a scenario. Outside any phase,
+// elections and failed writes are violations and no gap is checked.
+type Phase struct {
+	Name string
+	// AckGap bounds the longest time without an acknowledged write; the zero value is not checked.
+	AckGap Limit
+	// CausesElection marks the phase's term changes as intended.
+	CausesElection bool
+	// AllowsErrors permits the load's writes to fail if they overlap the phase.
+	AllowsErrors bool
+	// ChecksLag requires each sampled read-only node's p99 lag to be within the target.
+	ChecksLag bool
+}
+
+type recordedPhase struct {
+	Phase
+	interval history.Interval
+}
+
+// election is a number of unplanned term changes at some time within an interval.
+type election struct {
+	count     uint64
+	phaseName string
+	interval  history.Interval
+}
+
+// RunPhase runs body as a phase. Phases do not nest. If the phase causes an
+// election, it lasts until a leader is acknowledging writes again.
+func (r *Run) RunPhase(phase Phase, body func()) {
+	r.countElections(false)
+	r.Logf("%s", phase.Name)
+	r.phaseName = phase.Name
+	start := r.Now()
+	defer func() {
+		r.mutex.Lock()
+		r.phases = append(r.phases, recordedPhase{phase, history.Interval{Start: start, End: r.Now()}})
+		r.mutex.Unlock()
+		r.countElections(phase.CausesElection)
+	}()
+	body()
+	if phase.CausesElection {
+		r.WaitForWrites()
+	}
+}
+
+// RunSteadyPhase runs body as a phase that clients must not notice.
+func (r *Run) RunSteadyPhase(name string, body func()) {
+	r.RunPhase(Phase{Name: name, AckGap: SteadyAckGap}, body)
+}
+
+// Measure records the time from start until now as one sample of limit.
+func (r *Run) Measure(limit Limit, start time.Duration) {
+	r.AddSample(limit, history.Interval{Start: start, End: r.Now()})
+}
+
+// AddSample records the length of interval as one sample of limit.
+func (r *Run) AddSample(limit Limit, interval history.Interval) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.samples[limit] = append(r.samples[limit], interval)
+}
+
+// countElections accounts for the term changes since its last call. Terms only
+// increase, so polling at the boundaries of phases misses none.
+func (r *Run) countElections(isPlanned bool) {
+	term := r.lastTerm
+	for _, status := range devcluster.GetStatuses(r.Context, r.GetVoters()...) {
+		term = max(term, status.Term)
+	}
+	now := r.Now()
+	if term > r.lastTerm && !isPlanned {
+		r.Logf("unplanned term change from %d to %d", r.lastTerm, term)
+		r.mutex.Lock()
+		r.elections = append(r.elections, election{term - r.lastTerm, r.phaseName, history.Interval{Start: r.lastTermTime, End: now}})
+		r.mutex.Unlock()
+	}
+	r.lastTerm, r.lastTermTime, r.phaseName = term, now, "between phases"
+}

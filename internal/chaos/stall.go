@@ -1,0 +1,103 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/history"
+)
+
+const (
+	schedulerProbeInterval = 5 * time.Millisecond
+	diskProbeInterval      = 20 * time.Millisecond
+	// minStall is the shortest delay that counts. Ordinary scheduling and syncs are far below it.
+	minStall = 25 * time.Millisecond
+)
+
+// stallMonitor finds the intervals in which the host held up work that owes
+// nothing to the product: a timer in this process, which also carries the network
+// and the clients, and a 4 KiB sync on the disk that the nodes share.
+type stallMonitor struct {
+	cancel context.CancelFunc
+	probes sync.WaitGroup
+	// Each slice belongs to its probe until stop returns.
+	schedulerStalls, diskStalls stallList
+}
+
+type stallList []history.Interval
+
+func startStallMonitor(directory string, now func() time.Duration) (*stallMonitor, error) {
+	file, err := os.Create(filepath.Join(directory, "disk-probe"))
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	m := &stallMonitor{cancel: cancel}
+	m.probes.Go(func() {
+		for start := now(); sleepUntilDone(ctx, schedulerProbeInterval); start = now() {
+			m.schedulerStalls.addIfLong(start+schedulerProbeInterval, now())
+		}
+	})
+	m.probes.Go(func() {
+		defer file.Close()
+		for page := make([]byte, 4096); sleepUntilDone(ctx, diskProbeInterval); page[0]++ {
+			start := now()
+			if _, err := file.WriteAt(page, 0); err == nil && file.Sync() == nil {
+				m.diskStalls.addIfLong(start, now())
+			}
+		}
+	})
+	return m, nil
+}
+
+func (m *stallMonitor) stop() (schedulerStalls, diskStalls stallList) {
+	if m == nil {
+		return nil, nil
+	}
+	m.cancel()
+	m.probes.Wait()
+	return m.schedulerStalls, m.diskStalls
+}
+
+func (l *stallList) addIfLong(start, end time.Duration) {
+	if end-start >= minStall {
+		*l = append(*l, history.Interval{Start: start, End: end})
+	}
+}
+
+// mergeStalls returns the union of the lists as sorted, disjoint intervals.
+func mergeStalls(lists ...stallList) stallList {
+	all := slices.Concat(lists...)
+	slices.SortFunc(all, func(a, b history.Interval) int { return cmp.Compare(a.Start, b.Start) })
+	var merged stallList
+	for _, stall := range all {
+		if last := len(merged) - 1; last >= 0 && stall.Start <= merged[last].End {
+			merged[last].End = max(merged[last].End, stall.End)
+		} else {
+			merged = append(merged, stall)
+		}
+	}
+	return merged
+}
+
+// measureOverlap returns the total and the longest overlap of window with the stalls, which must be disjoint.
+func (l stallList) measureOverlap(window history.Interval) (total, longest time.Duration) {
+	for _, stall := range l {
+		overlap := max(0, min(stall.End, window.End)-max(stall.Start, window.Start))
+		total, longest = total+overlap, max(longest, overlap)
+	}
+	return total, longest
+}
+
+// readLoadAverage returns the one-minute load average, or 0 where /proc has none.
+func readLoadAverage() (average float64) {
+	content, _ := os.ReadFile("/proc/loadavg")
+	_, _ = fmt.Sscan(string(content), &average)
+	return average
+}

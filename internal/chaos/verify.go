@@ -1,0 +1,97 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/history"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+// verifyCluster heals every fault, stops the load, reads back every recorded key
+// and compares the replicas. It runs after an aborted scenario too.
+func (r *Run) verifyCluster() {
+	r.cancelTasks()
+	r.load.stop()
+	for _, heal := range slices.Backward(r.heals) {
+		r.attempt(heal)
+	}
+	r.tasks.Wait()
+	if r.Admin == nil || r.Context.Err() != nil {
+		return
+	}
+	r.countElections(false)
+	r.Logf("verifying")
+	nodes := append(r.GetReplicas(), r.GetNodes(membership.RoleRelay)...)
+	for _, n := range nodes {
+		if err := n.CheckNotCrashed(); err != nil {
+			r.Failf("crash", "%v", err)
+		}
+	}
+	r.StartNodes(nodes...)
+	r.WaitForWrites()
+	// A caller that is still waiting after this is reported by the history check.
+	for deadline := r.Now() + recoveryTimeout; r.Recorder.PendingCount() > 0 && r.Now() < deadline; {
+		r.Sleep(pollInterval)
+	}
+	r.scanRecordedKeys()
+	r.WaitForCatchUp(nodes...)
+	r.CompareReplicas(r.GetReplicas()...)
+}
+
+func (r *Run) scanRecordedKeys() {
+	r.WaitUntil("a scan of all recorded keys completes", func(ctx context.Context) error {
+		call, found := r.Now(), map[string]history.Version{}
+		var logIndex uint64
+		for page, err := range r.Admin.ScanPages(ctx, client.Prefix(RecordedPrefix)) {
+			if err != nil {
+				return err
+			}
+			logIndex = page.LogIndex
+			for _, keyValue := range page.KeyValues {
+				found[keyValue.Key] = ParseVersion(keyValue.Value, keyValue.ModIndex, keyValue.Version)
+			}
+		}
+		r.Recorder.RecordScan(call, logIndex, found)
+		return nil
+	})
+}
+
+// CompareReplicas checks that each of nodes has the leader's state hash, for the
+// prefixes that it holds, at the index of a new write.
+func (r *Run) CompareReplicas(nodes ...*Node) {
+	logIndex, leader := r.WaitForWrites(), r.WaitForLeader()
+	var mutex sync.Mutex
+	var hashes []history.StateHash
+	fetchHash := func(n *Node, prefixes membership.Prefixes) {
+		r.WaitUntil(n.Name+" reports its state hash", func(ctx context.Context) error {
+			hash, err := r.Admin.GetStateHash(ctx, n.Key, logIndex, prefixes)
+			if err != nil {
+				return fmt.Errorf("at log index %d: %w", logIndex, err)
+			}
+			mutex.Lock()
+			defer mutex.Unlock()
+			hashes = append(hashes, history.StateHash{Node: n.Name, Prefixes: strings.Join(prefixes, ","), LogIndex: logIndex, KeyCount: hash.KeyCount, Hash: hash.Hash})
+			return nil
+		})
+	}
+	others := Exclude(nodes, leader)
+	if slices.ContainsFunc(others, func(n *Node) bool { return n.Role.IsFullReplica() }) {
+		fetchHash(leader, membership.AllPrefixes)
+	}
+	for group := range slices.Chunk(others, 32) {
+		ForEach(r, group, func(n *Node) {
+			fetchHash(n, n.GetReadPrefixes())
+			if !n.Role.IsFullReplica() {
+				fetchHash(leader, n.GetReadPrefixes())
+			}
+		})
+	}
+	for _, violation := range history.CheckStateHashes(hashes) {
+		r.Failf(violation.Check, "%s", violation.Message)
+	}
+}
