@@ -43,7 +43,7 @@ func (r *Run) StartCluster(options ClusterOptions) {
 		Directory: filepath.Join(r.directory, "cluster"), Executable: r.options.Executable, SiteRTT: devcluster.ReferenceSiteRTT,
 		Voters: cmp.Or(options.Voters, 7), Relays: cmp.Or(options.Relays, 2), Followers: options.Followers, Leaves: options.Leaves,
 		ConfigureNode: func(member *membership.Member, config *node.Config) {
-			config.ElectionTimeoutMillis = int(electionTimeout.Milliseconds())
+			config.ElectionTimeout.Duration = electionTimeout
 			if member.Role.IsFullReplica() {
 				config.RetentionBytes = retentionBytes
 			}

@@ -82,6 +82,9 @@ func (c *Connection) Sever() {
 	if !c.isSevered.Swap(true) {
 		c.expiryTimer.Store(time.AfterFunc(severedLifetime, c.Reset))
 	}
+	if c.closedEndCount.Load() == 2 {
+		c.cancel()
+	}
 }
 
 // ResetEnd sends a reset to host only, which leaves the other end half-open.
@@ -102,9 +105,18 @@ func (c *Connection) DeliveredBytes() int64 {
 	return c.pipes[0].deliveredBytes.Load() + c.pipes[1].deliveredBytes.Load()
 }
 
-// ClosedEndCount returns how many of the two ends have closed their socket. An
-// end whose close is queued behind data that cannot be delivered is not counted.
-func (c *Connection) ClosedEndCount() int { return int(c.closedEndCount.Load()) }
+// IsHalfOpen reports whether the connection is severed and one end still has it
+// open. An end with unsent data counts as open until the proxy has read that data.
+func (c *Connection) IsHalfOpen() bool { return c.isSevered.Load() && c.ctx.Err() == nil }
+
+// DiscardData makes the proxy read and drop what the ends of a severed connection
+// send, so that IsHalfOpen sees a close that is queued behind data.
+func (c *Connection) DiscardData() {
+	for _, p := range c.pipes {
+		p.discardsData.Store(c.isSevered.Load())
+		notify(p.hasRoom)
+	}
+}
 
 func resetSocket(socket *net.TCPConn) {
 	_ = socket.SetLinger(0)

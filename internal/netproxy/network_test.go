@@ -212,8 +212,11 @@ func TestRoamSeversSilently(t *testing.T) {
 	require.NoError(t, outbound.Close())
 	requireSilence(t, inbound)
 	requireDialHangs(t, first, oldAddress)
+	require.True(t, connection.IsHalfOpen())
+	connection.DiscardData()
+	sendText(t, inbound, string(make([]byte, 2*windowBytes)))
 	require.NoError(t, inbound.Close())
-	require.Eventually(t, func() bool { return connection.ClosedEndCount() == 2 }, eventTimeout, time.Millisecond)
+	require.Eventually(t, func() bool { return !connection.IsHalfOpen() }, eventTimeout, time.Millisecond)
 	connectHosts(t, first, second)
 }
 

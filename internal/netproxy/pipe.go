@@ -42,6 +42,7 @@ type pipe struct {
 	deliveredBytes atomic.Int64
 	cutOffset      atomic.Int64 // the value of deliveredBytes at which the connection is cut
 	resetsSender   atomic.Bool
+	discardsData   atomic.Bool
 	queuedBytes    atomic.Int64
 	hasSegments    chan struct{}
 	hasRoom        chan struct{}
@@ -80,6 +81,9 @@ func (p *pipe) receive() {
 			resetSocket(p.source)
 			continue
 		}
+		if err == nil && p.discardsData.Load() {
+			continue
+		}
 		next := segment{err: err}
 		if err == nil {
 			next.data = pool.Get(count)
@@ -113,7 +117,7 @@ func (p *pipe) receive() {
 func (p *pipe) waitForRoom() bool {
 	for {
 		queued := p.queuedBytes.Load()
-		if queued < stalledWindowBytes || queued < windowBytes && !p.isStalled() {
+		if queued < stalledWindowBytes || p.discardsData.Load() || queued < windowBytes && !p.isStalled() {
 			return true
 		}
 		select {

@@ -1,0 +1,68 @@
+package chaos
+
+import (
+	"fmt"
+	"time"
+)
+
+func init() {
+	register(Scenario{
+		Name:        "sleep-wake",
+		Description: "suspend a voter, a follower and leaves until their connections and NAT state are gone; wake them at the same or a new address",
+		Duration:    25 * time.Second,
+		Run:         runSleepWake,
+	})
+}
+
+type wakeKind struct {
+	name       string
+	limit      Limit
+	beforeWake func(*Node)
+}
+
+func runSleepWake(r *Run) {
+	r.StartCluster(ClusterOptions{Followers: 2, Leaves: 5, HasFleetLinks: true})
+	r.StartLoad(r.Size.WriteRate / 2)
+	for wake := range Rounds(r,
+		wakeKind{"at the same address", SilentFaultResume, func(*Node) {}},
+		wakeKind{"at a new address", SilentFaultResume, func(n *Node) { n.Host.Roam() }},
+		wakeKind{"at a new address that they see", SeenChangeResume, func(n *Node) {
+			n.Host.Roam()
+			r.Must(n.AnnounceAddress()) // the signal waits for the wake
+		}},
+	) {
+		sleepers := append(Shuffle(r, r.GetReadOnlyNodes())[:3], r.DrawNonLeaders()[0])
+		// Short sleeps end before the peers notice; long ones after every timeout.
+		duration := Shuffle(r, []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second})[0]
+		r.RunSteadyPhase(fmt.Sprintf("suspend %s for %v and wake them %s", joinNames(sleepers), duration, wake.name), func() {
+			suspendAndWake(r, sleepers, duration, wake)
+		})
+	}
+}
+
+// suspendAndWake adds a partition to the pause, because the kernel of a paused
+// process still completes handshakes and that of a suspended machine does not.
+func suspendAndWake(r *Run, sleepers []*Node, duration time.Duration, wake wakeKind) {
+	steps := []func(){r.Isolate(SelectNodes(sleepers...))}
+	for _, n := range sleepers {
+		steps = append(steps, r.Pause(n))
+		for _, connection := range n.Host.GetConnections() {
+			connection.Sever()
+		}
+	}
+	missedIndex := r.WaitForWrites()
+	r.Sleep(duration)
+	for _, n := range sleepers {
+		wake.beforeWake(n)
+	}
+	start := r.Now()
+	for _, step := range steps {
+		step()
+	}
+	r.measureLogIndex(wake.limit, start, missedIndex, sleepers...)
+	r.MeasureResume(Limit{Name: "a woken node has caught up"}, start, sleepers...)
+	for _, n := range sleepers {
+		r.Must(n.AnnounceAddress())
+	}
+	r.WaitForCatchUp(r.GetReplicas()...)
+}

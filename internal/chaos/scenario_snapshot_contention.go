@@ -1,0 +1,106 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/history"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/netproxy"
+)
+
+func init() {
+	register(Scenario{
+		Name:        "snapshot-contention",
+		Description: "a snapshot, direct or relayed, saturates a slow link with a 2 s queue that carries all of the leader's replication",
+		Duration:    time.Second,
+		Run:         runSnapshotContention,
+	})
+}
+
+// The link, not the machine, bounds this scenario, so it has one size.
+const (
+	contendedBitsPerSecond = 40_000_000
+	contendedQueueDepth    = 2 * time.Second
+	contendedWriteRate     = 200
+	contendedSnapshotBytes = 40 << 20
+	minLinkUtilization     = 0.85
+	// maxResumedBytesRatio allows for the log that follows the snapshot, but not for starting again at the halfway point.
+	maxResumedBytesRatio = 1.3
+)
+
+// A heartbeat's round trip is its base plus the delay of the link's queue.
+var heartbeatQueueing = Limit{Name: "queueing delay of heartbeats behind a snapshot", P99: 50 * time.Millisecond}
+
+type snapshotTransfer struct {
+	name         string
+	drawReceiver func() *Node
+	isCutHalfway bool
+}
+
+func runSnapshotContention(r *Run) {
+	r.StartCluster(ClusterOptions{Followers: 2})
+	direct, relayed := r.Cluster.FindByName("follower-1"), r.Cluster.FindByName("follower-2")
+	r.Preload("bulk/", contendedSnapshotBytes)
+	r.WaitForCatchUp(r.GetReplicas()...)
+	r.StartLoad(contendedWriteRate)
+	for transfer := range Rounds(r,
+		snapshotTransfer{name: "direct", drawReceiver: func() *Node { return direct }},
+		snapshotTransfer{name: "relayed", drawReceiver: func() *Node { return relayed }},
+		snapshotTransfer{name: "voter", drawReceiver: func() *Node { return r.DrawNonLeaders()[0] }},
+		snapshotTransfer{name: "resumed", drawReceiver: func() *Node { return direct }, isCutHalfway: true},
+	) {
+		receiver := transfer.drawReceiver()
+		r.RunSteadyPhase(fmt.Sprintf("%s snapshot to %s", transfer.name, receiver.Name), func() { contendForLink(r, transfer, receiver) })
+	}
+}
+
+// contendForLink sends everything that the leader replicates, and everything that
+// the receiver gets, through one queue. No quorum and no relay avoids it.
+func contendForLink(r *Run, transfer snapshotTransfer, receiver *Node) {
+	link := netproxy.NewLink(contendedBitsPerSecond, contendedQueueDepth)
+	peers := Exclude(slices.Concat(r.GetVoters(), r.GetNodes(membership.RoleRelay)), receiver)
+	defer r.AddRules(
+		netproxy.Rule{From: SelectNodes(r.WaitForLeader()), To: SelectNodes(peers...), Link: link},
+		netproxy.Rule{From: netproxy.AnyHost, To: SelectNodes(receiver), Link: link},
+	)()
+	r.EraseDisk(receiver)
+	initialBytes := receiver.Host.ReceivedBytes()
+	getProgress := func() float64 { return float64(receiver.Host.ReceivedBytes()-initialBytes) / contendedSnapshotBytes }
+	waitForProgress := func(share float64) (at time.Duration, deliveredBytes float64) {
+		r.WaitUntil(fmt.Sprintf("%s has %.0f%% of the snapshot", receiver.Name, 100*share), func(context.Context) error {
+			now := r.Now()
+			r.AddSample(heartbeatQueueing, history.Interval{Start: now, End: now + link.QueueDelay()})
+			if progress := getProgress(); progress < share {
+				return fmt.Errorf("it has %.0f%%", 100*progress)
+			}
+			return nil
+		})
+		return r.Now(), float64(link.SentBytes()) - link.QueueDelay().Seconds()*contendedBitsPerSecond/8
+	}
+
+	r.StartNodes(receiver)
+	start, startBytes := waitForProgress(0.02)
+	if transfer.isCutHalfway {
+		waitForProgress(0.5)
+		receiver.Host.Roam()
+		r.Must(receiver.AnnounceAddress())
+	}
+	end, endBytes := waitForProgress(0.98)
+	r.WaitForCatchUp(receiver)
+
+	if ratio := getProgress(); ratio > maxResumedBytesRatio {
+		r.Failf("snapshot-restart", "%s received %.2f times the snapshot's size, above the limit of %.2f", receiver.Name, ratio, maxResumedBytesRatio)
+	}
+	if !transfer.isCutHalfway {
+		busyTime := time.Duration((endBytes - startBytes) * 8 / contendedBitsPerSecond * float64(time.Second))
+		r.SetFigure("link_utilization_"+transfer.name, math.Round(100*busyTime.Seconds()/(end-start).Seconds())/100)
+		r.Measure(Limit{Name: transfer.name + " snapshot, until the receiver is ready"}, start)
+		r.AddSample(Limit{
+			Name: transfer.name + " snapshot, against 85% of the link rate", Max: time.Duration(float64(busyTime) / minLinkUtilization).Round(time.Millisecond),
+		}, history.Interval{Start: start, End: end})
+	}
+}
