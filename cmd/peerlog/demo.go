@@ -118,7 +118,7 @@ func verifyNodes(ctx context.Context, cluster *devcluster.Cluster, config client
 		if !replica.IsRunning() {
 			continue
 		}
-		config.Node, config.NodeOnly = replica.Key.String(), true
+		config.Node, config.NodeOnly = replica.Name, true
 		reader, err := client.New(config)
 		if err != nil {
 			return err
