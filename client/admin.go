@@ -99,7 +99,8 @@ type NodeStatus struct {
 	Document json.RawMessage `json:"-"`
 }
 
-// GetStatus returns the status of the node with the given key.
+// GetStatus returns the status of the node with the given key. The zero key
+// selects the node that serves reads. It works while the node is not ready.
 func (c *Client) GetStatus(ctx context.Context, node PublicKey) (NodeStatus, error) {
 	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
 	if err != nil {
@@ -116,7 +117,8 @@ type StateHash struct {
 }
 
 // GetStateHash hashes the keys within prefixes, as the given node had them at
-// logIndex. It waits for the node to reach that index.
+// logIndex. It waits briefly for the node to reach that index. The zero key
+// selects the node that serves reads.
 func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes) (StateHash, error) {
 	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{
 		Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes,

@@ -27,6 +27,7 @@ type invocation struct {
 	maxStaleness time.Duration
 
 	command *cobra.Command
+	config  client.Config
 	client  *client.Client
 	output
 }
@@ -37,6 +38,7 @@ type flagSet int
 const (
 	readFlags flagSet = 1 << iota
 	writeFlags
+	nodeIsFilter // --node does not restrict reads
 )
 
 // bindClient adds the common flags to command, and makes it call run with an open client.
@@ -56,7 +58,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 		flags.DurationVar(&in.maxStaleness, "max-staleness", 0, "read locally, but at most this far behind")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if err := in.open(); err != nil {
+		if err := in.open(extra); err != nil {
 			return err
 		}
 		defer in.client.Close()
@@ -67,7 +69,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 	return command
 }
 
-func (in *invocation) open() error {
+func (in *invocation) open(extra flagSet) error {
 	path := cmp.Or(in.configPath, os.Getenv("PEERLOG_CONFIG"))
 	switch {
 	case path == "":
@@ -83,10 +85,13 @@ func (in *invocation) open() error {
 	if err != nil {
 		return err
 	}
-	if in.node != "" {
+	if extra&nodeIsFilter != 0 {
+		config.Node, config.NodeOnly = "", false
+	} else if in.node != "" {
 		config.Node, config.NodeOnly = in.node, true
 	}
 	config.RetryTimeout.Duration = cmp.Or(in.retryTimeout, config.RetryTimeout.Duration)
+	in.config = config
 	in.client, err = client.New(config)
 	return err
 }

@@ -29,6 +29,9 @@ func newUsageError(format string, arguments ...any) error {
 	return &exitError{exitUsage, fmt.Errorf(format, arguments...)}
 }
 
+// newSilentError sets the exit code of a command that has printed its result.
+func newSilentError(code int) error { return &exitError{code, errors.New("")} }
+
 func getExitCode(err error) int {
 	if explicit, ok := errors.AsType[*exitError](err); ok {
 		return explicit.code

@@ -105,7 +105,7 @@ func runChild(ctx context.Context, parent *cobra.Command, commandLine []string, 
 	child.WaitDelay = commandKillDelay
 	err := child.Run()
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 {
-		return &exitError{exit.ExitCode(), errors.New("")}
+		return newSilentError(exit.ExitCode())
 	}
 	return err
 }

@@ -36,7 +36,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
-	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand())
+	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand(), newStatusCommand(), newVerifyCommand())
 	return root
 }
 

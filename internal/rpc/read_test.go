@@ -1,0 +1,160 @@
+package rpc_test
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/rpc"
+)
+
+func TestLocalReadsNeverGoBackwards(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		requireRead := func(isLocal bool, expectedNode string, expectedIndex uint64) {
+			t.Helper()
+			response := requireSuccess(t, client, newRead(isLocal))
+			require.Equal(t, expectedNode, string(response.Status))
+			require.Equal(t, expectedIndex, response.LogIndex)
+		}
+		cluster.update(func() { cluster.leaf.stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by the leaf"))
+		requireRead(true, "leaf", 2)
+		requireRead(false, "v0", 3)
+		requireRead(true, "v0", 3)
+		cluster.update(func() { cluster.leaf.stalledAt = 0 })
+		time.Sleep(2 * time.Second)
+		requireRead(true, "leaf", 3)
+	})
+}
+
+func TestReadsLeaveASilentNodeUnlessPinned(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		require.Equal(t, "leaf", string(requireSuccess(t, client, newRead(false)).Status))
+		cluster.network.Isolate("leaf")
+		start := time.Now()
+		require.Equal(t, "v0", string(requireSuccess(t, client, newRead(false)).Status))
+		require.Less(t, time.Since(start), 1100*time.Millisecond)
+
+		_, err := client.OnNode(cluster.leaf.key).Execute(t.Context(), newRead(false))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.ErrorContains(t, err, "node leaf")
+
+		cluster.network.Heal()
+		for string(requireSuccess(t, client, newRead(false)).Status) != "leaf" {
+			require.Less(t, time.Since(start), time.Minute)
+		}
+	})
+}
+
+func TestUnknownNodeNameIsRefused(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "v9"}, func(t *testing.T, _ *fakeCluster, client *rpc.Client) {
+		_, err := client.Execute(t.Context(), newRead(false))
+		require.ErrorContains(t, err, `has the name "v9"`)
+	})
+}
+
+func TestLargeResponsesAreBoundedAndRetried(t *testing.T) {
+	runWithClient(t, rpc.Config{RetryTimeout: time.Minute}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		const readCount = 20
+		large, attemptCount := &protocol.Response{Status: make([]byte, 4<<20)}, 0
+		cluster.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+			attemptCount++
+			done(large, nil)
+			return true
+		})
+		results := make(chan error)
+		for range readCount {
+			go func() {
+				response, err := client.Execute(t.Context(), newRead(true))
+				if err == nil && len(response.Status) != len(large.Status) {
+					err = errors.New("truncated response")
+				}
+				results <- err
+			}()
+		}
+		for range readCount {
+			require.NoError(t, <-results)
+		}
+		cluster.voters[0].setIntercept(nil)
+		require.GreaterOrEqual(t, attemptCount, readCount)
+	})
+}
+
+// collectEvents watches from index 2 through endIndex, checks that no index is skipped or repeated, and returns the node of each event.
+func collectEvents(t *testing.T, client *rpc.Client, endIndex uint64) (nodes []string) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, client.Watch(ctx, &protocol.WatchRequest{StartIndex: 2, EndIndex: endIndex}, func(response *protocol.WatchResponse) error {
+		for _, event := range response.Events {
+			require.Equal(t, uint64(len(nodes))+2, event.ModIndex)
+			nodes = append(nodes, string(event.Value))
+		}
+		return nil
+	}))
+	require.Len(t, nodes, int(endIndex)-1)
+	return nodes
+}
+
+func TestWatchResumesWithNoGapOrDuplicate(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		wait := submitPuts(t, client, 0, 600, 20*time.Millisecond)
+		time.AfterFunc(time.Second, func() { cluster.network.Reset("client") })
+		time.AfterFunc(2*time.Second, func() { cluster.network.Roam("client", "elsewhere") })
+		time.AfterFunc(7*time.Second, func() {
+			cluster.network.Isolate("v0")
+			cluster.elect(cluster.voters[1], cluster.voters[1:]...)
+		})
+		nodes := collectEvents(t, client, 602)
+		require.Empty(t, wait())
+		require.NotEqual(t, nodes[0], nodes[len(nodes)-1])
+	})
+}
+
+func TestWatchLeavesANodeThatIsCutOff(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "v2"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.update(func() { cluster.voters[2].stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by v2"))
+		require.Equal(t, []string{"v2", "v0"}, collectEvents(t, client, 3))
+	})
+}
+
+func TestWatchFallsBackFromAShortLogAndReturns(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, _ *fakeCluster, client *rpc.Client) {
+		wait := submitPuts(t, client, 0, 100, 100*time.Millisecond)
+		nodes := collectEvents(t, client, 102)
+		require.Empty(t, wait())
+		require.Equal(t, []string{"v0", "leaf"}, []string{nodes[0], nodes[len(nodes)-1]})
+	})
+}
+
+func TestWatchEndsWithAnExplicitError(t *testing.T) {
+	ignore := func(*protocol.WatchResponse) error { return nil }
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		request := &protocol.WatchRequest{StartIndex: 2}
+		require.Equal(t, protocol.CodeCompacted, protocol.GetCode(client.OnNode(cluster.leaf.key).Watch(t.Context(), request, ignore)))
+
+		withoutClient, err := cluster.members.Replace(slices.DeleteFunc(slices.Clone(cluster.members.Members()),
+			func(member membership.Member) bool { return member.Role == membership.RoleClient }))
+		require.NoError(t, err)
+		time.AfterFunc(time.Second, func() {
+			for _, node := range append(cluster.voters, cluster.leaf) {
+				node.transport.SetMembers(withoutClient)
+			}
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(client.Watch(ctx, request, ignore)))
+	})
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		time.AfterFunc(time.Second, func() { cluster.network.Isolate("client") })
+		time.AfterFunc(4*rpc.DefaultRetryTimeout, client.Close)
+		require.ErrorIs(t, client.Watch(t.Context(), &protocol.WatchRequest{StartIndex: 2}, ignore), rpc.ErrClosed)
+	})
+}
