@@ -111,6 +111,9 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	if call.isBlocking && call.link != nil && call.link.heardAt-call.sentAt >= c.config.RetryTimeout {
 		call.isFailing = false // a live node held the attempt, so earlier failures are over
 	}
+	if call.link != nil && call.link.isSilent {
+		call.markFailing(max(call.link.heardAt, call.sentAt))
+	}
 	call.detach()
 	call.markFailing(c.now)
 	call.lastError = cause
@@ -176,7 +179,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 	if call.isFinished {
 		return
 	}
-	if call.isFailing {
+	if call.isFailing || (call.link != nil && call.link.isSilent) {
 		cause = fmt.Errorf("%w (%s)", cause, c.describeFailureLocked(call))
 	}
 	call.detach()

@@ -80,8 +80,9 @@ type Client struct {
 	mutex     sync.Mutex
 	isClosed  bool
 	isTicking bool
-	// now advances only while ticks run, so a pause of this process expires nothing.
+	// now advances by at most maxTickStep at a time, so a pause of this process expires nothing.
 	now           time.Duration
+	tickedAt      time.Time
 	pending       callList
 	waiting       []*call // calls with no link; may hold finished ones
 	finished      []*call // calls whose done function is due
@@ -199,9 +200,7 @@ func (c *Client) startLocked(call *call) {
 		return
 	}
 	if !c.isTicking {
-		c.isTicking = true
-		signal(c.wakeTicker)
-		c.pollLocalNodeLocked()
+		c.startTickingLocked()
 	}
 	c.dispatchLocked(call)
 }

@@ -71,12 +71,12 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	c.config.Logger.Debug("request stream ended", "node", link.key, "error", err)
 	c.mutex.Lock()
 	defer c.unlockAndDeliver()
-	link.isRunning, link.isConnected, link.isSilent = false, false, false
+	link.isRunning, link.isConnected = false, false
 	link.stream, link.view, link.lastError = nil, protocol.View{}, err
 	link.redialAt = c.now + link.redialBackoff
 	link.redialBackoff = min(max(2*link.redialBackoff, minRedialBackoff), maxRedialBackoff)
 	c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.getNameLocked(link.key), err), func(*call) bool { return true })
-	link.cancelledIDs = nil
+	link.isSilent, link.cancelledIDs = false, nil
 	c.updateLeaderLocked()
 }
 

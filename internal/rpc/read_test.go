@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -48,6 +49,16 @@ func TestReadsLeaveASilentNodeUnlessPinned(t *testing.T) {
 		cluster.network.Heal()
 		for string(requireSuccess(t, client, newRead(false)).Status) != "leaf" {
 			require.Less(t, time.Since(start), time.Minute)
+		}
+	})
+}
+
+func TestFirstRequestReachesANodeThatIsNotASeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		for _, isPinned := range []bool{false, true} {
+			client := cluster.newClient(rpc.Config{Node: cluster.leaf.key, NodeOnly: isPinned})
+			require.Equal(t, "leaf", string(requireSuccess(t, client, newRead(true)).Status))
 		}
 	})
 }

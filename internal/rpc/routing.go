@@ -70,6 +70,11 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	}
 	var preferred *link
 	if !key.IsZero() {
+		if c.members.FindByKey(key) == nil && !slices.Contains(c.config.Seeds, key) {
+			if c.discoverLocked(); c.members == nil {
+				return nil // the transport dials only seeds and members
+			}
+		}
 		preferred = c.connectLocked(key)
 		if preferred.isUsable() && (isPinned || c.now >= *preferred.getAvoidUntil(call)) {
 			return preferred

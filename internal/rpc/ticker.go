@@ -22,25 +22,17 @@ func (c *Client) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	defer ticker.Stop()
 	var sweptAt time.Duration
-	for previous := time.Now(); ; {
-		isAwakened := false
+	for {
 		select {
 		case <-c.ctx.Done():
 			return
 		case <-c.wakeTicker:
 			ticker.Reset(tickInterval)
-			isAwakened = true
+			continue
 		case <-ticker.C:
 		}
-		current := time.Now()
-		elapsed := current.Sub(previous)
-		previous = current
 		c.mutex.Lock()
-		if isAwakened {
-			c.shortenPenaltiesLocked(elapsed)
-		} else {
-			c.now += min(elapsed, maxTickStep)
-		}
+		c.advanceClockLocked(maxTickStep)
 		c.hasDiscovered = false
 		c.pollLocalNodeLocked()
 		c.checkLinksLocked()
@@ -49,21 +41,29 @@ func (c *Client) runTicker() {
 			c.sweepCallsLocked()
 		}
 		c.dispatchWaitingLocked(false)
-		if c.pending.first == nil && !isAwakened {
-			c.isTicking, c.hasDiscovered = false, false
+		if c.pending.first == nil {
+			c.isTicking = false
 			ticker.Stop()
 		}
 		c.unlockAndDeliver()
 	}
 }
 
-// shortenPenaltiesLocked accounts for an idle period, during which the clock stands still.
-func (c *Client) shortenPenaltiesLocked(idle time.Duration) {
+// startTickingLocked ends an idle period, which counts toward backoffs but not as silence.
+func (c *Client) startTickingLocked() {
+	c.isTicking, c.hasDiscovered = true, false
+	c.advanceClockLocked(time.Hour)
 	for _, link := range c.links {
-		link.redialAt -= idle
-		link.avoidLocalUntil = max(link.avoidLocalUntil-idle, 0)
-		link.avoidUntil = max(link.avoidUntil-idle, 0)
+		link.heardAt = c.now
 	}
+	signal(c.wakeTicker)
+	c.pollLocalNodeLocked()
+}
+
+func (c *Client) advanceClockLocked(maxStep time.Duration) {
+	current := time.Now()
+	c.now += min(current.Sub(c.tickedAt), maxStep)
+	c.tickedAt = current
 }
 
 func (c *Client) checkLinksLocked() {
@@ -75,7 +75,6 @@ func (c *Client) checkLinksLocked() {
 			link.isSilent = true // until the next frame, which a live node owes for the attempts in flight
 			// A write stays: only the leader can serve it, and it may yet respond.
 			c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s does not respond", c.getNameLocked(link.key)), func(call *call) bool {
-				call.markFailing(link.heardAt)
 				return !call.isWrite || link != c.leader
 			})
 		}
@@ -85,12 +84,20 @@ func (c *Client) checkLinksLocked() {
 // sweepCallsLocked ends the calls whose context or retry timeout has ended.
 func (c *Client) sweepCallsLocked() {
 	for call := range c.pending.all {
-		isStalled := call.link == nil || call.link.isSilent
-		switch err := call.ctx.Err(); {
-		case err != nil:
+		if err := call.ctx.Err(); err != nil {
 			c.abandonLocked(call, err)
-		case isStalled && call.isFailing && c.now-call.failingSince >= c.config.RetryTimeout:
+		} else if c.isOverdueLocked(call) {
 			c.expireLocked(call)
 		}
 	}
+}
+
+// isOverdueLocked reports whether the retry timeout of call has passed. An attempt on a live node is never overdue.
+func (c *Client) isOverdueLocked(call *call) bool {
+	hasFailedTooLong := call.isFailing && c.now-call.failingSince >= c.config.RetryTimeout
+	if call.link == nil {
+		return hasFailedTooLong
+	}
+	silence := c.now - call.link.heardAt
+	return call.link.isSilent && (silence >= c.config.RetryTimeout || (hasFailedTooLong && !call.isBlocking && silence >= silenceTimeout))
 }

@@ -78,7 +78,7 @@ func (w *watch) run(ctx context.Context) error {
 			continue
 		}
 		startIndex := w.request.StartIndex
-		err := w.follow(ctx, selection.node, compacted == nil)
+		err := w.follow(ctx, selection.node)
 		if w.request.StartIndex != startIndex {
 			backoff, route, compacted = 0, w.route, nil
 		}
@@ -102,7 +102,7 @@ func (w *watch) run(ctx context.Context) error {
 }
 
 // follow runs the watch on one stream to node.
-func (w *watch) follow(ctx context.Context, node identity.Key, mayLeave bool) error {
+func (w *watch) follow(ctx context.Context, node identity.Key) error {
 	if w.request.EndIndex != 0 && w.request.StartIndex > w.request.EndIndex && !w.sentAt.IsZero() {
 		return nil
 	}
@@ -146,7 +146,7 @@ func (w *watch) follow(ctx context.Context, node identity.Key, mayLeave bool) er
 			return interruption{errDraining}
 		default:
 		}
-		if mayLeave && time.Since(checkedAt) >= watchMonitorInterval {
+		if time.Since(checkedAt) >= watchMonitorInterval {
 			checkedAt = time.Now()
 			if w.hasBetterNode(node, w.request.StartIndex == startIndex) {
 				return interruption{errBetterNode}
