@@ -60,7 +60,8 @@ func (s *sender) run(ctx context.Context) error {
 			s.hold, s.holdIndex = s.log.Hold(start.position.RaftIndex), start.position.RaftIndex
 		}
 		// A child that is ahead waits for this node, so it never goes backwards.
-		if err := s.store.WaitForRaftIndex(ctx, start.position.RaftIndex); err != nil {
+		// Before the first entry there is nothing to copy.
+		if err := s.store.WaitForRaftIndex(ctx, max(1, start.position.RaftIndex)); err != nil {
 			return err
 		}
 		if err := s.checkHistory(start.position); err != nil {
