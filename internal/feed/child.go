@@ -61,9 +61,14 @@ type child struct {
 	demandedIndex     atomic.Uint64 // the highest ReadIndex that the child was told
 	demandChanged     chan struct{}
 	checkedMemberList atomic.Pointer[membership.List]
+	// isLagging means that entries sent a few pings ago are still not applied.
+	// Flow control would show that only after a window of megabytes has filled.
+	isLagging   atomic.Bool
+	sentAtPings [3]uint64 // oldest first; used by handlePing only
 
-	// From the sender, for heartbeats.
-	scannedIndex       atomic.Uint64
+	// From the sender.
+	sentIndex          atomic.Uint64
+	snapshotIndex      atomic.Uint64 // the last raft index that a snapshot has covered
 	isBehind           atomic.Bool
 	deliveredFreshTime atomic.Pointer[time.Duration]
 	heartbeatDue       chan struct{}
@@ -142,6 +147,8 @@ func (c *child) handlePing(payload []byte) error {
 	}
 	c.observeClock(ping.clock)
 	c.appliedIndex.Store(ping.raftIndex)
+	c.isLagging.Store(ping.raftIndex < c.sentAtPings[0])
+	c.sentAtPings = [...]uint64{c.sentAtPings[1], c.sentAtPings[2], c.sentIndex.Load()}
 	if c.role == membership.RoleFollower {
 		c.vacancy.Store(&ping.vacancy)
 	}
@@ -195,7 +202,8 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 		}
 		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: s.config.Store.Position().LogIndex}
 		if c.isBehind.Load() {
-			beat.backlogBytes = max(1, int64(getShare()*float64(snapshot.EstimateBytesAfter(s.config.Log, c.scannedIndex.Load()))))
+			logBytes := snapshot.EstimateBytesAfter(s.config.Log, max(c.appliedIndex.Load(), c.snapshotIndex.Load()))
+			beat.backlogBytes = max(1, int64(getShare()*float64(logBytes)))
 		}
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {
 			beat.hasFreshTime, beat.freshTime = true, *freshTime+time.Duration(c.clockOffset.Load())

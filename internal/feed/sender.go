@@ -27,8 +27,10 @@ const (
 	progressInterval = time.Second
 
 	maxReadBytes = 1 << 20
-	// behindAfter is how long a sender may trail its store before it is paced.
-	behindAfter = 500 * time.Millisecond
+	// A sender is paced if it starts with a backlog above maxUnpacedBytes, or
+	// trails its store for behindAfter.
+	maxUnpacedBytes = 16 << 20
+	behindAfter     = 500 * time.Millisecond
 )
 
 // sender produces the snapshots and entries of one subscription.
@@ -41,6 +43,10 @@ type sender struct {
 	holdIndex uint64
 	// isRecovering is true from the start of a snapshot until the replay after it ends.
 	isRecovering bool
+
+	scannedIndex uint64     // the last entry read from the log
+	pending      *leafBatch // what a leaf lacks through scannedIndex; nil for a full replica
+	sendTime     time.Time  // of the last entries message
 }
 
 func (s *sender) run(ctx context.Context) error {
@@ -55,7 +61,6 @@ func (s *sender) run(ctx context.Context) error {
 			return err
 		}
 		s.appliedIndex.Store(start.position.RaftIndex)
-		s.scannedIndex.Store(start.position.RaftIndex)
 		if s.hold == nil && s.role != membership.RoleRelay {
 			s.hold, s.holdIndex = s.log.Hold(start.position.RaftIndex), start.position.RaftIndex
 		}
@@ -76,7 +81,7 @@ func (s *sender) run(ctx context.Context) error {
 			return s.sendMemberLists(ctx, start.position, start.membersVersion)
 		default:
 			s.server.idleHolds.Release(s.key)
-			return s.sendEntries(ctx, start.position.RaftIndex)
+			return s.followLog(ctx, start.position.RaftIndex)
 		}
 	}
 }
@@ -181,7 +186,7 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 	s.isRecovering = true
 	s.advanceHold(export.RaftIndex())
 	s.server.idleHolds.Release(s.key)
-	s.scannedIndex.Store(export.RaftIndex())
+	s.snapshotIndex.Store(export.RaftIndex())
 	s.setBehind(true)
 	for {
 		chunk, err := readPaced(ctx, s, func() ([]byte, error) { return export.Next(ctx) })
@@ -194,61 +199,50 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 		if err := s.sendChecked(messageChunk, chunk); err != nil {
 			return err
 		}
-		s.scannedIndex.Store(export.RaftIndex())
+		s.snapshotIndex.Store(export.RaftIndex())
 	}
 }
 
-// sendEntries sends the log after sentIndex, and then follows the store.
-func (s *sender) sendEntries(ctx context.Context, sentIndex uint64) error {
-	var pending *leafBatch // nil for a full replica
+// followLog sends the log after startIndex, and then each entry that the store applies.
+func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 	interval := replicaSendInterval
 	if s.role == membership.RoleLeaf {
-		pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafSendInterval
+		s.pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafSendInterval
 	}
 	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
-	var sendTime time.Time
-	send := func(entries ...wal.Entry) error {
-		sentIndex, sendTime = entries[len(entries)-1].Index, time.Now()
-		return s.sendChecked(messageEntries, encodeEntries(entries)...)
-	}
-	isDemanded := func() bool { return s.demandedIndex.Load() > sentIndex }
-	s.setBehind(s.isRecovering || snapshot.EstimateBytesAfter(s.log, sentIndex) > maxReadBytes)
+	s.scannedIndex, s.sendTime = startIndex, time.Now()
+	s.sentIndex.Store(startIndex)
+	s.setBehind(s.isRecovering || snapshot.EstimateBytesAfter(s.log, startIndex) > maxUnpacedBytes)
 	for {
 		// The fresh time is read first, so the position is at least that fresh.
 		freshTime, isFresh, freshnessChanged := s.server.freshness.getFreshTime()
 		storeChanged := s.store.Changed()
-		targetIndex, roundStart := s.store.Position().RaftIndex, time.Now()
-		hasEntries := s.scannedIndex.Load() < targetIndex
-		if err := s.scanLog(ctx, targetIndex, pending, send); err != nil {
+		targetIndex := s.store.Position().RaftIndex
+		hasEntries := s.scannedIndex < targetIndex
+		if err := s.sendThrough(ctx, targetIndex); err != nil {
 			return err
-		}
-		var progressDue <-chan time.Time
-		if pending != nil && pending.lastIndex > sentIndex {
-			if delay := progressInterval - time.Since(sendTime); pending.isEmpty() && !isDemanded() && delay > 0 {
-				progressDue = time.After(delay)
-			} else if err := send(pending.takeEntry()); err != nil {
-				return err
-			}
-		}
-		if time.Since(roundStart) < behindAfter {
-			s.isRecovering = false
-			s.setBehind(false)
 		}
 		if isFresh {
 			if err := s.publishFreshTime(freshTime); err != nil {
 				return err
 			}
 		}
-		if hasEntries && !isDemanded() {
+		var due <-chan time.Time
+		if s.scannedIndex > s.sentIndex.Load() {
+			due = time.After(progressInterval - time.Since(s.sendTime))
+		} else if s.isBehind.Load() {
+			due = time.After(pingInterval)
+		}
+		if hasEntries && !s.isDemanded() {
 			limiter.Allow()
 			if missingTokens := 1 - limiter.Tokens(); missingTokens > 0 {
-				storeChanged, freshnessChanged, progressDue = nil, nil, time.After(time.Duration(missingTokens*float64(interval))+1)
+				storeChanged, freshnessChanged, due = nil, nil, time.After(time.Duration(missingTokens*float64(interval))+1)
 			}
 		}
 		select {
 		case <-storeChanged:
 		case <-freshnessChanged:
-		case <-progressDue:
+		case <-due:
 		case <-s.demandChanged:
 		case <-ctx.Done():
 			return ctx.Err()
@@ -256,29 +250,56 @@ func (s *sender) sendEntries(ctx context.Context, sentIndex uint64) error {
 	}
 }
 
-// scanLog sends the log through targetIndex, or adds it to pending if that is not nil.
-func (s *sender) scanLog(ctx context.Context, targetIndex uint64, pending *leafBatch, send func(...wal.Entry) error) error {
-	for startTime := time.Now(); s.scannedIndex.Load() < targetIndex && ctx.Err() == nil; {
-		s.advanceHold(min(s.appliedIndex.Load(), s.scannedIndex.Load()))
-		if time.Since(startTime) >= behindAfter {
+// isDemanded reports whether a ReadIndex on the child waits for unsent entries.
+func (s *sender) isDemanded() bool { return s.demandedIndex.Load() > s.sentIndex.Load() }
+
+// sendThrough sends every change through targetIndex that the child holds.
+func (s *sender) sendThrough(ctx context.Context, targetIndex uint64) error {
+	startTime := time.Now()
+	isSlow := func() bool { return s.isLagging.Load() || time.Since(startTime) >= behindAfter }
+	for s.scannedIndex < targetIndex {
+		s.advanceHold(min(s.appliedIndex.Load(), s.scannedIndex))
+		if isSlow() {
 			s.setBehind(true)
 		}
-		from := s.scannedIndex.Load() + 1
-		entries, err := readPaced(ctx, s, func() ([]wal.Entry, error) { return s.log.Read(from, targetIndex, maxReadBytes) })
-		if err != nil {
-			return fmt.Errorf("read the log from raft index %d: %w", from, err)
-		}
-		if pending == nil {
-			err = send(entries...)
-		} else {
-			err = pending.addEntries(&s.server.batches, entries, send)
-		}
-		if err != nil {
+		if err := s.scanLog(ctx, targetIndex); err != nil {
 			return err
 		}
-		s.scannedIndex.Store(entries[len(entries)-1].Index)
+	}
+	if s.scannedIndex > s.sentIndex.Load() && (!s.pending.isEmpty() || s.isDemanded() || time.Since(s.sendTime) >= progressInterval) {
+		if err := s.sendEntries(s.pending.takeEntry()); err != nil {
+			return err
+		}
+	}
+	s.setBehind(isSlow())
+	s.isRecovering = s.isRecovering && isSlow()
+	return nil
+}
+
+// scanLog reads the next entries, and sends them or adds them to s.pending.
+func (s *sender) scanLog(ctx context.Context, targetIndex uint64) error {
+	entries, err := readPaced(ctx, s, func() ([]wal.Entry, error) { return s.log.Read(s.scannedIndex+1, targetIndex, maxReadBytes) })
+	if err != nil {
+		return fmt.Errorf("read the log after raft index %d: %w", s.scannedIndex, err)
+	}
+	s.scannedIndex = entries[len(entries)-1].Index
+	if s.pending == nil {
+		return s.sendEntries(entries...)
+	}
+	if err := s.pending.addEntries(&s.server.batches, entries, s.sendEntries); err != nil {
+		return err
+	}
+	// A long replay shows progress, and keeps it across a cut, however few keys match.
+	if s.scannedIndex > s.sentIndex.Load() && s.scannedIndex < targetIndex && time.Since(s.sendTime) >= progressInterval {
+		return s.sendEntries(s.pending.takeEntry())
 	}
 	return ctx.Err()
+}
+
+func (s *sender) sendEntries(entries ...wal.Entry) error {
+	s.sentIndex.Store(entries[len(entries)-1].Index)
+	s.sendTime = time.Now()
+	return s.sendChecked(messageEntries, encodeEntries(entries)...)
 }
 
 // publishFreshTime lets heartbeats claim freshTime. Followers get one at once,
@@ -304,7 +325,7 @@ func (s *sender) sendMemberLists(ctx context.Context, sent store.Position, sentV
 		if members.Version() > sentVersion && position.RaftIndex > sent.RaftIndex {
 			batch := record.Batch{BaseLogIndex: sent.LogIndex, LastLogIndex: position.LogIndex, ClusterTime: position.ClusterTime, Members: members}
 			entry := wal.Entry{Index: position.RaftIndex, Term: position.Term, Data: batch.Encode()}
-			if err := s.sendChecked(messageEntries, encodeEntries([]wal.Entry{entry})...); err != nil {
+			if err := s.sendEntries(entry); err != nil {
 				return err
 			}
 			sent, sentVersion = position, members.Version()

@@ -5,7 +5,6 @@ package fragment
 
 import (
 	"fmt"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -37,11 +36,13 @@ type Stream interface {
 type Conn struct {
 	stream        Stream
 	receivedBytes atomic.Int64
-	writeMutex    sync.Mutex
+	// writeLock is a channel because its holder waits for the network, and
+	// testing/synctest advances no clock while a goroutine waits for a mutex.
+	writeLock chan struct{}
 }
 
 // NewConn returns a Conn on stream. The caller still closes the stream.
-func NewConn(stream Stream) *Conn { return &Conn{stream: stream} }
+func NewConn(stream Stream) *Conn { return &Conn{stream: stream, writeLock: make(chan struct{}, 1)} }
 
 // GetReceivedBytes returns the payload bytes of every frame read so far.
 func (c *Conn) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
@@ -52,8 +53,8 @@ func (c *Conn) WriteMessage(messageType uint8, parts ...[]byte) error {
 	for _, part := range parts {
 		length += len(part)
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
+	c.writeLock <- struct{}{}
+	defer func() { <-c.writeLock }()
 	var err error
 	if length <= MaxFrameBytes {
 		err = c.writeFrameLocked(messageType, parts...)

@@ -11,7 +11,7 @@ type Progress struct {
 	// DoneBytes and TotalBytes describe the snapshot, and are 0 during a replay.
 	DoneBytes  int64 `json:"done_bytes"`
 	TotalBytes int64 `json:"total_bytes"`
-	// BacklogBytes estimates the log that the sender has yet to send.
+	// BacklogBytes estimates the log that the receiver still needs.
 	BacklogBytes   int64   `json:"backlog_bytes"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// SecondsLeft allows for the writes that arrive meanwhile. It is 0 if unknown.

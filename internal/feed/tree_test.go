@@ -1,0 +1,188 @@
+package feed
+
+import (
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+var testSites = []string{"A", "B", "C"}
+
+// checkTree verifies the invariants that hold at every instant, and returns the greatest depth.
+func (c *testCluster) checkTree() (maxDepth int) {
+	for _, node := range c.nodes {
+		if node.server != nil {
+			require.LessOrEqual(c.t, node.server.GetStatus().FollowerCount, DefaultMaxChildren)
+		}
+		depth := 0
+		for above := node; above != nil && above.subscriber != nil; above = above.findUpstream() {
+			depth++
+			require.LessOrEqual(c.t, depth, len(c.nodes), "%s is below a cycle", node.Name)
+		}
+		maxDepth = max(maxDepth, depth)
+	}
+	return maxDepth
+}
+
+func countSubscriptions(nodes []*testNode) (count int) {
+	for _, node := range nodes {
+		count += node.subscriber.GetStatus().SubscriptionCount
+	}
+	return count
+}
+
+func TestTreeFormsWithPreferences(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters := c.addNodes(4, voter, testSites...)
+		followers, leaves := c.addNodes(18, follower, testSites...), c.addNodes(9, leaf, testSites...)
+		readOnly := slices.Concat(followers, leaves)
+		c.start()
+		c.put(10, "truck/0/a")
+		c.checkConverges(10*time.Second, readOnly...)
+		c.waitUntil(3*time.Minute, "every node has an upstream of the preferred kind", func() bool {
+			time.Sleep(time.Second)
+			return !slices.ContainsFunc(readOnly, func(node *testNode) bool {
+				upstream := node.findUpstream()
+				return upstream == nil || upstream == voters[0] || upstream.Site != node.Site || (node.Role == leaf && upstream.Role == voter)
+			})
+		})
+		require.LessOrEqual(t, c.checkTree(), 4)
+	})
+}
+
+func TestNewLeaderShedsChildrenWithoutInterruption(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters := c.addNodes(2, voter)
+		leaves := c.addNodes(12, leaf)
+		c.start()
+		c.checkConverges(5*time.Second, leaves...)
+		require.Zero(t, voters[0].server.GetStatus())
+		c.leader.Store(voters[1])
+		time.Sleep(time.Second)
+		require.Equal(t, len(leaves), voters[1].server.GetStatus().LeafCount, "a leader change must cause no stampede")
+		c.waitUntil(10*time.Second, "the leader has no children", func() bool {
+			c.waitForIndex(250*time.Millisecond, c.put(10, "truck/0/a"), leaves[0])
+			return voters[1].server.GetStatus() == ServerStatus{}
+		})
+		c.checkConverges(2*time.Second, leaves...)
+
+		voters[0].stop()
+		c.put(10, "truck/0/b")
+		c.checkConverges(5*time.Second, leaves...) // from the leader, as a last resort
+	})
+}
+
+func TestOnlyTheTopOfAStaleSubtreeMoves(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNodes(3, voter)
+		depot, leaves := c.addNode(follower, ""), c.addNodes(5, leaf)
+		c.start(leaves...)
+		c.checkConverges(5*time.Second, depot)
+		for _, node := range leaves {
+			node.start()
+		}
+		c.checkConverges(5*time.Second, leaves...)
+		subscriptionCount := countSubscriptions(leaves)
+		depot.findUpstream().isCutOff.Store(true)
+		c.waitForIndex(3*time.Second, c.put(10, "truck/0/a"), depot, leaves[0])
+		time.Sleep(5 * time.Second)
+		require.Equal(t, subscriptionCount, countSubscriptions(leaves))
+	})
+}
+
+func TestRelayOnlyFollowersYieldTheirSlots(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source := c.addNode(voter, "")
+		c.addNode(membership.RoleRelay, "")
+		relayed, direct, truck := c.addNodes(DefaultMaxChildren, follower), c.addNode(follower, ""), c.addNode(leaf, "", "a")
+		for _, node := range relayed {
+			node.isRelayOnly, node.Addresses = true, nil
+		}
+		c.start(direct, truck)
+		c.checkConverges(20*time.Second, relayed...)
+		direct.start()
+		c.checkConverges(5*time.Second, direct)
+		require.Equal(t, source, direct.findUpstream())
+		truck.start()
+		c.waitUntil(time.Minute, "the leaf uses the direct follower", func() bool { return truck.findUpstream() == direct })
+		c.put(10, "a")
+		c.checkConverges(10*time.Second, relayed...)
+		for _, node := range relayed {
+			require.Contains(t, []*testNode{source, direct}, node.findUpstream())
+		}
+	})
+}
+
+func TestFollowersCutOffFromTheVotersFormNoCycle(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, followers := c.addNode(voter, ""), c.addNodes(8, follower)
+		c.start()
+		c.checkConverges(10*time.Second, followers...)
+		c.network.Isolate(source.host)
+		for range 1500 {
+			time.Sleep(testDelay + time.Microsecond)
+			c.checkTree()
+		}
+		c.network.Heal()
+		c.put(10, "a")
+		c.checkConverges(15*time.Second, followers...)
+	})
+}
+
+func TestTreeSurvivesRandomFaults(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		seed := rand.Uint64()
+		t.Log("seed", seed)
+		random := rand.New(rand.NewPCG(seed, 0))
+		voters := c.addNodes(2, voter)
+		readOnly := slices.Concat(c.addNodes(10, follower, testSites...), c.addNodes(4, leaf, testSites...))
+		c.start()
+		stopLoad := c.startLoad(50*time.Millisecond, 5, 100)
+		defer stopLoad()
+		shown := map[*testNode]uint64{}
+		for range 40 {
+			switch node := readOnly[random.IntN(len(readOnly))]; random.IntN(7) {
+			case 0:
+				c.network.Reset(node.host)
+			case 1:
+				c.network.BlackHole(node.host)
+			case 2:
+				c.network.Isolate(node.host)
+			case 3:
+				c.network.Heal()
+			case 4:
+				c.leader.Store(voters[random.IntN(len(voters))])
+			case 5:
+				c.network.Reset(voters[random.IntN(len(voters))].host)
+			case 6: // a disk that is a little old
+				old := node.copyDisk()
+				time.Sleep(200 * time.Millisecond)
+				if node.subscriber.CheckReadable() == nil {
+					shown[node] = node.store.Position().LogIndex
+				}
+				node.stop()
+				node.disk = old
+				node.start()
+			}
+			for range random.IntN(100) {
+				time.Sleep(testDelay + time.Microsecond)
+				c.checkTree()
+				for _, node := range readOnly {
+					if node.subscriber.CheckReadable() == nil {
+						logIndex := node.store.Position().LogIndex
+						require.GreaterOrEqual(t, logIndex, shown[node], node.Name)
+						shown[node] = logIndex
+					}
+				}
+			}
+		}
+		c.network.Heal()
+		stopLoad()
+		c.checkConverges(20*time.Second, readOnly...)
+	})
+}
