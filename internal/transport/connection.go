@@ -52,11 +52,12 @@ func (c *connection) isUsable() bool {
 }
 
 // outranks is a total order on a lane's connections that both ends compute
-// alike: direct first, then dialed by the lower key, then dialed later. An end
-// drains a connection only in favour of a higher one, so the highest survives.
+// alike: by path (direct, the zero key, first), then dialed by the lower key,
+// then dialed later. An end drains a connection only in favour of a higher
+// one, so the highest survives.
 func (c *connection) outranks(other *connection) bool {
-	if c.isDirect() != other.isDirect() {
-		return c.isDirect()
+	if c.relay != other.relay {
+		return c.relay.Compare(other.relay) < 0
 	}
 	if c.isLowerKeyDial != other.isLowerKeyDial {
 		return c.isLowerKeyDial

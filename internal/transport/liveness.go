@@ -33,9 +33,9 @@ const (
 	// network has changed, or its key has connected with a new boot ID.
 	probeTimeout = 150 * time.Millisecond
 
-	// A connection lags once another to the same peer has delivered for
-	// lagThreshold while its own reply was overdue. It is avoided for holdDown more.
-	lagThreshold = 5 * fastTickInterval / 2
+	// A connection lags once its reply is lagThreshold late, if another to the same
+	// peer has delivered on two ticks meanwhile. It is avoided for holdDown more.
+	lagThreshold = 2 * fastTickInterval
 	holdDown     = 2 * time.Second
 
 	drainTimeout = 5 * time.Second
@@ -85,7 +85,7 @@ type liveness struct {
 	isDoubted     bool   // probeTimeout applies, from doubtTime
 	doubtTime     time.Duration
 
-	lagDuration     time.Duration
+	lagTickCount    int
 	holdDownEndTime time.Duration
 	health          health
 }
@@ -137,7 +137,7 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 		c.drainTime = now
 	}
 	if c.stats.AnsweredPing != previous.AnsweredPing || c.hasReceived && c.lane == laneData {
-		c.lagDuration = 0
+		c.lagTickCount = 0
 	}
 	if c.probeSequence == 0 || c.stats.AnsweredPing < c.probeSequence {
 		return false
@@ -183,13 +183,16 @@ func (c *connection) checkTimeouts(now time.Duration, isCongested bool) (hasTime
 // of either process delays all of them alike, so it can use a far shorter
 // threshold than a timeout could. A control connection carries no bulk data, so
 // there a late pong is evidence by itself, and reveals a one-way black hole too.
-func (c *connection) updateLag(now, step time.Duration, hasOtherReceived bool) {
-	isOverdue := c.isStalled.Load() || c.lane == laneControl && c.getPingAge(now) > c.stats.RTT
-	if isOverdue && hasOtherReceived {
-		c.lagDuration += min(step, fastTickInterval)
+func (c *connection) updateLag(now time.Duration, hasOtherReceived bool) {
+	lateness := c.getPingAge(now) - c.stats.RTT
+	if hasOtherReceived && (c.isStalled.Load() || c.lane == laneControl && lateness > 0) {
+		// The count reaches 2 only on a tick on which the reply is late enough.
+		if c.lagTickCount == 0 || lateness >= lagThreshold {
+			c.lagTickCount++
+		}
 	}
 	switch {
-	case c.lagDuration >= lagThreshold:
+	case c.lagTickCount >= 2:
 		c.health, c.holdDownEndTime = healthLagging, now+holdDown
 	case now < c.holdDownEndTime:
 		c.health = healthRecovering

@@ -32,7 +32,7 @@ func (t *Transport) runMonitor() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	// Round(0) strips the monotonic reading, which can stop while the machine sleeps.
-	lastWallTime, lastTickTime := time.Now().Round(0), time.Duration(0)
+	lastWallTime := time.Now().Round(0)
 	for {
 		select {
 		case <-t.ctx.Done():
@@ -45,19 +45,20 @@ func (t *Transport) runMonitor() {
 			}
 		}
 		t.mutex.Lock()
-		now, wallTime := t.clock.advance(), time.Now().Round(0)
+		t.clock.advance()
+		wallTime := time.Now().Round(0)
 		if gap := wallTime.Sub(lastWallTime); gap > sleepThreshold {
 			t.logger.Info("resumed after a sleep or pause", "duration", gap.Round(time.Millisecond))
 			t.handleNetworkChangeLocked()
 		}
-		timer.Reset(t.tickLocked(now - lastTickTime))
-		lastWallTime, lastTickTime = wallTime, now
+		timer.Reset(t.tickLocked())
+		lastWallTime = wallTime
 		t.mutex.Unlock()
 	}
 }
 
 // tickLocked returns the delay before the next tick.
-func (t *Transport) tickLocked(step time.Duration) time.Duration {
+func (t *Transport) tickLocked() time.Duration {
 	// A leaf has one slow link, which all of its connections share.
 	isLinkCongested := false
 	for _, peer := range t.peers {
@@ -82,7 +83,7 @@ func (t *Transport) tickLocked(step time.Duration) time.Duration {
 
 	delay := tickInterval
 	for id, peer := range t.peers {
-		t.checkHealthLocked(peer, step, isLinkCongested)
+		t.checkHealthLocked(peer, isLinkCongested)
 		for lane := range laneCount {
 			delay = min(delay, t.sendPingsLocked(peer, lane))
 			t.maintainLaneLocked(peer, lane)
@@ -103,7 +104,7 @@ func drainDuplicates(confirmed *connection) {
 	}
 }
 
-func (t *Transport) checkHealthLocked(peer *peer, step time.Duration, isLinkCongested bool) {
+func (t *Transport) checkHealthLocked(peer *peer, isLinkCongested bool) {
 	now := t.clock.now
 	for conn := range peer.allConnections {
 		isCongested, hasOtherReceived := isLinkCongested, false
@@ -117,7 +118,7 @@ func (t *Transport) checkHealthLocked(peer *peer, step time.Duration, isLinkCong
 			t.metrics.timeouts.Inc()
 		}
 		previous := conn.health
-		conn.updateLag(now, step, hasOtherReceived)
+		conn.updateLag(now, hasOtherReceived)
 		// The control connection, which comes first, speaks for its whole path.
 		if control := peer.lanes[laneControl].findPath(conn.relay); control != nil && conn.isBetweenVoters && control.health > conn.health {
 			conn.health, conn.holdDownEndTime = control.health, control.holdDownEndTime
@@ -174,7 +175,7 @@ func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
 		if conn != active && (conn.health > active.health || conn.isBetweenVoters && active.outranks(conn) && active.isDirect() != conn.isDirect()) {
 			conn.session.RequestMigration(active.outranks(conn))
 		}
-		if !isInUse && conn.isOutbound && t.clock.now-conn.useTime > idleTimeout {
+		if !isInUse && conn.isOutbound && t.clock.now-conn.useTime > idleTimeout || state.isSurplus(conn) {
 			conn.session.Drain()
 		}
 	}

@@ -140,6 +140,18 @@ func (l *laneState) countPaths() int {
 	return count
 }
 
+// isSurplus reports whether two other paths outrank conn and have proven to be stable.
+func (l *laneState) isSurplus(conn *connection) bool {
+	betterCount := 0
+	for _, other := range l.connections {
+		if other.relay != conn.relay && other.outranks(conn) && other.health == healthGood &&
+			l.findPath(other.relay) == other && time.Since(other.startTime) >= minStableDuration {
+			betterCount++
+		}
+	}
+	return betterCount >= 2
+}
+
 // hasMet reports whether a dial for goal would add nothing.
 func (l *laneState) hasMet(goal dialGoal) bool {
 	switch goal {
