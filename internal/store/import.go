@@ -176,7 +176,7 @@ func (i *Import) loadOmittedValues(changes []datafile.Change) error {
 	if !slices.ContainsFunc(changes, func(change datafile.Change) bool { return isValueOmitted(&change) }) {
 		return nil
 	}
-	return engine.RunInParallel(len(changes), func(index int) error {
+	return engine.RunInParallel(len(changes), engine.MinParallelReads, func(index int) error {
 		change := &changes[index]
 		if !isValueOmitted(change) {
 			return nil

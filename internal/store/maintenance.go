@@ -79,9 +79,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	// Freeing space comes first as well, because the checkpoint may need it.
 	err := s.freeSpace(ctx)
 	if err == nil {
-		files := s.engine.ListFiles()
 		err = s.engine.Maintain(ctx, s.getReleaseTarget())
-		s.discardFiles(datafile.SubtractFiles(files, s.engine.ListFiles()))
 	}
 	if err == nil {
 		err = s.freeSpace(ctx)

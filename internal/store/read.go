@@ -66,7 +66,7 @@ func (s *Store) Scan(start, end []byte, query Query, visit func(record.KeyValue)
 		default:
 			request.Start = getNextKey(page.LastKey)
 		}
-		request.MaxItems = min(4*request.MaxItems, maxPageItems)
+		request.MaxItems, request.Recycled = min(4*request.MaxItems, maxPageItems), page.Items
 	}
 }
 

@@ -142,6 +142,27 @@ func decodeChunk(data []byte) (c chunk, err error) {
 	return c, err
 }
 
+// ChunkInfo describes a chunk and the snapshot so far.
+type ChunkInfo struct {
+	Number uint64 // from 1
+	IsLast bool
+	// Position and Members are those of the snapshot only in the last chunk.
+	Position              Position
+	Members               *membership.List
+	Filter                Filter
+	DoneBytes, TotalBytes int64
+}
+
+// InspectChunk verifies a chunk without a store, as for a backup.
+func InspectChunk(data []byte) (ChunkInfo, error) {
+	c, err := decodeChunk(data)
+	if err != nil {
+		return ChunkInfo{}, err
+	}
+	p := &c.progress
+	return ChunkInfo{p.chunkCount, p.phase == phaseComplete, p.state.Position, p.state.Members, p.state.Filter, p.doneBytes, p.totalBytes}, nil
+}
+
 // isSelected reports whether change affects the state that filter selects.
 func isSelected(filter Filter, change *record.Change) bool {
 	if change.Kind.IsSystem() {

@@ -29,7 +29,7 @@ import (
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store/datafile"
 	"github.com/delvane/peerlog/internal/store/engine"
-	"github.com/delvane/peerlog/internal/store/pebblestore"
+	"github.com/delvane/peerlog/internal/store/indexstore"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -128,7 +128,7 @@ func Open(options Options) (*Store, error) {
 		return nil, fmt.Errorf("open store: HistoryChanges is %d, expected 0 to %d", options.HistoryChanges, maxHistoryChanges)
 	}
 	if options.OpenEngine == nil {
-		options.OpenEngine = pebblestore.Open
+		options.OpenEngine = indexstore.Open
 	}
 	s := &Store{
 		log:            options.Log,

@@ -66,7 +66,11 @@ type Change struct {
 
 // AppendChanges appends the block that holds changes without their values.
 func AppendChanges(buffer []byte, changes []Change) []byte {
-	content := wire.AppendUint(make([]byte, 0, 80*len(changes)+1), uint64(len(changes)))
+	return record.AppendBlock(buffer, appendChangeList(make([]byte, 0, 80*len(changes)+1), changes))
+}
+
+func appendChangeList(content []byte, changes []Change) []byte {
+	content = wire.AppendUint(content, uint64(len(changes)))
 	for index := range changes {
 		change, location := &changes[index], &changes[index].Location
 		content = wire.AppendBytes(append(content, byte(change.Kind)), change.Key)
@@ -75,7 +79,7 @@ func AppendChanges(buffer []byte, changes []Change) []byte {
 			content = wire.AppendUint(content, field)
 		}
 	}
-	return record.AppendBlock(buffer, content)
+	return content
 }
 
 // DecodeChanges decodes the output of AppendChanges. The keys may alias block.

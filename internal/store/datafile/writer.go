@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/record"
 )
 
 // Writer writes one data file at a time. It creates the file at the first
@@ -17,6 +18,8 @@ type Writer struct {
 	file      File
 	handle    vfs.File
 	output    *disk.BulkWriter
+	// Buffers of WriteKeys.
+	content, block []byte
 }
 
 // NewWriter returns a writer of new files in d.
@@ -30,7 +33,9 @@ func (w *Writer) WriteKeys(changes []Change) error {
 	if len(changes) == 0 {
 		return nil
 	}
-	_, err := w.writeFrame(AppendChanges(nil, changes))
+	w.content = appendChangeList(w.content[:0], changes)
+	w.block = record.AppendBlock(w.block[:0], w.content)
+	_, err := w.writeFrame(w.block)
 	return err
 }
 

@@ -36,8 +36,8 @@ type Engine interface {
 	// log through the applied Raft index releaseThrough.
 	Maintain(ctx context.Context, releaseThrough uint64) error
 	GetStatistics() Statistics
-	// ListFiles returns the data files in use. The store removes the others. It
-	// is not concurrent with Maintain.
+	// ListFiles returns the data files in use. After opening and after Install the
+	// store removes the others. It is not concurrent with Maintain.
 	ListFiles() []datafile.File
 	Close() error
 }
@@ -94,6 +94,8 @@ type PageRequest struct {
 	MaxItems, MaxBytes int
 	// OmitThrough leaves Value nil in user keys with a ModIndex up to it.
 	OmitThrough uint64
+	// Recycled is the Items of an earlier page, which the engine may overwrite.
+	Recycled []datafile.Change
 }
 
 // NeedsValue reports whether the version with modIndex is returned with its value.
@@ -142,10 +144,13 @@ type Statistics struct {
 	CheckpointCount, RelocatedValueBytes int64
 }
 
-// RunInParallel calls run for each index below count. A large count is split
-// into contiguous ranges, which keeps neighbouring reads in one cached block.
-func RunInParallel(count int, run func(index int) error) error {
-	const minRangeSize, maxWorkers = 32, 8
+// MinParallelReads is the number of value reads that repays starting a goroutine.
+const MinParallelReads = 32
+
+// RunInParallel calls run for each index below count. Each goroutine gets a
+// contiguous range of at least minRangeSize, so neighbouring reads share a cached block.
+func RunInParallel(count, minRangeSize int, run func(index int) error) error {
+	const maxWorkers = 8
 	runRange := func(start, end int) error {
 		for index := start; index < end; index++ {
 			if err := run(index); err != nil {

@@ -2,6 +2,7 @@ package indexstore
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
@@ -13,9 +14,10 @@ import (
 const (
 	manifestName = "CHECKPOINT"
 
-	// Replay costs about 1 µs per change, 1 µs per KiB and entryReplayCost per
-	// entry. A checkpoint is due when that exceeds minReplayCost plus a share of the
-	// key count, so both the restart time and the cost per write stay bounded.
+	// Replay costs at most about 1 µs per change and per KiB, plus these amounts per
+	// entry and per new key. A checkpoint is due when that exceeds minReplayCost plus a
+	// share of the key count, so both the restart time and the cost per write are bounded.
+	insertReplayCost  = 2
 	entryReplayCost   = 2
 	minReplayCost     = 500_000
 	keysPerReplayCost = 4
@@ -48,16 +50,25 @@ func (c *checkpoint) read(decoder *wire.Decoder) {
 
 // Maintain is the only writer of checkpoint and valueFiles besides Install, so it reads them without the lock.
 func (e *indexEngine) Maintain(ctx context.Context, releaseThrough uint64) error {
-	e.mutex.RLock()
-	isDue := e.replayCost > minReplayCost+e.index.GetStatistics().KeyCount/keysPerReplayCost
-	e.mutex.RUnlock()
-	if !isDue && releaseThrough <= e.checkpoint.releasedIndex {
+	if !e.isCheckpointDue() && releaseThrough <= e.checkpoint.releasedIndex {
 		return nil
 	}
 	emptiedFiles, err := e.clean(ctx, releaseThrough)
 	if err != nil {
 		return fmt.Errorf("copy live values: %w", err)
 	}
+	return e.writeCheckpoint(ctx, releaseThrough, emptiedFiles)
+}
+
+func (e *indexEngine) isCheckpointDue() bool {
+	e.mutex.RLock()
+	defer e.mutex.RUnlock()
+	return e.replayCost > minReplayCost+e.index.GetKeyCount()/keysPerReplayCost
+}
+
+// writeCheckpoint requires that the index no longer refers to emptiedFiles or
+// to the log through releaseThrough.
+func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64, emptiedFiles []datafile.File) (err error) {
 	next := checkpoint{releasedIndex: max(releaseThrough, e.checkpoint.releasedIndex)}
 	next.ValueFiles = datafile.SubtractFiles(e.valueFiles, emptiedFiles)
 	e.mutex.RLock()
@@ -75,15 +86,19 @@ func (e *indexEngine) Maintain(ctx context.Context, releaseThrough uint64) error
 		// disk from the store, which makes this error fatal.
 		return fmt.Errorf("commit checkpoint: %v", err) //nolint:errorlint // see above
 	}
+	obsoleteFiles := slices.Concat(e.checkpoint.KeyFiles, emptiedFiles)
 	e.valuesMutex.Lock()
-	defer e.valuesMutex.Unlock()
 	e.values.Drop(emptiedFiles)
+	e.valuesMutex.Unlock()
 	e.mutex.Lock()
-	defer e.mutex.Unlock()
 	e.checkpoint, e.valueFiles = next, next.ValueFiles
 	e.replayCost -= coveredCost
 	e.checkpointCount++
-	return nil
+	e.mutex.Unlock()
+	for _, file := range obsoleteFiles {
+		err = errors.Join(err, e.Directory.Remove(ctx, file))
+	}
+	return err
 }
 
 // writeKeyFiles writes the current version of every key in order. It leaves no file after an error.
@@ -113,7 +128,7 @@ func (e *indexEngine) writeKeyFiles(ctx context.Context) (files []datafile.File,
 			if err != nil {
 				return files, err
 			}
-			request.Start, hasMore = append(slices.Clip(page.LastKey), 0), page.LastKey != nil
+			request.Start, request.Recycled, hasMore = append(page.LastKey, 0), page.Items, page.LastKey != nil
 		}
 	}
 	return writer.Finish(files)

@@ -19,7 +19,10 @@ const (
 	maxSmallFiles  = 16
 	// References are sorted by location in groups, so that most blocks are read once.
 	maxGroupSize = 1 << 20
-	maxCopyBytes = 1 << 20
+	walkStepSize = 2048
+	// Each of copierCount goroutines reads and compresses about maxCopyBytes at a time.
+	copierCount  = 4
+	maxCopyBytes = 512 << 10
 )
 
 // clean copies the live values out of the log through releaseThrough and out of
@@ -47,6 +50,7 @@ func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]dataf
 	}
 	for _, area := range keyindex.Areas {
 		for walk, hasMore := (keyindex.Walk{Area: area}), true; hasMore; {
+			group = slices.Grow(group, walkStepSize) // growing under the lock would stall Apply
 			if hasMore = e.stepWalk(&walk, collect); !hasMore || len(group) >= maxGroupSize {
 				if err := e.relocate(ctx, area, group); err != nil {
 					return nil, err
@@ -61,7 +65,7 @@ func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]dataf
 func (e *indexEngine) stepWalk(walk *keyindex.Walk, visit func(keyindex.Reference)) (hasMore bool) {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()
-	return walk.Step(e.index, 4*stepSize, visit)
+	return walk.Step(e.index, walkStepSize, visit)
 }
 
 // selectVictims returns the value files that are less than half live, emptiest
@@ -107,18 +111,22 @@ func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, referenc
 	writer := e.Directory.NewWriter()
 	defer writer.Abort()
 	var targets []datafile.Location
-	var blocks []byte
+	var copiers [copierCount]copier
 	for len(references) > 0 {
-		copies, err := e.readValues(references[len(targets):])
-		if err == nil {
-			blocks = datafile.PackValues(blocks[:0], copies)
-			err = cmp.Or(writer.WriteValues(blocks, copies), ctx.Err())
+		remaining := references[len(targets):]
+		for index := range copiers {
+			remaining = copiers[index].take(remaining)
 		}
-		if err != nil {
+		if err := engine.RunInParallel(copierCount, 1, func(index int) error { return copiers[index].pack(e.values) }); err != nil {
 			return err
 		}
-		for index := range copies {
-			targets = append(targets, copies[index].Location)
+		for _, copier := range copiers {
+			if err := cmp.Or(ctx.Err(), writer.WriteValues(copier.blocks, copier.changes)); err != nil {
+				return err
+			}
+			for index := range copier.changes {
+				targets = append(targets, copier.changes[index].Location)
+			}
 		}
 		if len(targets) < len(references) && !writer.IsFull() {
 			continue
@@ -135,21 +143,40 @@ func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, referenc
 			references = references[len(step):]
 		}
 		targets = targets[:0]
+		// Cleaning can take minutes, and the replay at a restart must not grow with it.
+		if len(references) > 0 && e.isCheckpointDue() {
+			if err := e.writeCheckpoint(ctx, 0, nil); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
 
-// readValues reads the first values of references, about maxCopyBytes in all.
-func (e *indexEngine) readValues(references []keyindex.Reference) ([]datafile.Change, error) {
-	count := 0
-	for byteCount := 0; count < min(len(references), 4*stepSize) && byteCount < maxCopyBytes; count++ {
-		byteCount += int(references[count].Location.Length)
+// copier turns some values into blocks for a value file.
+type copier struct {
+	changes []datafile.Change
+	blocks  []byte
+}
+
+// take selects the first of references, and returns the rest.
+func (c *copier) take(references []keyindex.Reference) []keyindex.Reference {
+	c.changes = c.changes[:0]
+	for byteCount := 0; len(references) > 0 && len(c.changes) < walkStepSize && byteCount < maxCopyBytes; references = references[1:] {
+		c.changes = append(c.changes, datafile.Change{Location: references[0].Location})
+		byteCount += int(references[0].Location.Length)
 	}
-	copies := make([]datafile.Change, count)
-	return copies, engine.RunInParallel(count, func(index int) (err error) {
-		copies[index].Value, err = e.values.Read(references[index].Location)
-		return err
-	})
+	return references
+}
+
+func (c *copier) pack(values *datafile.ValueReader) (err error) {
+	for index := range c.changes {
+		if c.changes[index].Value, err = values.Read(c.changes[index].Location); err != nil {
+			return err
+		}
+	}
+	c.blocks = datafile.PackValues(c.blocks[:0], c.changes)
+	return nil
 }
 
 func (e *indexEngine) addValueFile(writer *datafile.Writer) error {

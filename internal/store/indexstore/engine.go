@@ -107,6 +107,7 @@ func (e *indexEngine) Apply(update engine.Update) error {
 	defer e.mutex.Unlock()
 	e.state = update.State
 	e.replayCost += entryReplayCost + int64(len(changes)+len(update.Data)>>10)
+	defer func(before int64) { e.replayCost += insertReplayCost * max(e.index.GetKeyCount()-before, 0) }(e.index.GetKeyCount())
 	if update.State.RaftIndex <= e.checkpoint.replayThrough {
 		// The checkpoint may already hold later versions, so there is no history yet.
 		e.index.StartHistory(update.State.LogIndex)
@@ -149,7 +150,7 @@ func (e *indexEngine) ReadPage(request engine.PageRequest) (engine.Page, error) 
 	if err != nil || request.KeysOnly {
 		return page, err
 	}
-	return page, engine.RunInParallel(len(page.Items), func(index int) (err error) {
+	return page, engine.RunInParallel(len(page.Items), engine.MinParallelReads, func(index int) (err error) {
 		if item := &page.Items[index]; request.NeedsValue(item.ModIndex) {
 			item.Value, err = e.values.Read(item.Location)
 		}

@@ -33,6 +33,7 @@ const (
 	headerBytes = int(unsafe.Sizeof(slot{}))
 	chunkBits   = 20 // 16 MiB
 	chunkUnits  = 1 << chunkBits
+	chunkBytes  = chunkUnits * unitBytes
 	maxChunks   = 1<<(32-chunkBits) - 1
 )
 
@@ -42,6 +43,9 @@ type arena struct {
 	chunks    [][]uint64
 	chunkEnds []slotID // one past the last slot of each chunk
 	freeLists []slotID // by size in units
+	// nextChunk delivers a chunk whose page faults a goroutine has already taken:
+	// they would otherwise stall Apply for milliseconds.
+	nextChunk chan []uint64
 }
 
 func getUnits(keyLength int) int { return (headerBytes + keyLength + unitBytes - 1) / unitBytes }
@@ -71,8 +75,7 @@ func (a *arena) allocate(key []byte) slotID {
 		last := len(a.chunks) - 1
 		if last < 0 || int(a.chunkEnds[last]%chunkUnits)+units >= chunkUnits {
 			last++
-			// The first chunk has small pages, so a small store stays small.
-			a.chunks = append(a.chunks, allocateWords(chunkUnits*unitBytes/8, last > 0))
+			a.chunks = append(a.chunks, a.takeChunk())
 			a.chunkEnds = append(a.chunkEnds, getChunkStart(last))
 		}
 		id = a.chunkEnds[last]
@@ -82,6 +85,27 @@ func (a *arena) allocate(key []byte) slotID {
 	*s = slot{keyLength: uint16(len(key))}
 	copy(s.getKey(), key)
 	return id
+}
+
+func (a *arena) takeChunk() (chunk []uint64) {
+	const smallChunkCount = 2 // faulted on demand, so that a small store stays small
+	if a.nextChunk == nil {
+		chunk = allocateWords(chunkBytes/8, false)
+	} else {
+		chunk = <-a.nextChunk
+	}
+	if len(a.chunks)+1 >= smallChunkCount {
+		next := make(chan []uint64, 1)
+		a.nextChunk = next
+		go func() {
+			words := allocateWords(chunkBytes/8, true)
+			for index := 0; index < len(words); index += 4096 / 8 {
+				words[index] = 0
+			}
+			next <- words
+		}()
+	}
+	return chunk
 }
 
 // getChunkStart skips one unit, so that no slot has ID 0.
@@ -129,6 +153,9 @@ func (a *arena) getUsedBytes() int64 {
 }
 
 func (a *arena) close() {
+	if a.nextChunk != nil {
+		freeWords(<-a.nextChunk)
+	}
 	for _, chunk := range a.chunks {
 		freeWords(chunk)
 	}

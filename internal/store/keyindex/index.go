@@ -17,12 +17,15 @@ import (
 	"hash/maphash"
 	"math"
 	"runtime"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store/datafile"
 	"github.com/delvane/peerlog/internal/store/engine"
 )
+
+const prefetchGroupSize = 64
 
 // table is one key space.
 type table struct {
@@ -52,6 +55,7 @@ func (x *Index) Close() {
 	for space := range x.tables {
 		x.tables[space].slots.close()
 		x.tables[space].hashes.close()
+		x.tables[space].order.close()
 	}
 	*x = Index{}
 }
@@ -60,27 +64,38 @@ func (x *Index) Close() {
 // that it will touch. These loads are independent, so their cache misses overlap.
 func (x *Index) Prefetch(hashes []uint64, changes []datafile.Change) []uint64 {
 	for index := range changes {
-		hashes = append(hashes, maphash.Bytes(x.seed, changes[index].Key))
+		hashes = append(hashes, x.hashKey(changes[index].Key))
 	}
 	var sum uint64
 	for index := range changes {
 		sum += x.getTable(&changes[index]).hashes.getFirstCell(hashes[index])
 	}
-	var ids [64]slotID
-	for offset := 0; offset < len(changes); offset += len(ids) {
-		group := changes[offset:min(offset+len(ids), len(changes))]
-		for index := range group {
-			ids[index] = x.getTable(&group[index]).hashes.find(nil, nil, hashes[offset+index])
-		}
-		for index := range group {
-			if ids[index] != 0 {
-				sum += x.getTable(&group[index]).slots.touch(ids[index])
-			}
-		}
+	for offset := 0; offset < len(changes); offset += prefetchGroupSize {
+		sum += x.prefetchGroup(changes[offset:min(offset+prefetchGroupSize, len(changes))], hashes[offset:])
 	}
 	runtime.KeepAlive(sum)
 	return hashes
 }
+
+func (x *Index) prefetchGroup(changes []datafile.Change, hashes []uint64) (sum uint64) {
+	var ids [prefetchGroupSize]slotID
+	newKeys, order := make([][]byte, 0, prefetchGroupSize), &x.tables[engine.SpaceUser].order
+	for index := range changes {
+		change := &changes[index]
+		ids[index] = x.getTable(change).hashes.find(nil, nil, hashes[index])
+		if ids[index] == 0 && change.Kind == record.KindPut && !order.isAboveAll(change.Key) {
+			newKeys = append(newKeys, change.Key)
+		}
+	}
+	for index := range changes {
+		if ids[index] != 0 {
+			sum += x.getTable(&changes[index]).slots.touch(ids[index])
+		}
+	}
+	return sum + uint64(order.prefetch(newKeys))
+}
+
+func (x *Index) hashKey(key []byte) uint64 { return maphash.Bytes(x.seed, key) }
 
 func (x *Index) getTable(change *datafile.Change) *table {
 	return &x.tables[engine.GetSpace(change.Kind)]
@@ -140,7 +155,7 @@ func (x *Index) TrimHistory(maxCount int, canExpire func(changeCount int, logInd
 		}
 		if entry.isDelete {
 			if s := t.slots.get(entry.slot); s.undo == h.first {
-				t.remove(entry.slot, maphash.Bytes(x.seed, s.getKey()))
+				t.remove(entry.slot, x.hashKey(s.getKey()))
 			}
 		}
 		h.removeFirst()
@@ -167,7 +182,7 @@ func (v *version) getKeyValue(key []byte) record.KeyValue {
 func (x *Index) Get(key []byte, query engine.Query) (_ record.KeyValue, _ datafile.Location, isFound bool, err error) {
 	atIndex, err := x.getReadIndex(query)
 	t := &x.tables[query.Space]
-	if id := t.hashes.find(&t.slots, key, maphash.Bytes(x.seed, key)); id != 0 && err == nil {
+	if id := t.hashes.find(&t.slots, key, x.hashKey(key)); id != 0 && err == nil {
 		if found := x.history.findVersion(t.slots.get(id), atIndex); found != nil {
 			return found.getKeyValue(key), found.location, true, nil
 		}
@@ -194,7 +209,7 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 		keyBytes += int(t.slots.get(id).keyLength)
 	}
 	keys, byteCount := make([]byte, 0, min(keyBytes, request.MaxBytes)), 0
-	page.Items = make([]datafile.Change, 0, len(ids))
+	page.Items = slices.Grow(request.Recycled[:0], len(ids))
 	for index, id := range ids {
 		s := t.slots.get(id)
 		if found := x.history.findVersion(s, atIndex); found != nil {
@@ -237,12 +252,16 @@ func (x *Index) EstimateBytes(space engine.Space, start, end []byte, omitThrough
 	return int64(keyBytes + valueBytes*min(storedBytes/max(decodedBytes, 1), 1))
 }
 
+// GetKeyCount returns the number of keys and tombstones in both spaces.
+func (x *Index) GetKeyCount() int64 {
+	return int64(x.tables[0].hashes.count + x.tables[1].hashes.count)
+}
+
 // GetStatistics returns the fields that the index knows.
 func (x *Index) GetStatistics() engine.Statistics {
-	statistics := engine.Statistics{OldestIndex: x.history.oldestIndex, IndexBytes: x.history.getUsedBytes()}
+	statistics := engine.Statistics{KeyCount: x.GetKeyCount(), OldestIndex: x.history.oldestIndex, IndexBytes: x.history.getUsedBytes()}
 	for space := range x.tables {
 		t := &x.tables[space]
-		statistics.KeyCount += int64(t.hashes.count)
 		statistics.IndexBytes += t.slots.getUsedBytes() + t.hashes.getUsedBytes() + t.order.getUsedBytes()
 	}
 	return statistics

@@ -16,7 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/wal"
 )
 
-// Replica is a log and a store in the directories "log" and "state".
+// Replica is a log and a store in the directories data/log and data/state.
 type Replica struct {
 	*store.Store
 	Log        *wal.Log
@@ -26,8 +26,8 @@ type Replica struct {
 
 // NewReplica opens a replica with small segments, by default in memory, and closes it when the test ends.
 func NewReplica(t testing.TB, options store.Options) *Replica {
-	options.FS, options.Directory = cmp.Or[vfs.FS](options.FS, vfs.NewCrashableMem()), "state"
-	r := &Replica{Options: options, LogOptions: wal.Options{Directory: "log", SegmentBytes: 32 << 10, CacheBytes: 16 << 10}}
+	options.FS, options.Directory = cmp.Or[vfs.FS](options.FS, vfs.NewCrashableMem()), "data/state"
+	r := &Replica{Options: options, LogOptions: wal.Options{Directory: "data/log", SegmentBytes: 32 << 10, CacheBytes: 16 << 10}}
 	require.NoError(t, r.Open())
 	t.Cleanup(func() { _ = r.Close() })
 	return r

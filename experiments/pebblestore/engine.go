@@ -2,6 +2,8 @@
 // is off: each batch carries the applied state, and the store replays its log
 // from whatever was flushed. A read at a past index uses a Pebble snapshot plus
 // the log entries since that snapshot.
+//
+// It lost to package indexstore; see journal/state-engine.md and the command in compare.
 package pebblestore
 
 import (

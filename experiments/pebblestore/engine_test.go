@@ -1,0 +1,13 @@
+package pebblestore_test
+
+import (
+	"testing"
+
+	"github.com/delvane/peerlog/experiments/pebblestore"
+	"github.com/delvane/peerlog/internal/store/indexstore"
+	"github.com/delvane/peerlog/internal/store/storetest"
+)
+
+func TestBothEnginesMatchTheModelAndEachOther(t *testing.T) {
+	storetest.RunSeededOperations(t, 8, pebblestore.Open, indexstore.Open)
+}
