@@ -283,7 +283,7 @@ func (n *testNode) openStorage() {
 	var err error
 	n.log, err = wal.Open(wal.Options{FS: n.disk, Directory: "log", SegmentBytes: 1 << 20, CacheBytes: 256 << 10, Sparse: !n.Role.IsFullReplica(), Logger: quietLogger})
 	require.NoError(t, err)
-	n.store, err = store.Open(store.Options{FS: n.disk, Directory: "state", Log: n.log, RetentionBytes: n.retentionBytes, HistoryChanges: 1024, OpenEngine: indexstore.Open})
+	n.store, err = store.Open(store.Options{FS: n.disk, Directory: "state", Log: n.log, RetentionBytes: n.retentionBytes, HistoryChanges: 8, OpenEngine: indexstore.Open})
 	require.NoError(t, err)
 	n.closers = append(n.closers, func() { n.store.Close(); n.log.Close() })
 }

@@ -257,8 +257,11 @@ func (s *sender) isDemanded() bool { return s.demandedIndex.Load() > s.sentIndex
 func (s *sender) sendThrough(ctx context.Context, targetIndex uint64) error {
 	startTime := time.Now()
 	isSlow := func() bool { return s.isLagging.Load() || time.Since(startTime) >= behindAfter }
-	for s.scannedIndex < targetIndex {
+	for {
 		s.advanceHold(min(s.appliedIndex.Load(), s.scannedIndex))
+		if s.scannedIndex >= targetIndex {
+			break
+		}
 		if isSlow() {
 			s.setBehind(true)
 		}

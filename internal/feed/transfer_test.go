@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -17,12 +18,11 @@ func (c *testCluster) limitDownlink(node *testNode, bytesPerSecond int) {
 	}
 }
 
-func (c *testCluster) compactVoters() {
-	for _, node := range c.nodes {
-		if node.Role == voter && node.store != nil {
-			require.NoError(c.t, node.store.Maintain(c.t.Context()))
-		}
-	}
+// compactLog runs the store's retention, and returns the new base of the log.
+func (n *testNode) compactLog() uint64 {
+	require.NoError(n.cluster.t, n.store.Maintain(n.cluster.t.Context()))
+	baseIndex, _ := n.log.Base()
+	return baseIndex
 }
 
 func getDoneBytes(node *testNode) int64 {
@@ -71,20 +71,24 @@ func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
 		source.retentionBytes = 4 << 20
 		c.start(depot)
 		c.preload("big", 8<<20)
-		c.compactVoters()
+		startIndex := c.lastIndex.Load()
+		require.NotZero(t, source.compactLog())
 		c.limitDownlink(depot, 2<<20)
 		depot.start()
 		c.waitUntil(5*time.Second, "the snapshot starts", func() bool { return getDoneBytes(depot) > 0 })
 		c.network.Isolate(depot.host)
-		time.Sleep(2 * pingTimeout)
+		time.Sleep(snapshot.ResumeTimeout / 2)
 		c.preload("big", 6<<20)
-		c.compactVoters()
+		require.LessOrEqual(t, source.compactLog(), startIndex)
 		c.network.Heal()
-		before := getDoneBytes(depot)
-		c.waitUntil(10*time.Second, "the snapshot continues", func() bool { return getDoneBytes(depot) != before })
+		c.waitUntil(30*time.Second, "the snapshot continues", func() bool { return getDoneBytes(depot) != 0 })
 		require.Greater(t, getDoneBytes(depot), int64(3<<19), "the transfer restarted")
 		c.checkConverges(20*time.Second, depot)
 		require.Equal(t, 1, depot.subscriber.GetStatus().SnapshotCount)
+
+		time.Sleep(snapshot.ResumeTimeout / 2)
+		c.put(10, "a")
+		require.Greater(t, source.compactLog(), startIndex, "the hold must end")
 	})
 }
 
@@ -114,8 +118,10 @@ func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 			source.stop()
 			source.retentionBytes = 1 << 20
 			source.start()
+			time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+			lastIndex := c.lastIndex.Load()
 			c.preload("hot", 3<<20)
-			c.compactVoters()
+			require.Greater(t, source.compactLog(), lastIndex)
 		})
 	})
 }
