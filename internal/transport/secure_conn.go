@@ -3,6 +3,7 @@ package transport
 import (
 	"crypto/tls"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 )
@@ -71,10 +72,11 @@ func (s *socket) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func (s *socket) holdWrites() {
+func (s *socket) holdWrites(plaintextBytes int) {
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()
 	s.pending = writeBufferPool.Get().(*[]byte)
+	*s.pending = slices.Grow(*s.pending, plaintextBytes+plaintextBytes/256) // a record adds 22 bytes
 }
 
 func (s *socket) releaseWrites() error {
@@ -98,8 +100,9 @@ func (c *secureConn) Write(data []byte) (int, error) {
 		return c.Conn.Write(data)
 	}
 	for written := 0; written < len(data); written += batchBytes {
-		c.socket.holdWrites()
-		_, err := c.Conn.Write(data[written:min(written+batchBytes, len(data))])
+		batch := data[written:min(written+batchBytes, len(data))]
+		c.socket.holdWrites(len(batch))
+		_, err := c.Conn.Write(batch)
 		if releaseErr := c.socket.releaseWrites(); err == nil {
 			err = releaseErr
 		}

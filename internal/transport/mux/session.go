@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 )
@@ -181,6 +182,10 @@ func (s *Session) enqueueLocked(kind segmentKind, streamID uint32, head, tail []
 		s.sendable.notify()
 	}
 	header := segmentHeader{kind, streamID, len(head) + len(tail)}
+	if needed := segmentHeaderBytes + header.length; needed > cap(*s.queue)-len(*s.queue) {
+		// append grows a large slice by a quarter, which copied each byte several times.
+		*s.queue = slices.Grow(*s.queue, max(needed, min(7*len(*s.queue), streamQuotaBytes)))
+	}
 	*s.queue = append(append(appendSegmentHeader(*s.queue, header), head...), tail...)
 	s.stats.SentBytes += uint64(segmentHeaderBytes + header.length)
 }
