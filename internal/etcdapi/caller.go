@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
@@ -17,12 +18,17 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/service"
 )
 
-// requestIDKey is the metadata key that carries a write's request ID.
-const requestIDKey = "request-id"
+const (
+	// requestIDKey is the metadata key that carries a write's request ID.
+	requestIDKey = "request-id"
+	// applyTimeout bounds how long a lagging voter delays the reply to a committed write.
+	applyTimeout = time.Second
+)
 
 func (s *Server) usesTLS() bool { return s.config.CertFile != "" || s.config.KeyFile != "" }
 
@@ -104,5 +110,26 @@ func (s *Server) execute(ctx context.Context, request *protocol.Request) (*proto
 	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.service.HasLeader() {
 		return nil, rpctypes.ErrGRPCNoLeader
 	}
-	return response, convertError(err)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	s.waitUntilApplied(ctx, response.LogIndex)
+	return response, nil
+}
+
+// waitUntilApplied makes a forwarded write visible on this voter before its
+// caller learns of it. etcd does so, and clients rely on it when they follow a
+// write with a serializable read or a watch. Other roles are allowed to lag.
+func (s *Server) waitUntilApplied(ctx context.Context, logIndex uint64) {
+	if s.service.GetLogIndex() >= logIndex || !s.isVoter() {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	_ = s.service.WaitForLogIndex(ctx, logIndex) // the write is committed either way
+}
+
+func (s *Server) isVoter() bool {
+	self := s.service.Members().FindByKey(s.service.Self())
+	return self != nil && self.Role == membership.RoleVoter && !self.Learner
 }

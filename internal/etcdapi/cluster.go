@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"encoding/json"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -61,26 +62,39 @@ type maintenanceServer struct {
 }
 
 func (s maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusResponse, error) {
-	if _, err := s.admit(ctx); err != nil {
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
 		return nil, err
 	}
+	var node struct {
+		RaftIndex uint64 `json:"raft_index"`
+		LogBytes  int64  `json:"log_bytes"`
+		Problem   string `json:"problem"`
+	}
+	if err := json.Unmarshal(response.Status, &node); err != nil {
+		return nil, convertError(err)
+	}
 	leader, term := s.service.GetLeader()
-	logIndex := s.service.GetLogIndex()
-	self := s.service.Members().FindByKey(s.service.Self())
-	response := &pb.StatusResponse{
-		Header:           s.newHeader(logIndex),
+	size := max(node.LogBytes, 1) // etcdctl divides by it
+	converted := &pb.StatusResponse{
+		Header:           s.newHeader(response.LogIndex),
 		Version:          apiVersion,
+		DbSize:           size,
+		DbSizeInUse:      size,
 		Leader:           getMemberID(leader),
 		RaftTerm:         term,
-		RaftIndex:        logIndex,
-		RaftAppliedIndex: logIndex,
-		IsLearner:        self == nil || self.Role != membership.RoleVoter || self.Learner,
+		RaftIndex:        node.RaftIndex,
+		RaftAppliedIndex: node.RaftIndex,
+		IsLearner:        !s.isVoter(),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}
 	if !s.service.HasLeader() {
-		response.Errors = []string{rpctypes.ErrNoLeader.Error()}
+		converted.Errors = append(converted.Errors, rpctypes.ErrNoLeader.Error())
 	}
-	return response, nil
+	if node.Problem != "" {
+		converted.Errors = append(converted.Errors, "peerlog: "+node.Problem)
+	}
+	return converted, nil
 }
 
 // Alarm lists no alarms, because peerlog has none. `etcdctl endpoint health` calls it.

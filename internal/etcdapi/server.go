@@ -65,6 +65,7 @@ type Service interface {
 	GetLeader() (leader identity.Key, term uint64)
 	HasLeader() bool
 	GetLogIndex() uint64
+	WaitForLogIndex(context.Context, uint64) error
 	Members() *membership.List
 	Self() identity.Key
 }
