@@ -11,6 +11,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/delvane/peerlog/internal/backup"
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/etcdapi"
 	"github.com/delvane/peerlog/internal/feed"
@@ -205,6 +206,7 @@ func (i *instance) startUpstream() {
 	}
 	i.feedServer = feed.NewServer(config)
 	i.onStop(i.feedServer.Close)
+	i.onStop(backup.Register(i.transport, i.store, i.replica.CheckReadable).Close)
 }
 
 func (i *instance) startRelay() error {

@@ -1,0 +1,194 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/backup"
+	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/rpc"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const backupProgressInterval = 5 * time.Second
+
+type backupOptions struct {
+	configPath, nodeName          string
+	isLocal, isVerifyOnly, isJSON bool
+}
+
+func newBackupCommand() *cobra.Command {
+	var options backupOptions
+	command := &cobra.Command{
+		Use:   "backup FILE",
+		Short: "Save the whole store to a new file, and verify it",
+		Long: `Save the whole store to a new file, and verify it.
+
+The backup includes every write that was acknowledged before the command began.
+The client needs the admin grant.`,
+		Example: "  peerlog backup monday.backup\n  peerlog backup --verify monday.backup",
+		Args:    requireArguments("FILE"),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			path := arguments[0]
+			if !options.isVerifyOnly {
+				if err := saveBackup(command.Context(), &options, path, command.ErrOrStderr()); err != nil {
+					return err
+				}
+			}
+			summary, err := verifyBackup(path)
+			if err != nil {
+				return err
+			}
+			return printSummary(command.OutOrStdout(), options.isJSON, summary, "%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n",
+				path, summary.ClusterID, summary.LogIndex, summary.Bytes, summary.CreationTime.Format(time.RFC3339))
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&options.configPath, "config", "", "client configuration `file` (default $PEERLOG_CONFIG)")
+	flags.StringVar(&options.nodeName, "node", "", "`name` of the voter or follower to copy from (default any voter)")
+	flags.BoolVar(&options.isLocal, "local", false, "copy the node's own state, which may lag; works without a quorum")
+	flags.BoolVar(&options.isVerifyOnly, "verify", false, "only verify an existing FILE")
+	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
+	return command
+}
+
+func verifyBackup(path string) (backup.Summary, error) {
+	file, err := os.Open(path)
+	if err != nil {
+		return backup.Summary{}, err
+	}
+	defer file.Close()
+	summary, err := backup.Verify(file)
+	if err != nil {
+		err = fmt.Errorf("%s: %w", path, err)
+	}
+	return summary, err
+}
+
+func saveBackup(ctx context.Context, options *backupOptions, path string, stderr io.Writer) error {
+	configPath := cmp.Or(options.configPath, os.Getenv("PEERLOG_CONFIG"))
+	if configPath == "" {
+		return newUsageError("no client configuration: pass --config FILE or set PEERLOG_CONFIG")
+	}
+	config, err := client.LoadConfig(configPath)
+	if err != nil {
+		return err
+	}
+	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+		return cmp.Or(err, fmt.Errorf("%s already exists", path))
+	}
+	keyed, seeds, err := startClientTransport(config)
+	if err != nil {
+		return err
+	}
+	defer keyed.Close()
+	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: seeds, OnMembers: keyed.SetMembers, RetryTimeout: config.RetryTimeout.Duration})
+	defer requester.Close()
+	response, err := requester.Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: options.isLocal}})
+	if err != nil {
+		return fmt.Errorf("read the member list: %w", err)
+	}
+	keyed.SetMembers(response.Members)
+	sources, err := selectBackupSources(response.Members, options.nodeName)
+	if err != nil {
+		return err
+	}
+	reportTime := time.Now()
+	request := backup.Request{ClusterID: config.ClusterID, OnProgress: func(doneBytes, totalBytes int64) {
+		if time.Since(reportTime) >= backupProgressInterval {
+			reportTime = time.Now()
+			fmt.Fprintf(stderr, "received %d of about %d MB\n", doneBytes/1e6, totalBytes/1e6)
+		}
+	}}
+	if !options.isLocal {
+		request.MinLogIndex = response.LogIndex
+	}
+	var failures error
+	for _, source := range sources {
+		request.Node = source.Key
+		err := downloadBackup(ctx, keyed, request, path)
+		if err == nil {
+			return nil
+		}
+		failures = errors.Join(failures, fmt.Errorf("backup from %s: %w", source.Name, err))
+		if _, isLocalFailure := errors.AsType[*os.PathError](err); isLocalFailure || ctx.Err() != nil || protocol.GetCode(err) == protocol.CodePermissionDenied {
+			break
+		}
+	}
+	return failures
+}
+
+func startClientTransport(config client.Config) (*transport.Transport, []identity.Key, error) {
+	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
+	if config.DialProxy != "" {
+		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
+	}
+	var replicaSeeds []identity.Key
+	for _, seed := range config.Seeds {
+		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
+		if seed.Role != membership.RoleRelay {
+			replicaSeeds = append(replicaSeeds, seed.Key)
+		}
+	}
+	keyed, err := transport.New(transportConfig)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := keyed.Start(); err != nil {
+		return nil, nil, errors.Join(err, keyed.Close())
+	}
+	return keyed, replicaSeeds, nil
+}
+
+// selectBackupSources returns the nodes to try, in order.
+func selectBackupSources(members *membership.List, nodeName string) ([]*membership.Member, error) {
+	if nodeName == "" {
+		voters := slices.DeleteFunc(members.FilterByRole(membership.RoleVoter), func(voter *membership.Member) bool { return voter.Learner })
+		rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
+		return voters, nil
+	}
+	member := members.FindByName(nodeName)
+	if member == nil || !member.Role.IsFullReplica() {
+		return nil, fmt.Errorf("--node %q is not the name of a voter or a follower", nodeName)
+	}
+	return []*membership.Member{member}, nil
+}
+
+// downloadBackup gives the file its name only once it is complete and durable.
+func downloadBackup(ctx context.Context, keyed *transport.Transport, request backup.Request, path string) error {
+	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+disk.TemporarySuffix)
+	if err != nil {
+		return err
+	}
+	defer os.Remove(file.Name())
+	_, err = backup.Download(ctx, keyed, request, file)
+	if err == nil {
+		err = file.Sync()
+	}
+	if err := errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), path); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
