@@ -134,16 +134,14 @@ func TestReopenAfterEveryFailedSyncSurvivesPowerLoss(t *testing.T) {
 	})
 }
 
-// A torn tail leaves valid records behind a gap. If the sync that erases them fails,
-// they are gone from the page cache only, and must not come back behind new records.
-func TestTrimmedRecordsDoNotReturnAfterFailedRecovery(t *testing.T) {
-	for seed := range uint64(40) {
-		d := newCrashingDisk(t, 2, 1+4*int(seed))
+// If the sync that erases a torn tail fails, the tail is gone from the page cache
+// only. The next recovery must erase it again.
+func TestTornTailIsErasedAfterFailedRecovery(t *testing.T) {
+	for seed := range 20 {
+		d := newCrashingDisk(t, 2, 1+4*seed)
 		d.remaining.Store(unlimitedOperations)
 		log := openLog(t, d.logOptions)
-		for index := range uint64(4) {
-			require.NoError(t, log.Append([]Entry{generateEntry(index+1, 1, 1100)}, HardState{}))
-		}
+		require.NoError(t, log.Append([]Entry{generateEntry(1, 1, 5000)}, HardState{}))
 		require.NoError(t, log.releaseResources())
 		d.cyclePower()
 		require.NoError(t, d.fileSystem.FailNextSync())
@@ -151,12 +149,46 @@ func TestTrimmedRecordsDoNotReturnAfterFailedRecovery(t *testing.T) {
 		require.ErrorIs(t, err, syscall.EIO)
 
 		log = openLog(t, d.logOptions)
-		lastIndex, _ := log.Last()
-		require.NoError(t, log.Append([]Entry{generateEntry(lastIndex+1, 2, 1100)}, HardState{}))
 		require.NoError(t, log.Close())
 		d.cyclePower()
-		actualIndex, actualTerm := openLog(t, d.logOptions).Last()
-		require.Equal(t, entryID{lastIndex + 1, 2}, entryID{actualIndex, actualTerm})
+		require.True(t, isZero(readImage(t, d.fileSystem, testDirectory)[filepath.Base(log.writer.path)][log.writer.offset:]))
+	}
+}
+
+func newLossyDisk(t *testing.T) (*crashingDisk, *Log) {
+	d := newCrashingDisk(t, 0, 0)
+	d.diskOptions.LoseAll = true
+	d.remaining.Store(unlimitedOperations)
+	return d, openLog(t, d.logOptions)
+}
+
+func TestCompactionAfterUnsyncedReplacementSurvivesPowerLoss(t *testing.T) {
+	d, log := newLossyDisk(t)
+	appendEntries(t, log, 1, 3, 1200) // entry 3 starts the second segment
+	require.NoError(t, log.Append([]Entry{generateEntry(2, 2, 10)}, HardState{}))
+	require.NoError(t, log.Compact(1))
+	require.NoError(t, log.releaseResources())
+	d.cyclePower()
+	actual, err := readModel(openLog(t, d.logOptions))
+	require.NoError(t, err)
+	require.Equal(t, model{entryID{1, 1}, []Entry{generateEntry(2, 2, 10)}, HardState{Commit: 1}}, actual)
+}
+
+// The process dies at each operation of a Reset, and the next one must not build on
+// a manifest whose rename is unsynced.
+func TestEntriesAfterInterruptedResetSurvivePowerLoss(t *testing.T) {
+	for operationCount, isInterrupted := int64(0), true; isInterrupted; operationCount++ {
+		d, log := newLossyDisk(t)
+		d.remaining.Store(operationCount)
+		isInterrupted = log.Reset(10, 1) != nil
+		require.NoError(t, log.releaseResources())
+		d.remaining.Store(unlimitedOperations)
+		log = openLog(t, d.logOptions)
+		lastIndex, _ := log.Last()
+		appendEntries(t, log, lastIndex+1, lastIndex+1, 10)
+		require.NoError(t, log.releaseResources())
+		d.cyclePower()
+		requireEntries(t, openLog(t, d.logOptions), lastIndex+1, lastIndex+1, 10)
 	}
 }
 

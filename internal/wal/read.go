@@ -97,6 +97,9 @@ func (l *Log) readEntries(v *view, request *readRequest) error {
 		return err
 	}
 	for count, candidate := range slots {
+		if candidate.index < request.next {
+			return newCorruptionError(v.path, "slot has index %d, expected at least %d", candidate.index, request.next)
+		}
 		isAdjacent := count == 0 || uint64(int64(candidate.offset)-slots[count-1].getEndOffset()) <= maxGapBytes
 		if !isAdjacent || !request.accept(candidate.index, candidate.getContentBytes()) {
 			slots = slots[:count]
@@ -127,15 +130,15 @@ func (l *Log) readEntries(v *view, request *readRequest) error {
 // Term returns the term of an entry or of the base. It reads the disk only for
 // an uncached entry whose sealed segment is sparse or spans a term change.
 func (l *Log) Term(index uint64) (uint64, error) {
-	if baseIndex, baseTerm := l.Base(); index == baseIndex {
-		return baseTerm, nil
-	}
 	entry, v, err := l.findEntry(index)
-	if err != nil || v.segment == nil {
-		if baseIndex, baseTerm := l.Base(); err != nil && index == baseIndex { // a concurrent Compact
+	if err != nil {
+		if baseIndex, baseTerm := l.Base(); index == baseIndex {
 			return baseTerm, nil
 		}
-		return entry.Term, err
+		return 0, err
+	}
+	if v.segment == nil {
+		return entry.Term, nil
 	}
 	defer v.readers.Done()
 	if v.commonTerm != 0 && v.isDense() && index >= v.firstIndex {

@@ -20,14 +20,16 @@ const (
 
 	// Overwriting zeros spares each sync a metadata update, but doubles the bytes
 	// written. That pays only for small syncs; see journal/log.md.
-	maxZeroFillSyncBytes = 32 << 10
+	maxZeroFillSyncBytes = 64 << 10
+	zeroFillStepBytes    = 256 << 10
+	maxZeroFillPause     = 10 * time.Millisecond
 
 	// sealReserveBytes covers one more slot, a sync record, and the header and
 	// padding of the seal.
 	sealReserveBytes = slotBytes + 3*recordHeaderBytes
 )
 
-var zeros [64 << 10]byte
+var zeros [zeroFillStepBytes]byte
 
 // getFreeBytes returns the size of the largest record that still fits.
 func (w *writer) getFreeBytes() int64 {
@@ -70,9 +72,19 @@ func (l *Log) startSpare() {
 	}
 	next := &spare{segment: l.newSegment(w.sequence+1, l.chooseCapacity()), stopZeroFill: cancel, done: make(chan struct{})}
 	w.spare = next
+	// At full speed the zeros delay concurrent syncs, so they are spread over half
+	// of the time that the rest of the active segment is expected to take.
+	stepCount := max(next.segment.capacity/zeroFillStepBytes, 1)
+	pause := min(time.Since(w.startTime)/2/time.Duration(stepCount), maxZeroFillPause)
 	l.goroutines.Go(func() {
 		defer close(next.done)
-		next.err = l.createSegment(next.segment, func() bool { return ctx.Err() == nil })
+		next.err = l.createSegment(next.segment, func() bool {
+			select {
+			case <-ctx.Done():
+			case <-time.After(pause):
+			}
+			return ctx.Err() == nil
+		})
 	})
 }
 
@@ -112,18 +124,17 @@ func (l *Log) createSegment(s *segment, shouldZeroFill func() bool) error {
 	})
 }
 
-// writeZeros overwrites [offset, end), or stops early if shouldContinue says so.
+// writeZeros overwrites [offset, end) in steps, and starts the writeback of each.
+// It stops early if shouldContinue, which it calls before each step, says so.
 func writeZeros(file vfs.File, offset, end int64, shouldContinue func() bool) error {
-	const writebackBytes = 4 * int64(len(zeros))
 	for offset < end && shouldContinue() {
-		size := min(end-offset, int64(len(zeros))-offset%int64(len(zeros)))
+		size := min(end-offset, zeroFillStepBytes-offset%zeroFillStepBytes)
 		if _, err := file.WriteAt(zeros[:size], offset); err != nil {
 			return err
 		}
-		if offset += size; offset%writebackBytes == 0 {
-			if _, err := file.SyncTo(offset); err != nil {
-				return err
-			}
+		offset += size
+		if _, err := file.SyncTo(offset); err != nil {
+			return err
 		}
 	}
 	return nil
