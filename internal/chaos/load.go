@@ -50,12 +50,13 @@ type registerKey struct {
 // 15% insert a new key, and the rest are puts and compare-and-swaps (two to one)
 // of Zipf-distributed registers. There is one linearizable read for five writes.
 type load struct {
-	recorder  *history.Recorder
-	registers []registerKey
-	hosts     []*netproxy.Host
-	interval  history.Interval
-	cancel    context.CancelFunc
-	senders   sync.WaitGroup
+	recorder     *history.Recorder
+	registers    []registerKey
+	hosts        []*netproxy.Host
+	sampledNodes []*Node // the nodes with local reads
+	interval     history.Interval
+	cancel       context.CancelFunc
+	senders      sync.WaitGroup
 }
 
 // StartLoad starts the recorded workload at writeRate writes per second, and local

@@ -35,7 +35,8 @@ func (r *Run) DialEtcd(n *Node) *grpc.ClientConn {
 
 func (r *Run) startLocalReads() {
 	readOnly := Shuffle(r, r.GetReadOnlyNodes())
-	for _, n := range slices.Concat(r.GetVoters(), readOnly[:min(len(readOnly), maxSampledReadOnlyNodes)]) {
+	r.load.sampledNodes = slices.Concat(r.GetVoters(), readOnly[:min(len(readOnly), maxSampledReadOnlyNodes)])
+	for _, n := range r.load.sampledNodes {
 		r.StartLocalReads(n)
 	}
 }

@@ -35,7 +35,7 @@ type Phase struct {
 	CausesElection bool
 	// AllowsErrors permits the load's writes to fail if they overlap the phase.
 	AllowsErrors bool
-	// ChecksLag requires each sampled read-only node's p99 lag to be within the target.
+	// ChecksLag requires each sampled replica's p99 lag to be within the target.
 	ChecksLag bool
 }
 

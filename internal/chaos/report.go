@@ -69,6 +69,8 @@ type HostReport struct {
 	LongestSchedulerStallMillis float64 `json:"longest_scheduler_stall_ms"`
 	LongestDiskStallMillis      float64 `json:"longest_disk_stall_ms"`
 	StalledPercent              float64 `json:"stalled_percent"`
+	// CPUPressurePercent is the share of time for which tasks waited for a CPU. It excuses nothing.
+	CPUPressurePercent float64 `json:"cpu_pressure_percent"`
 }
 
 func toMillis(duration time.Duration) float64 { return math.Round(duration.Seconds()*1e4) / 10 }
@@ -97,7 +99,12 @@ func (r *Run) finish() Report {
 	_, longestSchedulerStall := schedulerStalls.measureOverlap(whole)
 	_, longestDiskStall := diskStalls.measureOverlap(whole)
 	stalledTime, _ := stalls.measureOverlap(whole)
-	report.Host = HostReport{runtime.GOMAXPROCS(0), readLoadAverage(), toMillis(longestSchedulerStall), toMillis(longestDiskStall), math.Round(100 * float64(stalledTime) / float64(whole.End))}
+	toPercent := func(part time.Duration) float64 { return math.Round(100 * float64(part) / float64(whole.End)) }
+	report.Host = HostReport{
+		Cores: runtime.GOMAXPROCS(0), LoadAverage: readLoadAverage(),
+		LongestSchedulerStallMillis: toMillis(longestSchedulerStall), LongestDiskStallMillis: toMillis(longestDiskStall),
+		StalledPercent: toPercent(stalledTime), CPUPressurePercent: toPercent(readCPUPressure() - r.initialCPUPressure),
+	}
 
 	operations := r.Recorder.GetOperations() // before Close answers the callers that are still waiting
 	r.cancelTasks()
@@ -172,19 +179,25 @@ func (r *Run) judgeLoad(report *Report, operations []history.Operation, stalls s
 			}
 		}
 		if phase.ChecksLag {
-			r.sampleWorstLag(history.GetReadLags(operations, phase.interval))
+			r.sampleWorstLag(operations, phase.interval)
 		}
 	}
 }
 
-func (r *Run) sampleWorstLag(lagsByNode map[string][]history.Interval) {
-	getP99 := func(lags []history.Interval) time.Duration { return history.GetQuantile(getLengths(lags, nil), 0.99) }
-	if len(lagsByNode) > 0 {
-		limit := Limit{Name: "lag from acknowledgement to readable, worst node", P99: maxReadLag}
-		r.samples[limit] = append(r.samples[limit], slices.MaxFunc(slices.Collect(maps.Values(lagsByNode)), func(a, b []history.Interval) int {
-			return cmp.Compare(getP99(a), getP99(b))
-		})...)
+// sampleWorstLag counts only the writes that a node holds: a leaf's log index may trail while its own keys are current.
+func (r *Run) sampleWorstLag(operations []history.Operation, window history.Interval) {
+	lagsByNode := map[string][]history.Interval{}
+	for _, n := range r.load.sampledNodes {
+		lagsByNode[n.Name] = history.GetReadLags(operations, window, n.Name, n.GetReadPrefixes()[0])
 	}
+	if len(lagsByNode) == 0 {
+		return
+	}
+	getP99 := func(name string) time.Duration { return history.GetQuantile(getLengths(lagsByNode[name], nil), 0.99) }
+	worstName := slices.MaxFunc(slices.Collect(maps.Keys(lagsByNode)), func(a, b string) int { return cmp.Compare(getP99(a), getP99(b)) })
+	r.SetFigure("node_with_the_worst_lag", worstName)
+	limit := Limit{Name: "lag from acknowledgement to readable, worst node", P99: maxReadLag}
+	r.samples[limit] = append(r.samples[limit], lagsByNode[worstName]...)
 }
 
 // judgeElections takes one stall of half the election timeout as an explanation,

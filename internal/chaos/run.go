@@ -35,17 +35,18 @@ type Run struct {
 	Network *netproxy.Network
 	Admin   *client.Client
 
-	scenarioName string
-	options      Options
-	directory    string
-	stalls       *stallMonitor
-	load         *load
-	lastTerm     uint64 // the highest term that countElections has accounted for
-	lastTermTime time.Duration
-	phaseName    string
-	tasks        sync.WaitGroup
-	taskContext  context.Context
-	cancelTasks  context.CancelFunc
+	scenarioName       string
+	options            Options
+	directory          string
+	stalls             *stallMonitor
+	initialCPUPressure time.Duration
+	load               *load
+	lastTerm           uint64 // the highest term that countElections has accounted for
+	lastTermTime       time.Duration
+	phaseName          string
+	tasks              sync.WaitGroup
+	taskContext        context.Context
+	cancelTasks        context.CancelFunc
 
 	mutex      sync.Mutex // guards the fields below and options.Progress
 	violations []history.Violation
@@ -72,6 +73,7 @@ func newRun(ctx context.Context, scenarioName string, options Options) *Run {
 
 func (r *Run) prepareHost() {
 	r.Logf("%s: seed %d, size %s, load average %.1f", r.scenarioName, r.options.Seed, r.Size.Name, readLoadAverage())
+	r.initialCPUPressure = readCPUPressure()
 	var err error
 	r.directory, err = os.MkdirTemp(r.options.Directory, "peerlog-chaos-"+r.scenarioName+"-")
 	r.Must(err)

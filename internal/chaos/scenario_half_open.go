@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"context"
 	"fmt"
 	"time"
 
@@ -16,6 +15,9 @@ func init() {
 		Run:         runHalfOpen,
 	})
 }
+
+// halfOpenTimeout is how long a node may keep the socket of a dead connection.
+const halfOpenTimeout = 30 * time.Second
 
 // connectionFault breaks one connection of n. The fault is applied to all of them.
 type connectionFault struct {
@@ -40,14 +42,15 @@ func runHalfOpen(r *Run) {
 		round()
 	}
 	r.SetFigure("broken_connections", len(broken))
-	r.WaitUntil("both ends have closed every broken connection", func(context.Context) error {
-		for _, connection := range broken {
-			if connection.DiscardData(); connection.IsHalfOpen() {
-				return fmt.Errorf("the connection from %s to %s is still open at one end", connection.Dialer.Name, connection.Acceptor.Name)
-			}
+	deadline := r.Now() + halfOpenTimeout
+	for _, connection := range broken {
+		for connection.DiscardData(); connection.IsHalfOpen() && r.Now() < deadline; {
+			r.Sleep(pollInterval)
 		}
-		return nil
-	})
+		if connection.IsHalfOpen() {
+			r.Failf("leak", "the broken connection from %s to %s is still open at one end after %v", connection.Dialer.Name, connection.Acceptor.Name, halfOpenTimeout)
+		}
+	}
 }
 
 func getOtherEnd(connection *netproxy.Connection, n *Node) *netproxy.Host {

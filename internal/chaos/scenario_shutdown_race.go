@@ -47,7 +47,6 @@ func runShutdownRace(r *Run) {
 	r.StartCluster(ClusterOptions{Leaves: 1, HasFaultyDisks: true})
 	r.StartLoad(r.Size.FleetWriteRate)
 	voters := r.GetVoters()
-	var noReplyCount int64
 	for race := range Rounds(r, listShutdownRaces(r)...) {
 		r.SetDiskFaults(faultfs.Faults{SyncDelay: raceSyncDelay}, voters...)
 		leader := r.WaitForLeader()
@@ -65,10 +64,8 @@ func runShutdownRace(r *Run) {
 			r.StartNodes(r.Cluster.Nodes...)
 			r.WaitForCatchUp(voters...)
 		})
-		r.Logf("the burst had %d writes acknowledged, %d refused and %d with no reply", writes.acknowledgedCount.Load(), writes.refusedCount.Load(), writes.noReplyCount.Load())
-		noReplyCount += writes.noReplyCount.Load()
+		r.Logf("the burst had %d writes acknowledged, %d answered with an error and %d with no reply", writes.acknowledgedCount.Load(), writes.failedCount.Load(), writes.noReplyCount.Load())
 	}
-	r.SetFigure("burst_writes_ended_by_a_closed_stream", noReplyCount)
 }
 
 func listShutdownRaces(r *Run) []shutdownRace {
@@ -108,6 +105,7 @@ func listShutdownRaces(r *Run) []shutdownRace {
 			}
 			terminate(leader, stuckShutdown, writes)
 		}},
+		{"do nothing before the power cut", true, func(*Node, *burst) {}},
 		{"hand over the leadership", false, func(_ *Node, writes *burst) {
 			r.Must(r.Admin.MoveLeader(r.Context, ""))
 			writes.stop()
@@ -130,8 +128,8 @@ type burst struct {
 	stream *NodeStream
 	slots  chan struct{} // holds one element for each write in flight
 	// stop ends the sending. It is safe to call more than once.
-	stop                                          func()
-	acknowledgedCount, refusedCount, noReplyCount atomic.Int64
+	stop                                         func()
+	acknowledgedCount, failedCount, noReplyCount atomic.Int64
 }
 
 // startBurst returns once the first inFlightWriteCount writes are sent.
@@ -165,7 +163,7 @@ func (b *burst) countResult(result history.Result) {
 	case errors.Is(result.Err, ErrNoReply):
 		b.noReplyCount.Add(1)
 	default:
-		b.refusedCount.Add(1)
+		b.failedCount.Add(1)
 	}
 	if result.Err != nil {
 		b.stop()

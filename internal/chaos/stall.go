@@ -95,6 +95,16 @@ func (l stallList) measureOverlap(window history.Interval) (total, longest time.
 	return total, longest
 }
 
+// readCPUPressure returns the total time for which runnable tasks have waited for
+// a CPU, averaged over the CPUs, or 0 where /proc has none.
+func readCPUPressure() time.Duration {
+	var average float64
+	var microseconds int64
+	content, _ := os.ReadFile("/proc/pressure/cpu")
+	_, _ = fmt.Sscanf(string(content), "some avg10=%f avg60=%f avg300=%f total=%d", &average, &average, &average, &microseconds)
+	return time.Duration(microseconds) * time.Microsecond
+}
+
 // readLoadAverage returns the one-minute load average, or 0 where /proc has none.
 func readLoadAverage() (average float64) {
 	content, _ := os.ReadFile("/proc/loadavg")

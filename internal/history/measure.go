@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -45,27 +46,29 @@ func GetWriteLatencies(operations []Operation, window Interval) []time.Duration 
 	return latencies
 }
 
-// GetReadLags returns, by node, one interval for each local read within window:
-// from the acknowledgement of the first write that it did not reflect until its
-// call. The interval is empty if that write was acknowledged after the call.
-func GetReadLags(operations []Operation, window Interval) map[string][]Interval {
+// GetReadLags returns one interval for each local read of node within window: from
+// the acknowledgement of the first write under prefix that it did not reflect until
+// its call. The interval is empty if that write was acknowledged after the call.
+func GetReadLags(operations []Operation, window Interval, node, prefix string) []Interval {
 	var writes, reads []*Operation
 	for index := range operations {
-		if operation := &operations[index]; operation.hasWritten() {
+		if operation := &operations[index]; operation.hasWritten() && operation.Return <= window.End && strings.HasPrefix(operation.Key, prefix) {
 			writes = append(writes, operation)
-		} else if operation.Kind == LocalRead && operation.Outcome == Acknowledged && window.Contains(operation.Call) {
+		} else if operation.Kind == LocalRead && operation.Outcome == Acknowledged && operation.Node == node && window.Contains(operation.Call) {
 			reads = append(reads, operation)
 		}
 	}
+	if len(reads) == 0 {
+		return nil
+	}
 	slices.SortFunc(writes, func(a, b *Operation) int { return cmp.Compare(a.LogIndex, b.LogIndex) })
-	lags := map[string][]Interval{}
-	for _, read := range reads {
-		lag := Interval{read.Call, read.Call}
+	lags := make([]Interval, len(reads))
+	for index, read := range reads {
+		lags[index] = Interval{read.Call, read.Call}
 		position, _ := slices.BinarySearchFunc(writes, read.LogIndex+1, func(write *Operation, index uint64) int { return cmp.Compare(write.LogIndex, index) })
 		if position < len(writes) {
-			lag.Start = min(lag.Start, writes[position].Return)
+			lags[index].Start = min(read.Call, writes[position].Return)
 		}
-		lags[read.Node] = append(lags[read.Node], lag)
 	}
 	return lags
 }
