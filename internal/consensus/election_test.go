@@ -1,0 +1,217 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// Durations in this package's tests are fake time, which the machine's load does not affect.
+
+func TestClusterSizes(t *testing.T) {
+	for _, voterCount := range []int{1, 2, 3, 4, 15} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			runStartedCluster(t, voterCount, func(c *testCluster, leader *testVoter) {
+				c.history.isLoaded.Store(true)
+				time.Sleep(300 * time.Millisecond)
+				leader.kill()
+				leader.start()
+				time.Sleep(time.Second)
+				c.verify()
+			})
+		})
+	}
+}
+
+func runSitedCluster(t *testing.T, test func(c *testCluster)) {
+	t.Parallel()
+	runCluster(t, 7, 1, func(c *testCluster) {
+		c.placeInSites()
+		startVoters(c.voters)
+		c.waitUntilReadable(c.voters)
+		c.history.isLoaded.Store(true)
+		test(c)
+		c.verify()
+	})
+}
+
+func TestFailoverTime(t *testing.T) {
+	runSitedCluster(t, func(c *testCluster) {
+		var gaps []time.Duration
+		for trial := range *trialCount {
+			leader := c.waitForLeader(c.voters)
+			time.Sleep(200*time.Millisecond + time.Duration(c.random.IntN(30))*time.Millisecond)
+			start := time.Now()
+			if trial%2 == 0 {
+				leader.kill()
+			} else {
+				c.isolate(leader)
+			}
+			c.waitForLeader(exclude(c.voters, leader))
+			time.Sleep(100 * time.Millisecond)
+			gaps = append(gaps, c.history.getLongestGap(start))
+			c.network.Heal()
+			if leader.process == nil {
+				leader.start()
+			}
+			c.waitUntil("the old leader follows", func() bool {
+				return !leader.node.GetStatus().Leader.IsZero() && leader.node.GetStatus().State == StateFollower
+			})
+		}
+		slices.Sort(gaps)
+		t.Logf("gap in %d trials: median %v, p90 %v, maximum %v", len(gaps), gaps[len(gaps)/2], gaps[len(gaps)*9/10], gaps[len(gaps)-1])
+		require.Less(t, gaps[len(gaps)/2], 700*time.Millisecond)
+		require.Less(t, gaps[len(gaps)-1], 1500*time.Millisecond)
+	})
+}
+
+func TestHandoverFinishesProposalsInFlight(t *testing.T) {
+	runSitedCluster(t, func(c *testCluster) {
+		for _, v := range c.voters {
+			require.NoError(t, c.waitForLeader(c.voters).node.TransferLeadership(context.Background(), v.key))
+			require.Equal(t, v, c.waitForLeader(c.voters))
+			time.Sleep(200 * time.Millisecond)
+			start := time.Now()
+			require.NoError(t, v.node.TransferLeadership(context.Background(), identity.Key{}))
+			time.Sleep(300 * time.Millisecond)
+			t.Logf("gap after %s: %v", v.name, c.history.getLongestGap(start))
+			require.LessOrEqual(t, c.history.getLongestGap(start), 100*time.Millisecond+2*45*time.Millisecond)
+		}
+		require.Zero(t, c.history.countOutcomes(ErrUnknown))
+	})
+}
+
+func TestHandoverErrors(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		transfer := func(v *testVoter, target identity.Key) protocol.Code {
+			return protocol.GetCode(v.node.TransferLeadership(context.Background(), target))
+		}
+		require.Equal(t, protocol.CodeNotLeader, transfer(others[0], identity.Key{}))
+		require.Equal(t, protocol.CodeInvalidArgument, transfer(leader, identity.Key{1}))
+		// The target disappears after it was last heard, so the transfer starts and is then aborted.
+		before := leader.getLeadership()
+		c.isolate(others[0])
+		require.Equal(t, protocol.CodeUnavailable, transfer(leader, others[0].key))
+		require.Equal(t, leader, c.waitForLeader(c.voters))
+		require.Equal(t, before.Term(), leader.getLeadership().Term())
+		require.ErrorIs(t, <-c.history.propose(before, leader.store, nil, 0), ErrNotApplied)
+		leader.commitWrites(1)
+	})
+}
+
+func TestMinorityRefusesWithinOneSecond(t *testing.T) {
+	runStartedCluster(t, 5, func(c *testCluster, leader *testVoter) {
+		follower := exclude(c.voters, leader)[0]
+		c.isolate(leader, follower)
+		start, outcome := time.Now(), leader.propose()
+		_, err := follower.node.ReadIndex(context.Background())
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.ErrorIs(t, <-outcome, ErrUnknown)
+		require.LessOrEqual(t, time.Since(start), time.Second)
+		c.requireNoLeader([]*testVoter{leader, follower}, 2*time.Second)
+		c.network.Heal()
+		c.verify()
+	})
+}
+
+func TestOneCutLinkCausesNoElection(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		c.history.isLoaded.Store(true)
+		leadership, follower := leader.getLeadership(), exclude(c.voters, leader)[0]
+		for _, link := range [][2]string{{leader.name, follower.name}, {follower.name, leader.name}} {
+			c.network.SetBlocked(link[0], link[1], true)
+			time.Sleep(2 * time.Second)
+			c.network.Heal()
+			time.Sleep(time.Second)
+		}
+		c.verify()
+		require.Same(t, leadership, leader.getLeadership())
+	})
+}
+
+func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		c.history.isLoaded.Store(true)
+		leadership := leader.getLeadership()
+		leader.isSyncStalled.Store(true)
+		time.Sleep(500 * time.Millisecond)
+		leader.isSyncStalled.Store(false)
+		time.Sleep(time.Second)
+		require.Same(t, leadership, leader.getLeadership(), "a 500 ms stall ended the leadership")
+
+		start, others := time.Now(), exclude(c.voters, leader)
+		leader.isSyncStalled.Store(true)
+		successor := c.waitForLeader(others)
+		require.Less(t, time.Since(start), 1500*time.Millisecond)
+		successor.kill()
+		c.requireNoLeader(c.voters, 2*time.Second)
+		leader.isSyncStalled.Store(false)
+		c.verify()
+	})
+}
+
+func TestStallOfEveryDiskCausesNoElection(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		c.history.isLoaded.Store(true)
+		leadership := leader.getLeadership()
+		for _, isStalled := range []bool{true, false} {
+			for _, v := range c.voters {
+				v.isSyncStalled.Store(isStalled)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		require.Same(t, leadership, leader.getLeadership())
+		c.verify()
+	})
+}
+
+func TestLeaderWithDeadDataLanesIsReplaced(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		for _, v := range others {
+			node := v.node
+			v.transport.Handle(transport.StreamRaftAppend, func(stream *transport.Stream) {
+				if stream.Peer() == leader.key {
+					<-stream.Done() // accepts the stream but never reads it
+				} else {
+					node.receiveStream(stream)
+				}
+			})
+		}
+		c.network.Reset(leader.name)
+		time.Sleep(200 * time.Millisecond)
+		outcome := leader.propose()
+		successor := c.waitForLeader(others)
+		require.ErrorIs(t, <-outcome, ErrUnknown)
+		successor.commitWrites(1)
+		time.Sleep(100 * time.Millisecond)
+		err := successor.node.TransferLeadership(context.Background(), leader.key)
+		require.ErrorContains(t, err, "cannot lead")
+		successor.kill()
+		require.NotEqual(t, leader, c.waitForLeader(c.voters))
+	})
+}
+
+func TestVoteRequestWaitsForCandidateSync(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		candidate, term := exclude(c.voters, leader)[0], leader.getLeadership().Term()
+		leader.commitWrites(1)
+		time.Sleep(time.Second)
+		candidate.isSyncStalled.Store(true)
+		require.Error(t, leader.node.TransferLeadership(context.Background(), candidate.key))
+		require.Greater(t, candidate.node.GetStatus().Term, term, "the candidate never campaigned")
+		require.Equal(t, term, leader.node.GetStatus().Term, "a vote request left before the candidate's sync")
+		candidate.cutPower()
+		candidate.start()
+		c.verify()
+	})
+}

@@ -1,0 +1,163 @@
+package consensus
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+func TestDroppedProposalEndsLeadership(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		leadership := leader.getLeadership()
+		twoRemoved, err := c.founders.Replace([]membership.Member{*c.founders.FindByKey(leader.key)})
+		require.NoError(t, err)
+		accepted := leader.propose()
+		dropped := c.history.propose(leadership, leader.store, twoRemoved, 0)
+		dependent := c.history.propose(leadership, leader.store, nil, 0)
+		<-leadership.Done()
+		next, err := leader.node.WaitForLeadership(context.Background())
+		require.NoError(t, err)
+		require.Len(t, accepted, 1, "the next leadership began before the accepted proposal was applied")
+		require.Equal(t, leadership.Term(), next.Term())
+		require.NoError(t, <-accepted)
+		require.ErrorIs(t, <-dropped, ErrNotApplied)
+		require.ErrorIs(t, <-dependent, ErrNotApplied)
+		c.verify()
+	})
+}
+
+func TestNewLeaderAppliesEarlierTermsFirst(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		for _, v := range others {
+			c.network.SetBlocked(v.name, leader.name, true) // they get the entry, but it cannot commit
+		}
+		expected, outcome := leader.store.Position().LogIndex+1, leader.propose()
+		successor := c.waitForLeader(others)
+		require.Equal(t, expected, successor.store.Position().LogIndex)
+		require.ErrorIs(t, <-outcome, ErrUnknown)
+		c.network.Heal()
+		c.verify()
+	})
+}
+
+func TestReplacedEntriesAreNeverAcknowledged(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		const count = 500
+		// The old leader's appends and the acknowledgements of its successor's entries
+		// are held, and arrive after the partition heals.
+		c.isolate(leader)
+		for range count {
+			leader.propose()
+		}
+		c.waitForLeader(exclude(c.voters, leader)).commitWrites(count)
+		c.network.Heal()
+		c.verify()
+		require.Equal(t, count, c.history.countOutcomes(ErrUnknown))
+	})
+}
+
+func TestLeaderDoesNotCountItsUnsyncedEntry(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			runStartedCluster(t, voterCount, func(c *testCluster, leader *testVoter) {
+				if voterCount > 1 {
+					exclude(c.voters, leader)[0].kill() // leaves exactly a quorum
+				}
+				leader.commitWrites(1)
+				time.Sleep(100 * time.Millisecond)
+				commitIndex := leader.node.GetStatus().CommitIndex
+				leader.isSyncStalled.Store(true)
+				outcome := leader.propose()
+				time.Sleep(2 * time.Second)
+				require.Empty(t, outcome)
+				require.Equal(t, commitIndex, leader.node.GetStatus().CommitIndex)
+				require.ErrorIs(t, <-outcome, ErrUnknown)
+				leader.cutPower()
+				startVoters(exclude(c.voters, c.getRunning()...))
+				c.verify()
+			})
+		})
+	}
+}
+
+func TestFollowerDoesNotAcknowledgeUnsyncedEntry(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		others[0].kill()
+		others[1].isSyncStalled.Store(true)
+		outcome := leader.propose()
+		time.Sleep(2 * time.Second)
+		require.Empty(t, outcome)
+		others[1].isSyncStalled.Store(false)
+		require.NoError(t, <-outcome)
+	})
+}
+
+func TestFailedSyncStopsTheNode(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		leader.isSyncFailing.Store(true)
+		require.ErrorIs(t, <-leader.propose(), ErrUnknown)
+		<-leader.node.Failed()
+		require.ErrorIs(t, leader.node.Err(), errorfs.ErrInjected)
+		leader.crash(0)
+		leader.start()
+		c.verify()
+	})
+}
+
+func TestShutdownFinishesProposalsAndHandsOver(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		const count = 500
+		leadership := leader.getLeadership()
+		for range count {
+			leader.propose()
+		}
+		require.NoError(t, leader.node.Shutdown(context.Background()))
+		require.Equal(t, count, c.history.countOutcomes(nil))
+		require.Less(t, c.waitUntil("a successor leads", func() bool { return findLeader(c.voters) != nil }), 50*time.Millisecond)
+		require.ErrorIs(t, <-c.history.propose(leadership, leader.store, nil, 0), ErrNotApplied)
+		_, err := leader.node.ReadIndex(context.Background())
+		require.ErrorIs(t, err, ErrStopped)
+		leader.cutPower()
+		c.verify()
+	})
+}
+
+func TestShutdownWithStuckDiskAnswersEveryWaiter(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		leader.isSyncStalled.Store(true)
+		outcome := leader.propose()
+		ctx, cancel := context.WithTimeout(context.Background(), 2*time.Second)
+		defer cancel()
+		require.ErrorIs(t, leader.node.Shutdown(ctx), context.DeadlineExceeded)
+		require.Len(t, outcome, 1)
+		require.ErrorIs(t, <-outcome, ErrUnknown)
+		leader.cutPower()
+		c.verify()
+	})
+}
+
+func TestSoleVoterReadsItsWritesAfterRestart(t *testing.T) {
+	runStartedCluster(t, 1, func(c *testCluster, leader *testVoter) {
+		leader.commitWrites(1) // its commit index is not synced yet
+		expected := leader.store.Position().RaftIndex
+		leader.cutPower()
+		leader.start()
+		require.Less(t, leader.store.Position().RaftIndex, expected)
+		require.Error(t, leader.node.CheckReadable())
+		for {
+			if index, err := leader.node.ReadIndex(context.Background()); err == nil {
+				require.GreaterOrEqual(t, index, expected)
+				return
+			}
+			time.Sleep(testSyncDelay / 4)
+		}
+	})
+}
