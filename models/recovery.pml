@@ -2,14 +2,14 @@
  * The recovery rules of internal/consensus, checked for one property: all
  * committed entries lie on one log. models/check.sh runs it.
  *
- * Voters restart at any time with an intact, old or empty disk. A message and its
+ * Voters restart at any time with an old or an empty disk. A message and its
  * response are one step, but candidates and leaders keep the votes and
  * acknowledgements of voters that have since lost their disks. Any step can be
  * delayed forever, which covers partitions and pauses.
  *
- * A rebooted voter with an intact disk can do no more than a verified one, so the
- * model leaves it verified, and lets any voter catch up and start a joint
- * recovery at any time.
+ * A voter that restarts with an intact disk can do no more than one that keeps
+ * running, so the model has no such step. It lets any voter catch up and start a
+ * joint recovery at any time instead.
  *
  * Not modelled: voter changes, snapshots, the marker's comparison, and timing.
  *
@@ -24,6 +24,9 @@
 #endif
 #ifndef EMPTY_DISKS
 #define EMPTY_DISKS 0
+#endif
+#ifndef MAX_CAMPAIGNS
+#define MAX_CAMPAIGNS 2 /* at most 3 */
 #endif
 #ifndef MAX_TERM
 #define MAX_TERM 4 /* at most 7 */
@@ -46,7 +49,7 @@
 /*
  * A voter is one integer that refers to no other voter, so sorting the array
  * after each step removes all symmetry. A campaign, and the leadership that
- * follows it, occupies slot 1 or 2. Fields are (shift, mask).
+ * follows it, has a number from 1. Fields are (shift, mask).
  */
 int voters[VOTERS];
 #define TERM 0, 7
@@ -58,8 +61,8 @@ int voters[VOTERS];
 #define BOOT_ENTRY 12, 3
 #define HAS_LOST_DISK 14, 1
 #define IS_INVITED(slot) (14 + (slot)), 1 /* a recovery vote request names its boot ID */
-#define IS_COUNTED(slot) (16 + (slot)), 1 /* the candidate holds its vote */
-#define HAS_ACKED(entry) (18 + (entry)), 1 /* the entry's leader holds its acknowledgement */
+#define IS_COUNTED(slot) (17 + (slot)), 1 /* the candidate holds its vote */
+#define HAS_ACKED(entry) (20 + (entry)), 1 /* the entry's leader holds its acknowledgement */
 #define GET_BITS(v, shift, mask) ((voters[v] >> (shift)) & (mask))
 #define SET_BITS(v, shift, mask, x) voters[v] = voters[v] & ~((mask) << (shift)) | ((x) << (shift))
 #define GET(v, field) GET_BITS(v, field)
@@ -70,12 +73,12 @@ int voters[VOTERS];
 #define JOINT_CANDIDATE 2
 #define LEADER 3
 typedef Campaign { byte state, term, last, missing_votes };
-Campaign campaigns[3];
+Campaign campaigns[MAX_CAMPAIGNS + 1];
 
 /* The ancestors of an entry are a bit set that includes the entry itself. */
 typedef Entry { byte term, length, ancestors };
 Entry entries[MAX_ENTRY + 1];
-byte entry_count, committed, old_disk_count, empty_disk_count;
+byte campaign_count, entry_count, committed, old_disk_count, empty_disk_count;
 
 #define CONTAINS(log, entry) ((entries[log].ancestors >> (entry)) & 1)
 #define IS_AFTER(a, b) (entries[a].term > entries[b].term || entries[a].term == entries[b].term && entries[a].length > entries[b].length)
@@ -86,7 +89,7 @@ byte entry_count, committed, old_disk_count, empty_disk_count;
 #endif
 
 /* Scratch variables, zero between steps. */
-byte self, choice, i, j, slot, count, data_count, verified_count, max_term;
+byte self, choice, i, j, k, slot, count, data_count, verified_count, max_term;
 int swapped;
 
 inline end_campaign(v) {
@@ -96,6 +99,7 @@ inline end_campaign(v) {
 		for (j : 0 .. VOTERS - 1) {
 			SET(j, IS_INVITED(slot), 0);
 			SET(j, IS_COUNTED(slot), 0);
+			for (k : 1 .. entry_count) { SET(j, HAS_ACKED(k), GET(j, HAS_ACKED(k)) && entries[k].term != campaigns[slot].term) }
 			if
 			:: GET(j, SPONSOR) == slot -> SET(j, SPONSOR, 0)
 			:: else
@@ -116,7 +120,7 @@ inline raise_term(v, new_term) {
 
 inline start_campaign(kind, new_term, vote_count) {
 	raise_term(self, new_term);
-	slot = (campaigns[1].state == FREE -> 1 : 2);
+	campaign_count++; slot = campaign_count;
 	campaigns[slot].state = kind; campaigns[slot].term = new_term;
 	campaigns[slot].last = GET(self, LAST); campaigns[slot].missing_votes = vote_count - 1;
 	SET(self, SLOT, slot); SET(self, HAS_VOTED, 1); SET(self, IS_COUNTED(slot), 1)
@@ -139,7 +143,7 @@ inline append_entry(leader_slot) {
 inline restart(trust) {
 	end_campaign(self);
 	SET(self, TRUST, trust); SET(self, SPONSOR, 0); SET(self, BOOT_ENTRY, 0);
-	SET(self, IS_INVITED(1), 0); SET(self, IS_INVITED(2), 0)
+	SET(self, IS_INVITED(1), 0); SET(self, IS_INVITED(2), 0); SET(self, IS_INVITED(3), 0)
 }
 
 inline copy_log(entry) {
@@ -149,17 +153,23 @@ inline copy_log(entry) {
 	fi
 }
 
-/* The pre-vote is over-approximated: it checks only that a quorum has, or had, the candidate's term. */
+/*
+ * choice is the bit set of the voters that grant the pre-vote, whose log check is
+ * left out. max_term is any term: failed campaigns before it are not counted.
+ */
 inline campaign() {
-	for (i : 0 .. VOTERS - 1) {
-#ifdef WITHOUT_PRE_VOTE_TERM
-		count++
-#else
-		count = count + (GET(i, TERM) >= GET(self, TERM) || GET(i, HAS_LOST_DISK))
-#endif
-	}
+	for (i : 0 .. VOTERS - 1) { count = count + ((choice >> i) & 1 && IS_VERIFIED(i)) }
 	if
-	:: count >= QUORUM -> max_term = GET(self, TERM) + 1; start_campaign(CANDIDATE, max_term, QUORUM)
+	:: count == QUORUM ->
+#ifndef WITHOUT_PRE_VOTE_TERM
+		for (i : 0 .. VOTERS - 1) {
+			if
+			:: (choice >> i) & 1 -> raise_term(i, max_term - 1)
+			:: else
+			fi
+		}
+#endif
+		start_campaign(CANDIDATE, max_term, QUORUM)
 	:: else
 	fi
 }
@@ -261,11 +271,11 @@ inline finish_step() {
 		:: else -> break
 		od
 	}
-	self = 0; choice = 0; i = 0; j = 0; slot = 0; count = 0; data_count = 0; verified_count = 0; max_term = 0; swapped = 0
+	self = 0; choice = 0; i = 0; j = 0; k = 0; slot = 0; count = 0; data_count = 0; verified_count = 0; max_term = 0; swapped = 0
 }
 
-#define HAS_FREE_SLOT (campaigns[1].state == FREE || campaigns[2].state == FREE || GET(self, SLOT) != 0)
 #define CAN_ELECT (entry_count < MAX_ENTRY)
+#define CAN_CAMPAIGN (CAN_ELECT && campaign_count < MAX_CAMPAIGNS)
 #define IS_CURRENT(slot) (GET(self, SLOT) != slot && campaigns[slot].term >= GET(self, TERM))
 #define CAN_VOTE(slot) (CAN_ELECT && IS_CURRENT(slot) && !GET(self, IS_COUNTED(slot)) && \
 	(campaigns[slot].state == CANDIDATE && IS_VERIFIED(self) || \
@@ -283,21 +293,23 @@ active proctype cluster() {
 	:: atomic {
 		select (self : 0 .. VOTERS - 1); skip;
 		if
-		:: d_step { IS_VERIFIED(self) && CAN_ELECT && HAS_FREE_SLOT && GET(self, TERM) < MAX_TERM -> campaign(); skip }
-		:: CAN_ELECT && HAS_FREE_SLOT ->
+		:: CAN_CAMPAIGN && IS_VERIFIED(self) && GET(self, TERM) < MAX_TERM ->
+			select (max_term : GET(self, TERM) + 1 .. MAX_TERM); skip;
+			select (choice : 1 .. (1 << VOTERS) - 1); skip;
+			d_step { choice = choice | 1 << self; campaign(); skip }
+		:: CAN_CAMPAIGN ->
 			select (choice : 1 .. (1 << VOTERS) - 1); skip;
 			d_step { choice = choice | 1 << self; start_joint_recovery(); skip }
-		:: d_step { CAN_VOTE(1) -> choice = 1; vote(); skip }
-		:: d_step { CAN_VOTE(2) -> choice = 2; vote(); skip }
-		:: d_step { CAN_APPEND(1) -> choice = 1; accept_append(); skip }
-		:: d_step { CAN_APPEND(2) -> choice = 2; accept_append(); skip }
-		:: d_step { CAN_LOG_BOOT_ENTRY(1) -> append_entry(1); SET(self, BOOT_ENTRY, entry_count) }
-		:: d_step { CAN_LOG_BOOT_ENTRY(2) -> append_entry(2); SET(self, BOOT_ENTRY, entry_count) }
+		:: campaign_count > 0 ->
+			select (choice : 1 .. campaign_count); skip;
+			if
+			:: d_step { CAN_VOTE(choice) -> vote(); skip }
+			:: d_step { CAN_APPEND(choice) -> accept_append(); skip }
+			:: d_step { CAN_LOG_BOOT_ENTRY(choice) -> append_entry(choice); SET(self, BOOT_ENTRY, entry_count) }
+			:: else
+			fi;
+			skip
 		:: d_step { catch_up(); skip }
-		:: IS_VERIFIED(self) -> /* learns another voter's term */
-			select (choice : 0 .. VOTERS - 1); skip;
-			d_step { max_term = GET(choice, TERM); raise_term(self, max_term); skip }
-		:: d_step { GET(self, SLOT) != 0 -> end_campaign(self); skip } /* restarts with an intact disk, or times out */
 		:: d_step {
 			empty_disk_count < EMPTY_DISKS -> empty_disk_count++;
 			restart(EMPTY); SET(self, HAS_LOST_DISK, 1); SET(self, TERM, 0); SET(self, HAS_VOTED, 0); SET(self, LAST, 0)

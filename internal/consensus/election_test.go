@@ -67,25 +67,25 @@ func TestFailoverTime(t *testing.T) {
 			})
 		}
 		slices.Sort(gaps)
-		t.Logf("gap in %d trials: median %v, p90 %v, maximum %v", len(gaps), gaps[len(gaps)/2], gaps[len(gaps)*9/10], gaps[len(gaps)-1])
-		require.Less(t, gaps[len(gaps)/2], 700*time.Millisecond)
-		require.Less(t, gaps[len(gaps)-1], 1500*time.Millisecond)
+		c.t.Logf("gap in %d trials: median %v, p90 %v, maximum %v", len(gaps), gaps[len(gaps)/2], gaps[len(gaps)*9/10], gaps[len(gaps)-1])
+		require.Less(c.t, gaps[len(gaps)/2], 700*time.Millisecond)
+		require.Less(c.t, gaps[len(gaps)-1], 1500*time.Millisecond)
 	})
 }
 
 func TestHandoverFinishesProposalsInFlight(t *testing.T) {
 	runSitedCluster(t, func(c *testCluster) {
 		for _, v := range c.voters {
-			require.NoError(t, c.waitForLeader(c.voters).node.TransferLeadership(context.Background(), v.key))
-			require.Equal(t, v, c.waitForLeader(c.voters))
+			require.NoError(c.t, c.waitForLeader(c.voters).node.TransferLeadership(context.Background(), v.key))
+			require.Equal(c.t, v, c.waitForLeader(c.voters))
 			time.Sleep(200 * time.Millisecond)
 			start := time.Now()
-			require.NoError(t, v.node.TransferLeadership(context.Background(), identity.Key{}))
+			require.NoError(c.t, v.node.TransferLeadership(context.Background(), identity.Key{}))
 			time.Sleep(300 * time.Millisecond)
-			t.Logf("gap after %s: %v", v.name, c.history.getLongestGap(start))
-			require.LessOrEqual(t, c.history.getLongestGap(start), 100*time.Millisecond+2*45*time.Millisecond)
+			c.t.Logf("gap after %s: %v", v.name, c.history.getLongestGap(start))
+			require.LessOrEqual(c.t, c.history.getLongestGap(start), 100*time.Millisecond+2*45*time.Millisecond)
 		}
-		require.Zero(t, c.history.countOutcomes(ErrUnknown))
+		require.Zero(c.t, c.history.countOutcomes(ErrUnknown))
 	})
 }
 
@@ -95,15 +95,15 @@ func TestHandoverErrors(t *testing.T) {
 		transfer := func(v *testVoter, target identity.Key) protocol.Code {
 			return protocol.GetCode(v.node.TransferLeadership(context.Background(), target))
 		}
-		require.Equal(t, protocol.CodeNotLeader, transfer(others[0], identity.Key{}))
-		require.Equal(t, protocol.CodeInvalidArgument, transfer(leader, identity.Key{1}))
+		require.Equal(c.t, protocol.CodeNotLeader, transfer(others[0], identity.Key{}))
+		require.Equal(c.t, protocol.CodeInvalidArgument, transfer(leader, identity.Key{1}))
 		// The target disappears after it was last heard, so the transfer starts and is then aborted.
 		before := leader.getLeadership()
 		c.isolate(others[0])
-		require.Equal(t, protocol.CodeUnavailable, transfer(leader, others[0].key))
-		require.Equal(t, leader, c.waitForLeader(c.voters))
-		require.Equal(t, before.Term(), leader.getLeadership().Term())
-		require.ErrorIs(t, <-c.history.propose(before, leader.store, nil, 0), ErrNotApplied)
+		require.Equal(c.t, protocol.CodeUnavailable, transfer(leader, others[0].key))
+		require.Equal(c.t, leader, c.waitForLeader(c.voters))
+		require.Equal(c.t, before.Term(), leader.getLeadership().Term())
+		require.ErrorIs(c.t, <-c.history.propose(before, leader.store, nil, 0), ErrNotApplied)
 		leader.commitWrites(1)
 	})
 }
@@ -114,9 +114,9 @@ func TestMinorityRefusesWithinOneSecond(t *testing.T) {
 		c.isolate(leader, follower)
 		start, outcome := time.Now(), leader.propose()
 		_, err := follower.node.ReadIndex(context.Background())
-		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
-		require.ErrorIs(t, <-outcome, ErrUnknown)
-		require.LessOrEqual(t, time.Since(start), time.Second)
+		require.Equal(c.t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.ErrorIs(c.t, <-outcome, ErrUnknown)
+		require.LessOrEqual(c.t, time.Since(start), time.Second)
 		c.requireNoLeader([]*testVoter{leader, follower}, 2*time.Second)
 		c.network.Heal()
 		c.verify()
@@ -134,7 +134,7 @@ func TestOneCutLinkCausesNoElection(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.verify()
-		require.Same(t, leadership, leader.getLeadership())
+		require.Same(c.t, leadership, leader.getLeadership())
 	})
 }
 
@@ -146,12 +146,12 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		leader.isSyncStalled.Store(false)
 		time.Sleep(time.Second)
-		require.Same(t, leadership, leader.getLeadership(), "a 500 ms stall ended the leadership")
+		require.Same(c.t, leadership, leader.getLeadership(), "a 500 ms stall ended the leadership")
 
 		start, others := time.Now(), exclude(c.voters, leader)
 		leader.isSyncStalled.Store(true)
 		successor := c.waitForLeader(others)
-		require.Less(t, time.Since(start), 1500*time.Millisecond)
+		require.Less(c.t, time.Since(start), 1500*time.Millisecond)
 		successor.kill()
 		c.requireNoLeader(c.voters, 2*time.Second)
 		leader.isSyncStalled.Store(false)
@@ -169,7 +169,7 @@ func TestStallOfEveryDiskCausesNoElection(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
-		require.Same(t, leadership, leader.getLeadership())
+		require.Same(c.t, leadership, leader.getLeadership())
 		c.verify()
 	})
 }
@@ -191,13 +191,13 @@ func TestLeaderWithDeadDataLanesIsReplaced(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		outcome := leader.propose()
 		successor := c.waitForLeader(others)
-		require.ErrorIs(t, <-outcome, ErrUnknown)
+		require.ErrorIs(c.t, <-outcome, ErrUnknown)
 		successor.commitWrites(1)
 		time.Sleep(100 * time.Millisecond)
 		err := successor.node.TransferLeadership(context.Background(), leader.key)
-		require.ErrorContains(t, err, "cannot lead")
+		require.ErrorContains(c.t, err, "cannot lead")
 		successor.kill()
-		require.NotEqual(t, leader, c.waitForLeader(c.voters))
+		require.NotEqual(c.t, leader, c.waitForLeader(c.voters))
 	})
 }
 
@@ -207,9 +207,9 @@ func TestVoteRequestWaitsForCandidateSync(t *testing.T) {
 		leader.commitWrites(1)
 		time.Sleep(time.Second)
 		candidate.isSyncStalled.Store(true)
-		require.Error(t, leader.node.TransferLeadership(context.Background(), candidate.key))
-		require.Greater(t, candidate.node.GetStatus().Term, term, "the candidate never campaigned")
-		require.Equal(t, term, leader.node.GetStatus().Term, "a vote request left before the candidate's sync")
+		require.Error(c.t, leader.node.TransferLeadership(context.Background(), candidate.key))
+		require.Greater(c.t, candidate.node.GetStatus().Term, term, "the candidate never campaigned")
+		require.Equal(c.t, term, leader.node.GetStatus().Term, "a vote request left before the candidate's sync")
 		candidate.cutPower()
 		candidate.start()
 		c.verify()

@@ -53,12 +53,12 @@ func TestGrowAndShrinkUnderLoad(t *testing.T) {
 		c.addVoter(founder)
 		time.Sleep(200 * time.Millisecond)
 		start := time.Now()
-		require.NoError(t, founder.removeVoter(founder))
+		require.NoError(c.t, founder.removeVoter(founder))
 		founder.requireRemoved()
 		leader := c.waitForLeader(c.voters)
-		require.Less(t, c.history.getLongestGap(start), DefaultElectionTimeout, "the removed leader did not hand over")
+		require.Less(c.t, c.history.getLongestGap(start), DefaultElectionTimeout, "the removed leader did not hand over")
 		follower := exclude(c.getRunning(), leader)[0]
-		require.NoError(t, leader.removeVoter(follower))
+		require.NoError(c.t, leader.removeVoter(follower))
 		follower.requireRemoved()
 		leader.cutPower()
 		leader.start()
@@ -70,7 +70,7 @@ func TestVoterRemovedWhileDownStops(t *testing.T) {
 	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
 		removed := exclude(c.voters, leader)[0]
 		removed.kill()
-		require.NoError(t, leader.removeVoter(removed))
+		require.NoError(c.t, leader.removeVoter(removed))
 		removed.start()
 		removed.requireRemoved()
 		c.verify()
@@ -82,7 +82,7 @@ func TestVoterFindsLeaderThatItsListLacks(t *testing.T) {
 		absent := exclude(c.voters, leader)[0]
 		absent.kill()
 		added := c.addVoter(leader)
-		require.NoError(t, leader.node.TransferLeadership(context.Background(), added.key))
+		require.NoError(c.t, leader.node.TransferLeadership(context.Background(), added.key))
 		absent.start()
 		c.verify()
 	})
@@ -90,10 +90,11 @@ func TestVoterFindsLeaderThatItsListLacks(t *testing.T) {
 
 func TestRemovedLeaderDoesNotCountItself(t *testing.T) {
 	runStartedCluster(t, 5, func(c *testCluster, leader *testVoter) {
-		others := exclude(c.voters, leader)
+		leadership, others := leader.getLeadership(), exclude(c.voters, leader)
 		others[0].kill()
 		others[1].kill()
-		require.NoError(t, leader.removeVoter(leader)) // two of the remaining four are up
+		require.NoError(c.t, leader.removeVoter(leader)) // two of the remaining four are up
+		<-leadership.Done()
 		c.requireNoLeader(c.voters, 2*time.Second)
 		leader.requireRemoved()
 		others[0].start()
@@ -108,10 +109,10 @@ func TestSecondVoterChangeWaitsForTheFirst(t *testing.T) {
 		for _, removed := range exclude(c.voters, leader)[:2] {
 			var err error
 			members, err = members.Replace(slices.DeleteFunc(slices.Clone(members.Members()), func(member membership.Member) bool { return member.Key == removed.key }))
-			require.NoError(t, err)
+			require.NoError(c.t, err)
 			outcomes = append(outcomes, c.history.propose(leadership, leader.store, members, 0))
 		}
-		require.NoError(t, <-outcomes[0])
-		require.ErrorIs(t, <-outcomes[1], ErrNotApplied)
+		require.NoError(c.t, <-outcomes[0])
+		require.ErrorIs(c.t, <-outcomes[1], ErrNotApplied)
 	})
 }
