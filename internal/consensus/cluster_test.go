@@ -67,9 +67,10 @@ type process struct {
 	marker    *wal.MarkerFile
 	feed      *feed.Server
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	ctx         context.Context
+	cancel      context.CancelFunc
+	goroutines  sync.WaitGroup
+	startedNode atomic.Pointer[Node]
 	// isSyncStalled and isSyncFailing affect the log's files only.
 	isSyncStalled, isSyncFailing atomic.Bool
 }
@@ -158,6 +159,11 @@ func (p *process) injectSyncFaults(operation errorfs.Op) error {
 	if operation.Kind != errorfs.OpFileSync && operation.Kind != errorfs.OpFileSyncData {
 		return nil
 	}
+	// Fake time stops while a goroutine waits for a mutex, and the store holds one
+	// across the syncs of a snapshot install.
+	if node := p.startedNode.Load(); node == nil || node.GetStatus().State == StateCatchingUp {
+		return nil
+	}
 	time.Sleep(testSyncDelay)
 	for p.isSyncStalled.Load() {
 		time.Sleep(5 * time.Millisecond)
@@ -192,6 +198,7 @@ func (v *testVoter) start() {
 		CatchUp: catchUp.Run, TailBytes: testTailBytes, ForceRecovery: v.isForced, Logger: logger,
 	})
 	require.NoError(c.t, err)
+	p.startedNode.Store(p.node)
 	p.feed = feed.NewServer(feed.ServerConfig{
 		Transport: p.transport, Log: p.log, Store: p.store, ReadIndex: p.node.ReadIndex, Logger: logger,
 		IsServing: func() bool { return p.node.GetStatus().IsVerified }, IsLeader: func() bool { return p.node.GetStatus().IsLeader },

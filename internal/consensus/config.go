@@ -31,6 +31,8 @@ const (
 	// A voter ignores vote requests for leaseTicks after hearing from a leader.
 	// It is below electionTicks because heartbeats reach voters at different times.
 	leaseTicks = 20
+	// A leader resigns after quorumTicks without hearing from a quorum.
+	quorumTicks = 36
 	// A voter is unhealthy once a log write or an apply has taken unhealthyTicks.
 	unhealthyTicks = 15
 	// A leader that applies nothing steps down after stallTicks if a quorum of

@@ -22,6 +22,8 @@ type election struct {
 	needsLaneProbe     bool
 	deferredTimeoutNow *message
 	lastLeaderTerm     uint64
+	// expiredTerm is a term whose leader is gone, though its appends may still arrive.
+	expiredTerm uint64
 }
 
 const (
@@ -141,18 +143,26 @@ func (l *loop) handleTimeoutNow(m *message) {
 	}
 }
 
-func (l *loop) handleRoleChange(wasLeader, hasNewLeader bool) {
+func (l *loop) handleRoleChange(wasLeader, hasNewTerm bool) {
 	r := l.replica
 	if wasLeader {
 		l.abandonProposals()
 	}
+	if wasLeader && !hasNewTerm {
+		// The followers may still hear this voter although it does not hear them.
+		l.config.Logger.Info("resigning", "term", r.state.Term)
+		l.election.lastLeaderTick = never
+		for _, p := range l.peerList {
+			l.send(&message{kind: kindResign, to: p.id, term: r.state.Term})
+		}
+	}
 	if r.role == raft.StateLeader {
-		l.leading = leading{handover: l.leading.handover, barrierIndex: r.tail.getLast().index}
+		l.leading = leading{handover: l.leading.handover, startTick: l.now, barrierIndex: r.tail.getLast().index}
 		l.leading.resumeIndexes = [2]uint64{r.appliedIndex, r.appliedIndex}
 		r.maxReadCounter = 0
 		l.election.recordLeaderContact(l.now)
 	}
-	if r.leader != raft.None && hasNewLeader {
+	if r.leader != raft.None {
 		l.recovery.recordLeader()
 		l.reading.retryTick = l.now
 		if l.election.lastLeaderTerm != r.state.Term {
@@ -172,6 +182,10 @@ func (l *loop) tickLeader() {
 	}
 	r.raft.Tick()
 	l.processReady()
+	// The library checks in fixed windows, and so needs up to two election timeouts.
+	if 1+l.countVoters(func(p *peer) bool { return l.now-max(p.heardTick, lead.startTick) <= quorumTicks }) < l.getQuorum() {
+		l.stepDown()
+	}
 	if !l.isLeader() || r.appliedIndex == r.tail.getLast().index {
 		return
 	}
@@ -187,30 +201,33 @@ func (l *loop) tickLeader() {
 		allowance = 0 // the delay is local
 	}
 	if lead.replaceableTicks > stallTicks+allowance || lead.stalledTicks > maxStallTicks+allowance {
-		l.stepDown()
+		l.abandonStalledTerm()
 	}
 }
 
-// stepDown ends the leadership of a voter that cannot commit.
-func (l *loop) stepDown() {
+// abandonStalledTerm ends the leadership of a voter that cannot commit.
+func (l *loop) abandonStalledTerm() {
 	l.config.Logger.Warn("stepping down: no entry was applied in time",
 		"waited", l.config.convertTicks(l.leading.stalledTicks), "is_local_storage_stalled", !l.isHealthy())
 	l.metrics.stalls.Inc()
 	l.election.needsLaneProbe = l.isHealthy()
 	l.leading.stalledTicks, l.leading.replaceableTicks = 0, 0
 	l.abandonProposals() // a sole voter remains the leader
-	l.nominateSuccessor()
-	// The library has no call for this. The first check marks every peer as
-	// inactive, and the second finds no quorum.
+	l.stepDown()
+}
+
+// stepDown makes the leader a follower in the same term. The library has no call
+// for that: the first check marks every peer as inactive, and the second finds no quorum.
+func (l *loop) stepDown() {
 	for range 2 {
 		l.step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
 	}
 }
 
-// nominateSuccessor spares the other voters an election timeout when this leader
-// has to stop without a handover.
-func (l *loop) nominateSuccessor() {
-	if successor := l.chooseSuccessor(); successor != nil {
-		l.send(&message{kind: kindTimeoutNow, to: successor.id, term: l.replica.state.Term})
-	}
+// expireLeader starts an election without a timeout, because the leader of the
+// current term has resigned or has been removed.
+func (l *loop) expireLeader() {
+	e := &l.election
+	e.expiredTerm, e.lastLeaderTick, e.campaignTick = l.replica.state.Term, never, l.now+1+rand.Int64N(jitterTicks)
+	l.forgetLeader()
 }

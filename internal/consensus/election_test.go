@@ -50,10 +50,15 @@ func TestFailoverTime(t *testing.T) {
 			leader := c.waitForLeader(c.voters)
 			time.Sleep(200*time.Millisecond + time.Duration(c.random.IntN(30))*time.Millisecond)
 			start := time.Now()
-			if trial%2 == 0 {
+			switch trial % 3 {
+			case 0:
 				leader.kill()
-			} else {
+			case 1:
 				c.isolate(leader)
+			default: // it can send but not receive
+				for _, v := range c.voters {
+					c.network.SetBlocked(v.name, leader.name, true)
+				}
 			}
 			c.waitForLeader(exclude(c.voters, leader))
 			time.Sleep(100 * time.Millisecond)

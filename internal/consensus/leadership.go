@@ -33,7 +33,8 @@ type proposal struct {
 
 // leading is the loop's state for the term that it leads.
 type leading struct {
-	current *Leadership // nil while proposals are refused
+	startTick int64
+	current   *Leadership // nil while proposals are refused
 	// The next Leadership starts once barrierIndex is applied.
 	barrierIndex uint64
 	pending      []proposal // in proposal order

@@ -37,6 +37,7 @@ const (
 	kindVoteResponse
 	kindTimeoutNow
 	kindReadResponse // sequence: echoed
+	kindResign       // the sender no longer leads term
 	// The kinds below may have term 0.
 	kindRead                 // sequence: chosen by the sender
 	kindRecoveryVote         // sequence: the round; trust, bootID: as the recipient reported

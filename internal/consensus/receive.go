@@ -38,6 +38,11 @@ func (l *loop) handleRaftMessage(sender *peer, m *message) {
 	case kindTimeoutNow:
 		l.handleTimeoutNow(m)
 		return
+	case kindResign:
+		if m.term == r.state.Term && m.from == r.leader {
+			l.expireLeader()
+		}
+		return
 	case kindAppendResponse:
 		if l.isLeader() && m.term == r.state.Term && m.index > r.tail.getLast().index {
 			l.metrics.countDrop(dropInvalid)
@@ -67,7 +72,9 @@ func (l *loop) handleLeaderMessage(m *message) {
 		l.metrics.countDrop(dropInvalid)
 		return
 	}
-	l.election.recordLeaderContact(l.now)
+	if m.term != l.election.expiredTerm {
+		l.election.recordLeaderContact(l.now)
+	}
 	last := r.tail.getLast()
 	switch {
 	case m.kind == kindHeartbeat:

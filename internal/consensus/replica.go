@@ -90,7 +90,7 @@ func (l *loop) processReady() {
 	r := l.replica
 	for r.raft.HasReady() {
 		ready := r.raft.Ready()
-		previous, wasLeader, previousLeader := r.state, l.isLeader(), r.leader
+		previous, wasLeader := r.state, l.isLeader()
 		if ready.HardState != nil {
 			r.state = wal.HardState{Term: ready.GetTerm(), Vote: ready.GetVote(), Commit: ready.GetCommit()}
 		}
@@ -100,7 +100,7 @@ func (l *loop) processReady() {
 		r.tail.append(ready.Entries)
 		l.checkVerified()
 		if ready.SoftState != nil || r.state.Term != previous.Term {
-			l.handleRoleChange(wasLeader, r.leader != previousLeader || r.state.Term != previous.Term)
+			l.handleRoleChange(wasLeader, r.state.Term != previous.Term)
 		}
 		if r.state.Vote != 0 && (r.state.Vote != previous.Vote || r.state.Term != previous.Term) {
 			l.deferCampaign(electionTicks << min(l.election.failureCount/2, 3))
@@ -234,14 +234,16 @@ func (l *loop) finishApply(result applyResult) {
 }
 
 func (l *loop) applyMembers(result applyResult) {
-	if member := result.members.FindByKey(l.self.Key); l.isLeader() && (member == nil || member.RaftID == 0 || member.Learner) {
-		l.nominateSuccessor()
-	}
 	changes, _ := compareGroups(l.members, result.members)
 	for _, change := range changes {
 		l.replica.raft.ApplyConfChange(change)
 	}
 	l.setMembers(result.members)
+	if id := l.replica.leader; id != raft.None && !l.isLeader() {
+		if leader := l.findPeer(id); leader == nil || leader.isLearner {
+			l.expireLeader()
+		}
+	}
 	l.publishStatus()
 }
 
