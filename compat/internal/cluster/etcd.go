@@ -1,0 +1,98 @@
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"path/filepath"
+	"strings"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+)
+
+// Etcd is a cluster of etcd processes.
+type Etcd struct {
+	Endpoints []string
+	processes []*process
+}
+
+// StartEtcd starts memberCount members with their data in directory. flags apply to each.
+func StartEtcd(executable, directory string, memberCount int, environment []string, flags ...string) (*Etcd, error) {
+	addresses, err := FindFreeAddresses(2 * memberCount)
+	if err != nil {
+		return nil, err
+	}
+	c := &Etcd{Endpoints: addresses[:memberCount]}
+	var peers []string
+	for index, address := range addresses[memberCount:] {
+		peers = append(peers, fmt.Sprintf("etcd%d=http://%s", index, address))
+	}
+	for index, peer := range peers {
+		name, peerURL, _ := strings.Cut(peer, "=")
+		clientURL := "http://" + c.Endpoints[index]
+		member, err := startProcess(filepath.Join(directory, name+".log"), environment, executable, append([]string{
+			"--name", name, "--data-dir", filepath.Join(directory, name), "--log-level", "error",
+			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
+			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(peers, ","),
+		}, flags...)...)
+		if err != nil {
+			c.Stop()
+			return nil, err
+		}
+		c.processes = append(c.processes, member)
+	}
+	for index, member := range c.processes {
+		if err := member.waitUntil(func(ctx context.Context) error { return checkReadable(ctx, c.Endpoints[index]) }); err != nil {
+			c.Stop()
+			return nil, err
+		}
+	}
+	return c, nil
+}
+
+// Stop kills every member.
+func (c *Etcd) Stop() {
+	for _, member := range c.processes {
+		member.kill()
+	}
+}
+
+// GetPIDs returns the members' process IDs.
+func (c *Etcd) GetPIDs() (pids []int) {
+	for _, member := range c.processes {
+		pids = append(pids, member.command.Process.Pid)
+	}
+	return pids
+}
+
+// NewClient returns a clientv3 client that logs nothing.
+func NewClient(endpoints ...string) (*clientv3.Client, error) {
+	return clientv3.New(clientv3.Config{Endpoints: endpoints, Logger: zap.NewNop()})
+}
+
+func checkReadable(ctx context.Context, endpoint string) error {
+	ctx, cancel := context.WithTimeout(ctx, 300*time.Millisecond)
+	defer cancel()
+	client, err := NewClient(endpoint)
+	if err != nil {
+		return err
+	}
+	_, err = client.Get(ctx, "ready")
+	return errors.Join(err, client.Close())
+}
+
+// FindFreeAddresses returns distinct loopback addresses that nothing listens on.
+func FindFreeAddresses(count int) (addresses []string, err error) {
+	for range count {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		if err != nil {
+			return nil, err
+		}
+		defer listener.Close()
+		addresses = append(addresses, listener.Addr().String())
+	}
+	return addresses, nil
+}

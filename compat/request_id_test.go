@@ -1,0 +1,91 @@
+package compat
+
+import (
+	"context"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/delvane/peerlog/compat/internal/cluster"
+)
+
+func withRequestID(ctx context.Context, id string) context.Context {
+	return metadata.AppendToOutgoingContext(ctx, "request-id", id)
+}
+
+func TestRequestID(t *testing.T) {
+	ctx := newContext(t)
+	options := cluster.PeerlogOptions{Directory: t.TempDir()}
+	peerlog := startPeerlog(t, options)
+	leader, others := waitForLeader(t, peerlog)
+	client := newClient(t, others[0].EtcdAddress)
+
+	// Applied twice, the claim would take its other branch and the grant would make a second lease.
+	claim := func(client *clientv3.Client) (*clientv3.TxnResponse, error) {
+		return client.Txn(withRequestID(ctx, "claim-17")).If(clientv3.Compare(clientv3.Version("job/17"), "=", 0)).
+			Then(clientv3.OpPut("job/17", "truck-3"), clientv3.OpGet("job/17")).Else(clientv3.OpPut("conflict", "1")).Commit()
+	}
+	first, err := claim(client)
+	require.NoError(t, err)
+	require.True(t, first.Succeeded)
+	lease, err := client.Grant(withRequestID(ctx, "grant-17"), 3600)
+	require.NoError(t, err)
+	last, err := client.Put(ctx, "job/17", "done")
+	require.NoError(t, err)
+
+	requireFirstResult := func(nodes ...cluster.Node) {
+		t.Helper()
+		for _, node := range nodes {
+			client := newClient(t, node.EtcdAddress)
+			var retry *clientv3.TxnResponse
+			require.EventuallyWithT(t, func(t *assert.CollectT) {
+				retry, err = claim(client)
+				assert.NoError(t, err)
+			}, waitTimeout, pollInterval)
+			require.True(t, retry.Succeeded)
+			require.Equal(t, first.Header.Revision, retry.Header.Revision)
+			require.Equal(t, "truck-3", string(retry.Responses[1].GetResponseRange().Kvs[0].Value))
+			regranted, err := client.Grant(withRequestID(ctx, "grant-17"), 3600)
+			require.NoError(t, err)
+			require.Equal(t, lease.ID, regranted.ID)
+
+			_, err = client.Put(withRequestID(ctx, "claim-17"), "job/18", "truck-3")
+			require.Equal(t, codes.InvalidArgument, status.Code(err), "the same ID with another payload: %v", err)
+			current, err := client.Get(ctx, "job/17")
+			require.NoError(t, err)
+			require.Equal(t, last.Header.Revision, current.Header.Revision)
+		}
+	}
+	requireFirstResult(peerlog.Nodes...)
+
+	t.Log("after a failover")
+	require.NoError(t, peerlog.Signal(leader, os.Kill))
+	requireFirstResult(others...)
+
+	t.Log("on a leader that got its state from a snapshot")
+	require.NoError(t, os.RemoveAll(leader.DataDirectory))
+	require.NoError(t, peerlog.Restart(leader))
+	require.EventuallyWithT(t, func(t *assert.CollectT) {
+		output, err := runPeerlog(ctx, peerlog, "member", "move-leader", leader.Name)
+		assert.NoError(t, err, output)
+	}, waitTimeout, pollInterval)
+	requireFirstResult(peerlog.Nodes...)
+
+	t.Log("after every node was killed")
+	for _, node := range peerlog.Nodes {
+		require.NoError(t, peerlog.Signal(node, os.Kill))
+	}
+	peerlog.Stop()
+	requireFirstResult(startPeerlog(t, options).Nodes...)
+
+	for _, badCtx := range []context.Context{withRequestID(ctx, ""), withRequestID(withRequestID(ctx, "a"), "b")} {
+		_, err = newClient(t, leader.EtcdAddress).Put(badCtx, "key", "value")
+		require.ErrorContains(t, err, "request-id")
+	}
+}
