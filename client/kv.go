@@ -103,7 +103,7 @@ func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOptio
 			if rangeOptions.Descending {
 				remaining.End = []byte(last)
 			} else {
-				remaining.Key = getNextKey(last)
+				remaining.Key = append([]byte(last), 0)
 			}
 			if rangeOptions.Limit > 0 {
 				rangeOptions.Limit -= count
@@ -112,14 +112,6 @@ func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOptio
 			rangeOptions.AtIndex, collected.read = logIndex, protocol.ReadOptions{Local: true}
 		}
 	}
-}
-
-// getNextKey returns the smallest valid key above key, which must not be the largest.
-func getNextKey(key string) []byte {
-	if len(key) < protocol.MaxKeyBytes {
-		return append([]byte(key), 0)
-	}
-	return protocol.NewPrefixRange([]byte(key)).End
 }
 
 func (c *Client) readRange(ctx context.Context, keys protocol.KeyRange, options options) (OpResult, uint64, error) {

@@ -30,7 +30,8 @@ type Lock struct {
 
 // Lock waits for the lock name, on a new lease of ttl that ends with the lock.
 // Waiters get the lock in order of arrival. ctx bounds the wait only. The caller
-// needs read and write grants for the prefix name+"/".
+// needs read and write grants for the prefix name+"/", which must hold no other
+// keys and no other locks.
 func (c *Client) Lock(ctx context.Context, name string, ttl time.Duration) (*Lock, error) {
 	lease, err := c.NewLease(ctx, ttl)
 	if err != nil {

@@ -134,11 +134,19 @@ func (in *invocation) readValue(arguments []string) ([]byte, error) {
 	if len(arguments) > 0 && arguments[0] != "-" {
 		return []byte(arguments[0]), nil
 	}
-	return readLimited(in.command.InOrStdin(), "standard input", protocol.MaxRequestBytesCeiling)
+	return readLimited(in.command.Context(), in.command.InOrStdin(), "standard input", protocol.MaxRequestBytesCeiling)
 }
 
-func readLimited(source io.Reader, name string, maxBytes int64) ([]byte, error) {
-	content, err := io.ReadAll(io.LimitReader(source, maxBytes+1))
+// readLimited reads all of source. A read of a terminal cannot be interrupted, so
+// if ctx ends, the reading goroutine is left for the exit of the process.
+func readLimited(ctx context.Context, source io.Reader, name string, maxBytes int64) ([]byte, error) {
+	reader, writer := io.Pipe()
+	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+	go func() {
+		_, err := io.Copy(writer, io.LimitReader(source, maxBytes+1))
+		writer.CloseWithError(err)
+	}()
+	content, err := io.ReadAll(reader)
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}

@@ -91,7 +91,7 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
 			defer file.Close()
 			source, name = file, arguments[0]
 		}
-		document, err := readLimited(transform.NewReader(source, unicode.BOMOverride(transform.Nop)), name, maxTxnDocumentBytes)
+		document, err := readLimited(ctx, transform.NewReader(source, unicode.BOMOverride(transform.Nop)), name, maxTxnDocumentBytes)
 		if err != nil {
 			return err
 		}

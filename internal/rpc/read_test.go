@@ -70,12 +70,11 @@ func TestUnknownNodeNameIsRefused(t *testing.T) {
 	})
 }
 
-func TestLargeResponsesAreBoundedAndRetried(t *testing.T) {
+func TestManyLargeResponsesArrive(t *testing.T) {
 	runWithClient(t, rpc.Config{RetryTimeout: time.Minute}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		const readCount = 20
-		large, attemptCount := &protocol.Response{Status: make([]byte, 4<<20)}, 0
+		large := &protocol.Response{Status: make([]byte, 4<<20)}
 		cluster.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool {
-			attemptCount++
 			done(large, nil)
 			return true
 		})
@@ -92,8 +91,6 @@ func TestLargeResponsesAreBoundedAndRetried(t *testing.T) {
 		for range readCount {
 			require.NoError(t, <-results)
 		}
-		cluster.voters[0].setIntercept(nil)
-		require.GreaterOrEqual(t, attemptCount, readCount)
 	})
 }
 

@@ -1,0 +1,106 @@
+package client_test
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+)
+
+const longTTL = time.Minute
+
+func waitForKeyCount(t *testing.T, c *client.Client, prefix string, expected uint64) {
+	t.Helper()
+	require.Eventually(t, func() bool {
+		count, _, err := c.Count(t.Context(), client.Prefix(prefix))
+		return err == nil && count == expected
+	}, time.Minute, 5*time.Millisecond)
+}
+
+func TestLockIsFairAndTokensIncrease(t *testing.T) {
+	c, ctx, name := openClient(t), t.Context(), newPrefix()+"lock"
+	holder := must(c.Lock(ctx, name, longTTL))
+	var waiters sync.WaitGroup
+	var order []int
+	var mutex sync.Mutex
+	lastToken := holder.Token()
+	for position := range 5 {
+		waiters.Go(func() {
+			lock := must(c.Lock(ctx, name, longTTL))
+			mutex.Lock()
+			assert.Greater(t, lock.Token(), lastToken)
+			order, lastToken = append(order, position), lock.Token()
+			mutex.Unlock()
+			assert.NoError(t, lock.Unlock(ctx))
+		})
+		waitForKeyCount(t, c, name, uint64(position)+2)
+	}
+	require.NoError(t, holder.Unlock(ctx))
+	waiters.Wait()
+	require.Equal(t, []int{0, 1, 2, 3, 4}, order)
+	require.ErrorIs(t, holder.Err(), client.ErrUnlocked)
+	require.ErrorIs(t, holder.Unlock(ctx), client.ErrCompareFailed)
+}
+
+func TestGoroutinesOfOneLeaseExcludeEachOther(t *testing.T) {
+	c, ctx, name := openClient(t), t.Context(), newPrefix()+"lock"
+	lease := must(c.NewLease(ctx, longTTL))
+	var holderCount atomic.Int32
+	var goroutines sync.WaitGroup
+	for range 8 {
+		goroutines.Go(func() {
+			lock := must(lease.Lock(ctx, name))
+			assert.EqualValues(t, 1, holderCount.Add(1))
+			must(c.Put(ctx, name+"-state", nil, client.If(lock.Guard())))
+			holderCount.Add(-1)
+			assert.NoError(t, lock.Unlock(ctx))
+		})
+	}
+	goroutines.Wait()
+}
+
+func TestWaiterLeavesTheQueueWhenItsContextOrLeaseEnds(t *testing.T) {
+	c, name := openClient(t), newPrefix()+"lock"
+	must(c.Lock(t.Context(), name, longTTL))
+	lease := must(c.NewLease(t.Context(), longTTL))
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for _, test := range []struct {
+		ctx      context.Context
+		end      func()
+		expected error
+	}{
+		{ctx, cancel, context.Canceled},
+		{t.Context(), func() { require.NoError(t, openClient(t).RevokeLease(t.Context(), lease.ID())) }, client.ErrLeaseNotFound},
+	} {
+		result := make(chan error, 1)
+		go func() {
+			_, err := lease.Lock(test.ctx, name)
+			result <- err
+		}()
+		waitForKeyCount(t, c, name, 2)
+		test.end()
+		require.ErrorIs(t, <-result, test.expected)
+		waitForKeyCount(t, c, name, 1)
+	}
+}
+
+func TestLeaseIsRenewedUntilTheClientCloses(t *testing.T) {
+	const ttl = 3 * time.Second
+	owner, observer, ctx, key := openClient(t), openClient(t), t.Context(), newPrefix()
+	lease := must(owner.NewLease(ctx, ttl))
+	must(owner.Put(ctx, key, nil, client.WithLease(lease.ID())))
+	time.Sleep(ttl + ttl/3)
+	require.NoError(t, lease.Err())
+	require.Equal(t, []string{key}, must(observer.GetLease(ctx, lease.ID())).Keys)
+	require.Contains(t, must(observer.ListLeases(ctx)), lease.ID())
+	require.NoError(t, owner.Close())
+	require.ErrorIs(t, lease.Err(), client.ErrClosed)
+	waitForKeyCount(t, observer, key, 0)
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/snapshot"
+)
+
+func TestParseTxn(t *testing.T) {
+	txn, err := parseTxn([]byte(`{
+		"if": [{"key_base64": "/w==", "relation": "!=", "value": ""}, {"key": "k", "relation": "<", "mod_index": 18446744073709551615}],
+		"then": [{"op": "put", "key": "k", "value_base64": "AA==", "lease": "1f", "previous": true}],
+		"else": [{"op": "txn", "txn": {"then": [{"op": "del", "key": "p/", "prefix": true}]}}]}`))
+	require.NoError(t, err)
+	require.Equal(t, client.Txn{
+		If:   []client.Compare{client.Value("\xff").NotEqual([]byte{}), client.ModIndex("k").Less(1<<64 - 1)},
+		Then: []client.Op{client.OpPut("k", []byte{0}).WithLease(0x1f).WithPrevious()},
+		Else: []client.Op{client.OpTxn(client.Txn{Then: []client.Op{client.OpDeleteRange(client.Prefix("p/"))}})},
+	}, txn)
+
+	for document, expected := range map[string]string{
+		"":                       "empty",
+		"{\n\"if\": [,]}":        "line 2",
+		"{}{}":                   "continues",
+		"{\"\xff\": 1}":          "not UTF-8",
+		`{"iff": []}`:            `unknown field "iff"`,
+		`{"if": [{"key": "k"}]}`: `if[0]: expected exactly one of "value", "version"`,
+		`{"if": [{"key": "k", "version": 1, "relation": ">="}]}`: "unknown relation",
+		`{"else": [{"op": "del", "key": "k", "value": "v"}]}`:    `else[0]: op "del" takes no "value"`,
+		`{"then": [{"op": "del", "prefix": true}]}`:              `expected exactly one of "key"`,
+	} {
+		_, err := parseTxn([]byte(document))
+		require.ErrorContains(t, err, expected)
+	}
+}
+
+func TestCompareHashes(t *testing.T) {
+	first, second := &client.StateHash{KeyCount: 1}, &client.StateHash{KeyCount: 2}
+	voter := func(hash *client.StateHash) hashReport { return hashReport{Role: client.RoleVoter, hash: hash} }
+	leaf := func(hash, expected *client.StateHash) hashReport {
+		return hashReport{Role: client.RoleLeaf, hash: hash, expected: expected}
+	}
+	for _, test := range []struct {
+		reports  []hashReport
+		expected []string // each node's result, then the cluster's
+	}{
+		{[]hashReport{voter(first), voter(first), leaf(second, second)}, []string{"match", "match", "match", "match"}},
+		{[]hashReport{voter(first), voter(second), voter(first), voter(nil)}, []string{"match", "mismatch", "match", "unknown", "mismatch"}},
+		{[]hashReport{voter(first), voter(second)}, []string{"mismatch", "mismatch", "mismatch"}},
+		{[]hashReport{voter(first), voter(nil)}, []string{"unknown", "unknown", "unknown"}},
+		{[]hashReport{voter(first), leaf(first, nil), leaf(first, second)}, []string{"match", "unknown", "mismatch", "mismatch"}},
+	} {
+		overall := compareHashes(test.reports)
+		var results []string
+		for _, report := range test.reports {
+			results = append(results, report.Result)
+		}
+		require.Equal(t, test.expected, append(results, overall))
+	}
+}
+
+func TestFormatCatchUp(t *testing.T) {
+	require.Equal(t, "snapshot 40% of 15 GB, 1.25 MB/s, 2h0m0s left", formatCatchUp(&feed.Status{
+		State: feed.StateSnapshot, CatchUp: &snapshot.Progress{DoneBytes: 6e9, TotalBytes: 15e9, BytesPerSecond: 1.25e6, SecondsLeft: 7199.2},
+	}))
+	require.Equal(t, "log replay, 1 MB behind, 0 B/s, too slow to catch up", formatCatchUp(&feed.Status{
+		State: feed.StateCatchingUp, CatchUp: &snapshot.Progress{BacklogBytes: 999_900, IsTooSlow: true},
+	}))
+}
