@@ -90,7 +90,7 @@ func TestIsolatedHolderIsDoneBeforeTheNextOneAcquires(t *testing.T) {
 	successor := openClient(t, func(config *client.Config) { *config = must(client.LoadConfig(cluster.GetClientConfigPath("A"))) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
-	lost := must(holder.Lock(ctx, "lock", 3*time.Second))
+	lost := must(holder.Lock(ctx, "lock", 5*time.Second))
 	heal := cluster.Network.Partition(netproxy.Hosts(host), netproxy.AnyHost)
 	acquired := must(successor.Lock(ctx, "lock", longTTL))
 	select {

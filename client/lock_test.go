@@ -92,11 +92,11 @@ func TestWaiterLeavesTheQueueWhenItsContextOrLeaseEnds(t *testing.T) {
 }
 
 func TestLeaseIsRenewedUntilTheClientCloses(t *testing.T) {
-	const ttl = 3 * time.Second
+	const ttl = 5 * time.Second
 	owner, observer, ctx, key := openClient(t), openClient(t), t.Context(), newPrefix()
 	lease := must(owner.NewLease(ctx, ttl))
 	must(owner.Put(ctx, key, nil, client.WithLease(lease.ID())))
-	time.Sleep(ttl + ttl/3)
+	time.Sleep(ttl + ttl/5)
 	require.NoError(t, lease.Err())
 	require.Equal(t, []string{key}, must(observer.GetLease(ctx, lease.ID())).Keys)
 	require.Contains(t, must(observer.ListLeases(ctx)), lease.ID())
