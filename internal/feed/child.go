@@ -41,14 +41,13 @@ func expectMessage(conn *fragment.Conn, expectedType uint8, maxBytes int, timeou
 // child is the upstream's end of one subscription. Its sender reads the log and
 // the store by itself, so it has no queue that could grow or delay others.
 type child struct {
-	server    *Server
-	key       identity.Key
-	role      membership.Role
-	filter    store.Filter
-	isRelayed func() bool
-	stream    *transport.Stream
-	conn      *fragment.Conn
-	cancel    context.CancelCauseFunc
+	server *Server
+	key    identity.Key
+	role   membership.Role
+	filter store.Filter
+	stream *transport.Stream
+	conn   *fragment.Conn
+	cancel context.CancelCauseFunc
 
 	goroutines sync.WaitGroup
 	requests   chan message // start and cursor messages, for the sender

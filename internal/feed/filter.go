@@ -128,9 +128,9 @@ type leafBatch struct {
 	arena []byte
 }
 
-// isEmpty reports whether the batch would only advance the leaf's position.
+// isEmpty reports whether the batch would change nothing that a reader can see.
 func (b *leafBatch) isEmpty() bool {
-	return b.batch == nil || (len(b.batch.Changes) == 0 && b.batch.Members == nil)
+	return b.batch == nil || (b.batch.LastLogIndex == b.batch.BaseLogIndex && b.batch.Members == nil)
 }
 
 // addEntries adds entries, and calls send whenever the batch is full.

@@ -16,7 +16,7 @@ import (
 //	child                          upstream
 //	join                     -->
 //	                         <--   accept, or refuse
-//	start                    -->
+//	start                    -->                             may precede the accept
 //	                         <--   snapshotOffer             \
 //	cursor                   -->                              | if a snapshot
 //	                         <--   chunk..., snapshotEnd      | is needed

@@ -113,8 +113,8 @@ func (r *receiver) run(ctx context.Context) error {
 		r.postponeWarning(warningDelay)
 		r.reportError(fmt.Errorf("subscription to %s: %w", s.upstream.ShortString(), err))
 		// Returning to the same upstream keeps the tree's shape through a reconnection.
-		previous = &candidate{key: s.upstream, cost: int(s.currentCost.Load()), round: -1}
-		if s.isSilent || failureDelay > 0 {
+		previous = &candidate{key: s.upstream, cost: int(s.currentCost.Load()), round: -1, isSuspect: s.isSilent}
+		if failureDelay > 0 {
 			previous.round = 1
 		}
 		if time.Since(startTime) >= stableDuration && !s.hasRejectedData {

@@ -9,14 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/delvane/peerlog/internal/fragment"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
 )
 
 const (
-	joinTimeout = 5 * time.Second
 	// joinStagger is how long an unanswered attempt delays the next one.
 	joinStagger      = 500 * time.Millisecond
 	maxJoinsInFlight = 4
@@ -40,20 +37,6 @@ const (
 
 var errNoImprovement = errors.New("no better upstream was found")
 
-// attachment is an accepted subscription that has not started.
-type attachment struct {
-	acceptance
-	upstream identity.Key
-	stream   *transport.Stream
-	conn     *fragment.Conn
-	endJoin  func()
-}
-
-func (a *attachment) close() {
-	a.stream.Close()
-	a.endJoin()
-}
-
 type candidate struct {
 	key  identity.Key
 	cost int // an estimate, until the candidate refuses because of it
@@ -61,6 +44,8 @@ type candidate struct {
 	round      int
 	retryTime  time.Time
 	isInFlight bool
+	// isSuspect means that the next candidate should not wait for this one.
+	isSuspect bool
 }
 
 type joinResult struct {
@@ -131,13 +116,17 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 			next.isInFlight = true
 			inFlightCount++
 			joinCount++
-			nextJoinTime = now.Add(joinStagger)
 			result := joinResult{candidate: next, maxCost: min(s.limit, next.cost+costTolerance)}
-			isFollower := s.isFollower(next.key)
+			isImprovement := s.isImprovement()
 			go func() {
-				result.attachment, result.err = s.receiver.joinUpstream(ctx, next.key, isFollower, result.maxCost)
+				result.attachment, result.err = s.receiver.joinUpstream(ctx, next.key, result.maxCost, isImprovement)
 				results <- result
 			}()
+			if next.isSuspect {
+				next.isSuspect = false
+				continue
+			}
+			nextJoinTime = now.Add(joinStagger)
 		}
 		delay := nextJoinTime.Sub(now)
 		if delay <= 0 {
@@ -269,57 +258,4 @@ func (s *search) addCandidate(key identity.Key, depth, round int, isVacancy bool
 	} else if c.retryTime.IsZero() && c.round > 0 {
 		c.cost, c.round = cost, round // promotes a follower that was not in the first sample
 	}
-}
-
-// joinUpstream makes one attempt. A refusal is returned as a *refusal.
-func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, isFollower bool, maxCost int) (*attachment, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
-	defer cancel()
-	stream, err := r.transport.OpenStream(ctx, key, transport.StreamFeed)
-	if err != nil {
-		return nil, err
-	}
-	a := &attachment{upstream: key, stream: stream, conn: fragment.NewConn(stream), endJoin: func() {}}
-	// A seed that the node knows no role for may be a follower too.
-	if r.role == membership.RoleFollower && (isFollower || r.getMembers() == nil) {
-		a.endJoin = r.reads.beginJoin()
-	}
-	stopClosing := context.AfterFunc(ctx, func() { stream.Close() })
-	a.acceptance, err = r.exchangeJoin(a.conn, maxCost)
-	if !stopClosing() {
-		err = ctx.Err()
-	}
-	if err != nil {
-		a.close()
-		return nil, err
-	}
-	return a, nil
-}
-
-func (r *receiver) exchangeJoin(conn *fragment.Conn, maxCost int) (acceptance, error) {
-	join := joinRequest{r.role, getVersion(r.getMembers()), r.replica.store.Position().RaftIndex, maxCost, r.freshness.getClock()}
-	if err := conn.WriteMessage(messageJoin, join.encode()); err != nil {
-		return acceptance{}, err
-	}
-	messageType, payload, err := conn.ReadMessage(maxDownwardBytes, joinTimeout)
-	switch {
-	case err != nil:
-		return acceptance{}, err
-	case messageType == messageAccept:
-		return decodeMessage(payload, readAcceptance)
-	case messageType != messageRefuse:
-		return acceptance{}, newUnexpectedMessageError(messageType)
-	}
-	refused, err := decodeMessage(payload, readRefusal)
-	if err != nil {
-		return acceptance{}, err
-	}
-	return acceptance{}, refused
-}
-
-func getVersion(members *membership.List) uint64 {
-	if members == nil {
-		return 0
-	}
-	return members.Version()
 }

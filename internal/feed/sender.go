@@ -23,8 +23,8 @@ const (
 	replicaSendInterval = 20 * time.Millisecond
 	leafSendInterval    = 100 * time.Millisecond
 	sendBurst           = 3
-	// progressInterval is the time between a leaf's messages while none of its keys change.
-	progressInterval = time.Second
+	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
+	progressInterval = 2 * time.Second
 
 	maxReadBytes = 1 << 20
 	// A sender is paced if it starts with a backlog above maxUnpacedBytes, or

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -31,13 +29,9 @@ const (
 const (
 	refreshInterval     = 250 * time.Millisecond // between a voter's checks that it is current
 	readIndexTimeout    = 1500 * time.Millisecond
-	reattachTimeout     = 500 * time.Millisecond // how long a detached follower keeps a joining one waiting
 	memberCheckInterval = 50 * time.Millisecond
 	maxDiskReaders      = 4 // concurrent reads for replays and snapshots
-	maxVacancies        = 8 // in one refusal
 )
-
-var errEvicted = errors.New("the upstream gave the slot to another subscription")
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
@@ -82,13 +76,6 @@ type Server struct {
 	mutex    sync.Mutex // guards the fields below, and orders goroutines.Add before Close
 	children map[identity.Key]*child
 	roster   roster
-}
-
-// roster caches what costs need to know about a member list.
-type roster struct {
-	members        *membership.List
-	hasFollowers   bool
-	hasOtherVoters bool
 }
 
 // NewServer starts to accept subscriptions on config.Transport.
@@ -234,172 +221,4 @@ func (s *Server) serveChild(ctx context.Context, c *child) error {
 		return err
 	}
 	return c.run(ctx)
-}
-
-// admitChild gives c a slot, or returns why not.
-func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *refusal {
-	members := s.config.Store.Members()
-	member := members.FindByKey(c.key)
-	switch {
-	case members == nil || !s.config.IsServing():
-		return &refusal{reason: refusedUnavailable, text: "the upstream has not caught up since its start"}
-	case member == nil || member.Role == membership.RoleClient:
-		return &refusal{reason: refusedDenied, text: fmt.Sprintf("key %s is not a node in member list version %d", c.key, members.Version())}
-	case member.Role != join.role:
-		return &refusal{reason: refusedDenied, text: fmt.Sprintf("member %q has role %s, but subscribed as %s", member.Name, member.Role, join.role)}
-	case member.Role == membership.RoleVoter && s.config.Subscriber != nil:
-		return &refusal{reason: refusedDenied, text: "a voter copies only from voters"}
-	}
-	c.role, c.filter = member.Role, getGrantedFilter(member)
-	c.isRelayed = func() bool { return isRelayed(s.config.Transport, c.key) }
-
-	refused := &refusal{cost: s.computeCost(c.key, join.raftIndex)}
-	if refused.cost > join.maxCost {
-		refused.reason, refused.text = refusedCost, fmt.Sprintf("the upstream has cost %d, above the requested maximum of %d", refused.cost, join.maxCost)
-	} else if !s.addChild(c) {
-		refused.reason, refused.text = refusedFull, fmt.Sprintf("the upstream has no free slot for a %s", c.role)
-	} else if err := s.excludeCycle(ctx, c); err != nil {
-		refused.reason, refused.text = refusedUnavailable, fmt.Sprintf("the upstream cannot confirm its path to a voter: %v", err)
-	} else {
-		return nil
-	}
-	refused.vacancies = s.listVacancies()
-	if members.Version() > join.membersVersion {
-		refused.members = members
-	}
-	return refused
-}
-
-// excludeCycle proves that c is not above this node in the tree; see the package comment.
-func (s *Server) excludeCycle(ctx context.Context, c *child) error {
-	if s.config.Subscriber == nil || c.role != membership.RoleFollower {
-		return nil
-	}
-	// When a whole tree reconnects at once, waiting briefly keeps its shape.
-	s.config.Subscriber.receiver.reads.waitUntilAttached(ctx, reattachTimeout)
-	_, err := s.requestReadIndex(ctx)
-	return err
-}
-
-func (s *Server) addChild(c *child) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if previous := s.children[c.key]; previous != nil {
-		s.evictLocked(previous)
-	}
-	count := s.countChildrenLocked(c.role)
-	switch {
-	case c.role == membership.RoleLeaf && count >= s.config.MaxLeaves:
-		return false
-	case c.role == membership.RoleFollower && count >= s.config.MaxChildren:
-		if c.isRelayed() || !s.evictRelayedFollowerLocked() {
-			return false
-		}
-	}
-	s.children[c.key] = c
-	return true
-}
-
-// evictRelayedFollowerLocked frees a slot whose holder is a poor upstream. The
-// newcomer brings slots of its own, so the evicted follower finds one below it.
-func (s *Server) evictRelayedFollowerLocked() bool {
-	for _, c := range s.children {
-		if c.role == membership.RoleFollower && c.isRelayed() {
-			s.evictLocked(c)
-			return true
-		}
-	}
-	return false
-}
-
-func (s *Server) evictLocked(c *child) {
-	c.cancel(errEvicted)
-	delete(s.children, c.key)
-}
-
-func (s *Server) removeChild(c *child) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.children[c.key] == c {
-		delete(s.children, c.key)
-	}
-}
-
-// listVacancies returns the shallowest vacancy below each child, shallowest first.
-func (s *Server) listVacancies() []vacancy {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	var vacancies []vacancy
-	for _, c := range s.children {
-		if v := c.vacancy.Load(); v != nil && !v.key.IsZero() {
-			vacancies = append(vacancies, *v)
-		}
-	}
-	slices.SortFunc(vacancies, func(a, b vacancy) int { return a.depth - b.depth })
-	return vacancies[:min(len(vacancies), maxVacancies)]
-}
-
-// findVacancy returns the shallowest vacancy in this follower's subtree.
-func (s *Server) findVacancy() vacancy {
-	if !s.config.IsServing() || s.isStale() || s.isFedThroughRelay() {
-		return vacancy{}
-	}
-	if s.GetStatus().FollowerCount < s.config.MaxChildren {
-		return vacancy{s.config.Transport.Self(), s.getDepth()}
-	}
-	if vacancies := s.listVacancies(); len(vacancies) > 0 {
-		return vacancies[0]
-	}
-	return vacancy{}
-}
-
-func (s *Server) getDepth() int {
-	if s.config.Subscriber == nil {
-		return 0
-	}
-	return s.config.Subscriber.GetStatus().Depth
-}
-
-func (s *Server) isStale() bool { return s.freshness.getStaleness() > getStalenessLimit(s.getDepth()) }
-
-func (s *Server) isFedThroughRelay() bool {
-	return s.config.Subscriber != nil && isRelayed(s.config.Transport, s.config.Subscriber.GetStatus().Upstream)
-}
-
-// computeCost returns the cost of this node as the upstream of childKey, which has or will have childRaftIndex.
-func (s *Server) computeCost(childKey identity.Key, childRaftIndex uint64) int {
-	roster := s.getRoster()
-	member, self := roster.members.FindByKey(childKey), roster.members.FindByKey(s.config.Transport.Self())
-	if member == nil || self == nil {
-		return maxCost
-	}
-	cost := computePlacementCost(member, self, s.getDepth(), roster.hasFollowers)
-	if s.isFedThroughRelay() {
-		cost += costRelayed
-	}
-	if s.config.Subscriber == nil && roster.hasOtherVoters && s.config.IsLeader() {
-		cost += costLeader
-	}
-	if s.isStale() {
-		cost += costStale
-		if s.config.Store.Position().RaftIndex <= childRaftIndex {
-			cost += costExhausted
-		}
-	}
-	return cost
-}
-
-func (s *Server) getRoster() roster {
-	members := s.config.Store.Members()
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.roster.members != members {
-		s.roster = roster{members, len(members.FilterByRole(membership.RoleFollower)) > 0, len(members.FilterByRole(membership.RoleVoter)) > 1}
-	}
-	return s.roster
-}
-
-func isRelayed(t *transport.Transport, key identity.Key) bool {
-	peer, _ := t.GetPeer(key)
-	return peer.Path == transport.PathRelayed
 }

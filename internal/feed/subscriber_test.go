@@ -79,7 +79,7 @@ func TestEachRoleReceivesWhatItIsGranted(t *testing.T) {
 	})
 }
 
-func TestLeafCoalescesAndIdleLeafRarelyWrites(t *testing.T) {
+func TestLeafGetsFewEntriesPromptly(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		c.addNodes(2, voter)
 		busy, idle := c.addNode(leaf, "", "truck/0/"), c.addNode(leaf, "", "idle/")
@@ -88,15 +88,23 @@ func TestLeafCoalescesAndIdleLeafRarelyWrites(t *testing.T) {
 		stopLoad := c.startLoad(2*time.Millisecond, 1, 10)
 		for range 20 {
 			time.Sleep(50 * time.Millisecond)
-			c.waitForIndex(leafSendInterval+3*testDelay, c.put(10, "truck/0/probe"), busy)
+			c.waitForIndex(leafSendInterval+3*testDelay, c.put(10, "truck/0/probe"), busy, idle)
 		}
 		stopLoad()
 		c.checkConverges(2*time.Second, busy, idle)
-		for node, interval := range map[*testNode]time.Duration{busy: leafSendInterval, idle: progressInterval} {
+		for _, node := range []*testNode{busy, idle} {
 			entries, err := node.log.Read(2, c.lastIndex.Load(), 1<<30)
 			require.NoError(t, err)
-			require.LessOrEqual(t, len(entries), int(time.Since(c.startTime)/interval)+sendBurst)
+			require.LessOrEqual(t, len(entries), int(time.Since(c.startTime)/leafSendInterval)+sendBurst)
 		}
+
+		position := idle.store.Position()
+		for range 10 { // lease renewals and the like have no log index
+			c.put(0)
+			time.Sleep(leafSendInterval)
+		}
+		require.Equal(t, position, idle.store.Position())
+		c.checkConverges(progressInterval, idle)
 	})
 }
 

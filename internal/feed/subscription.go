@@ -245,8 +245,10 @@ func (s *subscription) applyMessages(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.sendStart(); err != nil {
-		return err
+	if !s.hasSentStart {
+		if err := s.receiver.sendStart(s.conn); err != nil {
+			return err
+		}
 	}
 	for {
 		select {
@@ -259,11 +261,6 @@ func (s *subscription) applyMessages(ctx context.Context) error {
 			return ctx.Err()
 		}
 	}
-}
-
-func (s *subscription) sendStart() error {
-	local := s.replica.store
-	return s.conn.WriteMessage(messageStart, startRequest{local.Position(), getVersion(local.Members()), local.Filter()}.encode())
 }
 
 // applyGroup applies first and the messages queued behind it under one sync.
@@ -341,7 +338,7 @@ func (s *subscription) applySnapshotMessage(m message) error {
 			s.isInSnapshot, s.progress.DoneBytes, s.progress.TotalBytes = false, 0, 0
 			status.SnapshotCount++
 		})
-		return s.sendStart()
+		return s.receiver.sendStart(s.conn)
 	}
 	return newUnexpectedMessageError(m.messageType)
 }
