@@ -118,7 +118,11 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 	// A duplicate is drained only once a higher connection has answered a new
 	// ping, because the newcomer may mean that the incumbent is half-open.
 	for _, other := range state.connections {
-		if conn.duplicates(other) {
+		switch {
+		case !conn.duplicates(other):
+		case other.isSuspect() && other.relay == conn.relay && conn.outranks(other):
+			other.session.Abort(errReplaced) // it stayed silent for a whole handshake on the same path
+		default:
 			other.sendProbe(t.clock.now, false)
 		}
 	}

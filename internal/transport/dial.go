@@ -84,11 +84,15 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 	t.tasks.Go(func() {
 		defer cancel()
 		link, err := t.raceRoutes(ctx, peer, lane, goal)
-		if err == nil {
-			err = t.completeDial(link, lane)
-		}
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
+		if err == nil && state.hasMet(goal) { // the peer has dialed, or a suspect has answered
+			link.Close()
+		} else if err == nil {
+			t.mutex.Unlock()
+			err = t.completeDial(link, lane)
+			t.mutex.Lock()
+		}
 		dial.cancel = nil
 		if err != nil && ctx.Err() == nil {
 			t.recordDialFailureLocked(peer, lane, goal, err)

@@ -57,7 +57,7 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 	}
 	if !isRelay {
 		for _, relay := range sortByRendezvous(t.relays, key) {
-			if peer.lanes[lane].findPath(relay) == nil {
+			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
 				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
 			}
 		}

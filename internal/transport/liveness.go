@@ -23,8 +23,10 @@ const (
 
 	// stallTimeout marks a connection as stalled, which is only advice.
 	stallTimeout = 150 * time.Millisecond
-	// silenceTimeout closes it.
-	silenceTimeout = 1500 * time.Millisecond
+	// suspicionTimeout starts to dial its replacement, and silenceTimeout closes it.
+	suspicionTimeout       = time.Second
+	clientSuspicionTimeout = 400 * time.Millisecond // while a client has traffic
+	silenceTimeout         = 1500 * time.Millisecond
 	// congestedSilenceTimeout applies instead while bulk data arrives on the same
 	// link, because the peer's pings may be waiting in the same queue.
 	congestedSilenceTimeout = 6 * time.Second
@@ -65,6 +67,7 @@ const (
 	healthGood       health = iota
 	healthRecovering        // in hold-down
 	healthLagging
+	healthSuspect
 )
 
 const pingHistoryLength = 128
@@ -81,9 +84,11 @@ type liveness struct {
 	trafficEndTime, bulkEndTime     time.Duration
 	pingTimes                       [pingHistoryLength]time.Duration // by sequence
 
-	probeSequence uint64 // of the unanswered probe, or 0
-	isDoubted     bool   // probeTimeout applies, from doubtTime
-	doubtTime     time.Duration
+	probeSequence      uint64 // of the unanswered probe, or 0
+	isDoubted          bool   // probeTimeout applies, from doubtTime
+	doubtTime          time.Duration
+	networkChangeProbe uint64 // the sequence of the ping sent at the last network change
+	isLongSilent       bool   // for suspicionTimeout
 
 	lagTickCount    int
 	holdDownEndTime time.Duration
@@ -142,8 +147,24 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 	if c.probeSequence == 0 || c.stats.AnsweredPing < c.probeSequence {
 		return false
 	}
-	c.probeSequence, c.isDoubted = 0, false
+	c.probeSequence, c.networkChangeProbe, c.isDoubted = 0, 0, false
 	return true
+}
+
+// isSuspect reports whether a replacement should be dialed while the connection
+// still has time to answer. The dial is abandoned if it does.
+func (c *connection) isSuspect() bool {
+	if c.isLongSilent {
+		return c.socket.receivedBytes.Load() == c.receivedBytes
+	}
+	return c.networkChangeProbe > 0 && c.session.GetStats().AnsweredPing < c.networkChangeProbe
+}
+
+func (c *connection) getHealth() health {
+	if c.isSuspect() {
+		return healthSuspect
+	}
+	return c.health
 }
 
 // getPingAge returns the age of the oldest unanswered ping, or 0.
@@ -160,7 +181,7 @@ func (c *connection) getPingAge(now time.Duration) time.Duration {
 
 // checkTimeouts ends a connection that has been silent or draining for too long.
 // Any received byte counts, since a pong may be waiting behind data.
-func (c *connection) checkTimeouts(now time.Duration, isCongested bool) (hasTimedOut bool) {
+func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool) (hasTimedOut bool) {
 	if c.stats.IsClosed {
 		return false
 	}
@@ -169,6 +190,8 @@ func (c *connection) checkTimeouts(now time.Duration, isCongested bool) (hasTime
 		timeout = congestedSilenceTimeout
 	}
 	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance)
+	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
+		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
 	if silence > timeout+allowance || c.isDoubted && min(silence, now-c.doubtTime) > probeTimeout+allowance {
 		c.session.Abort(fmt.Errorf("%w: nothing received for %v", errSilent, silence.Round(time.Millisecond)))
 		return true

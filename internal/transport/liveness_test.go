@@ -56,10 +56,10 @@ func TestRoamingLeafResumes(t *testing.T) {
 		isSeen, isRelayed bool
 		limit             time.Duration
 	}{
-		{"seen direct", true, false, 700 * time.Millisecond},
-		{"seen relayed", true, true, time.Second},
+		{"seen direct", true, false, 500 * time.Millisecond},
+		{"seen relayed", true, true, 700 * time.Millisecond},
 		{"silent direct", false, false, 2200 * time.Millisecond},
-		{"silent relayed", false, true, 2600 * time.Millisecond},
+		{"silent relayed", false, true, 2200 * time.Millisecond},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			runCluster(t, "voter1 relay1 relay2 leaf1", func(t *testing.T, c *cluster) {
@@ -95,8 +95,10 @@ func TestHarmlessNetworkChangeKeepsConnections(t *testing.T) {
 	runCluster(t, "voter1 leaf1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		stream := c.nodes["leaf1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
-		c.nodes["leaf1"].NotifyNetworkChange(nil)
-		time.Sleep(5 * time.Second)
+		for range 20 {
+			c.nodes["leaf1"].NotifyNetworkChange(nil)
+			time.Sleep(507 * time.Millisecond)
+		}
 		require.NoError(t, exchangeFrame(stream))
 	})
 }
@@ -165,6 +167,12 @@ func TestClientNoticesASilentPeer(t *testing.T) {
 		time.Sleep(100 * time.Millisecond)
 		require.False(t, stream.IsStalled())
 		require.NoError(t, exchangeFrame(stream))
+
+		c.network.BlackHole("client1")
+		require.Less(t, measureDuration(func() {
+			<-stream.Done()
+			stream = c.nodes["client1"].connect(t, c.nodes["voter1"], transport.StreamRequest)
+		}), 650*time.Millisecond, "silent address change")
 
 		c.network.SetBlocked("client1", "voter1", true)
 		require.Less(t, measureDuration(func() { <-stream.Done() }), 2*time.Second, "one-way black hole")

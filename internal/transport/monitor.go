@@ -66,6 +66,7 @@ func (t *Transport) tickLocked() time.Duration {
 		for conn := range peer.allConnections {
 			if conn.observe(t.clock.now) {
 				drainDuplicates(conn)
+				peer.notify()
 			}
 			if conn.hasReceived {
 				peer.lastContactTime = t.clock.lastTime
@@ -114,8 +115,12 @@ func (t *Transport) checkHealthLocked(peer *peer, isLinkCongested bool) {
 				hasOtherReceived = hasOtherReceived || other.hasReceived && (conn.lane == laneData || other.lane == laneControl)
 			}
 		}
-		if conn.checkTimeouts(now, isCongested) {
+		wasLongSilent := conn.isLongSilent
+		if conn.checkTimeouts(now, t.hasRole(membership.RoleClient), isCongested) {
 			t.metrics.timeouts.Inc()
+		}
+		if wasLongSilent && !conn.isLongSilent {
+			peer.notify()
 		}
 		previous := conn.health
 		conn.updateLag(now, hasOtherReceived)
@@ -170,9 +175,20 @@ func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
 		return
 	}
 	isInUse := state.isMaintained || lane == laneControl && time.Since(peer.lastMessageTime) < idleTimeout
+	if active.isSuspect() {
+		if (isInUse || active.stats.StreamCount > 0) && !peer.id.isClient() {
+			t.startDialLocked(peer, lane, goalAny)
+		}
+		return
+	}
+	if dial := &state.dials[goalAny]; dial.isRunning() { // the suspect has answered
+		dial.abandon()
+	}
 	for _, conn := range state.connections {
-		// A bulk transfer is not worth restarting for a lag that may be brief.
-		if conn != active && (conn.health > active.health || conn.isBetweenVoters && active.outranks(conn) && active.isDirect() != conn.isDirect()) {
+		if conn.isSuspect() && (conn.isLongSilent || conn.startTime.Before(active.startTime) && conn.relay == active.relay) {
+			conn.session.RequestMigration(true)
+		} else if conn.health > active.health || conn.isBetweenVoters && active.isDirect() && !conn.isDirect() {
+			// A bulk transfer is not worth moving to a worse path for a lag that may be brief.
 			conn.session.RequestMigration(active.outranks(conn))
 		}
 		if !isInUse && conn.isOutbound && t.clock.now-conn.useTime > idleTimeout || state.isSurplus(conn) {
@@ -225,7 +241,7 @@ func (t *Transport) handleNetworkChangeLocked() {
 	now := t.clock.advance()
 	for _, peer := range t.peers {
 		for conn := range peer.allConnections {
-			conn.sendProbe(now, true)
+			conn.networkChangeProbe = conn.sendProbe(now, true)
 		}
 		peer.restartDials()
 	}

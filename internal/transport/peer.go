@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -113,7 +114,7 @@ func (p *peer) selectAnyConnection() *connection {
 func (l *laneState) selectConnection() *connection {
 	var best *connection
 	for _, conn := range l.connections {
-		if conn.isUsable() && (best == nil || conn.health < best.health || conn.health == best.health && conn.outranks(best)) {
+		if conn.isUsable() && (best == nil || conn.getHealth() < best.getHealth() || conn.getHealth() == best.getHealth() && conn.outranks(best)) {
 			best = conn
 		}
 	}
@@ -160,6 +161,6 @@ func (l *laneState) hasMet(goal dialGoal) bool {
 	case goalStandby:
 		return l.countPaths() >= 2
 	default:
-		return l.selectConnection() != nil
+		return slices.ContainsFunc(l.connections, func(conn *connection) bool { return !conn.isSuspect() && conn.isUsable() })
 	}
 }

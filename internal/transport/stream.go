@@ -120,7 +120,7 @@ func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane la
 		if err := t.checkDialableLocked(key); err != nil {
 			return nil, err
 		}
-		if conn := state.selectConnection(); conn != nil {
+		if conn := state.selectConnection(); conn != nil && !conn.isSuspect() {
 			return conn, nil
 		}
 		if dial.totalFailures != seenFailures && !errors.Is(dial.err, ErrBusy) {

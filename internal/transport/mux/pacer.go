@@ -12,6 +12,10 @@ import "time"
 const (
 	minTargetDelay = 8 * time.Millisecond
 
+	// Jitter, from a radio or a busy CPU, is added to the target up to this limit.
+	// Otherwise it would pass for a queue, and the link would idle.
+	maxJitterAllowance = 16 * time.Millisecond
+
 	minPacedSegmentBytes    = 4 << 10
 	minPacedWindowBytes     = 2 * minPacedSegmentBytes
 	initialPacedWindowBytes = 32 << 10
@@ -48,9 +52,13 @@ type pacer struct {
 	period   int64
 	baseRTTs [basePeriodCount]time.Duration // newest first
 
-	roundStart    time.Time
-	roundMinRTT   time.Duration
-	roundMaxBytes int // the largest window that a sample of this round supports
+	jitter time.Duration // smoothed: a round's mean round trip less its minimum
+
+	roundStart       time.Time
+	roundSampleCount int
+	roundRTTSum      time.Duration
+	roundMinRTT      time.Duration
+	roundMaxBytes    int // the largest window that a sample of this round supports
 }
 
 const unknownRTT = time.Hour
@@ -71,6 +79,7 @@ func getPeriod(now time.Time) int64 { return now.UnixNano() / int64(basePeriod) 
 
 func (p *pacer) startRound(now time.Time) {
 	p.roundStart, p.roundMinRTT, p.roundMaxBytes = now, unknownRTT, 0
+	p.roundSampleCount, p.roundRTTSum = 0, 0
 }
 
 // getDelays returns the base round trip and the target queueing delay. The
@@ -83,7 +92,7 @@ func (p *pacer) getDelays() (base, target time.Duration) {
 	if base == unknownRTT {
 		base = 0
 	}
-	return base, max(minTargetDelay, base/8)
+	return base, max(minTargetDelay, base/8) + min(p.jitter, maxJitterAllowance)
 }
 
 // getAllowance returns the size of the next segment, or 0 and the time to retry.
@@ -140,10 +149,15 @@ func (p *pacer) recordAck(now time.Time) bool {
 	}
 
 	p.roundMinRTT, p.roundMaxBytes = min(p.roundMinRTT, rtt), max(p.roundMaxBytes, supportedBytes)
+	p.roundSampleCount++
+	p.roundRTTSum += rtt
 	if now.Sub(p.roundStart) >= max(base, minRound) {
 		if p.roundMinRTT > base+target {
 			p.isStarting = false
 			p.windowBytes = max(p.roundMaxBytes, minPacedWindowBytes)
+		}
+		if !p.isStarting {
+			p.jitter += (p.roundRTTSum/time.Duration(p.roundSampleCount) - p.roundMinRTT - p.jitter) / 8
 		}
 		p.startRound(now)
 	}

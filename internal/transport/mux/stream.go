@@ -2,6 +2,8 @@ package mux
 
 import (
 	"encoding/binary"
+	"errors"
+	"io"
 	"os"
 	"time"
 
@@ -80,10 +82,11 @@ func (s *Stream) signalDrainingLocked() {
 }
 
 func (s *Stream) endLocked(readErr, writeErr error) {
-	if s.readErr == nil {
-		delete(s.session.streams, s.id)
-		close(s.done)
+	if s.readErr != nil {
+		return
 	}
+	delete(s.session.streams, s.id)
+	close(s.done)
 	s.readErr, s.writeErr = readErr, writeErr
 	s.readable.notify()
 	s.writable.notify()
@@ -103,6 +106,9 @@ func (s *Stream) Close() error {
 	}
 	if !session.isLocalID(s.id) {
 		session.inboundCounts[s.streamType]--
+	}
+	if errors.Is(s.readErr, io.EOF) { // discarded input must not look like a normal end
+		s.readErr = ErrStreamClosed
 	}
 	s.isClosed, s.input = true, inputQueue{}
 	s.endLocked(ErrStreamClosed, ErrStreamClosed)
