@@ -44,7 +44,7 @@ func computePlacementCost(child, upstream *membership.Member, depth int, hasFoll
 // upstream at depth look for another. It grows with depth, so that only the top
 // of a stale subtree moves, and the rest recovers through it.
 func getStalenessLimit(depth int) time.Duration {
-	return 1500*time.Millisecond + time.Duration(depth)*time.Second
+	return time.Duration(depth+1) * 1500 * time.Millisecond
 }
 
 // getImprovementPolicy returns the highest cost for which a child at cost would
@@ -60,5 +60,5 @@ func getImprovementPolicy(cost int) (limit int, delay time.Duration) {
 	if cost < costStale {
 		return limit, 3 * time.Second
 	}
-	return limit, 300 * time.Millisecond
+	return limit, 200 * time.Millisecond
 }
