@@ -77,10 +77,7 @@ func (a *admission) addWaiting(conn net.Conn) (remove func()) {
 func (a *admission) admit(ctx context.Context, conn net.Conn, ticket Token, isVoter bool) (release func(), err error) {
 	release, delay, err := a.reserve(conn, ticket, isVoter)
 	if delay > 0 {
-		select {
-		case <-time.After(delay):
-		case <-ctx.Done():
-		}
+		sleep(ctx, delay)
 	}
 	return release, err
 }

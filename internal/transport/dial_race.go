@@ -20,6 +20,9 @@ const (
 	// Every route starts again after hedgeInterval while older attempts go on. So
 	// a dial that began in a black hole does not outlast it, and a slow path still finishes.
 	hedgeInterval = time.Second
+	// A circuit that finishes first waits two round trips, up to maxCircuitDelay, for a
+	// dial-back or a dial to a newly learned address. Streams would otherwise start on it only to move.
+	maxCircuitDelay = 200 * time.Millisecond
 )
 
 type routeKind uint8
@@ -171,7 +174,14 @@ func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal 
 func (t *Transport) attemptRoute(ctx context.Context, peer *peer, lane lane, route route) (*link, error) {
 	switch route.kind {
 	case routeRelayed:
-		return t.dialCircuit(ctx, route.relay, peer.id.key, lane)
+		link, err := t.dialCircuit(ctx, route.relay, peer.id.key, lane)
+		t.mutex.Lock()
+		expectsDirect := !t.config.RelayOnly && !peer.wasRelayed && len(t.listAddressesLocked(peer)) > 0
+		t.mutex.Unlock()
+		if err == nil && expectsDirect {
+			sleep(ctx, min(2*link.rtt, maxCircuitDelay))
+		}
+		return link, err
 	case routeLookup:
 		t.lookUpAddresses(ctx, peer.id.key)
 		return nil, nil
@@ -181,10 +191,7 @@ func (t *Transport) attemptRoute(ctx context.Context, peer *peer, lane lane, rou
 			conn.sendNotice(messageDialBack, []byte{byte(lane)})
 		}
 		t.mutex.Unlock()
-		select { // the inbound connection ends the race
-		case <-ctx.Done():
-		case <-time.After(hedgeInterval * 9 / 10):
-		}
+		sleep(ctx, hedgeInterval*9/10) // the inbound connection ends the race
 		return nil, nil
 	}
 	raw, err := t.config.Network.Dial(ctx, route.address)
@@ -196,6 +203,14 @@ func (t *Transport) attemptRoute(ctx context.Context, peer *peer, lane lane, rou
 		link.address = route.address
 	}
 	return link, err
+}
+
+// sleep returns after duration, or when ctx ends.
+func sleep(ctx context.Context, duration time.Duration) {
+	select {
+	case <-ctx.Done():
+	case <-time.After(duration):
+	}
 }
 
 // dialError holds the latest failure of each route.

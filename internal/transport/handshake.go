@@ -173,10 +173,8 @@ func (t *Transport) runListener() {
 			return
 		}
 		t.logger.Warn("cannot accept a connection", "error", err) // usually out of descriptors
-		select {
-		case <-t.ctx.Done():
+		if sleep(t.ctx, 250*time.Millisecond); t.ctx.Err() != nil {
 			return
-		case <-time.After(250 * time.Millisecond):
 		}
 	}
 }

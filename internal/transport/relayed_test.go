@@ -56,6 +56,30 @@ func TestNodeBehindNATDialsBack(t *testing.T) {
 	})
 }
 
+func TestBothEndsMoveAtOnce(t *testing.T) {
+	runCluster(t, "voter1 relay1 relay2 follower1 leaf1", func(t *testing.T, c *cluster) {
+		for _, name := range []string{"follower1", "relay1", "relay2"} {
+			c.network.SetDelay("leaf1", name, 40*time.Millisecond)
+			c.network.SetDelay(name, "leaf1", 40*time.Millisecond)
+		}
+		c.startAll()
+		leaf, follower := c.nodes["leaf1"], c.nodes["follower1"]
+		stream := leaf.connect(t, follower, transport.StreamFeed)
+		time.Sleep(3 * time.Second)
+		duration := measureDuration(func() {
+			for _, node := range []*node{leaf, follower} {
+				c.network.Roam(node.name, node.name+"-moved")
+				node.NotifyNetworkChange(nil)
+			}
+			<-stream.Done()
+			stream = leaf.connect(t, follower, transport.StreamFeed)
+		})
+		t.Log("time to the first reply:", duration)
+		require.Less(t, duration, 800*time.Millisecond)
+		require.Equal(t, transport.PathDirect, leaf.getPath(follower))
+	})
+}
+
 func TestUpgradeToDirectLosesNoRequest(t *testing.T) {
 	runCluster(t, "voter1 relay1 client1", func(t *testing.T, c *cluster) {
 		c.network.Partition([]string{"voter1"}, []string{"client1"})
