@@ -88,11 +88,11 @@ func (f *FS) removeLocked(path string) error {
 }
 
 func (f *FS) renameLocked(source, path string) error {
-	if _, err := f.FS.Stat(source); err != nil || source == path {
+	if _, err := f.Stat(source); err != nil || source == path {
 		return err
 	}
 	change := directoryChange{Path: path, Source: source}
-	if info, err := f.FS.Stat(path); err == nil && !info.IsDir() {
+	if info, err := f.Stat(path); err == nil && !info.IsDir() {
 		change.Backup = f.allocatePath()
 		if err := f.FS.Link(path, change.Backup); err != nil {
 			return err

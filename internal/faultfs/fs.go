@@ -276,10 +276,10 @@ func (f *FS) Remove(name string) error {
 		return f.FS.Remove(name)
 	}
 	return f.changeDirectory(OperationRemove, name, func(path string) error {
-		if info, err := f.FS.Stat(path); err != nil {
+		if info, err := f.Stat(path); err != nil {
 			return err
 		} else if info.IsDir() {
-			if children, _ := f.FS.List(path); len(children) > 0 {
+			if children, _ := f.List(path); len(children) > 0 {
 				return f.FS.Remove(path) // fails with the wrapped file system's error
 			}
 		}
@@ -289,12 +289,12 @@ func (f *FS) Remove(name string) error {
 
 // RemoveAll implements vfs.FS. Like the real one, it is not atomic.
 func (f *FS) RemoveAll(name string) error {
-	info, err := f.FS.Stat(name)
+	info, err := f.Stat(name)
 	if !f.isSimulated(name) || err != nil {
 		return f.FS.RemoveAll(name)
 	}
 	if info.IsDir() {
-		children, err := f.FS.List(name)
+		children, err := f.List(name)
 		for _, child := range children {
 			err = errors.Join(err, f.RemoveAll(f.PathJoin(name, child)))
 		}

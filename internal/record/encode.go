@@ -99,7 +99,8 @@ func (e *encoder) addBlock(content []byte) {
 }
 
 func (e *encoder) encodeMetadata(b *Batch) {
-	buffer := append(e.metadata[:0], formatVersion, 0, 0, 0, 0)
+	buffer := e.metadata[:0]
+	buffer = append(buffer, formatVersion, 0, 0, 0, 0)
 	buffer = wire.AppendUint(buffer, b.BaseLogIndex)
 	buffer = wire.AppendUint(buffer, b.LastLogIndex)
 	buffer = wire.AppendInt(buffer, int64(b.ClusterTime))

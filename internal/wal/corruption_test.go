@@ -98,15 +98,18 @@ func requireCorruptOrIntact(t testing.TB, files image, expected model, descripti
 	return true
 }
 
-func TestBitFlipInEveryByteIsDetectedOrHarmless(t *testing.T) {
+func TestBitFlipInEveryRegionIsDetectedOrHarmless(t *testing.T) {
 	t.Parallel()
 	files, expected := createSampleImage(t, false)
 	require.False(t, requireCorruptOrIntact(t, files, expected))
 	detectedCount := 0
 	for name, content := range files {
 		for offset := range content {
-			if offset%16 > 0 && isZero(content[max(offset-32, 0):min(offset+32, len(content))]) {
-				continue // samples the unused space
+			// Headers, summaries and slots mix zeros with other bytes. Unused space has
+			// only zeros and entry data almost none, so those two are sampled.
+			nearby := content[max(offset-8, 0):min(offset+8, len(content))]
+			if zeroCount := bytes.Count(nearby, []byte{0}); offset%13 > 0 && (zeroCount == 0 || zeroCount == len(nearby)) {
+				continue
 			}
 			damaged := bytes.Clone(content)
 			damaged[offset] ^= 1 << (offset % 7)
@@ -115,7 +118,7 @@ func TestBitFlipInEveryByteIsDetectedOrHarmless(t *testing.T) {
 			}
 		}
 	}
-	require.Greater(t, detectedCount, 3000)
+	require.Greater(t, detectedCount, 1500)
 }
 
 func TestLostSyncedSectorsAreDetectedOrHarmless(t *testing.T) {

@@ -1,11 +1,12 @@
 package wal
 
 import (
-	"container/list"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -13,29 +14,44 @@ import (
 // maxOpenFiles covers 16 GiB of full segments and fits a descriptor limit of 1024.
 const maxOpenFiles = 256
 
-// fileCache keeps the read descriptors of the most recently used segments. It
-// exceeds limit only by the number of reads in progress.
+// fileCache bounds the read descriptors with CLOCK eviction, so a read of an open
+// segment takes no lock that other segments share. It exceeds limit only while
+// reads are in progress.
 type fileCache struct {
 	fileSystem vfs.FS
 	limit      int
 
-	mutex    sync.Mutex // never held during I/O
-	segments list.List  // those with an open file, most recently used first
+	mutex sync.Mutex // never held during I/O
+	queue []*segment // those with an open file; the first is the next candidate
+}
+
+// cachedFile is a segment's read descriptor.
+type cachedFile struct {
+	mutex  sync.RWMutex // shared during a read
+	file   vfs.File     // changed only under fileCache.mutex too
+	isUsed atomic.Bool  // since eviction last considered it
 }
 
 func (c *fileCache) readAt(s *segment, destination []byte, offset int64) error {
-	file := c.acquire(s, nil)
-	if file == nil {
-		opened, err := openSegmentFile(c.fileSystem, s)
-		if err != nil {
-			return err
+	cached := &s.cachedFile
+	cached.mutex.RLock()
+	if cached.file != nil {
+		defer cached.mutex.RUnlock()
+		if !cached.isUsed.Load() {
+			cached.isUsed.Store(true)
 		}
-		if file = c.acquire(s, opened); file != opened {
-			opened.Close()
-		}
+		return s.readAt(cached.file, destination, offset)
 	}
-	defer c.release(s)
-	return s.readAt(file, destination, offset)
+	cached.mutex.RUnlock()
+	file, err := openSegmentFile(c.fileSystem, s)
+	if err != nil {
+		return err
+	}
+	err = s.readAt(file, destination, offset)
+	for _, evicted := range c.insert(s, file) {
+		evicted.Close()
+	}
+	return err
 }
 
 func openSegmentFile(fileSystem vfs.FS, s *segment) (vfs.File, error) {
@@ -48,54 +64,37 @@ func openSegmentFile(fileSystem vfs.FS, s *segment) (vfs.File, error) {
 	return file, nil
 }
 
-// acquire pins and returns the segment's file. If it has none, it adopts opened,
-// which may be nil.
-func (c *fileCache) acquire(s *segment, opened vfs.File) vfs.File {
+// insert offers file to s, and returns the files that the caller must close. It
+// skips any segment that is being read, so it never waits for the disk.
+func (c *fileCache) insert(s *segment, file vfs.File) (evicted []vfs.File) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	switch {
-	case s.file != nil:
-		c.segments.MoveToFront(s.element)
-	case opened != nil:
-		s.file, s.element = opened, c.segments.PushFront(s)
-	default:
-		return nil
+	if s.cachedFile.file != nil || !s.cachedFile.mutex.TryLock() {
+		return []vfs.File{file}
 	}
-	s.userCount++
-	return s.file
-}
-
-func (c *fileCache) release(s *segment) {
-	var evicted vfs.File
-	c.mutex.Lock()
-	s.userCount--
-	if c.segments.Len() > c.limit {
-		for element := c.segments.Back(); element != nil && evicted == nil; element = element.Prev() {
-			if candidate := element.Value.(*segment); candidate.userCount == 0 {
-				evicted = c.detachLocked(candidate)
-			}
+	s.cachedFile.file = file
+	s.cachedFile.mutex.Unlock()
+	for attempts := 2 * len(c.queue); attempts > 0 && len(c.queue) >= c.limit; attempts-- {
+		candidate := c.queue[0]
+		c.queue = c.queue[1:]
+		if cached := &candidate.cachedFile; !cached.isUsed.Swap(false) && cached.mutex.TryLock() {
+			evicted, cached.file = append(evicted, cached.file), nil
+			cached.mutex.Unlock()
+		} else {
+			c.queue = append(c.queue, candidate)
 		}
 	}
-	c.mutex.Unlock()
-	if evicted != nil {
-		evicted.Close()
-	}
-}
-
-func (c *fileCache) detachLocked(s *segment) vfs.File {
-	file := s.file
-	if file != nil {
-		c.segments.Remove(s.element)
-		s.file, s.element = nil, nil
-	}
-	return file
+	c.queue = append(c.queue, s)
+	return evicted
 }
 
 // closeSegment waits for the readers of a segment that new readers cannot find.
 func (c *fileCache) closeSegment(s *segment) {
 	s.readers.Wait()
 	c.mutex.Lock()
-	file := c.detachLocked(s)
+	file := s.cachedFile.file
+	s.cachedFile.file = nil
+	c.queue = slices.DeleteFunc(c.queue, func(queued *segment) bool { return queued == s })
 	c.mutex.Unlock()
 	if file != nil {
 		file.Close()

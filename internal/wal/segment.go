@@ -1,7 +1,6 @@
 package wal
 
 import (
-	"container/list"
 	"errors"
 	"fmt"
 	"io"
@@ -25,12 +24,8 @@ type segment struct {
 	capacity int64
 
 	// readers is incremented under Log.mutex, while the segment is in Log.views.
-	readers sync.WaitGroup
-
-	// Guarded by fileCache.mutex.
-	file      vfs.File
-	userCount int
-	element   *list.Element
+	readers    sync.WaitGroup
+	cachedFile cachedFile
 }
 
 func (l *Log) newSegment(sequence uint64, capacity int64) *segment {
