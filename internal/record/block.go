@@ -33,7 +33,7 @@ func AppendBlock(buffer, content []byte) []byte {
 	start := len(buffer)
 	if len(content) >= minCompressibleBytes {
 		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(content))+blockOverhead)
-		compressed := s2.Encode(buffer[start+1:cap(buffer)], content)
+		compressed := s2.Encode(buffer[start+1:cap(buffer)], content) //nolint:staticcheck // its successor MinLZ measured no faster; see journal/batch-format.md
 		if len(compressed) <= len(content)-len(content)/16 {
 			return disk.AppendChecksum(append(buffer, encodingS2)[:start+1+len(compressed)], start)
 		}
