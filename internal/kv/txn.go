@@ -176,8 +176,6 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 	next := record.KeyValue{Key: operation.Key, Value: operation.Value, CreateIndex: t.baseIndex + 1, Version: 1, Lease: operation.Lease}
 	if exists {
 		next.CreateIndex, next.Version = previous.CreateIndex, previous.Version+1
-	} else if operation.KeepValue || operation.KeepLease {
-		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
 	}
 	if operation.KeepValue {
 		next.Value = previous.Value
@@ -187,6 +185,9 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 	}
 	if err := t.evaluator.moveAttachment(operation.Key, previous.Lease, next.Lease, t.access); err != nil {
 		return err
+	}
+	if !exists && (operation.KeepValue || operation.KeepLease) { // after the lease check, as in etcd
+		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
 	}
 	t.addChange(record.KindPut, next)
 	if exists && operation.PreviousValue {

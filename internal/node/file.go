@@ -5,8 +5,16 @@ import (
 	"log/slog"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
+
+	"github.com/delvane/peerlog/internal/membership"
 )
+
+// heapHeadroomBytes sizes an allocation that is never touched, so it is not resident.
+// It keeps a busy node with a small live heap from collecting many times a second;
+// the runtime has no setting for a minimum heap.
+var heapHeadroomBytes = map[membership.Role]int{membership.RoleVoter: 256 << 20, membership.RoleFollower: 32 << 20}
 
 // RunFile runs the node that the config file at path describes. SIGHUP reloads
 // advertise_addresses from it and tells the node that its network has changed.
@@ -21,6 +29,7 @@ func RunFile(ctx context.Context, path string, options Options) error {
 	if options.Logger == nil {
 		options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
 	}
+	defer runtime.KeepAlive(make([]byte, heapHeadroomBytes[config.Role]))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	changes := make(chan []string)
