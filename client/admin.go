@@ -102,12 +102,13 @@ type NodeStatus struct {
 // GetStatus returns the status of the node with the given key. The zero key
 // selects the node that serves reads. It works while the node is not ready.
 func (c *Client) GetStatus(ctx context.Context, node PublicKey) (NodeStatus, error) {
-	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	response, err := c.executeOn(ctx, node, &protocol.Request{Kind: protocol.KindGetStatus})
 	if err != nil {
-		return NodeStatus{}, convertError(err, false)
+		return NodeStatus{}, err
 	}
 	status := NodeStatus{Document: response.Status}
-	return status, convertError(json.Unmarshal(response.Status, &status), false)
+	err = json.Unmarshal(response.Status, &status)
+	return status, convertError(err, false)
 }
 
 // StateHash summarizes some keys at one log index. Replicas that agree have equal values.
@@ -120,11 +121,9 @@ type StateHash struct {
 // logIndex. It waits briefly for the node to reach that index. The zero key
 // selects the node that serves reads.
 func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes) (StateHash, error) {
-	response, err := c.rpc.OnNode(node).Execute(ctx, &protocol.Request{
-		Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes,
-	})
+	response, err := c.executeOn(ctx, node, &protocol.Request{Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes})
 	if err != nil {
-		return StateHash{}, convertError(err, false)
+		return StateHash{}, err
 	}
 	return StateHash(*response.StateHash), nil
 }

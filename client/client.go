@@ -107,6 +107,39 @@ func (c *Client) startGoroutine(task func()) {
 }
 
 func (c *Client) execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	response, err := c.rpc.Execute(ctx, request)
+	return c.executeOn(ctx, PublicKey{}, request)
+}
+
+// executeOn sends a read to node, or if that is zero to the node that serves reads.
+func (c *Client) executeOn(ctx context.Context, node PublicKey, request *protocol.Request) (*protocol.Response, error) {
+	response, err := c.rpc.OnNode(node).Execute(ctx, request)
+	if err == nil {
+		err = checkResponse(request, response)
+	}
 	return response, convertError(err, request.NeedsLeader())
+}
+
+var errIncompleteResponse = protocol.Errorf(protocol.CodeUnknownOutcome, "the node's response lacks the result of the request")
+
+// checkResponse verifies the fields that callers dereference, since a leaf is not trusted.
+func checkResponse(request *protocol.Request, response *protocol.Response) error {
+	isComplete := true
+	switch request.Kind {
+	case protocol.KindTxn:
+		branch := request.Txn.Else
+		if response.Txn != nil && response.Txn.Succeeded {
+			branch = request.Txn.Then
+		}
+		isComplete = response.Txn != nil && len(response.Txn.Results) == len(branch) && (response.Txn.Succeeded || len(request.Txn.Compares) > 0)
+	case protocol.KindGrantLease, protocol.KindRenewLease, protocol.KindGetLease:
+		isComplete = response.Lease != nil
+	case protocol.KindListMembers, protocol.KindChangeMembers:
+		isComplete = response.Members != nil
+	case protocol.KindGetStateHash:
+		isComplete = response.StateHash != nil
+	}
+	if !isComplete {
+		return errIncompleteResponse
+	}
+	return nil
 }

@@ -16,16 +16,16 @@ func Example_assignRoute() {
 	ctx := context.Background()
 	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer cluster.Close()
 
 	if _, err := cluster.Put(ctx, "truck/7/route", []byte("north loop")); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	route, err := cluster.Get(ctx, "truck/7/route")
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	for _, change := range []string{"south loop", "east loop"} {
 		switch _, err := cluster.CompareAndSwap(ctx, route.Key, route.ModIndex, []byte(change)); {
@@ -34,7 +34,7 @@ func Example_assignRoute() {
 		case errors.Is(err, client.ErrCompareFailed):
 			fmt.Printf("did not assign %s: the route has changed\n", change)
 		default:
-			log.Fatal(err)
+			log.Panic(err)
 		}
 	}
 	// Output:
@@ -48,7 +48,7 @@ func Example_claimJob() {
 	ctx := context.Background()
 	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer cluster.Close()
 
@@ -59,7 +59,7 @@ func Example_claimJob() {
 			Else: []client.Op{client.OpGet("job/42/owner")},
 		}, client.RequestID("claim-42-"+truck))
 		if err != nil {
-			log.Fatal(err)
+			log.Panic(err)
 		}
 		if result.Succeeded {
 			fmt.Println(truck, "has the job")
@@ -78,19 +78,19 @@ func Example_holdDockLock() {
 	ctx := context.Background()
 	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer cluster.Close()
 
 	lock, err := cluster.Lock(ctx, "lock/dock-3", 30*time.Second)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	// lock.Context() ends if the lock may be lost.
 	_, err = cluster.Put(lock.Context(), "dock/3", []byte("loading truck-7"), client.If(lock.Guard()))
 	fmt.Println("while held:", err)
 	if err := lock.Unlock(ctx); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	_, err = cluster.Put(ctx, "dock/3", []byte("stale"), client.If(lock.Guard()))
 	fmt.Println("after the release:", err)
@@ -104,23 +104,23 @@ func Example_followTruckPrefix() {
 	ctx := context.Background()
 	config, err := client.LoadConfig(os.Getenv("PEERLOG_CONFIG"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	config.Node = "leaf-1"
 	cluster, err := client.New(config)
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	defer cluster.Close()
 
 	written, err := cluster.Put(ctx, "truck/1/stop/1", []byte("depot"))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	stops := client.Prefix("truck/1/stop/")
 	current, err := cluster.List(ctx, stops, client.Local(), client.MinIndex(written))
 	if err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 	for _, stop := range current.KeyValues {
 		fmt.Printf("have %s = %s\n", stop.Key, stop.Value)
@@ -128,12 +128,12 @@ func Example_followTruckPrefix() {
 
 	// Meanwhile, the dispatcher changes the stops.
 	if _, err := cluster.Txn(ctx, client.Txn{Then: []client.Op{client.OpPut("truck/1/stop/2", []byte("harbor")), client.OpDelete("truck/1/stop/1")}}); err != nil {
-		log.Fatal(err)
+		log.Panic(err)
 	}
 
 	for event, err := range cluster.Watch(ctx, stops, client.FromIndex(current.LogIndex+1)) {
 		if err != nil {
-			log.Fatal(err)
+			log.Panic(err)
 		}
 		fmt.Println(event.Type, event.Key)
 		if event.Type == client.EventDelete {

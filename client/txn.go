@@ -249,6 +249,9 @@ func (c *Client) TxnAsync(ctx context.Context, txn Txn, done func(TxnResult, err
 	request := newTxnRequest(txn, collectOptions(options))
 	isWrite := request.IsWrite()
 	c.rpc.Submit(ctx, request, func(response *protocol.Response, err error) {
+		if err == nil {
+			err = checkResponse(request, response)
+		}
 		if err != nil {
 			done(TxnResult{}, convertError(err, isWrite))
 			return

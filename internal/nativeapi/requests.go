@@ -61,7 +61,7 @@ func (s *Server) serveRequests(stream *transport.Stream) {
 	}
 	s.addStream(r)
 	defer s.removeStream(r)
-	defer context.AfterFunc(ctx, func() { stream.SetWriteDeadline(time.Now().Add(flushTimeout)) })()
+	defer context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(flushTimeout)) })()
 	// Either failure ends the stream, and the client retries what was unanswered.
 	var reader sync.WaitGroup
 	reader.Go(func() {

@@ -152,7 +152,7 @@ func TestBlockedRequestsEndWithACancelOrTheStream(t *testing.T) {
 func TestHeartbeatsFlowOnlyWhileRequestsArePending(t *testing.T) {
 	runWithStream(t, func(t *testing.T, f *fixture) {
 		countFrames := func() (count int) {
-			f.stream.SetReadDeadline(time.Now().Add(10 * protocol.HeartbeatInterval))
+			_ = f.stream.SetReadDeadline(time.Now().Add(10 * protocol.HeartbeatInterval))
 			for ; ; count++ {
 				if _, _, err := f.stream.ReadFrame(); err != nil {
 					return count

@@ -19,12 +19,12 @@ func (s *Server) serveWatch(stream *transport.Stream) {
 	ctx, cancel := context.WithCancel(s.ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	stream.SetReadDeadline(time.Now().Add(watchRequestTimeout))
+	_ = stream.SetReadDeadline(time.Now().Add(watchRequestTimeout))
 	frameType, payload, err := stream.ReadFrame()
 	if err != nil || frameType != protocol.FrameWatchRequest {
 		return
 	}
-	stream.SetReadDeadline(time.Time{})
+	_ = stream.SetReadDeadline(time.Time{})
 	s.goroutines.Go(func() {
 		_, _, _ = stream.ReadFrame() // returns when the client closes the stream
 		cancel()

@@ -77,6 +77,9 @@ func (c *Client) newCall(ctx context.Context, route route, request *protocol.Req
 	case protocol.KindOpenSession, protocol.KindCloseSession, protocol.KindRenewLease, protocol.KindLock, protocol.KindTransferLeader:
 		call.isIdempotent = true
 	}
+	if request.Kind == protocol.KindRenewLease && !request.Origin.Forwarded {
+		call.chargedBytes = 0 // the process's own backlog must not cost it a lease
+	}
 	if call.isWrite {
 		call.route.isLeader = true
 		call.needsSession = !call.isIdempotent && request.ID == protocol.RequestID{}
@@ -164,11 +167,12 @@ func (c *Client) expireLocked(call *call) {
 	cause := c.describeFailureLocked(call)
 	call.detach()
 	code := protocol.CodeUnavailable
-	if call.isUnknown {
+	switch {
+	case call.isUnknown:
 		code = protocol.CodeUnknownOutcome
-	} else if c.isRejectedLocked() {
+	case c.isRejectedLocked():
 		code = protocol.CodePermissionDenied
-	} else if call.lastError != nil && call.lastError.Code == protocol.CodeOverloaded {
+	case call.lastError != nil && call.lastError.Code == protocol.CodeOverloaded:
 		code = protocol.CodeOverloaded
 	}
 	c.finishLocked(call, nil, protocol.Errorf(code, "gave up after %v: %s", c.config.RetryTimeout, cause))

@@ -125,7 +125,7 @@ func New(config Config) *Client {
 // Beyond MaxPendingBytes the error is CodeOverloaded.
 func (c *Client) Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
 	call, err := c.newCall(ctx, route{}, request)
-	if err == nil && !c.pendingBytes.TryAcquire(call.chargedBytes) {
+	if err == nil && call.chargedBytes > 0 && !c.pendingBytes.TryAcquire(call.chargedBytes) {
 		err = protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", c.config.MaxPendingBytes)
 	}
 	if err != nil {
@@ -154,7 +154,7 @@ type Target struct {
 	route  route
 }
 
-// OnNode returns the target that reads from the node key only.
+// OnNode returns the target that reads from the node key only. The zero key selects as Client does.
 func (c *Client) OnNode(key identity.Key) Target { return Target{c, route{node: key}} }
 
 // OnLeader returns the target that reads from the current leader.
@@ -170,8 +170,10 @@ func (t Target) Execute(ctx context.Context, request *protocol.Request) (*protoc
 }
 
 func (c *Client) execute(call *call) (*protocol.Response, error) {
-	if err := c.pendingBytes.Acquire(call.ctx, call.chargedBytes); err != nil {
-		return nil, newLocalError(err)
+	if call.chargedBytes > 0 { // the semaphore would queue even a request for 0
+		if err := c.pendingBytes.Acquire(call.ctx, call.chargedBytes); err != nil {
+			return nil, newLocalError(err)
+		}
 	}
 	delivered := make(chan struct{})
 	call.done = func(*protocol.Response, error) { close(delivered) }

@@ -141,14 +141,14 @@ func (c *Client) readResponses(link *link, stream *transport.Stream) error {
 	var results []result
 	// Results that arrived before a failure are still valid.
 	defer func() { c.handleResults(link, results) }()
-	stream.SetReadDeadline(time.Now().Add(openTimeout))
+	_ = stream.SetReadDeadline(time.Now().Add(openTimeout))
 	for isFirst := true; ; isFirst = false {
 		frameType, payload, err := stream.ReadFrame()
 		if err != nil {
 			return err
 		}
 		if isFirst {
-			stream.SetReadDeadline(time.Time{})
+			_ = stream.SetReadDeadline(time.Time{})
 		}
 		message, err := assembler.Add(frameType, payload)
 		if err != nil {

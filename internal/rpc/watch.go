@@ -117,7 +117,7 @@ func (w *watch) follow(ctx context.Context, node identity.Key) error {
 	}
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
 	for checkedAt := time.Now(); ; {
-		stream.SetReadDeadline(time.Now().Add(watchSilenceTimeout))
+		_ = stream.SetReadDeadline(time.Now().Add(watchSilenceTimeout))
 		frameType, message, err := stream.ReadFrame()
 		if err == nil {
 			message, err = assembler.Add(frameType, message)

@@ -238,6 +238,15 @@ func TestPendingBytesAreBounded(t *testing.T) {
 	})
 }
 
+func TestRenewalPassesAFullBacklog(t *testing.T) {
+	runWithClient(t, rpc.Config{MaxPendingBytes: 10_000}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.voters[0].setIntercept(func(request *protocol.Request, _ doneFunc) bool { return request.Kind == protocol.KindTxn })
+		client.Submit(t.Context(), newPut("never answered", make([]byte, 10_000)...), func(*protocol.Response, error) {})
+		require.Len(t, submitPuts(t, client, 0, 1, 0)(), 1)
+		requireSuccess(t, client, &protocol.Request{Kind: protocol.KindRenewLease, Lease: 1})
+	})
+}
+
 func TestLongRequestOnASlowLinkIsNotSilence(t *testing.T) {
 	runWithClient(t, rpc.Config{RetryTimeout: time.Second}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		cluster.network.SetBandwidth("client", "v0", 250_000)
