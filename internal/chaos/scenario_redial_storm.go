@@ -1,10 +1,15 @@
 package chaos
 
 import (
+	"fmt"
+	"net"
+	"sync"
 	"time"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/devcluster"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/node"
 )
 
 func init() {
@@ -62,6 +67,7 @@ func runRedialStorm(r *Run) {
 				ForEach(r, fleet, func(n *Node) { r.Must(n.AnnounceAddress()) })
 			})
 		},
+		func() { connectClientsAtOnce(r, len(fleet)) },
 		func() {
 			leader := r.WaitForLeader()
 			r.RunPhase(Phase{Name: "kill the leader, " + leader.Name, AckGap: FailoverAckGap, CausesElection: true}, func() { r.KillNodes(leader) })
@@ -78,4 +84,44 @@ func runRedialStorm(r *Run) {
 	if limit := uint64(maxStormHandshakesPerNode * len(fleet)); peakHandshakeCount > limit {
 		r.Failf("handshakes", "the voters did %d handshakes in one storm of %d nodes, above the limit of %d", peakHandshakeCount, len(fleet), limit)
 	}
+}
+
+// connectClientsAtOnce aims a storm at the voters, which the feed tree shields from
+// that of the fleet: each new client dials all of them. Meanwhile other sockets
+// stall before their handshakes, and one voter has to get back in.
+func connectClientsAtOnce(r *Run, clientCount int) {
+	leader, voter := r.WaitForLeader(), r.DrawNonLeaders()[0]
+	clients := make([]*client.Client, clientCount)
+	for index := range clients {
+		clients[index], _ = r.NewClient(fmt.Sprintf("storm-%d", index), devcluster.Sites[index%len(devcluster.Sites)], func(config *client.Config) {
+			config.RetryTimeout.Duration = stormResume.Max
+		})
+	}
+	config, err := node.LoadConfig(leader.ConfigPath)
+	r.Must(err)
+	r.RunSteadyPhase(fmt.Sprintf("connect %d new clients at once, with stalled sockets, while %s redials", clientCount, voter.Name), func() {
+		for range clientCount {
+			socket, err := net.Dial("tcp", config.ListenAddress)
+			r.Must(err)
+			defer socket.Close()
+		}
+		start := r.Now()
+		var storm sync.WaitGroup
+		defer storm.Wait()
+		for _, sender := range clients {
+			storm.Go(func() {
+				if _, err := sender.Put(r.Context, "probe", nil); err != nil {
+					r.Failf("caller-error", "a new client's first write failed: %v", err)
+				}
+				r.Measure(Limit{Name: "first write of a client in a storm", Max: stormResume.Max}, start)
+			})
+		}
+		r.Sleep(50 * time.Millisecond)
+		resetTime := r.Now()
+		for _, connection := range r.Network.GetConnections(SelectNodes(voter), SelectNodes(r.GetVoters()...)) {
+			connection.Reset()
+		}
+		r.MeasureResume(Limit{Name: "a voter reconnects during a storm", Max: SeenChangeResume.Max}, resetTime, voter)
+	})
+	ForEach(r, clients, func(sender *client.Client) { _ = sender.Close() })
 }

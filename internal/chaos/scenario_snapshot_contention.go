@@ -56,6 +56,21 @@ func runSnapshotContention(r *Run) {
 		receiver := transfer.drawReceiver()
 		r.RunSteadyPhase(fmt.Sprintf("%s snapshot to %s", transfer.name, receiver.Name), func() { contendForLink(r, transfer, receiver) })
 	}
+	overloadLink(r)
+}
+
+// overloadLink saturates the leader's link with appends, which are not paced. The
+// router's queue is short, so the backlog is in the data connections' own buffers.
+func overloadLink(r *Run) {
+	const queueDepth, burstBytes = 50 * time.Millisecond, 4 << 20
+	leader := r.WaitForLeader()
+	defer r.AddRules(netproxy.Rule{
+		From: SelectNodes(leader), To: SelectNodes(r.Cluster.Nodes...), Link: netproxy.NewLink(contendedBitsPerSecond, queueDepth),
+	})()
+	r.RunPhase(Phase{Name: "appends above the rate of the leader's link", AckGap: Limit{Name: "ack gap on an overloaded link"}}, func() {
+		r.Preload("burst/", burstBytes)
+		r.WaitForCatchUp(r.GetVoters()...)
+	})
 }
 
 // contendForLink sends everything that the leader replicates, and everything that
