@@ -71,6 +71,7 @@ func (r *Run) StartCluster(options ClusterOptions) {
 	r.Admin, _ = r.NewClient("admin", devcluster.Sites[0])
 	r.WaitForWrites()
 	r.countElections(true)
+	r.startTermMonitor()
 	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves", clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
 	r.Logf("ready after %v in %s", (r.Now() - start).Round(time.Millisecond), r.Cluster.Directory)
 }

@@ -26,9 +26,10 @@ func (r *Run) SetDiskFaults(faults faultfs.Faults, nodes ...*Node) (heal func())
 // its unsynced data or, as drawn from the seed, a random part of it.
 func (r *Run) CutPower(nodes ...*Node) {
 	disks := make([]faultfs.Options, len(nodes))
+	losesAll := r.Random.IntN(3) > 0 // one draw, since any one disk that keeps a write can hide its loss
 	for index, n := range nodes {
 		disks[index] = GetDisk(n)
-		disks[index].Seed, disks[index].LoseAll = r.Random.Uint64(), r.Random.IntN(4) > 0
+		disks[index].Seed, disks[index].LoseAll = r.Random.Uint64(), losesAll
 	}
 	// The network goes first, so a write that is acknowledged late was still committed before the cut.
 	ForEach(r, nodes, func(n *Node) {

@@ -44,13 +44,6 @@ type recordedPhase struct {
 	interval history.Interval
 }
 
-// election is a number of unplanned term changes at some time within an interval.
-type election struct {
-	count     uint64
-	phaseName string
-	interval  history.Interval
-}
-
 // RunPhase runs body as a phase. Phases do not nest. If the phase causes an
 // election, it lasts until a leader is acknowledging writes again.
 func (r *Run) RunPhase(phase Phase, body func()) {
@@ -85,21 +78,4 @@ func (r *Run) AddSample(limit Limit, interval history.Interval) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.samples[limit] = append(r.samples[limit], interval)
-}
-
-// countElections accounts for the term changes since its last call. Terms only
-// increase, so polling at the boundaries of phases misses none.
-func (r *Run) countElections(isPlanned bool) {
-	term := r.lastTerm
-	for _, status := range devcluster.GetStatuses(r.Context, r.GetVoters()...) {
-		term = max(term, status.Term)
-	}
-	now := r.Now()
-	if term > r.lastTerm && !isPlanned {
-		r.Logf("unplanned term change from %d to %d", r.lastTerm, term)
-		r.mutex.Lock()
-		r.elections = append(r.elections, election{term - r.lastTerm, r.phaseName, history.Interval{Start: r.lastTermTime, End: now}})
-		r.mutex.Unlock()
-	}
-	r.lastTerm, r.lastTermTime, r.phaseName = term, now, "between phases"
 }

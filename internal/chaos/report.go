@@ -200,17 +200,6 @@ func (r *Run) sampleWorstLag(operations []history.Operation, window history.Inte
 	r.samples[limit] = append(r.samples[limit], lagsByNode[worstName]...)
 }
 
-// judgeElections takes one stall of half the election timeout as an explanation,
-// since the probes see only part of what a node's own threads suffer.
-func (p *Report) judgeElections(elections []election, stalls stallList) {
-	for _, election := range elections {
-		p.Elections += election.count
-		_, longest := stalls.measureOverlap(election.interval)
-		p.addMiss("election", fmt.Sprintf("%d unplanned term changes between %.1fs and %.1fs (%s); the longest host stall then was %v", election.count,
-			election.interval.Start.Seconds(), election.interval.End.Seconds(), election.phaseName, longest.Round(time.Millisecond)), longest >= electionTimeout/2)
-	}
-}
-
 // getLengths returns the length of each sample less the time that stalls cover.
 func getLengths(samples []history.Interval, stalls stallList) []time.Duration {
 	lengths := make([]time.Duration, len(samples))

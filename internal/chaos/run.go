@@ -41,22 +41,22 @@ type Run struct {
 	stalls             *stallMonitor
 	initialCPUPressure time.Duration
 	load               *load
-	lastTerm           uint64 // the highest term that countElections has accounted for
-	lastTermTime       time.Duration
+	elections          []election
 	phaseName          string
 	tasks              sync.WaitGroup
 	taskContext        context.Context
 	cancelTasks        context.CancelFunc
 
-	mutex      sync.Mutex // guards the fields below and options.Progress
-	violations []history.Violation
-	elections  []election
-	phases     []recordedPhase
-	samples    map[Limit][]history.Interval
-	figures    map[string]any
-	heals      []func()
-	closers    []func()
-	retired    []*devcluster.Node
+	mutex       sync.Mutex // guards the fields below and options.Progress
+	violations  []history.Violation
+	highestTerm uint64
+	newTerms    []election // not yet assigned to a phase
+	phases      []recordedPhase
+	samples     map[Limit][]history.Interval
+	figures     map[string]any
+	heals       []func()
+	closers     []func()
+	retired     []*devcluster.Node
 }
 
 // abort unwinds a scenario's goroutine to attempt.

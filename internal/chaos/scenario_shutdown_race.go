@@ -58,6 +58,9 @@ func runShutdownRace(r *Run) {
 			race.inject(leader, writes)
 		})
 		r.RunPhase(Phase{Name: "cut the power of every voter", CausesElection: true, AllowsErrors: true}, func() {
+			// Whatever is acknowledged while no sync completes is lost in the cut.
+			r.SetDiskFaults(faultfs.Faults{StallSyncs: true}, voters...)
+			r.Sleep(r.DrawDuration(0, electionTimeout))
 			r.CutPower(voters...)
 			stream.Close()
 			r.SetDiskFaults(faultfs.Faults{}, voters...)

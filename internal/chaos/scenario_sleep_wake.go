@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -31,7 +32,7 @@ func runSleepWake(r *Run) {
 			r.Must(n.AnnounceAddress()) // the signal waits for the wake
 		}},
 	) {
-		sleepers := append(Shuffle(r, r.GetReadOnlyNodes())[:3], r.DrawNonLeaders()[0])
+		sleepers := slices.Concat(Shuffle(r, r.GetReadOnlyNodes())[:3], r.DrawNonLeaders()[:1])
 		// Short sleeps end before the peers notice; long ones after every timeout.
 		duration := Shuffle(r, []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second})[0]
 		r.RunSteadyPhase(fmt.Sprintf("suspend %s for %v and wake them %s", joinNames(sleepers), duration, wake.name), func() {
