@@ -287,7 +287,8 @@ func (i *instance) supervise(ctx context.Context) error {
 		case <-i.store.Failed():
 			return storageError{i.store.Err()}
 		case <-i.replica.Failed():
-			return storageError{i.replica.Err()}
+			// The storage's own error is the cause, and says whether the data is damaged.
+			return storageError{cmp.Or(i.log.Err(), i.store.Err(), i.replica.Err())}
 		case addresses := <-i.options.NetworkChanges:
 			i.config.AdvertiseAddresses = addresses
 			i.transport.NotifyNetworkChange(addresses)
