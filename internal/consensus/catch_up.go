@@ -73,7 +73,7 @@ func (c *catchUp) run(ctx context.Context, n *Node, level trust) error {
 		// A quorum of other voters committed the entry after this process started, so
 		// it follows every entry, and decides every election, that the disk has lost.
 		level = trustVerified
-	} else if compareWithMarker(config, c.floor) == trustStale {
+	} else if level >= trustPresumed && compareWithMarker(config, c.floor) == trustStale {
 		level = trustStale // a snapshot from a lagging voter replaced acknowledged entries
 	}
 	state, err := loadState(config, level)

@@ -325,6 +325,11 @@ func (v *testVoter) getLeadership() *Leadership {
 	return leadership
 }
 
+func (v *testVoter) requireLeadership(expected *Leadership) {
+	v.cluster.t.Helper()
+	require.True(v.cluster.t, v.getLeadership() == expected, "the leadership of %s in term %d has ended", v.name, expected.Term())
+}
+
 func (c *testCluster) waitForLeader(voters []*testVoter) (leader *testVoter) {
 	c.t.Helper()
 	c.waitUntil("a voter leads", func() bool { leader = findLeader(voters); return leader != nil })

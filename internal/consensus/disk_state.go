@@ -89,7 +89,12 @@ func loadState(config *Config, level trust) (*diskState, error) {
 		}
 	}
 	// The sync also covers what a killed process wrote but did not sync.
-	if err := persist(config, nil, loaded.state); err != nil {
+	stored := loaded.state
+	if level == trustEmpty {
+		// With a term, a partial copy would be presumed intact after the next restart.
+		stored = config.Log.HardState()
+	}
+	if err := persist(config, nil, stored); err != nil {
 		return nil, err
 	}
 	if level == trustVerified {

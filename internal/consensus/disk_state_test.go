@@ -53,6 +53,14 @@ func TestLoadStateRepairsTermAndCommitIndex(t *testing.T) {
 	require.Equal(t, loaded.state, config.Log.HardState())
 }
 
+func TestPartialCopyOntoEmptyDiskKeepsTermZero(t *testing.T) {
+	config := openDisk(t, wal.HardState{}, wal.Entry{Index: 1, Term: 3})
+	loaded, err := loadState(config, trustEmpty)
+	require.NoError(t, err)
+	require.EqualValues(t, 3, loaded.state.Term)
+	require.Zero(t, config.Log.HardState().Term)
+}
+
 func TestGroupCommitAppliesTruncationsInOrder(t *testing.T) {
 	config := openDisk(t, wal.HardState{Term: 1}, wal.Entry{Index: 1, Term: 1}, wal.Entry{Index: 2, Term: 1})
 	newJob := func(term, first, last uint64) writeJob {

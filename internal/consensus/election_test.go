@@ -82,7 +82,7 @@ func TestHandoverFinishesProposalsInFlight(t *testing.T) {
 	runSitedCluster(t, func(c *testCluster) {
 		for _, v := range c.voters {
 			require.NoError(c.t, c.waitForLeader(c.voters).node.TransferLeadership(context.Background(), v.key))
-			require.Equal(c.t, v, c.waitForLeader(c.voters))
+			require.Equal(c.t, v.name, c.waitForLeader(c.voters).name)
 			time.Sleep(200 * time.Millisecond)
 			start := time.Now()
 			require.NoError(c.t, v.node.TransferLeadership(context.Background(), identity.Key{}))
@@ -106,7 +106,7 @@ func TestHandoverErrors(t *testing.T) {
 		before := leader.getLeadership()
 		c.isolate(others[0])
 		require.Equal(c.t, protocol.CodeUnavailable, transfer(leader, others[0].key))
-		require.Equal(c.t, leader, c.waitForLeader(c.voters))
+		require.Equal(c.t, leader.name, c.waitForLeader(c.voters).name)
 		require.Equal(c.t, before.Term(), leader.getLeadership().Term())
 		require.ErrorIs(c.t, <-c.history.propose(before, leader.store, nil, 0), ErrNotApplied)
 		leader.commitWrites(1)
@@ -139,7 +139,7 @@ func TestOneCutLinkCausesNoElection(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		c.verify()
-		require.Same(c.t, leadership, leader.getLeadership())
+		leader.requireLeadership(leadership)
 	})
 }
 
@@ -151,7 +151,7 @@ func TestLeaderWithStalledDiskIsReplaced(t *testing.T) {
 		time.Sleep(500 * time.Millisecond)
 		leader.isSyncStalled.Store(false)
 		time.Sleep(time.Second)
-		require.Same(c.t, leadership, leader.getLeadership(), "a 500 ms stall ended the leadership")
+		leader.requireLeadership(leadership)
 
 		start, others := time.Now(), exclude(c.voters, leader)
 		leader.isSyncStalled.Store(true)
@@ -174,7 +174,7 @@ func TestStallOfEveryDiskCausesNoElection(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
-		require.Same(c.t, leadership, leader.getLeadership())
+		leader.requireLeadership(leadership)
 		c.verify()
 	})
 }
@@ -202,7 +202,7 @@ func TestLeaderWithDeadDataLanesIsReplaced(t *testing.T) {
 		err := successor.node.TransferLeadership(context.Background(), leader.key)
 		require.ErrorContains(c.t, err, "cannot lead")
 		successor.kill()
-		require.NotEqual(c.t, leader, c.waitForLeader(c.voters))
+		require.NotEqual(c.t, leader.name, c.waitForLeader(c.voters).name)
 	})
 }
 

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -155,7 +156,7 @@ func (h *history) countOutcomes(outcome error) (count int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, w := range h.writes {
-		if w.answerNumber != 0 && w.err == outcome { //nolint:errorlint // the sentinels are never wrapped
+		if w.answerNumber != 0 && errors.Is(w.err, outcome) {
 			count++
 		}
 	}
@@ -193,10 +194,9 @@ func (c *testCluster) verify() {
 			c.t.Fatalf("term %d had two leaders", w.leadership.term)
 		}
 		termLeaders[w.leadership.term] = w.leadership.node
-		switch w.err { //nolint:errorlint // the sentinels are never wrapped
-		case nil:
+		if w.err == nil {
 			require.Equal(c.t, w.logIndex, expected[string(w.key)], "acknowledged write %s", w.key)
-		case ErrNotApplied:
+		} else if errors.Is(w.err, ErrNotApplied) {
 			require.Zero(c.t, expected[string(w.key)], "refused write %s", w.key)
 		}
 	}

@@ -101,7 +101,9 @@ func (k *link) serveStream(ctx context.Context, stream *transport.Stream) {
 	scratch := make([]byte, 0, 4096)
 	for {
 		if messages, byteCount := k.takeAll(); len(messages) > 0 {
-			stream.SetWriteDeadline(time.Now().Add(writeTimeout + estimateTransferTime(byteCount)))
+			if stream.SetWriteDeadline(time.Now().Add(writeTimeout+estimateTransferTime(byteCount))) != nil {
+				return
+			}
 			for _, m := range messages {
 				parts = m.encode(parts[:0], scratch)
 				if stream.WriteFrame(uint8(m.kind), parts...) != nil {

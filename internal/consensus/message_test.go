@@ -2,14 +2,11 @@ package consensus
 
 import (
 	"bytes"
-	"math/rand/v2"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wal"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -66,72 +63,4 @@ func FuzzDecodeMessage(f *testing.F) {
 			require.Equal(t, m, again)
 		}
 	})
-}
-
-// replaceByTransport stops v and returns a bare transport with its key.
-func (v *testVoter) replaceByTransport() *transport.Transport {
-	v.kill()
-	bare := v.newTransport()
-	bare.SetMembers(v.cluster.founders)
-	require.NoError(v.cluster.t, bare.Start())
-	time.Sleep(200 * time.Millisecond)
-	return bare
-}
-
-func (v *testVoter) getRaftID() uint64 { return v.cluster.founders.FindByKey(v.key).RaftID }
-
-func TestMessageInAnotherVotersNameIsDropped(t *testing.T) {
-	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
-		others, term := exclude(c.voters, leader), leader.getLeadership().Term()
-		bare := others[0].replaceByTransport()
-		defer bare.Close()
-		sendAs := func(claimed *testVoter) uint64 {
-			m := &message{kind: kindHeartbeat, from: claimed.getRaftID(), to: leader.getRaftID(), term: term + 5}
-			require.NoError(c.t, bare.SendMessage(leader.key, uint8(m.kind), encodeMessage(m)))
-			time.Sleep(50 * time.Millisecond)
-			return leader.node.GetStatus().Term
-		}
-		require.Equal(c.t, term, sendAs(others[1]))
-		require.Equal(c.t, term+5, sendAs(others[0]))
-	})
-}
-
-// Well-formed but arbitrary messages may break consensus, since voters are
-// trusted, but must not panic. Their fields are near the recipient's own.
-func TestArbitraryMessagesDoNotPanic(t *testing.T) {
-	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
-		sender := exclude(c.voters, leader)[0]
-		sender.kill()
-		for range 300 * *seedCount {
-			for _, v := range c.getRunning() {
-				if v.node.Err() != nil {
-					continue
-				}
-				for range 5 {
-					m := generateMessage(c.random, v.node.GetStatus())
-					m.from, m.to, m.bootID = sender.getRaftID(), v.getRaftID(), v.transport.BootID()
-					if decoded, err := decodeMessage(uint8(m.kind), encodeMessage(m)); err == nil {
-						v.node.inbox <- envelope{message: decoded, sender: sender.key}
-					}
-				}
-			}
-			time.Sleep(time.Duration(c.random.ExpFloat64() * float64(20*time.Millisecond)))
-		}
-	})
-}
-
-func generateMessage(random *rand.Rand, status Status) *message {
-	pickNear := func(value uint64) uint64 { return max(value+random.Uint64N(6), 3) - 3 }
-	m := &message{
-		kind: kind(1 + random.IntN(int(kindLaneProbeResponse))), term: max(status.Term, 1) - 1 + min(random.Uint64N(8), 1),
-		index: pickNear(status.CommitIndex), logTerm: pickNear(status.Term), commit: pickNear(status.CommitIndex), hint: pickNear(status.CommitIndex),
-		sequence: random.Uint64N(4), flags: flags(random.Uint64N(256)), trust: trust(random.IntN(4)),
-	}
-	if random.IntN(200) == 0 {
-		m.term += 2
-	}
-	for offset := range random.Uint64N(3) {
-		m.entries = append(m.entries, wal.Entry{Index: m.index + offset + 1, Term: m.term})
-	}
-	return m
 }

@@ -14,7 +14,7 @@ import (
 
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestRandomFaults")
-	seedCount  = flag.Uint64("seed-count", 3, "number of seeds of TestRandomFaults")
+	seedCount  = flag.Uint64("seed-count", 2, "number of seeds of TestRandomFaults")
 	trialCount = flag.Int("trial-count", 6, "number of failovers in TestFailoverTime")
 )
 

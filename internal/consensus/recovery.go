@@ -164,8 +164,12 @@ func (l *loop) coordinateRecovery() {
 		return
 	}
 	if !c.isSufficient() {
-		state.waitedTicks, state.problem = 0, c.describeProblem()
-		if leaderless := l.now - l.election.leaderlessSince; leaderless%(10*gatherTicks) == gatherTicks {
+		state.waitedTicks = 0
+		leaderless := l.now - l.election.leaderlessSince
+		if leaderless > gatherTicks { // any sooner, the other voters may just not be connected yet
+			state.problem = c.describeProblem()
+		}
+		if leaderless%(10*gatherTicks) == gatherTicks+1 {
 			l.config.Logger.Warn(state.problem)
 		}
 		return

@@ -114,7 +114,7 @@ func TestJointRecoveryElectsTheBestLog(t *testing.T) {
 			v.markerFS = vfs.NewCrashableMem()
 		}
 		startVoters(append(slices.Clone(lagging), damaged, holders[1]))
-		require.Equal(c.t, holders[1], c.waitForLeader(c.voters))
+		require.Equal(c.t, holders[1].name, c.waitForLeader(c.voters).name)
 		holders[0].start()
 		c.verify()
 	})
@@ -171,7 +171,7 @@ func TestShortenedLogUnderTheSameLeader(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		others[1].kill()
 		c.verify()
-		require.Same(c.t, leadership, leader.getLeadership())
+		leader.requireLeadership(leadership)
 	})
 }
 
