@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/protocol"
@@ -121,7 +122,7 @@ func (e *Export) Next(ctx context.Context) ([]byte, error) {
 	if e.err = e.fillChunk(ctx, &builder); e.err != nil {
 		return nil, e.err
 	}
-	blocks := datafile.PackValues(make([]byte, 0, builder.outputBytes), builder.changes)
+	blocks := packValuesInParallel(nil, builder.changes)
 	changes := datafile.AppendChanges(nil, builder.changes)
 	e.progress.chunkCount++
 	e.progress.doneBytes += int64(len(changes) + len(blocks))
@@ -131,6 +132,33 @@ func (e *Export) Next(ctx context.Context) ([]byte, error) {
 	}
 	e.hold.Advance(e.progress.tailIndex)
 	return encodeChunk(&e.progress, changes, blocks), nil
+}
+
+// packValuesInParallel is datafile.PackValues on several cores, because
+// compression on one would limit a transfer to about 300 MB/s.
+func packValuesInParallel(blocks []byte, changes []datafile.Change) []byte {
+	const partSize = 128
+	parts := slices.Collect(slices.Chunk(changes, partSize))
+	packed := make([][]byte, 1+len(parts))
+	packed[0] = blocks
+	_ = engine.RunInParallel(len(parts), 1, func(index int) error { // never fails
+		valueBytes := 0
+		for _, change := range parts[index] {
+			valueBytes += len(change.Value)
+		}
+		packed[1+index] = datafile.PackValues(make([]byte, 0, valueBytes+valueBytes/16), parts[index])
+		return nil
+	})
+	offset := len(blocks)
+	for index, part := range parts {
+		for position := range part {
+			if len(part[position].Value) > 0 {
+				part[position].Location.BlockOffset += uint32(offset)
+			}
+		}
+		offset += len(packed[1+index])
+	}
+	return bytes.Join(packed, nil)
 }
 
 type chunkBuilder struct {

@@ -154,11 +154,13 @@ func (i *Import) Add(data []byte) error {
 }
 
 func (i *Import) writeChunk(next *chunk) error {
-	if err := i.loadOmittedValues(next.changes); err != nil {
-		return err
+	if slices.ContainsFunc(next.changes, func(change datafile.Change) bool { return isValueOmitted(&change) }) {
+		if err := i.loadOmittedValues(next.changes); err != nil {
+			return err
+		}
+		next.blocks = packValuesInParallel(next.blocks, next.changes)
 	}
-	blocks := datafile.PackValues(slices.Clip(next.blocks), next.changes)
-	if err := i.values.WriteValues(blocks, next.changes); err != nil {
+	if err := i.values.WriteValues(next.blocks, next.changes); err != nil {
 		return err
 	}
 	if err := i.keys.WriteKeys(next.changes); err != nil {
@@ -173,9 +175,6 @@ func (i *Import) writeChunk(next *chunk) error {
 
 // loadOmittedValues copies values from the old state, because its log does not survive the install.
 func (i *Import) loadOmittedValues(changes []datafile.Change) error {
-	if !slices.ContainsFunc(changes, func(change datafile.Change) bool { return isValueOmitted(&change) }) {
-		return nil
-	}
 	return engine.RunInParallel(len(changes), engine.MinParallelReads, func(index int) error {
 		change := &changes[index]
 		if !isValueOmitted(change) {

@@ -73,12 +73,13 @@ func (e *indexEngine) load(loaded checkpoint) error {
 		})
 	})
 	group.Go(func() error {
+		loader := keyindex.NewLoader(e.index)
 		for changes := range pending {
-			e.hashes = e.index.Prefetch(e.hashes[:0], changes)
-			if err := e.index.Apply(changes, e.hashes, 0); err != nil {
+			if err := loader.Add(changes); err != nil {
 				return err
 			}
 		}
+		loader.Flush()
 		return e.values.Add(loaded.ValueFiles)
 	})
 	return group.Wait()

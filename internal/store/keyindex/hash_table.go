@@ -17,7 +17,11 @@ type shard struct {
 	count int
 }
 
-func (t *hashTable) getShard(hash uint64) *shard { return &t.shards[hash>>32%shardCount] }
+func newCell(id slotID, hash uint64) uint64 { return hash<<32 | uint64(id) }
+
+func getShardIndex(hash uint64) uint64 { return hash >> 32 % shardCount }
+
+func (t *hashTable) getShard(hash uint64) *shard { return &t.shards[getShardIndex(hash)] }
 
 // getFirstCell returns the cell where the probe for hash starts.
 func (t *hashTable) getFirstCell(hash uint64) uint64 {
@@ -44,20 +48,23 @@ func (t *hashTable) find(slots *arena, key []byte, hash uint64) slotID {
 
 // insert adds a slot whose key is not in the table.
 func (t *hashTable) insert(id slotID, hash uint64) {
-	s := t.getShard(hash)
+	t.getShard(hash).insert(newCell(id, hash))
+	t.count++
+}
+
+func (s *shard) insert(cell uint64) {
 	if s.count >= len(s.cells)/4*3 {
 		old := s.cells
 		s.cells = allocateWords(max(2*len(old), 16), true)
-		for _, cell := range old {
-			if cell != 0 {
-				s.place(cell)
+		for _, oldCell := range old {
+			if oldCell != 0 {
+				s.place(oldCell)
 			}
 		}
 		freeWords(old)
 	}
-	s.place(hash<<32 | uint64(id))
+	s.place(cell)
 	s.count++
-	t.count++
 }
 
 func (s *shard) place(cell uint64) {

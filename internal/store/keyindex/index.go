@@ -107,18 +107,14 @@ func (x *Index) getTable(change *datafile.Change) *table {
 func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint64) error {
 	for index := range changes {
 		change, hash := &changes[index], hashes[index]
-		t, isPut := x.getTable(change), change.Kind == record.KindPut || change.Kind == record.KindSystemPut
+		t, isPut := x.getTable(change), isPutKind(change.Kind)
 		id := t.hashes.find(&t.slots, change.Key, hash)
 		if id == 0 && isPut {
-			if len(change.Key) > engine.MaxKeyBytes {
-				return fmt.Errorf("key has %d bytes, above the limit of %d", len(change.Key), engine.MaxKeyBytes)
+			var err error
+			if id, err = t.createSlot(change.Key); err != nil {
+				return err
 			}
-			if !t.slots.hasRoom() {
-				return errors.New("the key index has reached its limit of 64 GiB")
-			}
-			id = t.slots.allocate(change.Key)
 			t.hashes.insert(id, hash)
-			t.order.insert(id, change.Key)
 		} else if id == 0 {
 			continue
 		}
@@ -129,9 +125,28 @@ func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint
 			t.remove(id, hash)
 			continue
 		}
-		s.version, s.isLive = version{change.CreateIndex, change.ModIndex, change.Version, change.Lease, change.Location}, isPut
+		s.version, s.isLive = getVersion(change), isPut
 	}
 	return nil
+}
+
+func isPutKind(kind record.Kind) bool { return kind == record.KindPut || kind == record.KindSystemPut }
+
+func getVersion(change *datafile.Change) version {
+	return version{change.CreateIndex, change.ModIndex, change.Version, change.Lease, change.Location}
+}
+
+// createSlot adds a new key to the arena and the tree, but not to the hash table.
+func (t *table) createSlot(key []byte) (slotID, error) {
+	if len(key) > engine.MaxKeyBytes {
+		return 0, fmt.Errorf("key has %d bytes, above the limit of %d", len(key), engine.MaxKeyBytes)
+	}
+	if !t.slots.hasRoom() {
+		return 0, errors.New("the key index has reached its limit of 64 GiB")
+	}
+	id := t.slots.allocate(key)
+	t.order.insert(id, key)
+	return id, nil
 }
 
 func (t *table) remove(id slotID, hash uint64) {
