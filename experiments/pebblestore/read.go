@@ -27,7 +27,7 @@ func decodeValue(key, encoded []byte) record.KeyValue {
 
 func (e *pebbleEngine) Get(key []byte, query engine.Query) (record.KeyValue, bool, error) {
 	if query.AtIndex != 0 {
-		page, err := e.ReadPage(engine.PageRequest{Query: query, Start: key, End: append(slices.Clip(key), 0), MaxItems: 1, MaxBytes: 1})
+		page, err := e.ReadPage(engine.PageRequest{Query: query, Start: key, End: engine.GetNextKey(key), MaxItems: 1, MaxBytes: 1})
 		if len(page.Items) == 0 {
 			return record.KeyValue{}, false, err
 		}

@@ -242,7 +242,7 @@ func (e *Export) addKeys(builder *chunkBuilder) error {
 	}
 	switch {
 	case page.LastKey != nil:
-		e.progress.nextKey = getNextKey(page.LastKey)
+		e.progress.nextKey = engine.GetNextKey(page.LastKey)
 	case request.End != nil:
 		e.progress.nextKey = request.End
 	default:

@@ -58,19 +58,12 @@ func (s *Store) Scan(start, end []byte, query Query, visit func(record.KeyValue)
 				return nil
 			}
 		}
-		switch {
-		case page.LastKey == nil:
+		if !request.Advance(page) {
 			return nil
-		case query.Descending:
-			request.End = page.LastKey
-		default:
-			request.Start = getNextKey(page.LastKey)
 		}
-		request.MaxItems, request.Recycled = min(4*request.MaxItems, maxPageItems), page.Items
+		request.MaxItems = min(4*request.MaxItems, maxPageItems)
 	}
 }
-
-func getNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 func (s *Store) readPage(request engine.PageRequest) (engine.Page, error) {
 	s.engineMutex.RLock()

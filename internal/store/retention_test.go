@@ -1,6 +1,11 @@
 package store_test
 
 import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/storetest"
+	"github.com/delvane/peerlog/internal/wal"
 )
 
 func TestDiskUseStaysFlatInTheBackground(t *testing.T) {
@@ -81,15 +87,74 @@ func TestLowFreeSpaceOverridesRetentionAndHolds(t *testing.T) {
 	replica.CheckState(t, model)
 }
 
-func TestCheckpointBoundsReplayWithoutRetention(t *testing.T) {
-	replica := newReplica(t, store.Options{})
-	changes := make([]record.Change, 100_000)
-	for index := range changes {
-		changes[index] = newPut(string(rune(index%100)), nil)
-	}
+func makeCheckpointDue(t *testing.T, replica *storetest.Replica) {
+	changes := slices.Repeat([]record.Change{newPut("counter", nil)}, 100_000)
 	for range 6 {
 		require.NoError(t, commitChanges(replica, changes...))
 	}
+}
+
+// hookFS calls beforeCreate when the store starts a data file: after it has
+// collected the values to copy, or has read the first keys of a checkpoint.
+type hookFS struct {
+	*vfs.MemFS
+	beforeCreate func()
+}
+
+func (f *hookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if f.beforeCreate != nil && strings.HasSuffix(name, ".data") {
+		f.beforeCreate()
+	}
+	return f.MemFS.Create(name, category)
+}
+
+func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) { // time stands still, so only this goroutine runs Maintain
+		fileSystem := &hookFS{MemFS: vfs.NewCrashableMem()}
+		model, replica := storetest.NewModel(1, 5000, 200), newReplica(t, store.Options{FS: fileSystem, RetentionBytes: 256 << 10})
+		fileSystem.beforeCreate = func() {
+			entries := model.Generate(20)
+			require.NoError(t, replica.Log.Append(entries, wal.HardState{Term: entries[19].Term, Commit: replica.Log.HardState().Commit}))
+			require.NoError(t, replica.Log.Sync())
+			require.NoError(t, replica.Apply(entries))
+		}
+		for range 5 {
+			require.NoError(t, replica.Commit(model.Generate(200)))
+			require.NoError(t, replica.Maintain(t.Context()))
+			replica.CheckRandomReads(t, model, 100)
+			oldestIndex := replica.GetStatistics().OldestIndex
+			require.NoError(t, replica.CheckScan(t, model, nil, nil, store.Query{AtIndex: oldestIndex}))
+			recovered := newReplica(t, store.Options{FS: fileSystem.CrashClone(vfs.CrashCloneCfg{})})
+			recovered.CheckState(t, model)
+			recovered.CheckRandomReads(t, model, 100)
+		}
+	})
+}
+
+func TestLongCleaningWritesIntermediateCheckpoints(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const valueCount = 72 // more than one value file
+		replica, value := newReplica(t, store.Options{FS: vfs.NewMem(), RetentionBytes: 1}), make([]byte, 1<<20)
+		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
+		for number := range valueCount {
+			require.NoError(t, commitChanges(replica, newPut(fmt.Sprint(number), value)))
+		}
+		makeCheckpointDue(t, replica)
+		require.NoError(t, replica.Maintain(t.Context()))
+		require.EqualValues(t, 2, replica.GetStatistics().CheckpointCount)
+		require.Equal(t, replica.GetStatistics().FileBytes, measureDataFiles(t, replica))
+		replica.Reopen(t, replica.Options.FS)
+		for number := range valueCount {
+			item, _, err := replica.Get(fmt.Append(nil, number), store.Query{})
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(value, item.Value))
+		}
+	})
+}
+
+func TestCheckpointBoundsReplayWithoutRetention(t *testing.T) {
+	replica := newReplica(t, store.Options{})
+	makeCheckpointDue(t, replica)
 	require.NoError(t, replica.Maintain(t.Context()))
 	require.EqualValues(t, 1, replica.GetStatistics().CheckpointCount)
 	position := replica.Position()

@@ -72,7 +72,9 @@ func TestWaitEndsAtApplyCancellationOrClose(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	require.ErrorIs(t, state.WaitForLogIndex(ctx, 2), context.Canceled)
+	changed := state.Changed()
 	require.NoError(t, commitChanges(replica, newPut("key", nil)))
+	<-changed
 	require.NoError(t, <-results)
 	require.NoError(t, replica.Close())
 	require.ErrorIs(t, <-results, store.ErrClosed)

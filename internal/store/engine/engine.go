@@ -6,6 +6,7 @@ package engine
 import (
 	"context"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -102,6 +103,20 @@ type PageRequest struct {
 func (r *PageRequest) NeedsValue(modIndex uint64) bool {
 	return !r.KeysOnly && (r.Space == SpaceSystem || modIndex > r.OmitThrough)
 }
+
+// Advance makes r ask for the page after page, whose Items it recycles, and
+// reports whether there is one.
+func (r *PageRequest) Advance(page Page) bool {
+	if r.Recycled = page.Items; r.Descending {
+		r.End = page.LastKey
+	} else {
+		r.Start = GetNextKey(page.LastKey)
+	}
+	return page.LastKey != nil
+}
+
+// GetNextKey returns the smallest key above key.
+func GetNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 
 // Page is part of a scan. It may be empty although more keys follow.
 type Page struct {

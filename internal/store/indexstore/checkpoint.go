@@ -128,7 +128,7 @@ func (e *indexEngine) writeKeyFiles(ctx context.Context) (files []datafile.File,
 			if err != nil {
 				return files, err
 			}
-			request.Start, request.Recycled, hasMore = append(page.LastKey, 0), page.Items, page.LastKey != nil
+			hasMore = request.Advance(page)
 		}
 	}
 	return writer.Finish(files)

@@ -23,6 +23,8 @@ type slot struct {
 	keyLength uint16
 	// isLive is false in a tombstone and in a free slot, whose location is zero.
 	isLive bool
+	// isArchived is true in a tombstone that has moved to Index.archive.
+	isArchived bool
 }
 
 // slotID is the address of a slot in units of unitBytes. 0 means none.
@@ -43,9 +45,9 @@ type arena struct {
 	chunks    [][]uint64
 	chunkEnds []slotID // one past the last slot of each chunk
 	freeLists []slotID // by size in units
-	// nextChunk delivers a chunk whose page faults a goroutine has already taken:
+	// nextChunks deliver chunks whose page faults a goroutine has already taken:
 	// they would otherwise stall Apply for milliseconds.
-	nextChunk chan []uint64
+	nextChunks []chan []uint64
 }
 
 func getUnits(keyLength int) int { return (headerBytes + keyLength + unitBytes - 1) / unitBytes }
@@ -88,15 +90,15 @@ func (a *arena) allocate(key []byte) slotID {
 }
 
 func (a *arena) takeChunk() (chunk []uint64) {
-	const smallChunkCount = 2 // faulted on demand, so that a small store stays small
-	if a.nextChunk == nil {
+	if len(a.nextChunks) == 0 {
 		chunk = allocateWords(chunkBytes/8, false)
 	} else {
-		chunk = <-a.nextChunk
+		chunk, a.nextChunks = <-a.nextChunks[0], a.nextChunks[1:]
 	}
-	if len(a.chunks)+1 >= smallChunkCount {
+	// The number prepared grows with the arena, so that a small store stays small.
+	for len(a.nextChunks) < min((len(a.chunks)+2)/4, 4) {
 		next := make(chan []uint64, 1)
-		a.nextChunk = next
+		a.nextChunks = append(a.nextChunks, next)
 		go func() {
 			words := allocateWords(chunkBytes/8, true)
 			for index := 0; index < len(words); index += 4096 / 8 {
@@ -153,8 +155,8 @@ func (a *arena) getUsedBytes() int64 {
 }
 
 func (a *arena) close() {
-	if a.nextChunk != nil {
-		freeWords(<-a.nextChunk)
+	for _, next := range a.nextChunks {
+		freeWords(<-next)
 	}
 	for _, chunk := range a.chunks {
 		freeWords(chunk)

@@ -4,7 +4,7 @@
 // Keys and their metadata live in an arena without pointers. A hash table serves
 // point operations, and a B+tree, which updates do not touch, serves scans. Each
 // user change costs one entry in an undo queue; a deleted key stays as a
-// tombstone until that entry expires.
+// tombstone until that entry expires, for most of that time in a second tree.
 //
 // The caller provides the locking: methods that say so modify the index, and the
 // others may run concurrently.
@@ -39,6 +39,7 @@ type Index struct {
 	seed    maphash.Seed
 	tables  [2]table // by space
 	history history
+	archive archive
 }
 
 // New returns an empty index.
@@ -47,6 +48,7 @@ func New() *Index {
 	for space := range x.tables {
 		x.tables[space].order.initialize(&x.tables[space].slots)
 	}
+	x.archive.order.initialize(&x.tables[engine.SpaceUser].slots)
 	return x
 }
 
@@ -57,6 +59,7 @@ func (x *Index) Close() {
 		x.tables[space].hashes.close()
 		x.tables[space].order.close()
 	}
+	x.archive.order.close()
 	*x = Index{}
 }
 
@@ -121,12 +124,17 @@ func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint
 		s := t.slots.get(id)
 		if raftIndex != 0 && !change.Kind.IsSystem() {
 			x.history.record(id, s, change.ModIndex, raftIndex, !isPut)
+			x.archive.recentCount++
+			if isPut && s.isArchived {
+				x.setArchived(id, false)
+			}
 		} else if !isPut {
-			t.remove(id, hash)
+			t.remove(id, hash, &t.order)
 			continue
 		}
 		s.version, s.isLive = getVersion(change), isPut
 	}
+	x.archiveTombstones()
 	return nil
 }
 
@@ -149,8 +157,8 @@ func (t *table) createSlot(key []byte) (slotID, error) {
 	return id, nil
 }
 
-func (t *table) remove(id slotID, hash uint64) {
-	t.order.remove(t.slots.get(id).getKey())
+func (t *table) remove(id slotID, hash uint64, order *keyOrder) {
+	order.remove(t.slots.get(id).getKey())
 	t.hashes.remove(id, hash)
 	t.slots.free(id)
 }
@@ -170,7 +178,7 @@ func (x *Index) TrimHistory(maxCount int, canExpire func(changeCount int, logInd
 		}
 		if entry.isDelete {
 			if s := t.slots.get(entry.slot); s.undo == h.first {
-				t.remove(entry.slot, x.hashKey(s.getKey()))
+				t.remove(entry.slot, x.hashKey(s.getKey()), x.getOrder(s))
 			}
 		}
 		h.removeFirst()
@@ -214,6 +222,9 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 	}
 	t := &x.tables[request.Space]
 	ids, hasMore := t.order.collect(make([]slotID, 0, request.MaxItems), request.Start, request.End, request.Descending)
+	if atIndex < x.archive.newestIndex {
+		ids, hasMore = x.mergeArchived(ids, hasMore, request)
+	}
 	var sum uint64
 	for _, id := range ids {
 		sum += t.slots.touch(id)
@@ -274,7 +285,7 @@ func (x *Index) GetKeyCount() int64 {
 
 // GetStatistics returns the fields that the index knows.
 func (x *Index) GetStatistics() engine.Statistics {
-	statistics := engine.Statistics{KeyCount: x.GetKeyCount(), OldestIndex: x.history.oldestIndex, IndexBytes: x.history.getUsedBytes()}
+	statistics := engine.Statistics{KeyCount: x.GetKeyCount(), OldestIndex: x.history.oldestIndex, IndexBytes: x.history.getUsedBytes() + x.archive.order.getUsedBytes()}
 	for space := range x.tables {
 		t := &x.tables[space]
 		statistics.IndexBytes += t.slots.getUsedBytes() + t.hashes.getUsedBytes() + t.order.getUsedBytes()

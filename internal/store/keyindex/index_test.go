@@ -36,15 +36,17 @@ func apply(t testing.TB, x *Index, raftIndex uint64, changes ...datafile.Change)
 }
 
 func listKeys(t *testing.T, x *Index, request engine.PageRequest) []string {
-	request.MaxItems, request.MaxBytes = int(x.GetKeyCount())+1, math.MaxInt
-	page, err := x.ReadPage(&request)
-	require.NoError(t, err)
-	require.Nil(t, page.LastKey)
-	keys := make([]string, len(page.Items))
-	for index := range keys {
-		keys[index] = string(page.Items[index].Key)
+	request.MaxItems, request.MaxBytes = 150, math.MaxInt
+	for keys := []string(nil); ; {
+		page, err := x.ReadPage(&request)
+		require.NoError(t, err)
+		for _, item := range page.Items {
+			keys = append(keys, string(item.Key))
+		}
+		if !request.Advance(page) {
+			return keys
+		}
 	}
-	return keys
 }
 
 func TestLayoutSizes(t *testing.T) {
@@ -159,6 +161,34 @@ func TestHistoryOfHotKeyAcrossSequenceWrap(t *testing.T) {
 	require.ErrorContains(t, err, "compacted")
 }
 
+func TestScansAtPastIndexesSeeArchivedTombstones(t *testing.T) {
+	const keyCount, changeCount, windowSize = 3000, 30_000, 4 * recentChangeCount
+	x, random := newIndex(t), rand.New(rand.NewPCG(1, 0))
+	live, expectedAt := map[string]bool{}, map[uint64][]string{}
+	for logIndex := uint64(2); logIndex <= changeCount; logIndex++ {
+		key, kind := fmt.Sprint(random.IntN(keyCount)), record.KindPut+record.Kind(random.IntN(2))
+		if live[key] = true; kind == record.KindDelete {
+			delete(live, key)
+		}
+		apply(t, x, logIndex, newChange(kind, key, logIndex))
+		x.TrimHistory(1, func(count int, _, _ uint64) bool { return count > windowSize })
+		if logIndex%1000 != 0 {
+			continue
+		}
+		expectedAt[logIndex] = slices.Sorted(maps.Keys(live))
+		delete(expectedAt, logIndex-windowSize/1000*1000)
+		for atIndex, expected := range expectedAt {
+			query := engine.Query{AtIndex: atIndex, Descending: random.IntN(2) == 0}
+			actual := listKeys(t, x, engine.PageRequest{Query: query})
+			if query.Descending {
+				slices.Reverse(actual)
+			}
+			require.True(t, slices.Equal(expected, actual), "at log index %d of %d", atIndex, logIndex)
+		}
+	}
+	require.Positive(t, x.archive.newestIndex)
+}
+
 func TestEstimateBytesIsClose(t *testing.T) {
 	const keyCount, bytesPerKey = 50_000, 1000 + 9 + 16
 	x := newIndex(t)
@@ -203,5 +233,23 @@ func BenchmarkIndex(b *testing.B) {
 			run(b, b.N, func() uint64 { return 2 + rand.Uint64N(keyCount) }, isPrefetched)
 		})
 		b.Run(fmt.Sprint("insert/prefetch=", isPrefetched), func(b *testing.B) { run(b, b.N, getNew, isPrefetched) })
+	}
+}
+
+// A queue is read at its head, where the recently deleted keys are.
+func BenchmarkReadFirstKeyOfQueue(b *testing.B) {
+	x := newIndex(b)
+	for number := range uint64(500_000) {
+		apply(b, x, 1, newChange(record.KindPut, fmt.Sprintf("job/%09d", number), number+2), newChange(record.KindDelete, fmt.Sprintf("job/%09d", number-100), number+2))
+	}
+	for b.Loop() {
+		for request := (engine.PageRequest{MaxItems: 1024, MaxBytes: 1}); ; {
+			page, err := x.ReadPage(&request)
+			require.NoError(b, err)
+			if len(page.Items) > 0 {
+				break
+			}
+			request.Advance(page)
+		}
 	}
 }

@@ -221,7 +221,7 @@ func (o *keyOrder) updateHeads(n *node, otherLength uint16) {
 	if n.prefixLength = 0; n.next != 0 {
 		n.prefixLength = uint16(getCommonLength(o.getLow(n), o.getLow(o.get(n.next))))
 	}
-	if n.prefixLength == oldLength && n.prefixLength == otherLength {
+	if n.prefixLength == oldLength && oldLength == otherLength {
 		return
 	}
 	var keys [nodeCapacity][]byte // a separate loop overlaps the cache misses
