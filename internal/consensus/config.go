@@ -51,7 +51,9 @@ const (
 )
 
 const (
-	maxAppendBytes = 1 << 20 // entries per message; a larger entry travels alone
+	// maxAppendBytes bounds the entries of one message, so that a slow link still
+	// yields frequent acknowledgements. A larger entry travels alone.
+	maxAppendBytes = 64 << 10
 	// maxInflightBytes sustains 700 MB/s to one voter at a 45 ms round trip.
 	maxInflightBytes    = 32 << 20
 	maxInflightMessages = 4096

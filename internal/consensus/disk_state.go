@@ -125,7 +125,7 @@ func readTail(config *Config, base entryID, applied uint64) (*tail, error) {
 	}
 	loaded := newTail(base)
 	for loaded.getLast().index < lastIndex {
-		entries, err := config.Log.Read(loaded.getLast().index+1, lastIndex, maxAppendBytes)
+		entries, err := config.Log.Read(loaded.getLast().index+1, lastIndex, config.TailBytes)
 		if err != nil {
 			return nil, err
 		}

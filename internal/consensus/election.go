@@ -196,9 +196,11 @@ func (l *loop) tickLeader() {
 	if l.countVoters(func(p *peer) bool { return l.isActive(p) && !p.isUnhealthy }) >= l.getQuorum() {
 		lead.replaceableTicks++
 	}
-	allowance := int64(estimateTransferTime(r.tail.countBytes(r.appliedIndex, r.appliedIndex+1)) / l.config.convertTicks(1))
-	if !l.isHealthy() {
-		allowance = 0 // the delay is local
+	var allowance int64
+	if l.isHealthy() && 1+l.countVoters(func(p *peer) bool { return p.link.isResponsive() }) >= l.getQuorum() {
+		// The links may only be slow: allow for the append that holds the next entry.
+		appendBytes := max(r.tail.countBytes(r.appliedIndex, r.appliedIndex+1), min(r.tail.countBytes(r.appliedIndex, r.tail.getLast().index), maxAppendBytes))
+		allowance = int64(estimateTransferTime(appendBytes) / l.config.convertTicks(1))
 	}
 	if lead.replaceableTicks > stallTicks+allowance || lead.stalledTicks > maxStallTicks+allowance {
 		l.abandonStalledTerm()

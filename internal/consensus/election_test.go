@@ -206,6 +206,24 @@ func TestLeaderWithDeadDataLanesIsReplaced(t *testing.T) {
 	})
 }
 
+func TestLargeEntryOnSlowLinksKeepsTheLeader(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		for _, v := range exclude(c.voters, leader) {
+			node := v.node
+			v.transport.Handle(transport.StreamRaftAppend, func(stream *transport.Stream) {
+				select {
+				case <-time.After(3 * time.Second): // the time of 1 MiB at 2.8 Mbit/s
+					node.receiveStream(stream)
+				case <-stream.Done():
+				}
+			})
+		}
+		c.network.Reset(leader.name)
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(c.t, <-c.history.propose(leader.getLeadership(), leader.store, nil, 1<<20))
+	})
+}
+
 func TestVoteRequestWaitsForCandidateSync(t *testing.T) {
 	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
 		candidate, term := exclude(c.voters, leader)[0], leader.getLeadership().Term()

@@ -15,7 +15,7 @@ const (
 	// A write to the append stream fails after writeTimeout plus the time that
 	// its bytes need at minLinkBytesPerSecond.
 	writeTimeout          = 5 * time.Second
-	minLinkBytesPerSecond = 1 << 20
+	minLinkBytesPerSecond = 128 << 10
 )
 
 func estimateTransferTime(byteCount int) time.Duration {
@@ -27,6 +27,7 @@ type link struct {
 	ready   signal
 	stop    context.CancelFunc
 	hasLoss atomic.Bool
+	stream  atomic.Pointer[transport.Stream]
 	// isRefused is set if the voter answered the last dial by saying that this key is not a member.
 	isRefused atomic.Bool
 
@@ -57,12 +58,17 @@ func (k *link) enqueue(m *message) bool {
 	return true
 }
 
-func (k *link) takeAll() (messages []*message, byteCount int) {
+func (k *link) takeAll() (messages []*message) {
 	k.mutex.Lock()
 	defer k.mutex.Unlock()
-	messages, byteCount = k.queued, k.queuedBytes
-	k.queued, k.queuedBytes = nil, 0
-	return messages, byteCount
+	messages, k.queued, k.queuedBytes = k.queued, nil, 0
+	return messages
+}
+
+// isResponsive reports whether the link has a stream whose connection answers pings.
+func (k *link) isResponsive() bool {
+	stream := k.stream.Load()
+	return stream != nil && !stream.IsStalled()
 }
 
 // run keeps a stream open, even on a follower, so that a new leader need not dial.
@@ -72,7 +78,9 @@ func (k *link) run(ctx context.Context, config *Config, key identity.Key) {
 		stream, err := config.Transport.OpenStream(ctx, key, transport.StreamRaftAppend)
 		k.isRefused.Store(errors.Is(err, transport.ErrNotMember))
 		if err == nil {
+			k.stream.Store(stream)
 			k.serveStream(ctx, stream)
+			k.stream.Store(nil)
 		}
 		k.takeAll()
 		k.hasLoss.Store(true)
@@ -100,13 +108,11 @@ func (k *link) serveStream(ctx context.Context, stream *transport.Stream) {
 	var parts [][]byte
 	scratch := make([]byte, 0, 4096)
 	for {
-		if messages, byteCount := k.takeAll(); len(messages) > 0 {
-			if stream.SetWriteDeadline(time.Now().Add(writeTimeout+estimateTransferTime(byteCount))) != nil {
-				return
-			}
+		if messages := k.takeAll(); len(messages) > 0 {
 			for _, m := range messages {
 				parts = m.encode(parts[:0], scratch)
-				if stream.WriteFrame(uint8(m.kind), parts...) != nil {
+				deadline := time.Now().Add(writeTimeout + estimateTransferTime(m.countBytes()))
+				if stream.SetWriteDeadline(deadline) != nil || stream.WriteFrame(uint8(m.kind), parts...) != nil {
 					return
 				}
 				clear(parts)
