@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"flag"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -184,5 +185,62 @@ func TestTreeSurvivesRandomFaults(t *testing.T) {
 		c.network.Heal()
 		stopLoad()
 		c.checkConverges(20*time.Second, readOnly...)
+	})
+}
+
+var (
+	treeFollowers = flag.Int("followers", 0, "followers in TestLargeTree, which is skipped without any")
+	treeLeaves    = flag.Int("leaves", 0, "leaves in TestLargeTree")
+)
+
+// TestLargeTree prints the figures of docs/feed.md. It takes minutes at their sizes.
+func TestLargeTree(t *testing.T) {
+	if *treeFollowers == 0 {
+		t.Skip("needs -followers")
+	}
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters := c.addNodes(7, voter, testSites...)
+		followers := c.addNodes(*treeFollowers, follower, testSites...)
+		readOnly := slices.Concat(followers, c.addNodes(*treeLeaves, leaf, testSites...))
+		countHandshakes := func() (count uint64) {
+			for _, node := range voters {
+				count += node.transport.HandshakeCount()
+			}
+			return count
+		}
+		var handshakeCount uint64
+		runPhase := func(name string, run func()) {
+			subscriptionCount := countSubscriptions(readOnly)
+			run()
+			startTime := time.Now()
+			c.waitForIndex(time.Minute, c.put(10, "a"), readOnly...)
+			remoteCount := 0
+			for _, node := range readOnly {
+				if upstream := node.findUpstream(); upstream != nil && upstream.Site != node.Site {
+					remoteCount++
+				}
+			}
+			t.Logf("%s: readable everywhere after %v, depth %d, %d upstreams at another site, leader's children %+v, %d subscriptions, %d handshakes on voters",
+				name, time.Since(startTime), c.checkTree(), remoteCount, voters[0].server.GetStatus(), countSubscriptions(readOnly)-subscriptionCount, countHandshakes()-handshakeCount)
+			handshakeCount = countHandshakes()
+		}
+		c.start()
+		runPhase("cold start", func() {})
+		runPhase("one minute later", func() { time.Sleep(time.Minute) })
+		runPhase("every connection reset", func() {
+			for _, node := range readOnly {
+				c.network.Reset(node.host)
+			}
+		})
+		runPhase("a tenth of the followers cut off for 10 s, six times", func() {
+			for range 6 {
+				for _, index := range rand.Perm(len(followers))[:len(followers)/10] {
+					c.network.Isolate(followers[index].host)
+				}
+				time.Sleep(10 * time.Second)
+				c.network.Heal()
+			}
+		})
+		runPhase("one minute later", func() { time.Sleep(time.Minute) })
 	})
 }
