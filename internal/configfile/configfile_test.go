@@ -34,7 +34,7 @@ func TestLoadAcceptsWindowsFiles(t *testing.T) {
 
 func TestLoadErrorsNameLineAndKey(t *testing.T) {
 	for text, expected := range map[string]string{
-		"name = 'a'\nlabel = 'b'":      `sample.toml: line 2: key "label": unknown field`,
+		"name = 'a'\nlabel = 'b'":     `sample.toml: line 2: key "label": unknown field`,
 		"[[peers]]\n\nport = 'x'":     `line 3: key "peers.port"`,
 		"name = 'a'\ntimeout = 300":   `line 2: timeout = 300: invalid duration "300"`,
 		"name = 'a'\ntimeout = '-1s'": `line 2: key "timeout": invalid duration "-1s"`,
