@@ -48,7 +48,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 	flags.StringVar(&in.configPath, "config", "", "client configuration `file` (default $PEERLOG_CONFIG)")
 	flags.BoolVar(&in.isJSON, "json", false, "print JSON")
 	flags.StringVar(&in.node, "node", "", "`name` of the only node to read from; writes always go to the leader")
-	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s)")
+	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s; 800ms in a minority partition)")
 	if extra&writeFlags != 0 {
 		flags.StringVar(&in.requestID, "request-id", "", "`ID` under which the write applies at most once (default a new UUID)")
 	}

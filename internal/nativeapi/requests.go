@@ -289,7 +289,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 
 func (r *requestStream) writeClusterState(writer *protocol.MessageWriter, needsView, needsMembers bool) error {
 	if needsView {
-		view := r.server.getView()
+		view := r.server.backend.GetView()
 		r.mutex.Lock()
 		r.sentView = view
 		r.mutex.Unlock()

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/service"
@@ -28,7 +27,7 @@ const (
 type Backend interface {
 	Submit(ctx context.Context, caller service.Caller, request *protocol.Request, done func(*protocol.Response, error))
 	Watch(ctx context.Context, caller service.Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error
-	GetLeader() (leader identity.Key, term uint64)
+	GetView() protocol.View
 	Members() *membership.List
 }
 
@@ -76,15 +75,6 @@ func (s *Server) trackHandler(handler func(*transport.Stream)) func(*transport.S
 	}
 }
 
-func (s *Server) getView() protocol.View {
-	var view protocol.View
-	view.Leader, view.Term = s.backend.GetLeader()
-	if members := s.backend.Members(); members != nil {
-		view.MembersVersion = members.Version()
-	}
-	return view
-}
-
 func (s *Server) addStream(stream *requestStream) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -109,7 +99,7 @@ func (s *Server) pollView() {
 	heartbeatAt := time.Now()
 	for isPolling := true; isPolling; {
 		now := <-ticker.C
-		view := s.getView()
+		view := s.backend.GetView()
 		isHeartbeatDue := now.Sub(heartbeatAt) >= protocol.HeartbeatInterval/2
 		if isHeartbeatDue {
 			heartbeatAt = now

@@ -36,8 +36,8 @@ type fixture struct {
 func (f *fixture) Submit(ctx context.Context, _ service.Caller, _ *protocol.Request, done func(*protocol.Response, error)) {
 	f.submissions <- submission{ctx, done}
 }
-func (*fixture) GetLeader() (identity.Key, uint64) { return identity.Key{}, 0 }
-func (*fixture) Members() *membership.List         { return nil }
+func (*fixture) GetView() protocol.View    { return protocol.View{} }
+func (*fixture) Members() *membership.List { return nil }
 
 func runWithStream(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {

@@ -220,7 +220,8 @@ func (i *instance) startRelay() error {
 func (i *instance) startFrontEnds() error {
 	config, self := &i.config, i.privateKey.Public()
 	forwarder := rpc.New(rpc.Config{
-		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, GetLocalLeader: i.getLeader, Logger: i.logger,
+		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, Logger: i.logger,
+		GetLocalView: func() protocol.View { return i.service.GetView() },
 		Local: func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
 			i.service.Submit(ctx, service.Caller{Key: self}, request, done)
 		},
@@ -228,7 +229,8 @@ func (i *instance) startFrontEnds() error {
 	i.onStop(forwarder.Close)
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, Forwarder: forwarder,
-		GetLeader: i.getLeader, HasLeader: i.hasLeader, MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
+		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority,
+		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
 		GetStatus: func() []byte {
 			document, _ := json.Marshal(i.getStatus()) // Status has no field that can fail
 			return document
@@ -270,6 +272,23 @@ func (i *instance) hasLeader() bool {
 		return i.subscriber.GetStaleness() < maxLeaderSilence
 	}
 	return !i.consensus.GetStatus().Leader.IsZero()
+}
+
+func (i *instance) isInMinority() bool {
+	if i.consensus == nil {
+		return false
+	}
+	voterCount, reachableCount := 0, 0
+	for _, voter := range i.store.Members().FilterByRole(membership.RoleVoter) {
+		if voter.Learner {
+			continue
+		}
+		voterCount++
+		if peer, _ := i.transport.GetPeer(voter.Key); peer.IsResponsive || voter.Key == i.transport.Self() {
+			reachableCount++
+		}
+	}
+	return voterCount > 0 && reachableCount <= voterCount/2
 }
 
 // supervise follows changes of the members and the network until ctx ends or a part fails.

@@ -44,17 +44,20 @@ const maxPartBytes = 32 << 10
 
 // View is what one node knows about the cluster.
 //
-//	view: version | term | leader key | member list version
+//	view: version | term | leader key | member list version | in minority
 type View struct {
 	Term           uint64
 	Leader         identity.Key // zero if the node knows no leader
 	MembersVersion uint64
+	// IsInMinority is set by a voter that knows no leader and reaches no majority of voters.
+	IsInMinority bool
 }
 
 // AppendView appends the encoding of view.
 func AppendView(buffer []byte, view *View) []byte {
 	buffer = wire.AppendUint(append(buffer, FormatVersion), view.Term)
-	return wire.AppendUint(append(buffer, view.Leader[:]...), view.MembersVersion)
+	buffer = wire.AppendUint(append(buffer, view.Leader[:]...), view.MembersVersion)
+	return wire.AppendBool(buffer, view.IsInMinority)
 }
 
 // DecodeView decodes the output of AppendView.
@@ -63,7 +66,7 @@ func DecodeView(encoded []byte) (*View, error) {
 	readVersion(decoder)
 	view := &View{Term: decoder.ReadUint()}
 	decoder.ReadFixed(view.Leader[:])
-	view.MembersVersion = decoder.ReadUint()
+	view.MembersVersion, view.IsInMinority = decoder.ReadUint(), decoder.ReadBool()
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode view: %w", err)
 	}

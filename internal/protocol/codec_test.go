@@ -135,7 +135,7 @@ func TestStoredFormatsAreStable(t *testing.T) {
 }
 
 func FuzzView(f *testing.F) {
-	checkCodec(f, AppendView, DecodeView, &View{}, &View{Term: 300, Leader: identity.Key{1}, MembersVersion: 2})
+	checkCodec(f, AppendView, DecodeView, &View{}, &View{Term: 300, Leader: identity.Key{1}, MembersVersion: 2, IsInMinority: true})
 }
 
 type assemblingWriter struct {

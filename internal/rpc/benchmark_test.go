@@ -28,8 +28,8 @@ var acknowledgement = &protocol.Response{LogIndex: 2, Session: 1, Txn: &protocol
 func (b acknowledgingBackend) Submit(_ context.Context, _ service.Caller, _ *protocol.Request, done doneFunc) {
 	done(acknowledgement, nil)
 }
-func (b acknowledgingBackend) GetLeader() (identity.Key, uint64) { return b.key, 1 }
-func (b acknowledgingBackend) Members() *membership.List         { return b.members }
+func (b acknowledgingBackend) GetView() protocol.View    { return protocol.View{Term: 1, Leader: b.key} }
+func (b acknowledgingBackend) Members() *membership.List { return b.members }
 
 // connectOverLoopback runs both ends in this process, with real TCP and TLS.
 func connectOverLoopback(b *testing.B) *rpc.Client {

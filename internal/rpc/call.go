@@ -39,6 +39,7 @@ type call struct {
 	session      *session
 	link         *link  // nil while waiting
 	callID       uint64 // of the attempt in link.sent, or 0
+	startedAt    time.Duration
 	sentAt       time.Duration
 	isUnknown    bool // an earlier attempt may have applied
 	isFailing    bool // the retry timeout is running
@@ -92,6 +93,12 @@ func (call *call) readsState() bool {
 	return !call.isWrite && !call.isProbe && (call.kind == protocol.KindTxn || call.kind == protocol.KindGetLease || call.kind == protocol.KindListLeases)
 }
 
+// needsQuorum reports whether no node in a minority can serve the call.
+func (call *call) needsQuorum() bool {
+	isLinearizable := !call.read.Local && (call.readsState() || call.kind == protocol.KindListMembers)
+	return call.isWrite || isLinearizable
+}
+
 // markFailing starts the retry timeout unless it is running.
 func (call *call) markFailing(since time.Duration) {
 	if !call.isFailing {
@@ -121,7 +128,7 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	call.markFailing(c.now)
 	call.lastError = cause
 	if c.now-call.failingSince >= c.config.RetryTimeout {
-		c.expireLocked(call)
+		c.expireLocked(call, c.config.RetryTimeout)
 		return
 	}
 	call.backoff = min(max(2*call.backoff, minRetryBackoff), maxRetryBackoff)
@@ -162,8 +169,8 @@ func (c *Client) refuseLocked(call *call, refusal *protocol.Error) {
 	c.finishLocked(call, nil, refusal)
 }
 
-// expireLocked finishes a call whose retry timeout has passed.
-func (c *Client) expireLocked(call *call) {
+// expireLocked finishes a call whose timeout has passed.
+func (c *Client) expireLocked(call *call, timeout time.Duration) {
 	cause := c.describeFailureLocked(call)
 	call.detach()
 	code := protocol.CodeUnavailable
@@ -175,7 +182,7 @@ func (c *Client) expireLocked(call *call) {
 	case call.lastError != nil && call.lastError.Code == protocol.CodeOverloaded:
 		code = protocol.CodeOverloaded
 	}
-	c.finishLocked(call, nil, protocol.Errorf(code, "gave up after %v: %s", c.config.RetryTimeout, cause))
+	c.finishLocked(call, nil, protocol.Errorf(code, "gave up after %v: %s", timeout, cause))
 }
 
 // abandonLocked finishes call, unless it is finished, because of a context or Close.

@@ -6,7 +6,8 @@
 //     comes from a session unless the caller set one.
 //   - Every error has a *protocol.Error in its chain. Its code is
 //     CodeUnknownOutcome if any attempt of a write may have applied.
-//   - A request that no node can serve fails after Config.RetryTimeout.
+//   - A request that no node can serve fails after Config.RetryTimeout, and by
+//     default within a second on the minority side of a partition.
 //   - A local read reflects at least the log index of every earlier read.
 //
 // Each connected node pushes its view of the leader, so a new leader is used as
@@ -33,6 +34,9 @@ import (
 const (
 	// DefaultRetryTimeout covers an election and the detection of a silent address change.
 	DefaultRetryTimeout = 5 * time.Second
+	// DefaultMinorityTimeout applies instead, from the start of a request that needs
+	// a quorum, while every responsive voter says that it is in a minority.
+	DefaultMinorityTimeout = 800 * time.Millisecond
 	// DefaultMaxPendingBytes holds over 5 s of 1 KB writes at 30,000 per second.
 	DefaultMaxPendingBytes = 256 << 20
 )
@@ -52,12 +56,13 @@ type Config struct {
 	NodeOnly bool
 	// GetMembers, if set, supplies the member list instead of the peers. It may return nil.
 	GetMembers func() *membership.List
-	// Local and GetLocalLeader, on a node, replace the stream to Transport.Self().
+	// Local and GetLocalView, on a node, replace the stream to Transport.Self().
 	// Local must not block, and may keep the request.
-	Local          func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
-	GetLocalLeader func() (leader identity.Key, term uint64)
+	Local        func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
+	GetLocalView func() protocol.View
 	// OnMembers receives each newer member list from a peer, in order.
-	OnMembers       func(*membership.List)
+	OnMembers func(*membership.List)
+	// RetryTimeout, if set, replaces both DefaultRetryTimeout and DefaultMinorityTimeout.
 	RetryTimeout    time.Duration
 	MaxPendingBytes int64
 	Logger          *slog.Logger
@@ -65,13 +70,14 @@ type Config struct {
 
 // Client is safe for concurrent use.
 type Client struct {
-	config       Config
-	ctx          context.Context // ends in Close
-	cancel       context.CancelFunc
-	goroutines   sync.WaitGroup
-	closeOnce    sync.Once
-	pendingBytes *semaphore.Weighted
-	wakeTicker   chan struct{}
+	config          Config
+	minorityTimeout time.Duration
+	ctx             context.Context // ends in Close
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	closeOnce       sync.Once
+	pendingBytes    *semaphore.Weighted
+	wakeTicker      chan struct{}
 	// membersMutex orders the calls of OnMembers. It is taken before mutex.
 	membersMutex sync.Mutex
 
@@ -81,36 +87,40 @@ type Client struct {
 	isClosed  bool
 	isTicking bool
 	// now advances by at most maxTickStep at a time, so a pause of this process expires nothing.
-	now           time.Duration
-	tickedAt      time.Time
-	pending       callList
-	waiting       []*call // calls with no link; may hold finished ones
-	finished      []*call // calls whose done function is due
-	links         map[identity.Key]*link
-	local         *link // nil without Config.Local
-	leader        *link
-	members       *membership.List
-	voters        []identity.Key
-	lastCallID    uint64
-	readFloor     uint64 // the highest log index that a read has returned
-	hasDiscovered bool   // since the last tick
-	session       *session
-	isOpening     bool // a request for a session is pending
-	watchCount    int
-	isMonitoring  bool
-	currentNode   identity.Key // the node that last served a linearizable read of monitorWatches
+	now      time.Duration
+	tickedAt time.Time
+	pending  callList
+	waiting  []*call // calls with no link; may hold finished ones
+	finished []*call // calls whose done function is due
+	links    map[identity.Key]*link
+	local    *link // nil without Config.Local
+	leader   *link
+	// minorityDuration is how long every responsive voter has been in a minority, or 0.
+	minorityDuration time.Duration
+	members          *membership.List
+	voters           []identity.Key
+	lastCallID       uint64
+	readFloor        uint64 // the highest log index that a read has returned
+	hasDiscovered    bool   // since the last tick
+	session          *session
+	isOpening        bool // a request for a session is pending
+	watchCount       int
+	isMonitoring     bool
+	currentNode      identity.Key // the node that last served a linearizable read of monitorWatches
 }
 
 // New returns a client, which connects on its first request.
 func New(config Config) *Client {
+	minorityTimeout := cmp.Or(config.RetryTimeout, DefaultMinorityTimeout)
 	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
 	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
 	c := &Client{
-		config:       config,
-		pendingBytes: semaphore.NewWeighted(config.MaxPendingBytes),
-		wakeTicker:   make(chan struct{}, 1),
-		links:        map[identity.Key]*link{},
+		config:          config,
+		minorityTimeout: minorityTimeout,
+		pendingBytes:    semaphore.NewWeighted(config.MaxPendingBytes),
+		wakeTicker:      make(chan struct{}, 1),
+		links:           map[identity.Key]*link{},
 	}
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if config.Local != nil {
@@ -204,6 +214,7 @@ func (c *Client) startLocked(call *call) {
 	if !c.isTicking {
 		c.startTickingLocked()
 	}
+	call.startedAt = c.now
 	c.dispatchLocked(call)
 }
 

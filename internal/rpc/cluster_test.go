@@ -48,8 +48,9 @@ type fakeNode struct {
 	key       identity.Key
 	transport *transport.Transport
 
-	leader identity.Key
-	term   uint64
+	leader       identity.Key
+	term         uint64
+	isInMinority bool
 	// stalledAt, if not 0, is the log index at which the node lost contact with the others.
 	stalledAt uint64
 	// intercept, if it returns true, has taken over the request. It runs under the mutex.
@@ -145,9 +146,11 @@ func (n *fakeNode) setIntercept(intercept func(*protocol.Request, doneFunc) bool
 
 func (n *fakeNode) Members() *membership.List { return n.cluster.members }
 
-func (n *fakeNode) GetLeader() (leader identity.Key, term uint64) {
-	n.cluster.update(func() { leader, term = n.leader, n.term })
-	return leader, term
+func (n *fakeNode) GetView() (view protocol.View) {
+	n.cluster.update(func() {
+		view = protocol.View{Term: n.term, Leader: n.leader, MembersVersion: n.cluster.members.Version(), IsInMinority: n.isInMinority}
+	})
+	return view
 }
 
 func (n *fakeNode) getLogIndexLocked() uint64 {

@@ -49,7 +49,7 @@ func (c *Client) pollLocalNodeLocked() {
 	hasChanged := c.config.GetMembers != nil && c.setMembersLocked(c.config.GetMembers())
 	if c.local != nil {
 		previous := c.local.view
-		c.local.view.Leader, c.local.view.Term = c.config.GetLocalLeader()
+		c.local.view = c.config.GetLocalView()
 		hasChanged = hasChanged || c.local.view != previous
 	}
 	if hasChanged {

@@ -76,6 +76,9 @@ func (c *Client) selectLinkLocked(call *call) *link {
 			}
 		}
 		preferred = c.connectLocked(key)
+		if preferred.view.IsInMinority {
+			c.discoverLocked() // only the other voters can tell whether the client is cut off too
+		}
 		if preferred.isUsable() && (isPinned || c.now >= *preferred.getAvoidUntil(call)) {
 			return preferred
 		}
@@ -234,6 +237,9 @@ func (c *Client) handleMembers(link *link, members *membership.List) {
 
 // describeFailureLocked says why call has no result yet.
 func (c *Client) describeFailureLocked(call *call) string {
+	if c.minorityDuration > 0 && call.needsQuorum() {
+		return "the reachable voters are a minority and have no leader"
+	}
 	link := call.link
 	if key, isPinned := c.getPreferredNodeLocked(call.route); link == nil && isPinned && !call.route.isLeader {
 		link = c.links[key]

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/protocol"
@@ -13,6 +14,8 @@ const (
 	// maxTickStep is the most that one tick adds to the clock. After a pause of
 	// this process, the responses are probably in its socket buffers.
 	maxTickStep = 250 * time.Millisecond
+	// minorityConfirmation lets the dials to the other voters finish after a reconnection.
+	minorityConfirmation = 100 * time.Millisecond
 	// silenceTimeout is how long a node with pending calls may send nothing.
 	silenceTimeout = 5 * protocol.HeartbeatInterval
 )
@@ -32,10 +35,13 @@ func (c *Client) runTicker() {
 		case <-ticker.C:
 		}
 		c.mutex.Lock()
-		c.advanceClockLocked(maxTickStep)
+		step := c.advanceClockLocked(maxTickStep)
 		c.hasDiscovered = false
 		c.pollLocalNodeLocked()
 		c.checkLinksLocked()
+		if c.minorityDuration += step; !c.isInMinorityLocked() {
+			c.minorityDuration = 0
+		}
 		if c.now-sweptAt >= sweepInterval {
 			sweptAt = c.now
 			c.sweepCallsLocked()
@@ -51,7 +57,7 @@ func (c *Client) runTicker() {
 
 // startTickingLocked ends an idle period, which counts toward backoffs but not as silence.
 func (c *Client) startTickingLocked() {
-	c.isTicking, c.hasDiscovered = true, false
+	c.isTicking, c.hasDiscovered, c.minorityDuration = true, false, 0
 	c.advanceClockLocked(time.Hour)
 	for _, link := range c.links {
 		link.heardAt = c.now
@@ -60,10 +66,11 @@ func (c *Client) startTickingLocked() {
 	c.pollLocalNodeLocked()
 }
 
-func (c *Client) advanceClockLocked(maxStep time.Duration) {
+func (c *Client) advanceClockLocked(maxStep time.Duration) (step time.Duration) {
 	current := time.Now()
-	c.now += min(current.Sub(c.tickedAt), maxStep)
-	c.tickedAt = current
+	step = min(current.Sub(c.tickedAt), maxStep)
+	c.now, c.tickedAt = c.now+step, current
+	return step
 }
 
 func (c *Client) checkLinksLocked() {
@@ -84,12 +91,34 @@ func (c *Client) checkLinksLocked() {
 // sweepCallsLocked ends the calls whose context or retry timeout has ended.
 func (c *Client) sweepCallsLocked() {
 	for call := range c.pending.all {
-		if err := call.ctx.Err(); err != nil {
+		switch err := call.ctx.Err(); {
+		case err != nil:
 			c.abandonLocked(call, err)
-		} else if c.isOverdueLocked(call) {
-			c.expireLocked(call)
+		case c.isOverdueLocked(call):
+			c.expireLocked(call, c.config.RetryTimeout)
+		case c.minorityDuration >= minorityConfirmation && call.needsQuorum() && c.now-call.startedAt >= c.minorityTimeout &&
+			(call.link == nil || call.link.isSilent || call.link.view.IsInMinority):
+			c.expireLocked(call, c.minorityTimeout)
 		}
 	}
+}
+
+// isInMinorityLocked reports whether some voter responds, and every one that does is in a minority.
+func (c *Client) isInMinorityLocked() (isInMinority bool) {
+	if c.local != nil && c.local.view.IsInMinority {
+		return true // the other links share its connections
+	}
+	for _, link := range c.links {
+		if link == c.local || !link.isUsable() || link.stream.IsStalled() {
+			continue
+		}
+		if link.view.IsInMinority && c.isTrustedLocked(link.key) {
+			isInMinority = true
+		} else if slices.Contains(c.voters, link.key) {
+			return false
+		}
+	}
+	return isInMinority
 }
 
 // isOverdueLocked reports whether the retry timeout of call has passed. An attempt on a live node is never overdue.

@@ -102,6 +102,38 @@ func TestWriteWithNoLeaderIsNotApplied(t *testing.T) {
 	})
 }
 
+func TestMinorityRefusesWithinASecond(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		time.Sleep(3 * time.Second) // idle connections are pinged least often
+		cluster.network.Partition([]string{"client", "v2"}, []string{"v0", "v1"})
+		time.AfterFunc(600*time.Millisecond, func() {
+			cluster.update(func() {
+				cluster.voters[2].leader, cluster.voters[2].isInMinority, cluster.voters[2].stalledAt = identity.Key{}, true, 2
+			})
+		})
+		for _, test := range []struct {
+			request  *protocol.Request
+			expected protocol.Code
+		}{{newPut("in flight"), protocol.CodeUnknownOutcome}, {newPut("never sent"), protocol.CodeUnavailable}, {newRead(false), protocol.CodeUnavailable}} {
+			start := time.Now()
+			_, err := client.Execute(t.Context(), test.request)
+			require.Equal(t, test.expected, protocol.GetCode(err))
+			require.ErrorContains(t, err, "minority")
+			require.Less(t, time.Since(start), time.Second)
+		}
+		requireSuccess(t, client, newRead(true))
+	})
+}
+
+func TestOneIsolatedVoterDoesNotCutAnElectionShort(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.elect(nil, cluster.voters...)
+		cluster.update(func() { cluster.voters[0].isInMinority = true })
+		time.AfterFunc(3*time.Second, func() { cluster.elect(cluster.voters[1], cluster.voters[1:]...) })
+		requireSuccess(t, client, newPut("after a long election"))
+	})
+}
+
 func TestWriteToASilentLeaderIsUnknown(t *testing.T) {
 	runWithClient(t, rpc.Config{RetryTimeout: time.Second}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		cluster.network.Isolate("client")
@@ -288,7 +320,7 @@ func TestNodeForwardsToItselfAndToOthers(t *testing.T) {
 		cluster := startFakeCluster(t)
 		self := cluster.voters[0]
 		forwarder := rpc.New(rpc.Config{
-			Transport: self.transport, GetMembers: func() *membership.List { return cluster.members }, GetLocalLeader: self.GetLeader,
+			Transport: self.transport, GetMembers: func() *membership.List { return cluster.members }, GetLocalView: self.GetView,
 			Local: func(ctx context.Context, request *protocol.Request, done doneFunc) {
 				self.Submit(ctx, service.Caller{Key: self.key}, request, done)
 			},

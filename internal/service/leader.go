@@ -35,8 +35,8 @@ type reply struct {
 type proposal struct {
 	batch     *kv.Batch
 	replies   []reply
-	start time.Time
-	result chan error // receives the outcome from consensus
+	start     time.Time
+	result    chan error // receives the outcome from consensus
 	isApplied atomic.Bool
 }
 

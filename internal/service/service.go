@@ -63,6 +63,8 @@ type Config struct {
 	GetLeader func() (leader identity.Key, term uint64)
 	// HasLeader reports whether the node is in contact with a leader, directly or through the feed.
 	HasLeader func() bool
+	// IsInMinority, if set, reports whether this node is a voter that reaches no majority of voters.
+	IsInMinority func() bool
 	// GetStatus returns the node's status as JSON.
 	GetStatus func() []byte
 
@@ -134,6 +136,17 @@ func (s *Service) WaitForLogIndex(ctx context.Context, index uint64) error {
 
 // GetLeader returns the leader, or a zero key if this node knows none.
 func (s *Service) GetLeader() (leader identity.Key, term uint64) { return s.config.GetLeader() }
+
+// GetView returns what this node tells its clients about the cluster.
+func (s *Service) GetView() protocol.View {
+	var view protocol.View
+	view.Leader, view.Term = s.GetLeader()
+	view.IsInMinority = view.Leader.IsZero() && s.config.IsInMinority != nil && s.config.IsInMinority()
+	if members := s.Members(); members != nil {
+		view.MembersVersion = members.Version()
+	}
+	return view
+}
 
 // HasLeader reports whether the node is in contact with a leader, directly or through the feed.
 func (s *Service) HasLeader() bool { return s.config.HasLeader() }
