@@ -33,12 +33,13 @@ type Report struct {
 	// Elections counts the term changes that the scenario did not cause on purpose.
 	Elections uint64 `json:"elections"`
 	// LongestAckGapMillis covers the whole load, planned outages included.
-	LongestAckGapMillis float64 `json:"longest_ack_gap_ms"`
-	WriteP50Millis      float64 `json:"write_p50_ms"`
-	WriteP99Millis      float64 `json:"write_p99_ms"`
-	AcknowledgedWrites  int     `json:"acknowledged_writes"`
-	FailedWrites        int     `json:"failed_writes"`
-	CheckedReads        int     `json:"checked_reads"`
+	LongestAckGapMillis       float64 `json:"longest_ack_gap_ms"`
+	LongestAckGapStartSeconds float64 `json:"longest_ack_gap_start_s"`
+	WriteP50Millis            float64 `json:"write_p50_ms"`
+	WriteP99Millis            float64 `json:"write_p99_ms"`
+	AcknowledgedWrites        int     `json:"acknowledged_writes"`
+	FailedWrites              int     `json:"failed_writes"`
+	CheckedReads              int     `json:"checked_reads"`
 
 	Measurements []Measurement  `json:"measurements,omitempty"`
 	Figures      map[string]any `json:"figures,omitempty"`
@@ -169,7 +170,8 @@ func (r *Run) judgeLoad(report *Report, operations []history.Operation, stalls s
 	}
 	latencies := history.GetWriteLatencies(operations, r.load.interval)
 	report.WriteP50Millis, report.WriteP99Millis = toMillis(history.GetQuantile(latencies, 0.5)), toMillis(history.GetQuantile(latencies, 0.99))
-	report.LongestAckGapMillis = toMillis(history.FindLongestAckGap(operations, r.load.interval).Length())
+	longestGap := history.FindLongestAckGap(operations, r.load.interval)
+	report.LongestAckGapMillis, report.LongestAckGapStartSeconds = toMillis(longestGap.Length()), longestGap.Start.Round(time.Millisecond).Seconds()
 	for _, phase := range r.phases {
 		if phase.AckGap != (Limit{}) {
 			gap := history.FindLongestAckGap(operations, phase.interval)
