@@ -48,7 +48,7 @@ func TestCrossedDialsLeaveOneSurvivor(t *testing.T) {
 					c.network.SetDelay("follower2", "follower1", drawDelay(30*time.Millisecond))
 					var dialers sync.WaitGroup
 					for index, from := range pair {
-						for _, streamType := range []transport.StreamType{transport.StreamFeedControl, transport.StreamFeed} {
+						for _, streamType := range []transport.StreamType{transport.StreamRaftControl, transport.StreamFeed} {
 							skew := drawDelay(30 * time.Millisecond)
 							dialers.Go(func() {
 								time.Sleep(skew)

@@ -38,7 +38,7 @@ func TestCallersShareOneDialPerLane(t *testing.T) {
 		})
 		require.Equal(t, 4*20*time.Millisecond, duration, "TCP, TLS, hello and the echo")
 		require.EqualValues(t, 1, voter.HandshakeCount())
-		client.connect(t, voter, transport.StreamFeedControl)
+		client.connect(t, voter, transport.StreamRaftControl)
 		require.EqualValues(t, 2, voter.HandshakeCount())
 	})
 }
@@ -76,8 +76,8 @@ func TestDialErrorsNameTheCause(t *testing.T) {
 		requireError(client, c.nodes["voter2"], transport.ErrUnreachable, "connection refused")
 		requireError(voter, client, transport.ErrUnreachable, "clients accept no connections")
 
-		stream := client.connect(t, voter, transport.StreamFeedControl)
-		require.ErrorIs(t, stream.WriteFrame(1, make([]byte, transport.StreamFeedControl.MaxFrameBytes()+1)), wire.ErrFrameTooLarge)
+		stream := client.connect(t, voter, transport.StreamRaftControl)
+		require.ErrorIs(t, stream.WriteFrame(1, make([]byte, transport.StreamRaftControl.MaxFrameBytes()+1)), wire.ErrFrameTooLarge)
 		require.NoError(t, exchangeFrame(stream), "a refused frame leaves the stream intact")
 
 		voter.Handle(transport.StreamWatch, nil)
@@ -149,7 +149,7 @@ func TestDeadAddressesDoNotDelayALiveOne(t *testing.T) {
 		}
 		client := c.start("client1")
 		require.Less(t, measureDuration(func() { client.connect(t, voter, transport.StreamRequest) }), 350*time.Millisecond)
-		require.Equal(t, 4*20*time.Millisecond, measureDuration(func() { client.connect(t, voter, transport.StreamFeedControl) }),
+		require.Equal(t, 4*20*time.Millisecond, measureDuration(func() { client.connect(t, voter, transport.StreamRaftControl) }),
 			"the address that worked is tried first")
 	})
 }

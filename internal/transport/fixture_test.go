@@ -3,9 +3,9 @@ package transport_test
 import (
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"testing"
@@ -20,6 +20,11 @@ import (
 	"github.com/delvane/peerlog/internal/relay"
 	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/transport"
+)
+
+var (
+	logsDebug = flag.Bool("debug-log", false, "log every dial failure and connection end")
+	fleetSize = flag.Int("fleet-size", 100, "number of read-only nodes in TestTrafficPerNodeDoesNotGrowWithTheFleet")
 )
 
 func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
@@ -69,9 +74,6 @@ func runCluster(t *testing.T, names string, test func(*testing.T, *cluster)) {
 			for _, node := range c.nodes {
 				node.stop()
 			}
-			for _, node := range c.nodes { // sockets that nobody accepted
-				c.network.Reset(node.name)
-			}
 			require.Zero(t, c.network.CountSockets(), "sockets left open")
 		}()
 		test(t, c)
@@ -85,7 +87,7 @@ func (c *cluster) addNode(name string) *node {
 	if config.Role != membership.RoleClient {
 		config.ListenAddress = name + ":1"
 	}
-	if os.Getenv("TRANSPORT_TEST_LOG") != "" {
+	if *logsDebug {
 		config.Logger = slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug})).With("node", name)
 	}
 	c.nodes[name] = &node{name: name, key: config.PrivateKey.Public(), config: config}

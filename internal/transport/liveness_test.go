@@ -184,7 +184,7 @@ func TestSaturatedLinkIsNotTakenForDead(t *testing.T) {
 		c.startAll()
 		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
 		leaf.Handle(transport.StreamFeed, discardFrames)
-		control := leaf.connect(t, voter, transport.StreamFeedControl)
+		control := leaf.connect(t, voter, transport.StreamRaftControl)
 		c.network.SetBandwidth("voter1", "leaf1", 500_000) // the leaf's window of 2 MiB is a queue of 4 s
 		bulk, err := voter.OpenStream(t.Context(), leaf.key, transport.StreamFeed)
 		require.NoError(t, err)

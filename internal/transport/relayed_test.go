@@ -3,11 +3,13 @@ package transport_test
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -133,7 +135,7 @@ func TestRelayLimitsCircuitsPerKey(t *testing.T) {
 		c.startAll()
 		voter := c.nodes["voter1"]
 		c.nodes["client1"].connect(t, voter, transport.StreamRequest)
-		c.nodes["client1"].connect(t, voter, transport.StreamFeedControl)
+		c.nodes["client1"].connect(t, voter, transport.StreamRaftControl)
 		_, err := c.nodes["client3"].tryConnect(voter, transport.StreamRequest)
 		require.ErrorIs(t, err, transport.ErrRelayLimit)
 		c.nodes["client2"].connect(t, voter, transport.StreamRequest)
@@ -220,34 +222,49 @@ func TestOneConfiguredAddressIsEnough(t *testing.T) {
 	}
 }
 
-func TestAddressChangeOfAFollowerReachesOnlyItsPeers(t *testing.T) {
-	runCluster(t, "voter1 relay1 follower1 follower2", func(t *testing.T, c *cluster) {
-		c.startAll()
-		bystander := c.nodes["follower2"]
-		bystander.connect(t, c.nodes["voter1"], transport.StreamFeed)
-		c.nodes["follower1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
-		countReceived := func(action func()) (total int64) {
-			add := func(sign int64) {
-				for _, peer := range bystander.GetPeers() {
+// Every node changes its addresses once. A leaf hears of none of them but its upstream's.
+func TestTrafficPerNodeDoesNotGrowWithTheFleet(t *testing.T) {
+	for _, relays := range []string{"relay1 relay2", ""} {
+		names, followerCount := "voter1 voter2 voter3 voter4 voter5 voter6 voter7 "+relays, *fleetSize/5
+		for index := range *fleetSize {
+			names += fmt.Sprint([]string{" follower", " leaf"}[min(index/followerCount, 1)], index)
+		}
+		runCluster(t, names, func(t *testing.T, c *cluster) {
+			c.startAll()
+			var dialers sync.WaitGroup
+			var leaves []*node
+			for index := followerCount; index < *fleetSize; index++ {
+				leaf, follower := c.nodes[fmt.Sprint("leaf", index)], c.nodes[fmt.Sprint("follower", index%followerCount)]
+				leaves = append(leaves, leaf)
+				dialers.Go(func() { leaf.reconnect(t, follower, transport.StreamFeed) })
+			}
+			dialers.Wait()
+			countReceivedBytes := func(leaf *node) (total uint64) {
+				for _, peer := range leaf.GetPeers() {
 					for _, conn := range peer.Connections {
-						total += sign * int64(conn.ReceivedBytes)
+						total += conn.ReceivedBytes
 					}
 				}
+				return total
 			}
-			add(-1)
-			action()
 			time.Sleep(time.Second)
-			add(1)
-			return total
-		}
-		changeAddress := func(name string) func() {
-			return func() {
-				for port := range 100 {
-					c.nodes[name].NotifyNetworkChange([]string{name + ":1", fmt.Sprint(name, ":", port+2)})
+			before := map[*node]uint64{}
+			for _, leaf := range leaves {
+				before[leaf] = countReceivedBytes(leaf)
+			}
+			for name, node := range c.nodes {
+				if role := node.config.Role; role == membership.RoleFollower || role == membership.RoleLeaf {
+					node.NotifyNetworkChange([]string{name + ":1", name + ":2"})
 				}
 			}
-		}
-		require.Less(t, countReceived(changeAddress("follower1")), int64(1000))
-		require.Greater(t, countReceived(changeAddress("voter1")), int64(10_000))
-	})
+			time.Sleep(time.Second)
+			var maxBytes, maxHandshakes uint64
+			for _, leaf := range leaves {
+				maxBytes, maxHandshakes = max(maxBytes, countReceivedBytes(leaf)-before[leaf]), max(maxHandshakes, leaf.HandshakeCount())
+			}
+			t.Logf("relays %q: a leaf received at most %d bytes, and made at most %d handshakes", relays, maxBytes, maxHandshakes)
+			require.Less(t, maxBytes, uint64(2500), "a record has about 150 bytes")
+			require.Less(t, maxHandshakes, uint64(20))
+		})
+	}
 }

@@ -18,11 +18,9 @@ type StreamType uint8
 
 // The stream types.
 const (
-	StreamRaftControl StreamType = iota + 1
-	StreamFeedControl
+	StreamRaftControl StreamType = iota + 1 // the one type on the control lane; Raft itself uses SendMessage
 	StreamRaftAppend
 	StreamFeed
-	StreamSnapshot
 	StreamRequest
 	StreamWatch
 	StreamBackup
@@ -51,10 +49,8 @@ type streamTypeInfo struct {
 
 var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamRaftControl: {"raft-control", laneControl, 1 << 20, 1 << 20, 64, false},
-	StreamFeedControl: {"feed-control", laneControl, 1 << 20, 256 << 10, 256, false},
 	StreamRaftAppend:  {"raft-append", laneData, maxBatchFrameBytes, bulkWindowBytes, 64, false},
 	StreamFeed:        {"feed", laneData, maxBatchFrameBytes, bulkWindowBytes, 64, false},
-	StreamSnapshot:    {"snapshot", laneData, maxBatchFrameBytes, bulkWindowBytes, 64, true},
 	StreamRequest:     {"request", laneData, maxResponseFrameBytes, 8 << 20, 1024, false},
 	StreamWatch:       {"watch", laneData, maxResponseFrameBytes, 2 << 20, 16384, false},
 	StreamBackup:      {"backup", laneData, maxBatchFrameBytes, bulkWindowBytes, 64, true},

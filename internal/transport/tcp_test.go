@@ -13,6 +13,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/netproxy"
 	"github.com/delvane/peerlog/internal/relay"
 	"github.com/delvane/peerlog/internal/transport"
 )
@@ -105,11 +106,35 @@ func TestConnectionCyclesLeakNothing(t *testing.T) {
 	}
 }
 
-func runOnBothPaths(b *testing.B, benchmark func(b *testing.B, client, voter *node)) {
-	for _, path := range []string{transport.PathDirect, transport.PathRelayed} {
+// routeThroughProxy makes a client reach the voter over a path with the given round trip.
+func routeThroughProxy(t testing.TB, voter *node, config *transport.Config, rtt time.Duration) {
+	network := netproxy.New()
+	t.Cleanup(network.Close)
+	voterHost, err := network.AddHost(netproxy.HostConfig{Name: "voter", ListenAddress: voter.ListenAddress()})
+	require.NoError(t, err)
+	clientHost, err := network.AddHost(netproxy.HostConfig{Name: "client"})
+	require.NoError(t, err)
+	network.AddRules(netproxy.Rule{From: netproxy.AnyHost, To: netproxy.AnyHost, Delay: rtt / 2})
+	config.Network = transport.NewSOCKSNetwork(clientHost.ProxyAddress())
+	config.Seeds = []transport.Seed{{Key: voter.key, Role: membership.RoleVoter, Addresses: []string{voterHost.Address()}}}
+}
+
+func TestDialThroughSOCKS(t *testing.T) {
+	voter, config := startLoopbackCluster(t)
+	routeThroughProxy(t, voter, &config, 0)
+	client := startClient(t, config)
+	defer client.stop()
+	client.reconnect(t, voter, transport.StreamRequest)
+}
+
+func runOnEachPath(b *testing.B, benchmark func(b *testing.B, client, voter *node)) {
+	for _, path := range []string{transport.PathDirect, transport.PathRelayed, "30ms"} {
 		b.Run(path, func(b *testing.B) {
 			voter, config := startLoopbackCluster(b)
 			config.RelayOnly = path == transport.PathRelayed
+			if path == "30ms" {
+				routeThroughProxy(b, voter, &config, 30*time.Millisecond)
+			}
 			client := startClient(b, config)
 			defer client.stop()
 			b.ReportAllocs()
@@ -124,7 +149,7 @@ func BenchmarkThroughput(b *testing.B) {
 		isPaced    bool
 	}{{1 << 10, false}, {64 << 10, false}, {1 << 20, false}, {64 << 10, true}} {
 		b.Run(fmt.Sprintf("%dKiB/paced=%t", test.frameBytes>>10, test.isPaced), func(b *testing.B) {
-			runOnBothPaths(b, func(b *testing.B, client, voter *node) {
+			runOnEachPath(b, func(b *testing.B, client, voter *node) {
 				voter.Handle(transport.StreamFeed, func(stream *transport.Stream) {
 					for frameType, _, err := stream.ReadFrame(); err == nil && frameType == 1; frameType, _, err = stream.ReadFrame() {
 					}
@@ -150,7 +175,7 @@ func BenchmarkThroughput(b *testing.B) {
 }
 
 func BenchmarkRoundTrip(b *testing.B) {
-	runOnBothPaths(b, func(b *testing.B, client, voter *node) {
+	runOnEachPath(b, func(b *testing.B, client, voter *node) {
 		stream, err := client.tryConnect(voter, transport.StreamRequest)
 		require.NoError(b, err)
 		for b.Loop() {
