@@ -4,7 +4,7 @@
 // directory, runs the phases named in its arguments and prints a line for each.
 //
 //	compare -engine index -directory /var/tmp/index load
-//	compare -engine index -directory /var/tmp/index zipf uniform paced leader get cold-get scan snapshot
+//	compare -engine index -directory /var/tmp/index settle paced get scan cold-get zipf leader uniform
 package main
 
 import (

@@ -72,7 +72,18 @@ func (w *workload) getPhases() map[string]phase {
 		"cold-get": func() (int, string, error) { evictPageCache(); return w.readKeys() },
 		"scan":     w.scanKeys,
 		"snapshot": w.copySnapshot,
-		"evict":    func() (int, string, error) { evictPageCache(); return 1, "", nil },
+		"settle":   waitUntilIdle,
+		"evict":    func() (int, string, error) { evictPageCache(); return int(*keyCount), "", nil },
+	}
+}
+
+// waitUntilIdle returns once the background work that earlier writes caused is done.
+func waitUntilIdle() (int, string, error) {
+	for {
+		before := getCPUTime()
+		if time.Sleep(2 * time.Second); getCPUTime()-before < 100*time.Millisecond {
+			return int(*keyCount), "", nil
+		}
 	}
 }
 
