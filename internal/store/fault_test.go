@@ -79,6 +79,7 @@ func (s *faultScenario) install(replica *storetest.Replica) error {
 }
 
 func TestFaultAtEveryFileOperation(t *testing.T) {
+	t.Parallel()
 	scenario := newFaultScenario(t)
 	for _, mode := range []struct {
 		name      string
@@ -191,6 +192,7 @@ func flipBit(t *testing.T, fileSystem vfs.FS, path string, offset int) {
 }
 
 func TestDamageToAnyStoreFileIsDetectedAndNeverServed(t *testing.T) {
+	t.Parallel()
 	replica, model := newCleanedReplica(t)
 	original := replica.Options.FS.(*vfs.MemFS)
 	require.NoError(t, replica.Close())

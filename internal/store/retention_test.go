@@ -21,6 +21,7 @@ import (
 )
 
 func TestDiskUseStaysFlatInTheBackground(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const retentionBytes = 256 << 10
 		model, replica := storetest.NewModel(1, 1000, 2000), newReplica(t, store.Options{RetentionBytes: retentionBytes})
@@ -88,7 +89,7 @@ func TestLowFreeSpaceOverridesRetentionAndHolds(t *testing.T) {
 }
 
 func makeCheckpointDue(t *testing.T, replica *storetest.Replica) {
-	changes := slices.Repeat([]record.Change{newPut("counter", nil)}, 100_000)
+	changes := slices.Repeat([]record.Change{{Kind: record.KindSystemDelete}}, 100_000)
 	for range 6 {
 		require.NoError(t, commitChanges(replica, changes...))
 	}
@@ -109,6 +110,7 @@ func (f *hookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 }
 
 func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) { // time stands still, so only this goroutine runs Maintain
 		fileSystem := &hookFS{MemFS: vfs.NewCrashableMem()}
 		model, replica := storetest.NewModel(1, 5000, 200), newReplica(t, store.Options{FS: fileSystem, RetentionBytes: 256 << 10})
@@ -132,6 +134,7 @@ func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) 
 }
 
 func TestLongCleaningWritesIntermediateCheckpoints(t *testing.T) {
+	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		const valueCount = 72 // more than one value file
 		replica, value := newReplica(t, store.Options{FS: vfs.NewMem(), RetentionBytes: 1}), make([]byte, 1<<20)
@@ -153,6 +156,7 @@ func TestLongCleaningWritesIntermediateCheckpoints(t *testing.T) {
 }
 
 func TestCheckpointBoundsReplayWithoutRetention(t *testing.T) {
+	t.Parallel()
 	replica := newReplica(t, store.Options{})
 	makeCheckpointDue(t, replica)
 	require.NoError(t, replica.Maintain(t.Context()))

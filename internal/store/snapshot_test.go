@@ -25,6 +25,7 @@ func openImport(t *testing.T, replica *storetest.Replica, filter store.Filter) *
 }
 
 func TestSnapshotsUnderWritesMatchModelAsFilterChanges(t *testing.T) {
+	t.Parallel()
 	source, model := newSource(t, store.Options{}, 200)
 	target := newReplica(t, store.Options{})
 	for _, filter := range []store.Filter{
@@ -47,6 +48,7 @@ func TestSnapshotsUnderWritesMatchModelAsFilterChanges(t *testing.T) {
 }
 
 func TestSnapshotResumesAfterRestartsFromAnyUpstream(t *testing.T) {
+	t.Parallel()
 	first, model := newSource(t, store.Options{}, 200)
 	sources, replica := []*storetest.Replica{first, newReplica(t, store.Options{})}, newReplica(t, store.Options{})
 	var byteCount, resumeCount int
@@ -75,6 +77,7 @@ func TestSnapshotResumesAfterRestartsFromAnyUpstream(t *testing.T) {
 }
 
 func TestSnapshotOmitsValuesThatTheReceiverHas(t *testing.T) {
+	t.Parallel()
 	source, model := newSource(t, store.Options{}, 200)
 	filter, target := store.Filter{Prefixes: membership.AllPrefixes}, newReplica(t, store.Options{})
 	fullBytes := target.InstallFrom(t, source, filter, nil)
@@ -85,6 +88,7 @@ func TestSnapshotOmitsValuesThatTheReceiverHas(t *testing.T) {
 }
 
 func TestSlowSnapshotFailsAndThenRestarts(t *testing.T) {
+	t.Parallel()
 	source, model := newSource(t, store.Options{RetentionBytes: 1 << 20}, 200)
 	replica := newReplica(t, store.Options{})
 	target := openImport(t, replica, fullFilter)

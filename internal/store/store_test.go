@@ -168,6 +168,7 @@ func TestHashCoversValuesWithinPrefixes(t *testing.T) {
 }
 
 func TestLargestValueSurvivesCleaningAndSnapshot(t *testing.T) {
+	t.Parallel()
 	value := bytes.Repeat([]byte("0123456789abcdef"), 1<<20)
 	source, target := newReplica(t, store.Options{RetentionBytes: 1}), newReplica(t, store.Options{})
 	require.NoError(t, commitChanges(source, newPut("large", value)))
@@ -183,6 +184,7 @@ func TestLargestValueSurvivesCleaningAndSnapshot(t *testing.T) {
 
 // Readers and cleaning race with Apply, so values move while they are read.
 func TestConcurrentReadsDuringCleaningMatchModel(t *testing.T) {
+	t.Parallel()
 	model, replica := storetest.NewModel(2, 500, 1000), newReplica(t, store.Options{RetentionBytes: 256 << 10, HistoryChanges: 1000})
 	model.Generate(1500)
 	ctx, cancel := context.WithCancel(t.Context())
