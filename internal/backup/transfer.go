@@ -147,18 +147,7 @@ func exportChunks(ctx context.Context, source *store.Store, visit func(chunk []b
 		return err
 	}
 	defer export.Close()
-	for {
-		chunk, err := export.Next(ctx)
-		if errors.Is(err, io.EOF) {
-			return nil
-		}
-		if err == nil {
-			err = visit(chunk)
-		}
-		if err != nil {
-			return err
-		}
-	}
+	return snapshot.SendChunks(ctx, export, nil, func(chunk snapshot.Chunk) error { return visit(chunk.Data) })
 }
 
 // Request names the backup that Download fetches.

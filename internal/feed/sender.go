@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -147,15 +146,15 @@ func (s *sender) setBehind(isBehind bool) {
 	}
 }
 
-// readPaced runs read, and limits the concurrency of the senders that are behind.
-func readPaced[T any](ctx context.Context, s *sender, read func() (T, error)) (result T, err error) {
+// readLog limits the concurrency of the senders that are behind, as they read from the disk.
+func (s *sender) readLog(ctx context.Context, targetIndex uint64) ([]wal.Entry, error) {
 	if s.isBehind.Load() {
 		if err := s.server.diskReaders.Acquire(ctx, 1); err != nil {
-			return result, err
+			return nil, err
 		}
 		defer s.server.diskReaders.Release(1)
 	}
-	return read()
+	return s.log.Read(s.scannedIndex+1, targetIndex, maxReadBytes)
 }
 
 // sendChecked sends data that was read from the store. The grant is checked
@@ -188,19 +187,15 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 	s.server.idleHolds.Release(s.key)
 	s.snapshotIndex.Store(export.RaftIndex())
 	s.setBehind(true)
-	for {
-		chunk, err := readPaced(ctx, s, func() ([]byte, error) { return export.Next(ctx) })
-		if errors.Is(err, io.EOF) {
-			s.server.metrics.snapshots.Inc()
-			return s.conn.WriteMessage(messageSnapshotEnd)
-		} else if err != nil {
-			return fmt.Errorf("read snapshot: %w", err)
-		}
-		if err := s.sendChecked(messageChunk, chunk); err != nil {
-			return err
-		}
-		s.snapshotIndex.Store(export.RaftIndex())
+	err = snapshot.SendChunks(ctx, export, s.server.diskReaders, func(chunk snapshot.Chunk) error {
+		defer s.snapshotIndex.Store(chunk.RaftIndex)
+		return s.sendChecked(messageChunk, chunk.Data)
+	})
+	if err != nil {
+		return err
 	}
+	s.server.metrics.snapshots.Inc()
+	return s.conn.WriteMessage(messageSnapshotEnd)
 }
 
 // followLog sends the log after startIndex, and then each entry that the store applies.
@@ -281,7 +276,7 @@ func (s *sender) sendThrough(ctx context.Context, targetIndex uint64) error {
 
 // scanLog reads the next entries, and sends them or adds them to s.pending.
 func (s *sender) scanLog(ctx context.Context, targetIndex uint64) error {
-	entries, err := readPaced(ctx, s, func() ([]wal.Entry, error) { return s.log.Read(s.scannedIndex+1, targetIndex, maxReadBytes) })
+	entries, err := s.readLog(ctx, targetIndex)
 	if err != nil {
 		return fmt.Errorf("read the log after raft index %d: %w", s.scannedIndex, err)
 	}

@@ -1,6 +1,9 @@
 package snapshot
 
-import "time"
+import (
+	"math"
+	"time"
+)
 
 // meterWindow is the period over which a Meter averages. It is also how long
 // the remaining bytes must fail to shrink before a link counts as too slow.
@@ -45,9 +48,9 @@ func (m *Meter) Observe(now time.Time, receivedBytes int64, progress Progress) P
 	if elapsed <= 0 {
 		return progress
 	}
-	progress.BytesPerSecond = float64(latest.receivedBytes-oldest.receivedBytes) / elapsed.Seconds()
+	progress.BytesPerSecond = math.Round(float64(latest.receivedBytes-oldest.receivedBytes) / elapsed.Seconds())
 	if gainedBytes := oldest.remainingBytes - latest.remainingBytes; gainedBytes > 0 {
-		progress.SecondsLeft = elapsed.Seconds() * float64(latest.remainingBytes) / float64(gainedBytes)
+		progress.SecondsLeft = math.Ceil(elapsed.Seconds() * float64(latest.remainingBytes) / float64(gainedBytes))
 	} else {
 		progress.IsTooSlow = elapsed >= meterWindow && latest.remainingBytes > 0
 	}
