@@ -37,12 +37,14 @@ type Config struct {
 	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty"`
 	EtcdKeyFile        string   `toml:"etcd_key_file,omitempty"`
 
-	ElectionTimeout  configfile.Duration `toml:"election_timeout,omitempty"`
-	MaxRequestBytes  int                 `toml:"max_request_bytes,omitempty"`
-	MaxNamedRequests int                 `toml:"max_named_requests,omitempty"`
-	RetentionBytes   int64               `toml:"retention_bytes,omitempty"`
-	HistoryChanges   int                 `toml:"history_changes,omitempty"`
-	MaxChildren      int                 `toml:"max_children,omitempty"`
+	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty"`
+	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty"`
+	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty"`
+	RetentionBytes               int64               `toml:"retention_bytes,omitempty"`
+	HistoryChanges               int                 `toml:"history_changes,omitempty"`
+	MaxChildren                  int                 `toml:"max_children,omitempty"`
+	RelayMaxCircuitsPerKey       int                 `toml:"relay_max_circuits_per_key,omitempty"`
+	RelayMaxBytesPerSecondPerKey int                 `toml:"relay_max_bytes_per_second_per_key,omitempty"`
 	// TrustDiskOffline lets a follower or leaf serve local reads after a reboot
 	// without reaching the cluster. It is off because a disk that was replaced by
 	// an old copy would make reads go backwards; turn it on for a truck that must
@@ -107,6 +109,7 @@ func (c *Config) validate() error {
 	for name, value := range map[string]int64{
 		"max_request_bytes": int64(c.MaxRequestBytes), "max_named_requests": int64(c.MaxNamedRequests),
 		"retention_bytes": c.RetentionBytes, "history_changes": int64(c.HistoryChanges), "max_children": int64(c.MaxChildren),
+		"relay_max_circuits_per_key": int64(c.RelayMaxCircuitsPerKey), "relay_max_bytes_per_second_per_key": int64(c.RelayMaxBytesPerSecondPerKey),
 	} {
 		if value < 0 {
 			return fmt.Errorf("%s is %d, expected a positive number", name, value)

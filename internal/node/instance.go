@@ -210,7 +210,10 @@ func (i *instance) startUpstream() {
 }
 
 func (i *instance) startRelay() error {
-	server, err := relay.New(i.transport, relay.Config{Logger: i.logger, Registerer: i.registry})
+	server, err := relay.New(i.transport, relay.Config{
+		MaxCircuitsPerKey: i.config.RelayMaxCircuitsPerKey, MaxBytesPerSecondPerKey: i.config.RelayMaxBytesPerSecondPerKey,
+		Logger: i.logger, Registerer: i.registry,
+	})
 	if err == nil {
 		i.closers = append(i.closers, server.Close)
 	}
