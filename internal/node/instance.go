@@ -220,18 +220,22 @@ func (i *instance) startRelay() error {
 	return err
 }
 
-func (i *instance) startFrontEnds() error {
-	config, self := &i.config, i.privateKey.Public()
+func (i *instance) startForwarder(local *service.Service) service.Forwarder {
+	self := service.Caller{Key: i.privateKey.Public()}
 	forwarder := rpc.New(rpc.Config{
-		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, Logger: i.logger,
-		GetLocalView: func() protocol.View { return i.service.GetView() },
+		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, GetLocalView: local.GetView, Logger: i.logger,
 		Local: func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
-			i.service.Submit(ctx, service.Caller{Key: self}, request, done)
+			local.Submit(ctx, self, request, done)
 		},
 	})
 	i.onStop(forwarder.Close)
+	return forwarder
+}
+
+func (i *instance) startFrontEnds() error {
+	config, self := &i.config, i.privateKey.Public()
 	i.service = service.New(service.Config{
-		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, Forwarder: forwarder,
+		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,
 		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority,
 		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
 		GetStatus: func() []byte {

@@ -58,7 +58,8 @@ type Config struct {
 	Log       *wal.Log
 	Replica   Replica
 	Consensus *consensus.Node // nil unless the node is a voter
-	Forwarder Forwarder
+	// NewForwarder gets the service because the leader may be this node.
+	NewForwarder func(*Service) Forwarder
 	// GetLeader returns the leader, or a zero key if the node knows none.
 	GetLeader func() (leader identity.Key, term uint64)
 	// HasLeader reports whether the node is in contact with a leader, directly or through the feed.
@@ -76,6 +77,7 @@ type Config struct {
 
 // Service executes requests on one node.
 type Service struct {
+	forwarder Forwarder
 	config    Config
 	hub       *watch.Hub
 	proposer  *proposer // nil unless the node is a voter
@@ -104,6 +106,7 @@ func New(config Config) *Service {
 	if config.Consensus != nil {
 		s.proposer = startProposer(&s.config)
 	}
+	s.forwarder = config.NewForwarder(s)
 	return s
 }
 

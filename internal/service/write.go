@@ -31,7 +31,7 @@ func (s *Service) submitWrite(ctx context.Context, caller Caller, request *proto
 		// have a request ID when leadership moves.
 		forwarded := *request
 		forwarded.Origin = protocol.Origin{Forwarded: true, Key: caller.Key}
-		s.config.Forwarder.Submit(ctx, &forwarded, done)
+		s.forwarder.Submit(ctx, &forwarded, done)
 		return
 	}
 	write := queuedWrite{Write: kv.Write{Request: request, Access: access}, ctx: ctx, done: done}
