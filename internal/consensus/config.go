@@ -40,7 +40,7 @@ const (
 	stallTicks    = 3 * electionTicks
 	maxStallTicks = 15 * electionTicks
 	handoverTicks = 3 * electionTicks
-	readTicks     = 3 * electionTicks
+	readTicks     = 80 // spans most failovers, and refuses a minority within 1 s
 	pollTicks     = 5
 	// A report is used for reportTicks after it arrives.
 	reportTicks = 2 * electionTicks

@@ -61,7 +61,7 @@ type reading struct {
 
 // ReadIndex returns a raft index that covers every write acknowledged before the
 // call. The caller waits for the store to reach it. Without a leader it fails
-// after three election timeouts. Errors other than ctx's are *protocol.Error.
+// within three election timeouts. Errors other than ctx's are *protocol.Error.
 func (n *Node) ReadIndex(ctx context.Context) (raftIndex uint64, err error) {
 	round := n.reads.join()
 	select {
