@@ -16,6 +16,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/indexstore"
 	"github.com/delvane/peerlog/internal/store/storetest"
 	"github.com/delvane/peerlog/internal/wal"
 )
@@ -89,8 +90,8 @@ func TestLowFreeSpaceOverridesRetentionAndHolds(t *testing.T) {
 }
 
 func makeCheckpointDue(t *testing.T, replica *storetest.Replica) {
-	changes := slices.Repeat([]record.Change{{Kind: record.KindSystemDelete}}, 100_000)
-	for range 6 {
+	changes := slices.Repeat([]record.Change{{Kind: record.KindSystemDelete}}, 4000)
+	for range 130 {
 		require.NoError(t, commitChanges(replica, changes...))
 	}
 }
@@ -136,8 +137,8 @@ func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) 
 func TestLongCleaningWritesIntermediateCheckpoints(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		const valueCount = 72 // more than one value file
-		replica, value := newReplica(t, store.Options{FS: vfs.NewMem(), RetentionBytes: 1}), make([]byte, 1<<20)
+		const valueCount = 40 // more than cleaning copies at a time
+		replica, value := newReplica(t, store.Options{OpenEngine: storetest.UseSmallFiles(indexstore.Open), RetentionBytes: 1}), make([]byte, 64<<10)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)
 		for number := range valueCount {
 			require.NoError(t, commitChanges(replica, newPut(fmt.Sprint(number), value)))

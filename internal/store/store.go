@@ -76,7 +76,7 @@ type Options struct {
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
 	HistoryChanges int
 	// OpenEngine replaces the default engine, for comparisons.
-	OpenEngine func(engine.Options) (engine.Engine, error)
+	OpenEngine engine.OpenFunc
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }

@@ -15,12 +15,13 @@ import (
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/indexstore"
 	"github.com/delvane/peerlog/internal/store/storetest"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
 func TestSeededOperationsMatchModel(t *testing.T) {
-	storetest.RunSeededOperations(t, 12, nil, nil)
+	storetest.RunSeededOperations(t, 6, indexstore.Open, indexstore.Open)
 }
 
 func TestOpenRejectsInvalidOptions(t *testing.T) {

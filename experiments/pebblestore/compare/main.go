@@ -46,7 +46,7 @@ type replica struct {
 }
 
 func openReplica(path string) (r replica, err error) {
-	engines := map[string]func(engine.Options) (engine.Engine, error){"index": indexstore.Open, "pebble": pebblestore.Open}
+	engines := map[string]engine.OpenFunc{"index": indexstore.Open, "pebble": pebblestore.Open}
 	options := store.Options{Directory: filepath.Join(path, "state"), RetentionBytes: *retentionBytes, OpenEngine: engines[*engineName]}
 	if options.OpenEngine == nil || *directory == "" {
 		return r, errors.New("-directory is required, and -engine must be index or pebble")

@@ -35,8 +35,7 @@ const (
 	frameHeaderBytes = 4
 	fileSuffix       = ".data"
 
-	// TargetFileBytes is the size at which a writer should start another file.
-	TargetFileBytes = 64 << 20
+	defaultTargetFileBytes = 64 << 20
 )
 
 // ErrCorrupt is wrapped by every error that reports damaged or missing data.
@@ -70,10 +69,12 @@ func ReadFiles(decoder *wire.Decoder) []File {
 
 // Directory allocates file numbers in one directory. It is safe for concurrent use.
 type Directory struct {
-	FS         vfs.FS
-	Path       string
-	lastNumber atomic.Uint64
-	initial    []File
+	FS   vfs.FS
+	Path string
+	// TargetFileBytes is the size at which a writer should start another file.
+	TargetFileBytes int64
+	lastNumber      atomic.Uint64
+	initial         []File
 }
 
 // OpenDirectory creates path if it is missing.
@@ -89,7 +90,7 @@ func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list %s: %w", path, err)
 	}
-	d := &Directory{FS: fileSystem, Path: path}
+	d := &Directory{FS: fileSystem, Path: path, TargetFileBytes: defaultTargetFileBytes}
 	for _, name := range names {
 		digits, isDataFile := strings.CutSuffix(name, fileSuffix)
 		if number, err := strconv.ParseUint(digits, 10, 64); isDataFile && err == nil {
@@ -143,7 +144,7 @@ func (d *Directory) ReadFrames(file File, visit func(payload []byte) error) erro
 		return err
 	}
 	defer handle.Close()
-	path, reader := d.getPath(file.Number), bufio.NewReaderSize(handle, 64<<10)
+	path, reader := d.getPath(file.Number), bufio.NewReader(handle)
 	var frame []byte
 	for offset := int64(0); offset < file.Bytes; offset += int64(len(frame)) {
 		header, err := reader.Peek(frameHeaderBytes)

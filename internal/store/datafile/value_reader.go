@@ -87,14 +87,15 @@ func (r *ValueReader) Read(location Location) ([]byte, error) {
 	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
 	if slot.content == nil || slot.source != location.Source || slot.blockOffset != location.BlockOffset {
-		if slot.scratch == nil {
-			slot.scratch = make([]byte, maxCachedBlockBytes/2)
-		}
 		slot.stored = slices.Grow(slot.stored[:0], int(location.BlockLength))[:location.BlockLength]
 		slot.source, slot.blockOffset = location.Source, location.BlockOffset
 		var err error
 		if slot.content, err = r.readBlock(location, slot.stored, slot.scratch); err != nil {
 			return nil, err
+		}
+		// Only an uncompressed block aliases stored, and that is longer than its content.
+		if len(slot.content) > len(slot.stored) && cap(slot.content) <= maxCachedBlockBytes {
+			slot.scratch = slot.content
 		}
 	}
 	value, err := location.Slice(slot.content)

@@ -25,8 +25,8 @@ type Writer struct {
 // NewWriter returns a writer of new files in d.
 func (d *Directory) NewWriter() *Writer { return &Writer{directory: d} }
 
-// IsFull reports whether the current file has reached TargetFileBytes.
-func (w *Writer) IsFull() bool { return w.file.Bytes >= TargetFileBytes }
+// IsFull reports whether the current file has reached the directory's TargetFileBytes.
+func (w *Writer) IsFull() bool { return w.file.Bytes >= w.directory.TargetFileBytes }
 
 // WriteKeys appends changes, without their values, as one frame of a key file.
 func (w *Writer) WriteKeys(changes []Change) error {

@@ -43,6 +43,9 @@ type Engine interface {
 	Close() error
 }
 
+// OpenFunc opens an engine.
+type OpenFunc func(Options) (Engine, error)
+
 // Options are the parameters for opening an engine.
 type Options struct {
 	Directory      *datafile.Directory

@@ -90,7 +90,7 @@ func (e *indexEngine) GetRecoveryPoint() (engine.State, uint64) {
 }
 
 func (e *indexEngine) Apply(update engine.Update) error {
-	changes, source := e.changes[:0], datafile.NewLogSource(update.State.RaftIndex)
+	changes, source := slices.Grow(e.changes[:0], len(update.Changes)), datafile.NewLogSource(update.State.RaftIndex)
 	for index := range update.Changes {
 		if update.Changes[index].Kind != record.KindEvent {
 			changes = append(changes, datafile.Change{Change: update.Changes[index], Location: datafile.Location{Source: source, ValueLocation: update.Locations[index]}})

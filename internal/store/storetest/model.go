@@ -62,7 +62,7 @@ func (m *Model) GenerateKey() []byte {
 
 func (m *Model) generateValue() []byte {
 	size := m.Random.IntN(1 + m.MaxValueBytes>>m.Random.IntN(4)>>(12*(m.Random.IntN(16)/15)))
-	var value []byte
+	value := make([]byte, 0, size+8)
 	for isCompressible, word := m.Random.IntN(2) == 0, m.Random.Uint64(); len(value) < size; {
 		if value = binary.LittleEndian.AppendUint64(value, word); !isCompressible {
 			word = m.Random.Uint64()

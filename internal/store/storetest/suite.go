@@ -14,20 +14,28 @@ import (
 
 // RunSeededOperations runs random writes, reads, retention, crashes and snapshots
 // on one replica per engine, and compares each with the model and with the
-// others. A nil engine is the default one.
-func RunSeededOperations(t *testing.T, seedCount uint64, engines ...func(engine.Options) (engine.Engine, error)) {
+// others.
+func RunSeededOperations(t *testing.T, seedCount uint64, engines ...engine.OpenFunc) {
 	for seed := range seedCount {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			model := NewModel(seed, []int{30, 300, 3000}[seed%3], 400)
 			var replicas []*Replica
 			for _, openEngine := range engines {
-				replicas = append(replicas, NewReplica(t, store.Options{OpenEngine: openEngine, RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2)}))
+				replicas = append(replicas, NewReplica(t, store.Options{OpenEngine: UseSmallFiles(openEngine), RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2)}))
 			}
 			for range 40 {
 				runStep(t, model, replicas)
 			}
 		})
+	}
+}
+
+// UseSmallFiles makes a store start another data file after every frame.
+func UseSmallFiles(openEngine engine.OpenFunc) engine.OpenFunc {
+	return func(options engine.Options) (engine.Engine, error) {
+		options.Directory.TargetFileBytes = 1
+		return openEngine(options)
 	}
 }
 
