@@ -47,6 +47,10 @@ func (s *Service) read(ctx context.Context, caller Caller, request *protocol.Req
 	if err := s.waitUntilCurrent(ctx, options); err != nil {
 		return nil, err
 	}
+	return s.readAuthorized(ctx, caller, request)
+}
+
+func (s *Service) readAuthorized(ctx context.Context, caller Caller, request *protocol.Request) (*protocol.Response, error) {
 	response, err := s.readState(ctx, caller, request)
 	if err != nil {
 		return nil, err

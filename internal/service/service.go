@@ -84,6 +84,8 @@ type Service struct {
 	freshness freshness
 	watches   sync.Map // set of *func() error; each rechecks the grant of one watch
 
+	linearizableReads, localReads *readBatcher
+
 	readSlots, lockSlots *semaphore.Weighted
 	// ctx ends when intake stops; it cancels the blocking requests.
 	ctx      context.Context
@@ -92,7 +94,10 @@ type Service struct {
 	blocking sync.WaitGroup
 }
 
-var errStopping = protocol.Errorf(protocol.CodeUnavailable, "node is shutting down")
+var (
+	errStopping       = protocol.Errorf(protocol.CodeUnavailable, "node is shutting down")
+	errTooManyWaiting = protocol.Errorf(protocol.CodeOverloaded, "node has its limit of %d waiting requests", maxBlockingRequests)
+)
 
 // New starts a service.
 func New(config Config) *Service {
@@ -102,6 +107,7 @@ func New(config Config) *Service {
 		config: config, hub: watch.NewHub(config.Store, config.Log),
 		readSlots: semaphore.NewWeighted(maxBlockingRequests), lockSlots: semaphore.NewWeighted(maxBlockingRequests),
 	}
+	s.linearizableReads, s.localReads = newReadBatcher(s, protocol.ReadOptions{}), newReadBatcher(s, protocol.ReadOptions{Local: true})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	if config.Consensus != nil {
 		s.proposer = startProposer(&s.config)
@@ -176,6 +182,10 @@ func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.R
 		done(nil, err)
 	case request.IsWrite():
 		s.submitWrite(ctx, caller, request, access, done)
+	case s.linearizableReads.accepts(request):
+		s.linearizableReads.submit(pendingRead{caller, request, done})
+	case s.localReads.accepts(request):
+		s.localReads.submit(pendingRead{caller, request, done})
 	case request.Kind == protocol.KindLock:
 		s.startBlocking(ctx, s.lockSlots, done, func(ctx context.Context) (*protocol.Response, error) {
 			acquired, logIndex, err := lock.Acquire(ctx, s.Bind(caller), []byte(request.Name), request.Lease, nil)
@@ -221,7 +231,7 @@ func (s *Service) startBlocking(
 	work func(context.Context) (*protocol.Response, error),
 ) {
 	if !slots.TryAcquire(1) {
-		done(nil, protocol.Errorf(protocol.CodeOverloaded, "node has its limit of %d waiting requests", maxBlockingRequests))
+		done(nil, errTooManyWaiting)
 		return
 	}
 	ctx, finish, err := s.registerBlocking(ctx)
