@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -61,11 +60,12 @@ func (s *Server) serveLock(ctx context.Context, request *acquireRequest) (*lockR
 }
 
 func (s *Server) serveUnlock(ctx context.Context, request *nameRequest) (*lockResponse, error) {
-	response, err := kvServer{Server: s}.DeleteRange(ctx, &pb.DeleteRangeRequest{Key: request.Name})
+	release := protocol.Operation{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: request.Name}}
+	response, err := s.execute(ctx, newOperationRequest(release, protocol.ReadOptions{}))
 	if err != nil {
 		return nil, err
 	}
-	return &lockResponse{Header: response.Header}, nil
+	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
 }
 
 func (s *Server) serveProclaim(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
