@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"syscall"
 )
@@ -103,7 +104,7 @@ func (c *Peerlog) WaitForLeader() (leader Node, others []Node, err error) {
 				IsLeader bool `json:"is_leader"`
 			}
 			if getHTTP(ctx, voter, "/status", &status) == nil && status.IsLeader {
-				leader, others = voter, append(voters[:index:index], voters[index+1:]...)
+				leader, others = voter, slices.Delete(voters, index, index+1)
 				return nil
 			}
 		}
