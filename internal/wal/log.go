@@ -44,6 +44,8 @@ const (
 	maxSegmentBytes         = 1 << 30
 	defaultCacheBytes       = 64 << 20
 	defaultSparseCacheBytes = 2 << 20
+	// Open reads a whole segment into memory, which must fit a leaf's budget.
+	defaultSparseSegmentBytes = 8 << 20
 )
 
 // Options configure Open. Only Directory is required.
@@ -102,10 +104,11 @@ func Open(options Options) (*Log, error) {
 		options.FS = vfs.Default
 	}
 	options.Logger = cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
-	options.SegmentBytes = cmp.Or(options.SegmentBytes, DefaultSegmentBytes)
 	if options.Sparse {
+		options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSparseSegmentBytes)
 		options.CacheBytes = cmp.Or(options.CacheBytes, defaultSparseCacheBytes)
 	}
+	options.SegmentBytes = cmp.Or(options.SegmentBytes, DefaultSegmentBytes)
 	if options.Directory == "" {
 		return nil, errors.New("open log: Directory is empty")
 	}
