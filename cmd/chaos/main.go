@@ -74,6 +74,7 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
 	flags.StringVar(&sizeName, "size", "auto", "small, medium, large, or auto to choose by the number of cores")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
+	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")
 	root.AddCommand(newNodeCommand(&exitCode))
 	root.SetArgs(arguments)

@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -203,20 +204,31 @@ func GetOutcome(err error) history.Outcome {
 func (r *Run) Preload(prefix string, byteCount int) {
 	const keysPerTxn, writerCount = 256, 4
 	var nextKey atomic.Int64
-	sources := make([]*rand.ChaCha8, writerCount)
-	for index := range sources {
-		sources[index] = rand.NewChaCha8([32]byte{byte(index), byte(r.Random.Uint32())})
-	}
-	ForEach(r, sources, func(source *rand.ChaCha8) {
+	ForEach(r, newSources(r, writerCount), func(source *rand.ChaCha8) {
 		for end := nextKey.Add(keysPerTxn); (end-keysPerTxn)*valueBytes < int64(byteCount); end = nextKey.Add(keysPerTxn) {
-			var txn client.Txn
-			for index := end - keysPerTxn; index < end; index++ {
-				value := make([]byte, valueBytes)
-				_, _ = source.Read(value)
-				txn.Then = append(txn.Then, client.OpPut(fmt.Sprintf("%s%09d", prefix, index), value))
-			}
-			_, err := r.Admin.Txn(r.Context, txn)
-			r.Must(err)
+			r.writeRandomValues(source, prefix, end-keysPerTxn, keysPerTxn)
 		}
 	})
+}
+
+func newSources(r *Run, count int) []*rand.ChaCha8 {
+	sources := make([]*rand.ChaCha8, count)
+	for index := range sources {
+		var seed [32]byte
+		binary.LittleEndian.PutUint64(seed[:], r.Random.Uint64())
+		sources[index] = rand.NewChaCha8(seed)
+	}
+	return sources
+}
+
+// writeRandomValues writes keyCount numbered keys in one transaction.
+func (r *Run) writeRandomValues(source *rand.ChaCha8, prefix string, firstKey, keyCount int64) {
+	var txn client.Txn
+	for index := range keyCount {
+		value := make([]byte, valueBytes)
+		_, _ = source.Read(value)
+		txn.Then = append(txn.Then, client.OpPut(fmt.Sprintf("%s%09d", prefix, firstKey+index), value))
+	}
+	_, err := r.Admin.Txn(r.Context, txn)
+	r.Must(err)
 }

@@ -91,6 +91,8 @@ type Options struct {
 	// Executable is run as `EXECUTABLE node --config FILE` and must call RunNode.
 	// The default is this program.
 	Executable string
+	// Peerlog is the executable for operator commands. By default it is built with `go build`.
+	Peerlog string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }

@@ -41,7 +41,10 @@ type process struct {
 }
 
 // Start starts a process for the node, which must not have a live one. Its output is appended to LogPath.
-func (n *Node) Start() error {
+func (n *Node) Start() error { return n.StartExecutable(n.cluster.options.Executable) }
+
+// StartExecutable is Start with another executable, and with flags after `node --config FILE`.
+func (n *Node) StartExecutable(executable string, flags ...string) error {
 	if n.IsRunning() {
 		return fmt.Errorf("%s is already running", n.Name)
 	}
@@ -50,7 +53,7 @@ func (n *Node) Start() error {
 		return err
 	}
 	defer logFile.Close()
-	command := exec.Command(n.cluster.options.Executable, "node", "--config", n.ConfigPath)
+	command := exec.Command(executable, append([]string{"node", "--config", n.ConfigPath}, flags...)...)
 	command.Env = append(os.Environ(), n.cluster.options.Environment...)
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	started := make(chan error)
@@ -114,6 +117,13 @@ func (n *Node) CheckNotCrashed() error {
 	default:
 	}
 	return nil
+}
+
+// AllowExit makes CheckNotCrashed accept that the latest process exits by itself, as a removed voter does.
+func (n *Node) AllowExit() {
+	if current := n.process.Load(); current != nil {
+		current.isSignalled.Store(true)
+	}
 }
 
 func (n *Node) newExitError(exited *process) error {

@@ -1,0 +1,152 @@
+package chaos
+
+import (
+	"fmt"
+	"math"
+	"syscall"
+	"time"
+
+	"github.com/delvane/peerlog/internal/faultfs"
+	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+func init() {
+	register(Scenario{
+		Name:        "snapshot-resume",
+		Description: "interrupt a snapshot to a voter and a follower by a cut, an address change, a full disk and restarts of both ends, across compactions; then a link that is too slow",
+		Duration:    time.Second,
+		Run:         runSnapshotResume,
+	})
+}
+
+const (
+	resumedSnapshotBytes = 64 << 20
+	resumedBitsPerSecond = 80_000_000
+	// overwriteBytesPerSecond moves the log through several retention limits during one transfer.
+	overwriteBytesPerSecond = 1536 << 10
+	// maxRepeatedBytes is what one interruption may cost: chunks in flight, and chunks not yet synced.
+	maxRepeatedBytes = 4 << 20
+)
+
+type snapshotInterruption struct {
+	name   string
+	inject func(receiver, sender *Node)
+}
+
+func runSnapshotResume(r *Run) {
+	r.StartCluster(ClusterOptions{Followers: 2, HasFaultyDisks: true, ConfigureNode: configureSmallRetention})
+	r.Preload(staticPrefix, resumedSnapshotBytes)
+	r.WaitForCatchUp(r.GetReplicas()...)
+	r.StartLoad(storageWriteRate)
+	follower := r.Cluster.FindByName("follower-1")
+	for drawReceiver := range Rounds(r, func() *Node { return follower }, func() *Node { return r.DrawNonLeaders()[0] }) {
+		receiver := drawReceiver()
+		r.RunPhase(Phase{Name: "interrupt a snapshot to " + receiver.Name, AckGap: degradedAckGap}, func() { interruptSnapshot(r, receiver) })
+		r.CompareReplicas(receiver)
+	}
+	r.RunSteadyPhase("a link slower than the writes", func() { starveSnapshot(r, follower) })
+}
+
+func limitInboundRate(r *Run, n *Node, bitsPerSecond int64) (heal func()) {
+	return r.AddRules(netproxy.Rule{From: netproxy.AnyHost, To: SelectNodes(n), Link: netproxy.NewLink(bitsPerSecond, 100*time.Millisecond)})
+}
+
+func isReceivingSnapshot(status node.Status) bool {
+	return status.Feed != nil && status.Feed.CatchUp != nil && status.Feed.CatchUp.TotalBytes > 0
+}
+
+func interruptSnapshot(r *Run, receiver *Node) {
+	defer limitInboundRate(r, receiver, resumedBitsPerSecond)()
+	writtenBytes, stopOverwriting := startOverwriting(r, overwriteBytesPerSecond)
+	defer stopOverwriting()
+	r.EraseDisk(receiver)
+	countInstalls, initialBytes := r.watchLog(logSnapshotInstalled, receiver), receiver.Host.ReceivedBytes()
+	r.StartNodes(receiver)
+	// waitForTransfer returns once byteCount more bytes have arrived, so the progress is that of a resumed stream.
+	waitForTransfer := func(byteCount int64) node.Status {
+		targetBytes := receiver.Host.ReceivedBytes() + byteCount
+		return r.WaitForStatus(receiver, "receives more of the snapshot", func(status node.Status) bool {
+			return receiver.Host.ReceivedBytes() >= targetBytes && isReceivingSnapshot(status)
+		})
+	}
+	interruptions := Shuffle(r, listSnapshotInterruptions(r))
+	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 3))
+	before := waitForTransfer(stepBytes)
+	for _, interruption := range interruptions {
+		sender := r.Cluster.FindByKey(before.Feed.Upstream)
+		r.Logf("%s, with %+v from %s", interruption.name, *before.Feed.CatchUp, sender.Name)
+		interruption.inject(receiver, sender)
+		after := waitForTransfer(stepBytes)
+		if after.Feed.CatchUp.DoneBytes < before.Feed.CatchUp.DoneBytes+stepBytes-maxRepeatedBytes {
+			r.Failf("snapshot-restart", "%s: %s had %d bytes before, and %d after receiving %d more", interruption.name, receiver.Name, before.Feed.CatchUp.DoneBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
+		}
+		before = after
+	}
+	r.WaitForStatus(receiver, "reports the rate and the time left", func(status node.Status) bool {
+		return isReceivingSnapshot(status) && status.Feed.CatchUp.BytesPerSecond > 0 && status.Feed.CatchUp.SecondsLeft > 0
+	})
+	r.WaitForCatchUp(r.GetReplicas()...)
+
+	receivedBytes, neededBytes := receiver.Host.ReceivedBytes()-initialBytes, resumedSnapshotBytes+writtenBytes.Load()
+	r.SetFigure(fmt.Sprintf("received_to_needed_ratio_%s", receiver.Role), math.Round(100*float64(receivedBytes)/float64(neededBytes))/100)
+	r.SetFigure(fmt.Sprintf("retention_limits_written_during_transfer_%s", receiver.Role), writtenBytes.Load()/smallRetentionBytes)
+	if count := countInstalls(); count != 1 || receivedBytes > neededBytes+int64(len(interruptions))*maxRepeatedBytes {
+		r.Failf("snapshot-loop", "%s installed %d snapshots and received %d bytes; expected 1, and about %d bytes", receiver.Name, count, receivedBytes, neededBytes)
+	}
+}
+
+func listSnapshotInterruptions(r *Run) []snapshotInterruption {
+	restartGracefully := func(n *Node) {
+		start := r.Now()
+		r.Must(n.Stop())
+		r.Measure(normalShutdown, start)
+		r.StartNodes(n)
+	}
+	return []snapshotInterruption{
+		{"cut the link", func(receiver, _ *Node) {
+			defer r.Isolate(SelectNodes(receiver))()
+			r.Sleep(3 * time.Second)
+		}},
+		{"change the receiver's address", func(receiver, _ *Node) {
+			receiver.Host.Roam()
+			r.Must(receiver.AnnounceAddress())
+		}},
+		{"shut down the receiver", func(receiver, _ *Node) { restartGracefully(receiver) }},
+		{"cut the receiver's power", func(receiver, _ *Node) {
+			r.CutPower(receiver)
+			r.StartNodes(receiver)
+		}},
+		{"fill the receiver's disk", func(receiver, _ *Node) {
+			defer r.SetDiskFaults(faultfs.Faults{IsFull: true}, receiver)()
+			r.expectReport(receiver, syscall.ENOSPC.Error())
+		}},
+		{"shut down the sender", func(_, sender *Node) { restartGracefully(sender) }},
+		{"kill the sender", func(_, sender *Node) {
+			r.KillNodes(sender)
+			r.StartNodes(sender)
+		}},
+	}
+}
+
+// starveSnapshot expects the receiver to say that it cannot catch up, and to do so once the link is fast.
+func starveSnapshot(r *Run, receiver *Node) {
+	const slowBitsPerSecond = overwriteBytesPerSecond * 8 / 3
+	// A sender may hold twice the state's size of log for a transfer.
+	const maxHeldBytes = 2*smallRetentionBytes + 2*(resumedSnapshotBytes+smallRetentionBytes)
+	heal := limitInboundRate(r, receiver, slowBitsPerSecond)
+	_, stopOverwriting := startOverwriting(r, overwriteBytesPerSecond)
+	r.EraseDisk(receiver)
+	r.StartNodes(receiver)
+	start := r.Now()
+	status := r.WaitForStatus(receiver, "reports that its link is too slow", func(status node.Status) bool {
+		return isReceivingSnapshot(status) && status.Feed.CatchUp.IsTooSlow
+	})
+	r.Measure(Limit{Name: "a link is reported as too slow", Max: 30 * time.Second}, start)
+	stopOverwriting()
+	overwriteHotKeys(r, maxHeldBytes+2*smallRetentionBytes)
+	sender := r.Cluster.FindByKey(status.Feed.Upstream)
+	r.WaitForStatus(sender, "bounds the log that it holds", func(status node.Status) bool { return status.LogBytes <= maxHeldBytes })
+	heal()
+	r.WaitForCatchUp(receiver)
+}
