@@ -27,6 +27,7 @@ const (
 
 var (
 	diskFailoverAckGap = Limit{Name: "ack gap at a failure of the leader's disk", Max: 5 * time.Second}
+	childResume        = Limit{Name: "healthy followers and leaves resume after another node's disk fails", Max: 5 * time.Second}
 	diskRecovery       = Limit{Name: "a node is ready after its disk has healed", Max: 10 * time.Second}
 )
 
@@ -97,6 +98,7 @@ func failDisks(r *Run, fault diskFault, nodes ...*Node) (heal func()) {
 	var removeFault func()
 	injectFault := func() {
 		removeFault = fault.inject(nodes...)
+		r.MeasureResume(childResume, r.Now(), Exclude(r.GetReadOnlyNodes(), nodes...)...)
 		ForEach(r, nodes, func(n *Node) { r.expectReport(n, fault.expectedError) })
 		r.WaitForWrites()
 		r.Sleep(1500 * time.Millisecond) // includes an attempt to reopen the storage
