@@ -36,6 +36,7 @@ func main() {
 func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) (exitCode int) {
 	var scenarioNames []string
 	var sizeName string
+	var writeRate int
 	var isList, allowsHostStalls bool
 	options := chaos.Options{Progress: stderr}
 	root := &cobra.Command{
@@ -58,8 +59,11 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 			if options.Size, err = chaos.FindSize(sizeName); err != nil {
 				return err
 			}
-			if options.Duration < 0 {
-				return fmt.Errorf("--duration is %v, expected a positive duration", options.Duration)
+			if options.Duration < 0 || writeRate < 0 {
+				return fmt.Errorf("--duration is %v and --write-rate is %d, expected neither to be negative", options.Duration, writeRate)
+			}
+			if writeRate > 0 {
+				options.Size.WriteRate, options.Size.FleetWriteRate = writeRate, writeRate
 			}
 			if exitCode = runScenarios(ctx, scenarios, options, stdout); exitCode == exitHostStall && allowsHostStalls {
 				exitCode = 0
@@ -73,6 +77,7 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the workload")
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
 	flags.StringVar(&sizeName, "size", "auto", "small, medium, large, or auto to choose by the number of cores")
+	flags.IntVar(&writeRate, "write-rate", 0, "writes per second, instead of the rates of the size")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")

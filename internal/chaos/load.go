@@ -79,9 +79,11 @@ func (r *Run) StartLoad(writeRate int) {
 	var ctx context.Context
 	ctx, l.cancel = context.WithCancel(r.Context)
 	l.interval.Start, r.load = r.Now(), l
-	for _, sender := range clients {
+	for index, sender := range clients {
 		random := rand.New(rand.NewPCG(r.Random.Uint64(), 0))
-		l.senders.Go(func() { l.sendRequests(ctx, sender, random, float64(writeRate)*1.2/float64(len(clients))) })
+		l.senders.Go(func() {
+			l.sendRequests(ctx, sender, devcluster.Sites[index], random, float64(writeRate)*1.2/float64(len(clients)))
+		})
 	}
 	r.startLocalReads()
 	r.Sleep(time.Second)
@@ -99,19 +101,19 @@ func (l *load) stop() {
 	}
 }
 
-func (l *load) sendRequests(ctx context.Context, sender *client.Client, random *rand.Rand, requestsPerSecond float64) {
+func (l *load) sendRequests(ctx context.Context, sender *client.Client, site string, random *rand.Rand, requestsPerSecond float64) {
 	zipf := rand.NewZipf(random, 1.01, 20, registerCount-1)
 	start := time.Now()
 	for sentCount := 0; sleepUntilDone(ctx, max(time.Millisecond, time.Duration(float64(time.Second)/requestsPerSecond/2))); {
 		for dueCount := int(time.Since(start).Seconds() * requestsPerSecond); sentCount < dueCount; sentCount++ {
-			l.sendRequest(sender, &l.registers[zipf.Uint64()], random.IntN(120))
+			l.sendRequest(sender, site, &l.registers[zipf.Uint64()], random.IntN(120))
 		}
 	}
 }
 
 // sendRequest sends the kind of request that draw, in [0, 120), selects.
-func (l *load) sendRequest(sender *client.Client, register *registerKey, draw int) {
-	request := history.Request{Key: register.key}
+func (l *load) sendRequest(sender *client.Client, site string, register *registerKey, draw int) {
+	request := history.Request{Key: register.key, Site: site}
 	switch {
 	case draw < 15:
 	case draw < 72:
@@ -129,7 +131,9 @@ func (l *load) sendRequest(sender *client.Client, register *registerKey, draw in
 	case !isReserved && request.Kind == history.Read:
 		return
 	case !isReserved:
-		SubmitRecorded(l.recorder, sender, NewInsert(), 0, nil)
+		request = NewInsert()
+		request.Site = site
+		SubmitRecorded(l.recorder, sender, request, 0, nil)
 		return
 	case request.Kind.IsWrite():
 		request.WriteID, request.ExpectedWriteID = lastWriteID.Add(1), expected.WriteID

@@ -5,8 +5,15 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/netproxy"
 	"github.com/delvane/peerlog/internal/transport"
 )
+
+func resetConnections(r *Run, first, second netproxy.Selector) {
+	for _, connection := range r.Network.GetConnections(first, second) {
+		connection.Reset()
+	}
+}
 
 // WaitForPath waits until from reports that its traffic to another node takes
 // path, which is transport.PathDirect or transport.PathRelayed.

@@ -168,7 +168,7 @@ func (r *Run) judgeLoad(report *Report, operations []history.Operation, stalls s
 				return stalledTime <= (operation.Return-operation.Call)/2
 			}))
 	}
-	latencies := history.GetWriteLatencies(operations, r.load.interval)
+	latencies := history.GetWriteLatencies(operations, r.load.interval, "")
 	report.WriteP50Millis, report.WriteP99Millis = toMillis(history.GetQuantile(latencies, 0.5)), toMillis(history.GetQuantile(latencies, 0.99))
 	longestGap := history.FindLongestAckGap(operations, r.load.interval)
 	report.LongestAckGapMillis, report.LongestAckGapStartSeconds = toMillis(longestGap.Length()), longestGap.Start.Round(time.Millisecond).Seconds()

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"fmt"
 	"time"
 
@@ -11,7 +12,7 @@ func init() {
 	register(Scenario{
 		Name:        "half-open",
 		Description: "leave either end of a node's connections half-open, with and without a restart; cut connections in mid-frame; long one-way black holes",
-		Duration:    25 * time.Second,
+		Duration:    15 * time.Second,
 		Run:         runHalfOpen,
 	})
 }
@@ -71,6 +72,14 @@ func listConnectionFaults(r *Run) []connectionFault {
 				connection.Sever()
 			}
 		}},
+		{"sever, and reset only after the redial, the connections of", false, func(_ *Node, connection *netproxy.Connection) {
+			connection.Sever()
+			delay := r.DrawDuration(0, 2*time.Second)
+			r.Go(func(ctx context.Context) {
+				sleepUntilDone(ctx, delay)
+				connection.Reset()
+			})
+		}},
 		{"cut in mid-frame the connections of", false, func(n *Node, connection *netproxy.Connection) {
 			connection.CutAfter(getOtherEnd(connection, n), 1+r.Random.IntN(1<<r.Random.IntN(14)))
 		}},
@@ -101,7 +110,7 @@ func breakConnections(r *Run, fault connectionFault, nodes []*Node) (broken []*n
 // retransmissions, so waiting for TCP instead of redialing misses the limit.
 func dropTrafficOneWay(r *Run) {
 	receiver, sender := r.DrawNonLeaders()[0], Shuffle(r, r.GetReadOnlyNodes())[0]
-	duration := r.DrawDuration(time.Second, 7*time.Second)
+	duration := r.DrawDuration(time.Second, min(max(7*time.Second, r.options.Duration/3), 25*time.Second))
 	r.RunSteadyPhase(fmt.Sprintf("drop traffic to %s and from %s for %v", receiver.Name, sender.Name, duration.Round(time.Millisecond)), func() {
 		heal := r.AddRules(
 			netproxy.Rule{From: netproxy.AnyHost, To: SelectNodes(receiver), Drop: true},

@@ -11,7 +11,7 @@ func init() {
 	register(Scenario{
 		Name:        "kill-all",
 		Description: "SIGKILL every node under load; restart all of them, or a bare majority of the voters first",
-		Duration:    15 * time.Second,
+		Duration:    10 * time.Second,
 		Run:         runKillAll,
 	})
 }

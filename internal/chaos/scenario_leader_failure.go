@@ -10,7 +10,7 @@ func init() {
 	register(Scenario{
 		Name:        "leader-failure",
 		Description: "kill, pause, cut off, silently readdress, hand over and shut down the leader; time until writes resume",
-		Duration:    35 * time.Second,
+		Duration:    30 * time.Second,
 		Run:         runLeaderFailure,
 	})
 }

@@ -17,7 +17,7 @@ func init() {
 	register(Scenario{
 		Name:        "minority-partition",
 		Description: "cut off three voters, with and without the leader, and write to them; cut single links one way",
-		Duration:    20 * time.Second,
+		Duration:    10 * time.Second,
 		Run:         runMinorityPartition,
 	})
 }

@@ -16,7 +16,7 @@ func init() {
 	register(Scenario{
 		Name:        "redial-storm",
 		Description: "every read-only node loses its connections and redials at once, alone and right after a leader change",
-		Duration:    20 * time.Second,
+		Duration:    15 * time.Second,
 		Run:         runRedialStorm,
 	})
 }
@@ -35,11 +35,7 @@ func runRedialStorm(r *Run) {
 	r.WaitForCatchUp(fleet...)
 	r.RunPhase(Phase{Name: "no fault", AckGap: SteadyAckGap, ChecksLag: true}, func() { r.Sleep(3 * time.Second) })
 
-	resetFleet := func() {
-		for _, connection := range r.Network.GetConnections(SelectNodes(fleet...), netproxy.AnyHost) {
-			connection.Reset()
-		}
-	}
+	resetFleet := func() { resetConnections(r, SelectNodes(fleet...), netproxy.AnyHost) }
 	var peakHandshakeCount uint64
 	runStorm := func(name string, inject func()) {
 		r.RunSteadyPhase(name, func() {
@@ -118,9 +114,7 @@ func connectClientsAtOnce(r *Run, clientCount int) {
 		}
 		r.Sleep(50 * time.Millisecond)
 		resetTime := r.Now()
-		for _, connection := range r.Network.GetConnections(SelectNodes(voter), SelectNodes(r.GetVoters()...)) {
-			connection.Reset()
-		}
+		resetConnections(r, SelectNodes(voter), SelectNodes(r.GetVoters()...))
 		r.MeasureResume(Limit{Name: "a voter reconnects during a storm", Max: SeenChangeResume.Max}, resetTime, voter)
 	})
 	ForEach(r, clients, func(sender *client.Client) { _ = sender.Close() })

@@ -14,8 +14,8 @@ import (
 func init() {
 	register(Scenario{
 		Name:        "relay-failure",
-		Description: "kill, pause, cut off or replace one relay, then both; fall back from a dead direct path to a relay and upgrade again",
-		Duration:    30 * time.Second,
+		Description: "kill, stop, pause, cut off or replace one relay, then both; fall back from a dead direct path to a relay and upgrade again",
+		Duration:    15 * time.Second,
 		Run:         runRelayFailure,
 	})
 }
@@ -41,7 +41,7 @@ func runRelayFailure(r *Run) {
 	}
 	r.StartLoad(r.Size.WriteRate)
 
-	rounds := []func(){func() { killBothRelays(r, relays, relayed) }, func() { cutDirectPath(r, relayed) }}
+	rounds := []func(){func() { killBothRelays(r, relays, relayed) }, func() { cutDirectPath(r, relayed) }, func() { stopBehindStuckRelays(r, relays, relayed) }}
 	for _, fault := range listRelayFaults(r) {
 		rounds = append(rounds, func() {
 			for _, relay := range Shuffle(r, relays) { // one of the two carries each node's traffic
@@ -67,6 +67,10 @@ func listRelayFaults(r *Run) []relayFault {
 	return []relayFault{
 		{"kill", func(relay *Node) func() {
 			r.KillNodes(relay)
+			return func() { r.StartNodes(relay) }
+		}},
+		{"shut down", func(relay *Node) func() {
+			stopNode(r, relay, normalShutdown)
 			return func() { r.StartNodes(relay) }
 		}},
 		{"pause", r.Pause},
@@ -114,6 +118,26 @@ func killBothRelays(r *Run, relays, relayed []*Node) {
 		r.MeasureResume(Limit{Name: "relay-only nodes resume after the relays restart"}, start, relayed...)
 		r.WaitForCatchUp(r.Cluster.Nodes...)
 	})
+}
+
+// stopBehindStuckRelays shuts nodes down while every byte that they send is stuck in a relay's socket.
+func stopBehindStuckRelays(r *Run, relays, relayed []*Node) {
+	r.RunSteadyPhase("pause both relays and shut down "+joinNames(relayed), func() {
+		resumes := []func(){r.Pause(relays[0]), r.Pause(relays[1])}
+		r.Sleep(r.DrawDuration(0, time.Second))
+		ForEach(r, relayed, func(n *Node) { stopNode(r, n, stuckShutdown) })
+		for _, resume := range resumes {
+			resume()
+		}
+		r.StartNodes(relayed...)
+		r.WaitForCatchUp(r.Cluster.Nodes...)
+	})
+}
+
+func stopNode(r *Run, n *Node, limit Limit) {
+	start := r.Now()
+	r.Must(n.Stop())
+	r.Measure(limit, start)
 }
 
 func cutDirectPath(r *Run, relayed []*Node) {

@@ -11,7 +11,7 @@ func init() {
 	register(Scenario{
 		Name:        "roaming",
 		Description: "read-only nodes, voters and clients change address, seen or silently; NAT rebinding; an address reused by another key",
-		Duration:    30 * time.Second,
+		Duration:    20 * time.Second,
 		Run:         runRoaming,
 	})
 }

@@ -19,7 +19,7 @@ func init() {
 	register(Scenario{
 		Name:        "shutdown-race",
 		Description: "SIGTERM or step down with 5,000 writes in flight, also with a stuck disk, peer or relay; then cut the power of every voter",
-		Duration:    40 * time.Second,
+		Duration:    20 * time.Second,
 		Run:         runShutdownRace,
 	})
 }

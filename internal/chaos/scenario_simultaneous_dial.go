@@ -19,7 +19,7 @@ func init() {
 	register(Scenario{
 		Name:        "simultaneous-dial",
 		Description: "thousands of crossed dials with skewed delays, with and without restarts: one survivor per lane, never none",
-		Duration:    10 * time.Second,
+		Duration:    5 * time.Second,
 		Run:         runSimultaneousDial,
 	})
 }
@@ -64,9 +64,7 @@ func crossVoterDials(r *Run, restarts bool) {
 	leader, voters := r.WaitForLeader(), r.DrawNonLeaders()[:2]
 	r.RunSteadyPhase(fmt.Sprintf("reset the connections of %s (restart: %v)", joinNames(voters), restarts), func() {
 		defer r.AddRules(netproxy.Rule{From: SelectNodes(voters...), To: netproxy.AnyHost, Delay: r.DrawDuration(0, 20*time.Millisecond)})()
-		for _, connection := range r.Network.GetConnections(SelectNodes(voters...), SelectNodes(r.GetVoters()...)) {
-			connection.Reset()
-		}
+		resetConnections(r, SelectNodes(voters...), SelectNodes(r.GetVoters()...))
 		if restarts {
 			r.KillNodes(voters...)
 			r.StartNodes(voters...)

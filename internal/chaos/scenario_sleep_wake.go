@@ -10,7 +10,7 @@ func init() {
 	register(Scenario{
 		Name:        "sleep-wake",
 		Description: "suspend a voter, a follower and leaves until their connections and NAT state are gone; wake them at the same or a new address",
-		Duration:    25 * time.Second,
+		Duration:    15 * time.Second,
 		Run:         runSleepWake,
 	})
 }

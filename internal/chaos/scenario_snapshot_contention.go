@@ -100,6 +100,10 @@ func contendForLink(r *Run, transfer snapshotTransfer, receiver *Node) {
 	r.StartNodes(receiver)
 	start, startBytes := waitForProgress(0.02)
 	if transfer.isCutHalfway {
+		waitForProgress(0.25)
+		resume := r.Pause(receiver) // a stalled reader must hold up nothing else
+		r.Sleep(time.Second)
+		resume()
 		waitForProgress(0.5)
 		receiver.Host.Roam()
 		r.Must(receiver.AnnounceAddress())

@@ -123,7 +123,7 @@ func TestMeasurements(t *testing.T) {
 	operations := newValidHistory() // writes are acknowledged at 5, 15, 45 and 75
 	require.Equal(t, Interval{15, 45}, FindLongestAckGap(operations, Interval{0, 80}))
 	require.Equal(t, Interval{75, 200}, FindLongestAckGap(operations, Interval{0, 200}))
-	require.Equal(t, []time.Duration{5, 5}, GetWriteLatencies(operations, Interval{10, 60}))
+	require.Equal(t, []time.Duration{5, 5}, GetWriteLatencies(operations, Interval{10, 60}, ""))
 	require.Equal(t, []Interval{{15, 20}, {80, 80}}, GetReadLags(operations, Interval{0, 200}, "leaf", "a"))
 	require.Equal(t, []Interval{{20, 20}, {80, 80}}, GetReadLags(operations, Interval{0, 200}, "leaf", "b"))
 	require.EqualValues(t, 9, GetQuantile([]time.Duration{10, 1, 2, 3, 4, 5, 6, 7, 8, 9}, 0.9))

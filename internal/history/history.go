@@ -54,6 +54,8 @@ type Request struct {
 	ExpectedWriteID uint64
 	// Node is the node that the request was sent to; empty if the client chose.
 	Node string
+	// Site is where the client is, for reports of latency.
+	Site string
 	// MinIndex is the lowest log index that a local read may reflect.
 	MinIndex uint64
 }

@@ -35,11 +35,13 @@ func FindLongestAckGap(operations []Operation, window Interval) Interval {
 	return longest
 }
 
-// GetWriteLatencies returns the latency of each acknowledged write that began within window.
-func GetWriteLatencies(operations []Operation, window Interval) []time.Duration {
+// GetWriteLatencies returns the latency of each acknowledged write that began
+// within window, at site or, if that is empty, anywhere.
+func GetWriteLatencies(operations []Operation, window Interval, site string) []time.Duration {
 	var latencies []time.Duration
 	for index := range operations {
-		if operation := &operations[index]; operation.Kind.IsWrite() && operation.Outcome == Acknowledged && window.Contains(operation.Call) {
+		operation := &operations[index]
+		if operation.Kind.IsWrite() && operation.Outcome == Acknowledged && window.Contains(operation.Call) && (site == "" || operation.Site == site) {
 			latencies = append(latencies, operation.Return-operation.Call)
 		}
 	}

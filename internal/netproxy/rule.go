@@ -66,6 +66,11 @@ func (n *Network) AddRTT(first, second Selector, rtt time.Duration) (remove func
 	return n.AddRules(Rule{From: first, To: second, Delay: rtt / 2}, Rule{From: second, To: first, Delay: rtt / 2})
 }
 
+// GetRTT returns the round-trip time between two hosts, without queueing.
+func (n *Network) GetRTT(first, second *Host) time.Duration {
+	return n.computePath(first, second).delay + n.computePath(second, first).delay
+}
+
 // Partition adds a two-way black hole between two groups of hosts.
 func (n *Network) Partition(first, second Selector) (heal func()) {
 	return n.AddRules(Rule{From: first, To: second, Drop: true}, Rule{From: second, To: first, Drop: true})
