@@ -300,6 +300,10 @@ func TestDifferentialScripts(t *testing.T) {
 	for _, limit := range []int64{0, 1, 10, 11, 12, 22, 39, 40, 41} {
 		c.compareRangeStream(&pb.RangeRequest{Key: []byte("large/"), RangeEnd: []byte("large0"), Limit: limit})
 	}
+	for _, key := range []string{"page", "page\x00"} { // each fills a page
+		c.compareUnary(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte(key), Value: make([]byte, 1200<<10)}, &pb.PutResponse{})
+	}
+	c.compareRangeStream(&pb.RangeRequest{Key: []byte("page")})
 	require.Nil(t, c.compareUnary(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: name, Value: make([]byte, 1600<<10)}, &pb.PutResponse{}))
 	require.Nil(t, c.compareUnary(pb.KV_Txn_FullMethodName, &pb.TxnRequest{Compare: slices.Repeat([]*pb.Compare{{Key: name}}, 2000)}, &pb.TxnResponse{}))
 }

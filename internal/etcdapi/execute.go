@@ -62,6 +62,9 @@ func (s *Server) submit(call *grpcserver.Call, request *protocol.Request, conver
 
 // prepare admits call and copies its request ID to request.
 func (s *Server) prepare(call *grpcserver.Call, request *protocol.Request) (service.Caller, error) {
+	if request.Txn.GetSize() > s.config.MaxRequestBytes { // the other size limits are not etcd's and keep their messages
+		return service.Caller{}, rpctypes.ErrGRPCRequestTooLarge
+	}
 	caller, err := s.admit(call)
 	ids := call.GetMetadata(requestIDKey)
 	switch {

@@ -118,7 +118,7 @@ func TestStreams(t *testing.T) {
 		w := client.openWatch(t, ctx)
 		require.EqualValues(t, 1, w.create(&pb.WatchCreateRequest{Key: []byte("a"), WatchId: 1}).WatchId)
 		require.Contains(t, w.create(&pb.WatchCreateRequest{Key: []byte("a"), WatchId: 1}).CancelReason, "duplicate watch ID")
-		require.Contains(t, w.create(&pb.WatchCreateRequest{Key: make([]byte, protocol.MaxKeyBytes+2)}).CancelReason, "too large")
+		require.Contains(t, w.create(&pb.WatchCreateRequest{Key: make([]byte, protocol.MaxKeyBytes+2)}).CancelReason, "above the limit of 4096")
 		require.EqualValues(t, 0, w.create(&pb.WatchCreateRequest{Key: []byte("b")}).WatchId)
 		require.EqualValues(t, 2, w.create(&pb.WatchCreateRequest{Key: []byte("c")}).WatchId)
 		cancelled := w.exchange(&pb.WatchRequest{RequestUnion: &pb.WatchRequest_CancelRequest{CancelRequest: &pb.WatchCancelRequest{WatchId: 1}}})

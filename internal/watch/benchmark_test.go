@@ -17,8 +17,9 @@ import (
 const benchmarkBatchSize = 100
 
 // newBenchmarkEntry returns a batch of compressible 1 KB puts spread over prefixCount prefixes.
-func newBenchmarkEntry(prefixCount int) wal.Entry {
-	batch := record.Batch{BaseLogIndex: record.InitialLogIndex, LastLogIndex: record.InitialLogIndex}
+func newBenchmarkEntry(raftIndex uint64, prefixCount int) wal.Entry {
+	baseIndex := record.InitialLogIndex + (raftIndex-1)*benchmarkBatchSize
+	batch := record.Batch{BaseLogIndex: baseIndex, LastLogIndex: baseIndex}
 	for range benchmarkBatchSize {
 		batch.LastLogIndex++
 		var value []byte
@@ -29,7 +30,7 @@ func newBenchmarkEntry(prefixCount int) wal.Entry {
 			Key: fmt.Appendf(nil, "truck/%d/position", rand.IntN(prefixCount)), Value: value, CreateIndex: batch.LastLogIndex, ModIndex: batch.LastLogIndex, Version: 1,
 		}})
 	}
-	return wal.Entry{Index: 1, Term: 1, Data: batch.Encode()}
+	return wal.Entry{Index: raftIndex, Term: 1, Data: batch.Encode()}
 }
 
 // BenchmarkDispatch measures the dispatcher's time for each change. Every watcher has its own prefix.
@@ -43,7 +44,7 @@ func BenchmarkDispatch(b *testing.B) {
 			var entries [256]wal.Entry
 			var matches [len(entries)][]*subscription
 			for index := range entries {
-				entries[index] = newBenchmarkEntry(size[1])
+				entries[index] = newBenchmarkEntry(1, size[1])
 				batch, err := record.Decode(entries[index].Data)
 				require.NoError(b, err)
 				for _, change := range batch.Changes {
@@ -60,6 +61,24 @@ func BenchmarkDispatch(b *testing.B) {
 			}
 			require.Len(b, hub.subscriptions, size[0])
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*benchmarkBatchSize), "ns/change")
+		})
+	}
+}
+
+// BenchmarkReplay measures a watcher's time for each change in a log that is in memory.
+func BenchmarkReplay(b *testing.B) {
+	const entryCount = 500
+	r := newReplica(b)
+	for raftIndex := range uint64(entryCount) {
+		require.NoError(b, r.Commit([]wal.Entry{newBenchmarkEntry(raftIndex+1, 10_000)}))
+	}
+	for _, prefix := range []string{"none/", "truck/"} {
+		b.Run("prefix="+prefix, func(b *testing.B) {
+			request := &protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(prefix)), StartIndex: 1, EndIndex: r.Position().LogIndex}
+			for b.Loop() {
+				require.NoError(b, r.hub.Watch(b.Context(), request, func(*protocol.WatchResponse) error { return nil }))
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*entryCount*benchmarkBatchSize), "ns/change")
 		})
 	}
 }

@@ -289,19 +289,27 @@ func TestProgress(t *testing.T) {
 func TestSnapshotInstallEndsWatchWithCompaction(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		source, r := newReplica(t), newReplica(t)
-		for index := range 10 {
+		source.commit(newPut("unchanged", "0"))
+		for index := range 9 {
 			source.commit(newPut("a", fmt.Sprint(index)))
 		}
 		current, _ := r.startWatch(t.Context(), &protocol.WatchRequest{KeyRange: allKeys})
 		future, _ := r.startWatch(t.Context(), &protocol.WatchRequest{KeyRange: allKeys, StartIndex: 12})
-		r.commit(newPut("a", "0"))
+		r.commit(newPut("unchanged", "0"))
 		require.Len(t, current.collect(2), 1)
+		changed, _ := r.startWatch(t.Context(), &protocol.WatchRequest{KeyRange: protocol.KeyRange{Key: []byte("a")}})
+		unchanged, _ := r.startWatch(t.Context(), &protocol.WatchRequest{KeyRange: protocol.KeyRange{Key: []byte("unchanged")}})
 
 		r.InstallFrom(t, source.Replica, storetest.FullFilter, nil)
-		r.commit(newPut("b", "after the snapshot"))
-		require.Empty(t, current.collect(12))
-		require.Equal(t, protocol.NewCompactedError(3, 12), current.err)
-		require.Equal(t, "after the snapshot", string(future.collect(12)[0].Value))
+		synctest.Wait()
+		r.commit(newPut("unchanged", "after the snapshot"))
+		for _, w := range []*receiver{current, changed} {
+			require.Empty(t, w.collect(12))
+			require.Equal(t, protocol.NewCompactedError(3, 12), w.err)
+		}
+		for _, w := range []*receiver{future, unchanged} { // these missed nothing
+			require.Equal(t, "after the snapshot", string(w.collect(12)[0].Value))
+		}
 
 		late, confirmation := r.startWatch(t.Context(), &protocol.WatchRequest{KeyRange: allKeys, StartIndex: 11})
 		require.Nil(t, confirmation)

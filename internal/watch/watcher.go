@@ -8,6 +8,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -122,7 +123,8 @@ func (w *watcher) findRaftIndex(ctx context.Context) (raftIndex uint64, err erro
 
 // replay delivers the events through targetIndex from the log.
 func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
-	if w.cursor >= targetIndex {
+	if w.cursor >= targetIndex || w.isKeyUnchanged(ctx) {
+		w.cursor = max(w.cursor, targetIndex)
 		return nil
 	}
 	raftIndex, err := w.findRaftIndex(ctx)
@@ -141,6 +143,22 @@ func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
 		err = w.deliver(ctx, chunk.events, chunk.throughIndex, isIdle)
 	}
 	return err
+}
+
+// isKeyUnchanged reports whether the watch is of one key whose current version
+// is not after the cursor. Clients resume an idle watch at its last event,
+// which can be the whole log ago.
+func (w *watcher) isKeyUnchanged(ctx context.Context) bool {
+	if !w.request.IsSingleKey() || w.request.IncludeEvents {
+		return false
+	}
+	var current record.KeyValue
+	var exists bool
+	err := w.hub.runRead(ctx, func() (err error) {
+		current, exists, err = w.hub.store.Get(w.request.Key, store.Query{KeysOnly: true})
+		return err
+	})
+	return err == nil && exists && current.ModIndex <= w.cursor
 }
 
 // logChunk holds the matches in some consecutive entries.
