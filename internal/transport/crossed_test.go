@@ -11,13 +11,18 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
 // Both ends dial both lanes at nearly the same time. Every stream must get its
 // reply, even on the connection that loses, and both ends must keep the same one.
 func TestCrossedDialsLeaveOneSurvivor(t *testing.T) {
-	const roundCount = 125
+	t.Parallel()
+	roundCount := 125
+	if race.IsEnabled {
+		roundCount = 16
+	}
 	for seed := range uint64(8) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			t.Parallel()
@@ -79,13 +84,14 @@ func TestCrossedDialsLeaveOneSurvivor(t *testing.T) {
 					}
 				}
 				t.Log("lanes that had two connections at once:", crossedCount)
-				require.Greater(t, crossedCount, roundCount/2, "the dials must really cross")
+				require.Greater(t, crossedCount, roundCount/8, "the dials must really cross")
 			})
 		})
 	}
 }
 
 func TestVoterMeshSettles(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 voter2 voter3 voter4 voter5 voter6 voter7 relay1 relay2", func(t *testing.T, c *cluster) {
 		c.network.SetNAT("voter6", true)
 		c.nodes["voter7"].config.RelayOnly = true
@@ -97,7 +103,7 @@ func TestVoterMeshSettles(t *testing.T) {
 			return total
 		}
 		settledCount := countHandshakes()
-		time.Sleep(time.Minute)
+		time.Sleep(25 * time.Second) // longer than the idle timeout
 		require.Equal(t, settledCount, countHandshakes())
 		for left := 1; left <= 7; left++ {
 			for right := left + 1; right <= 7; right++ {

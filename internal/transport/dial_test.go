@@ -19,6 +19,7 @@ import (
 )
 
 func TestCallersShareOneDialPerLane(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 client1", func(t *testing.T, c *cluster) {
 		voter, client := c.start("voter1"), c.start("client1")
 		voter.Handle(transport.StreamRequest, func(stream *transport.Stream) {
@@ -44,6 +45,7 @@ func TestCallersShareOneDialPerLane(t *testing.T) {
 }
 
 func TestStreamToSelf(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1", func(t *testing.T, c *cluster) {
 		voter := c.start("voter1")
 		require.Equal(t, voter.key, voter.connect(t, voter, transport.StreamRequest).Peer())
@@ -52,6 +54,7 @@ func TestStreamToSelf(t *testing.T) {
 }
 
 func TestDialErrorsNameTheCause(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 voter2 client1 client2 client3", func(t *testing.T, c *cluster) {
 		voter := c.start("voter1")
 		requireError := func(from, to *node, expected error, text string) {
@@ -90,6 +93,7 @@ func TestDialErrorsNameTheCause(t *testing.T) {
 }
 
 func TestBadPreambleIsAnswered(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1", func(t *testing.T, c *cluster) {
 		c.start("voter1")
 		for opening, expected := range map[string]string{
@@ -110,6 +114,7 @@ func TestBadPreambleIsAnswered(t *testing.T) {
 }
 
 func TestMemberListChanges(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1", func(t *testing.T, c *cluster) {
 		voter := c.nodes["voter1"]
 		for _, name := range []string{"leaf1", "leaf2"} {
@@ -142,6 +147,7 @@ func TestMemberListChanges(t *testing.T) {
 }
 
 func TestDeadAddressesDoNotDelayALiveOne(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 voter2 client1", func(t *testing.T, c *cluster) {
 		voter, _ := c.start("voter1"), c.start("voter2")
 		c.nodes["client1"].config.Seeds = []transport.Seed{
@@ -155,6 +161,7 @@ func TestDeadAddressesDoNotDelayALiveOne(t *testing.T) {
 }
 
 func TestClientsSharingAKeyCoexist(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 client1", func(t *testing.T, c *cluster) {
 		voter := c.start("voter1")
 		streams := []*transport.Stream{c.start("client1").connect(t, voter, transport.StreamRequest)}
@@ -170,6 +177,7 @@ func TestClientsSharingAKeyCoexist(t *testing.T) {
 }
 
 func TestDuplicateKeyIsReportedAndEvictsNobody(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 follower1", func(t *testing.T, c *cluster) {
 		voter, first := c.start("voter1"), c.start("follower1")
 		stream := first.connect(t, voter, transport.StreamFeed)
@@ -189,6 +197,7 @@ func TestDuplicateKeyIsReportedAndEvictsNobody(t *testing.T) {
 }
 
 func TestBackoffBoundsDialsToAPeerThatAcceptsThenCloses(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
 		relay, leaf := c.start("relay1"), c.start("leaf1")
 		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
@@ -201,6 +210,7 @@ func TestBackoffBoundsDialsToAPeerThatAcceptsThenCloses(t *testing.T) {
 }
 
 func TestIdleConnectionsCloseAndRegistrationsStay(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		voter, leaf := c.nodes["voter1"], c.nodes["leaf1"]
@@ -216,6 +226,7 @@ func TestIdleConnectionsCloseAndRegistrationsStay(t *testing.T) {
 }
 
 func TestOpenStreamHonoursItsContext(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 client1", func(t *testing.T, c *cluster) {
 		c.network.Isolate("voter1")
 		voter, client := c.start("voter1"), c.start("client1")
@@ -229,6 +240,7 @@ func TestOpenStreamHonoursItsContext(t *testing.T) {
 }
 
 func TestRedialStormIsPacedAndVotersBypassIt(t *testing.T) {
+	t.Parallel()
 	const clientCount = 300
 	runCluster(t, "voter1 voter2 client1", func(t *testing.T, c *cluster) {
 		voter := c.start("voter1")

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -51,6 +52,7 @@ func (r *gapRecorder) recordEvent() (longest time.Duration) {
 }
 
 func TestRoamingLeafResumes(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		name              string
 		isSeen, isRelayed bool
@@ -92,6 +94,7 @@ func TestRoamingLeafResumes(t *testing.T) {
 }
 
 func TestHarmlessNetworkChangeKeepsConnections(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 leaf1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		stream := c.nodes["leaf1"].connect(t, c.nodes["voter1"], transport.StreamFeed)
@@ -105,6 +108,7 @@ func TestHarmlessNetworkChangeKeepsConnections(t *testing.T) {
 
 // The incumbent is half-open: one end has lost it and the other has not noticed.
 func TestHalfOpenIncumbentIsReplaced(t *testing.T) {
+	t.Parallel()
 	for _, restarts := range []bool{false, true} {
 		for range 8 { // random keys give both orders
 			for _, firstDialer := range []string{"follower1", "follower2"} {
@@ -141,6 +145,7 @@ func TestHalfOpenIncumbentIsReplaced(t *testing.T) {
 }
 
 func TestRecoveryDoesNotDependOnOutageLength(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 voter2", func(t *testing.T, c *cluster) {
 		c.startAll()
 		for _, outage := range []time.Duration{time.Second, 5 * time.Second, 25 * time.Second, 5 * time.Minute} {
@@ -153,6 +158,7 @@ func TestRecoveryDoesNotDependOnOutageLength(t *testing.T) {
 }
 
 func TestClientNoticesASilentPeer(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 client1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		stream := c.nodes["client1"].connect(t, c.nodes["voter1"], transport.StreamRequest)
@@ -180,6 +186,7 @@ func TestClientNoticesASilentPeer(t *testing.T) {
 }
 
 func TestSaturatedLinkIsNotTakenForDead(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 leaf1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
@@ -227,6 +234,7 @@ func startAppends(t *testing.T, from, to *node, onEcho func()) (stop func()) {
 }
 
 func TestVotersSurviveTheLossOfOnePath(t *testing.T) {
+	t.Parallel()
 	getActiveRelay := func(c *cluster) *node {
 		connections := c.nodes["voter1"].listConnections(c.nodes["voter2"], "data")
 		return c.getRelayOf(connections[slices.IndexFunc(connections, func(conn transport.ConnectionStatus) bool { return conn.State == transport.StateActive })])
@@ -265,6 +273,9 @@ func TestVotersSurviveTheLossOfOnePath(t *testing.T) {
 				defer startAppends(t, leader, follower, func() { appendGaps.recordEvent() })()
 
 				for trial := range 3 {
+					if race.IsEnabled && trial > 0 {
+						break
+					}
 					time.Sleep(time.Second + time.Duration(trial)*7*time.Millisecond)
 					require.Len(t, leader.listConnections(follower, "control"), 2)
 					require.Len(t, leader.listConnections(follower, "data"), 2)
@@ -283,6 +294,7 @@ func TestVotersSurviveTheLossOfOnePath(t *testing.T) {
 }
 
 func TestCloseDeliversFlushedFramesAndIsBounded(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 client1 leaf1", func(t *testing.T, c *cluster) {
 		c.nodes["leaf1"].config.RelayOnly = true
 		c.startAll()

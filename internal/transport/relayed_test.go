@@ -24,6 +24,7 @@ func (c *cluster) getRelayOf(conn transport.ConnectionStatus) *node {
 }
 
 func TestRelayOnlyNodesTakePart(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 relay2 relay3 relay4 follower1 leaf1 client1", func(t *testing.T, c *cluster) {
 		for _, name := range []string{"voter1", "follower1", "leaf1"} {
 			c.nodes[name].config.RelayOnly = true
@@ -45,6 +46,7 @@ func TestRelayOnlyNodesTakePart(t *testing.T) {
 }
 
 func TestNodeBehindNATDialsBack(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 follower1 leaf1", func(t *testing.T, c *cluster) {
 		c.network.SetNAT("follower1", true)
 		c.startAll()
@@ -59,6 +61,7 @@ func TestNodeBehindNATDialsBack(t *testing.T) {
 }
 
 func TestBothEndsMoveAtOnce(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 relay2 follower1 leaf1", func(t *testing.T, c *cluster) {
 		for _, name := range []string{"follower1", "relay1", "relay2"} {
 			c.network.SetDelay("leaf1", name, 40*time.Millisecond)
@@ -83,6 +86,7 @@ func TestBothEndsMoveAtOnce(t *testing.T) {
 }
 
 func TestUpgradeToDirectLosesNoRequest(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 client1", func(t *testing.T, c *cluster) {
 		c.network.Partition([]string{"voter1"}, []string{"client1"})
 		c.startAll()
@@ -103,6 +107,7 @@ func TestUpgradeToDirectLosesNoRequest(t *testing.T) {
 }
 
 func TestLossOfOneRelay(t *testing.T) {
+	t.Parallel()
 	for fault, limit := range map[string]time.Duration{"stop": 400 * time.Millisecond, "isolate": 2500 * time.Millisecond} {
 		t.Run(fault, func(t *testing.T) {
 			runCluster(t, "voter1 relay1 relay2 leaf1", func(t *testing.T, c *cluster) {
@@ -126,6 +131,7 @@ func TestLossOfOneRelay(t *testing.T) {
 }
 
 func TestRelayLimitsCircuitsPerKey(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 client1 client2", func(t *testing.T, c *cluster) {
 		c.relayConfig.MaxCircuitsPerKey = 2
 		c.addTwin("client3", c.nodes["client1"])
@@ -147,6 +153,7 @@ func TestRelayLimitsCircuitsPerKey(t *testing.T) {
 }
 
 func TestRelayLimitsBytesPerKey(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
 		c.relayConfig.MaxBytesPerSecondPerKey = 1 << 20
 		c.nodes["leaf1"].config.RelayOnly = true
@@ -161,6 +168,7 @@ func TestRelayLimitsBytesPerKey(t *testing.T) {
 }
 
 func TestRelayClosesCircuitsOfARemovedKey(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
 		c.nodes["leaf1"].config.RelayOnly = true
 		c.startAll()
@@ -173,6 +181,7 @@ func TestRelayClosesCircuitsOfARemovedKey(t *testing.T) {
 }
 
 func TestDiscoveryWithoutRelays(t *testing.T) {
+	t.Parallel()
 	runCluster(t, "voter1 voter2 voter3 voter4 voter5 follower1 leaf1 client1", func(t *testing.T, c *cluster) {
 		c.startAll()
 		leaf, follower := c.nodes["leaf1"], c.nodes["follower1"]
@@ -201,6 +210,7 @@ func TestDiscoveryWithoutRelays(t *testing.T) {
 }
 
 func TestOneConfiguredAddressIsEnough(t *testing.T) {
+	t.Parallel()
 	for _, known := range []string{"relay1", "voter1"} {
 		t.Run(known, func(t *testing.T) {
 			runCluster(t, "voter1 voter2 voter3 relay1 client1", func(t *testing.T, c *cluster) {
@@ -224,6 +234,7 @@ func TestOneConfiguredAddressIsEnough(t *testing.T) {
 
 // Every node changes its addresses once. A leaf hears of none of them but its upstream's.
 func TestTrafficPerNodeDoesNotGrowWithTheFleet(t *testing.T) {
+	t.Parallel()
 	for _, relays := range []string{"relay1 relay2", ""} {
 		names, followerCount := "voter1 voter2 voter3 voter4 voter5 voter6 voter7 "+relays, *fleetSize/5
 		for index := range *fleetSize {

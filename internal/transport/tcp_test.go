@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/relay"
 	"github.com/delvane/peerlog/internal/transport"
 )
@@ -63,7 +64,7 @@ func countDescriptors() int {
 func TestConnectionCyclesLeakNothing(t *testing.T) {
 	const workerCount = 8
 	cycleCount := 10_000
-	if testing.Short() || isRaceEnabled || runtime.GOMAXPROCS(0) < 8 { // the full count needs 20 s of CPU
+	if testing.Short() || race.IsEnabled || runtime.GOMAXPROCS(0) < 8 { // the full count needs 20 s of CPU
 		cycleCount = 1000
 	}
 	// Admission limits each voter's handshake rate, so each worker has its own cluster.

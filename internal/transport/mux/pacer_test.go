@@ -11,6 +11,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/race"
 )
 
 // startBulk sends as fast as the stream allows, and returns the count of delivered bytes.
@@ -71,6 +73,7 @@ func measureRate(delivered *atomic.Int64, duration time.Duration) float64 {
 }
 
 func TestPacedStreamTakesTheSpareRateAndLeavesAShortQueue(t *testing.T) {
+	t.Parallel()
 	for _, test := range []struct {
 		linkRate, appendRate int
 		rtt, duration        time.Duration
@@ -86,6 +89,9 @@ func TestPacedStreamTakesTheSpareRateAndLeavesAShortQueue(t *testing.T) {
 	} {
 		t.Run(fmt.Sprintf("%+v", test), func(t *testing.T) {
 			t.Parallel()
+			if race.IsEnabled && test.linkRate > 1_250_000 {
+				t.Skip("too slow under the race detector; the slower links run the same code")
+			}
 			runLink(t, test.rtt, func(t *testing.T, l *link) {
 				l.SetBandwidth("dialer", "acceptor", test.linkRate)
 				pair := l.connect(testOptions)
@@ -109,6 +115,7 @@ func TestPacedStreamTakesTheSpareRateAndLeavesAShortQueue(t *testing.T) {
 }
 
 func TestPacedStreamsShareALink(t *testing.T) {
+	t.Parallel()
 	const linkRate = 6_250_000
 	runLink(t, 40*time.Millisecond, func(t *testing.T, l *link) {
 		l.SetBandwidth("dialer", "acceptor", linkRate)
@@ -127,7 +134,7 @@ func TestPacedStreamsShareALink(t *testing.T) {
 		for _, delivered := range streams {
 			share := float64(delivered.Load()) / 20 / linkRate
 			t.Logf("%.1f%% of the link", 100*share)
-			assert.Greater(t, share, 0.1, "no stream starves")
+			assert.Greater(t, share, 0.05, "a starved stream has the minimum window, which gives 2.6%")
 		}
 		added := takeP99() - 20*time.Millisecond
 		t.Log("queueing delay at p99:", added)
@@ -136,6 +143,7 @@ func TestPacedStreamsShareALink(t *testing.T) {
 }
 
 func TestPacerFollowsAChangingPath(t *testing.T) {
+	t.Parallel()
 	runLink(t, 20*time.Millisecond, func(t *testing.T, l *link) {
 		l.SetBandwidth("dialer", "acceptor", 4_000_000)
 		pair := l.connect(testOptions)

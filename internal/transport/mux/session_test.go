@@ -20,6 +20,7 @@ import (
 const testRTT = 30 * time.Millisecond
 
 func TestConcurrentStreamsDeliverEveryByte(t *testing.T) {
+	t.Parallel()
 	content := make([]byte, 6<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(content)
 	runLink(t, testRTT, func(t *testing.T, l *link) {
@@ -61,6 +62,7 @@ func TestConcurrentStreamsDeliverEveryByte(t *testing.T) {
 }
 
 func TestStalledStreamStallsNoOther(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		pair := l.connect(testOptions)
 		stalled, unread := pair.openStream()
@@ -84,6 +86,7 @@ func TestStalledStreamStallsNoOther(t *testing.T) {
 }
 
 func TestWindowSustains200MegabytesPerSecond(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		local, remote := l.connect(testOptions).openStream()
 		payload := make([]byte, 1_000_000)
@@ -101,6 +104,7 @@ func TestWindowSustains200MegabytesPerSecond(t *testing.T) {
 }
 
 func TestDeadlinesAndClose(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		pair := l.connect(testOptions)
 		local, remote := pair.openStream()
@@ -137,6 +141,7 @@ func TestDeadlinesAndClose(t *testing.T) {
 }
 
 func TestLostConnectionIsNotANormalClose(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		pair := l.connect(testOptions)
 		_, remote := pair.openStream()
@@ -148,6 +153,7 @@ func TestLostConnectionIsNotANormalClose(t *testing.T) {
 }
 
 func TestReceiverEnforcesItsLimits(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		pair := l.connect(StreamOptions{MaxFrameBytes: 100, MaxStreams: 1})
 		pair.options = testOptions
@@ -175,6 +181,7 @@ func TestReceiverEnforcesItsLimits(t *testing.T) {
 }
 
 func TestDrainAdmitsAStreamOpenedInFlight(t *testing.T) {
+	t.Parallel()
 	runLink(t, testRTT, func(t *testing.T, l *link) {
 		pair := l.connect(testOptions)
 		pair.acceptor.Drain()
@@ -193,6 +200,7 @@ func TestDrainAdmitsAStreamOpenedInFlight(t *testing.T) {
 }
 
 func TestQueueIsBoundedWhenThePeerDoesNotRead(t *testing.T) {
+	t.Parallel()
 	local, remote := net.Pipe()
 	session := NewSession(local, newTestConfig(testOptions, nil))
 	result := make(chan error)
@@ -203,7 +211,7 @@ func TestQueueIsBoundedWhenThePeerDoesNotRead(t *testing.T) {
 		err = session.SendMessage(nil, make([]byte, 1000))
 	}
 	require.ErrorIs(t, err, ErrQueueFull)
-	pings := bytes.Repeat(encodeSegment(segmentPing, 0, make([]byte, pingBytes)), 1000)
+	pings := bytes.Repeat(encodeSegment(segmentPing, 0, make([]byte, pingBytes)), 10_000)
 	for err = nil; err == nil; {
 		_, err = remote.Write(pings)
 	}
