@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -12,6 +13,8 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/transport"
 )
+
+const hungDiskThreshold = 2 * time.Second
 
 // Status is the document at /status. Scripts depend on its JSON names.
 type Status struct {
@@ -75,8 +78,11 @@ func (p *process) checkReady() error {
 	return *p.problem.Load()
 }
 
-// checkReady reports why the node cannot serve local reads or, on a voter, has no leader.
+// checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, has no leader.
 func (i *instance) checkReady() error {
+	if duration := i.log.GetBusyDuration(); duration > hungDiskThreshold {
+		return fmt.Errorf("the disk has not completed a write or sync of the log for %s", duration.Round(time.Second))
+	}
 	err := i.replica.CheckReadable()
 	if i.consensus != nil {
 		switch status := i.consensus.GetStatus(); {

@@ -22,6 +22,8 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,6 +78,8 @@ type Log struct {
 	goroutines   sync.WaitGroup
 	removeSignal chan struct{}
 	failed       chan struct{}
+
+	busySince atomic.Pointer[time.Time]
 
 	writeMutex sync.Mutex // serializes Append, Sync, Reset and Close
 	writer     writer
