@@ -90,8 +90,13 @@ func TestIsolatedHolderIsDoneBeforeTheNextOneAcquires(t *testing.T) {
 	successor := openClient(t, func(config *client.Config) { *config = must(client.LoadConfig(cluster.GetClientConfigPath("A"))) })
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
+	lease := must(holder.NewLease(ctx, longTTL))
 	lost := must(holder.Lock(ctx, "lock", 5*time.Second))
 	heal := cluster.Network.Partition(netproxy.Hosts(host), netproxy.AnyHost)
+	waitCtx, cancelWait := context.WithTimeout(ctx, time.Second)
+	defer cancelWait()
+	_, err = lease.Lock(waitCtx, "other")
+	require.ErrorIs(t, err, client.ErrUnknownOutcome, "the lease may have joined the queue")
 	acquired := must(successor.Lock(ctx, "lock", longTTL))
 	select {
 	case <-lost.Done():

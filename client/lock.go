@@ -7,6 +7,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/lock"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/rpc"
 )
 
 // revokeTimeout bounds the cleanup after a failed Client.Lock. The lease expires anyway.
@@ -63,21 +64,39 @@ func (l *Lease) Lock(ctx context.Context, name string) (*Lock, error) {
 		return nil, convertError(err, true)
 	}
 	// The recipe runs here instead of on the leader, so a waiter keeps its position when a connection fails.
-	granted, _, err := lock.Acquire(ctx, l.client.rpc.OnLeader(), []byte(name), int64(l.id), nil)
-	switch leaseError := l.Err(); {
-	case leaseError != nil:
-		err = leaseError
-	case err == nil:
+	backend := &queueTracker{Target: l.client.rpc.OnLeader()}
+	granted, _, err := lock.Acquire(ctx, backend, []byte(name), int64(l.id), nil)
+	leaseError := l.Err()
+	if err == nil && leaseError == nil {
 		acquired := &Lock{lease: l, name: name, key: string(granted.Key), token: granted.Token, claim: claim}
 		acquired.ctx, acquired.cancel = context.WithCancelCause(l.ctx)
 		return acquired, nil
-	case protocol.GetCode(err).IsRetryable():
-		err = &Error{outcome: ErrUnknownOutcome, detail: err} // the key may be queued
-		l.releaseName(name, claim)
-		return nil, err
 	}
 	l.releaseName(name, claim)
-	return nil, convertError(err, true)
+	if leaseError != nil { // the key ends with the lease
+		return nil, convertError(leaseError, true)
+	}
+	failure := &Error{outcome: ErrNotApplied, cause: causesByCode[protocol.GetCode(err)], detail: err}
+	if backend.mayBeQueued && protocol.GetCode(err) != protocol.CodeLeaseNotFound {
+		failure.outcome = ErrUnknownOutcome
+	}
+	return nil, failure
+}
+
+// queueTracker observes the writes of lock.Acquire: the first joins the queue, and a second leaves it.
+type queueTracker struct {
+	rpc.Target
+	mayBeQueued bool
+}
+
+func (t *queueTracker) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	response, err := t.Target.Execute(ctx, request)
+	if request.IsWrite() && err == nil {
+		t.mayBeQueued = !t.mayBeQueued
+	} else if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+		t.mayBeQueued = true
+	}
+	return response, err
 }
 
 // claimName excludes the other goroutines of this lease, which the cluster cannot tell apart.

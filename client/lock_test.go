@@ -86,7 +86,9 @@ func TestWaiterLeavesTheQueueWhenItsContextOrLeaseEnds(t *testing.T) {
 		}()
 		waitForKeyCount(t, c, name, 2)
 		test.end()
-		require.ErrorIs(t, <-result, test.expected)
+		err := <-result
+		require.ErrorIs(t, err, test.expected)
+		require.ErrorIs(t, err, client.ErrNotApplied)
 		waitForKeyCount(t, c, name, 1)
 	}
 }
