@@ -26,6 +26,11 @@ lone write looks like a stall, so it would either poll seven voters per write or
 Pushed views cost nothing while idle. The client ignores the hint in a not-leader error: one source of truth is easier to
 test, and the view follows within 10 ms. Only voters, followers and seeds may name a leader, since leaves are not trusted.
 
+A fault scenario then found a handover that took 526 ms, although Raft needed 47: the new leader had just come out of a black
+hole, and the client was still waiting on a dial from the outage. Now news of an election restarts the dials to that node and
+probes its stalled connections. In `TestNewLeaderIsRedialedAfterItsOutage`, over nine outage lengths, that took the recovery from
+145-1,065 ms to 110-130 ms.
+
 With real processes (`go run ./cmd/chaos --scenario leader-failure --size small`, 7 voters, one run, load average 91 on 32
 cores): 20 leader failures had acknowledgement gaps of p50 414 ms, p90 486 ms and at most 869 ms; 9 handovers p50 57 ms and
 at most 130 ms; no write failed.

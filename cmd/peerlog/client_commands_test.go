@@ -194,7 +194,11 @@ func TestMemberCommands(t *testing.T) {
 	}
 	c.run(0, "member", "move-leader", "voter-2")
 	c.run(0, "member", "remove", "voter-1")
-	// The only seed that could answer is gone, so this needs the new voter's address.
+	removed := c.cluster.FindByName("voter-1")
+	<-removed.Exited()
+	require.ErrorContains(t, removed.CheckNotCrashed(), "removed from the cluster")
+	c.cluster.Nodes = slices.DeleteFunc(c.cluster.Nodes, func(node *devcluster.Node) bool { return node == removed })
+	// The only seed is gone, so this needs the new voter's address.
 	config, err := client.LoadConfig(c.cluster.GetClientConfigPath("A"))
 	require.NoError(t, err)
 	config.Seeds = []client.Seed{{Key: voter.Key, Role: client.RoleVoter, Addresses: voter.Addresses}}

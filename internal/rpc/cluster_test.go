@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"fmt"
+	"net"
 	"sync"
 	"testing"
 	"time"
@@ -39,6 +40,7 @@ type fakeCluster struct {
 	log         [][]byte                     // the key of each applied write; the first has log index 2
 	sessions    map[uint64]map[uint64]uint64 // session -> sequence -> log index
 	lastSession uint64
+	lostAddress string // a dial to it that starts now never completes
 	lastID      protocol.RequestID
 }
 
@@ -94,11 +96,26 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	return c
 }
 
+type clientNetwork struct {
+	transport.Network
+	cluster *fakeCluster
+}
+
+func (n clientNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	var isLost bool
+	n.cluster.update(func() { isLost = address == n.cluster.lostAddress })
+	if isLost {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
+	return n.Network.Dial(ctx, address)
+}
+
 // newClient returns a client on the host "client". Its only seed is v1, so it must learn the other nodes.
 func (c *fakeCluster) newClient(config rpc.Config) *rpc.Client {
 	seed := c.voters[1]
 	keyed, err := transport.New(transport.Config{
-		PrivateKey: c.clientKey, ClusterID: c.clusterID, Role: membership.RoleClient, Network: c.network.Host("client"),
+		PrivateKey: c.clientKey, ClusterID: c.clusterID, Role: membership.RoleClient, Network: clientNetwork{c.network.Host("client"), c},
 		Seeds: []transport.Seed{{Key: seed.key, Role: membership.RoleVoter, Addresses: []string{"v1:1"}}},
 	})
 	require.NoError(c.t, err)

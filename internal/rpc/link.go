@@ -12,6 +12,8 @@ import (
 const (
 	minRedialBackoff = 10 * time.Millisecond
 	maxRedialBackoff = 250 * time.Millisecond
+	// firstDialGrace is how long the first dial to a node runs before news of its election restarts it.
+	firstDialGrace = 300 * time.Millisecond
 	// readPenalty is how long reads avoid a node that could not serve one.
 	readPenalty = time.Second
 	minWindow   = 64

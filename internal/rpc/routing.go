@@ -166,6 +166,10 @@ func (c *Client) updateLeaderLocked() {
 		return // the calls in flight may still get their results
 	}
 	c.config.Logger.Debug("following a new leader", "leader", leader.key, "term", newest.Term)
+	isDown := !leader.isUsable() || (leader.stream != nil && leader.stream.IsStalled())
+	if isDown && c.now-leader.createdAt >= firstDialGrace {
+		c.config.Transport.Redial(leader.key)
+	}
 	leader.redialAt = 0
 	c.connectLocked(leader.key)
 	cause := protocol.Errorf(protocol.CodeNotLeader, "the leader changed")

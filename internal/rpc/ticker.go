@@ -23,6 +23,7 @@ const (
 // runTicker drives every timeout and backoff. It sleeps while no call is pending.
 func (c *Client) runTicker() {
 	ticker := time.NewTicker(tickInterval)
+	ticker.Stop() // until the first call: a node may not have finished starting
 	defer ticker.Stop()
 	var sweptAt time.Duration
 	for {

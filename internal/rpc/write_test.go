@@ -75,6 +75,35 @@ func TestWritesResumeWithinOneRoundTripOfANewLeader(t *testing.T) {
 	}
 }
 
+func TestNewLeaderIsRedialedAfterItsOutage(t *testing.T) {
+	for outage := 500 * time.Millisecond; outage < 7*time.Second; outage += 730 * time.Millisecond {
+		runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+			wait := submitPuts(t, client, 0, int(outage/(10*time.Millisecond))+20, 10*time.Millisecond)
+			time.Sleep(200 * time.Millisecond)
+			cluster.update(func() { cluster.lostAddress = "v2:1" })
+			cluster.network.BlackHole("v2")
+			time.Sleep(outage)
+			cluster.update(func() { cluster.lostAddress = "" })
+			cluster.elect(cluster.voters[2], cluster.voters...)
+			electedAt := time.Now()
+			require.Empty(t, wait())
+			requireSuccess(t, client, newPut("to the new leader"))
+			require.Less(t, time.Since(electedAt), 300*time.Millisecond)
+		})
+	}
+}
+
+func TestLocalNodeIsNotPolledBeforeTheFirstRequest(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		client := rpc.New(rpc.Config{GetMembers: func() *membership.List {
+			t.Error("the node was polled")
+			return nil
+		}})
+		defer client.Close()
+		time.Sleep(time.Second)
+	})
+}
+
 func TestWritesSurviveLostConnections(t *testing.T) {
 	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		wait := submitPuts(t, client, 0, 1000, 5*time.Millisecond)
