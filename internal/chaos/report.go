@@ -113,6 +113,9 @@ func (r *Run) finish() Report {
 		closer()
 	}
 	if r.Cluster != nil {
+		if err := r.Network.Err(); err != nil {
+			r.Failf("harness", "%v", err)
+		}
 		if err := r.Cluster.Stop(); err != nil {
 			r.Failf("shutdown", "%v", err)
 		}

@@ -40,7 +40,10 @@ func runRedialStorm(r *Run) {
 	runStorm := func(name string, inject func()) {
 		r.RunSteadyPhase(name, func() {
 			before := devcluster.GetStatuses(r.Context, r.GetVoters()...)
-			start := r.Now()
+			start, initialDialCount := r.Now(), countDials(fleet)
+			defer func() {
+				r.Logf("the fleet made %d dials per node", (countDials(fleet)-initialDialCount)/int64(len(fleet)))
+			}()
 			inject()
 			r.MeasureResume(stormResume, start, fleet...)
 			r.Sleep(time.Second)
@@ -80,6 +83,13 @@ func runRedialStorm(r *Run) {
 	if limit := uint64(maxStormHandshakesPerNode * len(fleet)); peakHandshakeCount > limit {
 		r.Failf("handshakes", "the voters did %d handshakes in one storm of %d nodes, above the limit of %d", peakHandshakeCount, len(fleet), limit)
 	}
+}
+
+func countDials(nodes []*Node) (count int64) {
+	for _, n := range nodes {
+		count += n.Host.DialCount()
+	}
+	return count
 }
 
 // connectClientsAtOnce aims a storm at the voters, which the feed tree shields from

@@ -8,7 +8,6 @@ import (
 	"net"
 	"net/netip"
 	"os"
-	"runtime"
 	"time"
 )
 
@@ -40,6 +39,7 @@ func (h *Host) acceptDials() {
 			return
 		}
 		if err != nil { // out of descriptors, or the dialer has already gone
+			h.network.noteExhaustion(err)
 			time.Sleep(acceptRetry)
 			continue
 		}
@@ -127,12 +127,9 @@ func waitWhileOpen(socket net.Conn, deadline time.Time) error {
 }
 
 func (n *Network) openConnection(dialer, acceptor *Host, dialerSocket *net.TCPConn, source, destination netip.AddrPort) (*Connection, error) {
-	var backend net.Dialer
-	if runtime.GOOS == "linux" { // elsewhere only 127.0.0.1 is configured
-		backend.LocalAddr = &net.TCPAddr{IP: source.Addr().AsSlice()}
-	}
-	acceptorSocket, err := backend.DialContext(n.ctx, "tcp", acceptor.listenAddress)
+	acceptorSocket, err := newBackendDialer(source.Addr()).DialContext(n.ctx, "tcp", acceptor.listenAddress)
 	if err != nil {
+		n.noteExhaustion(err)
 		return nil, err
 	}
 	connection := newConnection(dialer, acceptor, dialerSocket, acceptorSocket.(*net.TCPConn))

@@ -13,6 +13,7 @@ package netproxy
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -20,6 +21,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"syscall"
 )
 
 // Network is a set of hosts and the rules that apply between them. Its methods
@@ -29,6 +31,7 @@ type Network struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 	rules      atomic.Pointer[[]*Rule] // replaced on each change, never modified
+	exhaustion atomic.Pointer[error]
 
 	mutex sync.Mutex
 	// routes maps virtual addresses to hosts. A vacated address maps to nil:
@@ -50,6 +53,23 @@ func New() *Network {
 func (n *Network) Close() {
 	n.cancel()
 	n.goroutines.Wait()
+}
+
+// Err returns the first error that showed the proxy to be out of descriptors or
+// ports. From then on it may have caused faults that no rule asked for.
+func (n *Network) Err() error {
+	if err := n.exhaustion.Load(); err != nil {
+		return fmt.Errorf("netproxy ran out of descriptors or ports: %w", *err)
+	}
+	return nil
+}
+
+func (n *Network) noteExhaustion(err error) {
+	for _, cause := range []error{syscall.EMFILE, syscall.ENFILE, syscall.EADDRNOTAVAIL, syscall.EADDRINUSE} {
+		if errors.Is(err, cause) {
+			n.exhaustion.CompareAndSwap(nil, &err)
+		}
+	}
 }
 
 // HostConfig describes a host.
