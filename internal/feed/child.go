@@ -189,7 +189,7 @@ func (c *child) raiseDemand(raftIndex uint64) {
 
 func (c *child) sendHeartbeats(ctx context.Context) error {
 	s := c.server
-	getShare := sync.OnceValue(func() float64 { return snapshot.EstimateShare(s.config.Store, c.filter) })
+	share := 0.0 // constant during one catch-up, so that only the log changes the backlog
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
 	for {
@@ -200,9 +200,14 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 			return ctx.Err()
 		}
 		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: s.config.Store.Position().LogIndex}
-		if c.isBehind.Load() {
+		if beat.isBehind = c.isBehind.Load(); !beat.isBehind {
+			share = 0
+		} else {
+			if share == 0 {
+				share = snapshot.EstimateShare(s.config.Store, c.filter)
+			}
 			logBytes := snapshot.EstimateBytesAfter(s.config.Log, max(c.appliedIndex.Load(), c.snapshotIndex.Load()))
-			beat.backlogBytes = max(1, int64(getShare()*float64(logBytes)))
+			beat.backlogBytes = int64(share * float64(logBytes))
 		}
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {
 			beat.hasFreshTime, beat.freshTime = true, *freshTime+time.Duration(c.clockOffset.Load())

@@ -165,10 +165,11 @@ func (c *testCluster) commit(batch *record.Batch) uint64 {
 		}
 		c.logIndex++
 		change.ModIndex = c.logIndex
-		if change.Kind == record.KindPut {
+		switch change.Kind {
+		case record.KindPut:
 			change.CreateIndex, change.Version = c.logIndex, 1
 			c.expected[string(change.Key)] = change.KeyValue
-		} else if change.Kind == record.KindDelete {
+		case record.KindDelete:
 			delete(c.expected, string(change.Key))
 		}
 	}
@@ -193,7 +194,7 @@ func (c *testCluster) put(valueBytes int, keys ...string) uint64 {
 	unlock := c.lockWrites()
 	for _, key := range keys {
 		value := make([]byte, valueBytes)
-		c.random.Read(value)
+		_, _ = c.random.Read(value) // never fails
 		batch.Changes = append(batch.Changes, record.Change{Kind: record.KindPut, KeyValue: record.KeyValue{Key: []byte(key), Value: value}})
 	}
 	unlock()
@@ -281,7 +282,7 @@ func (c *testCluster) checkConverges(timeout time.Duration, nodes ...*testNode) 
 func (n *testNode) openStorage() {
 	t := n.cluster.t
 	var err error
-	n.log, err = wal.Open(wal.Options{FS: n.disk, Directory: "log", SegmentBytes: 1 << 20, CacheBytes: 256 << 10, Sparse: !n.Role.IsFullReplica(), Logger: quietLogger})
+	n.log, err = wal.Open(wal.Options{FS: n.disk, Directory: "log", SegmentBytes: 32 << 10, CacheBytes: 256 << 10, Sparse: !n.Role.IsFullReplica(), Logger: quietLogger})
 	require.NoError(t, err)
 	n.store, err = store.Open(store.Options{FS: n.disk, Directory: "state", Log: n.log, RetentionBytes: n.retentionBytes, HistoryChanges: 8, OpenEngine: indexstore.Open})
 	require.NoError(t, err)

@@ -36,7 +36,7 @@ import (
 //	snapshotOffer: filter
 //	entries:       count | wal.Entry...
 //	ping:          child's clock | raft index | vacancy
-//	heartbeat:     cost | depth | log index | backlog bytes | has fresh time | fresh time on the child's clock
+//	heartbeat:     cost | depth | log index | is behind | backlog bytes | has fresh time | fresh time on the child's clock
 //	readRequest:   ID
 //	readReply:     ID | raft index | error text (empty on success)
 //	cursor, chunk: opaque bytes of the store
@@ -249,7 +249,8 @@ func readPing(d *wire.Decoder) ping { return ping{readDuration(d), d.ReadUint(),
 type heartbeat struct {
 	cost, depth  int
 	logIndex     uint64
-	backlogBytes int64 // 0 unless the child is catching up
+	isBehind     bool
+	backlogBytes int64 // 0 unless isBehind
 	// Once the child has applied the messages before this one, it reflects every
 	// write acknowledged before freshTime.
 	hasFreshTime bool
@@ -257,12 +258,13 @@ type heartbeat struct {
 }
 
 func (m heartbeat) encode() []byte {
-	buffer := wire.AppendInt(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.logIndex), m.backlogBytes)
+	buffer := appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.logIndex)
+	buffer = wire.AppendInt(wire.AppendBool(buffer, m.isBehind), m.backlogBytes)
 	return wire.AppendInt(wire.AppendBool(buffer, m.hasFreshTime), int64(m.freshTime))
 }
 
 func readHeartbeat(d *wire.Decoder) heartbeat {
-	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadInt(), d.ReadBool(), readDuration(d)}
+	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadBool(), d.ReadInt(), d.ReadBool(), readDuration(d)}
 }
 
 type readReply struct {

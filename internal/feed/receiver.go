@@ -51,7 +51,7 @@ type Status struct {
 	// The counts are since the start of the process.
 	SubscriptionCount int `json:"subscription_count"`
 	SnapshotCount     int `json:"snapshot_count"`
-	// Error is the latest failure in StateSearching.
+	// Error is the latest failure in StateSearching, or says that the cluster was restored.
 	Error string `json:"error,omitempty"`
 }
 
@@ -70,6 +70,9 @@ type receiver struct {
 	status         Status
 	learnedMembers *membership.List // from a refusal; may be newer than the store's
 	warningTime    time.Time
+	// wrongCluster is the latest refusal by a member that now has another cluster
+	// ID. While the node is stale, it explains more than any other failure.
+	wrongCluster error
 }
 
 func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.Key, logger *slog.Logger, replica *replica) *receiver {
@@ -114,12 +117,12 @@ func (r *receiver) run(ctx context.Context) error {
 		r.reportError(fmt.Errorf("subscription to %s: %w", s.upstream.ShortString(), err))
 		// Returning to the same upstream keeps the tree's shape through a reconnection.
 		previous = &candidate{key: s.upstream, cost: int(s.currentCost.Load()), round: -1, isSuspect: s.isSilent}
-		if failureDelay > 0 {
-			previous.round = 1
-		}
 		if time.Since(startTime) >= stableDuration && !s.hasRejectedData {
 			failureDelay = 0
 			continue
+		}
+		if failureDelay > 0 {
+			previous.round = 1
 		}
 		if err := sleep(ctx, addJitter(failureDelay)); err != nil {
 			return err
@@ -130,11 +133,14 @@ func (r *receiver) run(ctx context.Context) error {
 
 func (r *receiver) getStatus() Status {
 	r.mutex.Lock()
-	status := r.status
+	status, wrongCluster := r.status, r.wrongCluster
 	r.mutex.Unlock()
-	status.StalenessSeconds = -1
-	if staleness := r.freshness.getStaleness(); staleness != UnknownStaleness {
+	staleness := r.freshness.getStaleness()
+	if status.StalenessSeconds = -1; staleness != UnknownStaleness {
 		status.StalenessSeconds = staleness.Seconds()
+	}
+	if wrongCluster != nil && staleness > getStalenessLimit(0) {
+		status.Error = wrongCluster.Error()
 	}
 	return status
 }
@@ -162,6 +168,17 @@ func (r *receiver) reportError(err error) {
 		r.logger.Warn("feed has no upstream", "error", err)
 	} else {
 		r.logger.Debug("feed has no upstream", "error", err)
+	}
+}
+
+func (r *receiver) reportWrongCluster(cause error) {
+	err := fmt.Errorf("the cluster may have been restored; if so, this node needs the new cluster_id and an empty data_dir: %w", cause)
+	r.mutex.Lock()
+	isFirst := r.wrongCluster == nil
+	r.wrongCluster = err
+	r.mutex.Unlock()
+	if isFirst {
+		r.logger.Error("an upstream belongs to another cluster", "error", err)
 	}
 }
 

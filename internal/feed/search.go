@@ -11,6 +11,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
 )
 
 const (
@@ -177,6 +178,9 @@ func (s *search) handleFailure(result joinResult) {
 	}
 	if !s.isImprovement() && (!isRefusal || refused.reason != refusedCost) {
 		s.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), result.err))
+	}
+	if errors.Is(result.err, transport.ErrWrongCluster) {
+		s.receiver.reportWrongCluster(result.err)
 	}
 	if !isRefusal {
 		return

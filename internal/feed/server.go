@@ -134,10 +134,12 @@ func (s *Server) refreshVoter() {
 	for {
 		requestTime := s.freshness.getClock()
 		raftIndex, err := s.requestReadIndex(s.ctx)
+		delay := refreshInterval / 5 // so that an election does not make this voter look stale
 		if err == nil && s.config.Store.WaitForRaftIndex(s.ctx, raftIndex) == nil {
 			s.freshness.advance(requestTime)
+			delay = refreshInterval
 		}
-		if sleep(s.ctx, refreshInterval) != nil {
+		if sleep(s.ctx, delay) != nil {
 			return
 		}
 	}

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -143,7 +144,7 @@ func (s *Subscriber) ReadIndex(ctx context.Context) (uint64, error) {
 			if ctx.Err() != nil {
 				return 0, ctx.Err()
 			}
-			return 0, protocol.Errorf(protocol.CodeUnavailable, "no quorum confirmed the read within %v: %v", readRetryTimeout, err)
+			return 0, protocol.Errorf(protocol.CodeUnavailable, "no quorum confirmed the read within %v: %s", readRetryTimeout, cmp.Or(s.GetStatus().Error, err.Error()))
 		}
 	}
 }

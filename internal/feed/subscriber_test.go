@@ -7,6 +7,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
@@ -287,6 +288,25 @@ func TestDivergedHistoryIsReported(t *testing.T) {
 		c.waitUntil(10*time.Second, "the follower fails", func() bool { return depot.subscriber.Err() != nil })
 		require.ErrorIs(t, depot.subscriber.Err(), ErrDiverged)
 		require.Error(t, depot.subscriber.CheckReadable())
+	})
+}
+
+func TestRestoredClusterIsReported(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, readOnly := c.addNode(voter, ""), []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "a")}
+		c.start()
+		c.checkConverges(5*time.Second, readOnly...)
+		source.stop()
+		c.clusterID = identity.NewClusterID()
+		source.start()
+		c.put(10, "a")
+		time.Sleep(20 * time.Second)
+		for _, node := range readOnly {
+			_, err := node.subscriber.ReadIndex(t.Context())
+			require.ErrorContains(t, err, "restored")
+			require.Contains(t, node.subscriber.GetStatus().Error, "restored")
+			require.Less(t, node.store.Position().LogIndex, c.logIndex)
+		}
 	})
 }
 

@@ -46,9 +46,9 @@ type subscription struct {
 	staged *store.Import // the applier's snapshot in progress
 
 	// Guarded by receiver.mutex.
-	meter        snapshot.Meter
-	progress     snapshot.Progress
-	isInSnapshot bool
+	meter                                snapshot.Meter
+	progress                             snapshot.Progress
+	isInSnapshot, isInstalling, isBehind bool
 
 	// Why the subscription ended; read after run.
 	isSilent, hasRejectedData bool
@@ -175,7 +175,8 @@ func (s *subscription) observeHeartbeat(beat heartbeat) {
 		notify(s.costChanged)
 	}
 	s.updateProgress(func(status *Status) {
-		status.Depth, status.UpstreamLogIndex, s.progress.BacklogBytes = beat.depth+1, beat.logIndex, beat.backlogBytes
+		status.Depth, status.UpstreamLogIndex = beat.depth+1, beat.logIndex
+		s.isBehind, s.progress.BacklogBytes = beat.isBehind, beat.backlogBytes
 	})
 }
 
@@ -188,11 +189,14 @@ func (s *subscription) updateProgress(update func(*Status)) {
 		switch {
 		case s.isInSnapshot:
 			status.State = StateSnapshot
-		case s.progress.BacklogBytes > 0:
+		case s.isBehind:
 			status.State = StateCatchingUp
 		default:
 			status.State, status.CatchUp, s.meter = StateLive, nil, snapshot.Meter{}
 			return
+		}
+		if s.isInstalling {
+			s.meter = snapshot.Meter{} // the link is idle, not slow
 		}
 		wasTooSlow = status.CatchUp != nil && status.CatchUp.IsTooSlow
 		progress = s.meter.Observe(time.Now(), s.conn.GetReceivedBytes(), s.progress)
@@ -328,6 +332,7 @@ func (s *subscription) applySnapshotMessage(m message) error {
 		})
 		return nil
 	case m.messageType == messageSnapshotEnd && s.staged != nil && s.staged.IsComplete():
+		s.updateProgress(func(*Status) { s.isInstalling = true })
 		if err := s.replica.installSnapshot(s.staged); err != nil {
 			return s.reportSnapshotError(err)
 		}
@@ -335,7 +340,7 @@ func (s *subscription) applySnapshotMessage(m message) error {
 		s.staged = nil
 		s.receiver.logger.Info("installed a snapshot", "upstream", s.upstream.ShortString(), "log_index", s.replica.store.Position().LogIndex)
 		s.updateProgress(func(status *Status) {
-			s.isInSnapshot, s.progress.DoneBytes, s.progress.TotalBytes = false, 0, 0
+			s.isInSnapshot, s.isInstalling, s.progress.DoneBytes, s.progress.TotalBytes = false, false, 0, 0
 			status.SnapshotCount++
 		})
 		return s.receiver.sendStart(s.conn)

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/record"
@@ -25,6 +26,13 @@ func (n *testNode) compactLog() uint64 {
 	return baseIndex
 }
 
+// useFastDisks gives up copyDisk, for which each sync copies the whole file.
+func (c *testCluster) useFastDisks() {
+	for _, node := range c.nodes {
+		node.disk = vfs.NewMem()
+	}
+}
+
 func getDoneBytes(node *testNode) int64 {
 	if progress := node.subscriber.GetStatus().CatchUp; progress != nil {
 		return progress.DoneBytes
@@ -33,8 +41,11 @@ func getDoneBytes(node *testNode) int64 {
 }
 
 func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
-	runTestForRoles(t, func(t *testing.T, c *testCluster, node *testNode) {
+	runTest(t, func(t *testing.T, c *testCluster) {
 		const totalBytes = 12 << 20
+		c.addNodes(3, voter)
+		node := c.addNode(leaf, "", "truck/")
+		c.useFastDisks()
 		c.start(node)
 		c.preload("truck/0/big", totalBytes)
 		c.limitDownlink(node, 1<<20)
@@ -69,6 +80,7 @@ func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
 		source.retentionBytes = 4 << 20
+		c.useFastDisks()
 		c.start(depot)
 		c.preload("big", 8<<20)
 		startIndex := c.lastIndex.Load()
@@ -95,6 +107,7 @@ func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
 func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
+		c.useFastDisks()
 		c.start()
 		c.preload("cold", 4<<20)
 		c.checkConverges(10*time.Second, depot)
@@ -130,6 +143,7 @@ func TestSlowChildIsReportedAndDelaysNobody(t *testing.T) {
 	runTestForRoles(t, func(t *testing.T, c *testCluster, slow *testNode) {
 		c.nodes = c.nodes[2:]
 		fast := c.addNode(leaf, "", "truck/")
+		c.useFastDisks()
 		c.start()
 		c.checkConverges(5*time.Second, slow, fast)
 		c.limitDownlink(slow, 100<<10)

@@ -35,7 +35,8 @@ func (q *frameQueue) SetWriteDeadline(time.Time) error { return nil }
 
 func TestMessagesRoundTripInShortFrames(t *testing.T) {
 	content := make([]byte, 3*MaxFrameBytes+1)
-	rand.NewChaCha8([32]byte{}).Read(content)
+	_, err := rand.NewChaCha8([32]byte{}).Read(content)
+	require.NoError(t, err)
 	for _, length := range []int{0, 1, MaxFrameBytes, MaxFrameBytes + 1, 2 * MaxFrameBytes, len(content)} {
 		var queue frameQueue
 		conn, message := NewConn(&queue), content[:length]
