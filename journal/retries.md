@@ -29,7 +29,9 @@ test, and the view follows within 10 ms. Only voters, followers and seeds may na
 A fault scenario then found a handover that took 526 ms, although Raft needed 47: the new leader had just come out of a black
 hole, and the client was still waiting on a dial from the outage. Now news of an election restarts the dials to that node and
 probes its stalled connections. In `TestNewLeaderIsRedialedAfterItsOutage`, over nine outage lengths, that took the recovery from
-145-1,065 ms to 110-130 ms.
+145-1,065 ms to 110-130 ms. That is still a whole handshake. Two more runs of that scenario (`--seed 3 --size medium`, load
+average above 200) each had one handover in eight above the 190 ms limit, at 443 and 260 ms. In the run that was examined, the
+successor had returned 0.9 s earlier. The rest of the fix is for the leader to prefer a successor that has been reachable for longer.
 
 With real processes (`go run ./cmd/chaos --scenario leader-failure --size small`, 7 voters, one run, load average 91 on 32
 cores): 20 leader failures had acknowledgement gaps of p50 414 ms, p90 486 ms and at most 869 ms; 9 handovers p50 57 ms and
