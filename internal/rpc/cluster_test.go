@@ -1,10 +1,12 @@
 package rpc_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -45,10 +47,11 @@ type fakeCluster struct {
 }
 
 type fakeNode struct {
-	cluster   *fakeCluster
-	name      string
-	key       identity.Key
-	transport *transport.Transport
+	cluster    *fakeCluster
+	name       string
+	key        identity.Key
+	transport  *transport.Transport
+	ownMembers atomic.Pointer[membership.List] // replaces the list of the cluster
 
 	leader       identity.Key
 	term         uint64
@@ -161,11 +164,11 @@ func (n *fakeNode) setIntercept(intercept func(*protocol.Request, doneFunc) bool
 	n.cluster.update(func() { n.intercept = intercept })
 }
 
-func (n *fakeNode) Members() *membership.List { return n.cluster.members }
+func (n *fakeNode) Members() *membership.List { return cmp.Or(n.ownMembers.Load(), n.cluster.members) }
 
 func (n *fakeNode) GetView() (view protocol.View) {
 	n.cluster.update(func() {
-		view = protocol.View{Term: n.term, Leader: n.leader, MembersVersion: n.cluster.members.Version(), IsInMinority: n.isInMinority}
+		view = protocol.View{Term: n.term, Leader: n.leader, MembersVersion: n.Members().Version(), IsInMinority: n.isInMinority}
 	})
 	return view
 }

@@ -63,6 +63,19 @@ func TestFirstRequestReachesANodeThatIsNotASeed(t *testing.T) {
 	})
 }
 
+func TestNodeNameIsResolvedDespiteALaggingSeed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		members := slices.Clone(cluster.members.Members())
+		members[len(members)-1].Name = "renamed"
+		newer, err := cluster.members.Replace(members)
+		require.NoError(t, err)
+		cluster.voters[0].ownMembers.Store(newer)
+		client := cluster.newClient(rpc.Config{NodeName: "renamed", NodeOnly: true})
+		require.Equal(t, "leaf", string(requireSuccess(t, client, newRead(true)).Status))
+	})
+}
+
 func TestUnknownNodeNameIsRefused(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "v9"}, func(t *testing.T, _ *fakeCluster, client *rpc.Client) {
 		_, err := client.Execute(t.Context(), newRead(false))

@@ -61,10 +61,10 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	}
 	key, isPinned := c.getPreferredNodeLocked(call.route)
 	if key.IsZero() && c.config.NodeName != "" {
-		if c.members == nil {
-			c.discoverLocked()
-		} else {
-			c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "no voter, follower or leaf has the name %q", c.config.NodeName))
+		c.discoverLocked()
+		// Only the leader's list proves that a name is unknown: a seed may lag.
+		if c.members != nil && c.leader != nil && c.leader.isConnected && !c.isNewerListLocked(c.leader.view.MembersVersion) {
+			c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "%s", c.describeUnknownName()))
 		}
 		return nil
 	}
@@ -244,8 +244,12 @@ func (c *Client) describeFailureLocked(call *call) string {
 	if c.minorityDuration > 0 && call.needsQuorum() {
 		return "the reachable voters are a minority and have no leader"
 	}
+	key, isPinned := c.getPreferredNodeLocked(call.route)
+	if key.IsZero() && c.config.NodeName != "" && c.members != nil && !call.route.isLeader {
+		return c.describeUnknownName()
+	}
 	link := call.link
-	if key, isPinned := c.getPreferredNodeLocked(call.route); link == nil && isPinned && !call.route.isLeader {
+	if link == nil && isPinned && !call.route.isLeader {
 		link = c.links[key]
 	} else if link == nil && call.route.isLeader {
 		link = c.leader
@@ -276,6 +280,10 @@ func (c *Client) describeFailureLocked(call *call) string {
 	default:
 		return "no response yet"
 	}
+}
+
+func (c *Client) describeUnknownName() string {
+	return fmt.Sprintf("no voter, follower or leaf has the name %q", c.config.NodeName)
 }
 
 // isRejectedLocked reports whether no node is usable and some refuse this key or cluster ID.
