@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ import (
 	"github.com/delvane/peerlog/internal/feed"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/transport"
@@ -32,6 +34,15 @@ const (
 	// testTailBytes is small, so that a voter that was briefly down needs the feed.
 	testTailBytes = 16 << 10
 )
+
+func TestMain(m *testing.M) {
+	if race.IsEnabled {
+		// The race runtime of Go 1.26 crashes if two goroutines of a synctest bubble
+		// receive from expired timers in parallel. It still finds races on one thread.
+		runtime.GOMAXPROCS(1)
+	}
+	m.Run()
+}
 
 // testCluster runs voters with the real transport, log, store and feed, on a
 // simulated network and disks, in fake time.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -19,6 +20,9 @@ import (
 func TestClusterSizes(t *testing.T) {
 	for _, voterCount := range []int{1, 2, 3, 4, 15} {
 		t.Run(fmt.Sprint(voterCount), func(t *testing.T) {
+			if race.IsEnabled && voterCount > 4 {
+				t.Skip("its connections take 10 s of CPU under the race detector")
+			}
 			runStartedCluster(t, voterCount, func(c *testCluster, leader *testVoter) {
 				c.history.isLoaded.Store(true)
 				time.Sleep(300 * time.Millisecond)

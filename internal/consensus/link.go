@@ -74,7 +74,7 @@ func (k *link) isResponsive() bool {
 // run keeps a stream open, even on a follower, so that a new leader need not dial.
 func (k *link) run(ctx context.Context, config *Config, key identity.Key) {
 	for ctx.Err() == nil {
-		retry := time.After(config.convertTicks(pollTicks))
+		retryTime := time.Now().Add(config.convertTicks(pollTicks))
 		stream, err := config.Transport.OpenStream(ctx, key, transport.StreamRaftAppend)
 		k.isRefused.Store(errors.Is(err, transport.ErrNotMember))
 		if err == nil {
@@ -84,9 +84,11 @@ func (k *link) run(ctx context.Context, config *Config, key identity.Key) {
 		}
 		k.takeAll()
 		k.hasLoss.Store(true)
-		select {
-		case <-retry:
-		case <-ctx.Done():
+		if delay := time.Until(retryTime); delay > 0 {
+			select {
+			case <-time.After(delay):
+			case <-ctx.Done():
+			}
 		}
 	}
 }
