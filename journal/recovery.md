@@ -73,3 +73,7 @@ change applies), so those have tests against scripted peers. A goroutine that wa
 the simulated disk adds no delay during a catch-up, when the store holds a mutex across syncs.
 
 `ForceRecovery` is the "quorum of participants" row above, with empty disks counted: it trades that guarantee for availability, so it is off by default.
+
+One run under `-race` died with a SIGSEGV inside the race runtime. Go 1.26 gives all timers of a bubble one race context, so two
+goroutines that receive from expired timers in parallel corrupt it. A six-line test crashed in 2 of 5 runs on eight threads and 0 of 5
+on one, so race builds of this package use one thread.
