@@ -72,7 +72,9 @@ cluster tests missed four of them (unanimity, the boot ID in a vote request, the
 change applies), so those have tests against scripted peers. A goroutine that waits for a `sync.Mutex` stops simulated time, so
 the simulated disk adds no delay during a catch-up, when the store holds a mutex across syncs.
 
-`ForceRecovery` is the "quorum of participants" row above, with empty disks counted: it trades that guarantee for availability, so it is off by default.
+`ForceRecovery` is the "quorum of participants" row above: it trades that guarantee for availability, so it is off by default. At first it
+counted empty disks too. With three intact and four empty disks, the `lost-quorum` scenario then saw fencing token 3238 after 3257, and watchers
+skipped a gap without an error. That case now needs `peerlog restore`, which changes the cluster ID.
 
 One run under `-race` died with a SIGSEGV inside the race runtime. Go 1.26 gives all timers of a bubble one race context, so two
 goroutines that receive from expired timers in parallel corrupt it. A six-line test crashed in 2 of 5 runs on eight threads and 0 of 5

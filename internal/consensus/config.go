@@ -84,10 +84,10 @@ type Config struct {
 	// TailBytes is the amount of applied log kept in memory, or DefaultTailBytes
 	// if 0. A voter that is further behind uses CatchUp.
 	TailBytes int
-	// ForceRecovery lets joint recovery proceed with any quorum of voters, whatever
-	// their disks hold, until this node first sees a leader. It restores service
-	// when too few disks are left, and is off because it can lose acknowledged
-	// writes. See docs/recovery.md and journal/recovery.md.
+	// ForceRecovery lets joint recovery proceed with a bare quorum of voters that have
+	// data, until this node first sees a leader. It restores service when no other
+	// voter can be started, and is off because one old disk among them can then lose
+	// acknowledged writes. See docs/recovery.md and journal/recovery.md.
 	ForceRecovery bool
 	Logger        *slog.Logger
 	Registerer    prometheus.Registerer

@@ -98,6 +98,19 @@ func TestHandoverFinishesProposalsInFlight(t *testing.T) {
 	})
 }
 
+func TestHandoverAvoidsVoterThatJustReturned(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		c.network.SetDelay(leader.name, others[1].name, 20*time.Millisecond) // others[0] is nearer
+		c.isolate(others[0])
+		time.Sleep(time.Second)
+		c.network.Heal()
+		time.Sleep(2500 * time.Millisecond)
+		require.NoError(c.t, leader.node.TransferLeadership(context.Background(), identity.Key{}))
+		require.Equal(c.t, others[1].name, c.waitForLeader(c.voters).name)
+	})
+}
+
 func TestHandoverErrors(t *testing.T) {
 	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
 		others := exclude(c.voters, leader)

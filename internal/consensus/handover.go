@@ -112,8 +112,18 @@ func (l *loop) finishHandover(err error) {
 
 func (l *loop) canSucceed(p *peer) bool { return !p.isLearner && !p.isUnhealthy && l.isActive(p) }
 
+// getDoubtTicks returns for how much longer p counts as recently returned. Clients
+// may not have reconnected to such a voter. Every voter is first heard as the term starts.
+func (l *loop) getDoubtTicks(p *peer) int64 {
+	if p.returnTick <= l.leading.startTick+electionTicks/2 {
+		return 0
+	}
+	return max(0, p.returnTick+gatherTicks-l.now)
+}
+
 // chooseSuccessor returns the voter with the longest log and, among those, the
-// shortest round trip, or nil. Voters that answered the last heartbeats come first.
+// shortest round trip, or nil. Voters that answered the last heartbeats come first,
+// and those that have just returned come last.
 func (l *loop) chooseSuccessor() *peer {
 	type candidate struct {
 		*peer
@@ -131,6 +141,7 @@ func (l *loop) chooseSuccessor() *peer {
 		return nil
 	}
 	return slices.MinFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.missedHeartbeats, b.missedHeartbeats), cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(a.roundTrip, b.roundTrip))
+		return cmp.Or(cmp.Compare(a.missedHeartbeats, b.missedHeartbeats), cmp.Compare(l.getDoubtTicks(a.peer), l.getDoubtTicks(b.peer)),
+			cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(a.roundTrip, b.roundTrip))
 	}).peer
 }

@@ -26,6 +26,7 @@ type peer struct {
 	lastAppend  entryID // the term and previous index of the last append with entries
 
 	heardTick     int64 // of its last Raft message
+	returnTick    int64 // of its first Raft message after a silence
 	isUnhealthy   bool
 	laneProbeTick int64 // of its last answer to a lane probe
 	report        report

@@ -20,6 +20,9 @@ func (l *loop) handleRaftMessage(sender *peer, m *message) {
 	case !l.isVerified() && !l.isFromSponsor(m):
 		return
 	}
+	if !l.isActive(sender) {
+		sender.returnTick = l.now
+	}
 	sender.heardTick = l.now
 	switch m.kind {
 	case kindAppend, kindHeartbeat, kindBehind:

@@ -104,7 +104,7 @@ func countRequiredDisks(voterCount int) int {
 func (c census) isSufficient() bool {
 	quorum := c.voterCount/2 + 1
 	isFirstStart := c.participantCount == c.voterCount && !c.hasHistory
-	return c.participantCount >= quorum && (isFirstStart || c.isForced ||
+	return c.participantCount >= quorum && (isFirstStart || c.isForced && c.withDataCount >= quorum ||
 		c.withDataCount >= countRequiredDisks(c.voterCount) || c.verifiedCount > c.voterCount-quorum)
 }
 
@@ -112,9 +112,12 @@ func (c census) describeProblem() string {
 	if !c.hasHistory {
 		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, and all are required", c.participantCount, c.voterCount)
 	}
+	remedy := "create a new cluster with `peerlog restore --from-node` or from a backup"
+	if c.withDataCount > c.voterCount/2 {
+		remedy = "restart one voter with `peerlog node --force-recovery`, which loses acknowledged writes if one of these disks is an old copy"
+	}
 	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, %d of those have data, and recovery requires %d with data; "+
-		"start the missing voters, or restart one voter with `peerlog node --force-recovery`, which needs %d reachable voters and can lose acknowledged writes",
-		c.participantCount, c.voterCount, c.withDataCount, countRequiredDisks(c.voterCount), c.voterCount/2+1)
+		"start the missing voters, or %s", c.participantCount, c.voterCount, c.withDataCount, countRequiredDisks(c.voterCount), remedy)
 }
 
 // takeCensus also returns the participants by Raft ID, the highest term, and

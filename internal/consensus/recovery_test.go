@@ -100,7 +100,11 @@ func TestLostDiskDoesNotCompleteQuorum(t *testing.T) {
 				startVoters(append(slices.Clone(lagging), damaged))
 				c.requireNoLeader(c.voters, 5*time.Second)
 				require.False(c.t, damaged.node.GetStatus().IsVerified)
-				require.ErrorContains(c.t, damaged.node.CheckReadable(), "peerlog node --force-recovery")
+				remedy := "peerlog restore --from-node"
+				if fault.isRebooted && !fault.isEmpty { // nothing reveals the loss
+					remedy = "peerlog node --force-recovery"
+				}
+				require.ErrorContains(c.t, damaged.node.CheckReadable(), remedy)
 				holders[0].start()
 				c.verify()
 			})
@@ -120,8 +124,16 @@ func TestJointRecoveryElectsTheBestLog(t *testing.T) {
 	})
 }
 
+func TestForcedRecoveryDoesNotCountEmptyDisks(t *testing.T) {
+	runDiskLoss(t, true, true, func(c *testCluster, damaged *testVoter, lagging, _ []*testVoter) {
+		damaged.isForced = true
+		startVoters(append(slices.Clone(lagging), damaged))
+		c.requireNoLeader(c.voters, 4*time.Second)
+	})
+}
+
 func TestForcedRecoveryLosesWritesAndStopsTheirHolder(t *testing.T) {
-	runDiskLoss(t, true, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
+	runDiskLoss(t, false, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
 		lostLogIndex := c.history.getAcknowledgedLogIndex()
 		damaged.isForced = true
 		startVoters(append(slices.Clone(lagging), damaged))
@@ -188,8 +200,8 @@ func TestCensus(t *testing.T) {
 		"empty disks do not count":               {census{voterCount: 7, participantCount: 7, withDataCount: 4}, false},
 		"verified half of an even group":         {census{voterCount: 4, participantCount: 3, withDataCount: 2, verifiedCount: 2}, true},
 		"verified minority of an odd group":      {census{voterCount: 5, participantCount: 5, withDataCount: 2, verifiedCount: 2}, false},
-		"forced, with a quorum":                  {census{voterCount: 7, participantCount: 4, withDataCount: 1, isForced: true}, true},
-		"forced, but a minority is never enough": {census{voterCount: 7, participantCount: 3, withDataCount: 3, isForced: true}, false},
+		"forced, with a quorum":                  {census{voterCount: 7, participantCount: 4, withDataCount: 4, isForced: true}, true},
+		"forced, but a minority is never enough": {census{voterCount: 7, participantCount: 7, withDataCount: 3, isForced: true}, false},
 	} {
 		test.hasHistory = true
 		require.Equal(t, test.isSufficient, test.census.isSufficient(), name)
