@@ -209,6 +209,9 @@ func (r *Run) waitForCutOff(start time.Duration, key identity.Key) {
 			r.WaitForStatus(n, "has no connection to "+key.ShortString(), func(status node.Status) bool {
 				return !slices.ContainsFunc(status.Peers, func(peer transport.PeerStatus) bool { return peer.Key == key && len(peer.Connections) > 0 })
 			})
+			if elapsed := r.Now() - start; elapsed > keyCutOff.Max {
+				r.Logf("%s had no connection to %s only after %v", n.Name, key.ShortString(), elapsed.Round(time.Millisecond))
+			}
 		}
 	}
 	r.Measure(keyCutOff, start)

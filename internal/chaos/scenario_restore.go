@@ -195,6 +195,9 @@ func observeHistory(r *Run) *oldHistory {
 	old.logIndex, err = r.Admin.Put(r.Context, lostPrefix+"last", nil)
 	r.Must(err)
 	r.WaitForLogIndex(old.logIndex, old.nodes...)
+	for _, n := range r.GetReadOnlyNodes() {
+		n.AllowExit()
+	}
 	r.Sleep(200 * time.Millisecond) // the watchers receive the last event
 	return old
 }
@@ -234,7 +237,6 @@ func (old *oldHistory) checkSuperseded(r *Run) {
 
 	clusterID := r.GetStatus(r.WaitForLeader()).ClusterID
 	for _, n := range r.GetReadOnlyNodes() {
-		n.AllowExit()
 		r.EraseDisk(n)
 		r.Must(n.UpdateConfig(func(config *node.Config) { config.ClusterID = clusterID }))
 	}
@@ -242,16 +244,19 @@ func (old *oldHistory) checkSuperseded(r *Run) {
 	r.WaitForCatchUp(r.GetReplicas()...)
 }
 
-// expectHistoryError accepts a node that has exited because its history diverged, or that reports another cluster.
+// expectHistoryError accepts the error in the status of n, or in its log if it has exited.
 func expectHistoryError(r *Run, n *Node) {
-	select {
-	case <-n.Exited():
-		if tail := n.ReadLogTail(); !strings.Contains(tail, "diverge") {
-			r.Failf("explicit-error", "%s exited without naming the diverged history: %s", n.Name, tail)
+	var report string
+	for deadline := r.Now() + reportTimeout; r.Now() < deadline; r.Sleep(pollInterval) {
+		if report = n.ReadLogTail(); n.IsRunning() {
+			status, _ := fetchStatus(r.Context, n)
+			report = formatStatus(status)
 		}
-	case <-time.After(3 * time.Second):
-		r.expectReport(n, "wrong cluster")
+		if strings.Contains(report, "history differs") || strings.Contains(report, "wrong cluster") {
+			return
+		}
 	}
+	r.Failf("explicit-error", "%s did not report within %v that its history is not the cluster's: %s", n.Name, reportTimeout, report)
 }
 
 func runLostQuorum(r *Run) {
@@ -268,9 +273,6 @@ func runLostQuorum(r *Run) {
 		laggards := r.DrawNonLeaders()[:3]
 		heal := r.Isolate(SelectNodes(laggards...))
 		old := observeHistory(r)
-		for _, n := range r.GetReadOnlyNodes() {
-			n.AllowExit()
-		}
 		forceRecovery(r, Exclude(r.GetVoters(), laggards...), heal)
 		old.checkSuperseded(r)
 	})
