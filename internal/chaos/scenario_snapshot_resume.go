@@ -3,6 +3,7 @@ package chaos
 import (
 	"fmt"
 	"math"
+	"slices"
 	"syscall"
 	"time"
 
@@ -25,13 +26,17 @@ const (
 	resumedBitsPerSecond = 80_000_000
 	// overwriteBytesPerSecond moves the log through several retention limits during one transfer.
 	overwriteBytesPerSecond = 1536 << 10
-	// maxRepeatedBytes is what one interruption may cost: chunks in flight, and chunks not yet synced.
+	// maxRepeatedBytes is what one interruption may cost in chunks that were in flight.
 	maxRepeatedBytes = 4 << 20
+	// stagingSyncInterval is how often a receiver syncs what it has, besides at the end of each stream.
+	stagingSyncInterval = 10 * time.Second
 )
 
 type snapshotInterruption struct {
 	name   string
 	inject func(receiver, sender *Node)
+	// losesUnsynced permits the loss of what has arrived since the previous interruption.
+	losesUnsynced bool
 }
 
 func runSnapshotResume(r *Run) {
@@ -70,16 +75,21 @@ func interruptSnapshot(r *Run, receiver *Node) {
 			return receiver.Host.ReceivedBytes() >= targetBytes && isReceivingSnapshot(status)
 		})
 	}
-	interruptions := Shuffle(r, listSnapshotInterruptions(r))
-	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 3))
+	interruptions := drawSnapshotInterruptions(r)
+	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 2))
+	var syncedBytes, allowedBytes int64
 	before := waitForTransfer(stepBytes)
 	for _, interruption := range interruptions {
 		sender := r.Cluster.FindByKey(before.Feed.Upstream)
 		r.Logf("%s, with %+v from %s", interruption.name, *before.Feed.CatchUp, sender.Name)
+		if !interruption.losesUnsynced {
+			syncedBytes = before.Feed.CatchUp.DoneBytes
+		}
+		allowedBytes += before.Feed.CatchUp.DoneBytes - syncedBytes + maxRepeatedBytes
 		interruption.inject(receiver, sender)
 		after := waitForTransfer(stepBytes)
-		if after.Feed.CatchUp.DoneBytes < before.Feed.CatchUp.DoneBytes+stepBytes-maxRepeatedBytes {
-			r.Failf("snapshot-restart", "%s: %s had %d bytes before, and %d after receiving %d more", interruption.name, receiver.Name, before.Feed.CatchUp.DoneBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
+		if after.Feed.CatchUp.DoneBytes < syncedBytes+stepBytes-maxRepeatedBytes {
+			r.Failf("snapshot-restart", "%s: %s had synced %d bytes, and has %d after receiving %d more", interruption.name, receiver.Name, syncedBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
 		}
 		before = after
 	}
@@ -91,42 +101,45 @@ func interruptSnapshot(r *Run, receiver *Node) {
 	receivedBytes, neededBytes := receiver.Host.ReceivedBytes()-initialBytes, resumedSnapshotBytes+writtenBytes.Load()
 	r.SetFigure(fmt.Sprintf("received_to_needed_ratio_%s", receiver.Role), math.Round(100*float64(receivedBytes)/float64(neededBytes))/100)
 	r.SetFigure(fmt.Sprintf("retention_limits_written_during_transfer_%s", receiver.Role), writtenBytes.Load()/smallRetentionBytes)
-	if count := countInstalls(); count != 1 || receivedBytes > neededBytes+int64(len(interruptions))*maxRepeatedBytes {
+	if count := countInstalls(); count != 1 || receivedBytes > neededBytes+allowedBytes {
 		r.Failf("snapshot-loop", "%s installed %d snapshots and received %d bytes; expected 1, and about %d bytes", receiver.Name, count, receivedBytes, neededBytes)
 	}
 }
 
-func listSnapshotInterruptions(r *Run) []snapshotInterruption {
+// drawSnapshotInterruptions never starts with one that may lose everything received so far.
+func drawSnapshotInterruptions(r *Run) []snapshotInterruption {
 	restartGracefully := func(n *Node) {
 		start := r.Now()
 		r.Must(n.Stop())
 		r.Measure(normalShutdown, start)
 		r.StartNodes(n)
 	}
-	return []snapshotInterruption{
-		{"cut the link", func(receiver, _ *Node) {
+	interruptions := Shuffle(r, []snapshotInterruption{
+		{name: "cut the link", inject: func(receiver, _ *Node) {
 			defer r.Isolate(SelectNodes(receiver))()
 			r.Sleep(3 * time.Second)
 		}},
-		{"change the receiver's address", func(receiver, _ *Node) {
+		{name: "change the receiver's address", inject: func(receiver, _ *Node) {
 			receiver.Host.Roam()
 			r.Must(receiver.AnnounceAddress())
 		}},
-		{"shut down the receiver", func(receiver, _ *Node) { restartGracefully(receiver) }},
-		{"cut the receiver's power", func(receiver, _ *Node) {
+		{name: "shut down the receiver", inject: func(receiver, _ *Node) { restartGracefully(receiver) }},
+		{name: "shut down the sender", inject: func(_, sender *Node) { restartGracefully(sender) }},
+		{name: "kill the sender", inject: func(_, sender *Node) { r.Must(sender.Restart()) }},
+	})
+	for _, interruption := range []snapshotInterruption{
+		{name: "cut the receiver's power", losesUnsynced: true, inject: func(receiver, _ *Node) {
 			r.CutPower(receiver)
 			r.StartNodes(receiver)
 		}},
-		{"fill the receiver's disk", func(receiver, _ *Node) {
+		{name: "fill the receiver's disk", losesUnsynced: true, inject: func(receiver, _ *Node) {
 			defer r.SetDiskFaults(faultfs.Faults{IsFull: true}, receiver)()
 			r.expectReport(receiver, syscall.ENOSPC.Error())
 		}},
-		{"shut down the sender", func(_, sender *Node) { restartGracefully(sender) }},
-		{"kill the sender", func(_, sender *Node) {
-			r.KillNodes(sender)
-			r.StartNodes(sender)
-		}},
+	} {
+		interruptions = slices.Insert(interruptions, 1+r.Random.IntN(len(interruptions)), interruption)
 	}
+	return interruptions
 }
 
 // starveSnapshot expects the receiver to say that it cannot catch up, and to do so once the link is fast.
@@ -139,10 +152,18 @@ func starveSnapshot(r *Run, receiver *Node) {
 	r.EraseDisk(receiver)
 	r.StartNodes(receiver)
 	start := r.Now()
-	status := r.WaitForStatus(receiver, "reports that its link is too slow", func(status node.Status) bool {
+	r.WaitForStatus(receiver, "reports that its link is too slow", func(status node.Status) bool {
 		return isReceivingSnapshot(status) && status.Feed.CatchUp.IsTooSlow
 	})
 	r.Measure(Limit{Name: "a link is reported as too slow", Max: 30 * time.Second}, start)
+	// This stream has never ended, so only the periodic sync can have saved its progress.
+	r.Sleep(start + stagingSyncInterval + 5*time.Second - r.Now())
+	r.CutPower(receiver)
+	r.StartNodes(receiver)
+	status := r.WaitForStatus(receiver, "resumes the snapshot", isReceivingSnapshot)
+	if minBytes := int64(slowBitsPerSecond / 8 * stagingSyncInterval.Seconds() / 2); status.Feed.CatchUp.DoneBytes < minBytes {
+		r.Failf("snapshot-restart", "%s resumed at %d bytes after a power loss, expected at least %d", receiver.Name, status.Feed.CatchUp.DoneBytes, minBytes)
+	}
 	stopOverwriting()
 	overwriteHotKeys(r, maxHeldBytes+2*smallRetentionBytes)
 	sender := r.Cluster.FindByKey(status.Feed.Upstream)
