@@ -17,7 +17,7 @@ const (
 	maxVacancies    = 8                      // in one refusal
 )
 
-var errEvicted = errors.New("the upstream gave the slot to another subscription")
+var errEvicted = errors.New("the upstream evicted the subscription")
 
 // roster caches what costs need to know about a member list.
 type roster struct {
@@ -33,6 +33,8 @@ func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *re
 	switch {
 	case members == nil || !s.config.IsServing():
 		return &refusal{reason: refusedUnavailable, text: "the upstream has not caught up since its start"}
+	case s.config.Subscriber != nil && s.config.Subscriber.receiver.isRejected.Load():
+		return &refusal{reason: refusedUnavailable, text: "the upstream may have been removed from the cluster"}
 	case member == nil || member.Role == membership.RoleClient:
 		return &refusal{reason: refusedDenied, text: fmt.Sprintf("key %s is not a node in member list version %d", c.key, members.Version())}
 	case member.Role != join.role:
@@ -99,6 +101,14 @@ func (s *Server) evictRelayedFollowerLocked() bool {
 		}
 	}
 	return false
+}
+
+func (s *Server) evictChildren() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, c := range s.children {
+		s.evictLocked(c)
+	}
 }
 
 func (s *Server) evictLocked(c *child) {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,6 +19,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/relay"
 	"github.com/delvane/peerlog/internal/simnet"
@@ -72,6 +74,21 @@ type testNode struct {
 	server     *Server
 	subscriber *Subscriber
 	closers    []func()
+}
+
+// TestMain avoids a crash of Go 1.26's race detector, when goroutines of one
+// synctest bubble receive from expired timers in parallel.
+func TestMain(m *testing.M) {
+	if race.IsEnabled {
+		runtime.GOMAXPROCS(1)
+	}
+	m.Run()
+}
+
+func skipUnderRace(t *testing.T) {
+	if race.IsEnabled {
+		t.Skip("slow under the race detector, and other tests run the same goroutines")
+	}
 }
 
 func runTest(t *testing.T, test func(t *testing.T, c *testCluster)) {

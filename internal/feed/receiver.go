@@ -51,7 +51,7 @@ type Status struct {
 	// The counts are since the start of the process.
 	SubscriptionCount int `json:"subscription_count"`
 	SnapshotCount     int `json:"snapshot_count"`
-	// Error is the latest failure in StateSearching, or says that the cluster was restored.
+	// Error is the latest failure in StateSearching.
 	Error string `json:"error,omitempty"`
 }
 
@@ -65,14 +65,13 @@ type receiver struct {
 	freshness *freshness
 	reads     *readQueue
 	server    atomic.Pointer[Server] // of the same node, if it is a follower
+	// isRejected means that a voter has refused this node's key since its last subscription.
+	isRejected atomic.Bool
 
 	mutex          sync.Mutex
 	status         Status
 	learnedMembers *membership.List // from a refusal; may be newer than the store's
 	warningTime    time.Time
-	// wrongCluster is the latest refusal by a member that now has another cluster
-	// ID. While the node is stale, it explains more than any other failure.
-	wrongCluster error
 }
 
 func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.Key, logger *slog.Logger, replica *replica) *receiver {
@@ -133,14 +132,11 @@ func (r *receiver) run(ctx context.Context) error {
 
 func (r *receiver) getStatus() Status {
 	r.mutex.Lock()
-	status, wrongCluster := r.status, r.wrongCluster
+	status := r.status
 	r.mutex.Unlock()
 	staleness := r.freshness.getStaleness()
 	if status.StalenessSeconds = -1; staleness != UnknownStaleness {
 		status.StalenessSeconds = staleness.Seconds()
-	}
-	if wrongCluster != nil && staleness > getStalenessLimit(0) {
-		status.Error = wrongCluster.Error()
 	}
 	return status
 }
@@ -171,14 +167,10 @@ func (r *receiver) reportError(err error) {
 	}
 }
 
-func (r *receiver) reportWrongCluster(cause error) {
-	err := fmt.Errorf("the cluster may have been restored; if so, this node needs the new cluster_id and an empty data_dir: %w", cause)
-	r.mutex.Lock()
-	isFirst := r.wrongCluster == nil
-	r.wrongCluster = err
-	r.mutex.Unlock()
-	if isFirst {
-		r.logger.Error("an upstream belongs to another cluster", "error", err)
+// suspendChildren ends the subscriptions below this node, and refuses new ones until it has an upstream.
+func (r *receiver) suspendChildren() {
+	if server := r.server.Load(); server != nil && !r.isRejected.Swap(true) {
+		server.evictChildren()
 	}
 }
 

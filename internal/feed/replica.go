@@ -13,7 +13,8 @@ import (
 	"github.com/delvane/peerlog/internal/wal"
 )
 
-// ErrDiverged means that this node applied entries which the cluster has lost.
+// ErrDiverged means that the cluster no longer continues this node's history:
+// it was restored, or a forced recovery lost entries that this node applied.
 var ErrDiverged = errors.New("the node's history differs from the cluster's; remove its data directory to copy the cluster's")
 
 // fatalError is a failure that no other upstream can cure.

@@ -30,6 +30,8 @@ const (
 	lastResortDelay    = 2 * time.Second
 	maxLastResortDelay = 8 * time.Second
 
+	wrongClusterDelay = 3 * time.Second
+
 	maxImprovementJoins = 5
 	followersPerRound   = 3
 	assumedDepth        = 2 // of a follower that is known only from the member list
@@ -47,6 +49,7 @@ type candidate struct {
 	isInFlight bool
 	// isSuspect means that the next candidate should not wait for this one.
 	isSuspect bool
+	err       error // of the latest attempt
 }
 
 type joinResult struct {
@@ -140,6 +143,9 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 				return result.attachment, nil
 			}
 			s.handleFailure(result)
+			if err := s.checkCluster(); err != nil {
+				return nil, err
+			}
 			nextJoinTime = time.Now().Add(addJitter(min(time.Duration(max(0, joinCount-fastJoinCount))*joinDelayStep, maxJoinDelay)))
 		case <-time.After(delay):
 		case <-ctx.Done():
@@ -164,7 +170,7 @@ func (s *search) selectCandidate(now time.Time) (best *candidate) {
 
 func (s *search) handleFailure(result joinResult) {
 	c := result.candidate
-	c.isInFlight = false
+	c.isInFlight, c.err = false, result.err
 	refused, isRefusal := errors.AsType[*refusal](result.err)
 	if isRefusal && refused.reason == refusedCost && refused.cost > result.maxCost {
 		c.cost = refused.cost
@@ -179,8 +185,9 @@ func (s *search) handleFailure(result joinResult) {
 	if !s.isImprovement() && (!isRefusal || refused.reason != refusedCost) {
 		s.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), result.err))
 	}
-	if errors.Is(result.err, transport.ErrWrongCluster) {
-		s.receiver.reportWrongCluster(result.err)
+	// A removed follower never receives its removal, so its children must get it elsewhere.
+	if errors.Is(result.err, transport.ErrNotMember) && !s.isImprovement() && !s.isFollower(c.key) {
+		s.receiver.suspendChildren()
 	}
 	if !isRefusal {
 		return
@@ -199,6 +206,23 @@ func (s *search) handleFailure(result joinResult) {
 			}
 		}
 	}
+}
+
+// checkCluster fails once most voters say that they belong to another cluster,
+// as after a restore. Otherwise this node's watches would wait forever.
+func (s *search) checkCluster() error {
+	if s.isImprovement() || s.receiver.role == membership.RoleVoter || time.Since(s.startTime) < wrongClusterDelay {
+		return nil
+	}
+	count := 0
+	for _, c := range s.candidates {
+		if errors.Is(c.err, transport.ErrWrongCluster) && !s.isFollower(c.key) {
+			if count++; s.members != nil && 2*count > len(s.members.FilterByRole(membership.RoleVoter)) {
+				return fmt.Errorf("%w: the cluster may have been restored, and then the node needs the new cluster_id too: %w", ErrDiverged, c.err)
+			}
+		}
+	}
+	return nil
 }
 
 func (s *search) isFollower(key identity.Key) bool {

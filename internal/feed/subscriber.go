@@ -125,6 +125,7 @@ func (s *Subscriber) fail(err error) {
 	s.failOnce.Do(func() {
 		s.err = err
 		close(s.failed)
+		s.receiver.suspendChildren()
 		s.cancel()
 	})
 }

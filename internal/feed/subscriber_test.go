@@ -291,6 +291,33 @@ func TestDivergedHistoryIsReported(t *testing.T) {
 	})
 }
 
+func TestOneVoterOfAnotherClusterIsNotFatal(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters, depot := c.addNodes(3, voter), c.addNode(follower, "")
+		c.start()
+		c.checkConverges(5*time.Second, depot)
+		for _, node := range voters {
+			node.stop()
+		}
+		c.clusterID = identity.NewClusterID()
+		voters[0].start()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, depot.subscriber.CheckReadable())
+	})
+}
+
+func TestChildrenLeaveARemovedFollowerAtOnce(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNodes(3, voter)
+		truck, depot := c.addNode(leaf, "", "a"), c.addNode(follower, "")
+		c.start()
+		c.waitUntil(20*time.Second, "the leaf uses the follower", func() bool { return truck.findUpstream() == depot })
+		time.Sleep(5 * time.Second)
+		c.commitMembers(c.members.Members()[:4])
+		c.checkConverges(1500*time.Millisecond, truck)
+	})
+}
+
 func TestRestoredClusterIsReported(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, readOnly := c.addNode(voter, ""), []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "a")}
@@ -302,9 +329,8 @@ func TestRestoredClusterIsReported(t *testing.T) {
 		c.put(10, "a")
 		time.Sleep(20 * time.Second)
 		for _, node := range readOnly {
-			_, err := node.subscriber.ReadIndex(t.Context())
-			require.ErrorContains(t, err, "restored")
-			require.Contains(t, node.subscriber.GetStatus().Error, "restored")
+			require.ErrorIs(t, node.subscriber.Err(), ErrDiverged)
+			require.ErrorContains(t, node.subscriber.CheckReadable(), "restored")
 			require.Less(t, node.store.Position().LogIndex, c.logIndex)
 		}
 	})

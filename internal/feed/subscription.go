@@ -76,6 +76,7 @@ func (s *subscription) run(ctx context.Context) (successor *attachment, err erro
 	defer r.updateStatus(func(status *Status) {
 		*status = Status{State: StateSearching, Depth: status.Depth, SubscriptionCount: status.SubscriptionCount, SnapshotCount: status.SnapshotCount}
 	})
+	r.isRejected.Store(false)
 	s.endJoin()
 	r.reads.attach()
 	defer r.reads.detach()

@@ -77,6 +77,7 @@ func TestSnapshotResumesAfterEachInterruption(t *testing.T) {
 }
 
 func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
+	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
 		source.retentionBytes = 4 << 20
@@ -105,6 +106,7 @@ func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
 }
 
 func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
+	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
 		c.useFastDisks()

@@ -38,6 +38,7 @@ func countSubscriptions(nodes []*testNode) (count int) {
 }
 
 func TestTreeFormsWithPreferences(t *testing.T) {
+	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		voters := c.addNodes(4, voter, testSites...)
 		followers, leaves := c.addNodes(18, follower, testSites...), c.addNodes(9, leaf, testSites...)
