@@ -9,26 +9,29 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/peer"
 
-	"github.com/delvane/peerlog/internal/grpcserver"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/service"
 )
 
 func (s *Server) usesTLS() bool { return s.config.CertFile != "" || s.config.KeyFile != "" }
 
-func (s *Server) newTLSConfig(isLoopback bool) (*tls.Config, error) {
+func (s *Server) newCredentials(isLoopback bool) (credentials.TransportCredentials, error) {
 	if !s.usesTLS() {
 		if !isLoopback {
 			return nil, fmt.Errorf("etcd listener address %q is not a loopback address, so it needs a TLS certificate file and key file", s.config.Address)
 		}
-		return nil, nil
+		return insecure.NewCredentials(), nil
 	}
 	certificate, err := tls.LoadX509KeyPair(s.config.CertFile, s.config.KeyFile)
 	if err != nil {
 		return nil, fmt.Errorf("etcd listener certificate %q with key %q: %w", s.config.CertFile, s.config.KeyFile, err)
 	}
-	return &tls.Config{
+	return credentials.NewTLS(&tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{certificate},
 		// The handshake proves possession of the key. The member list, not an issuer, vouches for it.
@@ -37,7 +40,7 @@ func (s *Server) newTLSConfig(isLoopback bool) (*tls.Config, error) {
 			_, err := s.getMemberKey(&state)
 			return err
 		},
-	}, nil
+	}), nil
 }
 
 // getMemberKey returns the key of the client's certificate if it is a member's.
@@ -61,8 +64,10 @@ func (s *Server) admit(ctx context.Context) (service.Caller, error) {
 	caller := service.Caller{Forward: true}
 	if s.usesTLS() {
 		// Checked on every call: a connection outlives its key's removal.
+		client, _ := peer.FromContext(ctx)
+		state := client.AuthInfo.(credentials.TLSInfo).State
 		var err error
-		if caller.Key, err = s.getMemberKey(grpcserver.GetCall(ctx).GetTLSState()); err != nil {
+		if caller.Key, err = s.getMemberKey(&state); err != nil {
 			return caller, rpctypes.ErrGRPCPermissionDenied
 		}
 	}
@@ -73,5 +78,5 @@ func (s *Server) admit(ctx context.Context) (service.Caller, error) {
 }
 
 func requiresLeader(ctx context.Context) bool {
-	return slices.Contains(grpcserver.GetCall(ctx).GetMetadata(rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
+	return slices.Contains(metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey), rpctypes.MetadataHasLeader)
 }

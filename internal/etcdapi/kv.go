@@ -7,9 +7,7 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
-	"google.golang.org/protobuf/proto"
 
-	"github.com/delvane/peerlog/internal/grpcserver"
 	"github.com/delvane/peerlog/internal/protocol"
 )
 
@@ -33,44 +31,16 @@ func newOperationRequest(operation protocol.Operation, read protocol.ReadOptions
 	return &parts.request
 }
 
-// registerKVService serves the frequent methods without a goroutine for each call.
-func (s *Server) registerKVService() {
-	pb.RegisterKVServer(s.grpc, kvServer{Server: s})
-	s.grpc.RegisterAsync(pb.KV_Range_FullMethodName, newOperationHandler(s, convertRangeRequest, convertRangeResult))
-	s.grpc.RegisterAsync(pb.KV_Put_FullMethodName, newOperationHandler(s, convertPutRequest, convertPutResult))
-	s.grpc.RegisterAsync(pb.KV_DeleteRange_FullMethodName, newOperationHandler(s, convertDeleteRequest, convertDeleteResult))
-	s.grpc.RegisterAsync(pb.KV_Txn_FullMethodName, s.startTxn)
-}
-
-// messagePointer constrains a type parameter to *Message.
-type messagePointer[Message any] interface {
-	*Message
-	proto.Message
-}
-
-// newOperationHandler returns the handler of a method that is a transaction of one operation.
-func newOperationHandler[Request any, RequestPointer messagePointer[Request], Response proto.Message](
-	s *Server,
-	convertRequest func(RequestPointer) (protocol.Operation, error),
-	convertResult func(*pb.ResponseHeader, *protocol.OperationResult) Response,
-) grpcserver.AsyncHandler {
-	convertResponse := func(response *protocol.Response) proto.Message {
-		return convertResult(s.newHeader(response.LogIndex), &response.Txn.Results[0])
+func (s kvServer) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
+	operation, err := convertRangeRequest(request)
+	if err != nil {
+		return nil, err
 	}
-	return func(call *grpcserver.Call, encoded []byte) {
-		request := RequestPointer(new(Request))
-		var operation protocol.Operation
-		err := grpcserver.DecodeRequest(encoded, request)
-		if err == nil {
-			operation, err = convertRequest(request)
-		}
-		if err != nil {
-			call.Reply(nil, err)
-			return
-		}
-		rangeRequest, _ := any(request).(*pb.RangeRequest)
-		s.submit(call, newOperationRequest(operation, protocol.ReadOptions{Local: rangeRequest.GetSerializable()}), convertResponse)
+	response, err := s.execute(ctx, newOperationRequest(operation, protocol.ReadOptions{Local: request.Serializable}))
+	if err != nil {
+		return nil, err
 	}
+	return convertRangeResult(s.newHeader(response.LogIndex), &response.Txn.Results[0]), nil
 }
 
 // RangeStream reads pages at one log index. As in etcd, only the last message
@@ -132,21 +102,40 @@ func (s kvServer) streamPages(ctx context.Context, operation protocol.Operation,
 	}
 }
 
-func (s *Server) startTxn(call *grpcserver.Call, encoded []byte) {
-	request := &pb.TxnRequest{}
-	var txn *protocol.Txn
-	err := grpcserver.DecodeRequest(encoded, request)
-	if err == nil {
-		txn, err = convertTxnRequest(request, 1)
-	}
+func (s kvServer) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
+	operation, err := convertPutRequest(request)
 	if err != nil {
-		call.Reply(nil, err)
-		return
+		return nil, err
 	}
-	converted := &protocol.Request{Kind: protocol.KindTxn, Txn: txn, Read: protocol.ReadOptions{Local: isSerializable(request)}}
-	s.submit(call, converted, func(response *protocol.Response) proto.Message {
-		return convertTxnResult(s.newHeader(response.LogIndex), txn, response.Txn)
-	})
+	response, err := s.execute(ctx, newOperationRequest(operation, protocol.ReadOptions{}))
+	if err != nil {
+		return nil, err
+	}
+	return convertPutResult(s.newHeader(response.LogIndex), &response.Txn.Results[0]), nil
+}
+
+func (s kvServer) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
+	operation, err := convertDeleteRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.execute(ctx, newOperationRequest(operation, protocol.ReadOptions{}))
+	if err != nil {
+		return nil, err
+	}
+	return convertDeleteResult(s.newHeader(response.LogIndex), &response.Txn.Results[0]), nil
+}
+
+func (s kvServer) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	txn, err := convertTxnRequest(request, 1)
+	if err != nil {
+		return nil, err
+	}
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn, Read: protocol.ReadOptions{Local: isSerializable(request)}})
+	if err != nil {
+		return nil, err
+	}
+	return convertTxnResult(s.newHeader(response.LogIndex), txn, response.Txn), nil
 }
 
 // isSerializable reports whether request has operations and all are serializable ranges.

@@ -16,14 +16,15 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
 
-	"github.com/delvane/peerlog/internal/grpcserver"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/lock"
 	"github.com/delvane/peerlog/internal/membership"
@@ -31,9 +32,18 @@ import (
 	"github.com/delvane/peerlog/internal/service"
 )
 
-// messageOverheadBytes lets a request slightly above the limit be read, so that
-// it gets etcd's error instead of gRPC's.
-const messageOverheadBytes = 512 << 10
+const (
+	// messageOverheadBytes lets a request slightly above the limit be read, so
+	// that it gets etcd's error instead of gRPC's.
+	messageOverheadBytes = 512 << 10
+	// Fixed flow control windows turn off gRPC's bandwidth probes.
+	streamWindowBytes     = 1 << 20
+	connectionWindowBytes = 8 << 20
+	// socketBufferBytes lets one system call carry about sixty 1 KB messages.
+	socketBufferBytes = 64 << 10
+	// streamWorkerCount goroutines are reused for calls, which saves growing a new stack for each.
+	streamWorkerCount = 256
+)
 
 // Config configures the listener.
 type Config struct {
@@ -67,7 +77,7 @@ type Server struct {
 	config   Config
 	service  Service
 	listener net.Listener
-	grpc     *grpcserver.Server
+	grpc     *grpc.Server
 	health   *health.Server
 	leader   leaderMonitor
 
@@ -90,15 +100,27 @@ func Start(config Config, backend Service) (*Server, error) {
 	if err != nil {
 		return nil, fmt.Errorf("etcd listener address %q: %w", config.Address, err)
 	}
-	tlsConfig, err := s.newTLSConfig(address.IP.IsLoopback())
+	credentials, err := s.newCredentials(address.IP.IsLoopback())
 	if err != nil {
 		return nil, err
 	}
 	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
 		return nil, fmt.Errorf("etcd listener: %w", err)
 	}
-	s.grpc = grpcserver.New(grpcserver.Config{TLS: tlsConfig, MaxMessageBytes: config.MaxRequestBytes + messageOverheadBytes, Logger: config.Logger})
-	s.registerKVService()
+	s.grpc = grpc.NewServer(
+		grpc.Creds(credentials),
+		grpc.ConnectionTimeout(5*time.Second),
+		grpc.MaxRecvMsgSize(config.MaxRequestBytes+messageOverheadBytes),
+		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticConnWindowSize(connectionWindowBytes),
+		grpc.ReadBufferSize(socketBufferBytes),
+		grpc.WriteBufferSize(socketBufferBytes),
+		grpc.NumStreamWorkers(streamWorkerCount),
+		grpc.WaitForHandlers(true),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+	)
+	pb.RegisterKVServer(s.grpc, kvServer{Server: s})
 	pb.RegisterWatchServer(s.grpc, watchServer{Server: s})
 	pb.RegisterLeaseServer(s.grpc, leaseServer{Server: s})
 	pb.RegisterClusterServer(s.grpc, clusterServer{Server: s})
@@ -109,7 +131,11 @@ func Start(config Config, backend Service) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.checkLeader()
 	s.workers.Go(s.runLeaderMonitor)
-	s.grpc.Start(s.listener)
+	s.workers.Go(func() {
+		if err := s.grpc.Serve(s.listener); err != nil && s.ctx.Err() == nil {
+			config.Logger.Error("etcd listener failed", "address", config.Address, "error", err)
+		}
+	})
 	return s, nil
 }
 
@@ -122,11 +148,20 @@ func (s *Server) Address() string { return s.listener.Addr().String() }
 func (s *Server) Shutdown(ctx context.Context) error {
 	s.health.Shutdown()
 	s.cancel()
-	if err := s.grpc.Shutdown(ctx); err != nil {
-		return err
+	stopped := make(chan struct{})
+	go func() {
+		defer close(stopped)
+		s.grpc.GracefulStop()
+		s.workers.Wait()
+	}()
+	select {
+	case <-stopped:
+		return nil
+	case <-ctx.Done():
+		// Stop joins the handlers, and one may be blocked on a stuck disk.
+		go s.grpc.Stop()
+		return ctx.Err()
 	}
-	s.workers.Wait()
-	return nil
 }
 
 // newWaitContext returns the context of a call that may wait indefinitely. Its
@@ -145,9 +180,9 @@ func (s *Server) newWaitContext(parent context.Context) (context.Context, contex
 	}
 }
 
-// serveStream runs serve until it returns or its context ends. Send and Recv
-// unblock only after the handler returns, so serve has its own goroutine, which
-// Shutdown joins.
+// serveStream runs serve until it returns or its context ends. gRPC unblocks a
+// stream's Send and Recv only when the handler returns, so serve has its own
+// goroutine, which Shutdown joins.
 func (s *Server) serveStream(stream grpc.ServerStream, serve func(streamCall) error) error {
 	caller, err := s.admit(stream.Context())
 	if err != nil {

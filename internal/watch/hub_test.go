@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -17,13 +18,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/storetest"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if race.IsEnabled {
+		runtime.GOMAXPROCS(1) // Go 1.26's race detector can crash on parallel timers in a synctest bubble
+	}
+	goleak.VerifyTestMain(m)
+}
 
 var allKeys = protocol.NewPrefixRange(nil)
 

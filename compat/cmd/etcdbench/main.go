@@ -31,18 +31,16 @@ var (
 	leaseCount      = flag.Int("leases", 0, "leases granted before the first workload")
 	duration        = flag.Duration("duration", 5*time.Second, "measured time of each workload, after a warm-up of 1 s")
 	roundCount      = flag.Int("rounds", 3, "runs of each system")
+	etcdCoreCount   = flag.Int("etcd-cores", 8, "GOMAXPROCS of each etcd member; 8 suits writes on a shared machine, more may suit reads")
 	systemNames     = flag.String("systems", "etcd,peerlog", "systems to run")
 	workloadNames   = flag.String("workloads", "put,get", "any of put, get, get-local, range, cas, lease, renew, lock, watch")
 )
 
-// etcd gets the tuning that measured best: see docs/etcd.md.
-var (
-	etcdEnvironment = []string{"GOGC=400", "GOMAXPROCS=8"}
-	etcdFlags       = []string{
-		"--heartbeat-interval=30", "--election-timeout=300", "--quota-backend-bytes=8589934592",
-		"--snapshot-count=100000", "--backend-batch-interval=100ms", "--backend-batch-limit=10000",
-	}
-)
+// etcdFlags, with GOGC=400, are the tuning that gave etcd its highest write rate.
+var etcdFlags = []string{
+	"--heartbeat-interval=30", "--election-timeout=300", "--quota-backend-bytes=8589934592",
+	"--snapshot-count=100000", "--backend-batch-interval=100ms", "--backend-batch-limit=10000",
+}
 
 func main() {
 	flag.Parse()
@@ -119,7 +117,7 @@ func runSystem(ctx context.Context, executables cluster.Executables, parentDirec
 	l := &load{}
 	switch system {
 	case "etcd":
-		etcd, err := cluster.StartEtcd(executables.Etcd, directory, *voterCount, etcdEnvironment, etcdFlags...)
+		etcd, err := cluster.StartEtcd(executables.Etcd, directory, *voterCount, []string{"GOGC=400", fmt.Sprint("GOMAXPROCS=", *etcdCoreCount)}, etcdFlags...)
 		if err != nil {
 			return err
 		}

@@ -1,7 +1,7 @@
 // Package grpcserver is a small gRPC server for protobuf services. Unlike
-// grpc-go it can serve a unary call without a goroutine, which makes a call
-// several times cheaper; see journal/etcd-api.md. Frames and header compression
-// come from golang.org/x/net/http2. The promises:
+// grpc-go it can serve a unary call without a goroutine. It made the etcd
+// listener faster but lost on maintenance; see journal/etcd-api.md. Frames and
+// header compression come from golang.org/x/net/http2. The promises:
 //
 //   - A connection has one reading and one writing goroutine, and no call blocks either.
 //   - A stream holds at most two messages of input. SendMsg blocks while its
