@@ -60,3 +60,12 @@ in `experiments/grpcserver`, tested against grpc-go. The commit "Serve etcd's un
 
 With grpc-go the arithmetic limits the gain for reads when client and servers share their cores: (65 + 100) / (65 + 62) is 1.3 times
 etcd, against 1.65 with the custom server.
+
+The final code, with `etcdbench -rounds 1 -duration 3s -keys 20000` (7 voters, one run, load average 37 to 45):
+
+| Workload | etcd, per second | peerlog, per second | Ratio | Server CPU, etcd / peerlog, µs |
+|---|---|---|---|---|
+| Put | 11,507 | 22,216 | 1.93 | 504 / 231 |
+| Linearizable get | 17,305 | 31,003 | 1.79 | 145 / 123 |
+
+Both miss the target of 2. etcd ran with `GOMAXPROCS=8`, as in its fastest earlier write measurements, which may hold back its reads.

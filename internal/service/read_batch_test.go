@@ -38,7 +38,7 @@ func TestReadSharesOnlyLaterConfirmation(t *testing.T) {
 		members, err := membership.NewList([]membership.Member{{Name: "voter", Key: self, Role: membership.RoleVoter}})
 		require.NoError(t, err)
 		replica := storetest.NewReplica(t, store.Options{InitialMembers: members})
-		s := New(Config{Self: self, Store: replica.Store, Log: replica.Log, Replica: confirmations})
+		s := New(Config{Self: self, Store: replica.Store, Log: replica.Log, Replica: confirmations, NewForwarder: func(*Service) Forwarder { return nil }})
 		submitReads := func(count int, options protocol.ReadOptions) {
 			txn := &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte("key")}}}}
 			for range count {
