@@ -25,6 +25,9 @@ func init() {
 // redials. It allows two lanes to a few upstream candidates, and no retry loop.
 const maxStormHandshakesPerNode = 12
 
+// maxStormDialsPerNode is far above the 3 to 10 of a storm that does not amplify itself.
+const maxStormDialsPerNode = 50
+
 // stormResume is not a published target: admission control spreads a storm on purpose.
 var stormResume = Limit{Name: "replication resumes after a storm", Max: 10 * time.Second}
 
@@ -42,7 +45,10 @@ func runRedialStorm(r *Run) {
 			before := devcluster.GetStatuses(r.Context, r.GetVoters()...)
 			start, initialDialCount := r.Now(), countDials(fleet)
 			defer func() {
-				r.Logf("the fleet made %d dials per node", (countDials(fleet)-initialDialCount)/int64(len(fleet)))
+				dialCount := (countDials(fleet) - initialDialCount) / int64(len(fleet))
+				if r.Logf("the fleet made %d dials per node", dialCount); dialCount > maxStormDialsPerNode {
+					r.Failf("dial-rate", "the fleet made %d dials per node in one storm, above the limit of %d", dialCount, maxStormDialsPerNode)
+				}
 			}()
 			inject()
 			r.MeasureResume(stormResume, start, fleet...)
