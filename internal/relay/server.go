@@ -15,7 +15,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -51,6 +53,10 @@ type Server struct {
 	relayedBytes  prometheus.Counter
 	limitRefusals prometheus.Counter
 	tasks         sync.WaitGroup
+
+	// membershipMutex keeps a circuit from opening between a removal and the sweep
+	// that follows it. The transport is called under it, and never under mutex.
+	membershipMutex sync.Mutex
 
 	mutex    sync.Mutex // guards the rest, each account, and the conn of each end
 	circuits map[*circuit]struct{}
@@ -118,13 +124,15 @@ func (s *Server) Close() error {
 // OpenCircuit implements transport.CircuitBroker. Only the source is charged,
 // so that no key can use up the circuits that others need to reach a target.
 func (s *Server) OpenCircuit(source, target identity.Key) (sourceToken, targetToken transport.Token, err error) {
+	s.membershipMutex.Lock()
+	defer s.membershipMutex.Unlock()
+	if !s.transport.IsTrusted(source) || !s.transport.IsTrusted(target) {
+		return sourceToken, targetToken, fmt.Errorf("%w: %s or %s has been removed", transport.ErrUnreachable, source.ShortString(), target.ShortString())
+	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
 		return sourceToken, targetToken, fmt.Errorf("%w: the relay is shutting down", transport.ErrUnreachable)
-	}
-	if !s.transport.IsTrusted(source) || !s.transport.IsTrusted(target) {
-		return sourceToken, targetToken, fmt.Errorf("%w: %s or %s has been removed", transport.ErrUnreachable, source.ShortString(), target.ShortString())
 	}
 	if account := s.accounts[source]; account != nil && account.openedCount >= s.config.MaxCircuitsPerKey {
 		s.limitRefusals.Inc()
@@ -212,11 +220,21 @@ func (s *Server) JoinCircuit(token transport.Token, conn net.Conn) error {
 	return nil
 }
 
-// CloseRemovedCircuits implements transport.CircuitBroker.
-func (s *Server) CloseRemovedCircuits() {
+// IsAwaited implements transport.CircuitBroker.
+func (s *Server) IsAwaited(token transport.Token) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	for c := range s.circuits {
+	return s.tokens[token] != nil
+}
+
+// CloseRemovedCircuits implements transport.CircuitBroker.
+func (s *Server) CloseRemovedCircuits() {
+	s.membershipMutex.Lock()
+	defer s.membershipMutex.Unlock()
+	s.mutex.Lock()
+	circuits := slices.Collect(maps.Keys(s.circuits))
+	s.mutex.Unlock()
+	for _, c := range circuits {
 		if !s.transport.IsTrusted(c.ends[0].key) || !s.transport.IsTrusted(c.ends[1].key) {
 			c.cancel()
 		}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
@@ -26,6 +27,8 @@ type CircuitBroker interface {
 	OpenCircuit(source, target identity.Key) (sourceToken, targetToken Token, err error)
 	// JoinCircuit serves conn until its circuit ends. After an error conn is still unused.
 	JoinCircuit(token Token, conn net.Conn) error
+	// IsAwaited reports whether token is valid and unused. It must not call the transport.
+	IsAwaited(token Token) bool
 	// CloseRemovedCircuits is called after the member list changes.
 	CloseRemovedCircuits()
 }
@@ -85,7 +88,15 @@ func (t *Transport) openCircuit(source peerID, request query) ([]byte, error) {
 		return nil, err
 	}
 	notice.token = targetToken
-	target.sendNotice(messageIncoming, notice.encode())
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := target.peer
+	peer.incomingCircuits = append(slices.DeleteFunc(peer.incomingCircuits, func(earlier incomingCircuit) bool {
+		return !broker.IsAwaited(earlier.token)
+	}), notice)
+	if active := peer.lanes[laneControl].selectConnection(); active != nil {
+		active.sendNotice(messageIncoming, notice.encode())
+	}
 	return sourceToken[:], nil
 }
 
@@ -103,7 +114,7 @@ func (t *Transport) dialRelay(ctx context.Context, relay *peer) (net.Conn, error
 // dialCircuit runs on the source.
 func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key, lane lane) (*link, error) {
 	for {
-		control, err := t.getConnection(ctx, relay, laneControl)
+		control, err := t.getConnection(ctx, relay, laneControl, goalAny)
 		if err != nil {
 			return nil, err
 		}

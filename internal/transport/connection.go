@@ -114,6 +114,13 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 	}
 	t.sendRecordsLocked(conn, peer.selectAnyConnection() == nil)
 	state.connections = append(state.connections, conn)
+	if conn.lane == laneControl {
+		for _, notice := range peer.incomingCircuits {
+			if t.broker.IsAwaited(notice.token) {
+				conn.sendNotice(messageIncoming, notice.encode())
+			}
+		}
+	}
 
 	// A duplicate is drained only once a higher connection has answered a new
 	// ping, because the newcomer may mean that the incumbent is half-open.
@@ -127,11 +134,7 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 		}
 	}
 	conn.sendProbe(t.clock.now, false)
-	for goal := range goalCount {
-		if state.hasMet(goal) {
-			state.dials[goal].abandon()
-		}
-	}
+	state.abandonMetDials()
 	peer.lastErr, peer.lastContactTime = nil, conn.startTime
 	if link.isOutbound {
 		peer.lastRTT, peer.wasRelayed = link.rtt, !conn.isDirect()
@@ -229,6 +232,7 @@ func (t *Transport) waitForChangeLocked(ctx context.Context, peer *peer, wakeTim
 	}
 	t.mutex.Lock()
 	peer.waiterCount--
+	peer.lastUseTime = time.Now()
 	if t.isClosed {
 		return ErrClosed
 	}

@@ -26,6 +26,9 @@ const (
 	maxBackoff        = time.Second
 	maxStandbyBackoff = 2 * time.Second
 	maxUpgradeBackoff = 5 * time.Second
+
+	// maxOptionalDials bounds the dial-backs and upgrades in progress, except between voters.
+	maxOptionalDials = 32
 )
 
 type dialState struct {
@@ -75,12 +78,16 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 	if !t.isStarted || t.isClosed || dial.isRunning() || state.hasMet(goal) || time.Now().Before(dial.nextTime) {
 		return
 	}
-	if goal != goalAny && len(t.listRoutesLocked(peer, lane, goal)) == 0 {
+	isOptional := goal == goalDirect && !t.isVoterPairLocked(peer.id)
+	if isOptional && t.optionalDialCount >= maxOptionalDials || goal != goalAny && len(t.listRoutesLocked(peer, lane, goal)) == 0 {
 		dial.extendBackoff(t.getMaxBackoffLocked(peer, goal), 0)
 		return
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
 	dial.cancel = cancel
+	if isOptional {
+		t.optionalDialCount++
+	}
 	t.tasks.Go(func() {
 		defer cancel()
 		link, err := t.raceRoutes(ctx, peer, lane, goal)
@@ -94,6 +101,9 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 			t.mutex.Lock()
 		}
 		dial.cancel = nil
+		if isOptional {
+			t.optionalDialCount--
+		}
 		if err != nil && ctx.Err() == nil {
 			t.recordDialFailureLocked(peer, lane, goal, err)
 		}

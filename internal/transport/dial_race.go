@@ -3,94 +3,29 @@ package transport
 import (
 	"context"
 	"errors"
-	"fmt"
+	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
 )
 
+// Slow replies may mean overload, so a race adds attempts sparingly. See journal/admission.md.
 const (
 	dialTimeout = 5 * time.Second
-	// The next route starts when the last one fails, or after dialStagger and two round trips.
-	dialStagger = 150 * time.Millisecond
-	// Every route starts again after hedgeInterval while older attempts go on. So
-	// a dial that began in a black hole does not outlast it, and a slow path still finishes.
-	hedgeInterval = time.Second
+	// upgradeTimeout bounds a dial that only looks for a direct path.
+	upgradeTimeout = 2500 * time.Millisecond
+	// The next route starts when the last one fails, or after dialStagger and two
+	// round trips. It waits progressFactor times as long once the last one has made progress.
+	dialStagger    = 150 * time.Millisecond
+	progressFactor = 2
+	// Routes that have failed start again after each retryInterval, while others are pending.
+	retryInterval = time.Second
 	// A circuit that finishes first waits two round trips, up to maxCircuitDelay, for a
 	// dial-back or a dial to a newly learned address. Streams would otherwise start on it only to move.
 	maxCircuitDelay = 200 * time.Millisecond
 )
-
-type routeKind uint8
-
-const (
-	routeDirect   routeKind = iota
-	routeRelayed            // a circuit; it also asks the peer to dial back
-	routeLookup             // yields no connection, but may add direct routes
-	routeDialBack           // asks, on the other lane, to be dialed
-)
-
-type route struct {
-	kind    routeKind
-	address string
-	relay   identity.Key
-}
-
-func (r route) String() string {
-	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back"}[r.kind]
-}
-
-// listRoutesLocked returns the ways to reach peer, most promising first.
-func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []route {
-	key := peer.id.key
-	isRelay := t.getRoleLocked(key) == membership.RoleRelay
-	allowsDirect := goal != goalStandby && (isRelay || !t.config.RelayOnly)
-	var direct, relayed []route
-	if allowsDirect {
-		for _, address := range t.listAddressesLocked(peer) {
-			direct = append(direct, route{kind: routeDirect, address: address})
-		}
-	}
-	if goal == goalDirect {
-		return direct
-	}
-	if !isRelay {
-		for _, relay := range sortByRendezvous(t.relays, key) {
-			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
-				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
-			}
-		}
-		// A relay that is known to be down would hold up the race for a whole stagger.
-		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
-	}
-	if !allowsDirect {
-		return relayed
-	}
-
-	fallback := []route{{kind: routeLookup}}
-	if t.listener != nil && peer.selectAnyConnection() != nil {
-		fallback = append(fallback, route{kind: routeDialBack})
-	}
-	if len(direct) == 0 && t.records[key] == nil {
-		return slices.Concat(fallback, relayed)
-	}
-	// A relay comes second, so that a long list of dead addresses does not delay it.
-	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
-	return slices.Concat(direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
-}
-
-func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
-	if peer := t.peers[peerID{key: relay}]; peer != nil {
-		if conn := peer.lanes[laneControl].selectConnection(); conn == nil && peer.lastErr != nil || conn != nil && conn.isStalled.Load() {
-			return 1
-		}
-	}
-	return 0
-}
 
 type attemptResult struct {
 	route route
@@ -98,55 +33,71 @@ type attemptResult struct {
 	err   error
 }
 
+// dialRace is one dial. Its attempts share the fields above the maps.
+type dialRace struct {
+	*Transport
+	peer        *peer
+	lane        lane
+	goal        dialGoal
+	delay       time.Duration // the stagger
+	results     chan attemptResult
+	progressed  chan struct{} // a direct attempt has connected
+	circuitSlot chan struct{} // held by the circuit that is being set up
+
+	started       map[route]bool
+	pendingCounts map[route]int
+}
+
 // raceRoutes returns the first link on which peer proves its key. No loser has
 // sent a hello, so the peer never counts on a connection that is then abandoned.
 func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal dialGoal) (*link, error) {
+	t.mutex.Lock()
+	r := &dialRace{
+		Transport: t, peer: peer, lane: lane, goal: goal, delay: dialStagger + min(2*peer.lastRTT, 250*time.Millisecond),
+		results: make(chan attemptResult), progressed: make(chan struct{}, 1), circuitSlot: make(chan struct{}, 1),
+		started: map[route]bool{}, pendingCounts: map[route]int{},
+	}
+	t.mutex.Unlock()
+	timeout := dialTimeout
+	if goal == goalDirect {
+		timeout = upgradeTimeout
+	}
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
+	return r.run(ctx, &attempts)
+}
 
-	results := make(chan attemptResult)
+func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, error) {
 	failures := &dialError{}
-	started := map[route]bool{}
-	pendingCount := 0
-	hedge := time.NewTicker(hedgeInterval)
-	defer hedge.Stop()
+	retry, retryCount := time.NewTicker(retryInterval), 0
+	defer retry.Stop()
 	var stagger <-chan time.Time // nil when the next route may start
 	for {
-		t.mutex.Lock()
-		routes, changed := t.listRoutesLocked(peer, lane, goal), peer.changed
-		delay, wasRelayed := dialStagger+min(2*peer.lastRTT, hedgeInterval/4), peer.wasRelayed
-		t.mutex.Unlock()
+		r.mutex.Lock()
+		routes, changed, wasRelayed := r.listRoutesLocked(r.peer, r.lane, r.goal), r.peer.changed, r.peer.wasRelayed
+		r.mutex.Unlock()
 
-		index := slices.IndexFunc(routes, func(candidate route) bool { return !started[candidate] })
-		if index < 0 && pendingCount == 0 {
+		index := slices.IndexFunc(routes, func(candidate route) bool { return !r.started[candidate] })
+		if index < 0 && len(r.pendingCounts) == 0 {
 			return nil, failures
 		}
 		if index >= 0 && (stagger == nil || routes[index].kind == routeDialBack) {
 			next := routes[index]
-			started[next] = true
-			pendingCount++
+			r.started[next] = true
+			r.pendingCounts[next]++
 			failures.record(next, context.DeadlineExceeded)
-			attempts.Go(func() {
-				link, err := t.attemptRoute(ctx, peer, lane, next)
-				select {
-				case results <- attemptResult{next, link, err}:
-				case <-ctx.Done():
-					if link != nil {
-						link.Close()
-					}
-				}
-			})
+			attempts.Go(func() { r.runAttempt(ctx, next) })
 			// A lookup is cheap, so it holds up the rest only when it is the first hope.
 			if next.kind == routeRelayed || next.kind == routeDirect && !wasRelayed || next.kind == routeLookup && index == 0 {
-				stagger = time.After(delay)
+				stagger = time.After(r.delay)
 			}
 			continue
 		}
 
 		select {
-		case result := <-results:
+		case result := <-r.results:
 			if result.link != nil {
 				return result.link, nil
 			}
@@ -156,13 +107,17 @@ func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal 
 			if ctx.Err() == nil {
 				failures.record(result.route, result.err)
 			}
-			pendingCount--
+			if r.pendingCounts[result.route]--; r.pendingCounts[result.route] == 0 {
+				delete(r.pendingCounts, result.route)
+			}
 			stagger = nil
+		case <-r.progressed:
+			stagger = time.After(progressFactor * r.delay)
 		case <-stagger:
 			stagger = nil
-		case <-hedge.C:
-			if index < 0 {
-				clear(started)
+		case <-retry.C:
+			if retryCount++; !r.prepareRetries(retryCount) {
+				return nil, failures
 			}
 		case <-changed:
 		case <-ctx.Done():
@@ -171,36 +126,88 @@ func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal 
 	}
 }
 
-func (t *Transport) attemptRoute(ctx context.Context, peer *peer, lane lane, route route) (*link, error) {
-	switch route.kind {
-	case routeRelayed:
-		link, err := t.dialCircuit(ctx, route.relay, peer.id.key, lane)
-		t.mutex.Lock()
-		expectsDirect := !t.config.RelayOnly && !peer.wasRelayed && len(t.listAddressesLocked(peer)) > 0
-		t.mutex.Unlock()
-		if err == nil && expectsDirect {
-			sleep(ctx, min(2*link.rtt, maxCircuitDelay))
-		}
-		return link, err
-	case routeLookup:
-		t.lookUpAddresses(ctx, peer.id.key)
-		return nil, nil
-	case routeDialBack:
-		t.mutex.Lock()
-		if conn := peer.selectAnyConnection(); conn != nil {
-			conn.sendNotice(messageDialBack, []byte{byte(lane)})
-		}
-		t.mutex.Unlock()
-		sleep(ctx, hedgeInterval*9/10) // the inbound connection ends the race
-		return nil, nil
+// prepareRetries lets routes start again, and reports whether the dial is still of use.
+func (r *dialRace) prepareRetries(retryCount int) bool {
+	if r.goal != goalAny {
+		return true
 	}
-	raw, err := t.config.Network.Dial(ctx, route.address)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	// A direct attempt that began in a black hole backs off inside TCP, and would be
+	// slow to notice the repair. It gets one fresh companion, or one a second between voters.
+	hedgesDirect := retryCount == 2 || r.isVoterPairLocked(r.peer.id)
+	maps.DeleteFunc(r.started, func(started route, _ bool) bool {
+		return r.pendingCounts[started] == 0 || started.kind == routeDirect && hedgesDirect
+	})
+	return r.peer.waiterCount > 0 || r.peer.lanes[r.lane].isMaintained || time.Since(r.peer.lastUseTime) < retryInterval
+}
+
+func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
+	result := attemptResult{route: attempted}
+	switch attempted.kind {
+	case routeDirect:
+		result.link, result.err = r.attemptDirect(ctx, attempted.address)
+	case routeRelayed:
+		result.link, result.err = r.attemptCircuit(ctx, attempted.relay)
+	case routeLookup:
+		r.lookUpAddresses(ctx, r.peer.id.key)
+	case routeDialBack:
+		r.mutex.Lock()
+		if conn := r.peer.selectAnyConnection(); conn != nil {
+			conn.sendNotice(messageDialBack, []byte{byte(r.lane)})
+		}
+		r.mutex.Unlock()
+		sleep(ctx, retryInterval*9/10) // the inbound connection ends the race
+	}
+	select {
+	case r.results <- result:
+	case <-ctx.Done():
+		if result.link != nil {
+			result.link.Close()
+		}
+	}
+}
+
+func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, error) {
+	raw, err := r.config.Network.Dial(ctx, address)
 	if err != nil {
 		return nil, err
 	}
-	link, err := t.authenticate(ctx, raw, nil, peer.id.key)
+	select {
+	case r.progressed <- struct{}{}:
+	default:
+	}
+	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
 	if err == nil {
-		link.address = route.address
+		link.address = address
+	}
+	return link, err
+}
+
+// attemptCircuit staggers its circuit behind one that is already being set up.
+// Otherwise two that waited for their relays' connections would start together.
+func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*link, error) {
+	control, err := r.getConnection(ctx, relay, laneControl, goalAny)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case r.circuitSlot <- struct{}{}:
+		defer func() {
+			if err != nil {
+				<-r.circuitSlot
+			}
+		}()
+	case <-time.After(dialStagger + 4*control.session.GetStats().RTT):
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	link, err := r.dialCircuit(ctx, relay, r.peer.id.key, r.lane)
+	r.mutex.Lock()
+	expectsDirect := r.goal == goalAny && !r.config.RelayOnly && !r.peer.wasRelayed && len(r.listAddressesLocked(r.peer)) > 0
+	r.mutex.Unlock()
+	if err == nil && expectsDirect {
+		sleep(ctx, min(2*link.rtt, maxCircuitDelay))
 	}
 	return link, err
 }
@@ -211,48 +218,4 @@ func sleep(ctx context.Context, duration time.Duration) {
 	case <-ctx.Done():
 	case <-time.After(duration):
 	}
-}
-
-// dialError holds the latest failure of each route.
-type dialError struct{ failures []attemptResult }
-
-func (e *dialError) record(failed route, err error) {
-	if failed.kind != routeDirect && failed.kind != routeRelayed {
-		return
-	}
-	if errors.Is(err, context.DeadlineExceeded) {
-		err = errNoReply // a caller must not take it for the end of its own context
-	}
-	index := slices.IndexFunc(e.failures, func(failure attemptResult) bool { return failure.route == failed })
-	if index < 0 {
-		e.failures = append(e.failures, attemptResult{route: failed, err: err})
-	} else if !errors.Is(err, errNoReply) {
-		e.failures[index].err = err
-	}
-}
-
-var errNoReply = errors.New("no reply")
-
-func (e *dialError) Error() string {
-	if len(e.failures) == 0 {
-		return fmt.Sprintf("%v: no address or relay is known", ErrUnreachable)
-	}
-	var texts []string
-	for _, failure := range e.failures {
-		texts = append(texts, fmt.Sprintf("%v: %v", failure.route, failure.err))
-	}
-	return fmt.Sprintf("%v: %s", ErrUnreachable, strings.Join(texts, "; "))
-}
-
-// Unwrap exposes what relays said only if there was no direct route. A relay
-// with an old member list must not make a peer that is down look like a refusal.
-func (e *dialError) Unwrap() []error {
-	hasDirect := slices.ContainsFunc(e.failures, func(failure attemptResult) bool { return failure.route.kind == routeDirect })
-	causes := []error{ErrUnreachable}
-	for _, failure := range e.failures {
-		if failure.route.kind == routeDirect || !hasDirect {
-			causes = append(causes, failure.err)
-		}
-	}
-	return causes
 }

@@ -245,6 +245,8 @@ func TestRedialStormIsPacedAndVotersBypassIt(t *testing.T) {
 	runCluster(t, "voter1 voter2 client1", func(t *testing.T, c *cluster) {
 		voter := c.start("voter1")
 		// These sockets send a preamble and stall in the handshake, or send nothing.
+		c.network.SetDelay("stalled", "voter1", 0)
+		c.network.SetDelay("voter1", "stalled", 0)
 		for index := range 1300 {
 			conn, err := c.network.Host("stalled").Dial(t.Context(), "voter1:1")
 			require.NoError(t, err)
@@ -253,8 +255,6 @@ func TestRedialStormIsPacedAndVotersBypassIt(t *testing.T) {
 				_, err = conn.Write(append([]byte("PLOG\x01\x00"), make([]byte, 16)...))
 				require.NoError(t, err)
 			}
-			c.network.SetDelay("stalled", "voter1", 0)
-			c.network.SetDelay("voter1", "stalled", 0)
 		}
 		var clients sync.WaitGroup
 		for index := range clientCount {

@@ -3,6 +3,7 @@ package transport
 import (
 	"bytes"
 	"context"
+	"errors"
 	"net"
 	"net/netip"
 	"slices"
@@ -21,7 +22,7 @@ import (
 const (
 	relayRegistrationCount = 2
 	lookupTimeout          = 2 * time.Second
-	// publishDelay is how long a node goes without a relay before it turns to the voters.
+	// publishDelay is how long every relay must be down before a node turns to the voters.
 	publishDelay = time.Second
 	// minReissueInterval stops two processes with one key from outbidding each other in a loop.
 	minReissueInterval = 10 * time.Second
@@ -190,10 +191,9 @@ func (t *Transport) lookUpAddresses(ctx context.Context, key identity.Key) {
 	relays, voters := t.listLookupServersLocked(key)
 	t.mutex.Unlock()
 
-	relayCtx, cancelRelays := context.WithTimeout(ctx, lookupTimeout/2)
-	defer cancelRelays()
-	if !t.askForRecord(relayCtx, relays, key) {
-		t.askForRecord(ctx, voters, key)
+	// The voters are not asked while the relays are merely slow: a storm would move on to them.
+	if !t.askForRecord(ctx, relays, key, goalAny) && ctx.Err() == nil {
+		t.askForRecord(ctx, voters, key, goalDirect)
 	}
 }
 
@@ -207,6 +207,7 @@ func (t *Transport) listLookupServersLocked(key identity.Key) (relays, voters []
 	mayDial := role != membership.RoleRelay && !t.hasRole(membership.RoleRelay)
 	if mayDial {
 		relays = sortByRendezvous(t.relays, key)
+		relays = slices.DeleteFunc(relays, t.isRelayDownLocked)
 		relays = relays[:min(len(relays), relayRegistrationCount)]
 		if role != membership.RoleVoter {
 			return relays, t.listDirectoryVotersLocked(key)
@@ -223,9 +224,19 @@ func (t *Transport) listLookupServersLocked(key identity.Key) (relays, voters []
 	return relays, voters
 }
 
+// isRelayDownLocked reports whether the last dial to a relay failed, for a cause other than its admission limit.
+func (t *Transport) isRelayDownLocked(key identity.Key) bool {
+	relay := t.peers[peerID{key: key}]
+	if relay == nil || relay.lastErr == nil || errors.Is(relay.lastErr, ErrConnectionLost) || errors.Is(relay.lastErr, ErrBusy) {
+		return false
+	}
+	// A client does not keep dialing relays, so an old failure says nothing.
+	return time.Since(relay.lanes[laneControl].dials[goalAny].nextTime) < dialTimeout+time.Second
+}
+
 // askForRecord asks every server at once, and reports whether any had a record.
 // It returns early only for a record that is newer than the known one.
-func (t *Transport) askForRecord(ctx context.Context, servers []identity.Key, key identity.Key) (isFound bool) {
+func (t *Transport) askForRecord(ctx context.Context, servers []identity.Key, key identity.Key, goal dialGoal) (isFound bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	t.mutex.Lock()
@@ -235,7 +246,7 @@ func (t *Transport) askForRecord(ctx context.Context, servers []identity.Key, ke
 	for _, server := range servers {
 		go func() {
 			var record *addressRecord
-			if conn, err := t.getConnection(ctx, server, laneControl); err == nil {
+			if conn, err := t.getConnection(ctx, server, laneControl, goal); err == nil {
 				if reply, err := t.sendQuery(ctx, conn, query{kind: queryLookup, key: key}); err == nil {
 					record, _ = t.learnRecord(reply, conn.peer) // an empty or bad reply is no record
 				}
@@ -274,10 +285,8 @@ func (t *Transport) maintainRegistrationsLocked() {
 		relay := t.getPeerLocked(peerID{key: key})
 		relay.lanes[laneControl].isMaintained = true
 		t.startDialLocked(relay, laneControl, goalAny)
-		if relay.lanes[laneControl].hasMet(goalAny) {
+		if !t.isRelayDownLocked(key) {
 			t.lastRelayTime = t.clock.now
-			registeredCount++
-		} else if relay.lastErr == nil {
 			registeredCount++
 		}
 	}
@@ -297,7 +306,7 @@ func (t *Transport) maintainRegistrationsLocked() {
 		}
 		voter := t.getPeerLocked(peerID{key: key})
 		if conn := voter.selectAnyConnection(); conn == nil {
-			t.startDialLocked(voter, laneControl, goalAny)
+			t.startDialLocked(voter, laneControl, goalDirect)
 		} else if conn.probeSequence == 0 && !conn.isStalled.Load() {
 			t.publications[key] = current
 		}

@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -17,6 +18,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/relay"
 	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/transport"
@@ -27,7 +29,12 @@ var (
 	fleetSize = flag.Int("fleet-size", 100, "number of read-only nodes in TestTrafficPerNodeDoesNotGrowWithTheFleet")
 )
 
-func TestMain(m *testing.M) { goleak.VerifyTestMain(m) }
+func TestMain(m *testing.M) {
+	if race.IsEnabled { // Go 1.26's race detector can crash when timers of one synctest bubble fire in parallel
+		runtime.GOMAXPROCS(1)
+	}
+	goleak.VerifyTestMain(m)
+}
 
 // cluster is a set of transports on a simulated network. Time is simulated too,
 // so the durations that tests assert do not depend on the machine.

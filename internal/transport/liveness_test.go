@@ -178,7 +178,7 @@ func TestClientNoticesASilentPeer(t *testing.T) {
 		require.Less(t, measureDuration(func() {
 			<-stream.Done()
 			stream = c.nodes["client1"].connect(t, c.nodes["voter1"], transport.StreamRequest)
-		}), 650*time.Millisecond, "silent address change")
+		}), 720*time.Millisecond, "400 ms and 2 round trips of silence, up to 2 ticks, then 4 round trips")
 
 		c.network.SetBlocked("client1", "voter1", true)
 		require.Less(t, measureDuration(func() { <-stream.Done() }), 2*time.Second, "one-way black hole")

@@ -176,14 +176,17 @@ func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
 	}
 	isInUse := state.isMaintained || lane == laneControl && time.Since(peer.lastMessageTime) < idleTimeout
 	if active.isSuspect() {
-		if (isInUse || active.stats.StreamCount > 0) && !peer.id.isClient() {
+		switch {
+		case peer.id.isClient():
+		case isInUse || active.stats.LocalStreamCount > 0:
 			t.startDialLocked(peer, lane, goalAny)
+		case active.stats.StreamCount > 0 && active.networkChangeProbe > 0:
+			// The opener redials for itself, but has not seen the change. One cheap dial tells it early.
+			t.startDialLocked(peer, lane, goalDirect)
 		}
 		return
 	}
-	if dial := &state.dials[goalAny]; dial.isRunning() { // the suspect has answered
-		dial.abandon()
-	}
+	state.abandonMetDials() // a suspect has answered
 	for _, conn := range state.connections {
 		if conn.isSuspect() && (conn.isLongSilent || conn.startTime.Before(active.startTime) && conn.relay == active.relay) {
 			conn.session.RequestMigration(true)

@@ -34,6 +34,9 @@ type peer struct {
 	lastRTT     time.Duration
 	wasRelayed  bool
 
+	// On a relay: notices to repeat if the peer registers again, since it may have moved before they arrived.
+	incomingCircuits []incomingCircuit
+
 	rivalBootID   identity.BootID // the last process refused as a duplicate
 	rivalTime     time.Time
 	duplicateTime time.Time
@@ -153,11 +156,19 @@ func (l *laneState) isSurplus(conn *connection) bool {
 	return betterCount >= 2
 }
 
+func (l *laneState) abandonMetDials() {
+	for goal := range goalCount {
+		if dial := &l.dials[goal]; dial.isRunning() && l.hasMet(goal) {
+			dial.abandon()
+		}
+	}
+}
+
 // hasMet reports whether a dial for goal would add nothing.
 func (l *laneState) hasMet(goal dialGoal) bool {
 	switch goal {
 	case goalDirect:
-		return l.findPath(identity.Key{}) != nil
+		return slices.ContainsFunc(l.connections, func(conn *connection) bool { return conn.isDirect() && !conn.isSuspect() && conn.isUsable() })
 	case goalStandby:
 		return l.countPaths() >= 2
 	default:

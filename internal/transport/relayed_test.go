@@ -3,13 +3,16 @@ package transport_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -83,6 +86,64 @@ func TestBothEndsMoveAtOnce(t *testing.T) {
 		require.Less(t, duration, 800*time.Millisecond)
 		require.Equal(t, transport.PathDirect, leaf.getPath(follower))
 	})
+}
+
+// Every address that a node knows of the fleet is stale at once, and the relays,
+// which have the new ones, are slow. Retries must not multiply the load on them.
+func TestWholeFleetMovesWithSlowRelays(t *testing.T) {
+	t.Parallel()
+	for _, relayDelay := range []time.Duration{40 * time.Millisecond, 300 * time.Millisecond} {
+		names := "voter1 voter2 voter3 voter4 voter5 relay1 relay2"
+		var fleet []string
+		for index := range 4 {
+			fleet = append(fleet, fmt.Sprint("follower", index), fmt.Sprint("leaf", 2*index), fmt.Sprint("leaf", 2*index+1))
+		}
+		runCluster(t, names+" "+strings.Join(fleet, " "), func(t *testing.T, c *cluster) {
+			c.startAll()
+			getUpstream := func(index int) *node {
+				if index%3 == 0 {
+					return c.nodes["voter1"]
+				}
+				return c.nodes[fleet[index/3*3]]
+			}
+			var streams []*transport.Stream
+			for index, name := range fleet {
+				streams = append(streams, c.nodes[name].connect(t, getUpstream(index), transport.StreamFeed))
+			}
+			countDials := func() (total int) {
+				for _, node := range c.nodes {
+					total += node.config.Network.(*simnet.Host).GetDialCount()
+				}
+				return total
+			}
+			time.Sleep(2 * time.Second)
+			initialCount := countDials()
+			for _, name := range fleet {
+				for _, relay := range []string{"relay1", "relay2"} {
+					c.network.SetDelay(name, relay, relayDelay)
+					c.network.SetDelay(relay, name, relayDelay)
+				}
+				c.network.Roam(name, name+"-moved")
+			}
+			var nodes sync.WaitGroup
+			for index, name := range fleet {
+				nodes.Go(func() {
+					if index%3 == 0 { // the relays first tell the leaves that their upstreams are where they were
+						time.Sleep(relayDelay * 3)
+					}
+					c.nodes[name].NotifyNetworkChange(nil)
+					<-streams[index].Done()
+					c.nodes[name].reconnect(t, getUpstream(index), transport.StreamFeed)
+				})
+			}
+			duration := measureDuration(nodes.Wait)
+			time.Sleep(10 * time.Second)
+			dialsPerNode := float64(countDials()-initialCount) / float64(len(fleet))
+			t.Logf("relays %v away: resumed after %v with %.1f dials per node", relayDelay, duration, dialsPerNode)
+			assert.Less(t, duration, 20*relayDelay+200*time.Millisecond)
+			assert.Less(t, dialsPerNode, 9.5)
+		})
+	}
 }
 
 func TestUpgradeToDirectLosesNoRequest(t *testing.T) {
@@ -206,6 +267,17 @@ func TestDiscoveryWithoutRelays(t *testing.T) {
 		c.crash("voter2")
 		c.crash("voter3")
 		c.nodes["client1"].connect(t, follower, transport.StreamRequest)
+	})
+}
+
+func TestDiscoveryFallsBackToVotersWhenRelaysGoSilent(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 voter2 voter3 relay1 relay2 follower1 client1", func(t *testing.T, c *cluster) {
+		c.startAll()
+		c.network.Isolate("relay1")
+		c.network.Isolate("relay2")
+		time.Sleep(10 * time.Second)
+		require.Less(t, measureDuration(func() { c.nodes["client1"].reconnect(t, c.nodes["follower1"], transport.StreamRequest) }), 8*time.Second)
 	})
 }
 

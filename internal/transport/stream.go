@@ -75,13 +75,13 @@ func (t *Transport) serveStream(stream *Stream) {
 
 // OpenStream opens a stream to key, which may be Self. Without a connection it
 // waits for the backoff and then for one dial, which all callers share and
-// which outlives ctx. A peer that is busy with handshakes is retried.
+// which outlives the last of them by 1 to 2 s. A peer that is busy with handshakes is retried.
 func (t *Transport) OpenStream(ctx context.Context, key identity.Key, streamType StreamType) (*Stream, error) {
 	if !streamType.isValid() {
 		return nil, fmt.Errorf("cannot open a stream of %s", streamType)
 	}
 	for {
-		conn, err := t.getConnection(ctx, key, streamTypes[streamType].lane)
+		conn, err := t.getConnection(ctx, key, streamTypes[streamType].lane, goalAny)
 		if err != nil {
 			return nil, fmt.Errorf("connect to %s: %w", key.ShortString(), err)
 		}
@@ -100,7 +100,8 @@ func (t *Transport) openStreamOn(conn *connection, streamType StreamType) (*Stre
 	return &Stream{stream, conn}, nil
 }
 
-func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane lane) (*connection, error) {
+// getConnection returns the active connection of a lane. If there is none, it dials for goal.
+func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane lane, goal dialGoal) (*connection, error) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.isClosed {
@@ -115,7 +116,7 @@ func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane la
 	}
 	peer := t.getPeerLocked(peerID{key: key})
 	state := &peer.lanes[lane]
-	dial := &state.dials[goalAny]
+	dial := &state.dials[goal]
 	for seenFailures := dial.totalFailures; ; {
 		if err := t.checkDialableLocked(key); err != nil {
 			return nil, err
@@ -127,7 +128,7 @@ func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane la
 			return nil, dial.err
 		}
 		var wakeTime time.Time
-		if t.startDialLocked(peer, lane, goalAny); t.isStarted && !dial.isRunning() {
+		if t.startDialLocked(peer, lane, goal); t.isStarted && !dial.isRunning() {
 			wakeTime = dial.nextTime
 		}
 		if err := t.waitForChangeLocked(ctx, peer, wakeTime); err != nil {

@@ -50,15 +50,16 @@ type Transport struct {
 	messageHandler atomic.Pointer[func(Message)]
 
 	// mutex guards the rest, and every peer and connection. It is taken before a session's mutex.
-	mutex           sync.Mutex
-	isStarted       bool
-	isClosed        bool
-	listener        net.Listener
-	broker          CircuitBroker
-	peers           map[peerID]*peer
-	loopback        []*connection // the two ends of the connection to self, made on demand
-	messageSequence uint64
-	clock           runClock
+	mutex             sync.Mutex
+	isStarted         bool
+	isClosed          bool
+	listener          net.Listener
+	broker            CircuitBroker
+	peers             map[peerID]*peer
+	loopback          []*connection // the two ends of the connection to self, made on demand
+	messageSequence   uint64
+	optionalDialCount int
+	clock             runClock
 	roster
 	directory
 }

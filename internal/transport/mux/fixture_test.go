@@ -2,6 +2,7 @@ package mux
 
 import (
 	"errors"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -9,8 +10,16 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/simnet"
 )
+
+func TestMain(m *testing.M) {
+	if race.IsEnabled { // see TestMain in package transport
+		runtime.GOMAXPROCS(1)
+	}
+	m.Run()
+}
 
 var testOptions = StreamOptions{MaxFrameBytes: 32 << 20, WindowBytes: 16 << 20, MaxStreams: 4}
 

@@ -94,11 +94,12 @@ type Stats struct {
 	SentPing, AnsweredPing uint64
 	SentBytes              uint64
 	// DataBytes counts stream payloads in both directions.
-	DataBytes   uint64
-	StreamCount int
-	IsDraining  bool
-	IsClosed    bool
-	minRTT      time.Duration
+	DataBytes        uint64
+	StreamCount      int
+	LocalStreamCount int // opened by this end
+	IsDraining       bool
+	IsClosed         bool
+	minRTT           time.Duration
 }
 
 // signal wakes one goroutine and remembers one wake-up.
@@ -286,6 +287,7 @@ func (s *Session) OpenStream(streamType uint8, options StreamOptions) (*Stream, 
 	}
 	streamID := s.nextStreamID
 	s.nextStreamID += 2
+	s.stats.LocalStreamCount++
 	s.enqueueLocked(segmentOpen, streamID, []byte{streamType}, nil)
 	return s.addStreamLocked(streamID, streamType, options), nil
 }

@@ -86,6 +86,9 @@ func (s *Stream) endLocked(readErr, writeErr error) {
 		return
 	}
 	delete(s.session.streams, s.id)
+	if s.session.isLocalID(s.id) {
+		s.session.stats.LocalStreamCount--
+	}
 	close(s.done)
 	s.readErr, s.writeErr = readErr, writeErr
 	s.readable.notify()

@@ -1,0 +1,123 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+type routeKind uint8
+
+const (
+	routeDirect   routeKind = iota
+	routeRelayed            // a circuit; it also asks the peer to dial back
+	routeLookup             // yields no connection, but may add direct routes
+	routeDialBack           // asks, on the other lane, to be dialed
+)
+
+type route struct {
+	kind    routeKind
+	address string
+	relay   identity.Key
+}
+
+func (r route) String() string {
+	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back"}[r.kind]
+}
+
+// listRoutesLocked returns the ways to reach peer, most promising first.
+func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []route {
+	key := peer.id.key
+	isRelay := t.getRoleLocked(key) == membership.RoleRelay
+	allowsDirect := goal != goalStandby && (isRelay || !t.config.RelayOnly)
+	var direct, relayed []route
+	if allowsDirect {
+		for _, address := range t.listAddressesLocked(peer) {
+			direct = append(direct, route{kind: routeDirect, address: address})
+		}
+	}
+	if goal == goalDirect {
+		return direct
+	}
+	if !isRelay {
+		for _, relay := range sortByRendezvous(t.relays, key) {
+			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
+				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
+			}
+		}
+		// A relay that is known to be down would hold up the race for a whole stagger.
+		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
+	}
+	if !allowsDirect {
+		return relayed
+	}
+
+	fallback := []route{{kind: routeLookup}}
+	if t.listener != nil && peer.selectAnyConnection() != nil {
+		fallback = append(fallback, route{kind: routeDialBack})
+	}
+	if len(direct) == 0 && t.records[key] == nil {
+		return slices.Concat(fallback, relayed)
+	}
+	// A relay comes second, so that a long list of dead addresses does not delay it.
+	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
+	return slices.Concat(direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
+}
+
+func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
+	if peer := t.peers[peerID{key: relay}]; peer != nil {
+		if conn := peer.lanes[laneControl].selectConnection(); conn == nil && peer.lastErr != nil || conn != nil && conn.isStalled.Load() {
+			return 1
+		}
+	}
+	return 0
+}
+
+// dialError holds the latest failure of each route.
+type dialError struct{ failures []attemptResult }
+
+func (e *dialError) record(failed route, err error) {
+	if failed.kind != routeDirect && failed.kind != routeRelayed {
+		return
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errNoReply // a caller must not take it for the end of its own context
+	}
+	index := slices.IndexFunc(e.failures, func(failure attemptResult) bool { return failure.route == failed })
+	if index < 0 {
+		e.failures = append(e.failures, attemptResult{route: failed, err: err})
+	} else if !errors.Is(err, errNoReply) {
+		e.failures[index].err = err
+	}
+}
+
+var errNoReply = errors.New("no reply")
+
+func (e *dialError) Error() string {
+	if len(e.failures) == 0 {
+		return fmt.Sprintf("%v: no address or relay is known", ErrUnreachable)
+	}
+	var texts []string
+	for _, failure := range e.failures {
+		texts = append(texts, fmt.Sprintf("%v: %v", failure.route, failure.err))
+	}
+	return fmt.Sprintf("%v: %s", ErrUnreachable, strings.Join(texts, "; "))
+}
+
+// Unwrap exposes what relays said only if there was no direct route. A relay
+// with an old member list must not make a peer that is down look like a refusal.
+func (e *dialError) Unwrap() []error {
+	hasDirect := slices.ContainsFunc(e.failures, func(failure attemptResult) bool { return failure.route.kind == routeDirect })
+	causes := []error{ErrUnreachable}
+	for _, failure := range e.failures {
+		if failure.route.kind == routeDirect || !hasDirect {
+			causes = append(causes, failure.err)
+		}
+	}
+	return causes
+}
