@@ -33,6 +33,9 @@ const (
 	drainTimeout    = time.Second
 	// superviseInterval bounds how long a new member list takes to reach the transport.
 	superviseInterval = 50 * time.Millisecond
+	// Retention drops whole segments, so they must be a small share of it.
+	segmentsPerRetention = 32
+	minSegmentBytes      = 256 << 10
 	// maxLeaderSilence is the staleness at which a read-only node counts as having no leader.
 	maxLeaderSilence = 3 * time.Second
 )
@@ -109,12 +112,17 @@ func (i *instance) stop() error {
 
 func (i *instance) openStorage() (err error) {
 	config, isSparse := &i.config, !i.config.Role.IsFullReplica()
+	retentionBytes, historyChanges := cmp.Or(config.RetentionBytes, store.DefaultRetentionBytes), config.HistoryChanges
+	if isSparse {
+		retentionBytes, historyChanges = cmp.Or(config.RetentionBytes, store.LeafRetentionBytes), cmp.Or(historyChanges, store.LeafHistoryChanges)
+	}
 	if i.marker, err = wal.OpenMarker(i.options.MarkerFS, config.MarkerFile); err != nil {
 		return err
 	}
 	i.closers = append(i.closers, i.marker.Close)
 	i.log, err = wal.Open(wal.Options{
 		FS: i.directory.fs, Directory: i.directory.GetLogPath(), Sparse: isSparse, Logger: i.logger, Registerer: i.registry,
+		SegmentBytes: min(max(retentionBytes/segmentsPerRetention, minSegmentBytes), wal.DefaultSegmentBytes),
 	})
 	if err != nil {
 		return err
@@ -122,11 +130,7 @@ func (i *instance) openStorage() (err error) {
 	i.closers = append(i.closers, i.log.Close)
 	options := store.Options{
 		FS: i.directory.fs, Directory: i.directory.GetStatePath(), Log: i.log,
-		RetentionBytes: config.RetentionBytes, HistoryChanges: config.HistoryChanges, Logger: i.logger, Registerer: i.registry,
-	}
-	if isSparse {
-		options.RetentionBytes = cmp.Or(options.RetentionBytes, store.LeafRetentionBytes)
-		options.HistoryChanges = cmp.Or(options.HistoryChanges, store.LeafHistoryChanges)
+		RetentionBytes: retentionBytes, HistoryChanges: historyChanges, Logger: i.logger, Registerer: i.registry,
 	}
 	// Voters that lost their data must never found a new, empty history.
 	if !i.directory.isRepairing() {

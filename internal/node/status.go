@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/feed"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
@@ -137,8 +138,8 @@ func (i *instance) addConsensusStatus(status *Status) {
 			Key: peer.Key, LagBatches: raft.CommitIndex - min(peer.MatchIndex, raft.CommitIndex), IsActive: peer.IsActive, IsLearner: peer.IsLearner,
 		})
 	}
-	if catchUp := i.catchUp.GetStatus(); !catchUp.Upstream.IsZero() {
-		status.Feed = &catchUp
+	if raft.State == consensus.StateCatchingUp || raft.State == consensus.StateUnverified {
+		status.Feed = new(i.catchUp.GetStatus())
 	}
 }
 
