@@ -15,6 +15,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/faultfs"
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/storetest"
 )
@@ -90,7 +91,9 @@ func TestFaultAtEveryFileOperation(t *testing.T) {
 			t.Parallel()
 			failAt := int64(1)
 			for scenario.runWithFault(t, failAt, mode.fault, mode.isLasting) {
-				failAt++
+				if failAt++; race.IsEnabled {
+					failAt += 4 // the run without the detector covers every operation
+				}
 			}
 			require.Greater(t, failAt, int64(100))
 		})
@@ -147,7 +150,7 @@ func (s *faultScenario) runWithFault(t *testing.T, failAt int64, fault error, is
 }
 
 func TestCheckpointRecoversOnceSpaceReturns(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		var isFull atomic.Bool
 		fileSystem, err := faultfs.New(faultfs.Options{FS: vfs.NewMem(), Root: "data", BeforeOperation: func(operation faultfs.Operation, _ string) error {
 			if isFull.Load() && operation == faultfs.OperationWrite {
@@ -232,7 +235,7 @@ func TestDamageToAnyStoreFileIsDetectedAndNeverServed(t *testing.T) {
 
 func TestBackgroundScrubFindsDamageThatNobodyReads(t *testing.T) {
 	for _, directory := range []string{"data/state", "data/log"} {
-		synctest.Test(t, func(t *testing.T) {
+		runInBubble(t, func(t *testing.T) {
 			replica, _ := newCleanedReplica(t)
 			time.Sleep(time.Minute)
 			names, err := replica.Options.FS.List(directory)

@@ -3,13 +3,16 @@ package store_test
 import (
 	"errors"
 	"io"
+	"runtime"
 	"strings"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"go.uber.org/goleak"
 
+	"github.com/delvane/peerlog/internal/race"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/storetest"
@@ -22,6 +25,15 @@ var (
 	fullFilter = storetest.FullFilter
 	newReplica = storetest.NewReplica
 )
+
+// runInBubble is synctest.Test for a test that is not parallel. The race runtime
+// of Go 1.26 crashes if two goroutines of a bubble receive from timers in parallel.
+func runInBubble(t *testing.T, test func(*testing.T)) {
+	if race.IsEnabled {
+		defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	}
+	synctest.Test(t, test)
+}
 
 // newSource returns a replica with entryCount random entries and about 5 MB of live data.
 func newSource(t testing.TB, options store.Options, entryCount int) (*storetest.Replica, *storetest.Model) {

@@ -22,8 +22,7 @@ import (
 )
 
 func TestDiskUseStaysFlatInTheBackground(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		const retentionBytes = 256 << 10
 		model, replica := storetest.NewModel(1, 1000, 2000), newReplica(t, store.Options{RetentionBytes: retentionBytes})
 		for range 100 {
@@ -46,7 +45,7 @@ func TestDiskUseStaysFlatInTheBackground(t *testing.T) {
 }
 
 func TestLogStaysHeldBrieflyAfterAnExportAndARestart(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		const retentionBytes = 512 << 10
 		model, replica := storetest.NewModel(1, 10, 2000), newReplica(t, store.Options{RetentionBytes: retentionBytes})
 		exportChunks(t, replica, nil, fullFilter)
@@ -111,8 +110,7 @@ func (f *hookFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, 
 }
 
 func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) { // time stands still, so only this goroutine runs Maintain
+	runInBubble(t, func(t *testing.T) { // time stands still, so only this goroutine runs Maintain
 		fileSystem := &hookFS{MemFS: vfs.NewCrashableMem()}
 		model, replica := storetest.NewModel(1, 5000, 200), newReplica(t, store.Options{FS: fileSystem, RetentionBytes: 256 << 10})
 		fileSystem.beforeCreate = func() {
@@ -135,8 +133,7 @@ func TestWritesDuringCleaningAndCheckpointWithUnsyncedCommitIndex(t *testing.T) 
 }
 
 func TestLongCleaningWritesIntermediateCheckpoints(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		const valueCount = 40 // more than cleaning copies at a time
 		replica, value := newReplica(t, store.Options{OpenEngine: storetest.UseSmallFiles(indexstore.Open), RetentionBytes: 1}), make([]byte, 64<<10)
 		_, _ = rand.NewChaCha8([32]byte{}).Read(value)

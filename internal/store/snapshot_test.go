@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -149,7 +148,7 @@ func TestImportRejectsInvalidStreams(t *testing.T) {
 }
 
 func TestExportRefusesReceiverThatIsAhead(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
 		ahead, _ := newSource(t, store.Options{}, 2)
 		export, err := newReplica(t, store.Options{}).OpenExport(openImport(t, ahead, fullFilter).Cursor(), fullFilter)
 		require.NoError(t, err)
