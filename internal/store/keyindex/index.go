@@ -82,20 +82,15 @@ func (x *Index) Prefetch(hashes []uint64, changes []datafile.Change) []uint64 {
 
 func (x *Index) prefetchGroup(changes []datafile.Change, hashes []uint64) (sum uint64) {
 	var ids [prefetchGroupSize]slotID
-	newKeys, order := make([][]byte, 0, prefetchGroupSize), &x.tables[engine.SpaceUser].order
 	for index := range changes {
-		change := &changes[index]
-		ids[index] = x.getTable(change).hashes.find(nil, nil, hashes[index])
-		if ids[index] == 0 && change.Kind == record.KindPut && !order.isAboveAll(change.Key) {
-			newKeys = append(newKeys, change.Key)
-		}
+		ids[index] = x.getTable(&changes[index]).hashes.find(nil, nil, hashes[index])
 	}
 	for index := range changes {
 		if ids[index] != 0 {
 			sum += x.getTable(&changes[index]).slots.touch(ids[index])
 		}
 	}
-	return sum + uint64(order.prefetch(newKeys))
+	return sum
 }
 
 func (x *Index) hashKey(key []byte) uint64 { return maphash.Bytes(x.seed, key) }

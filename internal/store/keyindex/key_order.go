@@ -132,25 +132,6 @@ func (o *keyOrder) seek(key []byte) (n *node, index int) {
 	return n, o.search(n, key)
 }
 
-// prefetch descends for all keys one level at a time, which overlaps their cache misses.
-func (o *keyOrder) prefetch(keys [][]byte) (sum uint32) {
-	var nodes [prefetchGroupSize]*node
-	for index := range keys {
-		nodes[index] = o.get(o.root)
-	}
-	for range o.get(o.root).level {
-		for index, key := range keys {
-			nodes[index] = o.getChild(nodes[index], o.search(nodes[index], key))
-		}
-		for _, n := range nodes[:len(keys)] {
-			for index := 0; index < nodeCapacity; index += 8 {
-				sum += n.items[index].head
-			}
-		}
-	}
-	return sum
-}
-
 // insert adds a slot whose key is not in the tree.
 func (o *keyOrder) insert(id slotID, key []byte) {
 	isAppend, n := o.isAboveAll(key), o.get(o.lastLeaf)
