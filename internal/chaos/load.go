@@ -210,7 +210,7 @@ func (r *Run) Preload(prefix string, byteCount int) {
 	var nextKey atomic.Int64
 	ForEach(r, newSources(r, writerCount), func(source *rand.ChaCha8) {
 		for end := nextKey.Add(keysPerTxn); (end-keysPerTxn)*valueBytes < int64(byteCount); end = nextKey.Add(keysPerTxn) {
-			r.writeRandomValues(source, prefix, end-keysPerTxn, keysPerTxn)
+			r.Must(r.writeRandomValues(source, prefix, end-keysPerTxn, keysPerTxn))
 		}
 	})
 }
@@ -226,7 +226,7 @@ func newSources(r *Run, count int) []*rand.ChaCha8 {
 }
 
 // writeRandomValues writes keyCount numbered keys in one transaction.
-func (r *Run) writeRandomValues(source *rand.ChaCha8, prefix string, firstKey, keyCount int64) {
+func (r *Run) writeRandomValues(source *rand.ChaCha8, prefix string, firstKey, keyCount int64) error {
 	var txn client.Txn
 	for index := range keyCount {
 		value := make([]byte, valueBytes)
@@ -234,5 +234,5 @@ func (r *Run) writeRandomValues(source *rand.ChaCha8, prefix string, firstKey, k
 		txn.Then = append(txn.Then, client.OpPut(fmt.Sprintf("%s%09d", prefix, firstKey+index), value))
 	}
 	_, err := r.Admin.Txn(r.Context, txn)
-	r.Must(err)
+	return err
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"time"
 
@@ -29,7 +28,7 @@ func init() {
 	})
 	register(Scenario{
 		Name:        "lost-quorum",
-		Description: "erase four of seven voters and resume with --force-recovery, first with every write intact, then with acknowledged writes lost",
+		Description: "resume four intact voters with --force-recovery; erase four voters, where that must fail, and restore from a lagging survivor",
 		Duration:    time.Second,
 		Run:         runLostQuorum,
 	})
@@ -44,13 +43,14 @@ func runBackupRestore(r *Run) {
 	r.Preload(staticPrefix, 8<<20)
 	r.StartLoad(r.Size.WriteRate)
 	r.RunSteadyPhase("verify and back up under load", func() {
-		checkVerifyCommand(r)
+		checkVerifyUnderLoad(r)
 		for _, source := range []*Node{r.WaitForLeader(), r.Cluster.FindByName("follower-2")} {
 			checkDamagedBackupIsRefused(r, takeBackup(r, source))
 		}
 	})
 	// The backup that is restored holds every recorded write, so the final scan checks the restores.
 	r.StopLoad()
+	r.RunPhase(Phase{Name: "verify a follower whose data differs under valid checksums"}, func() { checkVerifyFindsMismatch(r) })
 	r.RunPhase(Phase{Name: "restore from a backup", CausesElection: true}, func() {
 		path := takeBackup(r, r.DrawNonLeaders()[0])
 		old := observeHistory(r)
@@ -71,29 +71,6 @@ func runBackupRestore(r *Run) {
 		old.checkSuperseded(r)
 	})
 	r.RunCommand(0, "verify")
-}
-
-func checkVerifyCommand(r *Run) {
-	type nodeResult struct{ Name, Result string }
-	var report struct{ Nodes []nodeResult }
-	expectResults := func(exitCode int, exception nodeResult) {
-		r.runJSONCommand(exitCode, &report, "verify", "--retry-timeout", "2s")
-		for _, n := range r.GetReplicas() {
-			expected := nodeResult{n.Name, "match"}
-			if n.Name == exception.Name {
-				expected = exception
-			}
-			if !slices.Contains(report.Nodes, expected) {
-				r.Failf("verify", "verify reported %v, expected it to include %v", report.Nodes, expected)
-			}
-		}
-	}
-	expectResults(0, nodeResult{})
-	leaf := r.Cluster.FindByName("leaf-1")
-	r.KillNodes(leaf)
-	expectResults(exitUnknownOutcome, nodeResult{leaf.Name, "unknown"})
-	r.StartNodes(leaf)
-	r.WaitForCatchUp(leaf)
 }
 
 // takeBackup checks that the file holds exactly the cluster's state at an index that covers every earlier write.
@@ -263,34 +240,43 @@ func runLostQuorum(r *Run) {
 	r.BuildPeerlog()
 	r.StartCluster(ClusterOptions{Followers: 2, Leaves: 2, ConfigureNode: grantBulkPrefix})
 	r.StartLoad(r.Size.WriteRate)
-	r.RunPhase(Phase{Name: "erase four voters other than the leader", CausesElection: true, AllowsErrors: true}, func() {
-		forceRecovery(r, r.DrawNonLeaders()[:4], func() {})
+	r.RunPhase(Phase{Name: "three voters are down and a fourth reboots", CausesElection: true, AllowsErrors: true}, func() {
+		voters := Shuffle(r, r.GetVoters())
+		r.KillNodes(voters[:4]...)
+		r.removeMarker(voters[3])
+		r.StartNodes(voters[3])
+		r.expectNoQuorum(laggardQuorumDuration, voters[3:]...)
+		r.expectReport(voters[4], "--force-recovery")
+		forceRecovery(r, voters[4])
+		r.WaitForWrites()
+		r.StartNodes(voters...)
 		r.WaitForCatchUp(r.GetReplicas()...)
 	})
 	r.StopLoad()
 	r.RunPhase(Phase{Name: "erase the four voters that have the latest writes", CausesElection: true}, func() {
 		r.WaitForCatchUp(r.GetReplicas()...)
-		laggards := r.DrawNonLeaders()[:3]
-		heal := r.Isolate(SelectNodes(laggards...))
+		survivors := r.DrawNonLeaders()[:3]
+		lost := Exclude(r.GetVoters(), survivors...)
+		heal := r.Isolate(SelectNodes(survivors...))
 		old := observeHistory(r)
-		forceRecovery(r, Exclude(r.GetVoters(), laggards...), heal)
+		r.KillNodes(lost...)
+		for _, n := range lost {
+			r.EraseDisk(n)
+			r.removeMarker(n)
+		}
+		heal()
+		r.StartNodes(lost...)
+		// Resuming under the same cluster ID would issue the lost log indexes and fencing tokens again.
+		forceRecovery(r, survivors[0])
+		r.expectNoQuorum(laggardQuorumDuration, r.GetVoters()...)
+		r.expectReport(survivors[1], "peerlog restore")
+		r.KillNodes(r.GetVoters()...)
+		restoreCluster(r, "--from-node", survivors[1].ConfigPath)
 		old.checkSuperseded(r)
 	})
 }
 
-// forceRecovery replaces the machines of lost by empty ones, and follows the advice in the survivors' error.
-func forceRecovery(r *Run, lost []*Node, afterErase func()) {
-	r.KillNodes(lost...)
-	for _, n := range lost {
-		r.EraseDisk(n)
-		r.removeMarker(n)
-	}
-	afterErase()
-	r.StartNodes(lost...)
-	r.expectNoQuorum(laggardQuorumDuration, r.GetVoters()...)
-	survivor := Shuffle(r, Exclude(r.GetVoters(), lost...))[0]
-	r.expectReport(survivor, "--force-recovery")
-	r.Must(survivor.Stop())
-	r.Must(survivor.StartExecutable(r.options.Peerlog, "--force-recovery"))
-	r.WaitForCatchUp(r.GetVoters()...)
+func forceRecovery(r *Run, voter *Node) {
+	r.Must(voter.Stop())
+	r.Must(voter.StartExecutable(r.options.Peerlog, "--force-recovery"))
 }

@@ -146,7 +146,8 @@ func startOverwriting(r *Run, bytesPerSecond int) (writtenBytes *atomic.Int64, s
 	random := newSources(r, 1)[0]
 	r.Go(func(context.Context) {
 		for start := time.Now(); sleepUntilDone(ctx, time.Duration(writtenBytes.Load())*time.Second/time.Duration(bytesPerSecond)-time.Since(start)); {
-			r.writeRandomValues(random, hotPrefix, writtenBytes.Load()%hotBytes/valueBytes, stepBytes/valueBytes)
+			// The recorded load is what shows whether writes fail.
+			_ = r.writeRandomValues(random, hotPrefix, writtenBytes.Load()%hotBytes/valueBytes, stepBytes/valueBytes)
 			writtenBytes.Add(stepBytes)
 		}
 	})
