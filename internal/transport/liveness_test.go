@@ -1,9 +1,14 @@
 package transport_test
 
 import (
+	"context"
 	"encoding/binary"
+	"net"
+	"net/netip"
 	"slices"
 	"sync"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -91,6 +96,47 @@ func TestRoamingLeafResumes(t *testing.T) {
 			})
 		})
 	}
+}
+
+// movingHost has one interface, which can lose its route and change its address.
+type movingHost struct {
+	transport.Network
+	lastOctet atomic.Uint32
+	isOffline atomic.Bool
+}
+
+func (h *movingHost) ListLocalIPs() ([]netip.Addr, error) {
+	return []netip.Addr{netip.AddrFrom4([4]byte{127, 0, 0, byte(h.lastOctet.Load())})}, nil
+}
+
+func (h *movingHost) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if h.isOffline.Load() {
+		return nil, syscall.ENETUNREACH
+	}
+	return h.Network.Dial(ctx, address)
+}
+
+func TestInterfaceChangeIsDetected(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
+		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+		host := &movingHost{Network: leaf.config.Network}
+		leaf.config.Network = host
+		c.startAll()
+		stream := leaf.connect(t, voter, transport.StreamFeed)
+		for _, outage := range []time.Duration{0, 2 * time.Second, time.Minute} {
+			time.Sleep(1100 * time.Millisecond)
+			c.network.BlackHole("leaf1")
+			host.isOffline.Store(true)
+			time.Sleep(outage)
+			host.isOffline.Store(false)
+			host.lastOctet.Add(1)
+			require.Less(t, measureDuration(func() {
+				<-stream.Done()
+				stream = leaf.reconnect(t, voter, transport.StreamFeed)
+			}), 700*time.Millisecond)
+		}
+	})
 }
 
 func TestHarmlessNetworkChangeKeepsConnections(t *testing.T) {
