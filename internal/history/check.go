@@ -53,6 +53,7 @@ func Check(operations []Operation, timeout time.Duration) []Violation {
 	}
 	checkUniqueIndexes(answered, &violations)
 	checkRealTimeOrder(answered, &violations)
+	checkStaleness(answered, &violations)
 	for _, keyOperations := range byKey {
 		checkObservations(keyOperations, &violations)
 	}

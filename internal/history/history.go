@@ -58,6 +58,8 @@ type Request struct {
 	Site string
 	// MinIndex is the lowest log index that a local read may reflect.
 	MinIndex uint64
+	// MaxStaleness, if positive, is the age beyond which a local read must reflect an acknowledged write.
+	MaxStaleness time.Duration
 }
 
 // Version is one version of a key as a read saw it. The zero value is a missing key.
