@@ -22,7 +22,7 @@ func TestCheckAcquisitions(t *testing.T) {
 	}{
 		"in turn":                        {Acquisition{Token: 5, Call: 1, Return: 2, Writes: []GuardedWrite{{3, 8}}}, 0},
 		"late reply":                     {Acquisition{Token: 5, Call: 1, Return: 30}, 0},
-		"equal token":                    {Acquisition{Token: 7, Call: 1, Return: 2}, 1},
+		"equal token":                    {Acquisition{Token: 7, Call: 1, Return: 2}, 2},
 		"decreasing token":               {Acquisition{Token: 8, Call: 1, Return: 2}, 2},
 		"write after the next grant":     {Acquisition{Token: 5, Call: 1, Return: 2, Writes: []GuardedWrite{{21, 8}}}, 1},
 		"write after the next one's too": {Acquisition{Token: 5, Call: 1, Return: 2, Writes: []GuardedWrite{{3, 10}}}, 1},
