@@ -104,10 +104,10 @@ func (r *Run) loadCertificate(keyPath string) tls.Certificate {
 }
 
 func (r *Run) generateServerCertificate() (key identity.Key, path string) {
-	key, keyPath := r.generateKey("server.pem")
-	path = filepath.Join(r.directory, "server.crt")
+	privateKey, keyPath, path := identity.GeneratePrivateKey(), filepath.Join(r.directory, "server.pem"), filepath.Join(r.directory, "server.crt")
+	r.Must(privateKey.Save(keyPath))
 	r.Must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: r.loadCertificate(keyPath).Certificate[0]}), 0o600))
-	return key, path
+	return privateKey.Public(), path
 }
 
 func (r *Run) newPrincipal(name string, serverKey identity.Key) *principal {
