@@ -65,6 +65,10 @@ reported index trailed by 1.2 s, and the index is what users and monitors see. S
 the marker to stand in for the log's tail, and the store's checkpoints to know about it. Now it syncs every 100 ms like a
 busy leaf. The cost of that to voters on the same disk has not been measured.
 
+With real processes, 7 voters, 40 followers and 200 leaves at 3,000 writes/s, the tree had depth 4 and the leader had no
+children. Lag was 33 / 502 ms (p50 / p99) on followers and 99 / 580 ms on leaves. That misses the 250 ms target, at a load
+average of 168 on 32 cores, where writes themselves had a p99 of 280 ms. It needs a quiet machine.
+
 ## Resuming
 
 Simulated, 80 ms round trip, from an address change that the node sees until it has applied a new write: 730 ms with join

@@ -26,6 +26,16 @@ at least 1/256 of the log, because its upstream reads all of it. Sizes are compa
   with what it had sent three pings earlier.
 - A leaf's backlog is the log scaled by its share of the store. The share was computed once, which could be on an empty
   store, and the backlog then stayed 0. It is now computed for each catch-up.
+- The backlog was summed from segment sizes, which include preallocated space. It moved in steps, so a link at a third of
+  the write rate was reported after 40 s, and the warning flapped during a 15 GB transfer. The log now computes it from
+  entry offsets, and the trend ignores the snapshot's estimated total.
+
+## Resuming at another upstream
+
+Any upstream can resume a cursor, but only if it has the log since the scan began, and with a short retention only the
+sender does. A fault run lost 28 of 70 MB because the next search picked another voter, which silently started again. The
+join now names the index that the staged snapshot needs, and an upstream without it refuses. The child gives the staged
+bytes up only after 5 s plus 1 s per 10 MB, at most a minute, which covers a restart of the sender.
 
 ## Reading ahead
 

@@ -45,7 +45,9 @@ func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *re
 	c.role, c.filter = member.Role, getGrantedFilter(member)
 
 	refused := &refusal{cost: s.computeCost(c.key, join.raftIndex)}
-	if refused.cost > join.maxCost {
+	if baseIndex, _ := s.config.Log.Base(); join.resumeIndex != 0 && join.resumeIndex < baseIndex {
+		refused.reason, refused.text = refusedResume, fmt.Sprintf("the staged snapshot needs the log after raft index %d, but the upstream's starts after %d", join.resumeIndex, baseIndex)
+	} else if refused.cost > join.maxCost {
 		refused.reason, refused.text = refusedCost, fmt.Sprintf("the upstream has cost %d, above the requested maximum of %d", refused.cost, join.maxCost)
 	} else if !s.addChild(c) {
 		refused.reason, refused.text = refusedFull, fmt.Sprintf("the upstream has no free slot for a %s", c.role)
@@ -54,11 +56,16 @@ func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *re
 	} else {
 		return nil
 	}
-	refused.vacancies = s.listVacancies()
-	if members.Version() > join.membersVersion {
-		refused.members = members
-	}
+	refused.vacancies, refused.members = s.listVacancies(), s.getNewerMembers(join)
 	return refused
+}
+
+// getNewerMembers returns nil if the child already has this node's member list.
+func (s *Server) getNewerMembers(join joinRequest) *membership.List {
+	if members := s.config.Store.Members(); members.Version() > join.membersVersion {
+		return members
+	}
+	return nil
 }
 
 // excludeCycle proves that c is not above this node in the tree; see the package comment.

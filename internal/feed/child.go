@@ -206,7 +206,7 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 			if share == 0 {
 				share = snapshot.EstimateShare(s.config.Store, c.filter)
 			}
-			logBytes := snapshot.EstimateBytesAfter(s.config.Log, max(c.appliedIndex.Load(), c.snapshotIndex.Load()))
+			logBytes := s.config.Log.EstimateBytesAfter(max(c.appliedIndex.Load(), c.snapshotIndex.Load()))
 			beat.backlogBytes = int64(share * float64(logBytes))
 		}
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {

@@ -29,7 +29,7 @@ func (a *attachment) close() {
 }
 
 // joinUpstream makes one attempt. A refusal is returned as a *refusal.
-func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, maxCost int, isImprovement bool) (*attachment, error) {
+func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, join joinRequest, isImprovement bool) (*attachment, error) {
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
 	defer cancel()
 	stream, err := r.transport.OpenStream(ctx, key, transport.StreamFeed)
@@ -44,7 +44,7 @@ func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, maxCost i
 	lastIndex, _ := r.replica.log.Last()
 	a.hasSentStart = !isImprovement && lastIndex <= r.replica.store.Position().RaftIndex
 	stopClosing := context.AfterFunc(ctx, func() { stream.Close() })
-	a.acceptance, err = r.exchangeJoin(a.conn, maxCost, a.hasSentStart)
+	a.acceptance, err = r.exchangeJoin(a.conn, join, a.hasSentStart)
 	if !stopClosing() {
 		err = ctx.Err()
 	}
@@ -55,8 +55,8 @@ func (r *receiver) joinUpstream(ctx context.Context, key identity.Key, maxCost i
 	return a, nil
 }
 
-func (r *receiver) exchangeJoin(conn *fragment.Conn, maxCost int, sendsStart bool) (acceptance, error) {
-	join := joinRequest{r.role, getVersion(r.getMembers()), r.replica.store.Position().RaftIndex, maxCost, r.freshness.getClock()}
+func (r *receiver) exchangeJoin(conn *fragment.Conn, join joinRequest, sendsStart bool) (acceptance, error) {
+	join.role, join.membersVersion, join.raftIndex, join.clock = r.role, getVersion(r.getMembers()), r.replica.store.Position().RaftIndex, r.freshness.getClock()
 	if err := conn.WriteMessage(messageJoin, join.encode()); err != nil {
 		return acceptance{}, err
 	}

@@ -27,9 +27,10 @@ import (
 //
 // Numbers are varints, times are nanoseconds, and keys have 32 bytes.
 //
-//	join:          version | role (1 byte) | member list version | raft index | maximum cost | child's clock
-//	accept:        cost | depth | raft index | term
-//	refuse:        reason (1 byte) | cost | text | count | vacancy... | member list (bytes, empty if not newer)
+//	join:          version | role (1 byte) | member list version | raft index | resume index | maximum cost | child's clock
+//	accept:        cost | depth | raft index | term | members
+//	refuse:        reason (1 byte) | cost | text | count | vacancy... | members
+//	members:       member list (bytes), empty unless it is newer than the child's
 //	vacancy:       key | depth
 //	start:         raft index | term | log index | cluster time | member list version | filter
 //	filter:        prefixes | includes system keys
@@ -96,12 +97,14 @@ type joinRequest struct {
 	role           membership.Role
 	membersVersion uint64
 	raftIndex      uint64
-	maxCost        int
-	clock          time.Duration
+	// resumeIndex, unless 0, demands the log after it, to resume a staged snapshot.
+	resumeIndex uint64
+	maxCost     int
+	clock       time.Duration
 }
 
 func (m joinRequest) encode() []byte {
-	buffer := appendNumbers([]byte{protocolVersion, byte(m.role)}, m.membersVersion, m.raftIndex, uint64(m.maxCost))
+	buffer := appendNumbers([]byte{protocolVersion, byte(m.role)}, m.membersVersion, m.raftIndex, m.resumeIndex, uint64(m.maxCost))
 	return wire.AppendInt(buffer, int64(m.clock))
 }
 
@@ -109,21 +112,42 @@ func readJoinRequest(d *wire.Decoder) joinRequest {
 	if version := d.ReadUint(); version != protocolVersion {
 		d.Failf("feed protocol version is %d, expected %d", version, protocolVersion)
 	}
-	return joinRequest{membership.Role(d.ReadUint8()), d.ReadUint(), d.ReadUint(), readNumber(d), readDuration(d)}
+	return joinRequest{membership.Role(d.ReadUint8()), d.ReadUint(), d.ReadUint(), d.ReadUint(), readNumber(d), readDuration(d)}
 }
 
 // acceptance carries the upstream's position and its distance from a voter.
 type acceptance struct {
 	cost, depth     int
 	raftIndex, term uint64
+	members         *membership.List
 }
 
 func (m acceptance) encode() []byte {
-	return appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term)
+	return appendMembers(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term), m.members)
 }
 
 func readAcceptance(d *wire.Decoder) acceptance {
-	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint()}
+	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint(), readMembers(d)}
+}
+
+func appendMembers(buffer []byte, members *membership.List) []byte {
+	var encoded []byte
+	if members != nil {
+		encoded = members.Append(nil)
+	}
+	return wire.AppendBytes(buffer, encoded)
+}
+
+func readMembers(d *wire.Decoder) *membership.List {
+	encoded := d.ReadBytes()
+	if len(encoded) == 0 {
+		return nil
+	}
+	members, err := membership.DecodeList(encoded)
+	if err != nil {
+		d.Failf("%v", err)
+	}
+	return members
 }
 
 // vacancy names a follower that can take another follower. The zero value names none.
@@ -148,7 +172,8 @@ const (
 	refusedUnavailable refusalReason = iota + 1 // not verified, detached or closing
 	refusedDenied                               // the member list does not allow this subscription
 	refusedFull
-	refusedCost // the cost exceeds the request's maxCost
+	refusedCost   // the cost exceeds the request's maxCost
+	refusedResume // the log no longer reaches the request's resumeIndex
 )
 
 type refusal struct {
@@ -167,11 +192,7 @@ func (m *refusal) encode() []byte {
 	for _, vacancy := range m.vacancies {
 		buffer = vacancy.append(buffer)
 	}
-	var members []byte
-	if m.members != nil {
-		members = m.members.Append(nil)
-	}
-	return wire.AppendBytes(buffer, members)
+	return appendMembers(buffer, m.members)
 }
 
 func readRefusal(d *wire.Decoder) *refusal {
@@ -179,12 +200,7 @@ func readRefusal(d *wire.Decoder) *refusal {
 	for range d.ReadCount(len(identity.Key{}) + 1) {
 		m.vacancies = append(m.vacancies, readVacancy(d))
 	}
-	if encoded := d.ReadBytes(); len(encoded) > 0 {
-		var err error
-		if m.members, err = membership.DecodeList(encoded); err != nil {
-			d.Failf("%v", err)
-		}
-	}
+	m.members = readMembers(d)
 	return m
 }
 

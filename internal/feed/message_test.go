@@ -28,8 +28,8 @@ func checkStable[T interface{ encode() []byte }](t *testing.T, payload []byte, r
 func FuzzMessages(f *testing.F) {
 	members, err := membership.NewList([]membership.Member{{Name: "a", Key: identity.Key{1}, Role: voter}})
 	require.NoError(f, err)
-	f.Add(joinRequest{leaf, 2, 3, 4, 5}.encode())
-	f.Add(acceptance{1, 2, 3, 4}.encode())
+	f.Add(joinRequest{leaf, 2, 3, 4, 5, 6}.encode())
+	f.Add(acceptance{1, 2, 3, 4, members}.encode())
 	f.Add((&refusal{refusedFull, 2, "full", []vacancy{{identity.Key{3}, 4}}, members}).encode())
 	f.Add(startRequest{store.Position{RaftIndex: 1, Term: 2, LogIndex: 3, ClusterTime: 4}, 5, store.Filter{Prefixes: []string{"a"}}}.encode())
 	f.Add(ping{1, 2, vacancy{identity.Key{3}, 4}}.encode())

@@ -70,7 +70,7 @@ type receiver struct {
 
 	mutex          sync.Mutex
 	status         Status
-	learnedMembers *membership.List // from a refusal; may be newer than the store's
+	learnedMembers *membership.List // from an upstream; may be newer than the store's
 	warningTime    time.Time
 }
 
@@ -185,9 +185,10 @@ func (r *receiver) getMembers() *membership.List {
 	return stored
 }
 
-// learnMembers lets the node dial followers that its store does not list yet.
+// learnMembers lets the node dial followers and answer status requests long
+// before a snapshot brings the list to its store. members may be nil.
 func (r *receiver) learnMembers(members *membership.List) {
-	if members.Version() > getVersion(r.getMembers()) {
+	if getVersion(members) > getVersion(r.getMembers()) {
 		r.mutex.Lock()
 		r.learnedMembers = members
 		r.mutex.Unlock()

@@ -30,6 +30,12 @@ const (
 	lastResortDelay    = 2 * time.Second
 	maxLastResortDelay = 8 * time.Second
 
+	// A child looks for an upstream that can resume its snapshot for minResumeDelay,
+	// plus the time to receive the staged bytes again at resumeBytesPerSecond.
+	minResumeDelay       = 5 * time.Second
+	maxResumeDelay       = time.Minute
+	resumeBytesPerSecond = 10e6
+
 	wrongClusterDelay = 3 * time.Second
 
 	maxImprovementJoins = 5
@@ -67,9 +73,10 @@ type search struct {
 	candidates []*candidate
 	excluded   identity.Key
 
-	limit          int       // the highest acceptable cost
-	lastResortTime time.Time // when limit rises to maxCost; zero for an improvement
-	startTime      time.Time
+	limit             int       // the highest acceptable cost
+	lastResortTime    time.Time // when limit rises to maxCost; zero for an improvement
+	startTime         time.Time
+	resumeRefusalTime time.Time // of the first refusedResume
 }
 
 // findUpstream searches until it succeeds or ctx ends. It tries previous first, unless that is nil.
@@ -121,9 +128,9 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 			inFlightCount++
 			joinCount++
 			result := joinResult{candidate: next, maxCost: min(s.limit, next.cost+costTolerance)}
-			isImprovement := s.isImprovement()
+			join, isImprovement := joinRequest{maxCost: result.maxCost, resumeIndex: s.getResumeIndex()}, s.isImprovement()
 			go func() {
-				result.attachment, result.err = s.receiver.joinUpstream(ctx, next.key, result.maxCost, isImprovement)
+				result.attachment, result.err = s.receiver.joinUpstream(ctx, next.key, join, isImprovement)
 				results <- result
 			}()
 			if next.isSuspect {
@@ -195,9 +202,10 @@ func (s *search) handleFailure(result joinResult) {
 	if refused.reason == refusedFull && !s.isImprovement() && time.Since(s.startTime) < maxLastResortDelay-lastResortDelay {
 		s.lastResortTime = time.Now().Add(lastResortDelay)
 	}
-	if refused.members != nil {
-		s.receiver.learnMembers(refused.members)
+	if refused.reason == refusedResume && s.resumeRefusalTime.IsZero() {
+		s.resumeRefusalTime = time.Now()
 	}
+	s.receiver.learnMembers(refused.members)
 	s.addListedCandidates()
 	if s.receiver.role == membership.RoleFollower {
 		for _, vacancy := range refused.vacancies {
@@ -206,6 +214,17 @@ func (s *search) handleFailure(result joinResult) {
 			}
 		}
 	}
+}
+
+// getResumeIndex returns 0 once the staged snapshot may be given up. With a short
+// retention only its sender has the log for it, and that node may be restarting.
+func (s *search) getResumeIndex() uint64 {
+	raftIndex, stagedBytes := s.receiver.replica.store.GetStagedProgress()
+	delay := min(minResumeDelay+time.Duration(float64(stagedBytes)/resumeBytesPerSecond*float64(time.Second)), maxResumeDelay)
+	if !s.isImprovement() && !s.resumeRefusalTime.IsZero() && time.Since(s.resumeRefusalTime) >= delay {
+		return 0
+	}
+	return raftIndex
 }
 
 // checkCluster fails once most voters say that they belong to another cluster,

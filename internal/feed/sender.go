@@ -207,7 +207,7 @@ func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
 	s.scannedIndex, s.sendTime = startIndex, time.Now()
 	s.sentIndex.Store(startIndex)
-	s.setBehind(s.isRecovering || snapshot.EstimateBytesAfter(s.log, startIndex) > maxUnpacedBytes)
+	s.setBehind(s.isRecovering || s.log.EstimateBytesAfter(startIndex) > maxUnpacedBytes)
 	for {
 		// The fresh time is read first, so the position is at least that fresh.
 		freshTime, isFresh, freshnessChanged := s.server.freshness.getFreshTime()

@@ -218,7 +218,7 @@ func (s *Server) serveChild(ctx context.Context, c *child) error {
 		return errors.Join(refused, c.conn.WriteMessage(messageRefuse, refused.encode()))
 	}
 	position := s.config.Store.Position()
-	accepted := acceptance{s.computeCost(c.key, join.raftIndex), s.getDepth(), position.RaftIndex, position.Term}
+	accepted := acceptance{s.computeCost(c.key, join.raftIndex), s.getDepth(), position.RaftIndex, position.Term, s.getNewerMembers(join)}
 	if err := c.conn.WriteMessage(messageAccept, accepted.encode()); err != nil {
 		return err
 	}

@@ -46,6 +46,7 @@ type subscription struct {
 	staged *store.Import // the applier's snapshot in progress
 
 	// Guarded by receiver.mutex.
+	slowWarningTime                      time.Time
 	meter                                snapshot.Meter
 	progress                             snapshot.Progress
 	isInSnapshot, isInstalling, isBehind bool
@@ -76,6 +77,7 @@ func (s *subscription) run(ctx context.Context) (successor *attachment, err erro
 	defer r.updateStatus(func(status *Status) {
 		*status = Status{State: StateSearching, Depth: status.Depth, SubscriptionCount: status.SubscriptionCount, SnapshotCount: status.SnapshotCount}
 	})
+	r.learnMembers(s.members)
 	r.isRejected.Store(false)
 	s.endJoin()
 	r.reads.attach()
@@ -184,7 +186,7 @@ func (s *subscription) observeHeartbeat(beat heartbeat) {
 // updateProgress calls update, and derives the state and the rates.
 func (s *subscription) updateProgress(update func(*Status)) {
 	var progress snapshot.Progress
-	wasTooSlow := false
+	shouldWarn := false
 	s.receiver.updateStatus(func(status *Status) {
 		update(status)
 		switch {
@@ -199,11 +201,13 @@ func (s *subscription) updateProgress(update func(*Status)) {
 		if s.isInstalling {
 			s.meter = snapshot.Meter{} // the link is idle, not slow
 		}
-		wasTooSlow = status.CatchUp != nil && status.CatchUp.IsTooSlow
 		progress = s.meter.Observe(time.Now(), s.conn.GetReceivedBytes(), s.progress)
 		status.CatchUp = &progress
+		if shouldWarn = progress.IsTooSlow && time.Since(s.slowWarningTime) >= warningInterval; shouldWarn {
+			s.slowWarningTime = time.Now()
+		}
 	})
-	if progress.IsTooSlow && !wasTooSlow {
+	if shouldWarn {
 		s.receiver.logger.Warn("feed is too slow to catch up: the log grows faster than it is received",
 			"upstream", s.upstream.ShortString(), "bytes_per_second", int64(progress.BytesPerSecond), "backlog_bytes", progress.BacklogBytes)
 	}
@@ -327,7 +331,7 @@ func (s *subscription) applySnapshotMessage(m message) error {
 		doneBytes, totalBytes := s.staged.Progress()
 		s.updateProgress(func(*Status) {
 			if s.progress.TotalBytes == 0 {
-				s.meter = snapshot.Meter{} // earlier samples did not know the size
+				s.meter = snapshot.Meter{} // earlier samples did not include what was already staged
 			}
 			s.progress.DoneBytes, s.progress.TotalBytes = doneBytes, totalBytes
 		})
@@ -342,6 +346,7 @@ func (s *subscription) applySnapshotMessage(m message) error {
 		s.receiver.logger.Info("installed a snapshot", "upstream", s.upstream.ShortString(), "log_index", s.replica.store.Position().LogIndex)
 		s.updateProgress(func(status *Status) {
 			s.isInSnapshot, s.isInstalling, s.progress.DoneBytes, s.progress.TotalBytes = false, false, 0, 0
+			s.meter = snapshot.Meter{}
 			status.SnapshotCount++
 		})
 		return s.receiver.sendStart(s.conn)

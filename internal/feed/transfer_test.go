@@ -105,6 +105,40 @@ func TestCompactionDuringSnapshotCausesNoSecondOne(t *testing.T) {
 	})
 }
 
+func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
+	skipUnderRace(t)
+	for name, isReturning := range map[string]bool{"sender returns": true, "sender is gone": false} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				other, sender, depot := c.addNode(voter, ""), c.addNode(voter, ""), c.addNode(follower, "")
+				other.retentionBytes = 1 << 20
+				c.useFastDisks()
+				c.start(depot)
+				c.preload("big", 6<<20)
+				c.limitDownlink(depot, 2<<20)
+				depot.start()
+				c.waitUntil(5*time.Second, "the snapshot advances", func() bool { return getDoneBytes(depot) > 2<<20 })
+				require.NotNil(t, depot.transport.Members(), "an empty node must know who may ask for its status")
+				depot.stop()
+				sender.stop()
+				startIndex := c.lastIndex.Load()
+				c.preload("big", 2<<20)
+				require.Greater(t, other.compactLog(), startIndex)
+				depot.start()
+				time.Sleep(minResumeDelay - time.Second)
+				require.Nil(t, depot.findUpstream())
+				if isReturning {
+					sender.start()
+					c.put(10, "a")
+				}
+				c.waitUntil(10*time.Second, "the snapshot continues", func() bool { return getDoneBytes(depot) != 0 })
+				require.Equal(t, isReturning, getDoneBytes(depot) > 2<<20)
+				c.checkConverges(10*time.Second, depot)
+			})
+		})
+	}
+}
+
 func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {

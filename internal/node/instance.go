@@ -317,6 +317,10 @@ func (i *instance) supervise(ctx context.Context) error {
 		case <-i.store.Failed():
 			return storageError{i.store.Err()}
 		case <-i.replica.Failed():
+			if err := i.replica.Err(); errors.Is(err, feed.ErrDiverged) && i.service != nil {
+				i.service.EndWatches(err)
+				time.Sleep(drainTimeout) // or clients would see only a lost connection, and retry forever
+			}
 			// The storage's own error is the cause, and says whether the data is damaged.
 			return storageError{cmp.Or(i.log.Err(), i.store.Err(), i.replica.Err())}
 		case addresses := <-i.options.NetworkChanges:

@@ -82,7 +82,7 @@ type Service struct {
 	hub       *watch.Hub
 	proposer  *proposer // nil unless the node is a voter
 	freshness freshness
-	watches   sync.Map // set of *func() error; each rechecks the grant of one watch
+	watches   sync.Map // for each watch, a *func() error that rechecks its grant, and its context.CancelCauseFunc
 
 	linearizableReads, localReads *readBatcher
 

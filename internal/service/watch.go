@@ -38,7 +38,7 @@ func (s *Service) Watch(ctx context.Context, caller Caller, request *protocol.Wa
 		}
 		return err
 	}
-	s.watches.Store(&reauthorize, nil)
+	s.watches.Store(&reauthorize, cancel)
 	defer s.watches.Delete(&reauthorize)
 	err = s.hub.Watch(watchCtx, request, func(response *protocol.WatchResponse) error {
 		// The check before each response is what enforces the grant. The registry
@@ -63,6 +63,17 @@ func (s *Service) authorizeWatch(caller Caller, request *protocol.WatchRequest) 
 		return err
 	}
 	return access.CheckRead(request.KeyRange)
+}
+
+// EndWatches ends every watch because the history will not continue. The error
+// is CodeCompacted, which clients do not retry on this node.
+func (s *Service) EndWatches(cause error) {
+	err := protocol.Errorf(protocol.CodeCompacted, "the watch cannot continue: %v", cause)
+	err.Index = s.config.Store.Position().LogIndex + 1
+	s.watches.Range(func(_, cancel any) bool {
+		cancel.(context.CancelCauseFunc)(err)
+		return true
+	})
 }
 
 // NotifyMembersChanged ends the watches that the new member list no longer permits.

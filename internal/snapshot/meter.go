@@ -29,14 +29,18 @@ type Meter struct {
 }
 
 type sample struct {
-	time                          time.Time
-	receivedBytes, remainingBytes int64
+	time          time.Time
+	receivedBytes int64
+	// leadBytes is the snapshot received minus the backlog. The snapshot's total
+	// is left out, because it is an estimate that the transfer may exceed.
+	leadBytes int64
 }
 
 // Observe records the byte counts of progress and the total received from the
 // network, and returns progress with the derived fields set.
 func (m *Meter) Observe(now time.Time, receivedBytes int64, progress Progress) Progress {
-	latest := sample{now, receivedBytes, max(0, progress.TotalBytes-progress.DoneBytes) + progress.BacklogBytes}
+	latest := sample{now, receivedBytes, progress.DoneBytes - progress.BacklogBytes}
+	remainingBytes := max(0, progress.TotalBytes-progress.DoneBytes) + progress.BacklogBytes
 	if count := len(m.samples); count == 0 || now.Sub(m.samples[count-1].time) >= meterWindow/20 {
 		m.samples = append(m.samples, latest)
 	}
@@ -49,10 +53,10 @@ func (m *Meter) Observe(now time.Time, receivedBytes int64, progress Progress) P
 		return progress
 	}
 	progress.BytesPerSecond = math.Round(float64(latest.receivedBytes-oldest.receivedBytes) / elapsed.Seconds())
-	if gainedBytes := oldest.remainingBytes - latest.remainingBytes; gainedBytes > 0 {
-		progress.SecondsLeft = math.Ceil(elapsed.Seconds() * float64(latest.remainingBytes) / float64(gainedBytes))
+	if gainedBytes := latest.leadBytes - oldest.leadBytes; gainedBytes > 0 {
+		progress.SecondsLeft = math.Ceil(elapsed.Seconds() * float64(remainingBytes) / float64(gainedBytes))
 	} else {
-		progress.IsTooSlow = elapsed >= meterWindow && latest.remainingBytes > 0
+		progress.IsTooSlow = elapsed >= meterWindow && remainingBytes > 0
 	}
 	return progress
 }

@@ -31,7 +31,7 @@ func IsSmallerThanReplay(log *wal.Log, source *store.Store, position store.Posit
 	if source.Position().ClusterTime-position.ClusterTime < minBacklogTime {
 		return false
 	}
-	backlogBytes := EstimateBytesAfter(log, position.RaftIndex)
+	backlogBytes := log.EstimateBytesAfter(position.RaftIndex)
 	if backlogBytes < minBacklogBytes {
 		return false
 	}
@@ -46,20 +46,4 @@ func EstimateShare(source *store.Store, filter store.Filter) float64 {
 		return 1
 	}
 	return min(1, float64(source.EstimateSnapshotBytes(0, filter))/float64(max(1, source.EstimateSnapshotBytes(0, Everything))))
-}
-
-// EstimateBytesAfter returns the size of the entries above raftIndex, assuming
-// that the entries within one segment have equal sizes.
-func EstimateBytesAfter(log *wal.Log, raftIndex uint64) int64 {
-	var total int64
-	for _, segment := range log.Segments() {
-		switch {
-		case segment.LastIndex <= raftIndex:
-		case segment.FirstIndex > raftIndex:
-			total += segment.Bytes
-		default:
-			total += int64(float64(segment.Bytes) * float64(segment.LastIndex-raftIndex) / float64(segment.LastIndex-segment.FirstIndex+1))
-		}
-	}
-	return total
 }

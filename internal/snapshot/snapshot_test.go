@@ -22,6 +22,7 @@ func TestMeterAllowsForTheGrowingLog(t *testing.T) {
 		return progress
 	}
 	require.Equal(t, Progress{DoneBytes: 2000, TotalBytes: 10_000, BacklogBytes: 1000, BytesPerSecond: 100, SecondsLeft: 180}, observe(20, 100, 50))
+	require.False(t, observe(200, 100, 50).IsTooSlow, "the snapshot is larger than its estimate")
 	require.False(t, observe(9, 100, 150).IsTooSlow)
 	require.True(t, observe(10, 100, 150).IsTooSlow)
 	require.Zero(t, observe(10, 100, 150).SecondsLeft)

@@ -76,6 +76,17 @@ func (s *Store) OpenImport(filter Filter) (*Import, error) {
 	}, nil
 }
 
+// GetStagedProgress returns the Raft index after which a sender needs the log to
+// resume the durably staged snapshot, and its size. Both are 0 if there is none.
+func (s *Store) GetStagedProgress() (raftIndex uint64, doneBytes int64) {
+	s.importMutex.Lock()
+	defer s.importMutex.Unlock()
+	if s.isStagedObsolete() {
+		return 0, 0
+	}
+	return s.staged.progress.tailIndex, s.staged.progress.doneBytes
+}
+
 // isStagedObsolete reports whether the store has passed the staged snapshot by applying the log.
 func (s *Store) isStagedObsolete() bool {
 	return s.staged.progress.state.RaftIndex < s.Position().RaftIndex

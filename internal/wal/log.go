@@ -21,6 +21,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -244,6 +245,25 @@ func (l *Log) Size() int64 {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	return l.sizeBytes
+}
+
+// EstimateBytesAfter returns the size of the entries above index. It is exact
+// for the active segment, and assumes equal entries within a sealed one.
+func (l *Log) EstimateBytesAfter(index uint64) (total int64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for position := len(l.views) - 1; position >= 0 && l.views[position].last.index > index; position-- {
+		switch v := &l.views[position]; {
+		case v.count == 0:
+		case v.slotsOffset == 0:
+			first := v.slots[sort.Search(v.count, func(at int) bool { return v.slots[at].index > index })]
+			last := v.slots[v.count-1]
+			total += int64(last.offset-first.offset) + int64(last.controlBytes) + int64(last.dataBytes)
+		default:
+			total += int64(float64(v.slotsOffset) * min(1, float64(v.last.index-index)/float64(v.last.index-v.firstIndex+1)))
+		}
+	}
+	return total
 }
 
 // Segments lists the segments, oldest first. The last is the active one.

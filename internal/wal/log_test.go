@@ -172,6 +172,18 @@ func TestLargeLogNeedsFewReadsAndDescriptors(t *testing.T) {
 	require.Zero(t, fileSystem.openCount.Load())
 }
 
+func TestEstimateBytesAfterIgnoresPreallocatedSpace(t *testing.T) {
+	for _, segmentBytes := range []int64{16 << 10, 1 << 20} {
+		log := openLog(t, Options{FS: vfs.NewMem(), SegmentBytes: segmentBytes})
+		appendEntries(t, log, 1, 30, 2000)
+		for index := range uint64(30) {
+			require.InEpsilon(t, (30-index)*2000, log.EstimateBytesAfter(index), 0.3)
+		}
+		require.Zero(t, log.EstimateBytesAfter(30))
+		require.NoError(t, log.Close())
+	}
+}
+
 func TestCompactRemovesWholeSegments(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		options := Options{FS: vfs.NewMem(), SegmentBytes: 4096, Registerer: prometheus.NewRegistry()}
