@@ -26,6 +26,8 @@ const (
 	// hotPrefix holds hotBytes of keys that are overwritten again and again.
 	hotPrefix = bulkPrefix + "hot/"
 	hotBytes  = 1 << 20
+	// compactingBytes exceeds the log that a leader keeps in memory, and what a snapshot's sender may hold.
+	compactingBytes = 64 << 20
 	// maxGrowthRatio compares the peaks of the two halves of a run; segment sizes and cleaning make them differ.
 	maxGrowthRatio = 1.5
 )
@@ -40,7 +42,7 @@ func runRetention(r *Run) {
 	r.StartCluster(ClusterOptions{Followers: 2, Leaves: 2, ConfigureNode: configureSmallRetention})
 	r.Preload(staticPrefix, retentionStaticBytes)
 	r.StartLoad(storageWriteRate)
-	overwriteHotKeys(r, 3*smallRetentionBytes)
+	overwriteHotKeys(r, compactingBytes)
 	r.RunSteadyPhase("overwrite the same keys", func() { checkFlatUsage(r) })
 	returnAfterCompaction(r)
 	replaceConflictingTail(r)
@@ -75,10 +77,14 @@ func checkFlatUsage(r *Run) {
 	insertedBytes := 2 * 0.15 * storageWriteRate * valueBytes * (r.Now() - r.load.interval.Start).Seconds()
 	// Caches and queues are bounded, but are still filling in a short run.
 	const cacheBytes = 128 << 20
-	maxDiskBytes := 3*smallRetentionBytes + 2*(retentionStaticBytes+hotBytes) + insertedBytes
+	stateBytes := retentionStaticBytes + hotBytes + insertedBytes/2
 	var peakDiskBytes float64
 	for n, last := range halves[1] {
-		first := halves[0][n]
+		first, maxDiskBytes := halves[0][n], 2*smallRetentionBytes+2*stateBytes
+		// For two minutes after a snapshot, its sender may hold more log, up to twice the state's size.
+		if n.Role.IsFullReplica() && r.getMetric(n, "peerlog_feed_snapshots_sent_total") > 0 {
+			maxDiskBytes += 2 * stateBytes
+		}
 		peakDiskBytes = max(peakDiskBytes, last.diskBytes)
 		if last.diskBytes > min(maxDiskBytes, maxGrowthRatio*first.diskBytes+insertedBytes) {
 			r.Failf("disk-use", "%s peaked at %.0f bytes in the first half and %.0f in the second; the limits are a ratio of %v and %.0f bytes", n.Name, first.diskBytes, last.diskBytes, maxGrowthRatio, maxDiskBytes)
@@ -96,7 +102,7 @@ func returnAfterCompaction(r *Run) {
 	nodes := []*Node{r.DrawNonLeaders()[0], r.Cluster.FindByName("follower-1"), r.Cluster.FindByName("leaf-1")}
 	r.RunPhase(Phase{Name: formatNames(nodes) + " return after a compaction", AckGap: degradedAckGap}, func() {
 		r.KillNodes(nodes...)
-		overwriteHotKeys(r, 4*smallRetentionBytes)
+		overwriteHotKeys(r, compactingBytes)
 		r.Sleep(time.Second)
 		for _, n := range nodes { // one at a time, so that none forwards to another
 			countInstalls, initialBytes := r.watchLog(logSnapshotInstalled, n), n.Host.ReceivedBytes()
@@ -125,7 +131,7 @@ func replaceConflictingTail(r *Run) {
 		writes.waitForAnswers(r)
 	})
 	r.RunSteadyPhase("compact, and let "+deposed.Name+" return", func() {
-		overwriteHotKeys(r, 4*smallRetentionBytes)
+		overwriteHotKeys(r, compactingBytes)
 		r.Sleep(time.Second)
 		heal()
 		r.WaitForCatchUp(deposed)
