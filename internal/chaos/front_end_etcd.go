@@ -40,7 +40,7 @@ func convertEtcdError(err error) error {
 		return fmt.Errorf("%w: %w", client.ErrPermissionDenied, err)
 	case message == "etcdserver: requested lease not found":
 		return fmt.Errorf("%w: %w", client.ErrLeaseNotFound, err)
-	case status.Code(err) == codes.FailedPrecondition:
+	case strings.Contains(err.Error(), "code = "+codes.FailedPrecondition.String()): // a cancelled watch has only the text
 		return fmt.Errorf("%w: %w", client.ErrNotHeld, err)
 	case status.Code(err) == codes.InvalidArgument:
 		return fmt.Errorf("%w: %w", client.ErrInvalidArgument, err)
