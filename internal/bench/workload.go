@@ -29,19 +29,26 @@ type workload struct {
 }
 
 func newWorkload(options *Options, random *rand.Rand) *workload {
-	w := &workload{prefix: options.Prefix, runID: fmt.Sprintf("bench-%08x-", rand.Uint32()), valueBytes: options.ValueBytes}
+	return &workload{
+		prefix: options.Prefix, runID: fmt.Sprintf("bench-%08x-", rand.Uint32()),
+		valueBytes: options.ValueBytes, corpus: GenerateCorpus(random, options.Incompressible),
+	}
+}
+
+// GenerateCorpus returns random or JSON-like bytes, far more than MaxValueBytes, to slice values from.
+func GenerateCorpus(random *rand.Rand, isIncompressible bool) (corpus []byte) {
 	states := []string{"planned", "assigned", "loading", "en_route", "delayed", "delivered"}
-	for len(w.corpus) < corpusBytes+MaxValueBytes {
-		if options.Incompressible {
-			w.corpus = append(w.corpus, byte(random.Uint32()))
+	for len(corpus) < corpusBytes+MaxValueBytes {
+		if isIncompressible {
+			corpus = append(corpus, byte(random.Uint32()))
 			continue
 		}
-		w.corpus = fmt.Appendf(w.corpus,
+		corpus = fmt.Appendf(corpus,
 			`{"stop_id":%d,"depot":"depot-%d","status":%q,"position":{"lat":%.4f,"lon":%.4f},"pallet_count":%d,"requires_signature":%t},`,
 			random.IntN(1e6), random.IntN(40), states[random.IntN(len(states))],
 			45+random.Float64()*8, 4+random.Float64()*12, random.IntN(33), random.IntN(2) == 0)
 	}
-	return w
+	return corpus
 }
 
 // getPartitionPrefix returns the prefix of this run's keys in a partition, from 1.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,22 +11,23 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
-	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
 )
 
 const (
-	warmUp = time.Second
 	// drainTimeout bounds the requests that are in flight when a workload ends.
-	drainTimeout   = 30 * time.Second
-	leaseSeconds   = 3600
-	preloadTxnSize = 100
+	drainTimeout       = 30 * time.Second
+	leaseTTL           = time.Hour
+	preloadTxnSize     = 100
+	preloadWorkerCount = 64
 )
 
-// load is a closed-loop load on one cluster.
+// load is a closed-loop load on one API of a cluster.
 type load struct {
-	clients    []*clientv3.Client
-	serverPIDs []int
+	*dataset
+	api         string
+	connections []connection
+	serverPIDs  []int
 }
 
 type result struct {
@@ -39,7 +41,7 @@ func (l *load) forEach(ctx context.Context, count, concurrency int, step func(ct
 	group, ctx := errgroup.WithContext(ctx)
 	for first := range min(count, concurrency) {
 		group.Go(func() (err error) {
-			w := newWorker(l.clients[first%len(l.clients)], first)
+			w := newWorker(l.connections[first%len(l.connections)], l.dataset, first)
 			for index := first; index < count && err == nil; index += concurrency {
 				err = step(ctx, w, index)
 			}
@@ -49,58 +51,67 @@ func (l *load) forEach(ctx context.Context, count, concurrency int, step func(ct
 	return group.Wait()
 }
 
-// prepare writes every key, grants the leases, and opens watchers that last until ctx ends.
-func (l *load) prepare(ctx context.Context) error {
-	err := l.forEach(ctx, (*keyCount+preloadTxnSize-1)/preloadTxnSize, 16, func(ctx context.Context, w *worker, index int) error {
-		var puts []clientv3.Op
+// preload writes every key and grants the leases.
+func (l *load) preload(ctx context.Context) error {
+	err := l.forEach(ctx, (*keyCount+preloadTxnSize-1)/preloadTxnSize, preloadWorkerCount, func(ctx context.Context, w *worker, index int) error {
+		var batch []keyValue
 		for number := index * preloadTxnSize; number < min((index+1)*preloadTxnSize, *keyCount); number++ {
-			puts = append(puts, clientv3.OpPut(formatKey(number), w.newValue(formatKey(number))))
+			key := formatKey(number)
+			batch = append(batch, keyValue{key, w.newValue(key)})
 		}
-		_, err := w.client.Txn(ctx).Then(puts...).Commit()
-		return err
+		return w.connection.putAll(ctx, batch)
 	})
 	if err != nil {
 		return err
 	}
-	for index := range *watcherCount {
-		responses := l.clients[index%len(l.clients)].Watch(ctx, formatKey(index%*keyCount))
-		go func() {
-			for range responses {
-			}
-		}()
-	}
-	return l.forEach(ctx, *leaseCount, *workerCount, func(ctx context.Context, w *worker, _ int) error {
-		_, err := w.client.Grant(ctx, leaseSeconds)
+	l.leases = make([]int64, *leaseCount)
+	return l.forEach(ctx, *leaseCount, *workerCount, func(ctx context.Context, w *worker, index int) (err error) {
+		l.leases[index], err = w.connection.grantLease(ctx)
 		return err
 	})
 }
 
+// startWatchers opens watchers that last until ctx ends.
+func (l *load) startWatchers(ctx context.Context) error {
+	return l.forEach(ctx, *watcherCount, *workerCount, func(_ context.Context, w *worker, index int) error {
+		receive, err := w.connection.watchKey(ctx, formatKey(index%*keyCount))
+		if err != nil {
+			return err
+		}
+		go func() {
+			for {
+				if _, err := receive(); err != nil {
+					return
+				}
+			}
+		}()
+		return nil
+	})
+}
+
 func (l *load) measure(ctx context.Context, operation workload) (result, error) {
-	start := time.Now().Add(warmUp)
+	concurrency := min(*workerCount, cmp.Or(operation.maxWorkerCount, *workerCount))
+	start := time.Now().Add(*warmUp)
 	end := start.Add(*duration)
 	ctx, cancel := context.WithDeadline(ctx, end.Add(drainTimeout))
 	defer cancel()
-	cpu := make(chan [2]float64, 1) // seconds of the servers and of this process
-	go func() {
-		time.Sleep(time.Until(start))
-		server, client := sumCPUSeconds(l.serverPIDs...), sumCPUSeconds(os.Getpid())
-		time.Sleep(time.Until(end))
-		cpu <- [2]float64{sumCPUSeconds(l.serverPIDs...) - server, sumCPUSeconds(os.Getpid()) - client}
-	}()
+	readCPU := func() [2]float64 { return [2]float64{sumCPUSeconds(l.serverPIDs...), sumCPUSeconds(os.Getpid())} }
+	startCPU := make(chan [2]float64, 1)
+	time.AfterFunc(*warmUp, func() { startCPU <- readCPU() })
 	var errorCount atomic.Int64
 	var lastError atomic.Pointer[error]
-	latencies := make([][]time.Duration, *workerCount)
-	err := l.forEach(ctx, *workerCount, *workerCount, func(ctx context.Context, w *worker, index int) error {
+	latencies := make([][]time.Duration, concurrency)
+	err := l.forEach(ctx, concurrency, concurrency, func(ctx context.Context, w *worker, index int) error {
 		for callTime := time.Now(); callTime.Before(end) && ctx.Err() == nil; {
-			err := operation(w, ctx)
+			err := operation.run(w, ctx)
 			returnTime := time.Now()
 			switch {
-			case errors.Is(err, errWrongAnswer):
+			case errors.Is(err, errWrongAnswer), errors.Is(err, errors.ErrUnsupported):
 				return err
 			case err != nil:
 				errorCount.Add(1)
 				lastError.Store(&err)
-			case returnTime.After(start) && returnTime.Before(end):
+			case returnTime.After(start): // the last one too, since it may take longer than the whole run
 				latencies[index] = append(latencies[index], returnTime.Sub(callTime))
 			}
 			callTime = returnTime
@@ -110,21 +121,22 @@ func (l *load) measure(ctx context.Context, operation workload) (result, error) 
 	if err != nil {
 		return result{}, err
 	}
+	elapsed, after := time.Since(start), readCPU()
 	if last := lastError.Load(); last != nil {
 		fmt.Fprintln(os.Stderr, "last error:", *last)
 	}
 	sorted := slices.Concat(latencies...)
 	if len(sorted) == 0 {
-		return result{}, errors.New("no request succeeded")
+		return result{}, errors.New("no request succeeded after the warm-up")
 	}
 	slices.Sort(sorted)
-	count, seconds := float64(len(sorted)), <-cpu
+	count, before := float64(len(sorted)), <-startCPU
 	return result{
-		rate:                  count / duration.Seconds(),
+		rate:                  count / elapsed.Seconds(),
 		p50Milliseconds:       sorted[len(sorted)/2].Seconds() * 1e3,
 		p99Milliseconds:       sorted[len(sorted)*99/100].Seconds() * 1e3,
-		serverCPUMicroseconds: seconds[0] / count * 1e6,
-		clientCPUMicroseconds: seconds[1] / count * 1e6,
+		serverCPUMicroseconds: (after[0] - before[0]) / count * 1e6,
+		clientCPUMicroseconds: (after[1] - before[1]) / count * 1e6,
 		errorCount:            errorCount.Load(),
 	}, nil
 }

@@ -4,68 +4,95 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	crand "crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"math/rand/v2"
-
-	"go.etcd.io/etcd/api/v3/mvccpb"
-	clientv3 "go.etcd.io/etcd/client/v3"
-	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
+	"slices"
+	"strconv"
+	"strings"
 )
 
 const (
-	keyBytes      = len("key/000000000")
+	keyPrefix     = "key/"
+	keyBytes      = len(keyPrefix + "000000000")
 	rangeKeyCount = 100
+	// rangeWorkerCount keeps the bytes in flight near those of the other workloads.
+	rangeWorkerCount = 16
 )
 
-var errWrongAnswer = errors.New("wrong answer")
+var (
+	errWrongAnswer = errors.New("wrong answer")
+	errWatchEnded  = errors.New("watch ended")
+)
 
-// workload performs and checks one operation.
-type workload func(*worker, context.Context) error
+type workload struct {
+	// run performs and checks one operation.
+	run func(*worker, context.Context) error
+	// maxWorkerCount lowers -workers, unless it is 0.
+	maxWorkerCount int
+}
 
 var workloads = map[string]workload{
-	"put":       (*worker).runPut,
-	"get":       func(w *worker, ctx context.Context) error { return w.runGet(ctx) },
-	"get-local": func(w *worker, ctx context.Context) error { return w.runGet(ctx, clientv3.WithSerializable()) },
-	"range":     (*worker).runRange,
-	"cas":       (*worker).runCompareAndSwap,
-	"lease":     (*worker).runGrantAndRevoke,
-	"renew":     (*worker).runRenew,
-	"lock":      (*worker).runLockAndUnlock,
-	"watch":     (*worker).runWatchedPut,
+	"put":       {run: (*worker).runPut},
+	"get":       {run: func(w *worker, ctx context.Context) error { return w.runGet(ctx, w.pickKey(), false) }},
+	"get-local": {run: func(w *worker, ctx context.Context) error { return w.runGet(ctx, w.pickKey(), true) }},
+	"get-uniform": {run: func(w *worker, ctx context.Context) error {
+		return w.runGet(ctx, formatKey(rand.IntN(*keyCount)), false)
+	}},
+	"range":   {func(w *worker, ctx context.Context) error { return w.runRange(ctx, false) }, rangeWorkerCount},
+	"page":    {func(w *worker, ctx context.Context) error { return w.runRange(ctx, true) }, rangeWorkerCount},
+	"cas":     {run: (*worker).runCompareAndSwap},
+	"delete":  {run: (*worker).runPutAndDelete},
+	"append":  {run: (*worker).runAppend},
+	"lease":   {run: (*worker).runGrantAndRevoke},
+	"renew":   {run: (*worker).runRenew},
+	"lock":    {run: (*worker).runLockAndUnlock},
+	"watch":   {run: (*worker).runWatchedPut},
+	"cli-put": {(*worker).runCommandPut, 1},
+	"cli-get": {(*worker).runCommandGet, 1},
+}
+
+func listWorkloads() string { return strings.Join(slices.Sorted(maps.Keys(workloads)), ",") }
+
+// dataset is what the workers of one cluster share.
+type dataset struct {
+	corpus []byte
+	leases []int64
 }
 
 // worker sends one request at a time on one connection.
 type worker struct {
-	client   *clientv3.Client
-	ownKey   string
-	source   *rand.ChaCha8
-	zipf     *rand.Zipf
-	revision int64 // the highest seen
-	lease    clientv3.LeaseID
-	watch    clientv3.WatchChan
+	*dataset
+	connection    connection
+	ownKey        string
+	zipf          *rand.Zipf
+	revision      int64 // the highest seen
+	lockAndUnlock func(context.Context) (int64, error)
+	receiveEvent  func() (int64, error)
 }
 
-func newWorker(client *clientv3.Client, index int) *worker {
-	var seed [32]byte
-	crand.Read(seed[:])
-	source := rand.NewChaCha8(seed)
+func newWorker(connection connection, data *dataset, index int) *worker {
 	return &worker{
-		client: client, ownKey: fmt.Sprintf("worker/%d/%x", index, seed[:4]),
-		source: source, zipf: rand.NewZipf(rand.New(source), 1.1, 1, uint64(*keyCount-1)),
+		dataset: data, connection: connection, ownKey: fmt.Sprintf("worker/%d/%08x", index, rand.Uint32()),
+		zipf: rand.NewZipf(rand.New(rand.NewPCG(rand.Uint64(), 0)), 1.1, 1, uint64(*keyCount-1)),
 	}
 }
 
-func formatKey(number int) string { return fmt.Sprintf("key/%09d", number) }
+func formatKey(number int) string { return fmt.Sprintf("%s%09d", keyPrefix, number) }
+
+func parseKey(key string) int {
+	number, _ := strconv.Atoi(key[len(keyPrefix):]) // key is from formatKey
+	return number
+}
 
 func (w *worker) pickKey() string { return formatKey(int(w.zipf.Uint64())) }
 
-// newValue returns random bytes that start with key.
-func (w *worker) newValue(key string) string {
-	value := make([]byte, *valueBytes)
-	_, _ = w.source.Read(value[copy(value, key):]) // never fails
-	return string(value)
+// newValue returns a random part of the corpus that is changed to start with key.
+func (w *worker) newValue(key string) []byte {
+	value := bytes.Clone(w.corpus[rand.IntN(len(w.corpus)-*valueBytes):][:*valueBytes])
+	copy(value, key)
+	return value
 }
 
 func checkAnswer(isCorrect bool, answer any) error {
@@ -75,12 +102,15 @@ func checkAnswer(isCorrect bool, answer any) error {
 	return fmt.Errorf("%w: %v", errWrongAnswer, answer)
 }
 
-func isIntact(keyValue *mvccpb.KeyValue) bool {
-	return len(keyValue.Value) == *valueBytes && bytes.HasPrefix(keyValue.Value, keyValue.Key)
+func checkValue(key string, value []byte) error {
+	if len(value) == *valueBytes && string(value[:len(key)]) == key {
+		return nil
+	}
+	return fmt.Errorf("%w: key %q has the value %.40q of %d bytes", errWrongAnswer, key, value, len(value))
 }
 
-// advance checks that revision is at least minimumStep above the last one.
-func (w *worker) advance(revision, minimumStep int64) error {
+// checkRevision checks that revision is at least minimumStep above the last one.
+func (w *worker) checkRevision(revision, minimumStep int64) error {
 	previous := w.revision
 	if w.revision = revision; revision < previous+minimumStep {
 		return fmt.Errorf("%w: revision %d follows %d", errWrongAnswer, revision, previous)
@@ -88,104 +118,119 @@ func (w *worker) advance(revision, minimumStep int64) error {
 	return nil
 }
 
+// checkWrite takes the results of a write.
+func (w *worker) checkWrite(revision int64, err error) error {
+	if err != nil {
+		return err
+	}
+	return w.checkRevision(revision, 1)
+}
+
 func (w *worker) runPut(ctx context.Context) error {
 	key := w.pickKey()
-	response, err := w.client.Put(ctx, key, w.newValue(key))
+	return w.checkWrite(w.connection.put(ctx, key, w.newValue(key)))
+}
+
+func (w *worker) runGet(ctx context.Context, key string, isLocal bool) error {
+	value, revision, err := w.connection.get(ctx, key, isLocal)
 	if err != nil {
 		return err
 	}
-	return w.advance(response.Header.Revision, 1)
+	return cmp.Or(checkValue(key, value), w.checkRevision(revision, 0))
 }
 
-func (w *worker) runGet(ctx context.Context, options ...clientv3.OpOption) error {
-	key := w.pickKey()
-	response, err := w.client.Get(ctx, key, options...)
-	if err != nil {
-		return err
-	}
-	isCorrect := len(response.Kvs) == 1 && string(response.Kvs[0].Key) == key && isIntact(response.Kvs[0])
-	return cmp.Or(checkAnswer(isCorrect, response), w.advance(response.Header.Revision, 0))
-}
-
-func (w *worker) runRange(ctx context.Context) error {
+// runRange reads rangeKeyCount keys: a whole range, or with isPage the first keys
+// of a range that ends with the last key. The etcd API also counts the rest.
+func (w *worker) runRange(ctx context.Context, isPage bool) error {
 	first := rand.IntN(*keyCount - rangeKeyCount + 1)
-	response, err := w.client.Get(ctx, formatKey(first), clientv3.WithRange(formatKey(first+rangeKeyCount)))
+	end, limit := first+rangeKeyCount, 0
+	if isPage {
+		end, limit = *keyCount, rangeKeyCount
+	}
+	items, err := w.connection.getRange(ctx, formatKey(first), formatKey(end), limit)
 	if err != nil {
 		return err
 	}
-	isCorrect := len(response.Kvs) == rangeKeyCount && string(response.Kvs[0].Key) == formatKey(first)
-	for _, keyValue := range response.Kvs {
-		isCorrect = isCorrect && isIntact(keyValue)
+	if len(items) != rangeKeyCount || items[0].key != formatKey(first) {
+		return fmt.Errorf("%w: the %d keys are not the %d from %q", errWrongAnswer, len(items), rangeKeyCount, formatKey(first))
 	}
-	return checkAnswer(isCorrect, response)
+	for _, item := range items {
+		err = cmp.Or(err, checkValue(item.key, item.value))
+	}
+	return err
 }
 
 func (w *worker) runCompareAndSwap(ctx context.Context) error {
-	response, err := w.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(w.ownKey), "=", w.revision)).
-		Then(clientv3.OpPut(w.ownKey, w.newValue(""))).Commit()
+	err := w.checkWrite(w.connection.compareAndSwap(ctx, w.ownKey, w.revision, w.newValue("")))
 	if err != nil {
 		w.ownKey, w.revision = w.ownKey+"+", 0 // the old key's revision is unknown
+	}
+	return err
+}
+
+func (w *worker) runPutAndDelete(ctx context.Context) error {
+	if err := w.checkWrite(w.connection.put(ctx, w.ownKey, w.newValue(""))); err != nil {
 		return err
 	}
-	return cmp.Or(checkAnswer(response.Succeeded, response), w.advance(response.Header.Revision, 1))
+	deletedCount, err := w.connection.deleteKey(ctx, w.ownKey)
+	if err != nil {
+		return err
+	}
+	return checkAnswer(deletedCount == 1, deletedCount)
+}
+
+func (w *worker) runAppend(ctx context.Context) error {
+	return w.checkWrite(w.connection.appendEvent(ctx, w.ownKey, w.newValue("")))
 }
 
 func (w *worker) runGrantAndRevoke(ctx context.Context) error {
-	lease, err := w.client.Grant(ctx, leaseSeconds)
-	if err == nil {
-		_, err = w.client.Revoke(ctx, lease.ID)
+	lease, err := w.connection.grantLease(ctx)
+	if err != nil {
+		return err
 	}
-	return err
-}
-
-func (w *worker) ensureLease(ctx context.Context) error {
-	if w.lease != clientv3.NoLease {
-		return nil
-	}
-	lease, err := w.client.Grant(ctx, leaseSeconds)
-	if err == nil {
-		w.lease = lease.ID
-	}
-	return err
+	return w.connection.revokeLease(ctx, lease)
 }
 
 func (w *worker) runRenew(ctx context.Context) error {
-	if err := w.ensureLease(ctx); err != nil {
-		return err
-	}
-	response, err := w.client.KeepAliveOnce(ctx, w.lease)
-	if err != nil {
-		return err
-	}
-	return checkAnswer(response.TTL == leaseSeconds, response)
+	return w.connection.renewLease(ctx, w.leases[rand.IntN(len(w.leases))])
 }
 
-func (w *worker) runLockAndUnlock(ctx context.Context) error {
-	if err := w.ensureLease(ctx); err != nil {
-		return err
+func (w *worker) runLockAndUnlock(ctx context.Context) (err error) {
+	if w.lockAndUnlock == nil {
+		if w.lockAndUnlock, err = w.connection.newLocker(ctx, w.ownKey); err != nil {
+			return err
+		}
 	}
-	locks := lockpb.NewLockClient(w.client.ActiveConnection())
-	acquired, err := locks.Lock(ctx, &lockpb.LockRequest{Name: []byte(w.ownKey), Lease: int64(w.lease)})
-	if err != nil {
-		return err
-	}
-	_, err = locks.Unlock(ctx, &lockpb.UnlockRequest{Key: acquired.Key})
-	return cmp.Or(w.advance(acquired.Header.Revision, 1), err)
+	return w.checkWrite(w.lockAndUnlock(ctx))
 }
 
 // runWatchedPut puts a key and waits for its event.
-func (w *worker) runWatchedPut(ctx context.Context) error {
-	if w.watch == nil {
-		w.watch = w.client.Watch(ctx, w.ownKey)
+func (w *worker) runWatchedPut(ctx context.Context) (err error) {
+	if w.receiveEvent == nil {
+		if w.receiveEvent, err = w.connection.watchKey(ctx, w.ownKey); err != nil {
+			return err
+		}
 	}
-	put, err := w.client.Put(ctx, w.ownKey, w.newValue(""))
+	err = w.checkWrite(w.connection.put(ctx, w.ownKey, w.newValue("")))
+	var received int64
+	for err == nil && received < w.revision {
+		received, err = w.receiveEvent()
+	}
 	if err != nil {
 		return err
 	}
-	for response := range w.watch {
-		if count := len(response.Events); count > 0 && response.Events[count-1].Kv.ModRevision >= put.Header.Revision {
-			return checkAnswer(response.Events[count-1].Kv.ModRevision == put.Header.Revision, &response)
-		}
+	return checkAnswer(received == w.revision, received)
+}
+
+func (w *worker) runCommandPut(ctx context.Context) error {
+	return w.connection.newCommand(ctx, "put", w.ownKey, strings.Repeat("v", *valueBytes)).Run()
+}
+
+func (w *worker) runCommandGet(ctx context.Context) error {
+	key := w.pickKey()
+	output, err := w.connection.newCommand(ctx, "get", key).Output()
+	if err != nil {
+		return err
 	}
-	return cmp.Or(ctx.Err(), errors.New("watch ended"))
+	return checkAnswer(len(output) >= *valueBytes && bytes.Contains(output, []byte(key)), string(output))
 }
