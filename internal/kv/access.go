@@ -18,6 +18,9 @@ type Access struct {
 	// Scope separates the named request IDs of different callers. It is zero for
 	// all loopback etcd callers, so that they can retry through any node.
 	Scope identity.Key
+
+	// members is the list that Sender and Principal come from.
+	members *membership.List
 }
 
 // NewAccess resolves the sender and the origin of a request in members.
@@ -26,7 +29,7 @@ func NewAccess(members *membership.List, sender identity.Key, origin protocol.Or
 	if member == nil {
 		return Access{}, newNotMemberError(sender)
 	}
-	access := Access{Sender: member, Principal: member, Scope: sender}
+	access := Access{Sender: member, Principal: member, Scope: sender, members: members}
 	if !origin.Forwarded {
 		return access, nil
 	}
@@ -41,6 +44,17 @@ func NewAccess(members *membership.List, sender identity.Key, origin protocol.Or
 		}
 	}
 	return access, nil
+}
+
+// reauthorize repeats NewAccess and Authorize if members is not the list that admitted request.
+func (a *Access) reauthorize(members *membership.List, request *protocol.Request) (err error) {
+	if a.members.Version() == members.Version() {
+		return nil
+	}
+	if *a, err = NewAccess(members, a.Sender.Key, request.Origin); err != nil {
+		return err
+	}
+	return a.Authorize(request)
 }
 
 func newNotMemberError(key identity.Key) error {

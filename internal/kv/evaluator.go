@@ -47,6 +47,7 @@ type Evaluator struct {
 	superseded    []*overlayEntry // parallel to entries, for rollback
 	size          int
 	requestStart  int // size before the current request
+	resultBytes   int // of the keys and values that the current request returns
 	newMembers    *membership.List
 	dirtySessions []*session
 }
@@ -82,20 +83,34 @@ func (e *Evaluator) IsBatchEmpty() bool { return e.size == 0 && e.newMembers == 
 // Evaluate adds the effects of write to the current batch. The outcome, error or
 // not, may depend on unapplied batches, so it holds only once this batch is applied.
 func (e *Evaluator) Evaluate(write *Write) (*protocol.Response, error) {
+	// A member change that precedes write in the log governs it, although write was admitted earlier.
+	if err := write.Access.reauthorize(e.members, write.Request); err != nil {
+		return nil, err
+	}
 	switch request := write.Request; {
 	case request.ID.Name != "":
 		return e.evaluateNamed(write)
 	case request.ID.Session != 0 && request.Kind != protocol.KindCloseSession:
 		return e.evaluateInSession(write)
 	default:
-		return e.execute(write)
+		response, err := e.execute(write)
+		if err == nil {
+			e.size += e.resultBytes // not logged, but held until the batch is applied
+		}
+		return response, err
 	}
+}
+
+// replayOutcome returns a stored outcome. It counts toward the batch size, which bounds the held replies.
+func (e *Evaluator) replayOutcome(outcome []byte) (*protocol.Response, error) {
+	e.size += len(outcome)
+	return decodeOutcome(outcome)
 }
 
 // execute runs write atomically: after an error the batch is unchanged.
 func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 	start := e.createSavepoint()
-	e.requestStart = e.size
+	e.requestStart, e.resultBytes = e.size, 0
 	request, access := write.Request, &write.Access
 	var response *protocol.Response
 	var err error
@@ -104,7 +119,7 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 			source: e.overlay, baseIndex: e.logIndex, logIndex: e.logIndex, remainingBytes: maxOutcomeBytes, evaluator: e, access: access,
 		}
 		response, err = execution.run(request.Txn)
-		e.logIndex = execution.logIndex
+		e.logIndex, e.resultBytes = execution.logIndex, maxOutcomeBytes-execution.remainingBytes
 	} else {
 		response, err = e.executeCommand(request, access)
 	}

@@ -10,11 +10,11 @@ import (
 // maxExpiriesPerCall keeps a mass expiry from delaying writes.
 const maxExpiriesPerCall = 512
 
-// Expire adds the expiry of leases, sessions and named requests whose deadline has
-// passed to the current batch. It reports whether more of them are due.
-func (e *Evaluator) Expire() (hasMore bool, err error) {
+// Expire adds the expiry of leases, sessions and named requests whose deadline is
+// below limit to the current batch. It reports whether more of them are due.
+func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
 	var due [][]byte
-	err = e.overlay.Scan([]byte{tagExpiry}, makeSystemKey(tagExpiry, uint64(e.now), nil), systemKeysQuery, func(keyValue record.KeyValue) bool {
+	err = e.overlay.Scan([]byte{tagExpiry}, makeSystemKey(tagExpiry, uint64(limit), nil), systemKeysQuery, func(keyValue record.KeyValue) bool {
 		due = append(due, keyValue.Key)
 		return len(due) < maxExpiriesPerCall
 	})

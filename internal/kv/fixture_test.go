@@ -99,7 +99,7 @@ func (f *fixture) advanceClock(now time.Duration) {
 	f.evaluator.SetClusterTime(now)
 	for hasMore := true; hasMore; f.commit() {
 		var err error
-		hasMore, err = f.evaluator.Expire()
+		hasMore, err = f.evaluator.Expire(now)
 		require.NoError(f.t, err)
 	}
 }

@@ -103,7 +103,7 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 func checkVoterChange(current, next *membership.List, health VoterHealth) error {
 	changeCount, voterCount, activeCount := 0, 0, 0
 	for _, voter := range current.FilterByRole(membership.RoleVoter) {
-		if next.FindByKey(voter.Key) == nil {
+		if after := next.FindByKey(voter.Key); after == nil || after.Role != membership.RoleVoter {
 			changeCount++
 		}
 	}

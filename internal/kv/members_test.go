@@ -34,13 +34,14 @@ func TestUnsafeMemberChangesAreRefused(t *testing.T) {
 	f := newFixture(t)
 	f.inactive[identity.Key{3}] = true
 	for expected, change := range map[string]protocol.MemberChange{
-		"would lose the quorum":  {Remove: []string{"voter2"}},
-		"one voter at a time":    {Remove: []string{"voter2", "voter3"}},
-		"no member has the name": {Remove: []string{"missing"}},
-		"cannot change its key":  {Update: []membership.Member{{Name: "voter3", Key: identity.Key{9}, Role: membership.RoleVoter}}},
-		"cannot become a voter":  {Update: []membership.Member{{Name: "truck", Key: truckKey, Role: membership.RoleVoter}}},
-		"have the same key":      {Add: []membership.Member{{Name: "copy", Key: truckKey, Role: membership.RoleLeaf}}},
-		"already belongs to":     {Remove: []string{"voter3"}, Add: []membership.Member{{Name: "again", Key: identity.Key{3}, Role: membership.RoleVoter}}},
+		"would lose the quorum":     {Remove: []string{"voter2"}},
+		"one voter at a time":       {Remove: []string{"voter2", "voter3"}},
+		"no member has the name":    {Remove: []string{"missing"}},
+		"cannot change its key":     {Update: []membership.Member{{Name: "voter3", Key: identity.Key{9}, Role: membership.RoleVoter}}},
+		"cannot become a voter":     {Update: []membership.Member{{Name: "truck", Key: truckKey, Role: membership.RoleVoter}}},
+		"have the same key":         {Add: []membership.Member{{Name: "copy", Key: truckKey, Role: membership.RoleLeaf}}},
+		"only 1 of the resulting 2": {Remove: []string{"voter2"}, Update: []membership.Member{{Name: "truck", Key: identity.Key{2}, Role: membership.RoleClient}}},
+		"already belongs to":        {Remove: []string{"voter3"}, Add: []membership.Member{{Name: "again", Key: identity.Key{3}, Role: membership.RoleVoter}}},
 	} {
 		_, err := f.evaluateAs(adminKey, makeMemberChange(change))
 		require.ErrorContains(t, err, expected)
@@ -79,4 +80,23 @@ func TestOnlyFullReplicasVouchForAnotherKey(t *testing.T) {
 	access, err := NewAccess(members, identity.Key{1}, protocol.Origin{Forwarded: true, Key: truckKey})
 	require.NoError(t, err)
 	require.Error(t, access.Authorize(makeTxn(makePut("other", ""))), "the voter's grant must not widen the caller's")
+}
+
+func TestMemberChangeGovernsWritesAdmittedBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	admit := func(caller identity.Key, key string) *Write {
+		return &Write{Request: makeTxn(makePut(key, "")), Access: *f.getAccess(caller)}
+	}
+	removed, narrowed, granted := admit(truck2Key, "truck/2/a"), admit(truckKey, "inbox/a"), admit(truckKey, "truck/1/a")
+	f.mustEvaluate(makeMemberChange(protocol.MemberChange{
+		Remove: []string{"truck2"},
+		Update: []membership.Member{{Name: "truck", Key: truckKey, Role: membership.RoleClient, Write: []string{"truck/1/"}}},
+	}))
+	f.finishBatch()
+	for _, write := range []*Write{removed, narrowed} {
+		_, err := f.evaluator.Evaluate(write)
+		require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+	}
+	_, err := f.evaluator.Evaluate(granted)
+	require.NoError(t, err)
 }

@@ -2,10 +2,10 @@ package kv
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"time"
 
 	"github.com/google/uuid"
-	"github.com/zeebo/xxh3"
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/wire"
@@ -20,9 +20,12 @@ const (
 	namedDigestBytes = 20
 )
 
-// HashPayload identifies what a request does, whatever its ID and route.
+// HashPayload identifies what a request does, whatever its ID and route. It is
+// cryptographic because leaves share the loopback scope: a crafted collision would
+// return another caller's outcome.
 func HashPayload(request *protocol.Request) uint64 {
-	return xxh3.Hash(protocol.AppendRequestBody(nil, request))
+	digest := sha256.Sum256(protocol.AppendRequestBody(nil, request))
+	return binary.BigEndian.Uint64(digest[:])
 }
 
 type namedRequest struct {
@@ -47,7 +50,7 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	case found && first.payloadHash != write.PayloadHash:
 		return nil, protocol.Errorf(protocol.CodeRequestIDConflict, "request ID %q was already used for a different request", name)
 	case found:
-		return decodeOutcome(first.outcome)
+		return e.replayOutcome(first.outcome)
 	}
 	uuidMillis, err := e.checkUUIDAge(name)
 	if err != nil {

@@ -96,3 +96,17 @@ func TestSessionDiscardsCompletedOutcomesAndExpires(t *testing.T) {
 	f.requireRefusal(protocol.CodeRequestIDExpired, makeRequest(30))
 	require.Equal(t, []string{"ns"}, f.listKeys(store.SpaceSystem))
 }
+
+func TestUnloggedResultsCountTowardTheBatchSize(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(makeTxn(makePut("large", string(make([]byte, BatchBytes)))))
+	session := f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession}).Session
+	for _, id := range []protocol.RequestID{{}, {Name: "job-1"}, {Session: session, Sequence: 1}} {
+		request := withID(id, makeTxn(makePut("small", ""), protocol.Operation{Kind: protocol.OperationRange, KeyRange: makeKey("large")}))
+		for attempt := range 2 {
+			f.commit()
+			f.mustEvaluate(request)
+			require.True(t, f.evaluator.IsBatchFull(), "ID %+v, attempt %d", id, attempt)
+		}
+	}
+}

@@ -139,7 +139,7 @@ func (e *Evaluator) evaluateInSession(write *Write) (*protocol.Response, error) 
 			"sequence %d of session %x is below %d, the first that the client declared pending", id.Sequence, id.Session, current.firstPending)
 	}
 	if outcome, ok := current.outcomes[id.Sequence]; ok {
-		return decodeOutcome(outcome)
+		return e.replayOutcome(outcome)
 	}
 	// The first pending request is always admitted: completing it frees the rest.
 	firstPending := max(current.firstPending, id.FirstPending)

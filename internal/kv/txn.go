@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
@@ -31,7 +32,12 @@ func ReadTxn(state State, txn *protocol.Txn) (*protocol.Response, error) {
 	execution := txnExecution{
 		source: state, readIndex: index, baseIndex: index, logIndex: index, remainingBytes: protocol.MaxResponseBytes,
 	}
-	return execution.run(txn)
+	response, err := execution.run(txn)
+	// A snapshot install ends the history window. The caller did not choose index, so it may retry.
+	if typed, ok := errors.AsType[*protocol.Error](err); ok && typed.Code == protocol.CodeCompacted && typed.Index > index {
+		return nil, protocol.Errorf(protocol.CodeUnavailable, "log index %d left the history window during the read", index)
+	}
+	return response, err
 }
 
 func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {

@@ -55,6 +55,9 @@ type leader struct {
 	nextWrite   int     // index in taken
 	replies     []reply // of the batch under construction
 	lastPropose time.Time
+	// takenAt is the cluster time just before taken left the queue. Every write that
+	// arrived before expiryLimit is evaluated, so no queued renewal loses its lease.
+	takenAt, expiryLimit time.Duration
 
 	inFlight      []*proposal
 	inFlightBytes int
@@ -86,19 +89,23 @@ func (l *leader) run(ctx context.Context) {
 		refuseWrites(l.taken[l.nextWrite:], notLeader)
 	}()
 	for {
+		isMaintenanceDue := false
 		select {
 		case <-ctx.Done():
 			return
 		case <-l.leadership.Done():
 			return
 		case <-maintenance.C:
-			l.maintain()
+			isMaintenanceDue = true
 		case <-l.arrived:
 		case <-l.applied:
 		case <-batchTimer.C:
 		}
 		l.releaseApplied()
 		l.evaluateWrites()
+		if isMaintenanceDue {
+			l.maintain()
+		}
 		if len(l.replies) == 0 && l.evaluator.IsBatchEmpty() {
 			continue
 		}
@@ -110,9 +117,9 @@ func (l *leader) run(ctx context.Context) {
 	}
 }
 
-func (l *leader) updateClock() {
-	l.evaluator.SetClusterTime(l.startClusterTime + time.Since(l.startTime))
-}
+func (l *leader) getClusterTime() time.Duration { return l.startClusterTime + time.Since(l.startTime) }
+
+func (l *leader) updateClock() { l.evaluator.SetClusterTime(l.getClusterTime()) }
 
 // evaluateWrites evaluates queued writes until one batch is full.
 func (l *leader) evaluateWrites() {
@@ -120,6 +127,7 @@ func (l *leader) evaluateWrites() {
 		return
 	}
 	if l.nextWrite == len(l.taken) {
+		l.takenAt = l.getClusterTime()
 		l.taken, l.nextWrite = l.takeQueue(l.taken), 0
 		l.updateClock()
 	}
@@ -135,6 +143,9 @@ func (l *leader) evaluateWrites() {
 			err = convertError(context.Background(), err)
 		}
 		l.replies = append(l.replies, reply{response, err, write.done})
+	}
+	if l.nextWrite == len(l.taken) {
+		l.expiryLimit = l.takenAt
 	}
 	if l.evaluator.IsBatchFull() {
 		l.propose()
@@ -155,7 +166,7 @@ func (l *leader) maintain() {
 	l.updateClock()
 	var err error
 	for hasMore, count := true, 0; hasMore && err == nil && count < encodeQueueLength && l.inFlightBytes < maxInFlightBytes; count++ {
-		if hasMore, err = l.evaluator.Expire(); l.evaluator.IsBatchFull() {
+		if hasMore, err = l.evaluator.Expire(l.expiryLimit); l.evaluator.IsBatchFull() {
 			l.propose()
 		}
 	}

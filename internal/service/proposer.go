@@ -14,6 +14,8 @@ const (
 	// maxQueuedBytes bounds the writes that await evaluation. Beyond it they are
 	// refused at once, which costs little, so goodput holds under overload.
 	maxQueuedBytes = 32 << 20
+	// renewalReserveBytes is further room for lease renewals, so that other writers' overload ends no lease.
+	renewalReserveBytes = 16 << 20
 	// queuedWriteOverhead is charged for each write besides its keys and values.
 	queuedWriteOverhead = 512
 	// leadershipPollInterval is how often writes that wait for a new leader's first
@@ -63,12 +65,16 @@ func (p *proposer) close() {
 
 func (p *proposer) enqueue(write queuedWrite) {
 	size := write.Request.Txn.GetSize() + queuedWriteOverhead
+	limit := maxQueuedBytes
+	if write.Request.Kind == protocol.KindRenewLease {
+		limit += renewalReserveBytes
+	}
 	var refusal error
 	p.mutex.Lock()
 	switch {
 	case p.isClosed:
 		refusal = errStopping
-	case p.queuedBytes >= maxQueuedBytes:
+	case p.queuedBytes >= limit:
 		refusal = errQueueFull
 		p.metrics.overloadedWrites.Inc()
 	default:

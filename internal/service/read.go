@@ -1,12 +1,15 @@
 package service
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/kv"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/store"
 )
 
 const (
@@ -16,6 +19,9 @@ const (
 	// minIndexGrace is how long a read with MinIndex waits for the feed before it
 	// asks for progress, which a leaf with idle prefixes otherwise gets only slowly.
 	minIndexGrace = 10 * time.Millisecond
+	// maxConcurrentScans bounds the multi-key reads that build a result at once. Each
+	// can reach protocol.MaxResponseBytes before a front end can refuse it.
+	maxConcurrentScans = 64
 )
 
 // freshness records that the store reflects every write acknowledged before a time.
@@ -67,7 +73,7 @@ func (s *Service) readState(ctx context.Context, caller Caller, request *protoco
 	}
 	state := s.config.Store
 	if request.Kind == protocol.KindTxn {
-		return kv.ReadTxn(state, request.Txn)
+		return s.readTxn(ctx, request.Txn)
 	}
 	response := &protocol.Response{LogIndex: s.GetLogIndex()}
 	if (request.Kind == protocol.KindGetLease || request.Kind == protocol.KindListLeases) && !state.Filter().IncludeSystem {
@@ -86,6 +92,33 @@ func (s *Service) readState(ctx context.Context, caller Caller, request *protoco
 		err = protocol.Errorf(protocol.CodeInvalidArgument, "request has the unknown kind %d", request.Kind)
 	}
 	return response, err
+}
+
+func (s *Service) readTxn(ctx context.Context, txn *protocol.Txn) (*protocol.Response, error) {
+	if isPointRead(txn) {
+		return kv.ReadTxn(s.config.Store, txn)
+	}
+	if err := s.scanSlots.Acquire(ctx, 1); err != nil {
+		return nil, err
+	}
+	defer s.scanSlots.Release(1)
+	return kv.ReadTxn(cancellableState{s.config.Store, ctx}, txn)
+}
+
+// isPointRead reports whether txn, which has no write, reads exactly one key.
+func isPointRead(txn *protocol.Txn) bool {
+	return len(txn.Compares) == 0 && len(txn.Then) == 1 && txn.Then[0].Kind == protocol.OperationRange && txn.Then[0].IsSingleKey()
+}
+
+// cancellableState ends a scan when ctx ends, so that an abandoned read frees its slot and does not delay shutdown.
+type cancellableState struct {
+	kv.State
+	ctx context.Context
+}
+
+func (c cancellableState) Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
+	err := c.State.Scan(start, end, query, func(keyValue record.KeyValue) bool { return c.ctx.Err() == nil && visit(keyValue) })
+	return cmp.Or(err, c.ctx.Err())
 }
 
 func (s *Service) computeHash(ctx context.Context, request *protocol.Request, response *protocol.Response) error {

@@ -43,8 +43,7 @@ func newReadBatcher(service *Service, options protocol.ReadOptions) *readBatcher
 
 // accepts reports whether request, which is not a write, reads one key with the batcher's options.
 func (b *readBatcher) accepts(request *protocol.Request) bool {
-	return request.Kind == protocol.KindTxn && request.Read == b.options && len(request.Txn.Compares) == 0 &&
-		len(request.Txn.Then) == 1 && request.Txn.Then[0].Kind == protocol.OperationRange && request.Txn.Then[0].IsSingleKey()
+	return request.Kind == protocol.KindTxn && request.Read == b.options && isPointRead(request.Txn)
 }
 
 // submit queues a read. Its caller cannot cancel it; catchUpTimeout bounds the wait.

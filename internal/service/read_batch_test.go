@@ -8,11 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/store"
-	"github.com/delvane/peerlog/internal/store/storetest"
 )
 
 // manualReplica passes each confirmation to the test, which completes it with an error or nil.
@@ -34,15 +30,13 @@ func (r manualReplica) ReadIndex(ctx context.Context) (uint64, error) {
 func TestReadSharesOnlyLaterConfirmation(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 3*readsPerGoroutine + 1
-		self, confirmations, results := identity.Key{1}, make(manualReplica, 1), make(chan error, readCount)
-		members, err := membership.NewList([]membership.Member{{Name: "voter", Key: self, Role: membership.RoleVoter}})
-		require.NoError(t, err)
-		replica := storetest.NewReplica(t, store.Options{InitialMembers: members})
-		s := New(Config{Self: self, Store: replica.Store, Log: replica.Log, Replica: confirmations, NewForwarder: func(*Service) Forwarder { return nil }})
+		config, confirmations, results := newVoterConfig(t), make(manualReplica, 1), make(chan error, readCount)
+		config.Replica = confirmations
+		s := New(config)
 		submitReads := func(count int, options protocol.ReadOptions) {
 			txn := &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte("key")}}}}
 			for range count {
-				s.Submit(t.Context(), Caller{Key: self}, &protocol.Request{Kind: protocol.KindTxn, Txn: txn, Read: options}, func(_ *protocol.Response, err error) { results <- err })
+				s.Submit(t.Context(), Caller{Key: voterKey}, &protocol.Request{Kind: protocol.KindTxn, Txn: txn, Read: options}, func(_ *protocol.Response, err error) { results <- err })
 			}
 		}
 		requireResults := func(count int, expected protocol.Code) {

@@ -1,0 +1,95 @@
+package service
+
+import (
+	"context"
+	"log/slog"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/kv"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/storetest"
+)
+
+var voterKey = identity.Key{1}
+
+// newVoterConfig returns the config of the only voter, with an empty store and no consensus.
+func newVoterConfig(t *testing.T) Config {
+	members, err := membership.NewList([]membership.Member{{Name: "voter", Key: voterKey, Role: membership.RoleVoter}})
+	require.NoError(t, err)
+	replica := storetest.NewReplica(t, store.Options{InitialMembers: members})
+	return Config{
+		Self: voterKey, Store: replica.Store, Log: replica.Log, Replica: make(manualReplica), Logger: slog.New(slog.DiscardHandler),
+		NewForwarder: func(*Service) Forwarder { return nil },
+	}
+}
+
+func TestRenewalBehindBacklogKeepsItsLease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := newVoterConfig(t)
+		l := newLeader(&proposer{config: &config, metrics: newMetrics(nil), arrived: make(chan struct{}, 1)}, nil)
+		access, err := kv.NewAccess(config.Store.Members(), voterKey, protocol.Origin{})
+		require.NoError(t, err)
+		enqueue := func(request *protocol.Request) (refusal error) {
+			l.enqueue(queuedWrite{kv.Write{Request: request, Access: access}, t.Context(), func(_ *protocol.Response, err error) { refusal = err }})
+			return refusal
+		}
+		// runMaintenanceTicks evaluates the whole queue, and reports whether the lease remains.
+		runMaintenanceTicks := func() bool {
+			for hasWrites := true; hasWrites; hasWrites = l.nextWrite < len(l.taken) {
+				l.evaluateWrites()
+				for l.maintain(); len(l.toEncode) > 0; {
+					<-l.toEncode
+				}
+			}
+			hasLeases, err := l.evaluator.HasLeases()
+			require.NoError(t, err)
+			return hasLeases
+		}
+
+		require.NoError(t, enqueue(&protocol.Request{Kind: protocol.KindGrantLease, Lease: 7, TTL: time.Second}))
+		require.True(t, runMaintenanceTicks())
+		put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: []byte("key")}, Value: make([]byte, 1<<20)}
+		for err == nil {
+			err = enqueue(&protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{put}}})
+		}
+		require.ErrorIs(t, err, errQueueFull)
+		require.NoError(t, enqueue(&protocol.Request{Kind: protocol.KindRenewLease, Lease: 7}), "a full queue admits a renewal")
+		time.Sleep(2 * time.Second)
+		require.True(t, runMaintenanceTicks(), "the renewal arrived before the deadline")
+		time.Sleep(2 * time.Second)
+		require.False(t, runMaintenanceTicks())
+	})
+}
+
+func TestMultiKeyReadsAreBoundedAndCancellable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := New(newVoterConfig(t))
+		defer s.Close()
+		read := func(keyRange protocol.KeyRange) error {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+			defer cancel()
+			_, err := s.Execute(ctx, Caller{Key: voterKey}, &protocol.Request{
+				Kind: protocol.KindTxn, Read: protocol.ReadOptions{Local: true},
+				Txn: &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: keyRange}}},
+			})
+			return err
+		}
+		require.True(t, s.scanSlots.TryAcquire(maxConcurrentScans))
+		require.NoError(t, read(protocol.KeyRange{Key: []byte("key")}))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(read(protocol.NewPrefixRange(nil))))
+		s.scanSlots.Release(1)
+		require.NoError(t, read(protocol.NewPrefixRange(nil)))
+
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err := kv.ReadTxn(cancellableState{s.config.Store, ctx}, &protocol.Txn{Compares: []protocol.Compare{{KeyRange: protocol.NewPrefixRange(nil)}}})
+		require.ErrorIs(t, err, context.Canceled, "a partial scan is never a result")
+	})
+}
