@@ -158,6 +158,10 @@ func (e *pebbleEngine) ReadPage(request engine.PageRequest) (engine.Page, error)
 	return page, nil
 }
 
+func (*pebbleEngine) CountKeys(_, _ []byte, _ uint64) (keyCount uint64, isCounted bool, err error) {
+	return 0, false, nil
+}
+
 // EstimateBytes counts the flushed tables, and cannot tell which values would be omitted.
 func (e *pebbleEngine) EstimateBytes(space engine.Space, start, end []byte, _ uint64) int64 {
 	size, _ := e.database.EstimateDiskUsage(getBounds(space, start, end)) // 0 on an error

@@ -82,6 +82,10 @@ func (o *overlay) Get(key []byte, query store.Query) (record.KeyValue, bool, err
 	return o.state.Get(key, query)
 }
 
+func (o *overlay) CountKeys(start, end []byte, atIndex uint64) (uint64, error) {
+	return o.state.CountKeys(start, end, atIndex)
+}
+
 // Scan merges the overlay into the store's scan. visit must not change the overlay.
 func (o *overlay) Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
 	if query.AtIndex != 0 {

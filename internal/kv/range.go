@@ -51,6 +51,11 @@ type rangeReader struct {
 
 func (r *rangeReader) read(keyRange protocol.KeyRange) error {
 	options := r.options
+	// At an applied index the store counts the keys, so the scan may stop early.
+	canCount := r.atIndex != 0 && !keyRange.IsSingleKey()
+	if canCount && options.CountOnly {
+		return r.countKeys(keyRange)
+	}
 	needsSort := options.SortField != protocol.FieldKey
 	r.hasValues = !options.CountOnly &&
 		(options.SortField == protocol.FieldValue || (keyRange.IsSingleKey() && !options.KeysOnly))
@@ -61,11 +66,14 @@ func (r *rangeReader) read(keyRange protocol.KeyRange) error {
 		case options.CountOnly || !matchesFilters(&keyValue, options):
 		case needsSort:
 			r.addCandidate(keyValue)
-		case !r.addResult(keyValue) && options.SkipCount:
+		case !r.addResult(keyValue) && (options.SkipCount || canCount):
 			return false
 		}
 		return r.err == nil
 	})
+	if err == nil && canCount && r.result.More && !options.SkipCount {
+		return r.countKeys(keyRange)
+	}
 	r.sortCandidates()
 	for _, candidate := range r.candidates {
 		if r.err != nil || !r.addResult(candidate) {
@@ -73,6 +81,11 @@ func (r *rangeReader) read(keyRange protocol.KeyRange) error {
 		}
 	}
 	return cmp.Or(err, r.err)
+}
+
+func (r *rangeReader) countKeys(keyRange protocol.KeyRange) (err error) {
+	r.result.Count, err = r.source.CountKeys(keyRange.Key, keyRange.GetUpperBound(), r.atIndex)
+	return err
 }
 
 // addResult appends keyValue, or sets More and returns false if the result is full.

@@ -16,6 +16,8 @@ import (
 type view interface {
 	Get(key []byte, query store.Query) (record.KeyValue, bool, error)
 	Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error
+	// CountKeys needs an atIndex other than 0.
+	CountKeys(start, end []byte, atIndex uint64) (uint64, error)
 }
 
 // State is the applied state of a replica.

@@ -65,6 +65,34 @@ func (s *Store) Scan(start, end []byte, query Query, visit func(record.KeyValue)
 	}
 }
 
+// CountKeys returns the number of user keys in [start, end) at atIndex, as a Scan
+// would. At a recent index its cost hardly depends on that number.
+func (s *Store) CountKeys(start, end []byte, atIndex uint64) (uint64, error) {
+	query := Query{AtIndex: atIndex, KeysOnly: true}
+	keyCount, isCounted, err := s.countInEngine(start, end, query)
+	if isCounted || err != nil {
+		return keyCount, err
+	}
+	err = s.Scan(start, end, query, func(record.KeyValue) bool {
+		keyCount++
+		return true
+	})
+	return keyCount, err
+}
+
+func (s *Store) countInEngine(start, end []byte, query Query) (keyCount uint64, isCounted bool, err error) {
+	s.engineMutex.RLock()
+	defer s.engineMutex.RUnlock()
+	if err := s.checkQuery(&query); err != nil {
+		return 0, false, err
+	}
+	if query.AtIndex != 0 {
+		defer s.pins.add(query.AtIndex)()
+	}
+	keyCount, isCounted, err = s.engine.CountKeys(start, end, query.AtIndex)
+	return keyCount, isCounted, s.classifyReadError(err)
+}
+
 func (s *Store) readPage(request engine.PageRequest) (engine.Page, error) {
 	s.engineMutex.RLock()
 	defer s.engineMutex.RUnlock()

@@ -28,6 +28,9 @@ type Engine interface {
 	Apply(Update) error
 	Get(key []byte, query Query) (record.KeyValue, bool, error)
 	ReadPage(PageRequest) (Page, error)
+	// CountKeys counts the user keys in [start, end) at atIndex. isCounted is false
+	// if the engine has nothing faster than a scan.
+	CountKeys(start, end []byte, atIndex uint64) (keyCount uint64, isCounted bool, err error)
 	// EstimateBytes estimates the size of a snapshot of a key range that omits
 	// the values with a ModIndex up to omitThrough.
 	EstimateBytes(space Space, start, end []byte, omitThrough uint64) int64

@@ -159,6 +159,21 @@ func (e *indexEngine) ReadPage(request engine.PageRequest) (engine.Page, error) 
 	})
 }
 
+func (e *indexEngine) CountKeys(start, end []byte, atIndex uint64) (keyCount uint64, isCounted bool, err error) {
+	e.mutex.RLock()
+	counter, err := e.index.NewCounter(start, end, atIndex)
+	e.mutex.RUnlock()
+	if counter == nil {
+		return 0, false, err
+	}
+	for hasMore := true; hasMore; {
+		e.mutex.RLock()
+		hasMore, err = counter.Step()
+		e.mutex.RUnlock()
+	}
+	return counter.KeyCount, err == nil, err
+}
+
 func (e *indexEngine) EstimateBytes(space engine.Space, start, end []byte, omitThrough uint64) int64 {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -49,6 +49,17 @@ func listKeys(t *testing.T, x *Index, request engine.PageRequest) []string {
 	}
 }
 
+func countKeys(t *testing.T, x *Index, start, end []byte, atIndex uint64) int {
+	counter, err := x.NewCounter(start, end, atIndex)
+	require.NoError(t, err)
+	require.NotNil(t, counter)
+	for hasMore := true; hasMore; {
+		hasMore, err = counter.Step()
+		require.NoError(t, err)
+	}
+	return int(counter.KeyCount)
+}
+
 func TestLayoutSizes(t *testing.T) {
 	require.Equal(t, 64, headerBytes)
 	require.EqualValues(t, 1024, unsafe.Sizeof(node{}))
@@ -75,12 +86,15 @@ func TestOrderMatchesSortedKeysWhileGrowingAndShrinking(t *testing.T) {
 			check := func() {
 				expected := slices.Sorted(maps.Keys(live))
 				require.True(t, slices.Equal(expected, listKeys(t, x, engine.PageRequest{})))
+				require.Equal(t, len(expected), countKeys(t, x, nil, nil, 0))
 				for range min(len(expected), 5) {
 					start := random.IntN(len(expected))
 					end := start + random.IntN(min(len(expected)-start, 3000))
 					actual := listKeys(t, x, engine.PageRequest{Query: engine.Query{Descending: true}, Start: []byte(expected[start]), End: []byte(expected[end])})
 					slices.Reverse(actual)
 					require.True(t, slices.Equal(expected[start:end], actual))
+					require.Equal(t, end-start, countKeys(t, x, []byte(expected[start]), []byte(expected[end]), 0))
+					require.Equal(t, len(expected)-start, countKeys(t, x, []byte(expected[start]), nil, 0))
 				}
 			}
 			for round := range 2 {
@@ -184,9 +198,39 @@ func TestScansAtPastIndexesSeeArchivedTombstones(t *testing.T) {
 				slices.Reverse(actual)
 			}
 			require.True(t, slices.Equal(expected, actual), "at log index %d of %d", atIndex, logIndex)
+			start, end := len(expected)/20, len(expected)*19/20
+			require.Equal(t, end-start, countKeys(t, x, []byte(expected[start]), []byte(expected[end]), atIndex), "at log index %d of %d", atIndex, logIndex)
 		}
 	}
 	require.Positive(t, x.archive.newestIndex)
+}
+
+func TestCounterAllowsChangesBetweenSteps(t *testing.T) {
+	const keyCount = 3 * countStepChanges
+	x, logIndex := newIndex(t), uint64(1)
+	applyRange := func(kind record.Kind, first, limit int) {
+		for number := first; number < limit; number++ {
+			logIndex++
+			apply(t, x, logIndex, newChange(kind, fmt.Sprint(number), logIndex))
+		}
+	}
+	applyRange(record.KindPut, 0, keyCount)
+	atIndex := logIndex
+	applyRange(record.KindDelete, 0, keyCount)
+	counter, err := x.NewCounter(nil, nil, atIndex)
+	require.NoError(t, err)
+	overtaken := *counter
+	for hasMore := true; hasMore; {
+		applyRange(record.KindPut, keyCount/2, 2*keyCount)
+		x.TrimHistory(math.MaxInt, func(_ int, changeIndex, _ uint64) bool { return changeIndex <= atIndex })
+		hasMore, err = counter.Step()
+		require.NoError(t, err)
+	}
+	require.EqualValues(t, keyCount, counter.KeyCount)
+
+	x.TrimHistory(1, func(int, uint64, uint64) bool { return true })
+	_, err = overtaken.Step()
+	require.ErrorContains(t, err, "compacted")
 }
 
 func TestEstimateBytesIsClose(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	nodeCapacity  = 126 // makes a node 1 KiB
+	nodeCapacity  = 125 // makes a node 1 KiB
 	nodeWords     = int(unsafe.Sizeof(node{}) / 8)
 	nodesPerChunk = chunkBytes / 8 / nodeWords
 )
@@ -25,7 +25,8 @@ type node struct {
 	low          slotID
 	prefixLength uint16
 	count        uint8
-	level        uint8 // 0 in a leaf
+	level        uint8  // 0 in a leaf
+	keyCount     uint64 // below an inner node; see getKeyCount
 	items        [nodeCapacity]item
 }
 
@@ -93,6 +94,45 @@ func (o *keyOrder) getKey(n *node, index int) []byte {
 
 func (o *keyOrder) getChild(n *node, index int) *node { return o.get(nodeID(n.items[index].target)) }
 
+// getKeyCount returns the number of keys in the subtree of n.
+func (n *node) getKeyCount() uint64 {
+	if n.level == 0 {
+		return uint64(n.count)
+	}
+	return n.keyCount
+}
+
+// countKeysBefore returns the number of keys under the first itemCount items of n.
+func (o *keyOrder) countKeysBefore(n *node, itemCount int) (keyCount uint64) {
+	if n.level == 0 {
+		return uint64(itemCount)
+	}
+	for index := range itemCount {
+		keyCount += o.getChild(n, index).getKeyCount()
+	}
+	return keyCount
+}
+
+// getRank returns the number of keys below key.
+func (o *keyOrder) getRank(key []byte) (rank uint64) {
+	for n := o.get(o.root); ; {
+		index := o.search(n, key)
+		if rank += o.countKeysBefore(n, index); n.level == 0 {
+			return rank
+		}
+		n = o.getChild(n, index)
+	}
+}
+
+// countRange returns the number of keys in [start, end). A nil end is unbounded.
+func (o *keyOrder) countRange(start, end []byte) uint64 {
+	endRank := o.get(o.root).getKeyCount()
+	if end != nil {
+		endRank = o.getRank(end)
+	}
+	return endRank - min(o.getRank(start), endRank)
+}
+
 func (n *node) getHead(key []byte) uint32 {
 	suffix := key[n.prefixLength:]
 	if len(suffix) >= 4 {
@@ -137,13 +177,17 @@ func (o *keyOrder) insert(id slotID, key []byte) {
 	isAppend, n := o.isAboveAll(key), o.get(o.lastLeaf)
 	if isAppend && n.count < nodeCapacity {
 		n.insertItem(int(n.count), key, uint32(id))
+		for n = o.get(o.root); n.level > 0; n = o.getChild(n, int(n.count)-1) {
+			n.keyCount++
+		}
 		return
 	}
 	if n = o.get(o.root); n.count == nodeCapacity {
-		o.root = o.allocateNode(node{level: n.level + 1, count: 1, items: [nodeCapacity]item{{target: uint32(o.root)}}})
+		o.root = o.allocateNode(node{level: n.level + 1, count: 1, keyCount: n.getKeyCount(), items: [nodeCapacity]item{{target: uint32(o.root)}}})
 	}
 	// Splitting each full node on the way down leaves room for the next split.
 	for n = o.get(o.root); n.level > 0; {
+		n.keyCount++
 		if index := o.search(n, key); o.getChild(n, index).count < nodeCapacity {
 			n = o.getChild(n, index)
 		} else {
@@ -177,7 +221,8 @@ func (o *keyOrder) splitChild(parent *node, index int, isAppend bool) {
 	if first := o.getKey(right, 0); right.level == 0 {
 		right.low = o.slots.allocate(first[:getCommonLength(o.getKey(left, keptCount-1), first)+1])
 	} else {
-		right.low = o.getChild(right, 0).low
+		right.low, right.keyCount = o.getChild(right, 0).low, o.countKeysBefore(right, int(right.count))
+		left.keyCount -= right.keyCount
 	}
 	left.count = uint8(keptCount)
 	o.link(rightID, left.next)
@@ -237,6 +282,7 @@ func (o *keyOrder) removeBelow(n *node, key []byte) {
 		n.removeItem(index)
 		return
 	}
+	n.keyCount--
 	child := o.getChild(n, index)
 	if o.removeBelow(child, key); child.count >= nodeCapacity/4 {
 		return
@@ -257,6 +303,7 @@ func (o *keyOrder) removeBelow(n *node, key []byte) {
 func (o *keyOrder) mergeChildren(parent *node, index int) {
 	left, right := o.getChild(parent, index), o.getChild(parent, index+1)
 	left.count += uint8(copy(left.items[left.count:], right.items[:right.count]))
+	left.keyCount += right.keyCount
 	o.link(nodeID(parent.items[index].target), right.next)
 	o.updateHeads(left, right.prefixLength)
 	if right.level == 0 {

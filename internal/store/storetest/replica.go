@@ -129,7 +129,7 @@ func (r *Replica) CheckState(t testing.TB, model *Model) {
 	}
 }
 
-// CheckScan compares one scan with the model, unless the scan returns an error.
+// CheckScan compares one scan and its count with the model, unless either returns an error.
 func (r *Replica) CheckScan(t testing.TB, model *Model, start, end []byte, query store.Query) error {
 	expected, count := model.Scan(r.Position().RaftIndex, r.Filter(), start, end, query), 0
 	err := r.Scan(start, end, query, func(actual record.KeyValue) bool {
@@ -139,8 +139,16 @@ func (r *Replica) CheckScan(t testing.TB, model *Model, start, end []byte, query
 		count++
 		return true
 	})
+	if err != nil {
+		return err
+	}
+	require.Equal(t, len(expected), count, "scan of [%.40q, %.40q) with %+v", start, end, query)
+	if query.Space != store.SpaceUser {
+		return nil
+	}
+	keyCount, err := r.CountKeys(start, end, query.AtIndex)
 	if err == nil {
-		require.Equal(t, len(expected), count, "scan of [%.40q, %.40q) with %+v", start, end, query)
+		require.EqualValues(t, count, keyCount, "count of [%.40q, %.40q) with %+v", start, end, query)
 	}
 	return err
 }
