@@ -201,7 +201,7 @@ func (e *Evaluator) FinishBatch() *Batch {
 // Release drops an applied batch from the overlay. Batches are released in order.
 func (e *Evaluator) Release(batch *Batch) {
 	for _, entry := range batch.entries {
-		e.overlay.remove(entry, nil)
+		e.overlay.release(entry)
 	}
 }
 

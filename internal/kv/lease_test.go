@@ -32,6 +32,25 @@ func TestLeaseExpiresWithItsKeysAndNeverEarly(t *testing.T) {
 	f.requireRefusal(protocol.CodeLeaseNotFound, &protocol.Request{Kind: protocol.KindRenewLease, Lease: id})
 }
 
+func TestLeaseRecordsStayCurrentWhileBatchesAreApplied(t *testing.T) {
+	f := newFixture(t)
+	id := f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Minute}).Lease.ID
+	renewal := &protocol.Request{Kind: protocol.KindRenewLease, Lease: id}
+	f.finishBatch()
+	f.evaluator.SetClusterTime(time.Second)
+	f.mustEvaluate(renewal)
+	f.commit()
+	f.evaluator.SetClusterTime(2 * time.Second)
+	f.mustEvaluate(renewal)
+	f.finishBatch()
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: id})
+	f.applyOldestBatch()
+	f.requireRefusal(protocol.CodeLeaseNotFound, renewal)
+	f.commit()
+	f.requireRefusal(protocol.CodeLeaseNotFound, renewal)
+	require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem), "a stale deadline leaves its expiry key behind")
+}
+
 func TestMassExpirySpansBatches(t *testing.T) {
 	f := newFixture(t)
 	for range 2*maxExpiriesPerCall + 1 {

@@ -27,10 +27,13 @@ type overlay struct {
 	state  view
 	spaces [2]*btree.BTreeG[*overlayEntry]
 	probe  overlayEntry // reused as the search key, to avoid an allocation
+	// leaseValues has, by ID, the applied record of each live lease that this leader
+	// wrote. Reading one from the store would decompress a block for each renewal.
+	leaseValues map[uint64][]byte
 }
 
 func newOverlay(state view) *overlay {
-	result := &overlay{state: state}
+	result := &overlay{state: state, leaseValues: map[uint64][]byte{}}
 	for index := range result.spaces {
 		result.spaces[index] = btree.NewBTreeGOptions(
 			func(a, b *overlayEntry) bool { return bytes.Compare(a.Key, b.Key) < 0 }, btree.Options{NoLocks: true})
@@ -69,6 +72,18 @@ func (o *overlay) remove(entry, previous *overlayEntry) {
 	}
 }
 
+// release drops entry after it was applied.
+func (o *overlay) release(entry *overlayEntry) {
+	o.remove(entry, nil)
+	switch {
+	case !entry.Kind.IsSystem() || entry.Key[0] != tagLease:
+	case entry.isDelete():
+		delete(o.leaseValues, getKeyNumber(entry.Key))
+	default:
+		o.leaseValues[getKeyNumber(entry.Key)] = entry.Value
+	}
+}
+
 func (o *overlay) Get(key []byte, query store.Query) (record.KeyValue, bool, error) {
 	if query.AtIndex == 0 {
 		o.probe.Key = key
@@ -77,6 +92,11 @@ func (o *overlay) Get(key []byte, query store.Query) (record.KeyValue, bool, err
 				return record.KeyValue{}, false, nil
 			}
 			return entry.KeyValue, true, nil
+		}
+	}
+	if query.Space == store.SpaceSystem && key[0] == tagLease {
+		if value, ok := o.leaseValues[getKeyNumber(key)]; ok {
+			return record.KeyValue{Key: key, Value: value}, true, nil
 		}
 	}
 	return o.state.Get(key, query)

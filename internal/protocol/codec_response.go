@@ -97,6 +97,7 @@ func appendTxnResult(buffer []byte, txn *TxnResult, logIndex uint64) []byte {
 		buffer = appendOptionalUint(buffer, logIndex-result.LogIndex)
 		buffer = appendOptionalUint(buffer, result.Count)
 		buffer = appendOptionalUint(buffer, uint64(len(result.KeyValues)))
+		buffer = slices.Grow(buffer, estimateEncodedBytes(result.KeyValues))
 		for index := range result.KeyValues {
 			buffer = appendKeyValue(buffer, &result.KeyValues[index])
 		}
@@ -105,6 +106,15 @@ func appendTxnResult(buffer []byte, txn *TxnResult, logIndex uint64) []byte {
 		}
 	}
 	return buffer
+}
+
+// estimateEncodedBytes lets a large range be encoded without regrowing its buffer.
+func estimateEncodedBytes(keyValues []record.KeyValue) (byteCount int) {
+	const typicalNumberBytes = 24
+	for index := range keyValues {
+		byteCount += len(keyValues[index].Key) + len(keyValues[index].Value) + typicalNumberBytes
+	}
+	return byteCount
 }
 
 func appendKeyValue(buffer []byte, keyValue *record.KeyValue) []byte {
