@@ -40,3 +40,10 @@ the lag is bounded by the time to copy the whole state. Memory stayed at 2.6-2.7
 
 A leaf that restarted used 113 MB, because opening the log reads its active segment, 64 MiB after a burst, into memory. With 8 MiB
 segments on leaves it uses 45-50 MB.
+
+## A completed export held the log
+
+The `retention` scenario found 48 MB of log under a limit of 8 MiB. Every closed export kept its hold for two minutes, also
+one that had completed, and each new follower starts with an export. The feed already holds the log for a child that has
+disconnected, and releases that hold when the child returns, so the store's timer was removed. The first guess, that
+cleaning could not keep up with a burst, was wrong: the data files stayed at 18 MB.

@@ -23,25 +23,34 @@ type Access struct {
 	members *membership.List
 }
 
-// NewAccess resolves the sender and the origin of a request in members.
+// NewAccess resolves the sender and the origin of a request from a peer.
 func NewAccess(members *membership.List, sender identity.Key, origin protocol.Origin) (Access, error) {
 	member := members.FindByKey(sender)
-	if member == nil {
+	switch {
+	case member == nil:
 		return Access{}, newNotMemberError(sender)
-	}
-	access := Access{Sender: member, Principal: member, Scope: sender, members: members}
-	if !origin.Forwarded {
-		return access, nil
-	}
-	// A leaf is not trusted to vouch for another key.
-	if !member.Role.IsFullReplica() && (member.Role != membership.RoleLeaf || !origin.Key.IsZero()) {
+	case !origin.Forwarded:
+		return Access{Sender: member, Principal: member, Scope: sender, members: members}, nil
+	case member.Role.IsFullReplica() || (member.Role == membership.RoleLeaf && origin.Key.IsZero()):
+		return NewListenerAccess(members, sender, origin.Key)
+	default: // a leaf is not trusted to vouch for another key
 		return Access{}, protocol.Errorf(protocol.CodePermissionDenied, "%s %q may not forward a request for another key", member.Role, member.Name)
 	}
-	access.Scope = origin.Key
-	if !origin.Key.IsZero() {
-		if access.Principal = members.FindByKey(origin.Key); access.Principal == nil {
-			return Access{}, newNotMemberError(origin.Key)
-		}
+}
+
+// NewListenerAccess resolves a caller of the etcd listener of node. A loopback caller has a zero key.
+func NewListenerAccess(members *membership.List, node, caller identity.Key) (Access, error) {
+	if caller.IsZero() {
+		access, err := NewAccess(members, node, protocol.Origin{})
+		access.Scope = caller
+		return access, err
+	}
+	access := Access{Sender: members.FindByKey(node), Principal: members.FindByKey(caller), Scope: caller, members: members}
+	switch {
+	case access.Sender == nil:
+		return Access{}, newNotMemberError(node)
+	case access.Principal == nil:
+		return Access{}, newNotMemberError(caller)
 	}
 	return access, nil
 }

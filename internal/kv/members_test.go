@@ -77,6 +77,10 @@ func TestOnlyFullReplicasVouchForAnotherKey(t *testing.T) {
 		_, err := NewAccess(members, sender, protocol.Origin{Forwarded: true, Key: adminKey})
 		require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
 	}
+	onLeaf, err := NewListenerAccess(members, truck2Key, adminKey)
+	require.NoError(t, err, "a leaf serves the reads of a caller with a certificate")
+	require.NoError(t, onLeaf.CheckRead(makeKey("truck/2/a")))
+	require.Error(t, onLeaf.CheckRead(makeKey("truck/1/a")))
 	access, err := NewAccess(members, identity.Key{1}, protocol.Origin{Forwarded: true, Key: truckKey})
 	require.NoError(t, err)
 	require.Error(t, access.Authorize(makeTxn(makePut("other", ""))), "the voter's grant must not widen the caller's")

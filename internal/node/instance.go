@@ -35,7 +35,7 @@ const (
 	superviseInterval = 50 * time.Millisecond
 	// Retention drops whole segments, so they must be a small share of it.
 	segmentsPerRetention = 32
-	minSegmentBytes      = 256 << 10
+	minSegmentBytes      = 1 << 20
 	// maxLeaderSilence is the staleness at which a read-only node counts as having no leader.
 	maxLeaderSilence = 3 * time.Second
 )

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -63,6 +64,8 @@ type storageError struct{ error }
 
 func (e storageError) Unwrap() error { return e.error }
 
+func isStorageError(err error) bool { return errors.As(err, new(storageError)) }
+
 // Run runs a node until ctx ends or it fails for good. After a storage failure it
 // starts again from the disk, or from its peers if the disk is damaged. It
 // returns within 10 s of the end of ctx, even if a disk or a peer is stuck.
@@ -88,10 +91,15 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	if err := p.loadIdentity(); err != nil {
 		return err
 	}
-	if p.directory, err = OpenDataDirectory(cmp.Or(options.FS, vfs.Default), &p.config, p.privateKey.Public()); err != nil {
+	// A second process reports the locked directory, not the first one's ports.
+	if err := p.openDirectory(); err != nil && !isStorageError(err) {
 		return err
 	}
-	defer func() { err = errors.Join(err, p.directory.Close()) }()
+	defer func() {
+		if p.directory != nil {
+			err = errors.Join(err, p.directory.Close())
+		}
+	}()
 	p.setProblem(errors.New("node is opening its storage"))
 	stopHTTP, err := p.startHTTP()
 	if err != nil {
@@ -101,7 +109,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
 	for {
 		err := p.runInstance(ctx)
-		if _, isStorageError := errors.AsType[storageError](err); !isStorageError || ctx.Err() != nil {
+		if !isStorageError(err) || ctx.Err() != nil {
 			return err
 		}
 		p.handleStorageError(err)
@@ -152,7 +160,20 @@ func (p *process) handleStorageError(err error) {
 	p.setProblem(err)
 }
 
+func (p *process) openDirectory() (err error) {
+	if p.directory == nil {
+		p.directory, err = OpenDataDirectory(cmp.Or(p.options.FS, vfs.Default), &p.config, p.privateKey.Public())
+	}
+	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) {
+		return storageError{err}
+	}
+	return err
+}
+
 func (p *process) runInstance(ctx context.Context) error {
+	if err := p.openDirectory(); err != nil {
+		return err
+	}
 	running := &instance{process: p}
 	err := running.start()
 	if err == nil {

@@ -286,8 +286,7 @@ func (s *Service) resolveAccess(caller Caller, origin protocol.Origin) (kv.Acces
 		return kv.Access{}, protocol.Errorf(protocol.CodeUnavailable, "node has not received the member list yet")
 	}
 	if caller.Forward {
-		// A local etcd caller has the same access here as after forwarding.
-		return kv.NewAccess(members, s.config.Self, protocol.Origin{Forwarded: true, Key: caller.Key})
+		return kv.NewListenerAccess(members, s.config.Self, caller.Key)
 	}
 	return kv.NewAccess(members, caller.Key, origin)
 }

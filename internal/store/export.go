@@ -103,11 +103,11 @@ func (e *Export) getOmitThrough(keys keyRange) uint64 {
 // it is the Raft index of the snapshot.
 func (e *Export) RaftIndex() uint64 { return e.progress.tailIndex }
 
-// Close ends the export. The log stays held for a while, so that the receiver
-// can resume, or install the snapshot and continue from the log.
+// Close ends the export and its hold on the log. A caller whose receiver may
+// resume, or continue from the log, holds RaftIndex itself.
 func (e *Export) Close() {
 	if e.hold != nil {
-		e.store.releaseLater(e.hold)
+		e.hold.Release()
 		e.hold, e.err = nil, errors.New("export is closed")
 	}
 }

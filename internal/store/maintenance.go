@@ -16,9 +16,8 @@ import (
 const (
 	maintenanceInterval = 250 * time.Millisecond
 	fullDiskRetryDelay  = 5 * time.Second
-	// holdTimeout is how long the log stays held after an export ends, and after
-	// a restart, which forgets every hold.
-	holdTimeout = 2 * time.Minute
+	// restartHoldTimeout is how long the log stays held after a restart, which forgets every hold.
+	restartHoldTimeout = 2 * time.Minute
 	// maxFreeReserveBytes caps the tenth of the disk that retention leaves free.
 	maxFreeReserveBytes = 32 << 30
 )
@@ -27,18 +26,16 @@ type maintenanceState struct {
 	mutex     sync.Mutex // guards the fields below; never held across I/O
 	interrupt context.CancelFunc
 	garbage   []datafile.File
-	holds     []expiringHold
-}
-
-type expiringHold struct {
-	hold     *wal.Hold
-	deadline time.Time
 }
 
 func (s *Store) startMaintenance() {
 	if s.log.Size() > s.retentionBytes { // it was held before the restart
 		baseIndex, _ := s.log.Base()
-		s.releaseLater(s.log.Hold(baseIndex))
+		hold := s.log.Hold(baseIndex)
+		s.goroutines.Go(func() {
+			_ = sleep(s.lifetime, restartHoldTimeout) // Close ends it early
+			hold.Release()
+		})
 	}
 	s.goroutines.Go(s.runScrubber)
 	s.goroutines.Go(func() {
@@ -65,7 +62,6 @@ func sleep(ctx context.Context, duration time.Duration) error {
 // run in the background. An error is fatal unless ctx ended or the disk is full.
 func (s *Store) Maintain(ctx context.Context) error {
 	s.discardObsoleteStaged()
-	s.releaseHolds(false)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	s.maintenanceMutex.Lock()
@@ -114,26 +110,6 @@ func (s *Store) discardFiles(files []datafile.File) {
 	s.maintenance.mutex.Lock()
 	defer s.maintenance.mutex.Unlock()
 	s.maintenance.garbage = append(s.maintenance.garbage, files...)
-}
-
-// releaseLater releases hold after holdTimeout.
-func (s *Store) releaseLater(hold *wal.Hold) {
-	s.maintenance.mutex.Lock()
-	defer s.maintenance.mutex.Unlock()
-	s.maintenance.holds = append(s.maintenance.holds, expiringHold{hold, time.Now().Add(holdTimeout)})
-}
-
-// releaseHolds releases the holds of releaseLater that have expired, or all of them.
-func (s *Store) releaseHolds(releaseAll bool) {
-	s.maintenance.mutex.Lock()
-	defer s.maintenance.mutex.Unlock()
-	s.maintenance.holds = slices.DeleteFunc(s.maintenance.holds, func(entry expiringHold) bool {
-		isExpired := releaseAll || time.Now().After(entry.deadline)
-		if isExpired {
-			entry.hold.Release()
-		}
-		return isExpired
-	})
 }
 
 // freeSpace removes garbage files, and the log segments that are both beyond

@@ -44,11 +44,13 @@ func TestDiskUseStaysFlatInTheBackground(t *testing.T) {
 	})
 }
 
-func TestLogStaysHeldBrieflyAfterAnExportAndARestart(t *testing.T) {
+func TestLogStaysHeldDuringAnExportAndBrieflyAfterARestart(t *testing.T) {
 	runInBubble(t, func(t *testing.T) {
 		const retentionBytes = 512 << 10
 		model, replica := storetest.NewModel(1, 10, 2000), newReplica(t, store.Options{RetentionBytes: retentionBytes})
-		exportChunks(t, replica, nil, fullFilter)
+		export, err := replica.OpenExport(nil, fullFilter)
+		require.NoError(t, err)
+		defer export.Close()
 		for replica.Log.Size() < retentionBytes*3/2 {
 			require.NoError(t, replica.Commit(model.Generate(1)))
 		}
@@ -61,6 +63,13 @@ func TestLogStaysHeldBrieflyAfterAnExportAndARestart(t *testing.T) {
 		time.Sleep(3 * time.Minute)
 		require.LessOrEqual(t, replica.Log.Size(), int64(retentionBytes))
 	})
+}
+
+func TestClosedExportHoldsNothing(t *testing.T) {
+	replica := newReplica(t, store.Options{})
+	exportChunks(t, replica, nil, fullFilter)
+	_, isHeld := replica.Log.GetOldestHold()
+	require.False(t, isHeld)
 }
 
 type sizedFS struct {

@@ -309,7 +309,6 @@ func (s *Store) Close() (err error) {
 		s.stop(ErrClosed)
 		s.goroutines.Wait()
 		defer s.lockExclusively()()
-		s.releaseHolds(true)
 		err = s.engine.Close()
 	})
 	return err
