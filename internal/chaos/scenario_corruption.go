@@ -1,8 +1,10 @@
 package chaos
 
 import (
+	"bytes"
 	"context"
 	"fmt"
+	"os"
 	"reflect"
 	"time"
 
@@ -26,6 +28,8 @@ const (
 	staticPrefix = bulkPrefix + "static/"
 	// storageWriteRate is the load of the scenarios that a link or a file, not the machine, bounds.
 	storageWriteRate = 300
+	// firstScrubDuration covers the scrub that begins 1 s after a start.
+	firstScrubDuration = 1500 * time.Millisecond
 )
 
 var damageRepair = Limit{Name: "a damaged node is repaired", Max: 15 * time.Second}
@@ -34,7 +38,7 @@ type fileDamage struct {
 	name     string
 	findFile func(*Node) string
 	apply    func(path string)
-	// isOnline damages the file of a running node. It must be one that the static keys are read from.
+	// isOnline damages the file of a running node, after its first scrub and with a cold block cache, so only a read can find it.
 	isOnline bool
 	// resemblesTornWrite means that the node need not report damage; its marker shows the loss.
 	resemblesTornWrite bool
@@ -60,7 +64,15 @@ func runCorruption(r *Run) {
 	}
 	r.WaitForCatchUp(victims...)
 	r.StartLoad(storageWriteRate)
-	for damage := range Rounds(r, listFileDamage(r)...) {
+	for damage := range Rounds(r, listFileDamage(r, static.KeyValues)...) {
+		if damage.isOnline {
+			r.RunPhase(Phase{Name: "restart " + formatNames(victims), CausesElection: true}, func() {
+				r.KillNodes(victims...)
+				r.StartNodes(victims...)
+				r.WaitForCatchUp(victims...)
+				r.Sleep(firstScrubDuration)
+			})
+		}
 		r.moveLeader(victims[r.Random.IntN(2)])
 		sealSegments(r, victims)
 		r.runFailoverPhase(Phase{Name: damage.name, AckGap: FailoverAckGap}, func() {
@@ -110,7 +122,18 @@ func sealSegments(r *Run, nodes []*Node) {
 	})
 }
 
-func listFileDamage(r *Run) []fileDamage {
+func listFileDamage(r *Run, static []client.KeyValue) []fileDamage {
+	// The static values are incompressible, so a file holds them verbatim.
+	flipBitInValue := func(path string) {
+		content, err := os.ReadFile(path)
+		r.Must(err)
+		keyValue := static[r.Random.IntN(len(static))]
+		offset := bytes.Index(content, keyValue.Value)
+		if offset < 0 {
+			r.Must(fmt.Errorf("%s does not hold the value of %q", path, keyValue.Key))
+		}
+		r.overwriteFile(path, offset, []byte{content[offset] ^ 1})
+	}
 	findSealedSegment := func(n *Node) string { return r.listSegments(n)[1] }
 	findLargest := func(pattern string) func(*Node) string {
 		return func(n *Node) string { return r.findLargestFile(n, pattern) }
@@ -123,7 +146,7 @@ func listFileDamage(r *Run) []fileDamage {
 		{name: "zero the end of the active segment", findFile: r.findActiveSegment, apply: r.zeroTail, resemblesTornWrite: true},
 		{name: "flip a bit in the log's manifest", findFile: findLargest("log/manifest"), apply: r.flipBit},
 		{name: "flip a bit in a data file", findFile: findLargest("state/*.data"), apply: r.flipBit},
-		{name: "flip a bit in a data file of a running node", findFile: findLargest("state/*.data"), apply: r.flipBit, isOnline: true},
+		{name: "flip a bit in a value of a running node", findFile: findLargest("state/*.data"), apply: flipBitInValue, isOnline: true},
 		{name: "truncate a data file", findFile: findLargest("state/*.data"), apply: r.truncateFile},
 		{name: "flip a bit in the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.flipBit},
 		{name: "delete the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.removeFile},
