@@ -6,6 +6,7 @@ import (
 	"iter"
 	"math/rand/v2"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -76,6 +77,8 @@ func (r *Run) prepareHost() {
 	r.initialCPUPressure = readCPUPressure()
 	var err error
 	r.directory, err = os.MkdirTemp(r.options.Directory, "peerlog-chaos-"+r.scenarioName+"-")
+	r.Must(err)
+	r.directory, err = filepath.Abs(r.directory) // config files name paths in it
 	r.Must(err)
 	r.stalls, err = startStallMonitor(r.directory, r.Recorder.Now)
 	r.Must(err)

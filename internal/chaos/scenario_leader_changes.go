@@ -14,7 +14,7 @@ import (
 func init() {
 	register(Scenario{
 		Name:        "leader-changes",
-		Description: "a deposed leader leads again after its entries were overwritten; a handover fails; a candidate cannot sync its term",
+		Description: "a deposed leader leads again after its entries were overwritten, and gets the acknowledgements of those; a handover fails; a candidate cannot sync its term",
 		Duration:    10 * time.Second,
 		Run:         runLeaderChanges,
 	})
@@ -22,6 +22,7 @@ func init() {
 
 func runLeaderChanges(r *Run) {
 	r.StartCluster(ClusterOptions{Followers: 1, Leaves: 1, HasFaultyDisks: true})
+	deliverOldAcknowledgements(r) // under load, the new log would soon pass the old one
 	r.StartLoad(r.Size.WriteRate)
 	for round := range Rounds(r, returnDeposedLeader, failHandover, stallCandidate) {
 		round(r)
@@ -45,6 +46,46 @@ func returnDeposedLeader(r *Run) {
 	})
 	r.moveLeader(leader)
 	r.Sleep(500 * time.Millisecond)
+}
+
+// deliverOldAcknowledgements holds, behind two voters' syncs, the acknowledgements of
+// entries that are then overwritten. They arrive when the same leader has new entries
+// at those indexes, which only one other voter has.
+func deliverOldAcknowledgements(r *Run) {
+	const entryInterval = 2 * time.Millisecond
+	leader, nonLeaders := r.WaitForLeader(), r.DrawNonLeaders()
+	stalled, witness := nonLeaders[:2], nonLeaders[2]
+	stream := r.OpenNodeStream(leader)
+	defer stream.Close()
+	sendWrites := func(duration time.Duration, done func(history.Result)) {
+		for deadline := r.Now() + duration; r.Now() < deadline; r.Sleep(entryInterval) {
+			stream.SubmitRecorded(NewInsert(), done)
+		}
+	}
+	r.RunPhase(Phase{Name: "deliver acknowledgements of an earlier term to " + leader.Name, CausesElection: true, AllowsErrors: true}, func() {
+		release := r.SetDiskFaults(faultfs.Faults{StallSyncs: true}, stalled...)
+		r.Sleep(2 * faultfs.PollInterval)
+		heal := r.Isolate(netproxy.Hosts(leader.Host, stream.Host, stalled[0].Host, stalled[1].Host))
+		sendWrites(electionTimeout, func(history.Result) {})
+		r.WaitForWrites()
+		heal()
+		r.WaitForCatchUp(leader)
+		r.WaitUntil(leader.Name+" takes over", func(ctx context.Context) error { return r.Admin.MoveLeader(ctx, leader.Name) })
+		r.WaitForWrites()
+
+		pair := netproxy.Hosts(leader.Host, stream.Host, witness.Host)
+		defer r.AddRules(netproxy.Rule{From: pair, To: netproxy.Except(pair), Drop: true})()
+		r.Sleep(time.Millisecond)
+		sendWrites(electionTimeout/4, func(result history.Result) {
+			if result.Err == nil {
+				r.Failf("quorum", "%s acknowledged log index %d, which only it and %s have received", leader.Name, result.LogIndex, witness.Name)
+			}
+		})
+		release()
+		r.Sleep(2 * electionTimeout)
+		stream.Close() // no answer may arrive after the heal
+	})
+	r.WaitForCatchUp(r.GetReplicas()...)
 }
 
 // failHandover names a successor that has just been cut off. The leader drops
