@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"path/filepath"
 	"time"
 
@@ -86,7 +85,7 @@ func (c *Config) validate() error {
 	case c.ClusterID == identity.ClusterID{}:
 		return errors.New("cluster_id is missing")
 	case c.Role == 0 || c.Role == membership.RoleClient:
-		return errors.New("role must be voter, follower, leaf or relay")
+		return errors.New("role must be voter, follower, leaf or relay; a client's config file cannot run a node")
 	case c.KeyFile == "":
 		return errors.New("key_file is missing")
 	case c.DataDirectory == "":
@@ -131,8 +130,8 @@ func (c *Config) validateAddresses() error {
 	}
 	for name, addresses := range settings {
 		for _, address := range addresses {
-			if _, _, err := net.SplitHostPort(address); address != "" && err != nil {
-				return fmt.Errorf("%s must be host:port: %w", name, err)
+			if err := membership.ValidateAddress(address); address != "" && err != nil {
+				return fmt.Errorf("%s: %w", name, err)
 			}
 		}
 	}

@@ -28,13 +28,13 @@ func TestLoadConfigNamesTheProblem(t *testing.T) {
 	valid, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for expected, content := range map[string]string{
-		"listen_adress":                    "listen_adress = 'x'\n" + string(valid),
-		"listen_address must be host:port": "listen_address = '7100'\n" + string(valid),
-		"below the minimum of 100ms":       "election_timeout = '5ms'\n" + string(valid),
-		"retention_bytes is -1":            "retention_bytes = -1\n" + string(valid),
-		"must be outside data_dir":         strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
-		"unknown role":                     strings.Replace(string(valid), "'voter'", "'leader'", 1),
-		"cluster_id is missing":            "",
+		"listen_adress":                      "listen_adress = 'x'\n" + string(valid),
+		"listen_address: expected host:port": "listen_address = '7100'\n" + string(valid),
+		"below the minimum of 100ms":         "election_timeout = '5ms'\n" + string(valid),
+		"retention_bytes is -1":              "retention_bytes = -1\n" + string(valid),
+		"must be outside data_dir":           strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
+		"unknown role":                       strings.Replace(string(valid), "'voter'", "'leader'", 1),
+		"cluster_id is missing":              "",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err := LoadConfig(path)
@@ -85,4 +85,11 @@ func TestRepairKeepsTheFirstDamagedReplica(t *testing.T) {
 		require.DirExists(t, directory.join(damagedName, "original"))
 		require.NoDirExists(t, directory.join(replicaName))
 	}
+}
+
+func TestRunRefusesAMarkerFileThatCannotBeCreated(t *testing.T) {
+	config, err := LoadConfig(writeSingleVoter(t))
+	require.NoError(t, err)
+	config.MarkerFile = filepath.Join(config.KeyFile, "marker")
+	require.ErrorContains(t, Run(t.Context(), config, Options{}), "marker_file "+config.MarkerFile)
 }

@@ -20,6 +20,7 @@ import (
 //	owner.json  the format version and whose data this is
 //	replica/    log/ and state/; moved or deleted as a whole
 //	damaged/    a replica that failed a checksum, kept until its replacement is readable
+//	discarded/  a replica that is being deleted
 const (
 	dataFormatVersion = 1
 	lockFileName      = "LOCK"
@@ -56,6 +57,9 @@ func OpenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirect
 	}
 	if err := d.checkOwner(owner{dataFormatVersion, config.ClusterID, key, config.Role}); err != nil {
 		return nil, errors.Join(err, d.Close())
+	}
+	if err := fs.RemoveAll(d.join(discardedName)); err != nil {
+		return nil, errors.Join(fmt.Errorf("finish an interrupted deletion in data_dir: %w", err), d.Close())
 	}
 	return d, nil
 }

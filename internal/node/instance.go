@@ -28,11 +28,13 @@ import (
 )
 
 const (
-	// handoverTimeout and drainTimeout add up to less than shutdownTimeout.
+	// handoverTimeout and one drainTimeout for each front end add up to less than shutdownTimeout.
 	handoverTimeout = 4 * time.Second
 	drainTimeout    = time.Second
 	// superviseInterval bounds how long a new member list takes to reach the transport.
 	superviseInterval = 50 * time.Millisecond
+	// notReadyWarningDelay is how long a start may take before the log says what it waits for.
+	notReadyWarningDelay = 3 * time.Second
 	// Retention drops whole segments, so they must be a small share of it.
 	segmentsPerRetention = 32
 	minSegmentBytes      = 1 << 20
@@ -248,9 +250,15 @@ func (i *instance) startFrontEnds() error {
 		},
 		Logger: i.logger, Registerer: i.registry,
 	})
-	// The service closes first, so that the native front end can still send its refusals.
-	i.onStop(nativeapi.Register(i.transport, i.service).Close)
-	i.onStop(i.service.Close)
+	native := nativeapi.Register(i.transport, i.service)
+	i.onStop(func() {
+		// The service closes first, so that the native front end can still send its refusals.
+		// It waits for a watch whose client does not read, until the front end closes that stream.
+		timer := time.AfterFunc(drainTimeout, native.Close)
+		i.service.Close()
+		timer.Stop()
+		native.Close()
+	})
 	if config.EtcdAddress == "" {
 		return nil
 	}
@@ -307,7 +315,7 @@ func (i *instance) supervise(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
 	var members *membership.List
-	wasReady := false
+	wasReady, warningDue := false, time.After(notReadyWarningDelay)
 	for {
 		select {
 		case <-ctx.Done():
@@ -326,6 +334,8 @@ func (i *instance) supervise(ctx context.Context) error {
 		case addresses := <-i.options.NetworkChanges:
 			i.config.AdvertiseAddresses = addresses
 			i.transport.NotifyNetworkChange(addresses)
+		case <-warningDue:
+			i.warnIfNotReady()
 		case <-ticker.C:
 		}
 		if latest := i.store.Members(); latest != members {

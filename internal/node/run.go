@@ -100,6 +100,14 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 			err = errors.Join(err, p.directory.Close())
 		}
 	}()
+	// Opened here as well as by each instance, so that a wrong path is fatal instead of retried.
+	marker, err := wal.OpenMarker(options.MarkerFS, p.config.MarkerFile)
+	if err == nil {
+		err = marker.Close()
+	}
+	if err != nil {
+		return fmt.Errorf("marker_file %s: %w", p.config.MarkerFile, err)
+	}
 	p.setProblem(errors.New("node is opening its storage"))
 	stopHTTP, err := p.startHTTP()
 	if err != nil {
@@ -108,11 +116,12 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	defer stopHTTP()
 	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
 	for {
+		previous := *p.problem.Load()
 		err := p.runInstance(ctx)
 		if !isStorageError(err) || ctx.Err() != nil {
 			return err
 		}
-		p.handleStorageError(err)
+		p.handleStorageError(err, previous)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -149,12 +158,13 @@ func (p *process) loadIdentity() (err error) {
 	return nil
 }
 
-func (p *process) handleStorageError(err error) {
+// handleStorageError logs err unless it repeats previous, the failure of the instance before.
+func (p *process) handleStorageError(err, previous error) {
 	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
 	if isDamaged {
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
 		err = errors.Join(err, p.directory.quarantineReplica())
-	} else if previous := *p.problem.Load(); previous.Error() != err.Error() {
+	} else if previous.Error() != err.Error() {
 		p.logger.Error("storage failed; reopening it until it works", "error", err)
 	}
 	p.setProblem(err)

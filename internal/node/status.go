@@ -96,6 +96,22 @@ func (i *instance) checkReady() error {
 	return err
 }
 
+// warnIfNotReady logs why the node is not ready, and the last dial error of one peer, such as "not a member".
+func (i *instance) warnIfNotReady() {
+	err := i.checkReady()
+	if err == nil {
+		return
+	}
+	logger := i.logger
+	for _, peer := range i.transport.GetPeers() {
+		if peer.LastError != "" && !peer.IsResponsive {
+			logger = logger.With("peer", peer.Key.ShortString(), "peer_error", peer.LastError)
+			break
+		}
+	}
+	logger.Warn("not ready yet", "reason", err)
+}
+
 func (i *instance) getStatus() Status {
 	status := i.getIdentityStatus()
 	isReadable := i.replica.CheckReadable() == nil
