@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 
 	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/identity"
@@ -57,7 +56,7 @@ type Config struct {
 	NodeOnly bool `toml:"node_only,omitempty"`
 	// RetryTimeout bounds how long a request is retried while no node can serve
 	// it. The default is 5 s, and 0.8 s while every reachable voter says that it is
-	// on the minority side of a partition.
+	// on the minority side of a partition, or if every seed refuses a new client.
 	RetryTimeout Duration `toml:"retry_timeout,omitempty"`
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
 	Seeds []Seed `toml:"seeds"`
@@ -91,8 +90,8 @@ func (c Config) validate() error {
 	case c.NodeOnly && c.Node == "":
 		return errors.New("node_only is set, but node is missing")
 	}
-	if _, _, err := net.SplitHostPort(c.DialProxy); err != nil && c.DialProxy != "" {
-		return fmt.Errorf("dial_proxy: expected host:port: %w", err)
+	if err := membership.ValidateAddress(c.DialProxy); err != nil && c.DialProxy != "" {
+		return fmt.Errorf("dial_proxy: %w", err)
 	}
 	hasReplica, hasAddress := false, false
 	for index, seed := range c.Seeds {
@@ -119,8 +118,8 @@ func (s Seed) validate() error {
 		return errors.New("role must be voter, follower, leaf or relay")
 	}
 	for _, address := range s.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("addresses: expected host:port: %w", err)
+		if err := membership.ValidateAddress(address); err != nil {
+			return fmt.Errorf("addresses: %w", err)
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, stderr
 	if configPath == "" {
 		return newUsageError("no client configuration: pass --config FILE or set PEERLOG_CONFIG")
 	}
-	config, err := client.LoadConfig(configPath)
+	config, err := loadClientConfig(configPath)
 	if err != nil {
 		return err
 	}

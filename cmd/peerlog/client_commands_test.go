@@ -27,14 +27,16 @@ import (
 
 // commandLine runs the real binary against a cluster of real processes.
 type commandLine struct {
-	t       *testing.T
-	cluster *devcluster.Cluster
-	stdin   string
+	t          *testing.T
+	cluster    *devcluster.Cluster
+	configPath string
+	stdin      string
 }
 
 func startCommandLine(t *testing.T, options devcluster.Options) commandLine {
 	t.Parallel()
-	return commandLine{t: t, cluster: clustertest.Start(t, options)}
+	cluster := clustertest.Start(t, options)
+	return commandLine{t: t, cluster: cluster, configPath: cluster.GetClientConfigPath("A")}
 }
 
 func (c commandLine) withStdin(stdin string) commandLine {
@@ -45,7 +47,7 @@ func (c commandLine) withStdin(stdin string) commandLine {
 func (c commandLine) newCommand(ctx context.Context, arguments ...string) *exec.Cmd {
 	executable := clustertest.BuildExecutable(c.t)
 	command := exec.CommandContext(ctx, executable, arguments...)
-	command.Env = append(os.Environ(), "PEERLOG_CONFIG="+c.cluster.GetClientConfigPath("A"), "PEERLOG="+executable)
+	command.Env = append(os.Environ(), "PEERLOG_CONFIG="+c.configPath, "PEERLOG="+executable)
 	command.Stdin = strings.NewReader(c.stdin)
 	return command
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/protocol"
 )
 
@@ -81,7 +82,7 @@ func (in *invocation) open(extra flagSet) error {
 	case in.hasFlag("node") && in.node == "":
 		return newUsageError("--node is empty")
 	}
-	config, err := client.LoadConfig(path)
+	config, err := loadClientConfig(path)
 	if err != nil {
 		return err
 	}
@@ -199,4 +200,15 @@ func requireArguments(names ...string) cobra.PositionalArgs {
 		}
 		return nil
 	}
+}
+
+// loadClientConfig is client.LoadConfig, with a clearer error for a node's config file.
+func loadClientConfig(path string) (client.Config, error) {
+	config, err := client.LoadConfig(path)
+	if err != nil {
+		if nodeConfig, nodeErr := node.LoadConfig(path); nodeErr == nil {
+			err = fmt.Errorf("%s configures a %s; this command needs a client's config file, such as %s", path, nodeConfig.Role, node.ClientConfigName)
+		}
+	}
+	return config, err
 }

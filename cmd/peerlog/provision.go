@@ -94,6 +94,9 @@ func loadMemberSpecs(path string) ([]node.MemberSpec, error) {
 	if err := configfile.Load(path, &file); err != nil {
 		return nil, err
 	}
+	if len(file.Members) == 0 {
+		return nil, fmt.Errorf("%s has no [[members]] table", path)
+	}
 	var specs []node.MemberSpec
 	hasEntryPoint := false
 	for _, member := range file.Members {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"github.com/delvane/peerlog/internal/identity"
 )
@@ -65,6 +66,9 @@ func (l *List) buildIndexes() error {
 	l.byName = make(map[string]*Member, len(l.members))
 	for index := range l.members {
 		member := &l.members[index]
+		if member.Name == "" {
+			return fmt.Errorf("member %d of %d has no name", index+1, len(l.members))
+		}
 		if err := member.validate(); err != nil {
 			return fmt.Errorf("member %q: %w", member.Name, err)
 		}
@@ -104,9 +108,21 @@ func (m *Member) validate() error {
 		return errors.New("only a voter has Raft state")
 	}
 	for _, address := range m.Addresses {
-		if _, _, err := net.SplitHostPort(address); err != nil {
-			return fmt.Errorf("expected host:port: %w", err)
+		if err := ValidateAddress(address); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// ValidateAddress verifies that address is host:port with a numeric port.
+func ValidateAddress(address string) error {
+	_, port, err := net.SplitHostPort(address)
+	if err != nil {
+		return fmt.Errorf("expected host:port: %w", err)
+	}
+	if _, err := strconv.ParseUint(port, 10, 16); err != nil {
+		return fmt.Errorf("address %q has the port %q, expected a number up to 65535", address, port)
 	}
 	return nil
 }

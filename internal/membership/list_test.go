@@ -24,13 +24,15 @@ func TestRaftIDsAreNeverReused(t *testing.T) {
 
 func TestNewListNamesTheProblem(t *testing.T) {
 	for expected, member := range map[string]Member{
-		"name must have":         {Name: "a b", Key: identity.Key{3}, Role: RoleLeaf},
-		"key is missing":         {Name: "a", Role: RoleLeaf},
-		"role is missing":        {Name: "a", Key: identity.Key{3}},
-		"the same key":           {Name: "a", Key: identity.Key{1}, Role: RoleLeaf},
-		"two members have":       {Name: "leaf-1", Key: identity.Key{3}, Role: RoleLeaf},
-		"takes no read prefixes": {Name: "a", Key: identity.Key{3}, Role: RoleFollower, Read: Prefixes{"a"}},
-		"expected host:port":     {Name: "a", Key: identity.Key{3}, Role: RoleRelay, Addresses: []string{"host"}},
+		"name must have":            {Name: "a b", Key: identity.Key{3}, Role: RoleLeaf},
+		"member 1 of 3 has no name": {Key: identity.Key{3}, Role: RoleLeaf},
+		`has the port "70000"`:      {Name: "a", Key: identity.Key{3}, Role: RoleRelay, Addresses: []string{"host:70000"}},
+		"key is missing":            {Name: "a", Role: RoleLeaf},
+		"role is missing":           {Name: "a", Key: identity.Key{3}},
+		"the same key":              {Name: "a", Key: identity.Key{1}, Role: RoleLeaf},
+		"two members have":          {Name: "leaf-1", Key: identity.Key{3}, Role: RoleLeaf},
+		"takes no read prefixes":    {Name: "a", Key: identity.Key{3}, Role: RoleFollower, Read: Prefixes{"a"}},
+		"expected host:port":        {Name: "a", Key: identity.Key{3}, Role: RoleRelay, Addresses: []string{"host"}},
 	} {
 		_, err := NewList(append([]Member{member}, testMembers...))
 		require.ErrorContains(t, err, expected)

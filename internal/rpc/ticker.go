@@ -91,17 +91,31 @@ func (c *Client) checkLinksLocked() {
 
 // sweepCallsLocked ends the calls whose context or retry timeout has ended.
 func (c *Client) sweepCallsLocked() {
+	isNeverAdmitted := c.isNeverAdmittedLocked()
 	for call := range c.pending.all {
 		switch err := call.ctx.Err(); {
 		case err != nil:
 			c.abandonLocked(call, err)
 		case c.isOverdueLocked(call):
 			c.expireLocked(call, c.config.RetryTimeout)
+		case isNeverAdmitted && c.now-call.startedAt >= c.minorityTimeout:
+			c.expireLocked(call, c.minorityTimeout)
 		case c.minorityDuration >= minorityConfirmation && call.needsQuorum() && c.now-call.startedAt >= c.minorityTimeout &&
 			(call.link == nil || call.link.isSilent || call.link.view.IsInMinority):
 			c.expireLocked(call, c.minorityTimeout)
 		}
 	}
+}
+
+// isNeverAdmittedLocked reports whether no seed has ever admitted this client and all
+// of them refuse its key or cluster ID, which a longer retry is unlikely to change.
+func (c *Client) isNeverAdmittedLocked() bool {
+	for _, link := range c.links {
+		if !isRejection(link.lastError) {
+			return false
+		}
+	}
+	return c.members == nil && len(c.links) > 0
 }
 
 // isInMinorityLocked reports whether some voter responds, and every one that does is in a minority.

@@ -256,9 +256,11 @@ func TestUnknownKeyIsDenied(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFakeCluster(t)
 		cluster.clientKey = identity.GeneratePrivateKey()
+		start := time.Now()
 		_, err := cluster.newClient(rpc.Config{}).Execute(t.Context(), newPut("k"))
 		require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
 		require.ErrorContains(t, err, "not a member")
+		require.Less(t, time.Since(start), time.Second)
 	})
 }
 

@@ -1,0 +1,95 @@
+package main
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"net"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/devcluster/clustertest"
+)
+
+// writeDocumentedMembers writes the member file of docs/configuration.md, with free ports.
+func writeDocumentedMembers(t *testing.T, path string) {
+	page, err := os.ReadFile("../../docs/configuration.md")
+	require.NoError(t, err)
+	_, members, _ := strings.Cut(string(page), "```toml")
+	members, _, _ = strings.Cut(members, "```")
+	for _, address := range regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(members, -1) {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		require.NoError(t, err)
+		defer listener.Close()
+		members = strings.Replace(members, `"`+address+`"`, fmt.Sprintf("%q", listener.Addr()), 1)
+	}
+	require.NoError(t, os.WriteFile(path, []byte(members), 0o600))
+}
+
+// startNode runs a node until the test ends, and then requires a clean exit on SIGTERM.
+func startNode(t *testing.T, subcommand, configPath string) {
+	var log bytes.Buffer
+	command := exec.Command(clustertest.BuildExecutable(t), subcommand, "--config", configPath)
+	command.Stderr = &log
+	require.NoError(t, command.Start())
+	t.Cleanup(func() {
+		require.NoError(t, command.Process.Signal(syscall.SIGTERM))
+		if err := command.Wait(); err != nil || t.Failed() {
+			t.Errorf("%s exited with %v; its log:\n%s", configPath, err, &log)
+		}
+	})
+}
+
+func TestDocumentedClusterCreation(t *testing.T) {
+	t.Parallel()
+	directory := t.TempDir()
+	getPath := func(name string) string { return filepath.Join(directory, name) }
+	c := commandLine{t: t, configPath: getPath("admin/client.toml")}
+	writeDocumentedMembers(t, getPath("members.toml"))
+	c.run(0, "init", "--members", getPath("members.toml"), "--dir", directory)
+	c.requireFailure(exitFailure, "already exists", "init", "--members", getPath("members.toml"), "--dir", directory)
+	c.requireFailure(exitFailure, "has no [[members]]", "init", "--members", os.DevNull, "--dir", directory)
+	for _, name := range []string{"voter-1", "relay-1", "truck-7"} {
+		path := getPath(name + "/node.toml")
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, append([]byte("marker_file = 'marker'\n"), content...), 0o600)) // removed with the test
+	}
+	startNode(t, "node", getPath("voter-1/node.toml"))
+	startNode(t, "relay", getPath("relay-1/node.toml"))
+	startNode(t, "node", getPath("truck-7/node.toml"))
+	c.run(0, "put", "truck/7/route", "Lyon", "--retry-timeout=1m")
+	c.requireOutput("Lyon\n", "get", "truck/7/route", "--node=truck-7", "--retry-timeout=1m")
+
+	require.NoError(t, os.Mkdir(getPath("truck-8"), 0o700))
+	key, _ := c.run(0, "keygen", getPath("truck-8/key.pem"))
+	c.requireOutput(key, "keygen", "--show", getPath("truck-8/key.pem"))
+	c.requireFailure(exitFailure, "file exists", "keygen", getPath("truck-8/key.pem"))
+	c.run(0, "member", "add", "truck-8", "--role=leaf", "--read=truck/", "--key", strings.TrimSpace(key))
+	content, err := os.ReadFile(getPath("truck-7/node.toml"))
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(getPath("truck-8/node.toml"), content, 0o600))
+	startNode(t, "node", getPath("truck-8/node.toml"))
+	c.requireOutput("Lyon\n", "get", "truck/7/route", "--node=truck-8", "--retry-timeout=1m")
+
+	c.requireFailure(exitFailure, "in use by another process", "node", "--config", getPath("voter-1/node.toml"))
+	c.requireFailure(exitFailure, "expected relay", "relay", "--config", getPath("voter-1/node.toml"))
+	c.requireFailure(exitFailure, "cannot run a node", "node")
+	c.requireFailure(exitFailure, "needs a client's config file", "get", "key", "--config", getPath("voter-1/node.toml"))
+
+	output, _ := c.run(0, "bench", "--rate=50", "--duration=1s", "--json")
+	lines := strings.Split(strings.TrimSpace(output), "\n")
+	var result map[string]float64
+	require.NoError(t, json.Unmarshal([]byte(lines[len(lines)-1]), &result))
+	for _, field := range []string{"writes_per_second", "p50_ms", "p99_ms", "p999_ms", "longest_ack_gap_ms"} {
+		require.Positive(t, result[field], field)
+	}
+	require.Subset(t, result, map[string]float64{"errors": 0, "violations": 0})
+}
