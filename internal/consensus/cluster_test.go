@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -36,11 +35,7 @@ const (
 )
 
 func TestMain(m *testing.M) {
-	if race.IsEnabled {
-		// The race runtime of Go 1.26 crashes if two goroutines of a synctest bubble
-		// receive from expired timers in parallel. It still finds races on one thread.
-		runtime.GOMAXPROCS(1)
-	}
+	race.SerializeGoroutines()
 	m.Run()
 }
 

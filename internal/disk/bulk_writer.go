@@ -18,12 +18,6 @@ type BulkWriter struct {
 // NewBulkWriter returns a writer for an empty file. The caller closes file.
 func NewBulkWriter(file vfs.File) *BulkWriter { return &BulkWriter{file: file} }
 
-// NewBulkWriterAt returns a writer that starts at offset in a file from
-// OpenReadWrite. The caller closes file.
-func NewBulkWriterAt(file vfs.File, offset int64) *BulkWriter {
-	return &BulkWriter{file: file, flushedOffset: offset, writebackOffset: offset}
-}
-
 // Offset returns the file offset of the next byte written.
 func (w *BulkWriter) Offset() int64 { return w.flushedOffset + int64(len(w.buffer)) }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -76,12 +75,8 @@ type testNode struct {
 	closers    []func()
 }
 
-// TestMain avoids a crash of Go 1.26's race detector, when goroutines of one
-// synctest bubble receive from expired timers in parallel.
 func TestMain(m *testing.M) {
-	if race.IsEnabled {
-		runtime.GOMAXPROCS(1)
-	}
+	race.SerializeGoroutines()
 	m.Run()
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -30,9 +29,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if race.IsEnabled {
-		runtime.GOMAXPROCS(1) // the race runtime of Go 1.26 crashes on parallel timers in a synctest bubble
-	}
+	race.SerializeGoroutines()
 	m.Run()
 }
 

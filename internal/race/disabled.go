@@ -1,7 +1,6 @@
 //go:build !race
 
-// Package race lets long tests shrink under the race detector, which slows them about tenfold.
 package race
 
-// IsEnabled reports whether the race detector is on.
+// IsEnabled reports whether the race detector is on. It slows tests about tenfold.
 const IsEnabled = false

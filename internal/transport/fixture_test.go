@@ -6,7 +6,6 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -30,9 +29,7 @@ var (
 )
 
 func TestMain(m *testing.M) {
-	if race.IsEnabled { // Go 1.26's race detector can crash when timers of one synctest bubble fire in parallel
-		runtime.GOMAXPROCS(1)
-	}
+	race.SerializeGoroutines()
 	goleak.VerifyTestMain(m)
 }
 

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -26,9 +25,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if race.IsEnabled {
-		runtime.GOMAXPROCS(1) // Go 1.26's race detector can crash on parallel timers in a synctest bubble
-	}
+	race.SerializeGoroutines()
 	goleak.VerifyTestMain(m)
 }
 

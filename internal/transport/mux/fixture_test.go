@@ -2,7 +2,6 @@ package mux
 
 import (
 	"errors"
-	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -15,9 +14,7 @@ import (
 )
 
 func TestMain(m *testing.M) {
-	if race.IsEnabled { // see TestMain in package transport
-		runtime.GOMAXPROCS(1)
-	}
+	race.SerializeGoroutines()
 	m.Run()
 }
 
