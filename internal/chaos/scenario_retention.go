@@ -26,7 +26,7 @@ const (
 	// hotPrefix holds hotBytes of keys that are overwritten again and again.
 	hotPrefix = bulkPrefix + "hot/"
 	hotBytes  = 1 << 20
-	// compactingBytes exceeds the log that a leader keeps in memory, and what a snapshot's sender may hold.
+	// compactingBytes exceeds the log that a leader keeps in memory, and many times the retention limit.
 	compactingBytes = 64 << 20
 	// maxGrowthRatio compares the peaks of the two halves of a run; segment sizes and cleaning make them differ.
 	maxGrowthRatio = 1.5
@@ -81,10 +81,6 @@ func checkFlatUsage(r *Run) {
 	var peakDiskBytes float64
 	for n, last := range halves[1] {
 		first, maxDiskBytes := halves[0][n], 2*smallRetentionBytes+2*stateBytes
-		// For two minutes after a snapshot, its sender may hold more log, up to twice the state's size.
-		if n.Role.IsFullReplica() && r.getMetric(n, "peerlog_feed_snapshots_sent_total") > 0 {
-			maxDiskBytes += 2 * stateBytes
-		}
 		peakDiskBytes = max(peakDiskBytes, last.diskBytes)
 		if last.diskBytes > min(maxDiskBytes, maxGrowthRatio*first.diskBytes+insertedBytes) {
 			r.Failf("disk-use", "%s peaked at %.0f bytes in the first half and %.0f in the second; the limits are a ratio of %v and %.0f bytes", n.Name, first.diskBytes, last.diskBytes, maxGrowthRatio, maxDiskBytes)
