@@ -124,12 +124,16 @@ func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key,
 		} else if err != nil {
 			return nil, err
 		}
-		link, err := t.authenticate(ctx, raw, preamble{true, token}.encode(), target)
-		if err == nil {
-			link.relay = relay
-		}
-		return link, err
+		return t.authenticateCircuit(ctx, raw, token, relay, target)
 	}
+}
+
+func (t *Transport) authenticateCircuit(ctx context.Context, raw net.Conn, token Token, relay, target identity.Key) (*link, error) {
+	link, err := t.authenticate(ctx, raw, preamble{true, token}.encode(), target)
+	if err == nil {
+		link.relay = relay
+	}
+	return link, err
 }
 
 // requestCircuit opens the socket while the query is in flight, which saves a round trip.

@@ -39,6 +39,7 @@ type connection struct {
 	isLowerKeyDial  bool
 	dialSequence    uint64
 	startTime       time.Time
+	helloRecord     []byte // the peer's encoded address record at the handshake
 
 	isStalled atomic.Bool
 	liveness
@@ -102,7 +103,7 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 
 	conn := &connection{
 		peer: peer, socket: link.socket, peerBootID: received.bootID, lane: received.lane, relay: link.relay,
-		isOutbound: link.isOutbound, dialSequence: received.dialSequence, startTime: time.Now(),
+		isOutbound: link.isOutbound, dialSequence: received.dialSequence, startTime: time.Now(), helloRecord: received.record,
 		isLowerKeyDial:  link.isOutbound == (t.self.Compare(id.key) < 0),
 		isBetweenVoters: received.role == membership.RoleVoter && t.isVoterPairLocked(id),
 	}

@@ -184,13 +184,23 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 	return link, err
 }
 
-// attemptCircuit staggers its circuit behind one that is already being set up.
-// Otherwise two that waited for their relays' connections would start together.
 func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*link, error) {
+	// Any other failure may mean only that the relay has restarted and lost its reservations.
+	if reserved, err := r.attemptReservedCircuit(ctx, relay); err == nil || errors.Is(err, ErrBusy) {
+		return reserved, err
+	}
 	control, err := r.getConnection(ctx, relay, laneControl, goalAny)
 	if err != nil {
 		return nil, err
 	}
+	return r.runInCircuitSlot(ctx, dialStagger+4*control.session.GetStats().RTT, func() (*link, error) {
+		return r.dialCircuit(ctx, relay, r.peer.id.key, r.lane)
+	})
+}
+
+// runInCircuitSlot staggers dial by up to maxWait behind a circuit that is already being
+// set up. Otherwise two that waited for their relays' connections would start together.
+func (r *dialRace) runInCircuitSlot(ctx context.Context, maxWait time.Duration, dial func() (*link, error)) (link *link, err error) {
 	select {
 	case r.circuitSlot <- struct{}{}:
 		defer func() {
@@ -198,11 +208,11 @@ func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*lin
 				<-r.circuitSlot
 			}
 		}()
-	case <-time.After(dialStagger + 4*control.session.GetStats().RTT):
+	case <-time.After(maxWait):
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	link, err := r.dialCircuit(ctx, relay, r.peer.id.key, r.lane)
+	link, err = dial()
 	r.mutex.Lock()
 	expectsDirect := r.goal == goalAny && !r.config.RelayOnly && !r.peer.wasRelayed && len(r.listAddressesLocked(r.peer)) > 0
 	r.mutex.Unlock()

@@ -144,8 +144,12 @@ func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, e
 		t.reissueTime = time.Now()
 		t.refreshOwnRecordLocked(record.sequence + 1)
 	default:
+		previous := t.records[record.key]
 		t.records[record.key] = record
 		if peer := t.peers[peerID{key: record.key}]; peer != nil {
+			if previous != nil && !slices.Equal(previous.addresses, record.addresses) {
+				t.handlePeerMoveLocked(peer, record)
+			}
 			peer.wasRelayed = false
 			peer.resetBackoff()
 		}
@@ -154,6 +158,21 @@ func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, e
 		}
 	}
 	return record, nil
+}
+
+// handlePeerMoveLocked treats a peer's address change like a local one. The peer
+// may be unable to dial this process, whose half-open connections would otherwise
+// suppress every dial and dial-back until they time out.
+func (t *Transport) handlePeerMoveLocked(peer *peer, record *addressRecord) {
+	if !slices.Contains(record.addresses, peer.lastAddress) {
+		peer.lastAddress = "" // it may remain among the configured addresses
+	}
+	for conn := range peer.allConnections {
+		if !bytes.Equal(conn.helloRecord, record.encoded) {
+			conn.networkChangeProbe = conn.sendProbe(t.clock.advance(), true)
+		}
+	}
+	t.wakeMonitor()
 }
 
 func (t *Transport) isNewsLocked(record *addressRecord) bool {

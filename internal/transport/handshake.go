@@ -217,6 +217,9 @@ func (t *Transport) accept(raw net.Conn, relay identity.Key) (*connection, error
 		err = newRefusal(ErrUnreachable, 0, "%s is not a relay", t.self.ShortString())
 	default:
 		_ = raw.SetDeadline(time.Time{})
+		if opening.token, err = t.redeemToken(opening.token); err != nil {
+			break
+		}
 		if err = broker.JoinCircuit(opening.token, raw); err == nil {
 			return nil, nil
 		}

@@ -64,7 +64,7 @@ func TestRoamingLeafResumes(t *testing.T) {
 		limit             time.Duration
 	}{
 		{"seen direct", true, false, 500 * time.Millisecond},
-		{"seen relayed", true, true, 700 * time.Millisecond},
+		{"seen relayed", true, true, 500 * time.Millisecond},
 		{"silent direct", false, false, 2200 * time.Millisecond},
 		{"silent relayed", false, true, 2200 * time.Millisecond},
 	} {

@@ -49,6 +49,7 @@ type peer struct {
 type laneState struct {
 	connections  []*connection // oldest first
 	dials        [goalCount]dialState
+	reservation  heldReservation
 	isMaintained bool // kept connected even when idle
 }
 

@@ -12,8 +12,9 @@ import (
 
 // A query is one request frame and one reply frame on a stream of its own.
 const (
-	queryLookup  uint8 = iota + 1 // key (32); the reply is its address record, or empty
-	queryCircuit                  // key (32) | lane (1); the reply is a Token
+	queryLookup      uint8 = iota + 1 // key (32); the reply is its address record, or empty
+	queryCircuit                      // key (32) | lane (1); the reply is a Token
+	queryReservation                  // like queryCircuit, but the circuit opens when the Token is used
 )
 
 type query struct {
@@ -23,7 +24,7 @@ type query struct {
 }
 
 func (q query) encode() []byte {
-	if q.kind == queryCircuit {
+	if q.kind != queryLookup {
 		return append(q.key[:], byte(q.lane))
 	}
 	return q.key[:]
@@ -32,7 +33,7 @@ func (q query) encode() []byte {
 func decodeQuery(kind uint8, data []byte) (query, error) {
 	decoded, decoder := query{kind: kind}, wire.NewDecoder(data)
 	decoder.ReadFixed(decoded.key[:])
-	if kind == queryCircuit {
+	if kind == queryCircuit || kind == queryReservation {
 		decoded.lane = readLane(decoder)
 	} else if kind != queryLookup {
 		decoder.Failf("unknown query kind %d", kind)
@@ -65,6 +66,8 @@ func (t *Transport) serveQuery(stream *Stream) {
 	case err != nil:
 	case kind == queryCircuit:
 		reply, err = t.openCircuit(stream.conn.peer.id, request)
+	case kind == queryReservation:
+		reply, err = t.issueReservation(stream.conn.peer.id, request)
 	default:
 		t.mutex.Lock()
 		reply = t.records[request.key].getEncoded()

@@ -41,6 +41,7 @@ func (t *Transport) SetMembers(list *membership.List) {
 		}
 	}
 	maps.DeleteFunc(t.records, func(key identity.Key, _ *addressRecord) bool { return t.getRoleLocked(key) == 0 })
+	t.reservations.removeSources(func(key identity.Key) bool { return t.getRoleLocked(key) == 0 })
 	broker := t.broker
 	t.mutex.Unlock()
 	if broker != nil {

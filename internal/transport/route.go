@@ -50,6 +50,9 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
 			}
 		}
+		if index := slices.Index(relayed, route{kind: routeRelayed, relay: peer.lanes[lane].reservation.relay}); index > 0 {
+			relayed[0], relayed[index] = relayed[index], relayed[0]
+		}
 		// A relay that is known to be down would hold up the race for a whole stagger.
 		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
 	}

@@ -55,6 +55,7 @@ type Transport struct {
 	isClosed          bool
 	listener          net.Listener
 	broker            CircuitBroker
+	reservations      reservationTable
 	peers             map[peerID]*peer
 	loopback          []*connection // the two ends of the connection to self, made on demand
 	messageSequence   uint64
@@ -87,6 +88,7 @@ func New(config Config) (*Transport, error) {
 		joinSlots:     semaphore.NewWeighted(maxHandshakes),
 		monitorWakeUp: make(chan struct{}, 1),
 		peers:         map[peerID]*peer{},
+		reservations:  newReservationTable(),
 		directory:     newDirectory(config.AdvertiseAddresses),
 	}
 	t.ctx, t.cancel = context.WithCancel(context.Background())
