@@ -5,6 +5,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 )
 
 // election replaces the library's election timer: the loop ticks the library
@@ -192,6 +193,9 @@ func (l *loop) tickLeader() {
 	// Heartbeats need neither the disk nor the data lanes, so CheckQuorum keeps a
 	// leader in place that cannot commit. When the other disks are slow too, as
 	// they are if they share a device, another leader would do no better.
+	if l.checkQuorumProgress() && l.isHealthy() {
+		lead.stalledTicks, lead.replaceableTicks = 0, 0
+	}
 	lead.stalledTicks++
 	if l.countVoters(func(p *peer) bool { return l.isActive(p) && !p.isUnhealthy }) >= l.getQuorum() {
 		lead.replaceableTicks++
@@ -205,6 +209,28 @@ func (l *loop) tickLeader() {
 	if lead.replaceableTicks > stallTicks+allowance || lead.stalledTicks > maxStallTicks+allowance {
 		l.abandonStalledTerm()
 	}
+}
+
+// checkQuorumProgress reports whether a match index has advanced since the last call,
+// and a quorum either has the whole log or has advanced within stallTicks. A commit
+// then only waits for a backlog, which another leader would have to send too.
+func (l *loop) checkQuorumProgress() bool {
+	hasAdvanced, count, lastIndex := false, 1, l.replica.tail.getLast().index
+	l.replica.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		p := l.findPeer(id)
+		if p == nil || p.isLearner {
+			return
+		}
+		if progress.Match > p.matchIndex {
+			// A voter that already has the next entry to commit brings that commit no closer.
+			hasAdvanced = hasAdvanced || p.matchIndex < max(l.replica.appliedIndex+1, l.leading.barrierIndex)
+			p.matchTick = l.now
+		}
+		if p.matchIndex = progress.Match; p.matchIndex == lastIndex || l.now-p.matchTick <= stallTicks {
+			count++
+		}
+	})
+	return hasAdvanced && count >= l.getQuorum()
 }
 
 // abandonStalledTerm ends the leadership of a voter that cannot commit.

@@ -7,9 +7,11 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
 )
 
 func TestDroppedProposalEndsLeadership(t *testing.T) {
@@ -159,5 +161,34 @@ func TestSoleVoterReadsItsWritesAfterRestart(t *testing.T) {
 			}
 			time.Sleep(testSyncDelay / 4)
 		}
+	})
+}
+
+func TestLeaderWaitsForALaggingQuorumMemberThatProgresses(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		slowNode, leadership := others[0].node, leader.getLeadership()
+		others[0].transport.Handle(transport.StreamRaftAppend, func(stream *transport.Stream) {
+			for frameType, payload, err := stream.ReadFrame(); err == nil; frameType, payload, err = stream.ReadFrame() {
+				m, err := decodeMessage(frameType, payload)
+				assert.NoError(c.t, err)
+				select {
+				case <-time.After(100 * time.Millisecond):
+					slowNode.inbox <- envelope{m, stream.Peer(), stream.PeerBootID(), 0}
+				case <-slowNode.ctx.Done():
+					return
+				}
+			}
+		})
+		c.network.Reset(others[0].name)
+		time.Sleep(time.Second)
+		for range 80 {
+			leader.commitWrites(1)
+		}
+		others[1].kill()
+		startTime := time.Now()
+		require.NoError(c.t, <-leader.propose())
+		require.Greater(c.t, time.Since(startTime), 6*time.Second, "the backlog must outlast maxStallTicks")
+		leader.requireLeadership(leadership)
 	})
 }

@@ -25,8 +25,10 @@ type peer struct {
 	lastAckTick int64
 	lastAppend  entryID // the term and previous index of the last append with entries
 
-	heardTick     int64 // of its last Raft message
-	returnTick    int64 // of its first Raft message after a silence
+	heardTick     int64  // of its last Raft message
+	returnTick    int64  // of its first Raft message after a silence
+	matchIndex    uint64 // on the leader, as of the last checkQuorumProgress
+	matchTick     int64  // when matchIndex last advanced
 	isUnhealthy   bool
 	laneProbeTick int64 // of its last answer to a lane probe
 	report        report
@@ -112,7 +114,7 @@ func (l *loop) startPeer(voter *membership.Member) *peer {
 	l.goroutines.Go(func() { k.run(ctx, &l.config, voter.Key) })
 	return &peer{
 		id: voter.RaftID, key: voter.Key, link: k, report: report{tick: never},
-		lastAckTick: never, heardTick: never, laneProbeTick: never, pollTick: never, bootEntryTick: never,
+		lastAckTick: never, heardTick: never, matchTick: never, laneProbeTick: never, pollTick: never, bootEntryTick: never,
 	}
 }
 
