@@ -13,7 +13,10 @@ import (
 
 const (
 	// maxCacheBytes covers several leaf send intervals at 100 MB/s.
-	maxCacheBytes     = 48 << 20
+	maxCacheBytes = 48 << 20
+	// The limit of a leaf's message starts at minLeafBatchBytes and doubles each time it is
+	// reached. A replay then shows progress before the paced window has opened.
+	minLeafBatchBytes = 16 << 10
 	maxLeafBatchBytes = 1 << 20
 	changeBytes       = 128 // the approximate memory of a decoded change, without key and value
 )
@@ -126,6 +129,8 @@ type leafBatch struct {
 	// arena holds copies of the keys and values, so that a few matches in a long
 	// replay do not keep every entry that they came from in memory.
 	arena []byte
+	// extraBytes is how far the size limit has grown above minLeafBatchBytes.
+	extraBytes int
 }
 
 // isEmpty reports whether the batch would change nothing that a reader can see.
@@ -139,7 +144,8 @@ func (b *leafBatch) addEntries(cache *batchCache, entries []wal.Entry, send func
 		if err := b.addEntry(cache, entry); err != nil {
 			return fmt.Errorf("filter raft index %d: %w", entry.Index, err)
 		}
-		if b.batch != nil && len(b.arena)+changeBytes*len(b.batch.Changes) >= maxLeafBatchBytes {
+		if limit := minLeafBatchBytes + b.extraBytes; b.batch != nil && len(b.arena)+changeBytes*len(b.batch.Changes) >= limit {
+			b.extraBytes = min(2*limit, maxLeafBatchBytes) - minLeafBatchBytes
 			if err := send(b.takeEntry()); err != nil {
 				return err
 			}

@@ -55,7 +55,7 @@ func BenchmarkFilter(b *testing.B) {
 						if !isShared {
 							cache = &batchCache{}
 						}
-						pending := leafBatch{prefixes: []string{fmt.Sprintf("truck/%d/", number)}}
+						pending := leafBatch{prefixes: []string{fmt.Sprintf("truck/%d/", number)}, extraBytes: maxLeafBatchBytes - minLeafBatchBytes}
 						require.NoError(b, pending.addEntries(cache, entries, nil))
 						require.False(b, pending.isEmpty())
 						pending.takeEntry()
@@ -64,4 +64,17 @@ func BenchmarkFilter(b *testing.B) {
 			})
 		}
 	}
+}
+
+func TestLeafReplayStartsWithSmallMessages(t *testing.T) {
+	pending := leafBatch{prefixes: []string{"truck/"}}
+	var entryCounts []uint64
+	var sentIndex uint64
+	require.NoError(t, pending.addEntries(&batchCache{}, makeFleetEntries(200), func(entries ...wal.Entry) error {
+		entryCounts, sentIndex = append(entryCounts, entries[0].Index-sentIndex), entries[0].Index
+		return nil
+	}))
+	require.EqualValues(t, 1, entryCounts[0])
+	require.IsNonDecreasing(t, entryCounts)
+	require.Less(t, len(entryCounts), 16, "later messages must reach maxLeafBatchBytes")
 }
