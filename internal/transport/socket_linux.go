@@ -2,6 +2,7 @@ package transport
 
 import (
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -10,15 +11,20 @@ import (
 // append cannot overtake it. It does not limit the bytes in flight.
 const maxUnsentBytes = 256 << 10
 
+// unacknowledgedTimeout bounds how long the kernel retransmits, and holds the send
+// buffer, after a dead connection is closed. The liveness timeouts end an open one sooner.
+const unacknowledgedTimeout = congestedSilenceTimeout + 2*time.Second
+
 func enableBBR(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
 
-// configureSocket applies options that only affect speed, so it ignores their errors.
+// configureSocket applies options that only affect speed and resource use, so it ignores their errors.
 func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = enableBBR(int(descriptor))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
 }
 
