@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -43,6 +44,17 @@ type process struct {
 // Start starts a process for the node, which must not have a live one. Its output is appended to LogPath.
 func (n *Node) Start() error { return n.StartExecutable(n.cluster.options.Executable) }
 
+// getDefaultEnvironment divides the cores among a large fleet. Hundreds of Go
+// schedulers that each assume the whole machine spend it on looking for work.
+func (n *Node) getDefaultEnvironment() []string {
+	const oversubscription, minCoreCount = 4, 2
+	fleetSize := n.cluster.options.Followers + n.cluster.options.Leaves
+	if n.Role != membership.RoleFollower && n.Role != membership.RoleLeaf || fleetSize <= oversubscription {
+		return nil
+	}
+	return []string{fmt.Sprint("GOMAXPROCS=", max(minCoreCount, oversubscription*runtime.GOMAXPROCS(0)/fleetSize))}
+}
+
 // StartExecutable is Start with another executable, and with flags after `node --config FILE`.
 func (n *Node) StartExecutable(executable string, flags ...string) error {
 	if n.IsRunning() {
@@ -54,7 +66,7 @@ func (n *Node) StartExecutable(executable string, flags ...string) error {
 	}
 	defer logFile.Close()
 	command := exec.Command(executable, append([]string{"node", "--config", n.ConfigPath}, flags...)...)
-	command.Env = append(os.Environ(), n.cluster.options.Environment...)
+	command.Env = slices.Concat(n.getDefaultEnvironment(), os.Environ(), n.cluster.options.Environment) // the last value wins
 	command.Stdout, command.Stderr, command.SysProcAttr = logFile, logFile, newProcessAttributes()
 	started := make(chan error)
 	go func() {
