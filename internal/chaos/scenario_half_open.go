@@ -43,9 +43,12 @@ func runHalfOpen(r *Run) {
 		round()
 	}
 	r.SetFigure("broken_connections", len(broken))
+	for _, connection := range broken {
+		connection.DiscardData()
+	}
 	deadline := r.Now() + halfOpenTimeout
 	for _, connection := range broken {
-		for connection.DiscardData(); connection.IsHalfOpen() && r.Now() < deadline; {
+		for connection.IsHalfOpen() && r.Now() < deadline {
 			r.Sleep(pollInterval)
 		}
 		if connection.IsHalfOpen() {
