@@ -28,7 +28,7 @@ func TestLoadConfigNamesTheProblem(t *testing.T) {
 	valid, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for expected, content := range map[string]string{
-		"listen_adress":                      "listen_adress = 'x'\n" + string(valid),
+		"listen_host":                        "listen_host = 'x'\n" + string(valid),
 		"listen_address: expected host:port": "listen_address = '7100'\n" + string(valid),
 		"below the minimum of 100ms":         "election_timeout = '5ms'\n" + string(valid),
 		"retention_bytes is -1":              "retention_bytes = -1\n" + string(valid),

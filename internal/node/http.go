@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,11 +47,11 @@ func (p *process) startHTTP() (stop func(), err error) {
 		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
 	}
 	server := &http.Server{Handler: mux, ReadHeaderTimeout: httpHeaderTimeout}
-	served := make(chan error)
-	go func() { served <- server.Serve(listener) }()
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // returns ErrServerClosed
 	return func() {
 		server.Close()
-		<-served
+		serving.Wait()
 	}, nil
 }
 

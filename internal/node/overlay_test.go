@@ -65,8 +65,12 @@ func TestAbortedTransferKeepsOutcomesExact(t *testing.T) {
 		var mutex sync.Mutex
 		acknowledged, refusedCount := map[string]uint64{}, 0
 		writers.Go(func() {
-			for number := range 300 {
-				time.Sleep(8 * time.Millisecond) // below the commit latency, so the overlay is never empty
+			for number := range 400 {
+				interval := 8 * time.Millisecond
+				if number < 100 { // a burst, so that the transfer interrupts an evaluated batch before its proposal
+					interval = 100 * time.Microsecond
+				}
+				time.Sleep(interval)
 				writers.Go(func() {
 					put, count := makePut("key/%d", number), makePut("count")
 					count.PreviousValue = true
@@ -86,7 +90,7 @@ func TestAbortedTransferKeepsOutcomesExact(t *testing.T) {
 				})
 			}
 		})
-		time.Sleep(200 * time.Millisecond)
+		time.Sleep(5550 * time.Microsecond)
 		c.network.SetBlocked(leader.name, target.name, true) // the target still looks healthy, but is never told to campaign
 		_, err := c.execute(leader, &protocol.Request{Kind: protocol.KindTransferLeader, Name: target.name})
 		require.ErrorContains(t, err, "no voter took over")
