@@ -63,10 +63,11 @@ func deliverOldAcknowledgements(r *Run) {
 		}
 	}
 	r.RunPhase(Phase{Name: "deliver acknowledgements of an earlier term to " + leader.Name, CausesElection: true, AllowsErrors: true}, func() {
-		release := r.SetDiskFaults(faultfs.Faults{StallSyncs: true}, stalled...)
-		r.Sleep(2 * faultfs.PollInterval)
 		heal := r.Isolate(netproxy.Hosts(leader.Host, stream.Host, stalled[0].Host, stalled[1].Host))
-		sendWrites(electionTimeout, func(history.Result) {})
+		sendWrites(electionTimeout/4, func(history.Result) {})
+		// A voter sends only its highest acknowledgement for each sync, so the one that is held must be late in the tail.
+		release := r.SetDiskFaults(faultfs.Faults{StallSyncs: true}, stalled...)
+		sendWrites(4*faultfs.PollInterval, func(history.Result) {})
 		r.WaitForWrites()
 		heal()
 		r.WaitForCatchUp(leader)
@@ -76,7 +77,7 @@ func deliverOldAcknowledgements(r *Run) {
 		pair := netproxy.Hosts(leader.Host, stream.Host, witness.Host)
 		defer r.AddRules(netproxy.Rule{From: pair, To: netproxy.Except(pair), Drop: true})()
 		r.Sleep(time.Millisecond)
-		sendWrites(electionTimeout/4, func(result history.Result) {
+		sendWrites(electionTimeout/2, func(result history.Result) {
 			if result.Err == nil {
 				r.Failf("quorum", "%s acknowledged log index %d, which only it and %s have received", leader.Name, result.LogIndex, witness.Name)
 			}
