@@ -243,14 +243,14 @@ func (j *injector) replaceVoter() (heal func()) {
 	return func() {}
 }
 
-// changePrefixes adds or removes a second prefix, which forces a snapshot.
+// changePrefixes adds or removes a third prefix, which forces a snapshot.
 func (j *injector) changePrefixes() (heal func()) {
 	if j.isChangingPrefixes { // the two changes would undo each other forever
 		return func() {}
 	}
 	leaf := j.drawFrom(j.GetNodes(membership.RoleLeaf), 1)[0]
 	member := client.Member(leaf.Member)
-	if member.Read = slices.Clone(leaf.Read[:1]); len(leaf.Read) == 1 {
+	if member.Read = (client.Prefixes{leaf.Read[0], groupPrefix}); len(leaf.Read) == len(member.Read) {
 		member.Read = append(member.Read, sampledPrefix)
 	}
 	j.isChangingPrefixes = true

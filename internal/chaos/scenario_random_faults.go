@@ -14,7 +14,7 @@ import (
 func init() {
 	register(Scenario{
 		Name:        "random-faults",
-		Description: "overlapping random process, power, network, disk and membership faults under reads, watches, leases, locks and retries through both front ends",
+		Description: "overlapping random process, power, network, disk and membership faults under reads, transactions, watches, leases, locks and retries through both front ends",
 		Duration:    40 * time.Second,
 		Run:         runRandomFaults,
 	})
@@ -54,6 +54,7 @@ func runRandomFaults(r *Run) {
 	j := &injector{retentionBytes: max(minRandomRetention, int64(r.Size.WriteRate)*4*valueBytes)}
 	r.StartCluster(ClusterOptions{Followers: 2, Leaves: 2, HasFaultyDisks: true, ConfigureNode: func(member *membership.Member, config *node.Config) {
 		grantFollowerWrites(member, config)
+		grantGroupPrefix(member, config)
 		config.RetentionBytes = j.retentionBytes
 	}})
 	r.StartLoad(r.Size.WriteRate)
@@ -61,6 +62,7 @@ func runRandomFaults(r *Run) {
 	countInstalls := r.watchLog(logSnapshotInstalled, r.GetReplicas()...)
 	j.startReads(5 * localReadInterval)
 	j.startRetries(5 * localReadInterval)
+	j.startTransactions(localReadInterval)
 	j.startLeases()
 	j.startLocks()
 	j.startWatches()

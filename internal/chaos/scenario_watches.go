@@ -22,6 +22,7 @@ const archiveName = "follower-2"
 
 func runWatches(r *Run) {
 	r.StartCluster(ClusterOptions{Followers: 2, Leaves: 2, ConfigureNode: func(member *membership.Member, config *node.Config) {
+		grantGroupPrefix(member, config)
 		if grantFollowerWrites(member, config); member.Name != archiveName {
 			config.RetentionBytes, config.HistoryChanges = smallRetentionBytes, 8192
 		}
@@ -30,6 +31,7 @@ func runWatches(r *Run) {
 	w := r.newWorkloads()
 	roaming := w.startWatches()
 	w.startLocks()
+	w.startTransactions(localReadInterval)
 	w.requireCounts("watch_compactions")
 	for round := range Rounds(r,
 		func() {

@@ -195,7 +195,7 @@ func (w *workloads) writeGuarded(ctx context.Context, c *contender) history.Resu
 func (w *workloads) suspend(c *contender) (resume func()) {
 	c.stopRenewals()
 	if native, isNative := c.frontEnd.(*nativeFrontEnd); isNative {
-		return w.Isolate(netproxy.Hosts(native.host))
+		return w.Network.Partition(netproxy.Hosts(native.host), netproxy.AnyHost)
 	}
 	return func() {}
 }

@@ -70,6 +70,7 @@ func (w *workloads) startWatcher(prefix string, n *Node, frontEnds ...frontEnd) 
 
 // startWatches watches every replica through both front ends. One more Go client
 // follows the whole log on any node, and one more etcd client changes nodes.
+// It needs a cluster that was configured with grantGroupPrefix.
 func (w *workloads) startWatches() (roaming *nativeFrontEnd) {
 	w.requireCounts("watch_events")
 	for _, n := range w.replicas {
@@ -79,12 +80,16 @@ func (w *workloads) startWatches() (roaming *nativeFrontEnd) {
 				prefix = n.GetReadPrefixes()[0]
 			}
 			w.startWatcher(prefix, n, f)
+			if n.Role != membership.RoleVoter {
+				w.startWatcher(groupPrefix, n, f)
+			}
 		}
 	}
 	roaming = w.newNativeFrontEnd("log-reader", w.drawSite(), nil)
 	w.startWatcher("", nil, roaming)
 	w.startWatcher(sampledPrefix, nil, w.etcdWriters...)
 	w.startWatcher(lockPrefix, nil, w.etcdWriters...)
+	w.startWatcher(groupPrefix, nil, w.etcdWriters...)
 	w.startWorker(watchProgressInterval, func(ctx context.Context, _ *rand.Rand) {
 		_, _ = roaming.client.Append(ctx, "events/tick", nil) // the log reader must have an event at every index
 	})
