@@ -152,17 +152,26 @@ func starveSnapshot(r *Run, receiver *Node) {
 	r.EraseDisk(receiver)
 	r.StartNodes(receiver)
 	start := r.Now()
+	waitForProgress := func(exceededBytes int64) int64 {
+		return r.WaitForStatus(receiver, "receives another chunk", func(status node.Status) bool {
+			return isReceivingSnapshot(status) && status.Feed.CatchUp.DoneBytes > exceededBytes
+		}).Feed.CatchUp.DoneBytes
+	}
+	oldBytes := waitForProgress(3 << 19) // more than the one chunk that a restarted snapshot begins with
+	syncDeadline := r.Now() + stagingSyncInterval
 	r.WaitForStatus(receiver, "reports that its link is too slow", func(status node.Status) bool {
 		return isReceivingSnapshot(status) && status.Feed.CatchUp.IsTooSlow
 	})
 	r.Measure(Limit{Name: "a link is reported as too slow", Max: 30 * time.Second}, start)
-	// This stream has never ended, so only the periodic sync can have saved its progress.
-	r.Sleep(start + stagingSyncInterval + 5*time.Second - r.Now())
+	// This stream has never ended, so only the periodic sync, at the first chunk after each interval, can save its progress.
+	r.Sleep(syncDeadline - r.Now())
+	waitForProgress(waitForProgress(0))
+	r.Sleep(time.Second)
 	r.CutPower(receiver)
 	r.StartNodes(receiver)
 	status := r.WaitForStatus(receiver, "resumes the snapshot", isReceivingSnapshot)
-	if minBytes := int64(slowBitsPerSecond / 8 * stagingSyncInterval.Seconds() / 2); status.Feed.CatchUp.DoneBytes < minBytes {
-		r.Failf("snapshot-restart", "%s resumed at %d bytes after a power loss, expected at least %d", receiver.Name, status.Feed.CatchUp.DoneBytes, minBytes)
+	if status.Feed.CatchUp.DoneBytes < oldBytes {
+		r.Failf("snapshot-restart", "%s resumed at %d bytes after a power loss, but had %d more than %v before it", receiver.Name, status.Feed.CatchUp.DoneBytes, oldBytes, stagingSyncInterval)
 	}
 	stopOverwriting()
 	overwriteHotKeys(r, maxHeldBytes+2*smallRetentionBytes)
