@@ -101,7 +101,7 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 			t.mutex.Lock()
 			// Voters have a second path instead, and clients share keys.
 			if err == nil && !link.relay.IsZero() && !t.isVoterPairLocked(peer.id) && !t.hasRole(membership.RoleClient) {
-				t.tasks.Go(func() { t.requestReservation(peer, lane, link.relay) })
+				t.requestReservationsLocked(peer, lane)
 			}
 		}
 		dial.cancel = nil

@@ -49,8 +49,8 @@ type peer struct {
 type laneState struct {
 	connections  []*connection // oldest first
 	dials        [goalCount]dialState
-	reservation  heldReservation
-	isMaintained bool // kept connected even when idle
+	reservations map[identity.Key]Token // by relay
+	isMaintained bool                   // kept connected even when idle
 }
 
 func (t *Transport) getPeerLocked(id peerID) *peer {

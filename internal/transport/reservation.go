@@ -16,13 +16,7 @@ import (
 // maxReservationsPerKey bounds a relay's memory by the size of the member list. The oldest is dropped.
 const maxReservationsPerKey = 4
 
-// heldReservation is the source's half. The zero value is no reservation.
-type heldReservation struct {
-	relay identity.Key
-	token Token
-}
-
-// issuedReservation is the relay's half.
+// issuedReservation is what a relay remembers of a token.
 type issuedReservation struct {
 	source  identity.Key
 	request query
@@ -92,7 +86,16 @@ func (t *Transport) redeemToken(token Token) (Token, error) {
 	return Token(sourceToken), nil
 }
 
-// requestReservation prepares the next dial to peer. After a failure that dial uses a query.
+// requestReservationsLocked prepares the next dial to peer, at both of its relays.
+func (t *Transport) requestReservationsLocked(peer *peer, lane lane) {
+	relays := sortByRendezvous(t.relays, peer.id.key)
+	peer.lanes[lane].reservations = map[identity.Key]Token{}
+	for _, relay := range relays[:min(len(relays), relayRegistrationCount)] {
+		t.tasks.Go(func() { t.requestReservation(peer, lane, relay) })
+	}
+}
+
+// requestReservation ignores a failure, after which the next dial uses a query.
 func (t *Transport) requestReservation(peer *peer, lane lane, relay identity.Key) {
 	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 	defer cancel()
@@ -103,27 +106,27 @@ func (t *Transport) requestReservation(peer *peer, lane lane, relay identity.Key
 	if reply, err := t.sendQuery(ctx, control, query{queryReservation, peer.id.key, lane}); err == nil && len(reply) == len(Token{}) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
-		peer.lanes[lane].reservation = heldReservation{relay, Token(reply)}
+		peer.lanes[lane].reservations[relay] = Token(reply)
 	}
 }
 
 var errNoReservation = errors.New("no reservation at this relay")
 
-// attemptReservedCircuit uses up the lane's reservation, if it is at relay.
+// attemptReservedCircuit consumes the lane's reservation at relay.
 func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Key) (*link, error) {
 	r.mutex.Lock()
-	held, relayPeer := r.peer.lanes[r.lane].reservation, r.peers[peerID{key: relay}]
-	if held.relay != relay || relayPeer == nil {
-		r.mutex.Unlock()
+	token, isHeld := r.peer.lanes[r.lane].reservations[relay]
+	delete(r.peer.lanes[r.lane].reservations, relay)
+	relayPeer := r.peers[peerID{key: relay}]
+	r.mutex.Unlock()
+	if !isHeld || relayPeer == nil {
 		return nil, errNoReservation
 	}
-	r.peer.lanes[r.lane].reservation = heldReservation{}
-	r.mutex.Unlock()
 	return r.runInCircuitSlot(ctx, r.delay, func() (*link, error) {
 		raw, err := r.dialRelay(ctx, relayPeer)
 		if err != nil {
 			return nil, err
 		}
-		return r.authenticateCircuit(ctx, raw, held.token, relay, r.peer.id.key)
+		return r.authenticateCircuit(ctx, raw, token, relay, r.peer.id.key)
 	})
 }

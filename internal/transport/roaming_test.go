@@ -83,3 +83,24 @@ func TestReservationLostInARelayRestartFallsBackToAQuery(t *testing.T) {
 		leaf.connect(t, voter, transport.StreamFeed) // one dial, with no retry
 	})
 }
+
+func TestRedialUsesTheNearerRelay(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 relay1 relay2 leaf1", func(t *testing.T, c *cluster) {
+		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+		leaf.config.RelayOnly = true
+		c.startAll()
+		stream := leaf.connect(t, voter, transport.StreamFeed)
+		firstRelay := c.getRelayOf(leaf.listConnections(voter, "data")[0])
+		c.network.SetDelay("leaf1", firstRelay.name, 40*time.Millisecond)
+		time.Sleep(10 * time.Second)
+		c.network.BlackHole("leaf1")
+		duration := measureDuration(func() {
+			leaf.NotifyNetworkChange(nil)
+			<-stream.Done()
+			leaf.connect(t, voter, transport.StreamFeed)
+		})
+		assert.NotEqual(t, firstRelay.name, c.getRelayOf(leaf.listConnections(voter, "data")[0]).name)
+		assert.Less(t, duration, 350*time.Millisecond)
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
@@ -50,8 +51,9 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
 			}
 		}
-		if index := slices.Index(relayed, route{kind: routeRelayed, relay: peer.lanes[lane].reservation.relay}); index > 0 {
-			relayed[0], relayed[index] = relayed[index], relayed[0]
+		// The peer is registered at the first two. Voters keep the order, so that both use the same relay.
+		if len(relayed) > 1 && !t.isVoterPairLocked(peer.id) && t.isRelayNearerLocked(relayed[1].relay, relayed[0].relay) {
+			relayed[0], relayed[1] = relayed[1], relayed[0]
 		}
 		// A relay that is known to be down would hold up the race for a whole stagger.
 		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
@@ -70,6 +72,21 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 	// A relay comes second, so that a long list of dead addresses does not delay it.
 	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
 	return slices.Concat(direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
+}
+
+// isRelayNearerLocked ignores a small difference, so that equally near relays share the load.
+func (t *Transport) isRelayNearerLocked(relay, other identity.Key) bool {
+	const minDifference = 5 * time.Millisecond
+	getRTT := func(key identity.Key) time.Duration {
+		if peer := t.peers[peerID{key: key}]; peer != nil {
+			if conn := peer.selectAnyConnection(); conn != nil {
+				return conn.session.GetStats().RTT
+			}
+		}
+		return 0
+	}
+	rtt := getRTT(relay)
+	return rtt > 0 && rtt+minDifference < getRTT(other)
 }
 
 func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
