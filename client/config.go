@@ -55,7 +55,7 @@ type Config struct {
 	// NodeOnly makes reads and watches fail instead of using a node other than Node.
 	NodeOnly bool `toml:"node_only,omitempty"`
 	// RetryTimeout bounds how long a request is retried while no node can serve
-	// it. The default is 5 s, and 0.8 s while every reachable voter says that it is
+	// it. The default is 5 s, and 0.7 s while every reachable voter says that it is
 	// on the minority side of a partition, or if every seed refuses a new client.
 	RetryTimeout Duration `toml:"retry_timeout,omitempty"`
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.

@@ -41,7 +41,7 @@ at most 130 ms; no write failed.
 
 The first version had one bound, 5 s from the first failure. A silent address change takes about 1.5 s to detect, so the
 bound cannot be 1 s, and the minority target was missed by a factor of five. Now a voter's view says when it has no leader and
-reaches no majority. If every responsive voter has said so for 100 ms, requests that need a quorum fail 800 ms after they
+reaches no majority. If every responsive voter has said so for 100 ms, requests that need a quorum fail 700 ms after they
 start. One isolated voter does not cut an election short, because the others contradict it. In
 `chaos --scenario minority-partition --size small` (one run, load average 80), 240 forwarded etcd writes were refused after
 p50 823 ms and at most 861 ms. The cost: a client that reaches only a minority no longer rides out a 2 s partition unless it

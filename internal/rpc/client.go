@@ -37,7 +37,7 @@ const (
 	// DefaultMinorityTimeout applies instead, from the start of a request that needs
 	// a quorum, while every responsive voter says that it is in a minority, and
 	// to any request of a new client that every seed refuses.
-	DefaultMinorityTimeout = 800 * time.Millisecond
+	DefaultMinorityTimeout = 700 * time.Millisecond
 	// DefaultMaxPendingBytes holds over 5 s of 1 KB writes at 30,000 per second.
 	DefaultMaxPendingBytes = 256 << 20
 )
