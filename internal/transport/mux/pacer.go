@@ -37,9 +37,9 @@ const (
 )
 
 type pacedSegment struct {
-	sendTime      time.Time
-	size          int
-	inFlightBytes int // this segment included
+	sendTime  time.Time
+	size      int
+	usedBytes int // of the window, this segment included
 }
 
 type pacer struct {
@@ -117,7 +117,13 @@ func (p *pacer) getAllowance(now time.Time) (byteCount int, wakeTime time.Time) 
 
 func (p *pacer) recordSend(now time.Time, size int) {
 	p.inFlightBytes += size
-	p.segments = append(p.segments, pacedSegment{now, size, p.inFlightBytes})
+	// A window with no room for the smallest segment counts as full. Rounding it down to
+	// whole segments would cancel the additive increase, and freeze unequal shares.
+	usedBytes := p.inFlightBytes
+	if usedBytes+minPacedSegmentBytes > p.windowBytes {
+		usedBytes = max(usedBytes, p.windowBytes)
+	}
+	p.segments = append(p.segments, pacedSegment{now, size, usedBytes})
 	// Spreading the window over 7/8 of the base round trip avoids bursts without limiting the rate.
 	base, _ := p.getDelays()
 	if p.nextSendTime.Before(now) {
@@ -143,7 +149,7 @@ func (p *pacer) recordAck(now time.Time) bool {
 		gain = max(gain, 1.5)
 	}
 	// The constant term makes streams that share a link converge on equal rates.
-	supportedBytes := min(int(gain*float64(segment.inFlightBytes))+minPacedSegmentBytes, maxPacedWindowBytes)
+	supportedBytes := min(int(gain*float64(segment.usedBytes))+minPacedSegmentBytes, maxPacedWindowBytes)
 	if rtt <= base+target {
 		p.windowBytes = max(p.windowBytes, supportedBytes)
 	}
