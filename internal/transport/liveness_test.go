@@ -86,6 +86,10 @@ func TestRoamingLeafResumes(t *testing.T) {
 					longest = max(longest, measureDuration(func() {
 						if test.isSeen {
 							leaf.NotifyNetworkChange(nil)
+							if trial%2 == 1 { // a wake is followed by the new address
+								time.Sleep(10 * time.Millisecond)
+								leaf.NotifyNetworkChange(nil)
+							}
 						}
 						<-stream.Done()
 						stream = leaf.connect(t, voter, transport.StreamFeed)

@@ -116,7 +116,6 @@ var errNoReservation = errors.New("no reservation at this relay")
 func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Key) (*link, error) {
 	r.mutex.Lock()
 	token, isHeld := r.peer.lanes[r.lane].reservations[relay]
-	delete(r.peer.lanes[r.lane].reservations, relay)
 	relayPeer := r.peers[peerID{key: relay}]
 	r.mutex.Unlock()
 	if !isHeld || relayPeer == nil {
@@ -127,6 +126,10 @@ func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Ke
 		if err != nil {
 			return nil, err
 		}
+		// The token is kept until it is sent: a wake and an address change often restart a dial twice.
+		r.mutex.Lock()
+		delete(r.peer.lanes[r.lane].reservations, relay)
+		r.mutex.Unlock()
 		return r.authenticateCircuit(ctx, raw, token, relay, r.peer.id.key)
 	})
 }
