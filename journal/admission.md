@@ -64,3 +64,17 @@ I applied them together and have no figure for each alone. Seed 5, one run each,
 The loads differ, so the comparison is rough, but the old code collapsed in five runs of five. On the simulated network, which has
 no CPU limit and so no feedback, the same event costs 10 to 16 dials per node before and 6 to 7 after. With relays 300 ms away it
 recovers more slowly, 3.1 s against 1.5 to 2.3 s.
+
+## 240 processes on one machine
+
+`redial-storm --size large` missed its limits while other jobs used the same 32 cores. One run each:
+
+| Setup | Longest acknowledgement gap | Slowest first write of 240 new clients | A voter reconnects |
+|---|---|---|---|
+| Equal priority with the other jobs | 600 ms | 3.8 s | 1,366 ms |
+| Higher scheduler priority | 141 ms | 1.1 s | 277 ms |
+| The same, with `GOMAXPROCS=2` for read-only nodes | 83 ms | 0.8 s | 323 ms |
+
+So the cause was CPU starvation, not admission. In a profile of the second run's client storm, Go's schedulers and monitor threads took
+23% of the machine and TLS handshakes under 3%: each of 240 nodes assumed that it had 32 cores. `devcluster` now divides the cores among
+the fleet. Staggering a new client's dials was considered and dropped, since it would delay every command-line call to save little.

@@ -33,6 +33,11 @@ disks, because voters on one device stall together and another leader would do n
 version also assumed 1 MiB/s to each voter, and a healthy leader on a 40 Mbit/s uplink resigned while a batch was in transfer. Now
 the allowance is 1 Mbit/s, granted only while the connections answer pings, and appends are cut at 64 KiB, not 1 MiB.
 
+A third correction: when a member of the quorum died and the next voter was 2 s behind, the leader resigned although that voter was
+catching up. A successor would have had to send the same backlog. A healthy leader now restarts the stall timer whenever a voter that
+lacks the next entry advances, if a quorum is complete or advancing (`TestLeaderWaitsForALaggingQuorumMemberThatProgresses`). A voter
+that has left Raft to catch up through the feed still does not count.
+
 ## Elections
 
 The library draws each timeout from 300-600 ms, from a global source, and checks its quorum in fixed windows. We tick it only on

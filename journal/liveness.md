@@ -65,3 +65,10 @@ network change. Only SIGSTOP has been tested, not a real suspend.
 A dial that starts in a black hole would wait for the kernel's SYN backoff after the path heals. Between voters a direct dial is
 therefore started again every second, and recovery takes under 0.5 s after outages of 1 s to 5 min. Doing that for every route of every
 node caused a collapse; see [admission](admission.md).
+
+## Closed sockets
+
+`half-open` waited 26 s, and once over its limit of 30 s, for dead connections to close. 26 s is the sum of TCP's first seven
+retransmission timeouts, which suggests a socket that the node had closed with unsent data, and that the kernel kept with its send buffer.
+`TCP_USER_TIMEOUT` now ends it after 8 s, which is above every liveness timeout. The wait fell to 18 s in one run; the rest is
+probably the proxy's 15 s keep-alive, since the kernel sends no reset when it gives up.

@@ -31,11 +31,11 @@ Simulated link with an unbounded queue, appends every 10 ms on the same connecti
 |---|---|---|---|---|
 | 50 Mbit/s, **not paced** | 40 ms | light | 99.9% | 2,645 ms |
 | 50 Mbit/s | 40 ms | light | 99.5% | 10 ms |
-| 50 Mbit/s | 40 ms | 32 Mbit/s | 99.8% | 18 ms |
+| 50 Mbit/s | 40 ms | 32 Mbit/s | 99.7% | 15 ms |
 | 100 Mbit/s | 1 ms | 24 Mbit/s | 99.6% | 12 ms |
 | 1 Gbit/s | 30 ms | 240 Mbit/s | 99.9% | 6 ms |
-| 10 Mbit/s | 80 ms | 1 Mbit/s | 99.1% | 20 ms |
-| 10 Mbit/s | 600 ms | 1 Mbit/s | 96.0% | 195 ms |
+| 10 Mbit/s | 80 ms | 1 Mbit/s | 99.1% | 21 ms |
+| 10 Mbit/s | 600 ms | 1 Mbit/s | 96.0% | 225 ms |
 
 With real processes (`chaos --scenario snapshot-contention --size small --seed 4`: 40 Mbit/s, a 2 s queue; one run each, load average over 100):
 
@@ -65,11 +65,18 @@ between a round's mean and minimum. One run each:
 
 It costs 2 to 3 ms on the simulated links whose appends are bursty, and much more on an overloaded machine, as the last column shows.
 
-## Fairness is rough
+## Fairness
 
-Four streams on one link get 8% to 41% each. I guessed that the cause was their resuming together after the pause, which would inflate
-the latecomers' base, and tried a lone measuring segment in the middle of the pause. The smallest share was still 11%, and the slowest
-link's delay grew, so I removed it. A larger additive term should even the shares, but each 4 KiB of it is 3 ms of queue at 10 Mbit/s.
-No stream starves, and a transfer that ends leaves its share to the others.
+Four streams on one link first got 8% to 41% each. I guessed that the cause was their resuming together after the pause, which would
+inflate the latecomers' base, and tried a lone measuring segment in the middle of the pause. The smallest share was still 11%.
+
+A trace showed the real cause. A 28,267-byte window holds six 4 KiB segments, so a sample supported 0.98 x 24,576 + 4,096 bytes: rounding
+cancelled the additive term, and the window never moved.
+
+| A window counts as full when it has no room for | Shares of four streams | Added to appends at p99, one stream, 50 Mbit/s |
+|---|---|---|
+| (never) | 8-41% | 10 ms |
+| its own segment size | 20-36%, 4 runs | 16 ms |
+| **a 4 KiB segment** | 21-31%, 24 runs | 10 ms |
 
 Not tested: packet loss, and competition with a loss-based flow that keeps the queue full.

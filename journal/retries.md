@@ -44,7 +44,7 @@ bound cannot be 1 s, and the minority target was missed by a factor of five. Now
 reaches no majority. If every responsive voter has said so for 100 ms, requests that need a quorum fail 700 ms after they
 start. One isolated voter does not cut an election short, because the others contradict it. In
 `chaos --scenario minority-partition --size small` (one run, load average 80), 240 forwarded etcd writes were refused after
-p50 823 ms and at most 861 ms. The cost: a client that reaches only a minority no longer rides out a 2 s partition unless it
+p50 823 ms and at most 861 ms with a bound of 800 ms, and at `--size large` after at most 759 ms with 700 ms. The cost: a client that reaches only a minority no longer rides out a 2 s partition unless it
 sets `retry_timeout`.
 
 A wrong guess: the first sign of a stall started the retry timeout. A 1 MiB put on a 2 Mbit/s link then failed, because its

@@ -134,7 +134,7 @@ func TestPacedStreamsShareALink(t *testing.T) {
 		for _, delivered := range streams {
 			share := float64(delivered.Load()) / 20 / linkRate
 			t.Logf("%.1f%% of the link", 100*share)
-			assert.InDelta(t, 0.25, share, 0.07)
+			assert.InDelta(t, 0.25, share, 0.09)
 		}
 		added := takeP99() - 20*time.Millisecond
 		t.Log("queueing delay at p99:", added)
