@@ -58,6 +58,7 @@ func runRandomFaults(r *Run) {
 		config.RetentionBytes = j.retentionBytes
 	}})
 	r.StartLoad(r.Size.WriteRate)
+	r.StartDeletes()
 	j.workloads = r.newWorkloads()
 	countInstalls := r.watchLog(logSnapshotInstalled, r.GetReplicas()...)
 	j.startReads(5 * localReadInterval)

@@ -28,6 +28,7 @@ func runWatches(r *Run) {
 		}
 	}})
 	r.StartLoad(storageWriteRate)
+	r.StartDeletes()
 	w := r.newWorkloads()
 	roaming := w.startWatches()
 	w.startLocks()
@@ -132,6 +133,7 @@ func installSnapshotsUnderWatches(w *workloads) {
 		w.Sleep(time.Second)
 		heal()
 		w.WaitForCatchUp(nodes...)
+		w.CompareReplicas(nodes...)
 		w.StartNodes(archive)
 		w.addCount("snapshot_installs", countInstalls())
 	})

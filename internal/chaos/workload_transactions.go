@@ -88,3 +88,16 @@ func (w *workloads) startTransactions(interval time.Duration) {
 		})
 	}
 }
+
+// StartDeletes keeps adding a key and deleting an older one for good. The keys sort
+// first, so a snapshot scans them early and needs its log tail to drop them. The state hashes cover them.
+func (r *Run) StartDeletes() {
+	const liveKeyCount = 64
+	getKey := func(number int) string { return fmt.Sprint("assignment/", number) }
+	r.Go(func(ctx context.Context) {
+		for number := liveKeyCount; sleepUntilDone(ctx, pollInterval); number++ {
+			txn := client.Txn{Then: []client.Op{client.OpPut(getKey(number), nil), client.OpDelete(getKey(number - liveKeyCount))}}
+			r.Admin.TxnAsync(ctx, txn, func(client.TxnResult, error) {})
+		}
+	})
+}
