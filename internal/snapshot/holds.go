@@ -49,13 +49,15 @@ func (h *IdleHolds) Release(receiver identity.Key) {
 	h.releaseLocked(receiver)
 }
 
-// Close releases every hold.
+// Close stops the timers and keeps every hold. Otherwise retention could remove
+// the log between here and the end of the process, and no transfer would resume after a restart.
 func (h *IdleHolds) Close() {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	for receiver := range h.holds {
-		h.releaseLocked(receiver)
+	for _, idle := range h.holds {
+		idle.timer.Stop()
 	}
+	clear(h.holds)
 }
 
 func (h *IdleHolds) releaseLocked(receiver identity.Key) {

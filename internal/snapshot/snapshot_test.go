@@ -43,5 +43,10 @@ func TestIdleHoldsExpire(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		_, isHeld := log.GetOldestHold()
 		require.False(t, isHeld)
+
+		holds.Keep(identity.Key{1}, log.Hold(3))
+		holds.Close()
+		_, isHeld = log.GetOldestHold()
+		require.True(t, isHeld, "the log must stay held until the process ends")
 	})
 }
