@@ -69,3 +69,25 @@ The final code, with `etcdbench -rounds 1 -duration 3s -keys 20000` (7 voters, o
 | Linearizable get | 17,305 | 31,003 | 1.79 | 145 / 123 |
 
 Both miss the target of 2. etcd ran with `GOMAXPROCS=8`, as in its fastest earlier write measurements, which may hold back its reads.
+
+On an idle machine both ratios are above 2.5 (docs/performance.md), so that run measured the contention for cores more than the servers.
+
+## The worst gaps
+
+Timing every operation on both APIs (3 voters, 10,000 watchers, 100,000 leases, idle 32-core machine) found two. Figures are operations
+per second in three runs of 1 s, alternating before and after.
+
+| Workload | Before | After | etcd |
+|---|---|---|---|
+| First 100 keys of a long range, etcd API, 15 million keys | 13 (one run; p50 1,060 ms) | 3,382 / 3,610 / 3,515 (p50 4.4 ms) | not run |
+| The same, 100,000 keys | 1,601 / 2,099 / 2,068 | 3,608 / 3,615 / 3,834 | 1,638 / 1,731 / 1,942 |
+| Renewal, etcd API | 32,432 / 66,044 / 69,355 | 86,668 / 101,100 / 99,149 | 65,880 / 79,113 / 75,878 |
+| Renewal, Go client | 58,000 / 72,387 / 66,147 | 128,932 / 152,065 / 148,972 | |
+
+**Counting.** An etcd `Range` reports the count of its whole range even with a limit, so every page scanned all the remaining keys. The
+inner nodes of the key index now hold subtree counts. They count tombstones too, so updates and deletes still do not touch the tree; a
+count subtracts the recent tombstones and undoes the changes after its log index from the history (`keyindex/count.go`). A range inside a
+writing transaction, or with a sort order other than by key, still scans.
+
+**Renewals.** Two thirds of the evaluator's time went into reading the lease record, mostly decompressing its 16 KiB block. The leader now
+keeps the records that it wrote in a map, bounded by the limit of one million leases. A new leader reads each from the store once.
