@@ -79,8 +79,12 @@ func (j *injector) kill(nodes []*Node) (heal func()) {
 	return func() { j.start(nodes...) }
 }
 
+// cutPower first holds the syncs of nodes briefly, so that the cut has unsynced writes to drop.
 func (j *injector) cutPower(nodes []*Node) (heal func()) {
+	release := j.SetDiskFaults(faultfs.Faults{StallSyncs: true}, nodes...)
+	j.Sleep(j.DrawDuration(0, electionTimeout/2))
 	j.CutPower(nodes...)
+	release()
 	return func() { j.start(nodes...) }
 }
 

@@ -86,23 +86,33 @@ func readFromNewLeader(w *workloads) {
 func readOffline(w *workloads) {
 	nodes := []*Node{w.Cluster.FindByName("follower-1"), w.Cluster.FindByName("leaf-1")}
 	w.RunPhase(Phase{Name: "take " + formatNames(nodes) + " offline"}, func() {
+		readers := map[*Node][]frontEnd{}
 		for _, n := range nodes {
-			defer w.Isolate(w.selectWithClients(n))()
+			// A client finds a node that is not its seed only through the cluster. The late one first connects offline.
+			w.WaitUntil("the client of "+n.Name+" connects", func(ctx context.Context) error {
+				_, err := w.native[n].client.GetLogIndex(ctx)
+				return err
+			})
+			late := w.newNativeFrontEnd("late-client", n.Site, n, func(config *client.Config) {
+				config.Seeds = append(config.Seeds, client.Seed{Key: n.Key, Role: n.Role, Addresses: []string{n.Host.Address()}})
+			})
+			readers[n] = []frontEnd{w.native[n], late, w.etcd[n]}
+			defer w.Isolate(netproxy.Hosts(n.Host, w.native[n].host, late.host))()
 		}
 		logIndex := w.WaitForWrites()
 		w.Sleep(100 * time.Millisecond)
-		ForEach(w.Run, nodes, func(n *Node) { checkOfflineReads(w, n, logIndex) })
+		ForEach(w.Run, nodes, func(n *Node) { checkOfflineReads(w, n, readers[n], logIndex) })
 		w.KillNodes(nodes...)
 		w.StartNodes(nodes...)
-		ForEach(w.Run, nodes, func(n *Node) { checkOfflineReads(w, n, logIndex) })
+		ForEach(w.Run, nodes, func(n *Node) { checkOfflineReads(w, n, readers[n], logIndex) })
 	})
 }
 
-func checkOfflineReads(w *workloads, n *Node, missedIndex uint64) {
+func checkOfflineReads(w *workloads, n *Node, readers []frontEnd, missedIndex uint64) {
 	local := history.Request{Kind: history.LocalRead, Key: getRegisterKey(0), Node: n.Name}
 	linearizable, bounded, withMinIndex := local, local, local
 	linearizable.Kind, bounded.MaxStaleness, withMinIndex.MinIndex = history.Read, 50*time.Millisecond, missedIndex
-	for _, f := range []frontEnd{w.native[n], w.etcd[n]} {
+	for _, f := range readers {
 		w.WaitUntil("the "+f.String()+" reads offline", func(ctx context.Context) error { return w.executeRecorded(ctx, attemptTimeout, f, local).Err })
 		if _, err := f.execute(w.Context, transaction{key: getRegisterKey(1), isLocal: true}); n.Role == membership.RoleLeaf && !errors.Is(err, client.ErrNotHeld) {
 			w.Failf("grant", "the offline read of a key that %s does not hold, through the %v, returned the error %v", n.Name, f, err)
