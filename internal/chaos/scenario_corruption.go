@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"reflect"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/client"
@@ -55,7 +56,7 @@ func runCorruption(r *Run) {
 	r.Preload(staticPrefix, 2<<20)
 	static, err := r.Admin.List(r.Context, client.Prefix(staticPrefix))
 	r.Must(err)
-	victims := append(r.DrawNonLeaders()[:2], r.Cluster.FindByName("follower-1"), r.Cluster.FindByName("leaf-1"))
+	victims := slices.Concat(r.DrawNonLeaders()[:2], []*Node{r.Cluster.FindByName("follower-1"), r.Cluster.FindByName("leaf-1")})
 	readers := map[*Node]*client.Client{}
 	for _, n := range victims {
 		r.EraseDisk(n) // a snapshot gives the store its own files
