@@ -75,6 +75,18 @@ recovers more slowly, 3.1 s against 1.5 to 2.3 s.
 | Higher scheduler priority | 141 ms | 1.1 s | 277 ms |
 | The same, with `GOMAXPROCS=2` for read-only nodes | 83 ms | 0.8 s | 323 ms |
 
-So the cause was CPU starvation, not admission. In a profile of the second run's client storm, Go's schedulers and monitor threads took
+So the main cause was CPU starvation, not admission. In a profile of the second run's client storm, Go's schedulers and monitor threads took
 23% of the machine and TLS handshakes under 3%: each of 240 nodes assumed that it had 32 cores. `devcluster` now divides the cores among
-the fleet. Staggering a new client's dials was considered and dropped, since it would delay every command-line call to save little.
+the fleet.
+
+The 240 new clients remained the worst phase: their 1,680 dials start in one instant, in the process that also hosts the proxy. A wrong
+guess: that growth of that process's descriptor table stalled it. Growing the table in advance did not help in two runs. A new client
+now dials two seeds at once and spreads the rest over 500 ms, unless it needs one sooner. One run each, at higher priority:
+
+| First dials | Acknowledgement gap in the two client storms | First write, p50 / maximum | A voter reconnects |
+|---|---|---|---|
+| All at once | 73 and 85 ms | 566 / 830 ms | 275 ms |
+| Spread | 42 ms and under 40 ms | 285 / 587 ms | 168 ms |
+
+The cost is up to four more round trips for a lone client whose leader is not among its first two seeds. At equal priority, with other
+jobs using about 40% of the machine, the gap still reached 304 ms.

@@ -116,14 +116,22 @@ func (n clientNetwork) Dial(ctx context.Context, address string) (net.Conn, erro
 
 // newClient returns a client on the host "client". Its only seed is v1, so it must learn the other nodes.
 func (c *fakeCluster) newClient(config rpc.Config) *rpc.Client {
-	seed := c.voters[1]
+	return c.newSeededClient(config, c.voters[1])
+}
+
+func (c *fakeCluster) newSeededClient(config rpc.Config, nodes ...*fakeNode) *rpc.Client {
+	var seeds []transport.Seed
+	for _, node := range nodes {
+		seeds = append(seeds, transport.Seed{Key: node.key, Role: membership.RoleVoter, Addresses: []string{node.name + ":1"}})
+		config.Seeds = append(config.Seeds, node.key)
+	}
 	keyed, err := transport.New(transport.Config{
 		PrivateKey: c.clientKey, ClusterID: c.clusterID, Role: membership.RoleClient, Network: clientNetwork{c.network.Host("client"), c},
-		Seeds: []transport.Seed{{Key: seed.key, Role: membership.RoleVoter, Addresses: []string{"v1:1"}}},
+		Seeds: seeds,
 	})
 	require.NoError(c.t, err)
 	require.NoError(c.t, keyed.Start())
-	config.Transport, config.Seeds, config.OnMembers = keyed, []identity.Key{seed.key}, keyed.SetMembers
+	config.Transport, config.OnMembers = keyed, keyed.SetMembers
 	client := rpc.New(config)
 	c.t.Cleanup(func() {
 		client.Close()

@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"errors"
+	"math/rand/v2"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -14,6 +15,11 @@ const (
 	maxRedialBackoff = 250 * time.Millisecond
 	// firstDialGrace is how long the first dial to a node runs before news of its election restarts it.
 	firstDialGrace = 300 * time.Millisecond
+	// A new client dials eagerSeedCount seeds at once, and each other one at a random time
+	// within seedDialSpread, or when it is needed. A fleet that starts together would
+	// otherwise send every voter one handshake per client in the same instant.
+	eagerSeedCount = 2
+	seedDialSpread = 500 * time.Millisecond
 	// readPenalty is how long reads avoid a node that could not serve one.
 	readPenalty = time.Second
 	minWindow   = 64
@@ -29,6 +35,7 @@ type link struct {
 	redialAt      time.Duration
 	redialBackoff time.Duration
 	lastError     error
+	wakeDialer    chan struct{} // ends the delay of the first dial
 
 	isConnected bool              // from the node's first view on
 	stream      *transport.Stream // nil for the local link
@@ -51,19 +58,39 @@ type link struct {
 }
 
 func (c *Client) addLinkLocked(key identity.Key) *link {
-	c.links[key] = &link{key: key, createdAt: c.now, wakeWriter: make(chan struct{}, 1), sent: map[uint64]*call{}, window: maxWindow}
+	c.links[key] = &link{key: key, createdAt: c.now, wakeDialer: make(chan struct{}, 1), wakeWriter: make(chan struct{}, 1), sent: map[uint64]*call{}, window: maxWindow}
 	return c.links[key]
 }
 
 // connectLocked returns the link to key, and dials it if it is down and its backoff has passed.
 func (c *Client) connectLocked(key identity.Key) *link {
+	target := c.connectStandbyLocked(key)
+	if !target.isConnected {
+		signal(target.wakeDialer)
+	}
+	return target
+}
+
+// connectStandbyLocked is connectLocked for a node that no call needs yet. Its first dial may be delayed.
+func (c *Client) connectStandbyLocked(key identity.Key) *link {
+	var delay time.Duration
 	target := c.links[key]
 	if target == nil {
+		if c.members == nil && len(c.links) >= eagerSeedCount {
+			delay = rand.N(seedDialSpread)
+		}
 		target = c.addLinkLocked(key)
 	}
 	if !target.isRunning && c.now >= target.redialAt && !c.isClosed {
 		target.isRunning = true
-		c.goroutines.Go(func() { c.handleStreamEnd(target, c.serveStream(target)) })
+		c.goroutines.Go(func() {
+			select {
+			case <-time.After(delay):
+			case <-target.wakeDialer:
+			case <-c.ctx.Done():
+			}
+			c.handleStreamEnd(target, c.serveStream(target))
+		})
 	}
 	return target
 }
@@ -79,6 +106,9 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	link.redialBackoff = min(max(2*link.redialBackoff, minRedialBackoff), maxRedialBackoff)
 	c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.getNameLocked(link.key), err), func(*call) bool { return true })
 	link.isSilent, link.cancelledIDs = false, nil
+	for _, other := range c.links {
+		signal(other.wakeDialer)
+	}
 	c.updateLeaderLocked()
 }
 

@@ -128,7 +128,7 @@ func (c *Client) discoverLocked() {
 	}
 	c.hasDiscovered = true
 	for _, key := range c.voters {
-		c.connectLocked(key)
+		c.connectStandbyLocked(key)
 	}
 	if c.leader != nil {
 		c.connectLocked(c.leader.key)
@@ -136,7 +136,7 @@ func (c *Client) discoverLocked() {
 	if c.members == nil || c.leader == nil {
 		for _, key := range c.config.Seeds {
 			if c.members == nil || c.members.FindByKey(key) != nil {
-				c.connectLocked(key)
+				c.connectStandbyLocked(key)
 			}
 		}
 	}
