@@ -79,9 +79,8 @@ So the main cause was CPU starvation, not admission. In a profile of the second 
 23% of the machine and TLS handshakes under 3%: each of 240 nodes assumed that it had 32 cores. `devcluster` now divides the cores among
 the fleet.
 
-The 240 new clients remained the worst phase: their 1,680 dials start in one instant, in the process that also hosts the proxy. A wrong
-guess: that growth of that process's descriptor table stalled it. Growing the table in advance did not help in two runs. A new client
-now dials two seeds at once and spreads the rest over 500 ms, unless it needs one sooner. One run each, at higher priority:
+The 240 new clients remained the worst phase: their 1,680 dials start in one instant, in the process that also hosts the proxy.
+A new client now dials two seeds at once and spreads the rest over 500 ms, unless it needs one sooner. One run each, at higher priority:
 
 | First dials | Acknowledgement gap in the two client storms | First write, p50 / maximum | A voter reconnects |
 |---|---|---|---|
@@ -90,3 +89,7 @@ now dials two seeds at once and spreads the rest over 500 ms, unless it needs on
 
 The cost is up to four more round trips for a lone client whose leader is not among its first two seeds. At equal priority, with other
 jobs using about 40% of the machine, the gap still reached 304 ms.
+
+The first client storm of a run was often the worse one, which suggested that growth of the descriptor table stalls the proxy, so it now
+grows the table at start. That did not help in two runs on a busy machine. With it, two runs on an idle machine at normal priority had
+gaps of at most 43 and 49 ms; there was no idle run without it, so its own effect is not established.

@@ -43,6 +43,7 @@ type Network struct {
 
 // New returns a network with no hosts.
 func New() *Network {
+	growDescriptorTable()
 	network := &Network{routes: map[netip.AddrPort]*Host{}, connections: map[*Connection]struct{}{}}
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	network.rules.Store(&[]*Rule{})
