@@ -91,3 +91,8 @@ writing transaction, or with a sort order other than by key, still scans.
 
 **Renewals.** Two thirds of the evaluator's time went into reading the lease record, mostly decompressing its 16 KiB block. The leader now
 keeps the records that it wrote in a map, bounded by the limit of one million leases. A new leader reads each from the store once.
+
+**Still open: a range of 100 keys** runs at about 0.75 times etcd's rate through either API, with 16 concurrent requests. One takes 4 ms
+but only 0.7 to 1 ms of the servers' CPU in a run of its own, so it mostly waits. Reading the values during the scan, instead of with one
+`Get` each, did not help: 3,557-3,625 against 3,649-3,772 per second through the etcd API. A profile shows some contention on the slots
+of the block cache (`datafile/value_reader.go`), which is the next thing to try.

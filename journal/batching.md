@@ -1,0 +1,31 @@
+# When the leader closes a batch
+
+Each batch costs a Raft entry, a message to every voter and a share of a sync, whatever its size. Waiting fills batches but adds latency.
+
+The leader proposes at once when nothing is in flight or the batch is full (512 KiB). Otherwise it waits until `batchInterval` has passed
+since the last proposal, or until everything in flight is applied. So an idle cluster pays nothing, and a cluster with a long round trip
+keeps many batches in flight.
+
+## The interval
+
+Commit `fa8c54a` with the constant changed, 7 voters on one idle 32-core machine, three alternating runs:
+
+```sh
+scripts/bench-local.sh ./peerlog "--relays 0" --rate 30000 --duration 3s
+scripts/bench-local.sh ./peerlog "--relays 0" --rate 120000 --duration 2s --puts-only
+```
+
+| Load | Interval | p50, ms | p99, ms | Leader CPU, µs per write | Another voter's |
+|---|---|---|---|---|---|
+| 30,000/s, mixed | 0 | 2.4 / 2.6 / 2.6 | 5.8 / 7.2 / 6.6 | 105 / 109 / 105 | 30 / 31 / 29 |
+| | 1 ms | 2.9 / 3.2 / 3.1 | 5.8 / 11.0 / 6.2 | 90 / 93 / 93 | 27 / 27 / 27 |
+| | 4 ms | 3.3 / 4.4 / 3.5 | 6.3 / 10.0 / 15.2 | 87 / 89 / 87 | 26 / 26 / 25 |
+| 120,000/s, puts | 0 | 5.1 / 5.5 / 5.1 | 15.5 / 16.3 / 19.6 | 29 / 31 / 31 | 7.4 / 7.9 / 7.8 |
+| | 1 ms | 6.0 / 8.8 / 6.3 | 19.2 / 30.1 / 17.5 | 27 / 29 / 28 | 7.0 / 7.4 / 7.1 |
+| | 4 ms | 8.3 / 9.3 / 9.0 | 14.0 / 16.7 / 16.2 | 24 / 25 / 25 | 5.7 / 6.2 / 6.1 |
+
+At the normal load, 1 ms saves about 13% of the leader's CPU for 0.5 ms of median latency. 4 ms saves only another 5% and costs at least
+0.4 ms more. The p99 ranges mostly overlap, so these short runs do not rank the three by tail latency. The interval stays at 1 ms.
+
+Not measured: real round trips, where something is always in flight and the interval always applies, and hundreds of followers, where
+each batch costs more.
