@@ -10,6 +10,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime/debug"
+	"strings"
 	"syscall"
 	"text/tabwriter"
 
@@ -137,6 +138,7 @@ func findScenarios(names []string) (scenarios []chaos.Scenario, err error) {
 
 func runScenarios(ctx context.Context, scenarios []chaos.Scenario, options chaos.Options, output io.Writer) (exitCode int) {
 	debug.SetGCPercent(gcPercent)
+	var summary strings.Builder
 	for _, scenario := range scenarios {
 		report := scenario.Execute(ctx, options)
 		for _, measurement := range report.Measurements {
@@ -145,6 +147,7 @@ func runScenarios(ctx context.Context, scenarios []chaos.Scenario, options chaos
 		}
 		for _, message := range report.Messages {
 			fmt.Fprintln(options.Progress, " ", message)
+			fmt.Fprintf(&summary, "  %s: %s\n", scenario.Name, message)
 		}
 		err := json.NewEncoder(output).Encode(report)
 		switch {
@@ -156,6 +159,9 @@ func runScenarios(ctx context.Context, scenarios []chaos.Scenario, options chaos
 			exitCode = exitHostStall
 		}
 		debug.FreeOSMemory()
+	}
+	if len(scenarios) > 1 && summary.Len() > 0 {
+		fmt.Fprintf(options.Progress, "messages of all %d scenarios:\n%s", len(scenarios), &summary)
 	}
 	return exitCode
 }
