@@ -1,0 +1,19 @@
+// Package version names the running build.
+package version
+
+import (
+	"cmp"
+	"runtime/debug"
+)
+
+// release is set by scripts/release.sh, through the linker.
+var release string
+
+// Get returns the release version, or else the module version that the Go toolchain recorded.
+func Get() string {
+	info, ok := debug.ReadBuildInfo()
+	if !ok {
+		return release
+	}
+	return cmp.Or(release, info.Main.Version)
+}
