@@ -37,14 +37,17 @@ func newKeygenCommand() *cobra.Command {
 }
 
 func newInitCommand() *cobra.Command {
-	var membersPath, directory string
+	var membersPath, inventoryPath, directory string
 	command := &cobra.Command{
-		Use:   "init --members FILE --dir DIR",
+		Use:   "init (--members FILE | --inventory FILE) --dir DIR",
 		Short: "Create a cluster: a cluster ID, and a directory of configuration for each member",
 		Long: `Create a cluster: a cluster ID, and a directory of configuration for each member.
 
 A member with no key in FILE gets a new key.pem. A node with addresses listens on
-the port of the first. Copy each directory to its machine and run "peerlog node".`,
+the port of the first. Copy each directory to its machine and run "peerlog node".
+
+An inventory lists machines and their node counts instead of members, and gives
+DIR one directory for each machine. See docs/inventory.md.`,
 		Example: `  cat > members.toml <<EOF
   [[members]]
   name = "voter-1"
@@ -61,8 +64,11 @@ the port of the first. Copy each directory to its machine and run "peerlog node"
   peerlog init --members members.toml --dir cluster`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if membersPath == "" || directory == "" {
-				return newUsageError("--members and --dir are required")
+			if (membersPath == "") == (inventoryPath == "") || directory == "" {
+				return newUsageError("--dir and either --members or --inventory are required")
+			}
+			if inventoryPath != "" {
+				return initFromInventory(inventoryPath, directory, command.OutOrStdout())
 			}
 			specs, err := loadMemberSpecs(membersPath)
 			if err != nil {
@@ -85,6 +91,7 @@ the port of the first. Copy each directory to its machine and run "peerlog node"
 		},
 	}
 	command.Flags().StringVar(&membersPath, "members", "", "TOML `FILE` with one [[members]] table for each member")
+	command.Flags().StringVar(&inventoryPath, "inventory", "", "TOML `FILE` with the address, site and node counts of each machine")
 	command.Flags().StringVar(&directory, "dir", "", "output `DIR`")
 	return command
 }
@@ -107,10 +114,7 @@ func loadMemberSpecs(path string) ([]node.MemberSpec, error) {
 			if err != nil {
 				return nil, fmt.Errorf("%s: member %q: expected host:port: %w", path, member.Name, err)
 			}
-			if !net.ParseIP(host).IsLoopback() {
-				host = "" // the advertised address may belong to a NAT, not to this machine
-			}
-			spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = net.JoinHostPort(host, port), member.Addresses
+			spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = node.GetListenAddress(host, port), member.Addresses
 			hasEntryPoint = hasEntryPoint || member.Role == membership.RoleVoter || member.Role == membership.RoleRelay
 		case member.Role == membership.RoleRelay:
 			return nil, fmt.Errorf("%s: relay %q needs addresses", path, member.Name)

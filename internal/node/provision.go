@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 
@@ -56,6 +57,22 @@ func GetConfigPath(directory string, member *membership.Member) string {
 	return filepath.Join(directory, member.Name, NodeConfigName)
 }
 
+// GetListenAddress returns the listen_address of a node that advertises host and port.
+func GetListenAddress(host, port string) string {
+	if !net.ParseIP(host).IsLoopback() {
+		host = "" // the advertised address may belong to a NAT, not to this machine
+	}
+	return net.JoinHostPort(host, port)
+}
+
+// CheckIsAbsent fails if path exists, so that a new cluster overwrites no key.
+func CheckIsAbsent(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
+		return errors.Join(fmt.Errorf("%s already exists; a new cluster needs new directories", path), err)
+	}
+	return nil
+}
+
 // WriteCluster creates a new cluster: one self-contained subdirectory of
 // directory for each member, named after it. The voters and relays are the seeds.
 func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *membership.List, error) {
@@ -84,9 +101,8 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 		return clusterID, nil, err
 	}
 	for _, member := range members {
-		path := filepath.Join(directory, member.Name)
-		if _, err := os.Stat(path); !errors.Is(err, os.ErrNotExist) {
-			return clusterID, nil, errors.Join(fmt.Errorf("%s already exists; a new cluster needs new directories", path), err)
+		if err := CheckIsAbsent(filepath.Join(directory, member.Name)); err != nil {
+			return clusterID, nil, err
 		}
 	}
 	for index := range members {
