@@ -32,24 +32,30 @@ const (
 
 var errNotAllowed = errors.New("destination is not a virtual address of this network")
 
-func (h *Host) acceptDials() {
-	for {
-		socket, err := h.listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return
+// serveListener calls serve for each accepted socket, until the network is closed.
+func (n *Network) serveListener(listener net.Listener, serve func(*net.TCPConn)) {
+	context.AfterFunc(n.ctx, func() { _ = listener.Close() })
+	n.goroutines.Go(func() {
+		for {
+			socket, err := listener.Accept()
+			if errors.Is(err, net.ErrClosed) {
+				return
+			}
+			if err != nil { // out of descriptors, or the dialer has already gone
+				n.noteExhaustion(err)
+				time.Sleep(acceptRetry)
+				continue
+			}
+			n.goroutines.Go(func() {
+				defer func() { _ = socket.Close() }()
+				defer context.AfterFunc(n.ctx, func() { _ = socket.Close() })()
+				serve(socket.(*net.TCPConn))
+			})
 		}
-		if err != nil { // out of descriptors, or the dialer has already gone
-			h.network.noteExhaustion(err)
-			time.Sleep(acceptRetry)
-			continue
-		}
-		h.network.goroutines.Go(func() { h.serveDial(socket.(*net.TCPConn)) })
-	}
+	})
 }
 
 func (h *Host) serveDial(socket *net.TCPConn) {
-	defer func() { _ = socket.Close() }()
-	defer context.AfterFunc(h.network.ctx, func() { _ = socket.Close() })()
 	var connection *Connection
 	destination, err := readSOCKSRequest(socket)
 	if err == nil {
@@ -96,15 +102,14 @@ func (h *Host) connect(socket *net.TCPConn, destination netip.AddrPort) (*Connec
 		hasMoved := h.address != source
 		n.mutex.Unlock()
 		if !isKnown {
-			return nil, errNotAllowed
+			if n.gateway == nil || !n.isExternalAddress(destination) {
+				return nil, errNotAllowed
+			}
+			acceptor = n.gateway
 		}
-		if acceptor != nil && acceptor.listenAddress != "" && !hasMoved {
-			forward, backward := n.computePath(h, acceptor), n.computePath(acceptor, h)
-			if !forward.drop && !forward.dropDials && !backward.drop {
-				now := time.Now()
-				forwardArrival, _ := forward.schedule(now, 0)
-				backwardArrival, _ := backward.schedule(now, 0)
-				if err := waitWhileOpen(socket, forwardArrival.Add(backwardArrival.Sub(now))); err != nil {
+		if acceptor != nil && (acceptor.listenAddress != "" || acceptor.isGateway()) && !hasMoved {
+			if endTime, isOpen := n.scheduleHandshake(h, acceptor); isOpen {
+				if err := waitWhileOpen(socket, endTime); err != nil {
 					return nil, err
 				}
 				return n.openConnection(h, acceptor, socket, source, destination)
@@ -114,6 +119,18 @@ func (h *Host) connect(socket *net.TCPConn, destination netip.AddrPort) (*Connec
 			return nil, err
 		}
 	}
+}
+
+// scheduleHandshake returns when a TCP handshake that starts now ends, unless a rule drops it.
+func (n *Network) scheduleHandshake(dialer, acceptor *Host) (endTime time.Time, isOpen bool) {
+	forward, backward := n.computePath(dialer, acceptor), n.computePath(acceptor, dialer)
+	if forward.drop || forward.dropDials || backward.drop {
+		return time.Time{}, false
+	}
+	now := time.Now()
+	forwardArrival, _ := forward.schedule(now, 0)
+	backwardArrival, _ := backward.schedule(now, 0)
+	return forwardArrival.Add(backwardArrival.Sub(now)), true
 }
 
 // waitWhileOpen waits until deadline, and fails as soon as the dialer gives up.
@@ -127,7 +144,7 @@ func waitWhileOpen(socket net.Conn, deadline time.Time) error {
 }
 
 func (n *Network) openConnection(dialer, acceptor *Host, dialerSocket *net.TCPConn, source, destination netip.AddrPort) (*Connection, error) {
-	acceptorSocket, err := newBackendDialer(source.Addr()).DialContext(n.ctx, "tcp", acceptor.listenAddress)
+	acceptorSocket, err := dialAcceptor(n.ctx, acceptor, source, destination)
 	if err != nil {
 		n.noteExhaustion(err)
 		return nil, err
@@ -136,7 +153,7 @@ func (n *Network) openConnection(dialer, acceptor *Host, dialerSocket *net.TCPCo
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	n.connections[connection] = struct{}{}
-	if dialer.address != source || acceptor.address != destination { // one end roamed during the handshake
+	if dialer.address != source || acceptor.address != destination && !acceptor.isGateway() { // one end roamed during the handshake
 		connection.Sever()
 	}
 	return connection, nil

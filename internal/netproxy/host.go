@@ -3,6 +3,7 @@ package netproxy
 import (
 	"net"
 	"net/netip"
+	"slices"
 	"sync/atomic"
 )
 
@@ -17,13 +18,26 @@ type Host struct {
 	address       netip.AddrPort // guarded by network.mutex
 	dialCount     atomic.Int64
 	receivedBytes atomic.Int64
+	// publicAddresses, guarded by network.mutex, starts with the current one. See Expose.
+	publicAddresses []string
 }
 
 // ProxyAddress returns the host's SOCKS5 address, for the setting dial_proxy.
 func (h *Host) ProxyAddress() string { return h.listener.Addr().String() }
 
-// Address returns the host's current virtual address.
-func (h *Host) Address() string { return h.getAddress().String() }
+// Address returns the host's current virtual address, or its public one after Expose.
+func (h *Host) Address() string {
+	h.network.mutex.Lock()
+	defer h.network.mutex.Unlock()
+	return h.formatAddressLocked()
+}
+
+func (h *Host) formatAddressLocked() string {
+	if len(h.publicAddresses) > 0 {
+		return h.publicAddresses[0]
+	}
+	return h.address.String()
+}
 
 func (h *Host) getAddress() netip.AddrPort {
 	h.network.mutex.Lock()
@@ -48,7 +62,10 @@ func (h *Host) Roam() string {
 	defer n.mutex.Unlock()
 	n.routes[h.address] = nil
 	h.moveLocked(n.allocateAddressLocked())
-	return h.address.String()
+	if len(h.publicAddresses) > 0 {
+		h.publicAddresses = slices.Concat(h.publicAddresses[1:], h.publicAddresses[:1])
+	}
+	return h.formatAddressLocked()
 }
 
 // SwapAddresses gives each host the other's address and severs their

@@ -3,7 +3,7 @@
 // Each host dials through its own SOCKS5 port, which identifies the source, and
 // is reached at a virtual address that the proxy maps to its real listener. The
 // proxy connects only to the loopback listeners of its hosts and refuses every
-// other destination.
+// other destination, except those that OpenGateway allows.
 //
 // The proxy terminates TCP, so it models what an application sees of a fault:
 // bytes are delayed or withheld, never lost or reordered within a connection.
@@ -32,6 +32,9 @@ type Network struct {
 	goroutines sync.WaitGroup
 	rules      atomic.Pointer[[]*Rule] // replaced on each change, never modified
 	exhaustion atomic.Pointer[error]
+
+	gateway           *Host // nil without OpenGateway
+	isExternalAddress func(netip.AddrPort) bool
 
 	mutex sync.Mutex
 	// routes maps virtual addresses to hosts. A vacated address maps to nil:
@@ -91,8 +94,7 @@ func (n *Network) AddHost(config HostConfig) (*Host, error) {
 	if err != nil {
 		return nil, fmt.Errorf("netproxy: host %q: %w", config.Name, err)
 	}
-	context.AfterFunc(n.ctx, func() { _ = host.listener.Close() })
-	n.goroutines.Go(host.acceptDials)
+	n.serveListener(host.listener, host.serveDial)
 	return host, nil
 }
 

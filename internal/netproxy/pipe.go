@@ -57,7 +57,9 @@ func newPipe(connection *Connection, from, to *Host, source, destination *net.TC
 		hasSegments: make(chan struct{}, 1), hasRoom: make(chan struct{}, 1),
 	}
 	p.cutOffset.Store(math.MaxInt64)
-	_ = source.SetReadBuffer(socketBufferBytes)
+	if !from.isGateway() { // a real path needs a window for its round trip
+		_ = source.SetReadBuffer(socketBufferBytes)
+	}
 	return p
 }
 
