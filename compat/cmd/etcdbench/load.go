@@ -10,8 +10,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/delvane/peerlog/compat/internal/cluster"
 )
 
 const (
@@ -95,7 +96,9 @@ func (l *load) measure(ctx context.Context, operation workload) (result, error) 
 	end := start.Add(*duration)
 	ctx, cancel := context.WithDeadline(ctx, end.Add(drainTimeout))
 	defer cancel()
-	readCPU := func() [2]float64 { return [2]float64{sumCPUSeconds(l.serverPIDs...), sumCPUSeconds(os.Getpid())} }
+	readCPU := func() [2]float64 {
+		return [2]float64{cluster.SumCPUSeconds(l.serverPIDs...), cluster.SumCPUSeconds(os.Getpid())}
+	}
 	startCPU := make(chan [2]float64, 1)
 	time.AfterFunc(*warmUp, func() { startCPU <- readCPU() })
 	var errorCount atomic.Int64
@@ -139,15 +142,4 @@ func (l *load) measure(ctx context.Context, operation workload) (result, error) 
 		clientCPUMicroseconds: (after[1] - before[1]) / count * 1e6,
 		errorCount:            errorCount.Load(),
 	}, nil
-}
-
-// sumCPUSeconds returns 0 on a system without /proc.
-func sumCPUSeconds(pids ...int) (seconds float64) {
-	for _, pid := range pids {
-		if process, err := procfs.NewProc(pid); err == nil {
-			stat, _ := process.Stat()
-			seconds += stat.CPUTime()
-		}
-	}
-	return seconds
 }

@@ -17,8 +17,6 @@ import (
 	"syscall"
 	"time"
 
-	clientv3 "go.etcd.io/etcd/client/v3"
-
 	"github.com/delvane/peerlog/compat/internal/cluster"
 	"github.com/delvane/peerlog/internal/bench"
 )
@@ -41,12 +39,6 @@ var (
 	apiNames         = flag.String("apis", "grpc,native", "APIs to load; etcd has only grpc")
 	workloadNames    = flag.String("workloads", "put,get", "all, or any of "+listWorkloads())
 )
-
-// etcdFlags, with GOGC=400, are the tuning that gave etcd its highest write rate.
-var etcdFlags = []string{
-	"--heartbeat-interval=30", "--election-timeout=300", "--quota-backend-bytes=8589934592",
-	"--snapshot-count=100000", "--backend-batch-interval=100ms", "--backend-batch-limit=10000",
-}
 
 func main() {
 	flag.Parse()
@@ -136,7 +128,7 @@ func runSystem(ctx context.Context, executables cluster.Executables, parentDirec
 	var clientConfig string
 	switch system {
 	case "etcd":
-		etcd, err := cluster.StartEtcd(executables.Etcd, directory, *voterCount, []string{"GOGC=400", fmt.Sprint("GOMAXPROCS=", *etcdCoreCount)}, etcdFlags...)
+		etcd, err := cluster.StartTunedEtcd(executables.Etcd, directory, *voterCount, *etcdCoreCount)
 		if err != nil {
 			return err
 		}
@@ -156,9 +148,11 @@ func runSystem(ctx context.Context, executables cluster.Executables, parentDirec
 		return errors.New("unknown system, expected etcd or peerlog")
 	}
 	if *target == "leader" {
-		if endpoints, err = findLeader(ctx, endpoints); err != nil {
+		leaderIndex, err := cluster.FindLeader(ctx, endpoints)
+		if err != nil {
 			return err
 		}
+		endpoints = endpoints[leaderIndex:][:1]
 	}
 	data := &dataset{corpus: bench.GenerateCorpus(rand.New(rand.NewPCG(rand.Uint64(), 0)), *isIncompressible)}
 	var loads []*load
@@ -215,20 +209,4 @@ func (l *load) runWorkloads(ctx context.Context, report func(api, workload strin
 		}
 	}
 	return nil
-}
-
-// findLeader returns a list that holds only the leader's endpoint.
-func findLeader(ctx context.Context, endpoints []string) ([]string, error) {
-	client, err := cluster.NewClient(endpoints...)
-	if err != nil {
-		return nil, err
-	}
-	defer client.Close()
-	for _, endpoint := range endpoints {
-		var status *clientv3.StatusResponse
-		if status, err = client.Status(ctx, endpoint); err == nil && status.Leader == status.Header.MemberId {
-			return []string{endpoint}, nil
-		}
-	}
-	return nil, errors.Join(errors.New("no endpoint is the leader"), err)
 }

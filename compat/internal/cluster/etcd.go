@@ -15,8 +15,8 @@ import (
 
 // Etcd is a cluster of etcd processes.
 type Etcd struct {
+	Group
 	Endpoints []string
-	processes []*process
 }
 
 // StartEtcd starts memberCount members with their data in directory. flags apply to each.
@@ -33,7 +33,7 @@ func StartEtcd(executable, directory string, memberCount int, environment []stri
 	for index, peer := range peers {
 		name, peerURL, _ := strings.Cut(peer, "=")
 		clientURL := "http://" + c.Endpoints[index]
-		member, err := startProcess(filepath.Join(directory, name+".log"), environment, executable, append([]string{
+		err := c.Start(filepath.Join(directory, name+".log"), environment, executable, append([]string{
 			"--name", name, "--data-dir", filepath.Join(directory, name), "--log-level", "error",
 			"--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
 			"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", strings.Join(peers, ","),
@@ -42,30 +42,35 @@ func StartEtcd(executable, directory string, memberCount int, environment []stri
 			c.Stop()
 			return nil, err
 		}
-		c.processes = append(c.processes, member)
 	}
-	for index, member := range c.processes {
-		if err := member.waitUntil(func(ctx context.Context) error { return checkReadable(ctx, c.Endpoints[index]) }); err != nil {
-			c.Stop()
-			return nil, err
-		}
+	if err := c.WaitUntil(func(ctx context.Context, index int) error { return checkReadable(ctx, c.Endpoints[index]) }); err != nil {
+		c.Stop()
+		return nil, err
 	}
 	return c, nil
 }
 
-// Stop kills every member.
-func (c *Etcd) Stop() {
-	for _, member := range c.processes {
-		member.kill()
-	}
+// StartTunedEtcd starts a cluster with the settings that gave etcd its highest write rate.
+func StartTunedEtcd(executable, directory string, memberCount, coreCount int) (*Etcd, error) {
+	return StartEtcd(executable, directory, memberCount, []string{"GOGC=400", fmt.Sprint("GOMAXPROCS=", coreCount)},
+		"--heartbeat-interval=30", "--election-timeout=300", "--quota-backend-bytes=8589934592",
+		"--snapshot-count=100000", "--backend-batch-interval=100ms", "--backend-batch-limit=10000")
 }
 
-// GetPIDs returns the members' process IDs.
-func (c *Etcd) GetPIDs() (pids []int) {
-	for _, member := range c.processes {
-		pids = append(pids, member.command.Process.Pid)
+// FindLeader returns the index of the leader in endpoints.
+func FindLeader(ctx context.Context, endpoints []string) (int, error) {
+	client, err := NewClient(endpoints...)
+	if err != nil {
+		return 0, err
 	}
-	return pids
+	defer client.Close()
+	for index, endpoint := range endpoints {
+		var status *clientv3.StatusResponse
+		if status, err = client.Status(ctx, endpoint); err == nil && status.Leader == status.Header.MemberId {
+			return index, nil
+		}
+	}
+	return 0, errors.Join(errors.New("no endpoint is the leader"), err)
 }
 
 // NewClient returns a clientv3 client that logs nothing.

@@ -25,7 +25,7 @@ type Executables struct {
 }
 
 // BuildExecutables builds peerlog into outputDirectory, and etcd and etcdctl
-// into the build cache. The working directory must be inside the compat module.
+// into the build cache. The working directory must be inside the repository.
 func BuildExecutables(outputDirectory string) (Executables, error) {
 	executables := Executables{Peerlog: filepath.Join(outputDirectory, "peerlog")}
 	root, err := runGo("list", "-m", "-f", "{{.Dir}}", "github.com/delvane/peerlog")
@@ -36,10 +36,10 @@ func BuildExecutables(outputDirectory string) (Executables, error) {
 	if _, err = runGo("build", "-C", root, "-o", executables.Peerlog, "./cmd/peerlog"); err != nil {
 		return executables, err
 	}
-	if executables.Etcd, err = runGo("tool", "-n", "go.etcd.io/etcd/server/v3"); err != nil {
+	if executables.Etcd, err = runGo("tool", "-C", filepath.Join(root, "compat"), "-n", "go.etcd.io/etcd/server/v3"); err != nil {
 		return executables, err
 	}
-	executables.Etcdctl, err = runGo("tool", "-n", "go.etcd.io/etcd/etcdctl/v3")
+	executables.Etcdctl, err = runGo("tool", "-C", filepath.Join(root, "compat"), "-n", "go.etcd.io/etcd/etcdctl/v3")
 	return executables, err
 }
 
