@@ -74,9 +74,10 @@ const pingHistoryLength = 128
 
 // liveness is the monitor's view of one connection. Times are on the run clock.
 type liveness struct {
-	stats         mux.Stats // as of the last tick
-	receivedBytes uint64
-	hasReceived   bool // during the last tick
+	stats            mux.Stats // as of the last tick
+	receivedBytes    uint64
+	countedSentBytes uint64 // the part of stats.SentBytes that the metric includes
+	hasReceived      bool   // during the last tick
 
 	receiveTime, sendTime, pingTime time.Duration
 	useTime                         time.Duration // when it last had a stream

@@ -10,6 +10,7 @@ import (
 type metrics struct {
 	connections                                                   *prometheus.GaugeVec
 	refusals                                                      *prometheus.CounterVec
+	sentBytes                                                     prometheus.Counter
 	handshakes, dialFailures, timeouts, failovers, networkChanges prometheus.Counter
 }
 
@@ -25,6 +26,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		refusals: factory.NewCounterVec(prometheus.CounterOpts{
 			Name: "peerlog_transport_refusals_total", Help: "Inbound connections that were refused or did not finish the handshake.",
 		}, []string{"reason"}),
+		sentBytes:      newCounter("sent_bytes_total", "Bytes sent to peers, before encryption."),
 		handshakes:     newCounter("handshakes_total", "Completed TLS handshakes."),
 		dialFailures:   newCounter("dial_failures_total", "Dials in which every route failed."),
 		timeouts:       newCounter("timeouts_total", "Connections closed because the peer was silent."),

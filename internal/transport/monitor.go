@@ -68,6 +68,8 @@ func (t *Transport) tickLocked() time.Duration {
 				drainDuplicates(conn)
 				peer.notify()
 			}
+			t.metrics.sentBytes.Add(float64(conn.stats.SentBytes - conn.countedSentBytes))
+			conn.countedSentBytes = conn.stats.SentBytes
 			if conn.hasReceived {
 				peer.lastContactTime = t.clock.lastTime
 			}
