@@ -71,6 +71,7 @@ linearizable read per five writes. It uses keys of its own and deletes them afte
 	set.BoolVar(&flags.preloads, "preload", false, "write every key once before the run")
 	set.BoolVar(&flags.keepsKeys, "keep-keys", false, "do not delete the keys afterwards")
 	set.Uint64Var(&flags.Seed, "seed", 0, "seed of the load (default random)")
+	command.AddCommand(newBenchHostCommand(), newBenchReportCommand())
 	return command
 }
 
@@ -109,22 +110,11 @@ func runBench(ctx context.Context, flags *benchFlags, output, progress io.Writer
 	} else {
 		printBenchResult(output, &result)
 	}
-	return errors.Join(err, verifyErr, checkBenchResult(&result))
+	return errors.Join(err, verifyErr, result.CheckAnswers())
 }
 
 func printBenchResult(output io.Writer, result *bench.Result) {
 	fmt.Fprintf(output, "offered %d/s: %.0f writes/s, p50 %.1f ms, p99 %.1f ms, p99.9 %.1f ms (floor %.1f ms), longest gap %.0f ms, %d errors, %d violations\n",
 		result.OfferedRate, result.WritesPerSecond, result.P50Millis, result.P99Millis, result.P999Millis, result.FloorMillis,
 		result.LongestGap, result.ErrorCount, result.ViolationCount)
-}
-
-func checkBenchResult(result *bench.Result) error {
-	switch {
-	case result.ViolationCount > 0:
-		return fmt.Errorf("%d answers were wrong; the first: %s", result.ViolationCount, result.Violations[0])
-	case result.ErrorCount > 0:
-		return fmt.Errorf("%d operations failed; the first: %s", result.ErrorCount, result.FirstError)
-	default:
-		return nil
-	}
 }

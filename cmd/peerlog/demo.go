@@ -82,7 +82,7 @@ func runDemo(ctx context.Context, directory string, output io.Writer) (err error
 	}
 	generator.UpdateViolations(&result)
 	printBenchResult(output, &result)
-	if err := checkBenchResult(&result); err != nil {
+	if err := result.CheckAnswers(); err != nil {
 		return err
 	}
 	fmt.Fprintf(output, "OK: %d writes were acknowledged, none was lost, and the leader's death cost %.0f ms.\n", result.WriteCount, result.LongestGap)

@@ -61,6 +61,18 @@ type Result struct {
 	Seed           uint64   `json:"seed"`
 }
 
+// CheckAnswers fails if an answer was wrong or an operation failed.
+func (r *Result) CheckAnswers() error {
+	switch {
+	case r.ViolationCount > 0:
+		return fmt.Errorf("%d answers were wrong; the first: %s", r.ViolationCount, r.Violations[0])
+	case r.ErrorCount > 0:
+		return fmt.Errorf("%d operations failed; the first: %s", r.ErrorCount, r.FirstError)
+	default:
+		return nil
+	}
+}
+
 // Generator runs phases of load on one set of keys. It is not safe for concurrent use.
 type Generator struct {
 	client   *client.Client
@@ -78,19 +90,28 @@ type Generator struct {
 	pending  sync.WaitGroup
 }
 
+// Validate checks the key count and the value size.
+func (o *Options) Validate() error {
+	if o.KeyCount < 1 || o.KeyCount > math.MaxInt32 {
+		return fmt.Errorf("key count is %d, expected 1 to %d", o.KeyCount, math.MaxInt32)
+	}
+	if o.ValueBytes < MinValueBytes || o.ValueBytes > MaxValueBytes {
+		return fmt.Errorf("value size is %d bytes, expected %d to %d", o.ValueBytes, MinValueBytes, MaxValueBytes)
+	}
+	return nil
+}
+
 // NewGenerator connects to the cluster and measures the latency floor.
 func NewGenerator(ctx context.Context, cluster *client.Client, options Options) (*Generator, error) {
-	if options.KeyCount < 1 || options.KeyCount > math.MaxInt32 {
-		return nil, fmt.Errorf("key count is %d, expected 1 to %d", options.KeyCount, math.MaxInt32)
-	}
-	if options.ValueBytes < MinValueBytes || options.ValueBytes > MaxValueBytes {
-		return nil, fmt.Errorf("value size is %d bytes, expected %d to %d", options.ValueBytes, MinValueBytes, MaxValueBytes)
+	if err := options.Validate(); err != nil {
+		return nil, err
 	}
 	random := rand.New(rand.NewPCG(options.Seed, 0))
 	g := &Generator{
 		client: cluster, options: options, random: random, zipf: rand.NewZipf(random, zipfExponent, 1, uint64(options.KeyCount-1)),
-		workload: newWorkload(&options, random), checker: newChecker(options.KeyCount), floor: time.Hour,
+		workload: newWorkload(&options), checker: newChecker(options.KeyCount), floor: time.Hour,
 	}
+	g.SetIncompressible(options.Incompressible)
 	g.recorder.lastModIndex = make([]uint64, options.KeyCount)
 	for range floorProbeCount {
 		start := time.Now()
@@ -110,8 +131,34 @@ func NewGenerator(ctx context.Context, cluster *client.Client, options Options) 
 
 // Run offers rate writes per second for duration, and waits for every answer.
 func (g *Generator) Run(ctx context.Context, rate int, duration time.Duration) Result {
-	start := time.Now()
-	g.runPhase(start, func() {
+	return g.runAt(ctx, time.Now(), rate, duration, nil)
+}
+
+// RunTraced is Run from the time start, and also returns the run's course over time.
+func (g *Generator) RunTraced(ctx context.Context, start time.Time, rate int, duration time.Duration) (Result, *Trace) {
+	trace := &Trace{start: start}
+	return g.runAt(ctx, start, rate, duration, trace), trace
+}
+
+// SetIncompressible selects the kind of value for the following runs.
+func (g *Generator) SetIncompressible(isIncompressible bool) {
+	if g.sequence &^= incompressibleBit; isIncompressible {
+		g.sequence |= incompressibleBit
+	}
+	if corpus := g.workload.selectCorpus(g.sequence); *corpus == nil {
+		*corpus = GenerateCorpus(g.random, isIncompressible)
+	}
+}
+
+// GetAckedIndex returns the highest log index in any answer. It may be called during a run.
+func (g *Generator) GetAckedIndex() uint64 {
+	g.recorder.mutex.Lock()
+	defer g.recorder.mutex.Unlock()
+	return g.recorder.highestIndex
+}
+
+func (g *Generator) runAt(ctx context.Context, start time.Time, rate int, duration time.Duration, trace *Trace) Result {
+	g.runPhase(start, trace, func() {
 		for count := 0; ctx.Err() == nil; count++ {
 			offset := time.Duration(float64(count) / float64(rate) * float64(time.Second))
 			if offset >= duration {
@@ -123,12 +170,15 @@ func (g *Generator) Run(ctx context.Context, rate int, duration time.Duration) R
 		}
 	})
 	r := &g.recorder
+	if r.errorCount > 0 { // the run may have ended within a stall
+		r.recordGapLocked(time.Now())
+	}
 	elapsed := max(duration, r.lastAck.Sub(start))
 	result := Result{
 		OfferedRate: rate, WritesPerSecond: math.Round(float64(r.writeCount) / elapsed.Seconds()),
-		P50Millis: getMillis(r.writeLatency, 50), P99Millis: getMillis(r.writeLatency, 99), P999Millis: getMillis(r.writeLatency, 99.9),
-		LongestGap:    roundMillis(max(r.longestGap, time.Since(r.lastAck)*time.Duration(min(r.errorCount, 1)))),
-		ReadP99Millis: getMillis(r.readLatency, 99), FloorMillis: roundMillis(g.floor),
+		P50Millis: r.writeLatency.GetMillis(50), P99Millis: r.writeLatency.GetMillis(99), P999Millis: r.writeLatency.GetMillis(99.9),
+		LongestGap:    roundMillis(r.longestGap),
+		ReadP99Millis: r.readLatency.GetMillis(99), FloorMillis: roundMillis(g.floor),
 		WriteCount: r.writeCount, FailedCompares: r.failedSwaps, ErrorCount: r.errorCount, Seed: g.options.Seed,
 	}
 	if r.firstError != nil {
@@ -144,8 +194,8 @@ func (g *Generator) UpdateViolations(result *Result) {
 }
 
 // runPhase checks answers in the background while send runs.
-func (g *Generator) runPhase(start time.Time, send func()) {
-	g.recorder.startPhase(start)
+func (g *Generator) runPhase(start time.Time, trace *Trace, send func()) {
+	g.recorder.startPhase(start, trace)
 	answered := make(chan struct{})
 	go func() {
 		send()
@@ -166,7 +216,7 @@ func (g *Generator) runPhase(start time.Time, send func()) {
 func (g *Generator) Preload(ctx context.Context) error {
 	const windowBytes = 16 << 20
 	window := make(chan struct{}, windowBytes/max(g.options.ValueBytes, 1024))
-	g.runPhase(time.Now(), func() {
+	g.runPhase(time.Now(), nil, func() {
 		for keyNumber := 0; keyNumber < g.options.KeyCount && ctx.Err() == nil; keyNumber++ {
 			window <- struct{}{}
 			g.sendWrite(ctx, kindPut, uint32(keyNumber), time.Now(), func() { <-window })

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"testing"
 
@@ -44,13 +45,21 @@ func TestUnknownOutcomePermitsOnlyNewerVersions(t *testing.T) {
 	require.Equal(t, 1, model.violationCount)
 }
 
-func TestParseValueDetectsDamage(t *testing.T) {
-	values := newWorkload(&Options{ValueBytes: 1024}, rand.New(rand.NewPCG(1, 0)))
-	value := values.appendValue(nil, 77)
-	sequence, isIntact := values.parseValue(value)
-	require.True(t, isIntact)
-	require.EqualValues(t, 77, sequence)
-	value[500] ^= 1
-	_, isIntact = values.parseValue(value)
-	require.False(t, isIntact)
+func TestParseValueDetectsDamageInBothKindsOfValue(t *testing.T) {
+	g := &Generator{workload: newWorkload(&Options{ValueBytes: 1024}), random: rand.New(rand.NewPCG(1, 0)), sequence: 77}
+	values := map[uint64][]byte{}
+	for _, isIncompressible := range []bool{true, false} {
+		g.SetIncompressible(isIncompressible)
+		values[g.sequence] = g.workload.appendValue(nil, g.sequence)
+		require.NotEqual(t, isIncompressible, bytes.Contains(values[g.sequence], []byte("stop_id")))
+	}
+	require.Len(t, values, 2)
+	for expected, value := range values {
+		sequence, isIntact := g.workload.parseValue(value)
+		require.True(t, isIntact)
+		require.Equal(t, expected, sequence)
+		value[500] ^= 1
+		_, isIntact = g.workload.parseValue(value)
+		require.False(t, isIntact)
+	}
 }

@@ -38,19 +38,20 @@ type recorder struct {
 	uncertain    []uint32
 	faults       []string
 
-	writeLatency, readLatency *hdrhistogram.Histogram // microseconds
+	writeLatency, readLatency Histogram
 	writeCount, failedSwaps   int64
 	errorCount                int64
 	firstError                error
 	lastAck                   time.Time
 	longestGap                time.Duration
+	trace                     *Trace // may be nil
 }
 
-func (r *recorder) startPhase(start time.Time) {
+func (r *recorder) startPhase(start time.Time, trace *Trace) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	newHistogram := func() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 3) }
-	r.writeLatency, r.readLatency = newHistogram(), newHistogram()
+	newHistogram := func() Histogram { return Histogram{hdrhistogram.New(1, time.Hour.Microseconds(), 3)} }
+	r.writeLatency, r.readLatency, r.trace = newHistogram(), newHistogram(), trace
 	r.writeCount, r.failedSwaps, r.errorCount, r.firstError, r.lastAck, r.longestGap = 0, 0, 0, nil, start, 0
 	r.epochs = []*epoch{{floor: r.highestIndex}}
 }
@@ -98,14 +99,25 @@ func (r *recorder) recordLatencyLocked(isWrite bool, scheduled time.Time, err er
 	if isWrite {
 		histogram = r.writeLatency
 	}
-	_ = histogram.RecordValue(min(now.Sub(scheduled), time.Hour).Microseconds()) // fails only above the range
+	histogram.RecordDuration(now.Sub(scheduled))
+	if isWrite && r.trace != nil {
+		r.trace.recordWrite(scheduled, now)
+	}
 	if err != nil {
 		if r.errorCount++; r.firstError == nil {
 			r.firstError = err
 		}
 	} else if isWrite {
 		r.writeCount++
-		r.longestGap, r.lastAck = max(r.longestGap, now.Sub(r.lastAck)), now
+		r.recordGapLocked(now)
+		r.lastAck = now
+	}
+}
+
+func (r *recorder) recordGapLocked(end time.Time) {
+	r.longestGap = max(r.longestGap, end.Sub(r.lastAck))
+	if r.trace != nil {
+		r.trace.recordGap(r.lastAck, end)
 	}
 }
 
@@ -136,10 +148,6 @@ func (r *recorder) drainInto(target *checker) {
 		target.reportf("%s", fault)
 	}
 	target.replay(observations, horizon)
-}
-
-func getMillis(histogram *hdrhistogram.Histogram, percentile float64) float64 {
-	return float64(histogram.ValueAtPercentile(percentile)) / 1000
 }
 
 func roundMillis(duration time.Duration) float64 { return math.Round(duration.Seconds()*1e6) / 1000 }

@@ -15,6 +15,8 @@ const (
 	corpusBytes = 16 << 20
 	// headerBytes holds a value's sequence number, so that a read identifies the write.
 	headerBytes = 16
+	// incompressibleBit is set in the sequence number of a random value.
+	incompressibleBit = 1 << 59
 	// MinValueBytes and MaxValueBytes bound Options.ValueBytes.
 	MinValueBytes = headerBytes
 	MaxValueBytes = 1 << 20
@@ -22,17 +24,21 @@ const (
 
 // workload derives keys and values from numbers, so that verification stores neither.
 type workload struct {
-	prefix     string
-	runID      string
-	valueBytes int
-	corpus     []byte
+	prefix                   string
+	runID                    string
+	valueBytes               int
+	jsonCorpus, randomCorpus []byte
 }
 
-func newWorkload(options *Options, random *rand.Rand) *workload {
-	return &workload{
-		prefix: options.Prefix, runID: fmt.Sprintf("bench-%08x-", rand.Uint32()),
-		valueBytes: options.ValueBytes, corpus: GenerateCorpus(random, options.Incompressible),
+func newWorkload(options *Options) *workload {
+	return &workload{prefix: options.Prefix, runID: fmt.Sprintf("bench-%08x-", rand.Uint32()), valueBytes: options.ValueBytes}
+}
+
+func (w *workload) selectCorpus(sequence uint64) *[]byte {
+	if sequence&incompressibleBit != 0 {
+		return &w.randomCorpus
 	}
+	return &w.jsonCorpus
 }
 
 // GenerateCorpus returns random or JSON-like bytes, far more than MaxValueBytes, to slice values from.
@@ -64,7 +70,7 @@ func (w *workload) getKey(keyNumber uint32) string {
 
 func (w *workload) getBody(sequence uint64) []byte {
 	offset := (sequence * 0x9e3779b97f4a7c15 >> 32) % corpusBytes
-	return w.corpus[offset:][:w.valueBytes-headerBytes]
+	return (*w.selectCorpus(sequence))[offset:][:w.valueBytes-headerBytes]
 }
 
 func (w *workload) appendValue(buffer []byte, sequence uint64) []byte {
@@ -79,5 +85,5 @@ func (w *workload) parseValue(value []byte) (sequence uint64, isIntact bool) {
 	}
 	header, err := strconv.ParseUint(string(value[:headerBytes]), 16, 64)
 	sequence = header &^ (1 << 60)
-	return sequence, err == nil && bytes.Equal(value[headerBytes:], w.getBody(sequence))
+	return sequence, err == nil && *w.selectCorpus(sequence) != nil && bytes.Equal(value[headerBytes:], w.getBody(sequence))
 }

@@ -23,8 +23,6 @@ const (
 	portsPerNode    = 10
 )
 
-const loopbackAddress = "127.0.0.1"
-
 // Placement is one member on its host. It has no key.
 type Placement struct {
 	node.MemberSpec
@@ -59,9 +57,9 @@ func (i *Inventory) placeMember(host *Host, role membership.Role, number, port i
 		return p
 	}
 	p.Port, p.Config = port, i.Settings[role.String()]
-	p.Config.HTTPAddress = joinAddress(loopbackAddress, port+httpPortOffset)
+	p.Config.HTTPAddress = joinAddress(host.getLoopbackIP(), port+httpPortOffset)
 	if i.HasEtcd && role != membership.RoleRelay {
-		p.Config.EtcdAddress = joinAddress(loopbackAddress, port+etcdPortOffset)
+		p.Config.EtcdAddress = joinAddress(host.getLoopbackIP(), port+etcdPortOffset)
 	}
 	if role == membership.RoleLeaf {
 		p.Member.Read = membership.Prefixes{devcluster.GetLeafPrefix((number-1)%cmp.Or(i.LeafPrefixCount, number) + 1)}
@@ -78,10 +76,18 @@ func (i *Inventory) placeMember(host *Host, role membership.Role, number, port i
 	return p
 }
 
+// getLoopbackIP keeps hosts apart that are different loopback addresses of one machine.
+func (h *Host) getLoopbackIP() string {
+	if net.ParseIP(h.Address).IsLoopback() {
+		return h.Address
+	}
+	return "127.0.0.1"
+}
+
 func joinAddress(host string, port int) string { return net.JoinHostPort(host, strconv.Itoa(port)) }
 
 // GetLoopbackAddress returns the node's peer port on the loopback interface.
-func (p *Placement) GetLoopbackAddress() string { return joinAddress(loopbackAddress, p.Port) }
+func (p *Placement) GetLoopbackAddress() string { return joinAddress(p.Host.getLoopbackIP(), p.Port) }
 
 // ListSpareAddresses returns the addresses among which a benchmark moves the node.
 func (p *Placement) ListSpareAddresses() (addresses []string) {
