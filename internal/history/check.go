@@ -40,10 +40,9 @@ func (l *violationList) add(check, format string, arguments ...any) {
 func Check(operations []Operation, timeout time.Duration) []Violation {
 	var violations violationList
 	var answered []*Operation
-	byKey := map[string][]*Operation{}
+	byKey := groupByKey(operations)
 	for index := range operations {
 		operation := &operations[index]
-		byKey[operation.Key] = append(byKey[operation.Key], operation)
 		switch operation.Outcome {
 		case Pending:
 			violations.add(CheckAnswered, "%v", operation)
@@ -58,6 +57,14 @@ func Check(operations []Operation, timeout time.Duration) []Violation {
 		checkObservations(keyOperations, &violations)
 	}
 	return append(violations, checkLinearizability(byKey, timeout)...)
+}
+
+func groupByKey(operations []Operation) map[string][]*Operation {
+	byKey := map[string][]*Operation{}
+	for index := range operations {
+		byKey[operations[index].Key] = append(byKey[operations[index].Key], &operations[index])
+	}
+	return byKey
 }
 
 func checkUniqueIndexes(answered []*Operation, violations *violationList) {
@@ -114,6 +121,8 @@ type keyWrites struct {
 	applied []*Operation // the writes in indexes, in log order
 	// unresolvedCount counts the writes of unknown outcome that no read saw.
 	unresolvedCount int
+	// discardedCount counts the writes that took effect before those in applied.
+	discardedCount int
 }
 
 func collectWrites(operations []*Operation) keyWrites {
@@ -121,6 +130,7 @@ func collectWrites(operations []*Operation) keyWrites {
 	for _, operation := range operations {
 		if operation.Kind.IsWrite() {
 			writes.byID[operation.WriteID] = operation
+			writes.discardedCount += operation.discardedWriteCount
 		}
 		if operation.hasWritten() {
 			writes.indexes[operation.WriteID] = operation.LogIndex
@@ -154,7 +164,7 @@ func checkObservations(operations []*Operation, violations *violationList) {
 		appliedCount := sort.Search(len(writes.applied), func(index int) bool {
 			return writes.indexes[writes.applied[index].WriteID] > read.LogIndex
 		})
-		isMissing := seen == Version{}
+		isMissing, putCount := seen == Version{}, writes.discardedCount+appliedCount
 		switch {
 		case !isMissing && (write == nil || write.Call > read.Return):
 			violations.add(CheckReadValue, "%v; no client had written that value to the key", read)
@@ -166,10 +176,10 @@ func checkObservations(operations []*Operation, violations *violationList) {
 			violations.add(CheckReadValue, "%v; the value is newer than the index reported", read)
 		case appliedCount > 0 && writes.applied[appliedCount-1] != write:
 			violations.add(CheckDurable, "%v; it misses %v", read, writes.applied[appliedCount-1])
-		case seen.PutCount < uint64(appliedCount):
-			violations.add(CheckDurable, "%v; %d writes to the key had taken effect", read, appliedCount)
-		case seen.PutCount > uint64(appliedCount+writes.unresolvedCount):
-			violations.add(CheckAtMostOnce, "%v; at most %d writes to the key can have taken effect", read, appliedCount+writes.unresolvedCount)
+		case seen.PutCount < uint64(putCount):
+			violations.add(CheckDurable, "%v; %d writes to the key had taken effect", read, putCount)
+		case seen.PutCount > uint64(putCount+writes.unresolvedCount):
+			violations.add(CheckAtMostOnce, "%v; at most %d writes to the key can have taken effect", read, putCount+writes.unresolvedCount)
 		}
 	}
 }

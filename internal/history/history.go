@@ -7,6 +7,7 @@ package history
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 )
@@ -85,6 +86,10 @@ type Operation struct {
 	Request
 	Result
 	Call, Return time.Duration
+
+	// Compaction sets the next two. discardedWriteCount counts the key's earlier writes that took effect.
+	discardedWriteCount int
+	isCounted           bool // in the recorder's totals
 }
 
 // hasWritten reports whether the caller was told that the write took effect.
@@ -128,6 +133,10 @@ type Recorder struct {
 	mutex        sync.Mutex
 	operations   []*Operation
 	pendingCount int
+
+	// Only CheckAndCompact changes these.
+	firstIndex uint64
+	totals     Totals
 }
 
 // NewRecorder returns a recorder whose clock starts now.
@@ -182,13 +191,26 @@ func (r *Recorder) PendingCount() int {
 	return r.pendingCount
 }
 
-// GetOperations returns a copy of the history. It holds up recording, so call it after the load.
-func (r *Recorder) GetOperations() []Operation {
+// OperationCount returns the number of operations that the recorder holds.
+func (r *Recorder) OperationCount() int {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	operations := make([]Operation, len(r.operations))
-	for index, operation := range r.operations {
-		operations[index] = *operation
+	return len(r.operations)
+}
+
+// GetOperations returns a copy of the history. It copies in chunks so that recording
+// continues, and an operation that is answered meanwhile may appear as pending.
+func (r *Recorder) GetOperations() []Operation {
+	const chunkLength = 4096
+	operations := make([]Operation, 0, r.OperationCount()*9/8+chunkLength)
+	for isComplete := false; !isComplete; {
+		operations = slices.Grow(operations, chunkLength)
+		r.mutex.Lock()
+		for _, operation := range r.operations[len(operations):min(len(operations)+chunkLength, len(r.operations))] {
+			operations = append(operations, *operation)
+		}
+		isComplete = len(operations) == len(r.operations)
+		r.mutex.Unlock()
 	}
 	return operations
 }
