@@ -91,10 +91,10 @@ func (r *Run) addFleetLinks() {
 	r.Network.AddRules(rules...)
 }
 
-// NewClient returns a Go client with admin grants on a host of its own. It is closed at the end.
+// NewClient returns a Go client with admin grants on a host of its own, which is
+// nil in an ExternalCluster. It is closed at the end.
 func (r *Run) NewClient(name, site string, configure ...func(*client.Config)) (*client.Client, *netproxy.Host) {
-	config, host, err := r.Cluster.AddClientHost(name, site)
-	r.Must(err)
+	config, host := r.newClientConfig(name, site)
 	for _, change := range configure {
 		change(&config)
 	}
@@ -102,6 +102,15 @@ func (r *Run) NewClient(name, site string, configure ...func(*client.Config)) (*
 	r.Must(err)
 	r.CloseAtEnd(func() { _ = created.Close() })
 	return created, host
+}
+
+func (r *Run) newClientConfig(name, site string) (client.Config, *netproxy.Host) {
+	if r.externalClient != nil {
+		return *r.externalClient, nil
+	}
+	config, host, err := r.Cluster.AddClientHost(name, site)
+	r.Must(err)
+	return config, host
 }
 
 // Retire excludes a node from the final verification, as after its removal from the member list.

@@ -96,6 +96,7 @@ func newEvent(key string, value []byte, modIndex, putCount uint64, isDelete bool
 
 // nativeFrontEnd is a Go client on a host of its own.
 type nativeFrontEnd struct {
+	name   string
 	client *client.Client
 	host   *netproxy.Host
 }
@@ -107,10 +108,10 @@ func (r *Run) newNativeFrontEnd(name, site string, n *Node, configure ...func(*c
 		configure = append(configure, func(config *client.Config) { config.Node, config.NodeOnly = n.Name, true })
 	}
 	created, host := r.NewClient(name, site, configure...)
-	return &nativeFrontEnd{created, host}
+	return &nativeFrontEnd{name, created, host}
 }
 
-func (f *nativeFrontEnd) String() string { return "Go client " + f.host.Name }
+func (f *nativeFrontEnd) String() string { return "Go client " + f.name }
 
 func (f *nativeFrontEnd) execute(ctx context.Context, t transaction) (transactionResult, error) {
 	keys := client.Key(t.key)

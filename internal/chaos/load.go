@@ -33,7 +33,11 @@ var lastWriteID atomic.Uint64
 // NewInsert returns a put of a key that nothing else writes.
 func NewInsert() history.Request {
 	writeID := lastWriteID.Add(1)
-	return history.Request{Kind: history.Put, WriteID: writeID, Key: fmt.Sprintf("%sw%d", devcluster.GetLeafPrefix(int(writeID%truckCount)+1), writeID)}
+	return history.Request{Kind: history.Put, WriteID: writeID, Key: getInsertKey(writeID)}
+}
+
+func getInsertKey(number uint64) string {
+	return fmt.Sprintf("%sw%d", devcluster.GetLeafPrefix(int(number%truckCount)+1), number)
 }
 
 func getRegisterKey(index int) string {
@@ -51,20 +55,21 @@ type registerKey struct {
 // 15% insert a new key, and the rest are puts and compare-and-swaps (two to one)
 // of Zipf-distributed registers. There is one linearizable read for five writes.
 type load struct {
-	recorder     *history.Recorder
-	registers    []registerKey
-	hosts        []*netproxy.Host
-	sampledNodes []*Node // the nodes with local reads
-	interval     history.Interval
-	cancel       context.CancelFunc
-	senders      sync.WaitGroup
+	recorder       *history.Recorder
+	registers      []registerKey
+	hosts          []*netproxy.Host
+	sampledNodes   []*Node // the nodes with local reads
+	interval       history.Interval
+	cancel         context.CancelFunc
+	senders        sync.WaitGroup
+	insertKeyCount uint64
 }
 
 // StartLoad starts the recorded workload at writeRate writes per second, and local
 // reads on a sample of the replicas. It returns once the cluster has warmed up.
 func (r *Run) StartLoad(writeRate int) {
 	r.SetFigure("offered_writes_per_second", writeRate)
-	l := &load{recorder: r.Recorder, registers: make([]registerKey, registerCount)}
+	l := &load{recorder: r.Recorder, registers: make([]registerKey, registerCount), insertKeyCount: r.insertKeyCount}
 	for index := range l.registers {
 		l.registers[index].key = getRegisterKey(index)
 	}
@@ -132,7 +137,9 @@ func (l *load) sendRequest(sender *client.Client, site string, register *registe
 		return
 	case !isReserved:
 		request = NewInsert()
-		request.Site = site
+		if request.Site = site; l.insertKeyCount > 0 {
+			request.Key = getInsertKey(request.WriteID % l.insertKeyCount)
+		}
 		SubmitRecorded(l.recorder, sender, request, 0, nil)
 		return
 	case request.Kind.IsWrite():

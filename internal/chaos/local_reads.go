@@ -26,7 +26,11 @@ const (
 // DialEtcd connects to a node's etcd listener, bypassing the proxy as an
 // application on the node's own machine would. It is closed at the end.
 func (r *Run) DialEtcd(n *Node, options ...grpc.DialOption) *grpc.ClientConn {
-	connection, err := grpc.NewClient("passthrough:///"+n.EtcdAddress, append([]grpc.DialOption{grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+	transportCredentials := insecure.NewCredentials()
+	if r.externalClient != nil {
+		transportCredentials = r.newEtcdCredentials(r.externalClient.KeyFile, n.Key)
+	}
+	connection, err := grpc.NewClient("passthrough:///"+n.EtcdAddress, append([]grpc.DialOption{grpc.WithTransportCredentials(transportCredentials), grpc.WithNoProxy(),
 		grpc.WithConnectParams(grpc.ConnectParams{Backoff: backoff.Config{BaseDelay: localReadInterval, Multiplier: 1, MaxDelay: localReadInterval}, MinConnectTimeout: localReadTimeout})}, options...)...)
 	r.Must(err)
 	r.CloseAtEnd(func() { _ = connection.Close() })

@@ -36,6 +36,11 @@ type Run struct {
 	Network *netproxy.Network
 	Admin   *client.Client
 
+	// externalClient is the admin's config in an ExternalCluster, and otherwise nil.
+	externalClient *client.Config
+	// insertKeyCount, if positive, makes the load's inserts cycle through that many keys.
+	insertKeyCount uint64
+
 	scenarioName       string
 	options            Options
 	directory          string

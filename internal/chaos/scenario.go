@@ -107,5 +107,9 @@ func (s Scenario) Execute(ctx context.Context, options Options) Report {
 		run.attempt(func() { s.Run(run) })
 		run.attempt(run.verifyCluster)
 	}
-	return run.finish()
+	report := run.finish()
+	if run.externalClient != nil {
+		report.setTotals(run.Recorder.GetTotals())
+	}
+	return report
 }

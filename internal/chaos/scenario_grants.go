@@ -3,8 +3,6 @@ package chaos
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
-	"encoding/pem"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -15,7 +13,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/history"
@@ -95,36 +92,21 @@ func runGrants(r *Run) {
 	}
 }
 
-func (r *Run) loadCertificate(keyPath string) tls.Certificate {
-	privateKey, err := identity.LoadPrivateKey(keyPath)
-	r.Must(err)
-	certificate, err := privateKey.NewCertificate()
-	r.Must(err)
-	return certificate
-}
-
 func (r *Run) generateServerCertificate() (key identity.Key, path string) {
 	privateKey, keyPath, path := identity.GeneratePrivateKey(), filepath.Join(r.directory, "server.pem"), filepath.Join(r.directory, "server.crt")
 	r.Must(privateKey.Save(keyPath))
-	r.Must(os.WriteFile(path, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: r.loadCertificate(keyPath).Certificate[0]}), 0o600))
+	r.Must(writeCertificate(keyPath, path))
 	return privateKey.Public(), path
 }
 
 func (r *Run) newPrincipal(name string, serverKey identity.Key) *principal {
 	p := &principal{member: client.Member{Name: name, Role: client.RoleClient}, frontEnds: map[*Node][]frontEnd{}}
 	p.member.Key, p.keyPath = r.generateKey(name + ".pem")
-	tlsConfig := &tls.Config{Certificates: []tls.Certificate{r.loadCertificate(p.keyPath)}, InsecureSkipVerify: true} // the key is pinned instead
-	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
-		if key, err := identity.GetPeerKey(state); err != nil || key != serverKey {
-			return errors.Join(err, fmt.Errorf("the server's key is %s, expected %s", key, serverKey))
-		}
-		return nil
-	}
 	for _, nodeName := range tlsNodeNames {
 		n := r.Cluster.FindByName(nodeName)
 		p.frontEnds[n] = []frontEnd{
 			r.newNativeFrontEnd(name, n.Site, n, func(config *client.Config) { config.KeyFile = p.keyPath }),
-			&etcdFrontEnd{n, r.DialEtcd(n, grpc.WithTransportCredentials(credentials.NewTLS(tlsConfig)))},
+			&etcdFrontEnd{n, r.DialEtcd(n, grpc.WithTransportCredentials(r.newEtcdCredentials(p.keyPath, serverKey)))},
 		}
 	}
 	return p

@@ -57,16 +57,8 @@ func runRandomFaults(r *Run) {
 		grantGroupPrefix(member, config)
 		config.RetentionBytes = j.retentionBytes
 	}})
-	r.StartLoad(r.Size.WriteRate)
-	r.StartDeletes()
-	j.workloads = r.newWorkloads()
 	countInstalls := r.watchLog(logSnapshotInstalled, r.GetReplicas()...)
-	j.startReads(5 * localReadInterval)
-	j.startRetries(5 * localReadInterval)
-	j.startTransactions(localReadInterval)
-	j.startLeases()
-	j.startLocks()
-	j.startWatches()
+	j.workloads = r.startAllWorkloads()
 
 	var episode []faultKind
 	episodeLength := 0
@@ -78,9 +70,7 @@ func runRandomFaults(r *Run) {
 		episode = append(episode, kind)
 	}
 	j.runEpisode(episode)
-	r.WaitUntil("every workload has completed an operation", func(context.Context) error { return j.checkCounts() })
-	j.waitForWatchers()
-	j.replayAll()
+	j.finishAllWorkloads()
 	r.SetFigure("snapshot_installs", countInstalls())
 }
 
@@ -162,7 +152,7 @@ func (j *injector) start(nodes ...*Node) {
 		}
 		// A node with a hung disk may not get as far as its listener.
 		for deadline := j.Now() + 2*time.Second; j.Now() < deadline && n.IsRunning(); j.Sleep(pollInterval) {
-			if callWithin(j.Context, attemptTimeout, func(ctx context.Context) error { _, err := n.Fetch(ctx, "/livez"); return err }) == nil {
+			if fetchWithin(j.Context, n, "/livez") == nil {
 				return
 			}
 		}

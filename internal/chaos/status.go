@@ -35,6 +35,11 @@ func fetchStatus(ctx context.Context, n *Node) (status node.Status, err error) {
 	return status, err
 }
 
+// fetchWithin returns an error unless an HTTP path of n succeeds within attemptTimeout.
+func fetchWithin(ctx context.Context, n *Node, path string) error {
+	return callWithin(ctx, attemptTimeout, func(ctx context.Context) error { _, err := n.Fetch(ctx, path); return err })
+}
+
 func formatStatus(status node.Status) string {
 	status.Peers = nil
 	document, _ := json.Marshal(status)

@@ -32,7 +32,9 @@ func (r *Run) verifyCluster() {
 			r.Failf("crash", "%v", err)
 		}
 	}
-	r.StartNodes(nodes...)
+	if r.externalClient == nil {
+		r.StartNodes(nodes...)
+	}
 	r.WaitForWrites()
 	// A caller that is still waiting after this is reported by the history check.
 	for deadline := r.Now() + recoveryTimeout; r.Recorder.PendingCount() > 0 && r.Now() < deadline; {

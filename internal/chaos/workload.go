@@ -65,6 +65,27 @@ func (r *Run) newWorkloads() *workloads {
 	return w
 }
 
+// startAllWorkloads needs a cluster that was configured with grantFollowerWrites and grantGroupPrefix.
+func (r *Run) startAllWorkloads() *workloads {
+	r.StartLoad(r.Size.WriteRate)
+	r.StartDeletes()
+	w := r.newWorkloads()
+	w.startReads(5 * localReadInterval)
+	w.startRetries(5 * localReadInterval)
+	w.startTransactions(localReadInterval)
+	w.startLeases()
+	w.startLocks()
+	w.startWatches()
+	return w
+}
+
+// finishAllWorkloads runs the checks that need a healed cluster.
+func (w *workloads) finishAllWorkloads() {
+	w.WaitUntil("every workload has completed an operation", func(context.Context) error { return w.checkCounts() })
+	w.waitForWatchers()
+	w.replayAll()
+}
+
 // startWorker runs step, and then waits for interval, until the scenario returns.
 func (w *workloads) startWorker(interval time.Duration, step func(context.Context, *rand.Rand)) {
 	random := rand.New(rand.NewPCG(w.Random.Uint64(), 0))

@@ -191,10 +191,11 @@ func (w *workloads) writeGuarded(ctx context.Context, c *contender) history.Resu
 }
 
 // suspend stops the renewals of c for good, as a pause of its process beyond the
-// TTL would. A Go client renews by itself, so it loses its network until resume.
+// TTL would. A Go client renews by itself, so it loses its network until resume,
+// except in an ExternalCluster, whose network this process does not control.
 func (w *workloads) suspend(c *contender) (resume func()) {
 	c.stopRenewals()
-	if native, isNative := c.frontEnd.(*nativeFrontEnd); isNative {
+	if native, isNative := c.frontEnd.(*nativeFrontEnd); isNative && w.Network != nil {
 		return w.Network.Partition(netproxy.Hosts(native.host), netproxy.AnyHost)
 	}
 	return func() {}

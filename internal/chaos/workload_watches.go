@@ -51,7 +51,10 @@ func (w *workloads) startWatcher(prefix string, n *Node, frontEnds ...frontEnd) 
 				w.watches = append(w.watches, current)
 				w.recordMutex.Unlock()
 			}
-			if err := current.AddBatch(events, lastIndex); err != nil {
+			w.recordMutex.Lock()
+			err := current.AddBatch(events, lastIndex)
+			w.recordMutex.Unlock()
+			if err != nil {
 				w.Failf(history.CheckWatch, "%v", err)
 			}
 			started.lastIndex.Store(current.LastIndex)
