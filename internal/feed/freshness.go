@@ -19,6 +19,7 @@ type freshness struct {
 	origin time.Time
 
 	mutex     sync.Mutex
+	clock     suspendAwareClock
 	isKnown   bool
 	freshTime time.Duration
 	changed   chan struct{}
@@ -28,8 +29,26 @@ func newFreshness() *freshness { return &freshness{origin: time.Now(), changed: 
 
 // getClock consults the wall clock too, because the monotonic one can stop in suspend.
 func (f *freshness) getClock() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	now := time.Now()
-	return max(now.Sub(f.origin), now.Round(0).Sub(f.origin.Round(0)))
+	return f.clock.observe(now.Sub(f.origin), now.Round(0).Sub(f.origin.Round(0)))
+}
+
+// minSuspendDuration exceeds the jitter between the two readings of time.Now, which must not accumulate.
+const minSuspendDuration = 100 * time.Millisecond
+
+// suspendAwareClock is the monotonic clock plus each forward jump of the wall clock,
+// which it takes for a suspend. It ignores a backward jump, so it never decreases.
+type suspendAwareClock struct{ wallOffset, suspendedDuration time.Duration }
+
+func (c *suspendAwareClock) observe(monotonicTime, wallTime time.Duration) time.Duration {
+	wallOffset := wallTime - monotonicTime
+	if jump := wallOffset - c.wallOffset; jump >= minSuspendDuration {
+		c.suspendedDuration += jump
+	}
+	c.wallOffset = wallOffset
+	return monotonicTime + c.suspendedDuration
 }
 
 func (f *freshness) advance(freshTime time.Duration) {
