@@ -37,11 +37,12 @@ func main() {
 func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) (exitCode int) {
 	var scenarioNames []string
 	var sizeName string
+	var external inventoryFlags
 	var writeRate int
 	var isList, allowsHostStalls bool
 	options := chaos.Options{Progress: stderr}
 	root := &cobra.Command{
-		Use:   "chaos --scenario NAME [--seed N]",
+		Use:   "chaos (--scenario NAME | --inventory FILE --cluster-dir DIR) [--seed N]",
 		Short: "Run fault scenarios against real peerlog processes and check the recorded history",
 		Long: `Run fault scenarios against real peerlog processes and check the recorded history.
 
@@ -53,7 +54,7 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 			if isList {
 				return printScenarios(stdout)
 			}
-			scenarios, err := findScenarios(scenarioNames)
+			scenarios, err := findScenarios(scenarioNames, external)
 			if err != nil {
 				return err
 			}
@@ -82,7 +83,9 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")
-	root.AddCommand(newNodeCommand(&exitCode))
+	external.addTo(root)
+	root.MarkFlagsMutuallyExclusive("scenario", "inventory")
+	root.AddCommand(newInitCommand(&exitCode), newNodeCommand(&exitCode))
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -119,9 +122,16 @@ func printScenarios(output io.Writer) error {
 	return table.Flush()
 }
 
-func findScenarios(names []string) (scenarios []chaos.Scenario, err error) {
+func findScenarios(names []string, external inventoryFlags) (scenarios []chaos.Scenario, err error) {
+	if external.path != "" {
+		cluster, err := chaos.LoadExternalCluster(external.path, external.clusterDirectory)
+		if err != nil {
+			return nil, err
+		}
+		return []chaos.Scenario{cluster.NewScenario()}, nil
+	}
 	if len(names) == 0 {
-		return nil, errors.New("expected --scenario NAME or --list")
+		return nil, errors.New("expected --scenario NAME, --inventory FILE or --list")
 	}
 	if len(names) == 1 && names[0] == "all" {
 		return chaos.ListScenarios(), nil

@@ -23,11 +23,13 @@ func TestMain(m *testing.M) {
 
 func TestRejectsBadArguments(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"--seed 1":                          "expected --scenario NAME or --list",
-		"--scenario nothing":                `unknown scenario "nothing", expected one of`,
-		"--scenario roaming --size huge":    `unknown size "huge"`,
-		"--scenario roaming --duration -1s": "--duration is -1s",
-		"--scenario roaming --seed x":       `invalid argument "x"`,
+		"--seed 1":               "expected --scenario NAME, --inventory FILE or --list",
+		"--inventory hosts.toml": "missing [cluster-dir]",
+		"--inventory absent.toml --cluster-dir d": "absent.toml",
+		"--scenario nothing":                      `unknown scenario "nothing", expected one of`,
+		"--scenario roaming --size huge":          `unknown size "huge"`,
+		"--scenario roaming --duration -1s":       "--duration is -1s",
+		"--scenario roaming --seed x":             `invalid argument "x"`,
 	} {
 		var stdout, stderr bytes.Buffer
 		require.Equal(t, exitUsage, runCommand(t.Context(), strings.Fields(arguments), &stdout, &stderr), arguments)

@@ -24,7 +24,7 @@ func (c *ExternalCluster) NewScenario() Scenario {
 	return Scenario{Name: "external-faults", Duration: time.Minute, Run: func(r *Run) {
 		r.attachCluster(c)
 		r.insertKeyCount = externalInsertKeyCount
-		r.RunPhase(Phase{Name: "starting the workloads", CausesElection: true, AllowsErrors: true}, func() { runExternalFaults(r) })
+		r.RunPhase(Phase{Name: "every workload, under faults from outside", CausesElection: true, AllowsErrors: true}, func() { runExternalFaults(r) })
 	}}
 }
 
