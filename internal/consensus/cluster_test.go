@@ -49,6 +49,8 @@ type testCluster struct {
 	founders  *membership.List
 	voters    []*testVoter
 	history   history
+
+	placementDelay time.Duration
 }
 
 // testVoter is one machine.
@@ -201,7 +203,7 @@ func (v *testVoter) start() {
 	catchUp := feed.NewCatchUp(feed.CatchUpConfig{Transport: p.transport, Log: p.log, Store: p.store, Seeds: seeds, Logger: logger})
 	p.node, err = Start(Config{
 		Transport: p.transport, Log: p.log, Store: p.store, Marker: p.marker, ClusterID: c.clusterID,
-		CatchUp: catchUp.Run, TailBytes: testTailBytes, ForceRecovery: v.isForced, Logger: logger,
+		CatchUp: catchUp.Run, TailBytes: testTailBytes, PlacementDelay: c.placementDelay, ForceRecovery: v.isForced, Logger: logger,
 	})
 	require.NoError(c.t, err)
 	p.startedNode.Store(p.node)

@@ -20,6 +20,7 @@ import (
 const (
 	DefaultElectionTimeout = 300 * time.Millisecond
 	MinElectionTimeout     = 30 * time.Millisecond
+	DefaultPlacementDelay  = 5 * time.Minute
 	DefaultTailBytes       = 32 << 20
 )
 
@@ -84,6 +85,9 @@ type Config struct {
 	// TailBytes is the amount of applied log kept in memory, or DefaultTailBytes
 	// if 0. A voter that is further behind uses CatchUp.
 	TailBytes int
+	// PlacementDelay is for how long another voter must have a clearly shorter quorum
+	// round trip before an elected leader hands over to it, or DefaultPlacementDelay if 0.
+	PlacementDelay time.Duration
 	// ForceRecovery lets joint recovery proceed with a bare quorum of voters that have
 	// data, until this node first sees a leader. It restores service when no other
 	// voter can be started, and is off because one old disk among them can then lose
@@ -96,6 +100,7 @@ type Config struct {
 func (c *Config) applyDefaults() error {
 	c.ElectionTimeout = cmp.Or(c.ElectionTimeout, DefaultElectionTimeout)
 	c.TailBytes = cmp.Or(c.TailBytes, DefaultTailBytes)
+	c.PlacementDelay = cmp.Or(c.PlacementDelay, DefaultPlacementDelay)
 	c.Logger = cmp.Or(c.Logger, slog.New(slog.DiscardHandler))
 	switch {
 	case c.Transport == nil || c.Log == nil || c.Store == nil || c.Marker == nil || c.CatchUp == nil:

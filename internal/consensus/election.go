@@ -138,6 +138,7 @@ func (l *loop) handleTimeoutNow(m *message) {
 	switch {
 	case m.term != r.state.Term || !l.isVerified():
 	case l.canCampaign():
+		l.placement.pinnedTerm = m.term + 1
 		l.step(m.convertToRaft())
 	case r.applyCount > 0:
 		l.election.deferredTimeoutNow = m // a voter change may be about to apply

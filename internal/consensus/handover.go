@@ -123,18 +123,19 @@ func (l *loop) getDoubtTicks(p *peer) int64 {
 
 // chooseSuccessor returns the voter with the longest log and, among those, the
 // shortest round trip, or nil. Voters that answered the last heartbeats come first,
-// and those that have just returned come last.
+// and those that have just returned or are poorly placed come last.
 func (l *loop) chooseSuccessor() *peer {
 	type candidate struct {
 		*peer
-		missedHeartbeats int64
-		matchIndex       uint64
-		roundTrip        time.Duration
+		missedHeartbeats  int64
+		betterPlacedCount int
+		matchIndex        uint64
+		roundTrip         time.Duration
 	}
 	var candidates []candidate
 	for _, p := range l.peerList {
 		if status, _ := l.config.Transport.GetPeer(p.key); l.canSucceed(p) && status.IsResponsive {
-			candidates = append(candidates, candidate{p, (l.now - p.heardTick) / (2 * heartbeatTicks), l.replica.getProgress(p.id).Match, status.RTT})
+			candidates = append(candidates, candidate{p, (l.now - p.heardTick) / (2 * heartbeatTicks), l.countBetterPlaced(p.quorumRoundTrip), l.replica.getProgress(p.id).Match, status.RTT})
 		}
 	}
 	if len(candidates) == 0 {
@@ -142,6 +143,6 @@ func (l *loop) chooseSuccessor() *peer {
 	}
 	return slices.MinFunc(candidates, func(a, b candidate) int {
 		return cmp.Or(cmp.Compare(a.missedHeartbeats, b.missedHeartbeats), cmp.Compare(l.getDoubtTicks(a.peer), l.getDoubtTicks(b.peer)),
-			cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(a.roundTrip, b.roundTrip))
+			cmp.Compare(a.betterPlacedCount, b.betterPlacedCount), cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(a.roundTrip, b.roundTrip))
 	}).peer
 }

@@ -30,10 +30,11 @@ type loop struct {
 	replica *replica
 	catchUp *catchUp
 
-	election election
-	leading  leading
-	recovery recovery
-	reading  reading
+	election  election
+	leading   leading
+	recovery  recovery
+	reading   reading
+	placement placement
 
 	isStopping bool
 	// removalDeadline is the tick at which a removed voter stops, or 0.
@@ -113,6 +114,7 @@ func (l *loop) handleTick() {
 	}
 	l.tickRecovery()
 	l.tickReads()
+	l.tickPlacement()
 	l.publishStatus()
 }
 

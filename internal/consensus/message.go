@@ -29,7 +29,7 @@ const (
 	kindAppend            kind = iota + 1
 	kindAppendResponse         // hint: the index to retry from, if rejected
 	kindHeartbeat              // sequence: the leader's read counter
-	kindHeartbeatResponse      // sequence: echoed
+	kindHeartbeatResponse      // sequence: echoed; hint: the sender's quorum round trip in nanoseconds, or 0
 	kindBehind                 // index, logTerm: the base of the leader's tail
 	kindPreVote
 	kindPreVoteResponse

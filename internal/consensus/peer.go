@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -25,16 +26,17 @@ type peer struct {
 	lastAckTick int64
 	lastAppend  entryID // the term and previous index of the last append with entries
 
-	heardTick     int64  // of its last Raft message
-	returnTick    int64  // of its first Raft message after a silence
-	matchIndex    uint64 // on the leader, as of the last checkQuorumProgress
-	matchTick     int64  // when matchIndex last advanced
-	isUnhealthy   bool
-	laneProbeTick int64 // of its last answer to a lane probe
-	report        report
-	pollTick      int64
-	pollIndex     uint64 // its applied index at pollTick
-	bootEntryTick int64
+	heardTick       int64  // of its last Raft message
+	returnTick      int64  // of its first Raft message after a silence
+	matchIndex      uint64 // on the leader, as of the last checkQuorumProgress
+	matchTick       int64  // when matchIndex last advanced
+	isUnhealthy     bool
+	laneProbeTick   int64 // of its last answer to a lane probe
+	report          report
+	pollTick        int64
+	pollIndex       uint64 // its applied index at pollTick
+	bootEntryTick   int64
+	quorumRoundTrip time.Duration // as it last reported to this leader
 }
 
 func (l *loop) findPeer(id uint64) *peer {

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"fmt"
+	"time"
 
 	"go.etcd.io/raft/v3"
 )
@@ -56,7 +57,7 @@ func (l *loop) handleRaftMessage(sender *peer, m *message) {
 			l.metrics.countDrop(dropInvalid)
 			return
 		}
-		sender.isUnhealthy = m.flags.has(flagUnhealthy)
+		sender.isUnhealthy, sender.quorumRoundTrip = m.flags.has(flagUnhealthy), time.Duration(m.hint)
 	case kindRead:
 		if !l.isLeader() || !l.canConfirmReads() {
 			return

@@ -188,6 +188,7 @@ func (l *loop) sendRaftMessage(m *message) {
 		r.maxReadCounter = max(r.maxReadCounter, m.sequence)
 	case kindHeartbeatResponse:
 		m.flags |= selectFlag(flagUnhealthy, !l.isHealthy())
+		m.hint = uint64(l.placement.quorumRoundTrip)
 	case kindBehind:
 		// No snapshot is in transfer, so the library should keep probing.
 		r.raft.ReportSnapshot(m.to, raft.SnapshotFailure)

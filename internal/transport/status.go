@@ -31,6 +31,8 @@ type PeerStatus struct {
 	Path        string        `json:"path"`
 	RTT         time.Duration `json:"rtt_ns"`
 	LastContact time.Time     `json:"last_contact,omitzero"`
+	// BaseRTT is the lowest round trip of the open connections, which excludes queueing. It is 0 if unknown.
+	BaseRTT time.Duration `json:"base_rtt_ns"`
 	// IsResponsive is false if there is no connection or if all of them are stalled.
 	IsResponsive bool `json:"is_responsive"`
 	// HasDuplicate is set for a minute after two live processes presented this key.
@@ -102,6 +104,9 @@ func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
 		}
 		if conn.isOutbound {
 			dialerBootID = t.config.BootID
+		}
+		if stats.MinRTT > 0 {
+			status.BaseRTT = min(cmp.Or(status.BaseRTT, stats.MinRTT), stats.MinRTT)
 		}
 		status.IsResponsive = status.IsResponsive || !conn.isStalled.Load()
 		status.Connections = append(status.Connections, ConnectionStatus{

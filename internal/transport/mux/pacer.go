@@ -69,7 +69,7 @@ func newPacer(now time.Time, stats Stats) *pacer {
 		p.baseRTTs[index] = unknownRTT
 	}
 	if stats.AnsweredPing > 0 {
-		p.baseRTTs[1] = stats.minRTT
+		p.baseRTTs[1] = stats.MinRTT
 	}
 	p.startRound(now)
 	return p

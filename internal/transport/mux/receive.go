@@ -83,8 +83,8 @@ func (s *Session) handlePongLocked(payload []byte) error {
 		return fmt.Errorf("%w: pong %d answers no ping", wire.ErrMalformed, sequence)
 	}
 	rtt := now - sendTime
-	if s.stats.AnsweredPing == 0 || rtt < s.stats.minRTT {
-		s.stats.minRTT = rtt
+	if s.stats.AnsweredPing == 0 || rtt < s.stats.MinRTT {
+		s.stats.MinRTT = rtt
 	}
 	if s.stats.AnsweredPing == 0 {
 		s.stats.RTT = rtt

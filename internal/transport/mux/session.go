@@ -89,7 +89,8 @@ type Session struct {
 
 // Stats is a snapshot of a session.
 type Stats struct {
-	RTT time.Duration // smoothed
+	RTT    time.Duration // smoothed
+	MinRTT time.Duration // 0 until a ping is answered
 	// SentPing and AnsweredPing are the sequences of the latest ping and the latest answered one.
 	SentPing, AnsweredPing uint64
 	SentBytes              uint64
@@ -99,7 +100,6 @@ type Stats struct {
 	LocalStreamCount int // opened by this end
 	IsDraining       bool
 	IsClosed         bool
-	minRTT           time.Duration
 }
 
 // signal wakes one goroutine and remembers one wake-up.
