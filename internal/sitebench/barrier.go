@@ -2,6 +2,7 @@ package sitebench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -65,10 +66,12 @@ func (h *hostRun) waitForHosts(ctx context.Context, stage string) (releaseTime t
 			return fmt.Errorf("no UDP echo from %s", h.prober.reference)
 		}
 		release, err := cluster.Get(ctx, releaseKey)
-		if err != nil {
-			return fmt.Errorf("no release from the first host: %w", err)
+		if errors.Is(err, client.ErrKeyNotFound) {
+			return errors.New("another host is not ready")
 		}
-		releaseTime, err = time.ParseDuration(string(release.Value))
+		if err == nil {
+			releaseTime, err = time.ParseDuration(string(release.Value))
+		}
 		return err
 	})
 	return releaseTime, err

@@ -144,7 +144,8 @@ func (h *hostRun) waitForCatchUp(ctx context.Context, nodes ...*devcluster.Node)
 	}); err != nil {
 		return err
 	}
-	return devcluster.WaitForLogIndex(ctx, logIndex, nodes...)
+	replicas := slices.DeleteFunc(slices.Clone(nodes), func(n *devcluster.Node) bool { return n.Role == membership.RoleRelay })
+	return devcluster.WaitForLogIndex(ctx, logIndex, replicas...)
 }
 
 func stopNodes(nodes []*localNode) error {
