@@ -24,6 +24,24 @@ type roster struct {
 	members        *membership.List
 	hasFollowers   bool
 	hasOtherVoters bool
+	// crowdedLeafCount is the number of leaves above which this node has costCrowded.
+	crowdedLeafCount int
+}
+
+func newRoster(members *membership.List, selfKey identity.Key) roster {
+	self := members.FindByKey(selfKey)
+	if self == nil {
+		return roster{members: members}
+	}
+	counts, siteCounts := map[membership.Role]int{}, map[membership.Role]int{}
+	for _, member := range members.Members() {
+		counts[member.Role]++
+		if member.Site == self.Site {
+			siteCounts[member.Role]++
+		}
+	}
+	meanLeafCount := max(counts[membership.RoleLeaf]/counts[self.Role], siteCounts[membership.RoleLeaf]/siteCounts[self.Role])
+	return roster{members, counts[membership.RoleFollower] > 0, counts[membership.RoleVoter] > 1, meanLeafCount*3/2 + crowdingMargin}
 }
 
 // admitChild gives c a slot, or returns why not.
@@ -56,7 +74,7 @@ func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *re
 	} else {
 		return nil
 	}
-	refused.vacancies, refused.members = s.listVacancies(), s.getNewerMembers(join)
+	refused.vacancies, refused.leader, refused.members = s.listVacancies(), s.getAvoidedLeader(), s.getNewerMembers(join)
 	return refused
 }
 
@@ -85,7 +103,7 @@ func (s *Server) addChild(c *child) bool {
 	if previous := s.children[c.key]; previous != nil {
 		s.evictLocked(previous)
 	}
-	count := s.countChildrenLocked(c.role)
+	count := s.childCounts[c.role]
 	switch {
 	case c.role == membership.RoleLeaf && count >= s.config.MaxLeaves:
 		return false
@@ -95,6 +113,7 @@ func (s *Server) addChild(c *child) bool {
 		}
 	}
 	s.children[c.key] = c
+	s.childCounts[c.role]++
 	return true
 }
 
@@ -120,14 +139,19 @@ func (s *Server) evictChildren() {
 
 func (s *Server) evictLocked(c *child) {
 	c.cancel(errEvicted)
-	delete(s.children, c.key)
+	s.removeChildLocked(c)
 }
 
 func (s *Server) removeChild(c *child) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.removeChildLocked(c)
+}
+
+func (s *Server) removeChildLocked(c *child) {
 	if s.children[c.key] == c {
 		delete(s.children, c.key)
+		s.childCounts[c.role]--
 	}
 }
 
@@ -172,6 +196,26 @@ func (s *Server) isFedThroughRelay() bool {
 	return s.config.Subscriber != nil && isRelayed(s.config.Transport, s.config.Subscriber.GetStatus().Upstream)
 }
 
+// getAvoidedLeader returns the leader, or zero if it is unknown or the only voter.
+func (s *Server) getAvoidedLeader() identity.Key {
+	switch {
+	case s.config.Subscriber != nil:
+		return s.config.Subscriber.receiver.getLeader()
+	case s.getRoster().hasOtherVoters:
+		return s.config.GetLeader()
+	}
+	return identity.Key{}
+}
+
+func (s *Server) countOtherLeaves(leafKey identity.Key) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.children[leafKey] != nil {
+		return s.childCounts[membership.RoleLeaf] - 1
+	}
+	return s.childCounts[membership.RoleLeaf]
+}
+
 // computeCost returns the cost of this node as the upstream of childKey, which has or will have childRaftIndex.
 func (s *Server) computeCost(childKey identity.Key, childRaftIndex uint64) int {
 	roster := s.getRoster()
@@ -180,10 +224,13 @@ func (s *Server) computeCost(childKey identity.Key, childRaftIndex uint64) int {
 		return maxCost
 	}
 	cost := computePlacementCost(member, self, s.getDepth(), roster.hasFollowers)
+	if member.Role == membership.RoleLeaf && s.countOtherLeaves(childKey) >= roster.crowdedLeafCount {
+		cost += costCrowded
+	}
 	if s.isFedThroughRelay() {
 		cost += costRelayed
 	}
-	if s.config.Subscriber == nil && roster.hasOtherVoters && s.config.IsLeader() {
+	if s.getAvoidedLeader() == self.Key {
 		cost += costLeader
 	}
 	if s.isStale() {
@@ -200,7 +247,7 @@ func (s *Server) getRoster() roster {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.roster.members != members {
-		s.roster = roster{members, len(members.FilterByRole(membership.RoleFollower)) > 0, len(members.FilterByRole(membership.RoleVoter)) > 1}
+		s.roster = newRoster(members, s.config.Transport.Self())
 	}
 	return s.roster
 }

@@ -199,7 +199,7 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: s.config.Store.Position().LogIndex}
+		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: s.config.Store.Position().LogIndex, leader: s.getAvoidedLeader()}
 		if beat.isBehind = c.isBehind.Load(); !beat.isBehind {
 			share = 0
 		} else {

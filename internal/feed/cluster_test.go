@@ -356,7 +356,7 @@ func (n *testNode) start() {
 	config := ServerConfig{Transport: n.transport, Log: n.log, Store: n.store, Logger: quietLogger}
 	if n.Role == membership.RoleVoter {
 		config.IsServing = func() bool { return true }
-		config.IsLeader = func() bool { return c.leader.Load() == n }
+		config.GetLeader = func() identity.Key { return c.leader.Load().Key }
 		config.ReadIndex = func(context.Context) (uint64, error) {
 			if n.isCutOff.Load() {
 				return 0, errors.New("no leader")

@@ -11,8 +11,9 @@ import (
 // upstream's depth and of the terms below. From costVoterForLeaf upward, each
 // term outweighs all the smaller ones together.
 const (
+	costCrowded      = 2 // the upstream has far more than its share of the leaves
 	costOtherSite    = 4
-	maxDepthCost     = 11
+	maxDepthCost     = 9
 	costVoterForLeaf = 16  // the cluster has followers, and voters have other work
 	costRelayed      = 32  // the upstream is itself fed through a relay
 	costLeader       = 64  // and there is another voter
@@ -22,6 +23,8 @@ const (
 
 	// leafFreeDepth spreads the leaves over all followers but the deepest.
 	leafFreeDepth = 3
+	// An upstream is crowded above 1.5 times the mean number of leaves plus crowdingMargin.
+	crowdingMargin = 4
 )
 
 // computePlacementCost returns the part of the cost that follows from the

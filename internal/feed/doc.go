@@ -5,7 +5,7 @@
 // child side, and CatchUp is the child side for a voter that has fallen behind.
 //
 // Promises:
-//   - A child makes visible only what it has synced, in order and without a
+//   - A child makes visible only changes that it has synced, in order and without a
 //     hole. Its position never decreases, whichever upstream it uses.
 //   - After a start, a Subscriber is not readable until it is at least as new as
 //     anything that it has shown before.

@@ -29,7 +29,8 @@ import (
 //
 //	join:          version | role (1 byte) | member list version | raft index | resume index | maximum cost | child's clock
 //	accept:        cost | depth | raft index | term | members
-//	refuse:        reason (1 byte) | cost | text | count | vacancy... | members
+//	refuse:        reason (1 byte) | cost | text | count | vacancy... | leader | members
+//	leader:        key, or zeros if the leader is unknown or the only voter
 //	members:       member list (bytes), empty unless it is newer than the child's
 //	vacancy:       key | depth
 //	start:         raft index | term | log index | cluster time | member list version | filter
@@ -37,7 +38,7 @@ import (
 //	snapshotOffer: filter
 //	entries:       count | wal.Entry...
 //	ping:          child's clock | raft index | vacancy
-//	heartbeat:     cost | depth | log index | is behind | backlog bytes | has fresh time | fresh time on the child's clock
+//	heartbeat:     cost | depth | log index | is behind | backlog bytes | has fresh time | fresh time on the child's clock | leader
 //	readRequest:   ID
 //	readReply:     ID | raft index | error text (empty on success)
 //	cursor, chunk: opaque bytes of the store
@@ -92,6 +93,11 @@ func appendNumbers(buffer []byte, numbers ...uint64) []byte {
 func readNumber(decoder *wire.Decoder) int { return int(min(decoder.ReadUint(), maxNumber)) }
 
 func readDuration(decoder *wire.Decoder) time.Duration { return time.Duration(decoder.ReadInt()) }
+
+func readKey(decoder *wire.Decoder) (key identity.Key) {
+	decoder.ReadFixed(key[:])
+	return key
+}
 
 type joinRequest struct {
 	role           membership.Role
@@ -160,11 +166,7 @@ func (v vacancy) append(buffer []byte) []byte {
 	return wire.AppendUint(append(buffer, v.key[:]...), uint64(v.depth))
 }
 
-func readVacancy(d *wire.Decoder) (v vacancy) {
-	d.ReadFixed(v.key[:])
-	v.depth = readNumber(d)
-	return v
-}
+func readVacancy(d *wire.Decoder) vacancy { return vacancy{readKey(d), readNumber(d)} }
 
 type refusalReason uint8
 
@@ -181,6 +183,7 @@ type refusal struct {
 	cost      int
 	text      string
 	vacancies []vacancy
+	leader    identity.Key
 	members   *membership.List
 }
 
@@ -192,7 +195,7 @@ func (m *refusal) encode() []byte {
 	for _, vacancy := range m.vacancies {
 		buffer = vacancy.append(buffer)
 	}
-	return appendMembers(buffer, m.members)
+	return appendMembers(append(buffer, m.leader[:]...), m.members)
 }
 
 func readRefusal(d *wire.Decoder) *refusal {
@@ -200,7 +203,7 @@ func readRefusal(d *wire.Decoder) *refusal {
 	for range d.ReadCount(len(identity.Key{}) + 1) {
 		m.vacancies = append(m.vacancies, readVacancy(d))
 	}
-	m.members = readMembers(d)
+	m.leader, m.members = readKey(d), readMembers(d)
 	return m
 }
 
@@ -271,16 +274,17 @@ type heartbeat struct {
 	// write acknowledged before freshTime.
 	hasFreshTime bool
 	freshTime    time.Duration
+	leader       identity.Key
 }
 
 func (m heartbeat) encode() []byte {
 	buffer := appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.logIndex)
 	buffer = wire.AppendInt(wire.AppendBool(buffer, m.isBehind), m.backlogBytes)
-	return wire.AppendInt(wire.AppendBool(buffer, m.hasFreshTime), int64(m.freshTime))
+	return append(wire.AppendInt(wire.AppendBool(buffer, m.hasFreshTime), int64(m.freshTime)), m.leader[:]...)
 }
 
 func readHeartbeat(d *wire.Decoder) heartbeat {
-	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadBool(), d.ReadInt(), d.ReadBool(), readDuration(d)}
+	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadBool(), d.ReadInt(), d.ReadBool(), readDuration(d), readKey(d)}
 }
 
 type readReply struct {

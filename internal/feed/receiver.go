@@ -71,6 +71,7 @@ type receiver struct {
 	mutex          sync.Mutex
 	status         Status
 	learnedMembers *membership.List // from an upstream; may be newer than the store's
+	leader         identity.Key     // from an upstream; may be outdated
 	warningTime    time.Time
 }
 
@@ -172,6 +173,18 @@ func (r *receiver) suspendChildren() {
 	if server := r.server.Load(); server != nil && !r.isRejected.Swap(true) {
 		server.evictChildren()
 	}
+}
+
+func (r *receiver) getLeader() identity.Key {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return r.leader
+}
+
+func (r *receiver) setLeader(leader identity.Key) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.leader = leader
 }
 
 // getMembers returns the newest known member list, or nil.

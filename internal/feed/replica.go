@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -35,6 +36,9 @@ type replica struct {
 	log       *wal.Log
 	store     *store.Store
 	onEntries func([]wal.Entry) // may be nil
+	// syncsOnlyChanges applies an entry that only moves the position without a sync.
+	// The page cache lasts as long as the marker, and without the marker a quorum must verify the replica.
+	syncsOnlyChanges bool
 
 	// A replica without a marker file is never verified by this type.
 	markerFile *wal.MarkerFile
@@ -112,8 +116,10 @@ func (r *replica) commitEntries(entries []wal.Entry) error {
 	if err := r.log.Append(missing, state); err != nil {
 		return markFatal(err)
 	}
-	if err := r.log.Sync(); err != nil {
-		return markFatal(err)
+	if !r.syncsOnlyChanges || slices.ContainsFunc(entries, hasChanges) {
+		if err := r.log.Sync(); err != nil {
+			return markFatal(err)
+		}
 	}
 	if err := r.applyEntries(entries); err != nil {
 		return err
@@ -122,6 +128,14 @@ func (r *replica) commitEntries(entries []wal.Entry) error {
 		r.onEntries(entries)
 	}
 	return nil
+}
+
+func hasChanges(entry wal.Entry) bool {
+	if len(entry.Data) == 0 {
+		return false
+	}
+	batch, _, err := record.DecodeMetadata(entry.Data)
+	return err != nil || len(batch.Changes) > 0 || batch.Members != nil
 }
 
 func (r *replica) applyEntries(entries []wal.Entry) error {

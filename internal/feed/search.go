@@ -71,6 +71,7 @@ type search struct {
 	receiver   *receiver
 	members    *membership.List
 	candidates []*candidate
+	byKey      map[identity.Key]*candidate
 	excluded   identity.Key
 
 	limit             int       // the highest acceptable cost
@@ -110,6 +111,7 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 			}
 		}
 	}()
+	s.indexCandidates()
 	s.addListedCandidates()
 	var nextJoinTime time.Time
 	for {
@@ -162,9 +164,14 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 }
 
 // selectCandidate returns nil if no candidate is due. One that was above the
-// limit is asked again in later rounds, because its cost may have fallen.
+// limit is asked again in later rounds, because its cost may have fallen. The
+// leader is not, because its refusals would cost it handshakes in proportion to the fleet.
 func (s *search) selectCandidate(now time.Time) (best *candidate) {
+	leader := s.receiver.getLeader()
 	for _, c := range s.candidates {
+		if s.limit < costLeader && c.key == leader {
+			continue
+		}
 		if c.isInFlight || now.Before(c.retryTime) || (s.isImprovement() && (c.round > 0 || c.cost > s.limit)) {
 			continue
 		}
@@ -204,6 +211,9 @@ func (s *search) handleFailure(result joinResult) {
 	}
 	if refused.reason == refusedResume && s.resumeRefusalTime.IsZero() {
 		s.resumeRefusalTime = time.Now()
+	}
+	if !refused.leader.IsZero() {
+		s.receiver.setLeader(refused.leader)
 	}
 	s.receiver.learnMembers(refused.members)
 	s.addListedCandidates()
@@ -266,6 +276,7 @@ func (s *search) addListedCandidates() {
 		member := members.FindByKey(c.key)
 		return member == nil || !member.Role.IsFullReplica()
 	})
+	s.indexCandidates()
 	voters := members.FilterByRole(membership.RoleVoter)
 	for _, index := range rand.Perm(len(voters)) {
 		s.addCandidate(voters[index].Key, 0, 0, false)
@@ -288,6 +299,13 @@ func (s *search) addListedCandidates() {
 	}
 }
 
+func (s *search) indexCandidates() {
+	s.byKey = make(map[identity.Key]*candidate, len(s.candidates))
+	for _, c := range s.candidates {
+		s.byKey[c.key] = c
+	}
+}
+
 func (s *search) addCandidate(key identity.Key, depth, round int, isVacancy bool) {
 	if key == s.excluded || key == s.receiver.transport.Self() {
 		return
@@ -297,10 +315,10 @@ func (s *search) addCandidate(key identity.Key, depth, round int, isVacancy bool
 		hasFollowers := self.Role == membership.RoleLeaf && depth == 0 && len(s.members.FilterByRole(membership.RoleFollower)) > 0
 		cost = computePlacementCost(self, upstream, depth, hasFollowers)
 	}
-	index := slices.IndexFunc(s.candidates, func(c *candidate) bool { return c.key == key })
-	if index < 0 {
-		s.candidates = append(s.candidates, &candidate{key: key, cost: cost, round: round})
-	} else if c := s.candidates[index]; !isVacancy {
+	if c := s.byKey[key]; c == nil {
+		s.byKey[key] = &candidate{key: key, cost: cost, round: round}
+		s.candidates = append(s.candidates, s.byKey[key])
+	} else if !isVacancy {
 		c.cost = max(c.cost, cost)
 	} else if c.retryTime.IsZero() && c.round > 0 {
 		c.cost, c.round = cost, round // promotes a follower that was not in the first sample

@@ -20,8 +20,10 @@ import (
 // does anything that a ReadIndex waits for.
 const (
 	replicaSendInterval = 20 * time.Millisecond
-	leafSendInterval    = 100 * time.Millisecond
-	sendBurst           = 3
+	// A follower's input is already coalesced. At the same interval, each hop would add up to one more.
+	forwardInterval  = replicaSendInterval / 2
+	leafSendInterval = 100 * time.Millisecond
+	sendBurst        = 3
 	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
 	progressInterval = 2 * time.Second
 
@@ -203,6 +205,8 @@ func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 	interval := replicaSendInterval
 	if s.role == membership.RoleLeaf {
 		s.pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafSendInterval
+	} else if s.server.config.Subscriber != nil {
+		interval = forwardInterval
 	}
 	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
 	s.scannedIndex, s.sendTime = startIndex, time.Now()

@@ -40,8 +40,8 @@ type ServerConfig struct {
 	Store     *store.Store
 	// IsServing reports whether the node is verified, and so safe to copy from.
 	IsServing func() bool
-	// A voter sets IsLeader and ReadIndex; a follower sets Subscriber.
-	IsLeader   func() bool
+	// A voter sets GetLeader, whose result is zero if unknown, and ReadIndex. A follower sets Subscriber.
+	GetLeader  func() identity.Key
 	ReadIndex  func(context.Context) (raftIndex uint64, err error)
 	Subscriber *Subscriber
 	// MaxChildren and MaxLeaves bound the followers and the leaves that this node
@@ -73,9 +73,10 @@ type Server struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	mutex    sync.Mutex // guards the fields below, and orders goroutines.Add before Close
-	children map[identity.Key]*child
-	roster   roster
+	mutex       sync.Mutex // guards the fields below, and orders goroutines.Add before Close
+	children    map[identity.Key]*child
+	childCounts map[membership.Role]int
+	roster      roster
 }
 
 // NewServer starts to accept subscriptions on config.Transport.
@@ -83,7 +84,7 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxChildren = cmp.Or(config.MaxChildren, DefaultMaxChildren)
 	config.MaxLeaves = cmp.Or(config.MaxLeaves, DefaultMaxLeaves)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s := &Server{config: config, diskReaders: semaphore.NewWeighted(maxDiskReaders), children: make(map[identity.Key]*child)}
+	s := &Server{config: config, diskReaders: semaphore.NewWeighted(maxDiskReaders), children: map[identity.Key]*child{}, childCounts: map[membership.Role]int{}}
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.metrics = newServerMetrics(config.Registerer, s)
 	if config.Subscriber != nil {
@@ -112,21 +113,11 @@ func (s *Server) GetStatus() ServerStatus {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return ServerStatus{
-		VoterCount:    s.countChildrenLocked(membership.RoleVoter),
-		FollowerCount: s.countChildrenLocked(membership.RoleFollower),
-		LeafCount:     s.countChildrenLocked(membership.RoleLeaf),
-		RelayCount:    s.countChildrenLocked(membership.RoleRelay),
+		VoterCount:    s.childCounts[membership.RoleVoter],
+		FollowerCount: s.childCounts[membership.RoleFollower],
+		LeafCount:     s.childCounts[membership.RoleLeaf],
+		RelayCount:    s.childCounts[membership.RoleRelay],
 	}
-}
-
-func (s *Server) countChildrenLocked(role membership.Role) int {
-	count := 0
-	for _, child := range s.children {
-		if child.role == role {
-			count++
-		}
-	}
-	return count
 }
 
 // refreshVoter is the source of every fresh time in the tree below this voter.

@@ -62,7 +62,8 @@ type Subscriber struct {
 func StartSubscriber(config SubscriberConfig) *Subscriber {
 	local := &replica{
 		log: config.Log, store: config.Store, verifiedIndex: math.MaxUint64,
-		marker: wal.Marker{ClusterID: config.ClusterID, Key: config.Transport.Self()},
+		marker:           wal.Marker{ClusterID: config.ClusterID, Key: config.Transport.Self()},
+		syncsOnlyChanges: config.Role == membership.RoleLeaf && !config.TrustDiskOffline,
 	}
 	if config.Role != membership.RoleRelay {
 		local.markerFile = config.Marker

@@ -174,6 +174,7 @@ func (s *subscription) readMessages(ctx context.Context) error {
 func getQueuedBytes(payload []byte) int64 { return min(int64(len(payload)), maxQueueBytes) }
 
 func (s *subscription) observeHeartbeat(beat heartbeat) {
+	s.receiver.setLeader(beat.leader)
 	if s.currentCost.Swap(int64(beat.cost)) != int64(beat.cost) {
 		notify(s.costChanged)
 	}

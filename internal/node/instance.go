@@ -207,7 +207,7 @@ func (i *instance) startUpstream() {
 	if i.consensus != nil {
 		// A verified voter must feed a lagging one even before there is a leader.
 		config.IsServing = func() bool { return i.consensus.GetStatus().IsVerified }
-		config.IsLeader = func() bool { return i.consensus.GetStatus().IsLeader }
+		config.GetLeader = func() identity.Key { return i.consensus.GetStatus().Leader }
 		config.ReadIndex = i.consensus.ReadIndex
 	}
 	i.feedServer = feed.NewServer(config)

@@ -81,6 +81,9 @@ func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64
 	e.mutex.RLock()
 	next.replayThrough = e.state.RaftIndex
 	e.mutex.RUnlock()
+	if err := e.Log.Sync(); err != nil { // a leaf applies entries that have no changes without a sync
+		return fmt.Errorf("sync the log for a checkpoint: %w", err)
+	}
 	if err := e.Directory.WriteManifest(manifestName, next.encode()); err != nil {
 		// Either manifest may survive, so no file can be removed. %v hides a full
 		// disk from the store, which makes this error fatal.
