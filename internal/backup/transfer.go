@@ -5,8 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"sync"
 	"time"
+
+	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/fragment"
 	"github.com/delvane/peerlog/internal/identity"
@@ -39,36 +40,25 @@ const (
 type Server struct {
 	store         *store.Store
 	checkReadable func() error
-
-	ctx    context.Context
-	cancel context.CancelFunc
-	// mutex guards transferCount, and orders transfers.Add before Close.
-	mutex         sync.Mutex
-	transferCount int
-	transfers     sync.WaitGroup
+	handlers      *transport.HandlerGroup
+	transfers     *semaphore.Weighted
 }
 
 // Register serves backups of source, a full replica, while checkReadable returns nil.
 func Register(t *transport.Transport, source *store.Store, checkReadable func() error) *Server {
-	s := &Server{store: source, checkReadable: checkReadable}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	t.Handle(transport.StreamBackup, s.handleStream)
+	s := &Server{store: source, checkReadable: checkReadable, handlers: t.NewHandlerGroup(), transfers: semaphore.NewWeighted(maxTransferCount)}
+	s.handlers.Handle(transport.StreamBackup, s.handleStream)
 	return s
 }
 
 // Close ends the transfers, and returns once none uses the store.
-func (s *Server) Close() {
-	s.mutex.Lock()
-	s.cancel()
-	s.mutex.Unlock()
-	s.transfers.Wait()
-}
+func (s *Server) Close() { s.handlers.Close() }
 
-func (s *Server) handleStream(stream *transport.Stream) {
-	defer context.AfterFunc(s.ctx, func() { stream.Close() })()
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	conn := fragment.NewConn(stream)
 	// A failure to send either message shows at the client as a truncated stream.
-	if err := s.sendBackup(conn, stream.Peer()); err == nil {
+	if err := s.sendBackup(ctx, conn, stream.Peer()); err == nil {
 		_ = conn.WriteMessage(messageEnd)
 	} else {
 		code := protocol.GetCode(err)
@@ -79,7 +69,7 @@ func (s *Server) handleStream(stream *transport.Stream) {
 	}
 }
 
-func (s *Server) sendBackup(conn *fragment.Conn, peer identity.Key) error {
+func (s *Server) sendBackup(ctx context.Context, conn *fragment.Conn, peer identity.Key) error {
 	messageType, payload, err := conn.ReadMessage(maxRequestBytes, frameTimeout)
 	if err != nil {
 		return err
@@ -95,16 +85,16 @@ func (s *Server) sendBackup(conn *fragment.Conn, peer identity.Key) error {
 	if err := s.checkGrant(peer); err != nil {
 		return err
 	}
-	if err := s.beginTransfer(); err != nil {
-		return err
+	if !s.transfers.TryAcquire(1) {
+		return protocol.Errorf(protocol.CodeOverloaded, "the node is already sending %d backups", maxTransferCount)
 	}
-	defer s.endTransfer()
-	waitCtx, cancel := context.WithTimeout(s.ctx, minIndexTimeout)
+	defer s.transfers.Release(1)
+	waitCtx, cancel := context.WithTimeout(ctx, minIndexTimeout)
 	defer cancel()
 	if err := s.store.WaitForLogIndex(waitCtx, minLogIndex); err != nil {
 		return fmt.Errorf("the node is at log index %d and did not reach %d: %w", s.store.Position().LogIndex, minLogIndex, err)
 	}
-	return exportChunks(s.ctx, s.store, func(chunk []byte) error {
+	return exportChunks(ctx, s.store, func(chunk []byte) error {
 		if err := s.checkGrant(peer); err != nil {
 			return err
 		}
@@ -117,27 +107,6 @@ func (s *Server) checkGrant(peer identity.Key) error {
 		return protocol.Errorf(protocol.CodePermissionDenied, "a backup needs the admin grant, which key %s does not have", peer)
 	}
 	return nil
-}
-
-func (s *Server) beginTransfer() error {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.ctx.Err() != nil {
-		return errors.New("the node is stopping")
-	}
-	if s.transferCount == maxTransferCount {
-		return protocol.Errorf(protocol.CodeOverloaded, "the node is already sending %d backups", maxTransferCount)
-	}
-	s.transferCount++
-	s.transfers.Add(1)
-	return nil
-}
-
-func (s *Server) endTransfer() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	s.transferCount--
-	s.transfers.Done()
 }
 
 // exportChunks passes each chunk of a snapshot of everything in source to visit.

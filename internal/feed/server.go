@@ -68,12 +68,9 @@ type Server struct {
 	idleHolds   snapshot.IdleHolds
 	diskReaders *semaphore.Weighted
 	metrics     serverMetrics
+	handlers    *transport.HandlerGroup
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
-
-	mutex       sync.Mutex // guards the fields below, and orders goroutines.Add before Close
+	mutex       sync.Mutex // guards the fields below
 	children    map[identity.Key]*child
 	childCounts map[membership.Role]int
 	roster      roster
@@ -85,26 +82,23 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxLeaves = cmp.Or(config.MaxLeaves, DefaultMaxLeaves)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	s := &Server{config: config, diskReaders: semaphore.NewWeighted(maxDiskReaders), children: map[identity.Key]*child{}, childCounts: map[membership.Role]int{}}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.handlers = config.Transport.NewHandlerGroup()
 	s.metrics = newServerMetrics(config.Registerer, s)
 	if config.Subscriber != nil {
 		s.freshness = config.Subscriber.receiver.freshness
 		config.Subscriber.receiver.server.Store(s)
 	} else {
 		s.freshness = newFreshness()
-		s.goroutines.Go(s.refreshVoter)
+		s.handlers.Go(s.refreshVoter)
 	}
-	s.goroutines.Go(s.enforceGrants)
-	config.Transport.Handle(transport.StreamFeed, s.handleStream)
+	s.handlers.Go(s.enforceGrants)
+	s.handlers.Handle(transport.StreamFeed, s.handleStream)
 	return s
 }
 
 // Close ends every subscription, and returns once the Server no longer uses the log or the store.
 func (s *Server) Close() {
-	s.mutex.Lock()
-	s.cancel()
-	s.mutex.Unlock()
-	s.goroutines.Wait()
+	s.handlers.Close()
 	s.idleHolds.Close()
 }
 
@@ -121,16 +115,16 @@ func (s *Server) GetStatus() ServerStatus {
 }
 
 // refreshVoter is the source of every fresh time in the tree below this voter.
-func (s *Server) refreshVoter() {
+func (s *Server) refreshVoter(ctx context.Context) {
 	for {
 		requestTime := s.freshness.getClock()
-		raftIndex, err := s.requestReadIndex(s.ctx)
+		raftIndex, err := s.requestReadIndex(ctx)
 		delay := refreshInterval / 5 // so that an election does not make this voter look stale
-		if err == nil && s.config.Store.WaitForRaftIndex(s.ctx, raftIndex) == nil {
+		if err == nil && s.config.Store.WaitForRaftIndex(ctx, raftIndex) == nil {
 			s.freshness.advance(requestTime)
 			delay = refreshInterval
 		}
-		if sleep(s.ctx, delay) != nil {
+		if sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -147,9 +141,9 @@ func (s *Server) requestReadIndex(ctx context.Context) (uint64, error) {
 
 // enforceGrants closes the streams of children whose grant has changed, even if
 // their senders are blocked. Each sender also checks before it sends.
-func (s *Server) enforceGrants() {
+func (s *Server) enforceGrants(ctx context.Context) {
 	var checked *membership.List
-	for sleep(s.ctx, memberCheckInterval) == nil {
+	for sleep(ctx, memberCheckInterval) == nil {
 		changed := s.config.Store.Changed()
 		if members := s.config.Store.Members(); members != checked {
 			checked = members
@@ -163,22 +157,13 @@ func (s *Server) enforceGrants() {
 		}
 		select {
 		case <-changed:
-		case <-s.ctx.Done():
+		case <-ctx.Done():
 		}
 	}
 }
 
-func (s *Server) handleStream(stream *transport.Stream) {
-	s.mutex.Lock()
-	if s.ctx.Err() != nil {
-		s.mutex.Unlock()
-		return
-	}
-	s.goroutines.Add(1)
-	s.mutex.Unlock()
-	defer s.goroutines.Done()
-
-	ctx, cancel := context.WithCancelCause(s.ctx)
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
+	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	c := &child{

@@ -53,8 +53,8 @@ type requestStream struct {
 	hasWritten, hasReadPart bool
 }
 
-func (s *Server) serveRequests(stream *transport.Stream) {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream) {
+	ctx, cancel := context.WithCancel(ctx)
 	r := &requestStream{
 		server: s, stream: stream, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		cancels: map[uint64]context.CancelFunc{}, needsView: true,

@@ -33,47 +33,25 @@ type Backend interface {
 
 // Server handles the streams of one transport.
 type Server struct {
-	backend    Backend
-	ctx        context.Context // ends in Close
-	cancel     context.CancelFunc
-	goroutines sync.WaitGroup
+	backend  Backend
+	handlers *transport.HandlerGroup
 
-	mutex     sync.Mutex // guards the fields below, and orders goroutines.Add against Close
+	mutex     sync.Mutex // guards the fields below
 	streams   map[*requestStream]struct{}
 	isPolling bool
 }
 
 // Register serves backend on the request and watch streams of t.
 func Register(t *transport.Transport, backend Backend) *Server {
-	s := &Server{backend: backend, streams: map[*requestStream]struct{}{}}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
-	t.Handle(transport.StreamRequest, s.trackHandler(s.serveRequests))
-	t.Handle(transport.StreamWatch, s.trackHandler(s.serveWatch))
+	s := &Server{backend: backend, handlers: t.NewHandlerGroup(), streams: map[*requestStream]struct{}{}}
+	s.handlers.Handle(transport.StreamRequest, s.serveRequests)
+	s.handlers.Handle(transport.StreamWatch, s.serveWatch)
 	return s
 }
 
 // Close sends the responses that are ready, closes every stream and joins the
 // handlers. Clients retry the unanswered requests elsewhere.
-func (s *Server) Close() {
-	s.mutex.Lock()
-	s.cancel()
-	s.mutex.Unlock()
-	s.goroutines.Wait()
-}
-
-func (s *Server) trackHandler(handler func(*transport.Stream)) func(*transport.Stream) {
-	return func(stream *transport.Stream) {
-		s.mutex.Lock()
-		if s.ctx.Err() != nil {
-			s.mutex.Unlock()
-			return
-		}
-		s.goroutines.Add(1)
-		s.mutex.Unlock()
-		defer s.goroutines.Done()
-		handler(stream)
-	}
-}
+func (s *Server) Close() { s.handlers.Close() }
 
 func (s *Server) addStream(stream *requestStream) {
 	s.mutex.Lock()
@@ -81,7 +59,7 @@ func (s *Server) addStream(stream *requestStream) {
 	s.streams[stream] = struct{}{}
 	if !s.isPolling {
 		s.isPolling = true
-		s.goroutines.Go(s.pollView)
+		s.handlers.Go(func(context.Context) { s.pollView() })
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 )
 
 // serveWatch runs one watch. A slow client blocks the send function, and so only its own watch.
-func (s *Server) serveWatch(stream *transport.Stream) {
-	ctx, cancel := context.WithCancel(s.ctx)
+func (s *Server) serveWatch(ctx context.Context, stream *transport.Stream) {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	_ = stream.SetReadDeadline(time.Now().Add(watchRequestTimeout))
@@ -25,7 +25,7 @@ func (s *Server) serveWatch(stream *transport.Stream) {
 		return
 	}
 	_ = stream.SetReadDeadline(time.Time{})
-	s.goroutines.Go(func() {
+	s.handlers.Go(func(context.Context) {
 		_, _, _ = stream.ReadFrame() // returns when the client closes the stream
 		cancel()
 	})
