@@ -55,6 +55,7 @@ type child struct {
 	// From the child's messages.
 	clockOffset       atomic.Int64 // a lower bound of the child's clock minus ours
 	appliedIndex      atomic.Uint64
+	resumeIndex       atomic.Uint64
 	vacancy           atomic.Pointer[vacancy]
 	readCount         atomic.Int32
 	demandedIndex     atomic.Uint64 // the highest ReadIndex that the child was told
@@ -146,6 +147,7 @@ func (c *child) handlePing(payload []byte) error {
 	}
 	c.observeClock(ping.clock)
 	c.appliedIndex.Store(ping.raftIndex)
+	c.resumeIndex.Store(ping.resumeIndex)
 	c.isLagging.Store(ping.raftIndex < c.sentAtPings[0])
 	c.sentAtPings = [...]uint64{c.sentAtPings[1], c.sentAtPings[2], c.sentIndex.Load()}
 	if c.role == membership.RoleFollower {
@@ -190,6 +192,7 @@ func (c *child) raiseDemand(raftIndex uint64) {
 func (c *child) sendHeartbeats(ctx context.Context) error {
 	s := c.server
 	share := 0.0 // constant during one catch-up, so that only the log changes the backlog
+	loggedBytes, previous := 0.0, s.config.Store.Position()
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
 	for {
@@ -199,16 +202,18 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
-		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: s.config.Store.Position().LogIndex, leader: s.getAvoidedLeader()}
+		position, estimateBytesAfter := s.config.Store.Position(), s.config.Log.EstimateBytesAfter
+		beat := heartbeat{cost: s.computeCost(c.key, c.appliedIndex.Load()), depth: s.getDepth(), logIndex: position.LogIndex, leader: s.getAvoidedLeader()}
 		if beat.isBehind = c.isBehind.Load(); !beat.isBehind {
 			share = 0
 		} else {
 			if share == 0 {
 				share = snapshot.EstimateShare(s.config.Store, c.filter)
 			}
-			logBytes := s.config.Log.EstimateBytesAfter(max(c.appliedIndex.Load(), c.snapshotIndex.Load()))
-			beat.backlogBytes = int64(share * float64(logBytes))
+			beat.backlogBytes = int64(share * float64(estimateBytesAfter(max(c.appliedIndex.Load(), c.snapshotIndex.Load()))))
+			loggedBytes += share * float64(estimateBytesAfter(previous.RaftIndex)-estimateBytesAfter(position.RaftIndex))
 		}
+		beat.loggedBytes, previous = int64(loggedBytes), position
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {
 			beat.hasFreshTime, beat.freshTime = true, *freshTime+time.Duration(c.clockOffset.Load())
 		}

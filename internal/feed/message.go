@@ -37,8 +37,8 @@ import (
 //	filter:        prefixes | includes system keys
 //	snapshotOffer: filter
 //	entries:       count | wal.Entry...
-//	ping:          child's clock | raft index | vacancy
-//	heartbeat:     cost | depth | log index | is behind | backlog bytes | has fresh time | fresh time on the child's clock | leader
+//	ping:          child's clock | raft index | resume index | vacancy
+//	heartbeat:     cost | depth | log index | is behind | backlog bytes | logged bytes | has fresh time | fresh time on the child's clock | leader
 //	readRequest:   ID
 //	readReply:     ID | raft index | error text (empty on success)
 //	cursor, chunk: opaque bytes of the store
@@ -256,20 +256,25 @@ func readEntries(d *wire.Decoder) []wal.Entry {
 type ping struct {
 	clock     time.Duration
 	raftIndex uint64
-	vacancy   vacancy // the shallowest in the child's subtree
+	// resumeIndex is the raft index after which the child's durably staged snapshot needs the log.
+	resumeIndex uint64
+	vacancy     vacancy // the shallowest in the child's subtree
 }
 
 func (m ping) encode() []byte {
-	return m.vacancy.append(wire.AppendUint(wire.AppendInt(nil, int64(m.clock)), m.raftIndex))
+	return m.vacancy.append(appendNumbers(wire.AppendInt(nil, int64(m.clock)), m.raftIndex, m.resumeIndex))
 }
 
-func readPing(d *wire.Decoder) ping { return ping{readDuration(d), d.ReadUint(), readVacancy(d)} }
+func readPing(d *wire.Decoder) ping {
+	return ping{readDuration(d), d.ReadUint(), d.ReadUint(), readVacancy(d)}
+}
 
 type heartbeat struct {
 	cost, depth  int
 	logIndex     uint64
 	isBehind     bool
 	backlogBytes int64 // 0 unless isBehind
+	loggedBytes  int64 // the child's share of what was logged while it was behind
 	// Once the child has applied the messages before this one, it reflects every
 	// write acknowledged before freshTime.
 	hasFreshTime bool
@@ -279,12 +284,12 @@ type heartbeat struct {
 
 func (m heartbeat) encode() []byte {
 	buffer := appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.logIndex)
-	buffer = wire.AppendInt(wire.AppendBool(buffer, m.isBehind), m.backlogBytes)
+	buffer = wire.AppendInt(wire.AppendInt(wire.AppendBool(buffer, m.isBehind), m.backlogBytes), m.loggedBytes)
 	return append(wire.AppendInt(wire.AppendBool(buffer, m.hasFreshTime), int64(m.freshTime)), m.leader[:]...)
 }
 
 func readHeartbeat(d *wire.Decoder) heartbeat {
-	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadBool(), d.ReadInt(), d.ReadBool(), readDuration(d), readKey(d)}
+	return heartbeat{readNumber(d), readNumber(d), d.ReadUint(), d.ReadBool(), d.ReadInt(), d.ReadInt(), d.ReadBool(), readDuration(d), readKey(d)}
 }
 
 type readReply struct {

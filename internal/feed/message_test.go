@@ -32,8 +32,8 @@ func FuzzMessages(f *testing.F) {
 	f.Add(acceptance{1, 2, 3, 4, members}.encode())
 	f.Add((&refusal{refusedFull, 2, "full", []vacancy{{identity.Key{3}, 4}}, identity.Key{5}, members}).encode())
 	f.Add(startRequest{store.Position{RaftIndex: 1, Term: 2, LogIndex: 3, ClusterTime: 4}, 5, store.Filter{Prefixes: []string{"a"}}}.encode())
-	f.Add(ping{1, 2, vacancy{identity.Key{3}, 4}}.encode())
-	f.Add(heartbeat{1, 2, 3, true, 4, true, -5, identity.Key{6}}.encode())
+	f.Add(ping{1, 2, 5, vacancy{identity.Key{3}, 4}}.encode())
+	f.Add(heartbeat{1, 2, 3, true, 4, 7, true, -5, identity.Key{6}}.encode())
 	f.Add(readReply{1, 2, "error"}.encode())
 	f.Add(bytes.Join(encodeEntries([]wal.Entry{{Index: 1, Term: 2, Control: []byte("c"), Data: []byte("d")}, {Index: 2, Term: 2}}), nil))
 	f.Fuzz(func(t *testing.T, payload []byte) {

@@ -191,6 +191,7 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 	s.setBehind(true)
 	err = snapshot.SendChunks(ctx, export, s.server.diskReaders, func(chunk snapshot.Chunk) error {
 		defer s.snapshotIndex.Store(chunk.RaftIndex)
+		s.advanceHold(min(s.resumeIndex.Load(), chunk.RaftIndex))
 		return s.sendChecked(messageChunk, chunk.Data)
 	})
 	if err != nil {

@@ -43,7 +43,8 @@ type subscription struct {
 	currentCost atomic.Int64
 	costChanged chan struct{}
 
-	staged *store.Import // the applier's snapshot in progress
+	staged      *store.Import // the applier's snapshot in progress
+	resumeIndex atomic.Uint64 // see ping
 
 	// Guarded by receiver.mutex.
 	slowWarningTime                      time.Time
@@ -108,7 +109,7 @@ func (s *subscription) writeMessages(ctx context.Context) error {
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
 	sendPing := func() error {
-		report := ping{clock: r.freshness.getClock(), raftIndex: s.replica.store.Position().RaftIndex}
+		report := ping{clock: r.freshness.getClock(), raftIndex: s.replica.store.Position().RaftIndex, resumeIndex: s.resumeIndex.Load()}
 		if server := r.server.Load(); server != nil {
 			report.vacancy = server.findVacancy()
 		}
@@ -180,7 +181,7 @@ func (s *subscription) observeHeartbeat(beat heartbeat) {
 	}
 	s.updateProgress(func(status *Status) {
 		status.Depth, status.UpstreamLogIndex = beat.depth+1, beat.logIndex
-		s.isBehind, s.progress.BacklogBytes = beat.isBehind, beat.backlogBytes
+		s.isBehind, s.progress.BacklogBytes, s.progress.LoggedBytes = beat.isBehind, beat.backlogBytes, beat.loggedBytes
 	})
 }
 
@@ -329,6 +330,8 @@ func (s *subscription) applySnapshotMessage(m message) error {
 		if err := s.staged.Add(m.payload); err != nil {
 			return s.reportSnapshotError(err)
 		}
+		resumeIndex, _ := s.replica.store.GetStagedProgress()
+		s.resumeIndex.Store(resumeIndex)
 		doneBytes, totalBytes := s.staged.Progress()
 		s.updateProgress(func(*Status) {
 			if s.progress.TotalBytes == 0 {

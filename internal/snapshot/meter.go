@@ -15,7 +15,9 @@ type Progress struct {
 	DoneBytes  int64 `json:"done_bytes"`
 	TotalBytes int64 `json:"total_bytes"`
 	// BacklogBytes estimates the log that the receiver still needs.
-	BacklogBytes   int64   `json:"backlog_bytes"`
+	BacklogBytes int64 `json:"backlog_bytes"`
+	// LoggedBytes estimates the receiver's share of the writes since the catch-up began.
+	LoggedBytes    int64   `json:"-"`
 	BytesPerSecond float64 `json:"bytes_per_second"`
 	// SecondsLeft allows for the writes that arrive meanwhile. It is 0 if unknown.
 	SecondsLeft float64 `json:"seconds_left"`
@@ -31,15 +33,18 @@ type Meter struct {
 type sample struct {
 	time          time.Time
 	receivedBytes int64
-	// leadBytes is the snapshot received minus the backlog. The snapshot's total
-	// is left out, because it is an estimate that the transfer may exceed.
+	// leadBytes is the snapshot received minus the writes meanwhile, or in a replay the
+	// negated backlog. The snapshot's total is left out, because it is an estimate that the transfer may exceed.
 	leadBytes int64
 }
 
 // Observe records the byte counts of progress and the total received from the
 // network, and returns progress with the derived fields set.
 func (m *Meter) Observe(now time.Time, receivedBytes int64, progress Progress) Progress {
-	latest := sample{now, receivedBytes, progress.DoneBytes - progress.BacklogBytes}
+	latest := sample{now, receivedBytes, -progress.BacklogBytes}
+	if progress.TotalBytes > 0 { // the backlog stays small until the scan has passed the keys that are written
+		latest.leadBytes = progress.DoneBytes - progress.LoggedBytes
+	}
 	remainingBytes := max(0, progress.TotalBytes-progress.DoneBytes) + progress.BacklogBytes
 	if count := len(m.samples); count == 0 || now.Sub(m.samples[count-1].time) >= meterWindow/20 {
 		m.samples = append(m.samples, latest)

@@ -16,12 +16,12 @@ func TestMeterAllowsForTheGrowingLog(t *testing.T) {
 	observe := func(seconds, linkRate, writeRate int64) (progress Progress) {
 		var meter Meter
 		for second := range seconds + 1 {
-			sample := Progress{DoneBytes: linkRate * second, TotalBytes: 10_000, BacklogBytes: writeRate * second}
+			sample := Progress{DoneBytes: linkRate * second, TotalBytes: 10_000, BacklogBytes: 1000, LoggedBytes: writeRate * second}
 			progress = meter.Observe(time.Unix(second, 0), linkRate*second, sample)
 		}
 		return progress
 	}
-	require.Equal(t, Progress{DoneBytes: 2000, TotalBytes: 10_000, BacklogBytes: 1000, BytesPerSecond: 100, SecondsLeft: 180}, observe(20, 100, 50))
+	require.Equal(t, Progress{DoneBytes: 2000, TotalBytes: 10_000, BacklogBytes: 1000, LoggedBytes: 1000, BytesPerSecond: 100, SecondsLeft: 180}, observe(20, 100, 50))
 	require.False(t, observe(200, 100, 50).IsTooSlow, "the snapshot is larger than its estimate")
 	require.False(t, observe(9, 100, 150).IsTooSlow)
 	require.True(t, observe(10, 100, 150).IsTooSlow)

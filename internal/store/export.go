@@ -22,6 +22,8 @@ const (
 	maxChunkInputBytes = 16 << 20
 	// changeOverheadBytes is roughly the encoded size of a change without key and value.
 	changeOverheadBytes = 24
+	// maxTailChunks bounds the chunks of log between two of keys, so that the scan ends even on a link that is slower than the writes.
+	maxTailChunks = 7
 	// catchUpTimeout is how long an export waits for this store to reach the receiver's position.
 	catchUpTimeout = 5 * time.Second
 )
@@ -29,14 +31,15 @@ const (
 // Export produces the chunks of one snapshot. It pins no state, only the log
 // tail. It is not safe for concurrent use.
 type Export struct {
-	store        *Store
-	filter       Filter
-	receiver     cursor
-	progress     progress
-	installCount uint64
-	hasEnd       bool // progress.state is the final state
-	hold         *wal.Hold
-	err          error
+	store          *Store
+	filter         Filter
+	receiver       cursor
+	progress       progress
+	installCount   uint64
+	hasEnd         bool // progress.state is the final state
+	tailChunkCount int  // since the last chunk of keys
+	hold           *wal.Hold
+	err            error
 }
 
 // OpenExport starts a snapshot for the receiver whose Import.Cursor is
@@ -183,6 +186,14 @@ func (e *Export) fillChunk(ctx context.Context, builder *chunkBuilder) error {
 	if baseIndex, _ := e.store.log.Base(); baseIndex > e.progress.tailIndex {
 		return fmt.Errorf("snapshot needs the log after entry %d, but it starts after %d: %w", e.progress.tailIndex, baseIndex, wal.ErrCompacted)
 	}
+	if err := e.interleaveLogTail(ctx, builder); err != nil {
+		return err
+	}
+	if len(builder.changes) > 0 || builder.isFull() { // keys get their own chunk, because sorted ones load faster
+		e.tailChunkCount++
+		return e.advanceState()
+	}
+	e.tailChunkCount = 0
 	for e.progress.phase != phaseComplete && !builder.isFull() {
 		err := ctx.Err()
 		if err == nil && e.progress.phase == phaseLogTail {
@@ -195,6 +206,20 @@ func (e *Export) fillChunk(ctx context.Context, builder *chunkBuilder) error {
 		}
 	}
 	return e.advanceState()
+}
+
+// interleaveLogTail sends the log during the scan, so that the hold on it stays
+// short however long the transfer takes.
+func (e *Export) interleaveLogTail(ctx context.Context, builder *chunkBuilder) error {
+	p := &e.progress
+	if p.phase >= phaseLogTail || e.tailChunkCount >= maxTailChunks || e.store.log.EstimateBytesAfter(p.tailIndex) < targetChunkBytes {
+		return nil
+	}
+	err := e.advanceState()
+	for err == nil && p.tailIndex < p.state.RaftIndex && !builder.isFull() {
+		err = errors.Join(e.addLogEntries(builder), ctx.Err())
+	}
+	return err
 }
 
 func (e *Export) waitForReceiverPosition(ctx context.Context) error {
@@ -274,21 +299,26 @@ func (e *Export) addLogTail(builder *chunkBuilder) error {
 		return err
 	}
 	e.hasEnd = true
-	p := &e.progress
-	var entries []wal.Entry
-	if p.tailIndex < p.state.RaftIndex {
-		var err error
-		if entries, err = e.store.readLog(p.tailIndex+1, p.state.RaftIndex, logReadBytes/4); err != nil {
-			return fmt.Errorf("read the snapshot's log tail after entry %d: %w", p.tailIndex, err)
-		}
+	if e.progress.tailIndex >= e.progress.state.RaftIndex {
+		e.progress.phase = phaseComplete
+		return nil
 	}
-	if len(entries) == 0 {
-		p.phase, p.tailIndex = phaseComplete, p.state.RaftIndex
+	return e.addLogEntries(builder)
+}
+
+// addLogEntries adds the changes of one read of the log, except to keys that the scan will still read.
+func (e *Export) addLogEntries(builder *chunkBuilder) error {
+	p := &e.progress
+	entries, err := e.store.readLog(p.tailIndex+1, p.state.RaftIndex, logReadBytes/4)
+	if err != nil {
+		return fmt.Errorf("read the snapshot's log tail after entry %d: %w", p.tailIndex, err)
+	}
+	if len(entries) == 0 { // the rest of a sparse log is empty
+		p.tailIndex = p.state.RaftIndex
 	}
 	for _, entry := range entries {
 		batch := &record.Batch{}
 		if len(entry.Data) > 0 {
-			var err error
 			if batch, err = record.Decode(entry.Data); err != nil {
 				return e.store.fail(fmt.Errorf("decode entry %d: %w", entry.Index, err))
 			}
@@ -297,7 +327,7 @@ func (e *Export) addLogTail(builder *chunkBuilder) error {
 			if builder.isFull() {
 				return nil
 			}
-			if change := &batch.Changes[p.tailOffset]; isSelected(e.filter, change) {
+			if change := &batch.Changes[p.tailOffset]; isSelected(e.filter, change) && p.hasScanned(change) {
 				builder.add(*change, uint32(len(change.Value)))
 			} else {
 				builder.inputBytes += len(change.Key) + len(change.Value)

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 
@@ -13,7 +14,8 @@ import (
 )
 
 // A snapshot is a scan of the live keys that starts at some Raft index and runs
-// while writes continue, followed by the changes in the log since that index.
+// while writes continue, and the changes in the log since that index. The two are
+// interleaved; a change is left out if the scan has yet to read its key.
 // Changes are idempotent, so the result is exactly the state at the end.
 //
 // Format version 1. Numbers are varints, and "bytes" is a length and the content.
@@ -56,6 +58,15 @@ type progress struct {
 	doneBytes, totalBytes int64
 	// state is at least as new as every change so far, and has the snapshot's filter.
 	state engine.State
+}
+
+// hasScanned reports whether the scan has passed the key of change.
+func (p *progress) hasScanned(change *record.Change) bool {
+	phase := phaseUserKeys
+	if change.Kind.IsSystem() {
+		phase = phaseSystemKeys
+	}
+	return p.phase > phase || p.phase == phase && bytes.Compare(change.Key, p.nextKey) < 0
 }
 
 func (p *progress) append(buffer []byte) []byte {

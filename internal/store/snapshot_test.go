@@ -114,6 +114,24 @@ func TestSlowSnapshotFailsAndThenRestarts(t *testing.T) {
 	require.Equal(t, replica.GetStatistics().FileBytes, measureDataFiles(t, replica))
 }
 
+func TestSnapshotOutlastsTheBoundOfItsLogHold(t *testing.T) {
+	t.Parallel()
+	source, model := newSource(t, store.Options{RetentionBytes: 1 << 20}, 200)
+	startIndex, replica := source.Position().RaftIndex, newReplica(t, store.Options{})
+	maxHeldBytes := 1<<20 + 2*int(source.EstimateSnapshotBytes(0, fullFilter))
+	var writtenBytes int
+	replica.InstallFrom(t, source, fullFilter, func() {
+		for targetBytes := min(writtenBytes+maxHeldBytes/3, 2*maxHeldBytes); writtenBytes < targetBytes; {
+			writtenBytes += len(model.Generate(1)[0].Data)
+		}
+		source.CatchUp(t, model)
+		require.NoError(t, source.Maintain(t.Context()))
+	})
+	baseIndex, _ := source.Log.Base()
+	require.Greater(t, baseIndex, startIndex)
+	replica.CheckState(t, model)
+}
+
 func TestImportRejectsInvalidStreams(t *testing.T) {
 	source, model := newSource(t, store.Options{}, 100)
 	chunks, replica := exportChunks(t, source, nil, fullFilter), newReplica(t, store.Options{})
