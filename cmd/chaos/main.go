@@ -39,6 +39,7 @@ func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Write
 	var sizeName string
 	var external inventoryFlags
 	var writeRate int
+	var followerCount, leafCount uint16
 	var isList, allowsHostStalls bool
 	options := chaos.Options{Progress: stderr}
 	root := &cobra.Command{
@@ -50,7 +51,7 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 1 a violation, 2 usage, 3 only time limits were missed, during measured stalls of the host.`,
 		Args: cobra.NoArgs, SilenceUsage: true, SilenceErrors: true,
 		CompletionOptions: cobra.CompletionOptions{DisableDefaultCmd: true},
-		RunE: func(*cobra.Command, []string) error {
+		RunE: func(command *cobra.Command, _ []string) error {
 			if isList {
 				return printScenarios(stdout)
 			}
@@ -67,6 +68,15 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 			if writeRate > 0 {
 				options.Size.WriteRate, options.Size.FleetWriteRate = writeRate, writeRate
 			}
+			if command.Flags().Changed("followers") {
+				options.Size.FleetFollowers = int(followerCount)
+			}
+			if command.Flags().Changed("leaves") {
+				options.Size.FleetLeaves = int(leafCount)
+			}
+			if options.Size.FleetFollowers == 0 {
+				return errors.New("--followers is 0, expected at least 1")
+			}
 			if exitCode = runScenarios(ctx, scenarios, options, stdout); exitCode == exitHostStall && allowsHostStalls {
 				exitCode = 0
 			}
@@ -80,6 +90,8 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
 	flags.StringVar(&sizeName, "size", "auto", "small, medium, large, or auto to choose by the number of cores")
 	flags.IntVar(&writeRate, "write-rate", 0, "writes per second, instead of the rates of the size")
+	flags.Uint16Var(&followerCount, "followers", 0, "followers in the fleet, instead of those of the size")
+	flags.Uint16Var(&leafCount, "leaves", 0, "leaves in the fleet, instead of those of the size")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")

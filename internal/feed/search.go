@@ -247,7 +247,7 @@ func (s *search) checkCluster() error {
 	for _, c := range s.candidates {
 		if errors.Is(c.err, transport.ErrWrongCluster) && !s.isFollower(c.key) {
 			if count++; s.members != nil && 2*count > len(s.members.FilterByRole(membership.RoleVoter)) {
-				return fmt.Errorf("%w: the cluster may have been restored, and then the node needs the new cluster_id too: %w", ErrDiverged, c.err)
+				return fmt.Errorf("most voters, or all relays, have another cluster_id (%w); if the cluster was restored, set the new one: %w", c.err, ErrDiverged)
 			}
 		}
 	}

@@ -306,6 +306,56 @@ func TestOneVoterOfAnotherClusterIsNotFatal(t *testing.T) {
 	})
 }
 
+func TestOneRelayOfAnotherClusterIsNotFatal(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, relays, truck := c.addNode(voter, ""), c.addNodes(2, membership.RoleRelay), c.addNode(leaf, "", "a")
+		truck.isRelayOnly, truck.Addresses = true, nil
+		c.start()
+		c.checkConverges(10*time.Second, truck)
+		source.stop()
+		relays[0].stop()
+		c.clusterID = identity.NewClusterID()
+		relays[0].start()
+		time.Sleep(30 * time.Second)
+		require.NoError(t, truck.subscriber.CheckReadable())
+
+		relays[1].stop()
+		relays[1].start()
+		c.waitUntil(30*time.Second, "the leaf fails", func() bool { return truck.subscriber.Err() != nil })
+		require.ErrorIs(t, truck.subscriber.Err(), ErrDiverged)
+		require.ErrorContains(t, truck.subscriber.Err(), "relay "+relays[1].Key.ShortString())
+	})
+}
+
+func TestLeafSyncsOnlyForItsOwnKeys(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNode(voter, "")
+		truck, trusting := c.addNode(leaf, "", "a"), c.addNode(leaf, "", "a")
+		trusting.trustsDisk = true
+		c.start()
+		c.checkConverges(5*time.Second, truck, trusting)
+		ownIndex := c.put(10, "a")
+		c.checkConverges(time.Second, truck, trusting)
+		lastIndex := c.put(10, "b")
+		c.checkConverges(time.Second, truck, trusting)
+		for node, expectedIndex := range map[*testNode]uint64{truck: ownIndex, trusting: lastIndex} {
+			synced := node.copyDisk()
+			node.stop()
+			c.network.Isolate(node.host)
+			node.start()
+			c.checkConverges(0, node) // a process restart loses nothing
+
+			node.stop()
+			node.disk, node.markerDisk = synced, vfs.NewMem()
+			node.start()
+			require.Equal(t, expectedIndex, node.store.Position().RaftIndex)
+			require.Equal(t, node.trustsDisk, node.subscriber.CheckReadable() == nil)
+		}
+		c.network.Heal()
+		c.checkConverges(10*time.Second, truck, trusting)
+	})
+}
+
 func TestChildrenLeaveARemovedFollowerAtOnce(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		c.addNodes(3, voter)

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"flag"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -76,6 +77,68 @@ func TestNewLeaderShedsChildrenWithoutInterruption(t *testing.T) {
 		voters[0].stop()
 		c.put(10, "truck/0/b")
 		c.checkConverges(5*time.Second, leaves...) // from the leader, as a last resort
+	})
+}
+
+func TestOrphansMoveWithoutTheirSubtreesOrTheLeader(t *testing.T) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters, followers := c.addNodes(2, voter), c.addNodes(20, follower)
+		c.start()
+		c.checkConverges(20*time.Second, followers...)
+		c.waitUntil(10*time.Minute, "the tree is flat and the leader has no children", func() bool {
+			time.Sleep(time.Second)
+			depthCounts := map[int]int{}
+			for _, node := range followers {
+				depthCounts[node.subscriber.GetStatus().Depth]++
+			}
+			return voters[0].server.GetStatus() == ServerStatus{} && maps.Equal(depthCounts, map[int]int{1: 3, 2: 9, 3: 8})
+		})
+		time.Sleep(2 * time.Second)
+		inner := followers[slices.IndexFunc(followers, func(node *testNode) bool { return node.findUpstream() == voters[1] })]
+		survivors := slices.DeleteFunc(followers, func(node *testNode) bool { return node == inner })
+		others := slices.DeleteFunc(slices.Clone(survivors), func(node *testNode) bool {
+			return node.findUpstream() == inner || node.subscriber.GetStatus().Depth == 3 // those may take the vacated slots
+		})
+		handshakeCount, otherCount, totalCount := voters[0].transport.HandshakeCount(), countSubscriptions(others), countSubscriptions(survivors)
+		inner.stop()
+		c.waitForIndex(time.Second, c.put(10, "a"), survivors...)
+		require.Equal(t, otherCount, countSubscriptions(others))
+		require.LessOrEqual(t, countSubscriptions(survivors)-totalCount, 2*DefaultMaxChildren)
+		time.Sleep(time.Minute)
+		require.Equal(t, handshakeCount, voters[0].transport.HandshakeCount())
+	})
+}
+
+func TestLeavesSpreadOverFollowersThatReturn(t *testing.T) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNode(voter, "")
+		followers, leaves := c.addNodes(3, follower), c.addNodes(18, leaf)
+		c.start(followers[1:]...)
+		countLeaves := func() int { return followers[0].server.GetStatus().LeafCount }
+		c.waitUntil(2*time.Minute, "one follower has every leaf", func() bool { return countLeaves() == len(leaves) })
+		followers[1].start()
+		followers[2].start()
+		c.waitUntil(10*time.Minute, "it has at most 1.5 times its share", func() bool { return countLeaves() <= 9+crowdingMargin })
+	})
+}
+
+func TestLagDoesNotGrowByASendIntervalPerHop(t *testing.T) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNode(voter, "")
+		followers := c.addNodes(13, follower)
+		c.useFastDisks()
+		c.start()
+		c.checkConverges(8*time.Second, followers...)
+		depth := c.checkTree()
+		require.GreaterOrEqual(t, depth, 3)
+		defer c.startLoad(2*time.Millisecond, 1, 10)()
+		for trial := range 10 {
+			time.Sleep(time.Duration(trial) * 7 * time.Millisecond)
+			c.waitForIndex(replicaSendInterval+time.Duration(depth)*testDelay, c.put(10, "a"), followers...)
+		}
 	})
 }
 

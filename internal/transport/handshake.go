@@ -88,7 +88,11 @@ func (c *pipelinedConn) Write(data []byte) (int, error) {
 
 func (c *pipelinedConn) Read(destination []byte) (int, error) {
 	if !c.isAdmitted {
-		if _, err := readReply(c.Conn); err != nil {
+		_, err := readReply(c.Conn)
+		// Callers act on these two, so they count only from a peer that has proved its key.
+		if errors.Is(err, ErrWrongCluster) || errors.Is(err, ErrNotMember) {
+			return 0, fmt.Errorf("%w: rejection before the TLS handshake: %s", wire.ErrMalformed, err.Error())
+		} else if err != nil {
 			return 0, err
 		}
 		c.isAdmitted = true

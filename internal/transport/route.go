@@ -129,13 +129,17 @@ func (e *dialError) Error() string {
 	return fmt.Sprintf("%v: %s", ErrUnreachable, strings.Join(texts, "; "))
 }
 
-// Unwrap exposes what relays said only if there was no direct route. A relay
-// with an old member list must not make a peer that is down look like a refusal.
+// Unwrap exposes what relays said only if there was no direct route, and their rejection of
+// this process only if it is unanimous. A relay with an old member list or another
+// cluster ID must not make a peer that is down look like a refusal.
 func (e *dialError) Unwrap() []error {
 	hasDirect := slices.ContainsFunc(e.failures, func(failure attemptResult) bool { return failure.route.kind == routeDirect })
+	isDisputed := func(err, rejection error) bool {
+		return errors.Is(err, rejection) && slices.ContainsFunc(e.failures, func(other attemptResult) bool { return !errors.Is(other.err, rejection) })
+	}
 	causes := []error{ErrUnreachable}
 	for _, failure := range e.failures {
-		if failure.route.kind == routeDirect || !hasDirect {
+		if failure.route.kind == routeDirect || !hasDirect && !isDisputed(failure.err, ErrWrongCluster) && !isDisputed(failure.err, ErrNotMember) {
 			causes = append(causes, failure.err)
 		}
 	}
