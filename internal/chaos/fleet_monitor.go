@@ -135,6 +135,11 @@ func (m *fleetMonitor) reportResumes(writes []history.Operation) {
 				continue
 			}
 			resume, limit := history.Interval{Start: fault.End, End: m.timeline.findApplyTime(n, writes[first].LogIndex)}, fault.limit
+			if slices.ContainsFunc(faults, func(next nodeFault) bool {
+				return next.End > fault.End && next.Start < min(resume.End, fault.End+stormResume.Max)
+			}) {
+				continue // the node's next fault came first, and is measured instead
+			}
 			if limit.Max < stormResume.Max && !m.timeline.isOnlyFault(n, fault, resume.End) {
 				limit = Limit{Name: "replication resumes after overlapping faults", Max: stormResume.Max}
 			}

@@ -138,6 +138,10 @@ func (b *leafBatch) isEmpty() bool {
 	return b.batch == nil || (b.batch.LastLogIndex == b.batch.BaseLogIndex && b.batch.Members == nil)
 }
 
+func (b *leafBatch) hasChanges() bool {
+	return b.batch != nil && (len(b.batch.Changes) > 0 || b.batch.Members != nil)
+}
+
 // addEntries adds entries, and calls send whenever the batch is full.
 func (b *leafBatch) addEntries(cache *batchCache, entries []wal.Entry, send func(...wal.Entry) error) error {
 	for _, entry := range cache.lookUpEntries(entries) {

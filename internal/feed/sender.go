@@ -21,9 +21,13 @@ import (
 const (
 	replicaSendInterval = 20 * time.Millisecond
 	// A follower's input is already coalesced. At the same interval, each hop would add up to one more.
-	forwardInterval  = replicaSendInterval / 2
-	leafSendInterval = 100 * time.Millisecond
-	sendBurst        = 3
+	forwardInterval = replicaSendInterval / 2
+	// The log is scanned for a leaf every leafScanInterval. Its changes are sent at most every
+	// leafSendInterval, and a log index without changes every leafIndexInterval.
+	leafScanInterval  = 25 * time.Millisecond
+	leafSendInterval  = 80 * time.Millisecond
+	leafIndexInterval = 100 * time.Millisecond
+	sendBurst         = 3
 	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
 	progressInterval = 2 * time.Second
 
@@ -45,9 +49,10 @@ type sender struct {
 	// isRecovering is true from the start of a snapshot until the replay after it ends.
 	isRecovering bool
 
-	scannedIndex uint64     // the last entry read from the log
-	pending      *leafBatch // what a leaf lacks through scannedIndex; nil for a full replica
-	sendTime     time.Time  // of the last entries message
+	scannedIndex  uint64        // the last entry read from the log
+	pending       *leafBatch    // what a leaf lacks through scannedIndex; nil for a full replica
+	sendTime      time.Time     // of the last entries message
+	changeLimiter *rate.Limiter // counts a leaf's messages that have changes
 }
 
 func (s *sender) run(ctx context.Context) error {
@@ -205,11 +210,12 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 	interval := replicaSendInterval
 	if s.role == membership.RoleLeaf {
-		s.pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafSendInterval
+		s.pending, interval = &leafBatch{prefixes: s.filter.Prefixes}, leafScanInterval
 	} else if s.server.config.Subscriber != nil {
 		interval = forwardInterval
 	}
 	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
+	s.changeLimiter = rate.NewLimiter(rate.Every(leafSendInterval), sendBurst)
 	s.scannedIndex, s.sendTime = startIndex, time.Now()
 	s.sentIndex.Store(startIndex)
 	s.setBehind(s.isRecovering || s.log.EstimateBytesAfter(startIndex) > maxUnpacedBytes)
@@ -229,14 +235,14 @@ func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 		}
 		var due <-chan time.Time
 		if s.scannedIndex > s.sentIndex.Load() {
-			due = time.After(progressInterval - time.Since(s.sendTime))
+			due = time.After(s.getPendingDelay())
 		} else if s.isBehind.Load() {
 			due = time.After(pingInterval)
 		}
 		if hasEntries && !s.isDemanded() {
 			limiter.Allow()
-			if missingTokens := 1 - limiter.Tokens(); missingTokens > 0 {
-				storeChanged, freshnessChanged, due = nil, nil, time.After(time.Duration(missingTokens*float64(interval))+1)
+			if delay := max(getTokenDelay(limiter), getTokenDelay(s.changeLimiter)); delay > 0 {
+				storeChanged, freshnessChanged, due = nil, nil, time.After(delay+1)
 			}
 		}
 		select {
@@ -247,6 +253,22 @@ func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 		case <-ctx.Done():
 			return ctx.Err()
 		}
+	}
+}
+
+func getTokenDelay(limiter *rate.Limiter) time.Duration {
+	return time.Duration((1 - limiter.Tokens()) / float64(limiter.Limit()) * float64(time.Second))
+}
+
+// getPendingDelay returns how much longer s.pending may stay unsent.
+func (s *sender) getPendingDelay() time.Duration {
+	switch {
+	case s.pending.hasChanges() || s.isDemanded():
+		return 0
+	case s.pending.isEmpty():
+		return progressInterval - time.Since(s.sendTime)
+	default:
+		return leafIndexInterval - time.Since(s.sendTime)
 	}
 }
 
@@ -269,7 +291,10 @@ func (s *sender) sendThrough(ctx context.Context, targetIndex uint64) error {
 			return err
 		}
 	}
-	if s.scannedIndex > s.sentIndex.Load() && (!s.pending.isEmpty() || s.isDemanded() || time.Since(s.sendTime) >= progressInterval) {
+	if s.scannedIndex > s.sentIndex.Load() && s.getPendingDelay() <= 0 {
+		if s.pending.hasChanges() {
+			s.changeLimiter.Allow()
+		}
 		if err := s.sendEntries(s.pending.takeEntry()); err != nil {
 			return err
 		}

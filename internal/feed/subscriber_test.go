@@ -89,7 +89,14 @@ func TestLeafGetsFewEntriesPromptly(t *testing.T) {
 		stopLoad := c.startLoad(2*time.Millisecond, 1, 10)
 		for range 20 {
 			time.Sleep(50 * time.Millisecond)
-			c.waitForIndex(leafSendInterval+3*testDelay, c.put(10, "truck/0/probe"), busy, idle)
+			raftIndex := c.put(10, "truck/0/probe")
+			startTime := time.Now()
+			c.waitForIndex(leafSendInterval+2*testDelay, raftIndex, busy)
+			c.waitForIndex(leafIndexInterval+3*testDelay-time.Since(startTime), raftIndex, idle)
+		}
+		for range 5 { // a leaf with few changes does not wait for leafSendInterval
+			time.Sleep(leafSendInterval + 7*time.Millisecond)
+			c.waitForIndex(leafScanInterval+testDelay, c.put(10, "idle/probe"), idle)
 		}
 		stopLoad()
 		c.checkConverges(2*time.Second, busy, idle)

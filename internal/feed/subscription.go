@@ -232,6 +232,7 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 		case <-due:
 			if s.receiver.getStatus().State != StateSnapshot || limit >= costLeader-1 {
 				if successor, err := s.receiver.findBetterUpstream(ctx, s.upstream, limit); err == nil {
+					s.waitForNextMessage(ctx)
 					return successor
 				}
 			}
@@ -240,6 +241,15 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 		case <-ctx.Done():
 			return nil
 		}
+	}
+}
+
+// waitForNextMessage times a move, so that its round trip overlaps the pause between two messages.
+func (s *subscription) waitForNextMessage(ctx context.Context) {
+	select {
+	case <-s.replica.store.Changed():
+	case <-time.After(leafIndexInterval + leafScanInterval):
+	case <-ctx.Done():
 	}
 }
 

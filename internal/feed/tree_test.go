@@ -84,6 +84,7 @@ func TestOrphansMoveWithoutTheirSubtreesOrTheLeader(t *testing.T) {
 	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		voters, followers := c.addNodes(2, voter), c.addNodes(20, follower)
+		c.addNode(membership.RoleRelay, "") // or the voters would answer the address lookups
 		c.start()
 		c.checkConverges(20*time.Second, followers...)
 		c.waitUntil(10*time.Minute, "the tree is flat and the leader has no children", func() bool {
@@ -94,7 +95,7 @@ func TestOrphansMoveWithoutTheirSubtreesOrTheLeader(t *testing.T) {
 			}
 			return voters[0].server.GetStatus() == ServerStatus{} && maps.Equal(depthCounts, map[int]int{1: 3, 2: 9, 3: 8})
 		})
-		time.Sleep(2 * time.Second)
+		time.Sleep(10 * time.Second) // the voters dial their second paths
 		inner := followers[slices.IndexFunc(followers, func(node *testNode) bool { return node.findUpstream() == voters[1] })]
 		survivors := slices.DeleteFunc(followers, func(node *testNode) bool { return node == inner })
 		others := slices.DeleteFunc(slices.Clone(survivors), func(node *testNode) bool {
