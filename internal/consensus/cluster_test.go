@@ -209,7 +209,7 @@ func (v *testVoter) start() {
 	p.startedNode.Store(p.node)
 	p.feed = feed.NewServer(feed.ServerConfig{
 		Transport: p.transport, Log: p.log, Store: p.store, ReadIndex: p.node.ReadIndex, Logger: logger,
-		IsServing: func() bool { return p.node.GetStatus().IsVerified }, IsLeader: func() bool { return p.node.GetStatus().IsLeader },
+		IsServing: func() bool { return p.node.GetStatus().IsVerified }, GetLeader: func() identity.Key { return p.node.GetStatus().Leader },
 	})
 	p.goroutines.Go(p.followMembers)
 	require.NoError(c.t, p.transport.Start())
