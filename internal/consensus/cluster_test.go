@@ -50,7 +50,8 @@ type testCluster struct {
 	voters    []*testVoter
 	history   history
 
-	placementDelay time.Duration
+	placementDelay  time.Duration
+	forwardsAppends bool
 }
 
 // testVoter is one machine.
@@ -204,6 +205,7 @@ func (v *testVoter) start() {
 	p.node, err = Start(Config{
 		Transport: p.transport, Log: p.log, Store: p.store, Marker: p.marker, ClusterID: c.clusterID,
 		CatchUp: catchUp.Run, TailBytes: testTailBytes, PlacementDelay: c.placementDelay, ForceRecovery: v.isForced, Logger: logger,
+		ForwardAppends: c.forwardsAppends,
 	})
 	require.NoError(c.t, err)
 	p.startedNode.Store(p.node)

@@ -93,8 +93,14 @@ type Config struct {
 	// voter can be started, and is off because one old disk among them can then lose
 	// acknowledged writes. See docs/recovery.md and journal/recovery.md.
 	ForceRecovery bool
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// ForwardAppends makes this voter, while it leads, send one copy of each entry to each
+	// other site, where a voter passes it on. With voters placed 3/2/2 that halves the
+	// wide-area bytes. It is off because a failed forwarder also interrupts the rest of its
+	// site; turn it on if links between sites are metered or nearly full. See
+	// journal/site-forwarding.md.
+	ForwardAppends bool
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 func (c *Config) applyDefaults() error {

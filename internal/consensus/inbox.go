@@ -49,12 +49,16 @@ func (n *Node) receiveControl(received transport.Message) {
 
 func (n *Node) receiveStream(stream *transport.Stream) {
 	defer context.AfterFunc(n.ctx, func() { stream.Close() })()
+	var cache entryCache
 	for n.isVoter(stream.Peer()) {
 		frameType, payload, err := stream.ReadFrame()
 		if err != nil {
 			return
 		}
 		m, err := decodeMessage(frameType, payload)
+		if err == nil {
+			err = cache.restoreData(m)
+		}
 		if err != nil {
 			n.metrics.countDrop(dropInvalid)
 			n.config.Logger.Warn("closing the append stream of a voter", "peer", stream.Peer().ShortString(), "error", err)

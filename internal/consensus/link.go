@@ -48,7 +48,7 @@ func (k *link) enqueue(m *message) bool {
 	if len(k.queued) > 0 {
 		// An append without entries carries only a commit index, which m repeats.
 		last := &k.queued[len(k.queued)-1]
-		if (*last).kind == m.kind && len((*last).entries) == 0 && (*last).term == m.term && (*last).index == m.index {
+		if (*last).kind == m.kind && (*last).to == m.to && len((*last).entries) == 0 && (*last).term == m.term && (*last).index == m.index {
 			k.queuedBytes += size - (*last).countBytes()
 			*last = m
 			return true
@@ -108,11 +108,12 @@ func (k *link) serveStream(ctx context.Context, stream *transport.Stream) {
 		stream.Close() // unblocks a write
 	})
 	var parts [][]byte
+	var cache entryCache
 	scratch := make([]byte, 0, 4096)
 	for {
 		if messages := k.takeAll(); len(messages) > 0 {
 			for _, m := range messages {
-				parts = m.encode(parts[:0], scratch)
+				parts = cache.omitData(m).encode(parts[:0], scratch)
 				deadline := time.Now().Add(writeTimeout + estimateTransferTime(m.countBytes()))
 				if stream.SetWriteDeadline(deadline) != nil || stream.WriteFrame(uint8(m.kind), parts...) != nil {
 					return

@@ -123,6 +123,13 @@ func (l *loop) handleEnvelope(received envelope) {
 		l.inboxBytes.Release(received.heldBytes)
 	}
 	m, sender := received.message, l.peers[received.sender]
+	if sender != nil && m.kind == kindAppend && m.flags.has(flagForwarded) {
+		if m.to != l.self.RaftID {
+			l.forwardAppend(sender, m)
+			return
+		}
+		sender = l.findPeer(m.from)
+	}
 	// A voter with an old member list may not know its own Raft ID, and finds out by polling.
 	isDiscovery := m.kind == kindPoll || m.kind == kindReport
 	if sender == nil || !isDiscovery && (m.from != sender.id || m.to != l.self.RaftID) {

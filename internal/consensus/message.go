@@ -55,10 +55,12 @@ const (
 	flagTransfer             // vote: the leader asked for this election
 	flagUnhealthy            // heartbeat response, report: the sender should not lead
 	flagNeedsBootEntry       // poll
-	flagIsLeader             // this flag and the rest describe the sender of a report
+	flagIsLeader             // this flag and the next three describe the sender of a report
 	flagHasLeader
 	flagCatchingUp
 	flagForced
+	flagForwarded // append: it travels through another voter of the recipient's site
+	flagCached    // append: it uses the stream's entryCache, and hint counts the entries whose data is omitted
 )
 
 func (f flags) has(flag flags) bool { return f&flag != 0 }

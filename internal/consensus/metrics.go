@@ -24,6 +24,7 @@ type metrics struct {
 	stalls          prometheus.Counter
 	catchUps        prometheus.Counter
 	recoveryRounds  prometheus.Counter
+	forwardFailures prometheus.Counter
 }
 
 func newMetrics(n *Node) (*metrics, error) {
@@ -42,12 +43,14 @@ func newMetrics(n *Node) (*metrics, error) {
 		stalls:         newCounter("stalls_total", "Times this voter stepped down because it could not commit."),
 		catchUps:       newCounter("catch_ups_total", "Times this voter left Raft to catch up through the feed."),
 		recoveryRounds: newCounter("recovery_rounds_total", "Joint recovery elections that this voter started."),
+
+		forwardFailures: newCounter("forward_failures_total", "Times this leader went back from forwarded to direct appends."),
 	}
 	if m.registerer == nil {
 		return m, nil
 	}
 	for _, collector := range []prometheus.Collector{
-		m.droppedMessages, m.leaderChanges, m.stalls, m.catchUps, m.recoveryRounds,
+		m.droppedMessages, m.leaderChanges, m.stalls, m.catchUps, m.recoveryRounds, m.forwardFailures,
 		newGauge("term", "The current Raft term.", func(status Status) uint64 { return status.Term }),
 		newGauge("commit_index", "The highest raft index known to be committed.", func(status Status) uint64 { return status.CommitIndex }),
 	} {

@@ -16,6 +16,8 @@ type peer struct {
 	id        uint64
 	key       identity.Key
 	isLearner bool
+	site      string
+	route     route
 	link      *link
 	needsWake bool // the link has messages that should leave now
 	hasQueued bool // the link has messages that can wait for the next tick
@@ -82,7 +84,7 @@ func (l *loop) setMembers(members *membership.List) {
 		} else {
 			p = l.startPeer(voter)
 		}
-		p.isLearner = voter.Learner
+		p.isLearner, p.site = voter.Learner, voter.Site
 		l.peers[voter.Key], l.peerList = p, append(l.peerList, p)
 	}
 	for _, p := range previousPeers {
@@ -129,7 +131,7 @@ func (l *loop) send(m *message) {
 	m.from = l.self.RaftID
 	switch {
 	case m.kind == kindAppend || m.kind == kindLaneProbe:
-		if !p.link.enqueue(m) {
+		if p = l.routeMessage(p, m); !p.link.enqueue(m) {
 			l.metrics.countDrop(dropSendQueue)
 		}
 		// While entries are in flight another append follows soon and carries the commit index.

@@ -27,17 +27,21 @@ func TestRandomFaults(t *testing.T) {
 			runCluster(t, []int{3, 5, 4, 7, 2}[seed%5], seed, func(c *testCluster) {
 				startVoters(c.voters)
 				c.waitUntilReadable(c.voters)
-				c.history.isLoaded.Store(true)
-				schedule := faultSchedule{testCluster: c, oldDisks: map[*testVoter]*vfs.MemFS{}}
-				for range 30 {
-					schedule.applyFault()
-					time.Sleep(time.Duration(c.random.ExpFloat64() * float64(300*time.Millisecond)))
-				}
-				schedule.heal()
-				c.verify()
+				c.runRandomFaults()
 			})
 		})
 	}
+}
+
+func (c *testCluster) runRandomFaults() {
+	c.history.isLoaded.Store(true)
+	schedule := faultSchedule{testCluster: c, oldDisks: map[*testVoter]*vfs.MemFS{}}
+	for range 30 {
+		schedule.applyFault()
+		time.Sleep(time.Duration(c.random.ExpFloat64() * float64(300*time.Millisecond)))
+	}
+	schedule.heal()
+	c.verify()
 }
 
 type faultSchedule struct {

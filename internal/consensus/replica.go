@@ -265,6 +265,7 @@ func (l *loop) tickReplica() {
 			r.raft.ReportUnreachable(p.id)
 		}
 	}
+	l.updateRoutes()
 	if l.isLeader() {
 		l.tickLeader()
 	} else {

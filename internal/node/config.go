@@ -51,6 +51,9 @@ type Config struct {
 	TrustDiskOffline bool       `toml:"trust_disk_offline,omitempty"`
 	LogLevel         slog.Level `toml:"log_level,omitempty"`
 
+	// ForwardAppends is described at consensus.Config.ForwardAppends.
+	ForwardAppends bool `toml:"forward_appends,omitempty"`
+
 	// EtcdEndpoints maps member names to the etcd addresses that MemberList reports.
 	EtcdEndpoints map[string]string `toml:"etcd_endpoints,omitempty"`
 	Seeds         []transport.Seed  `toml:"seeds"`

@@ -193,6 +193,7 @@ func (i *instance) startReplica() (err error) {
 	i.consensus, err = consensus.Start(consensus.Config{
 		Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, CatchUp: i.catchUp.Run,
 		ElectionTimeout: config.ElectionTimeout.Duration, ForceRecovery: i.options.ForceRecovery, Logger: i.logger, Registerer: i.registry,
+		ForwardAppends: config.ForwardAppends,
 	})
 	i.replica = i.consensus
 	return err
