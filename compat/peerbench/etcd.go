@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"slices"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
@@ -45,8 +46,10 @@ type etcdSession struct {
 }
 
 func (s *etcdSession) putAsync(ctx context.Context, key string, value []byte, done func(error)) {
+	// etcd refuses a transaction that puts a key twice. The superseded put still counts, in etcd's favour.
+	s.puts = slices.DeleteFunc(s.puts, func(put clientv3.Op) bool { return string(put.KeyBytes()) == key })
 	s.puts, s.callbacks = append(s.puts, clientv3.OpPut(key, string(value))), append(s.callbacks, done)
-	if len(s.puts) == s.batchSize {
+	if len(s.callbacks) == s.batchSize {
 		s.flush(ctx)
 	}
 }
