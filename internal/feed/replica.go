@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"math"
 	"slices"
-	"sync"
 	"sync/atomic"
 
+	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/wal"
@@ -45,7 +45,7 @@ type replica struct {
 	marker     wal.Marker // the cluster ID and the key
 	isVerified atomic.Bool
 
-	mutex sync.Mutex // orders verification with changes of the store
+	mutex disk.Mutex // orders verification with changes of the store
 	// verifiedIndex is a raft index that no earlier process of this node has
 	// shown more than. The replica is verified once it has applied that index.
 	verifiedIndex uint64

@@ -25,6 +25,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store/datafile"
@@ -89,10 +90,10 @@ type Store struct {
 	retentionBytes int64
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
-	importMutex      sync.Mutex   // guards staged and isImporting
-	maintenanceMutex sync.Mutex   // held while files are written, verified or removed
-	applyMutex       sync.Mutex   // held while the engine is ahead of the published state
-	engineMutex      sync.RWMutex // shared by reads; exclusive for Install and Close
+	importMutex      disk.Mutex   // guards staged and isImporting
+	maintenanceMutex disk.Mutex   // held while files are written, verified or removed
+	applyMutex       disk.Mutex   // held while the engine is ahead of the published state
+	engineMutex      disk.RWMutex // shared by reads; exclusive for Install and Close
 
 	engine      engine.Engine
 	published   atomic.Pointer[publishedState]

@@ -28,6 +28,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/disk"
 )
 
 // Errors that callers test with errors.Is.
@@ -82,10 +84,10 @@ type Log struct {
 
 	busySince atomic.Pointer[time.Time]
 
-	writeMutex sync.Mutex // serializes Append, Sync, Reset and Close
+	writeMutex disk.Mutex // serializes Append, Sync, Reset and Close
 	writer     writer
 
-	manifestMutex sync.Mutex // held by whoever drops or truncates sealed segments
+	manifestMutex disk.Mutex // held by whoever drops or truncates sealed segments
 
 	mutex      sync.RWMutex // guards the fields below; never held during I/O
 	base       entryID
