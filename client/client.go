@@ -59,7 +59,9 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
-	if config.DialProxy != "" {
+	if config.Dial != nil {
+		transportConfig.Network = dialNetwork(config.Dial)
+	} else if config.DialProxy != "" {
 		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}

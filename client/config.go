@@ -1,9 +1,11 @@
 package client
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 
 	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/identity"
@@ -61,9 +63,20 @@ type Config struct {
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
 	Seeds []Seed `toml:"seeds"`
 
+	// Dial, if set, opens every connection instead of TCP and DialProxy.
+	Dial func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
 	// Logger receives connection events. The default discards them.
 	Logger *slog.Logger `toml:"-"`
 }
+
+// dialNetwork adapts Config.Dial to the transport. A client never listens.
+type dialNetwork func(ctx context.Context, address string) (net.Conn, error)
+
+func (dial dialNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return dial(ctx, address)
+}
+
+func (dialNetwork) Listen(string) (net.Listener, error) { return nil, errors.ErrUnsupported }
 
 // LoadConfig reads a TOML file. A relative key_file is relative to that file.
 func LoadConfig(path string) (Config, error) {
