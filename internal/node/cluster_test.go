@@ -23,9 +23,9 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/race"
+	"github.com/delvane/peerlog/internal/rpc/rpctest"
 	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/wire"
 )
 
 func TestMain(m *testing.M) {
@@ -133,35 +133,7 @@ func (c *testCluster) listOthers(excluded *testVoter) []*testVoter {
 func (c *testCluster) execute(v *testVoter, request *protocol.Request) (*protocol.Response, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 10*time.Second)
 	defer cancel()
-	stream, err := c.client.OpenStream(ctx, v.key, transport.StreamRequest)
-	if err != nil {
-		return nil, err
-	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	writer := protocol.MessageWriter{Stream: stream}
-	if err = writer.Write(protocol.FrameRequest, wire.AppendUint(nil, 1), protocol.AppendRequest(nil, request)); err == nil {
-		err = stream.Flush()
-	}
-	var frameType uint8
-	var message []byte
-	for err == nil && frameType != protocol.FrameResponse && frameType != protocol.FrameError {
-		frameType, message, err = stream.ReadFrame()
-	}
-	if err == nil {
-		_, message, err = protocol.SplitCallID(message)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if frameType == protocol.FrameResponse {
-		return protocol.DecodeResponse(message)
-	}
-	refusal, err := protocol.DecodeError(message)
-	if err != nil {
-		return nil, err
-	}
-	return nil, refusal
+	return rpctest.ExecuteOnce(ctx, c.client, v.key, request)
 }
 
 func (c *testCluster) mustExecute(v *testVoter, request *protocol.Request) *protocol.Response {

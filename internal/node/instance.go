@@ -124,7 +124,7 @@ func (i *instance) openStorage() (err error) {
 	i.closers = append(i.closers, i.marker.Close)
 	i.log, err = wal.Open(wal.Options{
 		FS: i.directory.fs, Directory: i.directory.GetLogPath(), Sparse: isSparse, Logger: i.logger, Registerer: i.registry,
-		SegmentBytes: min(max(retentionBytes/segmentsPerRetention, minSegmentBytes), wal.DefaultSegmentBytes),
+		SegmentBytes: cmp.Or(i.options.SegmentBytes, min(max(retentionBytes/segmentsPerRetention, minSegmentBytes), wal.DefaultSegmentBytes)),
 	})
 	if err != nil {
 		return err
@@ -192,6 +192,7 @@ func (i *instance) startReplica() (err error) {
 	})
 	i.consensus, err = consensus.Start(consensus.Config{
 		Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, CatchUp: i.catchUp.Run,
+		TailBytes:       i.options.TailBytes,
 		ElectionTimeout: config.ElectionTimeout.Duration, ForceRecovery: i.options.ForceRecovery, Logger: i.logger, Registerer: i.registry,
 		ForwardAppends: config.ForwardAppends,
 	})

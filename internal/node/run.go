@@ -44,6 +44,10 @@ type Options struct {
 	NetworkChanges <-chan []string
 	// ForceRecovery is described at consensus.Config.ForceRecovery.
 	ForceRecovery bool
+	// SegmentBytes and TailBytes replace wal.Options.SegmentBytes and
+	// consensus.Config.TailBytes, so that a test reaches compaction with little data.
+	SegmentBytes int64
+	TailBytes    int
 }
 
 // process is what outlives the instances of one node.

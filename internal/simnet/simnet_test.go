@@ -71,3 +71,25 @@ func TestFaults(t *testing.T) {
 		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
+
+func TestKillClosesOnlyTheSocketsOfItsProcess(t *testing.T) {
+	network := New()
+	killed, dialer := network.Host("b").StartProcess(), network.Host("b").StartProcess()
+	listener, err := killed.Listen(":1")
+	require.NoError(t, err)
+	dialed, err := dialer.Dial(t.Context(), "b:1")
+	require.NoError(t, err)
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	_, err = accepted.Write([]byte("sent before the kill"))
+	require.NoError(t, err)
+
+	killed.Kill()
+	received, err := io.ReadAll(dialed)
+	require.NoError(t, err)
+	require.Equal(t, "sent before the kill", string(received))
+	_, err = killed.Listen(":1")
+	require.ErrorIs(t, err, net.ErrClosed)
+	_, err = dialer.Listen(":1")
+	require.NoError(t, err)
+}

@@ -1,0 +1,213 @@
+package simulation
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/history"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+const (
+	// recordedPrefix holds the keys of the history. The leaf always holds leafPrefix.
+	recordedPrefix = "truck/"
+	leafPrefix     = "truck/1/"
+	// optionalPrefix is granted to the leaf and withdrawn again. privateKey is never granted.
+	optionalPrefix = "truck/2/"
+	privateKey     = "truck/3/route"
+)
+
+// voterSites gives 1/1/1, 2/2/1 and 3/2/2 for three, five and seven voters.
+var voterSites = []string{"A", "B", "C", "A", "B", "C", "A"}
+
+// cluster is the state of one run.
+type cluster struct {
+	t         *testing.T
+	directory string
+	settings  settings
+	network   *network
+	recorder  *history.Recorder
+	counters  counters
+
+	// clients has one Go client for each site, and one beside the leaf that reads from it.
+	clients []*siteClient
+	// No network fault affects admin and probe, so they see both sides of a partition.
+	admin        *siteClient
+	probe        *transport.Transport
+	clientConfig client.Config
+	lastWriteID  atomic.Uint64
+	processes    sync.WaitGroup
+
+	mutex    sync.Mutex // guards the fields below
+	machines []*machine
+	leaders  map[uint64]*machine // by term
+	lastTerm uint64
+}
+
+// settings are drawn once for each seed.
+type settings struct {
+	VoterCount     int
+	RetentionBytes int64
+	TailBytes      int
+	// StaticBytes is the size of the keys that never change. Snapshots have 1 MiB chunks.
+	StaticBytes     int
+	SyncDelay       time.Duration
+	IsLeafRelayOnly bool
+}
+
+func drawSettings(random *rand.Rand) settings {
+	return settings{
+		VoterCount:      drawItem(random, 7, 7, 7, 5, 3),
+		RetentionBytes:  drawItem[int64](random, 32<<10, 64<<10, 256<<10),
+		TailBytes:       drawItem(random, 8<<10, 64<<10, 0),
+		StaticBytes:     drawItem(random, 0, 0, 0, 0, 64<<10, 1280<<10),
+		SyncDelay:       drawItem(random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
+		IsLeafRelayOnly: random.IntN(2) == 0,
+	}
+}
+
+type siteClient struct {
+	*client.Client
+	*host
+}
+
+func startCluster(t *testing.T, random *rand.Rand, directory string) *cluster {
+	c := &cluster{
+		t: t, directory: directory, settings: drawSettings(random), network: newNetwork(forkRandom(random)),
+		recorder: history.NewRecorder(), leaders: map[uint64]*machine{},
+	}
+	c.logf("%+v", c.settings)
+	_, members, err := node.WriteCluster(directory, c.describeMembers())
+	require.NoError(t, err)
+	for _, member := range members.Members() {
+		if member.Role == membership.RoleClient {
+			c.clientConfig, err = client.LoadConfig(node.GetConfigPath(directory, &member))
+			require.NoError(t, err)
+			continue
+		}
+		config, err := node.LoadConfig(node.GetConfigPath(directory, &member))
+		require.NoError(t, err)
+		c.addMachine(member, config, forkRandom(random))
+	}
+	for _, site := range voterSites[:3] {
+		c.clients = append(c.clients, c.openClient("client-"+site, site, c.clientConfig))
+	}
+	leaf, truckConfig := c.listMachines(membership.RoleLeaf)[0], c.clientConfig
+	truckConfig.Node = leaf.name
+	c.clients = append(c.clients, c.openClient("client-truck", leaf.site, truckConfig))
+	c.admin = c.openClient("admin", observerSite, c.clientConfig)
+	c.startProbe()
+	t.Cleanup(func() {
+		for _, m := range c.listMachines() {
+			m.kill()
+		}
+		c.processes.Wait()
+	})
+	return c
+}
+
+func describeNode(name string, role membership.Role, site string) node.MemberSpec {
+	addresses := []string{name + listenPort}
+	return node.MemberSpec{
+		Member: membership.Member{Name: name, Role: role, Site: site, Addresses: addresses},
+		Config: node.Config{ListenAddress: addresses[0], AdvertiseAddresses: addresses},
+	}
+}
+
+func (c *cluster) describeMembers() (specs []node.MemberSpec) {
+	for index, site := range voterSites[:c.settings.VoterCount] {
+		specs = append(specs, describeNode(fmt.Sprint("voter-", index+1), membership.RoleVoter, site))
+	}
+	leaf := describeNode("leaf", membership.RoleLeaf, "B")
+	if leaf.Member.Read = (membership.Prefixes{groupPrefix, leafPrefix}); c.settings.IsLeafRelayOnly {
+		leaf.Member.Addresses, leaf.Config = nil, node.Config{RelayOnly: true}
+	}
+	admin := membership.Member{Name: "admin", Role: membership.RoleClient, Read: membership.AllPrefixes, Write: membership.AllPrefixes, Admin: true}
+	return append(specs, leaf, node.MemberSpec{Member: admin}, describeNode("relay", membership.RoleRelay, "C"),
+		describeNode("follower-1", membership.RoleFollower, "B"), describeNode("follower-2", membership.RoleFollower, "B"))
+}
+
+func (c *cluster) openClient(name, site string, config client.Config) *siteClient {
+	h := c.network.addHost(name, site)
+	config.Dial = h.simulated.Dial
+	opened, err := client.New(config)
+	require.NoError(c.t, err)
+	c.t.Cleanup(func() { opened.Close() })
+	return &siteClient{opened, h}
+}
+
+// createKeyFile returns a new key for a member that joins later.
+func (c *cluster) createKeyFile(name string) (path string, key identity.Key) {
+	path, generated := filepath.Join(c.directory, name+".pem"), identity.GeneratePrivateKey()
+	require.NoError(c.t, generated.Save(path))
+	return path, generated.Public()
+}
+
+// listMachines returns the members with one of roles, or all if none is given.
+func (c *cluster) listMachines(roles ...membership.Role) []*machine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return len(roles) > 0 && !slices.Contains(roles, m.member.Role) })
+}
+
+func (c *cluster) listVoters() []*machine { return c.listMachines(membership.RoleVoter) }
+
+func (c *cluster) listReplicas() []*machine {
+	return c.listMachines(membership.RoleVoter, membership.RoleFollower, membership.RoleLeaf)
+}
+
+// getLeader returns the winner of the highest term, which may since have failed.
+func (c *cluster) getLeader() *machine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.leaders[c.lastTerm]
+}
+
+func (c *cluster) recordElection(winner *machine, term uint64) {
+	c.logf("    %v leads term %d", winner, term)
+	c.counters.add("elections", 1)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if earlier := c.leaders[term]; earlier != nil {
+		c.failf("election", "%v won term %d, which %v had won before", winner, term, earlier)
+	}
+	c.leaders[term], c.lastTerm = winner, max(c.lastTerm, term)
+}
+
+// logf prints a line of the schedule at once, so that a panic does not lose it.
+func (c *cluster) logf(format string, arguments ...any) {
+	fmt.Printf("%7.3f %s\n", c.recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// failf reports a violation and continues.
+func (c *cluster) failf(check, format string, arguments ...any) {
+	const maxPrintedCount = 3
+	if c.t.Fail(); c.counters.add("violations of "+check, 1) <= maxPrintedCount {
+		c.logf("VIOLATION %s: %s", check, fmt.Sprintf(format, arguments...))
+	}
+}
+
+func forkRandom(random *rand.Rand) *rand.Rand { return rand.New(rand.NewPCG(random.Uint64(), 0)) }
+
+func drawItem[T any](random *rand.Rand, items ...T) T { return items[random.IntN(len(items))] }
+
+// drawDuration returns a duration in (0, limit].
+func drawDuration(random *rand.Rand, limit time.Duration) time.Duration {
+	return 1 + time.Duration(random.Int64N(int64(limit)))
+}
+
+func exclude[T comparable](items []T, excluded ...T) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return slices.Contains(excluded, item) })
+}

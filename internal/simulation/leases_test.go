@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/history"
+)
+
+const leaseTTL = 2 * time.Second
+
+// observeLease grants a lease, renews it a few times, and then polls it until it is gone.
+func (w *workload) observeLease(random *rand.Rand) {
+	holder, call := drawItem(random, w.clients...), w.recorder.Now()
+	granted, err := holder.GrantLease(w.ctx, leaseTTL)
+	if err != nil {
+		return
+	}
+	record := &history.Lease{Name: fmt.Sprint("lease ", granted.ID), TTL: leaseTTL, Renewals: []history.Interval{{Start: call, End: w.recorder.Now()}}}
+	appendRecord(w, &w.leases, record)
+	renewLease := func() error {
+		call := w.recorder.Now()
+		_, err := holder.RenewLease(w.ctx, granted.ID)
+		if err == nil {
+			record.Renewals = append(record.Renewals, history.Interval{Start: call, End: w.recorder.Now()})
+		}
+		return err
+	}
+	for count := random.IntN(3); count > 0 && err == nil && w.sleep(drawDuration(random, leaseTTL)); count-- {
+		err = renewLease()
+	}
+	for delay := leaseTTL * 3 / 4; !errors.Is(err, client.ErrLeaseNotFound); delay = pollInterval {
+		if !w.sleep(delay) {
+			return
+		}
+		_, err = w.admin.GetLease(w.ctx, granted.ID)
+	}
+	record.EndSeen = w.recorder.Now()
+	w.counters.add("expired leases", 1)
+	_ = renewLease() // the check reports a success
+}
+
+// contendForLock waits for the lock and writes under it. Some waiters give up, some
+// lose their lease while they wait, and some holders write after losing theirs.
+func (w *workload) contendForLock(random *rand.Rand, contender *siteClient) {
+	ctx, cancel := context.WithTimeout(context.Background(), requestTimeout)
+	defer cancel()
+	lease, err := contender.NewLease(ctx, leaseTTL)
+	if err != nil {
+		return
+	}
+	defer func() { _ = lease.Revoke(ctx) }() // otherwise it expires
+	if random.IntN(3) == 0 {
+		defer time.AfterFunc(drawDuration(random, electionTimeout), func() { _ = w.admin.RevokeLease(ctx, lease.ID()) }).Stop()
+	}
+	waitCtx, cancelWait := context.WithTimeout(w.ctx, drawDuration(random, leaseTTL))
+	defer cancelWait()
+	call := w.recorder.Now()
+	lock, err := lease.Lock(waitCtx, "lock/dock")
+	if err != nil {
+		return
+	}
+	acquisition := &history.Acquisition{Holder: contender.name, Token: lock.Token(), Call: call, Return: w.recorder.Now()}
+	appendRecord(w, &w.acquisitions, acquisition)
+	w.counters.add("lock acquisitions", 1)
+	for _, pause := range []time.Duration{0, drawDuration(random, leaseTTL/2)} {
+		w.sleep(pause)
+		call := w.recorder.Now()
+		if logIndex, err := contender.Put(ctx, "lock/resource", nil, client.If(lock.Guard())); err == nil {
+			acquisition.Writes = append(acquisition.Writes, history.GuardedWrite{Call: call, LogIndex: logIndex})
+		} else if errors.Is(err, client.ErrCompareFailed) {
+			w.counters.add("fenced writes", 1)
+		}
+	}
+	_ = lock.Unlock(ctx) // the end of the lease also releases it
+}

@@ -1,0 +1,147 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"testing/synctest"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/faultfs"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/simnet"
+)
+
+const (
+	diskRoot   = "/disk"
+	markerPath = "/run/marker"
+)
+
+// machine is a node's host, disk and configuration, which outlive its processes.
+// Faults overlap, so each kill needs one restart, and the last restart starts a process.
+type machine struct {
+	*host
+	cluster *cluster
+	member  membership.Member
+
+	// The sums of the disk faults in force.
+	extraSyncDelay, stallCount, fullCount atomic.Int64
+	// hadFailedSync excuses an error from a graceful stop, and isLeaving an exit.
+	hadFailedSync, isLeaving atomic.Bool
+	trigger                  atomic.Pointer[trigger]
+
+	mutex       sync.Mutex // guards the fields below
+	random      *rand.Rand
+	config      node.Config
+	disk        *faultfs.FS
+	markerFS    vfs.FS
+	process     *process // the latest one, which may be dead
+	killCount   int
+	isPowerLost bool
+}
+
+func (c *cluster) addMachine(member membership.Member, config node.Config, random *rand.Rand) *machine {
+	config.DataDirectory, config.MarkerFile, config.RetentionBytes = diskRoot+"/data", markerPath, c.settings.RetentionBytes
+	m := &machine{host: c.network.addHost(member.Name, member.Site), cluster: c, member: member, random: random, config: config, killCount: 1}
+	m.replaceDisk(vfs.NewMem(), false)
+	m.restart()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.machines = append(c.machines, m)
+	return m
+}
+
+// reserveRestart keeps other faults from starting a process until restart, and returns the latest one.
+func (m *machine) reserveRestart() *process {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.killCount++
+	return m.process
+}
+
+// kill is SIGKILL. Unsynced data stays readable, and a later power loss can still drop it.
+func (m *machine) kill() { m.reserveRestart().kill() }
+
+// cutPower is a kill that closes no connection, and loses the marker and a share of the unsynced data.
+func (m *machine) cutPower() {
+	m.cluster.network.applyToHost(m.host, func(simulated *simnet.Network, name string) {
+		simulated.BlackHole(name)
+		simulated.SetNAT(name, true) // dials time out
+	})
+	m.kill()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.isPowerLost = true
+}
+
+func (m *machine) restart() {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.killCount--; m.killCount > 0 {
+		return
+	}
+	if m.isPowerLost {
+		m.mountLocked(m.disk.Unwrap())
+		m.markerFS, m.isPowerLost = vfs.NewMem(), false
+		m.cluster.network.applyToHost(m.host, func(simulated *simnet.Network, name string) { simulated.SetNAT(name, false) })
+	}
+	m.process = startProcess(m, m.config, m.disk, m.markerFS)
+}
+
+// mountLocked ends the use of the current disk, and applies the power loss that is pending on content.
+func (m *machine) mountLocked(content vfs.FS) {
+	if m.disk != nil {
+		m.disk.Close()
+	}
+	var err error
+	m.disk, err = faultfs.New(faultfs.Options{FS: content, Root: diskRoot, Seed: m.random.Uint64(), CacheFailedPages: m.random.IntN(2) == 0})
+	require.NoError(m.cluster.t, err)
+}
+
+// replaceDisk must be called between a kill and its restart.
+func (m *machine) replaceDisk(content vfs.FS, keepsMarker bool) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.mountLocked(content); !keepsMarker {
+		m.markerFS = vfs.NewMem()
+	}
+}
+
+// copyDisk returns an atomic copy, as a volume snapshot does.
+func (m *machine) copyDisk() vfs.FS {
+	synctest.Wait()
+	copied := vfs.NewMem()
+	_, err := vfs.Clone(m.getDisk().Unwrap(), copied, diskRoot, diskRoot)
+	require.NoError(m.cluster.t, err)
+	return copied
+}
+
+func (m *machine) getDisk() *faultfs.FS {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.disk
+}
+
+// editConfig affects the next process. It returns the result and the latest process.
+func (m *machine) editConfig(edit func(*node.Config)) (node.Config, *process) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	edit(&m.config)
+	return m.config, m.process
+}
+
+// announceAddress is an edit of the config file and SIGHUP.
+func (m *machine) announceAddress() {
+	config, running := m.editConfig(func(config *node.Config) {
+		if !config.RelayOnly {
+			m.cluster.network.applyToHost(m.host, func(_ *simnet.Network, name string) { config.AdvertiseAddresses = []string{name + listenPort} })
+		}
+	})
+	select {
+	case running.networkChanges <- config.AdvertiseAddresses:
+	case <-running.exited:
+	}
+}

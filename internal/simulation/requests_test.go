@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/chaos"
+	"github.com/delvane/peerlog/internal/history"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/rpc/rpctest"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// requestTimeout is above the Go client's own retry timeout.
+const requestTimeout = 6 * time.Second
+
+// registerKeys are written and read by every client. The leaf holds the first two.
+var registerKeys = []string{leafPrefix + "route", leafPrefix + "load", optionalPrefix + "route", privateKey}
+
+// request is a recorded request, with the fields that the history does not need.
+type request struct {
+	history.Request
+	expectedModIndex uint64
+	id               client.RequestID
+}
+
+func newRead(kind history.Kind, key string) request {
+	return request{Request: history.Request{Kind: kind, Key: key}}
+}
+
+func (c *cluster) newPut(key string) request {
+	return request{Request: history.Request{Kind: history.Put, Key: key, WriteID: c.lastWriteID.Add(1)}}
+}
+
+// newInsert returns the only put of a new key.
+func (c *cluster) newInsert() request {
+	insert := c.newPut("")
+	insert.Key = fmt.Sprintf("%s%d/job/%d", recordedPrefix, 1+insert.WriteID%3, insert.WriteID)
+	return insert
+}
+
+func (c *cluster) newSwap(key string, expected history.Version) request {
+	swap := c.newPut(key)
+	swap.Kind, swap.ExpectedWriteID, swap.expectedModIndex = history.CompareAndSwap, expected.WriteID, expected.ModIndex
+	return swap
+}
+
+// execute sends r through a Go client and records it.
+func (c *cluster) execute(sender *siteClient, r request, timeout time.Duration) history.Result {
+	r.Node = sender.name // the Go client's local reads are monotonic across nodes
+	finish := c.recorder.Begin(r.Request)
+	result := sender.send(r, timeout)
+	finish(result)
+	return result
+}
+
+func (s *siteClient) send(r request, timeout time.Duration) history.Result {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	txn, options := client.Txn{Then: []client.Op{client.OpGet(r.Key)}}, []client.TxnOption{r.id, client.MinIndex(r.MinIndex)}
+	switch r.Kind {
+	case history.LocalRead:
+		options = append(options, client.Local())
+	case history.CompareAndSwap:
+		txn.If, txn.Else = []client.Compare{client.ModIndex(r.Key).Equal(r.expectedModIndex)}, txn.Then
+	}
+	if r.Kind.IsWrite() {
+		txn.Then = []client.Op{client.OpPut(r.Key, chaos.NewValue(r.WriteID))}
+	}
+	reply, err := s.Txn(ctx, txn, options...)
+	result := history.Result{Outcome: chaos.GetOutcome(err), Err: err, LogIndex: reply.LogIndex, CompareFailed: err == nil && !reply.Succeeded}
+	if err == nil {
+		for _, found := range reply.Results[0].KeyValues {
+			result.Observed = chaos.ParseVersion(found.Value, found.ModIndex, found.Version)
+		}
+	}
+	return result
+}
+
+func listSeeds(machines []*machine) (seeds []transport.Seed) {
+	for _, m := range machines {
+		seeds = append(seeds, transport.Seed{Key: m.member.Key, Role: m.member.Role, Addresses: m.member.Addresses})
+	}
+	return seeds
+}
+
+func (c *cluster) startProbe() {
+	probeKey, err := identity.LoadPrivateKey(c.clientConfig.KeyFile)
+	require.NoError(c.t, err)
+	c.probe, err = transport.New(transport.Config{
+		PrivateKey: probeKey, ClusterID: c.clientConfig.ClusterID, Role: membership.RoleClient, Seeds: listSeeds(c.listMachines()),
+		Network: c.network.addHost("probe", observerSite).simulated, Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(c.t, err)
+	require.NoError(c.t, c.probe.Start())
+	c.t.Cleanup(func() { c.probe.Close() })
+}
+
+// readFromNode records one attempt at a read on m. The Go client would hide a node that went backwards.
+func (c *cluster) readFromNode(ctx context.Context, m *machine, r request) history.Result {
+	r.Node = m.name
+	finish := c.recorder.Begin(r.Request)
+	response, err := rpctest.ExecuteOnce(ctx, c.probe, m.member.Key, &protocol.Request{
+		Kind: protocol.KindTxn, Read: protocol.ReadOptions{Local: r.Kind == history.LocalRead, MinIndex: r.MinIndex, MaxStaleness: r.MaxStaleness},
+		Txn: &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte(r.Key)}}}},
+	})
+	result := history.Result{Outcome: history.NotApplied, Err: err}
+	if err == nil {
+		result.Outcome, result.LogIndex = history.Acknowledged, response.LogIndex
+		for _, found := range response.Txn.Results[0].KeyValues {
+			result.Observed = chaos.ParseVersion(found.Value, found.ModIndex, found.Version)
+		}
+	}
+	finish(result)
+	return result
+}
+
+// writeFiller makes one attempt to write byteCount incompressible bytes. The state hashes cover them.
+func (c *cluster) writeFiller(random *rand.Rand, keyFormat string, byteCount int) {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	valueBytes := int(c.settings.RetentionBytes / 8)
+	var writes sync.WaitGroup
+	for index := range byteCount / valueBytes {
+		value := make([]byte, 0, valueBytes)
+		for len(value) < valueBytes {
+			value = binary.LittleEndian.AppendUint64(value, random.Uint64())
+		}
+		writes.Go(func() { _, _ = c.admin.Put(ctx, fmt.Sprintf(keyFormat, index), value) })
+		time.Sleep(electionTimeout / 3 * time.Duration(valueBytes) / time.Duration(byteCount))
+	}
+	writes.Wait()
+}
