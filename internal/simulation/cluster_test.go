@@ -65,6 +65,7 @@ type settings struct {
 	StaticBytes     int
 	SyncDelay       time.Duration
 	IsLeafRelayOnly bool
+	ForwardAppends  bool
 }
 
 func drawSettings(random *rand.Rand) settings {
@@ -75,6 +76,7 @@ func drawSettings(random *rand.Rand) settings {
 		StaticBytes:     drawItem(random, 0, 0, 0, 0, 64<<10, 1280<<10),
 		SyncDelay:       drawItem(random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
 		IsLeafRelayOnly: random.IntN(2) == 0,
+		ForwardAppends:  random.IntN(4) == 0,
 	}
 }
 

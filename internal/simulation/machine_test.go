@@ -45,6 +45,7 @@ type machine struct {
 
 func (c *cluster) addMachine(member membership.Member, config node.Config, random *rand.Rand) *machine {
 	config.DataDirectory, config.MarkerFile, config.RetentionBytes = diskRoot+"/data", markerPath, c.settings.RetentionBytes
+	config.ForwardAppends = c.settings.ForwardAppends
 	m := &machine{host: c.network.addHost(member.Name, member.Site), cluster: c, member: member, random: random, config: config, killCount: 1}
 	m.replaceDisk(vfs.NewMem(), false)
 	m.restart()

@@ -93,8 +93,10 @@ func (f *fault) withdrawGrant() {
 	ended := make(chan struct{})
 	go func() {
 		defer close(ended)
-		for event := range guest.Watch(context.Background(), client.Prefix(leafPrefix)) {
-			lastEventIndex.Store(max(lastEventIndex.Load(), event.ModIndex))
+		for event, err := range guest.Watch(context.Background(), client.Prefix(leafPrefix)) {
+			if err == nil {
+				lastEventIndex.Store(event.ModIndex)
+			}
 		}
 	}()
 	expectRefusal(newRead(history.Read, privateKey))

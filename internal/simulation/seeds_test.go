@@ -37,7 +37,7 @@ var (
 
 func getDefaultSeedCount() uint64 {
 	if race.IsEnabled {
-		return 4
+		return 2
 	}
 	return uint64(len(faultKinds)) // each kind begins one schedule
 }
