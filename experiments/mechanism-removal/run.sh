@@ -3,6 +3,7 @@
 # journal/mechanism-removal.md has the results.
 #
 # Usage: run.sh PATCH[,PATCH...] CHAOS-ARGUMENTS...
+#        run.sh PATCH[,PATCH...] --simulation GO-TEST-FLAGS...
 # Example: run.sh no-pacing,one-lane --scenario snapshot-contention
 set -eu
 if [ $# -lt 2 ]; then
@@ -17,5 +18,10 @@ for name in $(echo "$1" | tr , ' '); do
 	patch --silent -p1 -d "$scratch_directory" <"$patch_directory/$name.patch"
 done
 shift
+if [ "$1" = --simulation ]; then
+	shift
+	go test -C "$scratch_directory" -trimpath -timeout 0 ./internal/simulation "$@"
+	exit
+fi
 (cd "$scratch_directory" && go build -trimpath -o chaos ./cmd/chaos)
 "$scratch_directory/chaos" "$@"
