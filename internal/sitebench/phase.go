@@ -80,8 +80,11 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 	for index := range phase.Faults {
 		tasks.Go(func() { events[index] = p.runFault(phaseCtx, &phase.Faults[index], nodes) })
 	}
+	var err error
+	if record.HostUsage, err = measureHostUsage(phaseCtx.Done()); err != nil {
+		h.Logger.Warn("cannot read the machine's CPU times", "error", err)
+	}
 	tasks.Wait()
-	<-phaseCtx.Done()
 	for _, n := range nodes {
 		n.recordProblem(n.CheckNotCrashed())
 	}

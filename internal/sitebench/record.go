@@ -22,17 +22,18 @@ const (
 // hostRecord is what one host saw of one phase, stored as compressed JSON. Times are
 // offsets from the end of the warm-up on the first host's clock, except within a Trace.
 type hostRecord struct {
-	Version     int               `json:"version"`
-	Seed        uint64            `json:"seed"`
-	PhaseNumber int               `json:"phase_number"`
-	Phase       Phase             `json:"phase"`
-	WarmUp      time.Duration     `json:"warm_up_ns"`
-	Host        string            `json:"host"`
-	Site        string            `json:"site"`
-	HostCount   int               `json:"host_count"`
-	Generators  []generatorRecord `json:"generators"`
-	Nodes       []*nodeRecord     `json:"nodes"`
-	Faults      []FaultEvent      `json:"faults"`
+	Version     int           `json:"version"`
+	Seed        uint64        `json:"seed"`
+	PhaseNumber int           `json:"phase_number"`
+	Phase       Phase         `json:"phase"`
+	WarmUp      time.Duration `json:"warm_up_ns"`
+	Host        string        `json:"host"`
+	Site        string        `json:"site"`
+	HostCount   int           `json:"host_count"`
+	HostUsage
+	Generators []generatorRecord `json:"generators"`
+	Nodes      []*nodeRecord     `json:"nodes"`
+	Faults     []FaultEvent      `json:"faults"`
 	// EchoMicros holds, by voter host, the round trip of the probe of each probeInterval, or 0.
 	EchoMicros map[string][]int64 `json:"echo_us"`
 }

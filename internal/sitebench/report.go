@@ -24,11 +24,12 @@ type Report struct {
 	ErrorCount     int64  `json:"errors"`
 	ViolationCount int    `json:"violations"`
 	// WritesPerSecond, ErrorCount and ViolationCount include the warm-up, and ViolationCount earlier phases.
-	WritesPerSecond float64       `json:"writes_per_second"`
-	Sites           []SiteReport  `json:"sites"`
-	Roles           []RoleReport  `json:"roles"`
-	Nodes           []NodeReport  `json:"nodes"`
-	Events          []FaultReport `json:"faults"`
+	WritesPerSecond float64              `json:"writes_per_second"`
+	Hosts           map[string]HostUsage `json:"host_usage"`
+	Sites           []SiteReport         `json:"sites"`
+	Roles           []RoleReport         `json:"roles"`
+	Nodes           []NodeReport         `json:"nodes"`
+	Events          []FaultReport        `json:"faults"`
 	// The time from an address change until the feed resumed, if the node saw the change and if not.
 	SeenResume   Summary `json:"resume_after_seen_change"`
 	SilentResume Summary `json:"resume_after_silent_change"`
@@ -118,11 +119,12 @@ func LoadReports(directory string) (reports []*Report, err error) {
 
 func mergeRecords(records []*hostRecord) *Report {
 	first := records[0]
-	report := &Report{Phase: first.Phase, Seed: first.Seed, HostCount: first.HostCount}
+	report := &Report{Phase: first.Phase, Seed: first.Seed, HostCount: first.HostCount, Hosts: map[string]HostUsage{}}
 	if len(records) != first.HostCount {
 		report.Problems = append(report.Problems, fmt.Sprintf("only %d of %d hosts have a record", len(records), first.HostCount))
 	}
 	for _, record := range records {
+		report.Hosts[record.Host] = record.HostUsage
 		for _, generator := range record.Generators {
 			report.WritesPerSecond += generator.Result.WritesPerSecond
 			report.ErrorCount += generator.Result.ErrorCount
