@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/tidwall/btree"
-
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 )
@@ -14,6 +12,7 @@ import (
 type overlayEntry struct {
 	record.Change
 	superseded bool
+	isOrdered  bool // its key is in overlaySpace.order
 }
 
 func (e *overlayEntry) isDelete() bool {
@@ -25,8 +24,7 @@ func (e *overlayEntry) isDelete() bool {
 // the overlay covers, because an entry is removed only after it was applied.
 type overlay struct {
 	state  view
-	spaces [2]*btree.BTreeG[*overlayEntry]
-	probe  overlayEntry // reused as the search key, to avoid an allocation
+	spaces [2]overlaySpace
 	// leaseValues has, by ID, the applied record of each live lease that this leader
 	// wrote. Reading one from the store would decompress a block for each renewal.
 	leaseValues map[uint64][]byte
@@ -35,17 +33,16 @@ type overlay struct {
 func newOverlay(state view) *overlay {
 	result := &overlay{state: state, leaseValues: map[uint64][]byte{}}
 	for index := range result.spaces {
-		result.spaces[index] = btree.NewBTreeGOptions(
-			func(a, b *overlayEntry) bool { return bytes.Compare(a.Key, b.Key) < 0 }, btree.Options{NoLocks: true})
+		result.spaces[index].latest = map[string]*overlayEntry{}
 	}
 	return result
 }
 
-func (o *overlay) getTree(isSystem bool) *btree.BTreeG[*overlayEntry] {
+func (o *overlay) getSpace(isSystem bool) *overlaySpace {
 	if isSystem {
-		return o.spaces[1]
+		return &o.spaces[1]
 	}
-	return o.spaces[0]
+	return &o.spaces[0]
 }
 
 // insert adds entry and returns the entry that it supersedes, or nil.
@@ -53,22 +50,13 @@ func (o *overlay) insert(entry *overlayEntry) *overlayEntry {
 	if entry.Kind == record.KindEvent {
 		return nil
 	}
-	previous, _ := o.getTree(entry.Kind.IsSystem()).Set(entry)
-	if previous != nil {
-		previous.superseded = true
-	}
-	return previous
+	return o.getSpace(entry.Kind.IsSystem()).insert(entry)
 }
 
-// remove drops entry and makes previous, if it is not nil, current again.
+// remove drops the oldest or the newest entry and makes previous, if it is not nil, current again.
 func (o *overlay) remove(entry, previous *overlayEntry) {
-	switch tree := o.getTree(entry.Kind.IsSystem()); {
-	case entry.Kind == record.KindEvent || entry.superseded:
-	case previous == nil:
-		tree.Delete(entry)
-	default:
-		previous.superseded = false
-		tree.Set(previous)
+	if entry.Kind != record.KindEvent {
+		o.getSpace(entry.Kind.IsSystem()).remove(entry, previous)
 	}
 }
 
@@ -86,8 +74,7 @@ func (o *overlay) release(entry *overlayEntry) {
 
 func (o *overlay) Get(key []byte, query store.Query) (record.KeyValue, bool, error) {
 	if query.AtIndex == 0 {
-		o.probe.Key = key
-		if entry, ok := o.getTree(query.Space == store.SpaceSystem).Get(&o.probe); ok {
+		if entry, ok := o.getSpace(query.Space == store.SpaceSystem).latest[string(key)]; ok {
 			if entry.isDelete() {
 				return record.KeyValue{}, false, nil
 			}
@@ -111,15 +98,7 @@ func (o *overlay) Scan(start, end []byte, query store.Query, visit func(record.K
 	if query.AtIndex != 0 {
 		return o.state.Scan(start, end, query, visit)
 	}
-	var entries []*overlayEntry
-	o.probe.Key = start
-	o.getTree(query.Space == store.SpaceSystem).Ascend(&o.probe, func(entry *overlayEntry) bool {
-		if end != nil && bytes.Compare(entry.Key, end) >= 0 {
-			return false
-		}
-		entries = append(entries, entry)
-		return true
-	})
+	entries := o.getSpace(query.Space == store.SpaceSystem).listRange(start, end)
 	direction := 1
 	if query.Descending {
 		direction = -1
