@@ -50,6 +50,8 @@ type Evaluator struct {
 	resultBytes   int // of the keys and values that the current request returns
 	newMembers    *membership.List
 	dirtySessions []*session
+
+	outcome []byte // the encoding buffer of evaluateInSession
 }
 
 // Batch is a finished batch whose changes stay in the overlay until Release.

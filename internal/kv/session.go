@@ -28,17 +28,45 @@ type session struct {
 	owner        identity.Key
 	deadline     time.Duration
 	firstPending uint64
-	outcomes     map[uint64][]byte // by sequence
+	lastSequence uint64 // the highest that has an outcome
+	// outcomes indexes the groups by sequence. Only a request at or below
+	// lastSequence updates it, so a client that sends in order never does.
+	outcomes     map[uint64][]byte
 	outcomeBytes int
 	groups       []outcomeGroup // logged, oldest first
-	unlogged     []uint64       // sequences evaluated in the current batch
+	unlogged     outcomeGroup   // evaluated in the current batch
 }
 
 // outcomeGroup is one 'o' key.
 type outcomeGroup struct {
 	number       uint64
-	sequences    []uint64
+	encoded      []byte // (sequence | outcome)...
+	indexedBytes int    // the prefix of encoded that session.outcomes covers
 	lastSequence uint64
+}
+
+// readOutcomes passes the rest of an 'o' value to visit.
+func readOutcomes(decoder *wire.Decoder, visit func(sequence uint64, outcome []byte)) {
+	for decoder.Len() > 0 {
+		visit(decoder.ReadUint(), decoder.ReadBytes())
+	}
+}
+
+func (s *session) findOutcome(sequence uint64) (outcome []byte, isFound bool) {
+	if sequence > s.lastSequence {
+		return nil, false
+	}
+	s.indexGroup(&s.unlogged)
+	for index := len(s.groups) - 1; index >= 0 && s.groups[index].indexedBytes < len(s.groups[index].encoded); index-- {
+		s.indexGroup(&s.groups[index])
+	}
+	outcome, isFound = s.outcomes[sequence]
+	return outcome, isFound
+}
+
+func (s *session) indexGroup(group *outcomeGroup) {
+	readOutcomes(wire.NewDecoder(group.encoded[group.indexedBytes:]), func(sequence uint64, outcome []byte) { s.outcomes[sequence] = outcome })
+	group.indexedBytes = len(group.encoded)
 }
 
 func makeSessionKey(id uint64) []byte { return makeSystemKey(tagSession, id, nil) }
@@ -97,14 +125,11 @@ func (e *Evaluator) readSession(s *session) (bool, error) {
 		group := outcomeGroup{number: binary.BigEndian.Uint64(keyValue.Key[taggedKeyBytes:])}
 		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) {
 			s.firstPending = decoder.ReadUint()
-			for decoder.Len() > 0 {
-				sequence, outcome := decoder.ReadUint(), decoder.ReadBytes()
-				s.outcomes[sequence] = outcome
-				s.outcomeBytes += len(outcome)
-				group.sequences, group.lastSequence = append(group.sequences, sequence), max(group.lastSequence, sequence)
-			}
+			group.encoded = keyValue.Value[len(keyValue.Value)-decoder.Len():]
+			readOutcomes(decoder, func(sequence uint64, _ []byte) { group.lastSequence = max(group.lastSequence, sequence) })
 		})
-		s.groups = append(s.groups, group)
+		s.groups, s.lastSequence = append(s.groups, group), max(s.lastSequence, group.lastSequence)
+		s.outcomeBytes += len(group.encoded)
 		return decodeErr == nil
 	})
 	return true, cmp.Or(err, decodeErr)
@@ -123,7 +148,7 @@ func (e *Evaluator) closeSession(id uint64, access *Access) error {
 	}
 	e.deleteSystem(makeSessionKey(id))
 	e.cancelExpiry(makeSessionKey(id), closed.deadline)
-	closed.unlogged = nil
+	closed.unlogged = outcomeGroup{}
 	delete(e.sessions, id)
 	return nil
 }
@@ -138,7 +163,7 @@ func (e *Evaluator) evaluateInSession(write *Write) (*protocol.Response, error) 
 		return nil, protocol.Errorf(protocol.CodeRequestIDExpired,
 			"sequence %d of session %x is below %d, the first that the client declared pending", id.Sequence, id.Session, current.firstPending)
 	}
-	if outcome, ok := current.outcomes[id.Sequence]; ok {
+	if outcome, ok := current.findOutcome(id.Sequence); ok {
 		return e.replayOutcome(outcome)
 	}
 	// The first pending request is always admitted: completing it frees the rest.
@@ -150,36 +175,34 @@ func (e *Evaluator) evaluateInSession(write *Write) (*protocol.Response, error) 
 	if !isFinal(err) {
 		return nil, err
 	}
-	if len(current.unlogged) == 0 {
+	group := &current.unlogged
+	previousBytes := len(group.encoded)
+	if previousBytes == 0 {
 		e.dirtySessions = append(e.dirtySessions, current)
 	}
-	outcome := appendOutcome(make([]byte, 0, 32), response, err)
-	current.firstPending = firstPending
-	current.outcomes[id.Sequence] = outcome
-	current.outcomeBytes += len(outcome)
-	current.unlogged = append(current.unlogged, id.Sequence)
-	e.size += len(outcome)
+	e.outcome = appendOutcome(e.outcome[:0], response, err)
+	group.encoded = wire.AppendBytes(wire.AppendUint(group.encoded, id.Sequence), e.outcome)
+	group.lastSequence = max(group.lastSequence, id.Sequence)
+	current.firstPending, current.lastSequence = firstPending, max(current.lastSequence, id.Sequence)
+	current.outcomeBytes += len(group.encoded) - previousBytes
+	e.size += len(e.outcome)
 	return response, err
 }
 
 // flushSessions logs the outcomes of the current batch and deletes those that no client can ask for.
 func (e *Evaluator) flushSessions() {
 	for _, current := range e.dirtySessions {
-		if len(current.unlogged) == 0 { // closed within this batch
+		group := current.unlogged
+		if len(group.encoded) == 0 { // closed within this batch
 			continue
 		}
-		group := outcomeGroup{sequences: current.unlogged}
 		if count := len(current.groups); count > 0 {
 			group.number = current.groups[count-1].number + 1
 		}
-		value := wire.AppendUint(make([]byte, 0, 16+24*len(group.sequences)), current.firstPending)
-		for _, sequence := range group.sequences {
-			value = wire.AppendBytes(wire.AppendUint(value, sequence), current.outcomes[sequence])
-			group.lastSequence = max(group.lastSequence, sequence)
-		}
+		value := append(wire.AppendUint(make([]byte, 0, binary.MaxVarintLen64+len(group.encoded)), current.firstPending), group.encoded...)
 		e.putSystem(makeOutcomesKey(current.id, group.number), value)
 		e.deleteCompletedGroups(current)
-		current.groups, current.unlogged = append(current.groups, group), make([]uint64, 0, len(group.sequences))
+		current.groups, current.unlogged = append(current.groups, group), outcomeGroup{}
 		if current.deadline < e.now+sessionIdleTimeout {
 			e.cancelExpiry(makeSessionKey(current.id), current.deadline)
 			e.extendSession(current)
@@ -191,11 +214,10 @@ func (e *Evaluator) flushSessions() {
 
 func (e *Evaluator) deleteCompletedGroups(s *session) {
 	for len(s.groups) > 0 && s.groups[0].lastSequence < s.firstPending {
-		for _, sequence := range s.groups[0].sequences {
-			s.outcomeBytes -= len(s.outcomes[sequence])
-			delete(s.outcomes, sequence)
-		}
-		e.deleteSystem(makeOutcomesKey(s.id, s.groups[0].number))
-		s.groups = s.groups[1:]
+		completed := s.groups[0]
+		readOutcomes(wire.NewDecoder(completed.encoded[:completed.indexedBytes]), func(sequence uint64, _ []byte) { delete(s.outcomes, sequence) })
+		s.outcomeBytes -= len(completed.encoded)
+		e.deleteSystem(makeOutcomesKey(s.id, completed.number))
+		s.groups[0], s.groups = outcomeGroup{}, s.groups[1:]
 	}
 }
