@@ -16,7 +16,9 @@ type overlaySpace struct {
 }
 
 // getKeyString does not copy the key, which is immutable.
-func (e *overlayEntry) getKeyString() string { return unsafe.String(unsafe.SliceData(e.Key), len(e.Key)) }
+func (e *overlayEntry) getKeyString() string {
+	return unsafe.String(unsafe.SliceData(e.Key), len(e.Key))
+}
 
 func (s *overlaySpace) insert(entry *overlayEntry) (previous *overlayEntry) {
 	key := entry.getKeyString()

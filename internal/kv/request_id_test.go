@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -23,6 +24,38 @@ func TestRetryReturnsTheFirstOutcome(t *testing.T) {
 		require.Equal(t, first.LogIndex, f.mustEvaluate(request).LogIndex, "on the next leader")
 		f.commit()
 		require.Equal(t, first.LogIndex, f.replica.Position().LogIndex)
+	}
+}
+
+func TestSessionAppliesEachSequenceOnceInAnyOrder(t *testing.T) {
+	for seed := range uint64(5) {
+		random, f := rand.New(rand.NewPCG(seed, 0)), newFixture(t)
+		session := f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession}).Session
+		logIndexes := map[uint64]uint64{}
+		firstPending, lastSequence := uint64(1), uint64(1)
+		for range 1000 {
+			sequence := lastSequence + 1 + random.Uint64N(4)/3
+			if random.IntN(4) == 0 {
+				sequence = firstPending + random.Uint64N(lastSequence-firstPending+1)
+			}
+			lastSequence = max(lastSequence, sequence)
+			id := protocol.RequestID{Session: session, Sequence: sequence, FirstPending: firstPending}
+			if logIndexes[sequence] == 0 {
+				logIndexes[sequence] = f.evaluator.logIndex + 1
+			}
+			require.Equal(t, logIndexes[sequence], f.mustEvaluate(withID(id, makeTxn(makePut("a", "1")))).LogIndex, "seed %d, sequence %d", seed, sequence)
+			firstPending = max(firstPending, lastSequence-min(lastSequence, 30))
+			switch choice := random.IntN(40); {
+			case choice == 0:
+				f.commit()
+				f.changeLeader()
+			case choice < 15:
+				f.finishBatch()
+			}
+		}
+		if current := f.evaluator.sessions[session]; current != nil {
+			require.Less(t, len(current.outcomes), 100, "completed outcomes must leave the index")
+		}
 	}
 }
 

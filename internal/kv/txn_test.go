@@ -84,7 +84,8 @@ func TestOverlayMatchesImmediateApplication(t *testing.T) {
 		lazy.commit()
 		require.Positive(t, errorCount, "the run must exercise rollback")
 		require.Equal(t, eager.listKeys(store.SpaceUser), lazy.listKeys(store.SpaceUser))
-		require.Zero(t, lazy.evaluator.overlay.getTree(false).Len(), "applied entries must leave the overlay")
+		space := lazy.evaluator.overlay.getSpace(false)
+		require.Zero(t, len(space.latest)+space.order.Len()+len(space.unordered), "applied entries must leave the overlay")
 	}
 }
 
