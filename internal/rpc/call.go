@@ -3,8 +3,6 @@ package rpc
 import (
 	"context"
 	"fmt"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -25,6 +23,7 @@ type call struct {
 	done         func(*protocol.Response, error)
 	kind         protocol.RequestKind // 0 finishes as soon as a node is selected
 	body         []byte
+	pooledBody   *[]byte // holds body, if that came from bodyPool
 	chargedBytes int64
 	id           protocol.RequestID
 	origin       protocol.Origin
@@ -55,21 +54,16 @@ type call struct {
 	err            error
 }
 
-var encodeBuffers = sync.Pool{New: func() any { return new([]byte) }}
-
 func (c *Client) newCall(ctx context.Context, route route, request *protocol.Request) (*call, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, newLocalError(err)
 	}
-	buffer := encodeBuffers.Get().(*[]byte)
-	*buffer = protocol.AppendRequestBody((*buffer)[:0], request)
-	body := slices.Clone(*buffer)
-	encodeBuffers.Put(buffer)
+	body, pooledBody := encodeBody(request)
 	if size := len(body) + len(request.ID.Name); size > protocol.MaxRequestMessageBytes-callOverheadBytes {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, above the highest configurable limit of %d", size, protocol.MaxRequestBytesCeiling)
 	}
 	call := &call{
-		ctx: ctx, kind: request.Kind, body: body, id: request.ID, origin: request.Origin, read: request.Read, route: route,
+		ctx: ctx, kind: request.Kind, body: body, pooledBody: pooledBody, id: request.ID, origin: request.Origin, read: request.Read, route: route,
 		chargedBytes: min(int64(len(body))+callOverheadBytes, c.config.MaxPendingBytes),
 		isWrite:      request.NeedsLeader(),
 		isBlocking:   request.Kind.IsBlocking(),
@@ -145,6 +139,7 @@ func (c *Client) handleResponseLocked(link *link, call *call, response *protocol
 			c.readFloor = max(c.readFloor, response.LogIndex)
 		}
 		call.node = link.key
+		c.recycleBodyLocked(call)
 		c.finishLocked(call, response, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)
@@ -203,7 +198,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 
 func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
 	call.isFinished, call.response, call.err = true, response, err
-	call.link, call.body = nil, nil
+	call.link, call.body, call.pooledBody = nil, nil, nil
 	call.leaveSession()
 	c.pending.remove(call)
 	c.finished = append(c.finished, call)
