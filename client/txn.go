@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
@@ -140,7 +141,7 @@ func OpAppend(topic string, value []byte) Op {
 
 // OpTxn nests a transaction.
 func OpTxn(txn Txn) Op {
-	return Op{protocol.Operation{Kind: protocol.OperationTxn, Txn: txn.convert()}}
+	return Op{protocol.Operation{Kind: protocol.OperationTxn, Txn: txn.convertInto(&protocol.Txn{})}}
 }
 
 // WithLease makes a put attach its key to a lease.
@@ -163,18 +164,20 @@ type Txn struct {
 	Else []Op
 }
 
-func (t Txn) convert() *protocol.Txn {
-	converted := &protocol.Txn{Compares: make([]protocol.Compare, len(t.If)), Then: convertOps(t.Then), Else: convertOps(t.Else)}
+// convertInto appends the parts of t to target, and returns target.
+func (t Txn) convertInto(target *protocol.Txn) *protocol.Txn {
+	target.Compares = slices.Grow(target.Compares, len(t.If))
 	for index := range t.If {
-		converted.Compares[index] = t.If[index].compare
+		target.Compares = append(target.Compares, t.If[index].compare)
 	}
-	return converted
+	target.Then, target.Else = appendOps(target.Then, t.Then), appendOps(target.Else, t.Else)
+	return target
 }
 
-func convertOps(ops []Op) []protocol.Operation {
-	operations := make([]protocol.Operation, len(ops))
+func appendOps(operations []protocol.Operation, ops []Op) []protocol.Operation {
+	operations = slices.Grow(operations, len(ops))
 	for index := range ops {
-		operations[index] = ops[index].operation
+		operations = append(operations, ops[index].operation)
 	}
 	return operations
 }
@@ -220,7 +223,8 @@ func convertTxnResult(source *protocol.TxnResult, logIndex uint64) TxnResult {
 }
 
 func newTxnRequest(txn Txn, options options) *protocol.Request {
-	request := &protocol.Request{Kind: protocol.KindTxn, Txn: txn.convert()}
+	request := protocol.NewTxnRequest()
+	txn.convertInto(request.Txn)
 	if request.IsWrite() {
 		request.ID.Name = options.requestID
 	} else {

@@ -21,14 +21,9 @@ type kvServer struct {
 
 // newOperationRequest returns a transaction of one operation, in one allocation.
 func newOperationRequest(operation protocol.Operation, read protocol.ReadOptions) *protocol.Request {
-	parts := &struct {
-		request    protocol.Request
-		txn        protocol.Txn
-		operations [1]protocol.Operation
-	}{operations: [1]protocol.Operation{operation}}
-	parts.txn.Then = parts.operations[:]
-	parts.request = protocol.Request{Kind: protocol.KindTxn, Txn: &parts.txn, Read: read}
-	return &parts.request
+	request := protocol.NewTxnRequest()
+	request.Txn.Then, request.Read = append(request.Txn.Then, operation), read
+	return request
 }
 
 func (s kvServer) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {

@@ -3,6 +3,7 @@ package kv
 import (
 	"bytes"
 	"cmp"
+	"slices"
 	"errors"
 
 	"github.com/delvane/peerlog/internal/protocol"
@@ -41,14 +42,17 @@ func ReadTxn(state State, txn *protocol.Txn) (*protocol.Response, error) {
 }
 
 func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
-	result, err := t.selectBranches(txn)
+	response := protocol.NewTxnResponse()
+	result := response.Txn
+	err := t.selectBranches(txn, result)
 	if err == nil {
 		err = t.executeBranch(txn, result)
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &protocol.Response{LogIndex: t.logIndex, Txn: result}, nil
+	response.LogIndex = t.logIndex
+	return response, nil
 }
 
 func getBranch(txn *protocol.Txn, succeeded bool) []protocol.Operation {
@@ -60,24 +64,24 @@ func getBranch(txn *protocol.Txn, succeeded bool) []protocol.Operation {
 
 // selectBranches evaluates every compare, nested ones included, before any
 // operation runs, as etcd does.
-func (t *txnExecution) selectBranches(txn *protocol.Txn) (*protocol.TxnResult, error) {
-	result := &protocol.TxnResult{Succeeded: true}
-	var err error
+func (t *txnExecution) selectBranches(txn *protocol.Txn, result *protocol.TxnResult) (err error) {
+	result.Succeeded = true
 	for index := 0; index < len(txn.Compares) && result.Succeeded; index++ {
 		if result.Succeeded, err = t.evaluateCompare(&txn.Compares[index]); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	branch := getBranch(txn, result.Succeeded)
-	result.Results = make([]protocol.OperationResult, len(branch))
+	result.Results = slices.Grow(result.Results, len(branch))[:len(branch)]
 	for index := range branch {
 		if branch[index].Kind == protocol.OperationTxn {
-			if result.Results[index].Txn, err = t.selectBranches(branch[index].Txn); err != nil {
-				return nil, err
+			result.Results[index].Txn = &protocol.TxnResult{}
+			if err := t.selectBranches(branch[index].Txn, result.Results[index].Txn); err != nil {
+				return err
 			}
 		}
 	}
-	return result, nil
+	return nil
 }
 
 func (t *txnExecution) evaluateCompare(compare *protocol.Compare) (bool, error) {

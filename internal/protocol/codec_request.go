@@ -182,24 +182,19 @@ func DecodeRequestBody(body []byte, id RequestID, origin Origin, read ReadOption
 }
 
 func readRequestBody(decoder *wire.Decoder, id RequestID, origin Origin, read ReadOptions) (*Request, error) {
-	// One allocation holds the whole of a plain put or get.
-	storage := &struct {
-		request Request
-		txn     Txn
-		then    [1]Operation
-	}{}
-	request := &storage.request
+	request := NewTxnRequest()
 	request.ID, request.Origin, request.Read = id, origin, read
 	request.Kind = RequestKind(decoder.ReadUint8())
 	body := readFields(decoder, bodyFieldsEnd)
 	if body.has(bodyTxn) {
-		request.Txn = &storage.txn
 		var budget txnBudget
-		readTxn(decoder, &budget, request.Txn, storage.then[:0], 1)
+		readTxn(decoder, &budget, request.Txn, request.Txn.Then, 1)
 		if budget.isExceeded {
 			return nil, Errorf(CodeTooManyOperations, "transaction has more than %d compares and operations, or more than %d levels",
 				MaxTxnOperations, MaxTxnDepth)
 		}
+	} else {
+		request.Txn = nil
 	}
 	request.Lease = int64(body.readUint(bodyLease))
 	request.TTL = time.Duration(body.readUint(bodyTTL))

@@ -139,21 +139,15 @@ func readKeyValue(decoder *wire.Decoder) record.KeyValue {
 
 // DecodeResponse decodes the output of AppendResponse. The result aliases encoded.
 func DecodeResponse(encoded []byte) (*Response, error) {
-	// One allocation holds the whole response to a plain put.
-	storage := &struct {
-		response Response
-		txn      TxnResult
-		results  [1]OperationResult
-	}{}
-	response := &storage.response
+	response := NewTxnResponse()
 	decoder := wire.NewDecoder(encoded)
 	readVersion(decoder)
 	fields := readFields(decoder, responseFieldsEnd)
 	response.LogIndex = decoder.ReadUint()
 	if fields.has(responseTxn) {
-		storage.txn.Results = storage.results[:0]
-		response.Txn = &storage.txn
 		readTxnResult(decoder, &txnBudget{}, response.Txn, response.LogIndex, 1)
+	} else {
+		response.Txn = nil
 	}
 	response.Session = fields.readUint(responseSession)
 	if fields.has(responseLease) {

@@ -60,6 +60,18 @@ type Request struct {
 	MemberChange *MemberChange
 }
 
+// NewTxnRequest returns a request with an empty Txn that has room for one operation in Then, in one allocation.
+func NewTxnRequest() *Request {
+	storage := &struct {
+		request Request
+		txn     Txn
+		then    [1]Operation
+	}{}
+	storage.txn.Then = storage.then[:0]
+	storage.request.Kind, storage.request.Txn = KindTxn, &storage.txn
+	return &storage.request
+}
+
 // IsWrite reports whether the request goes through the log.
 func (r *Request) IsWrite() bool {
 	switch r.Kind {

@@ -22,6 +22,18 @@ type Response struct {
 	StateHash *StateHash
 }
 
+// NewTxnResponse returns a response with an empty Txn that has room for one result, in one allocation.
+func NewTxnResponse() *Response {
+	storage := &struct {
+		response Response
+		txn      TxnResult
+		results  [1]OperationResult
+	}{}
+	storage.txn.Results = storage.results[:0]
+	storage.response.Txn = &storage.txn
+	return &storage.response
+}
+
 // Lease describes a live lease.
 type Lease struct {
 	ID        int64
