@@ -13,8 +13,10 @@ import (
 	"github.com/delvane/peerlog/internal/kv"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/storetest"
+	"github.com/delvane/peerlog/internal/wal"
 )
 
 var voterKey = identity.Key{1}
@@ -81,15 +83,25 @@ func TestMultiKeyReadsAreBoundedAndCancellable(t *testing.T) {
 			})
 			return err
 		}
-		require.True(t, s.scanSlots.TryAcquire(maxConcurrentScans))
+		require.True(t, s.smallScanSlots.TryAcquire(maxConcurrentScans))
+		require.True(t, s.largeScanSlots.TryAcquire(maxConcurrentScans))
 		require.NoError(t, read(protocol.KeyRange{Key: []byte("key")}))
 		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(read(protocol.NewPrefixRange(nil))))
-		s.scanSlots.Release(1)
+		s.smallScanSlots.Release(1)
+		require.NoError(t, read(protocol.NewPrefixRange(nil)), "a small read does not wait for large ones")
+
+		large := record.KeyValue{Key: []byte("large"), Value: make([]byte, maxSmallScanBytes), CreateIndex: 2, ModIndex: 2, Version: 1}
+		batch := record.Batch{BaseLogIndex: 1, LastLogIndex: 2, Changes: []record.Change{{Kind: record.KindPut, KeyValue: large}}}
+		entries := []wal.Entry{{Index: 1, Term: 1, Data: batch.Encode()}}
+		require.NoError(t, s.config.Log.Append(entries, wal.HardState{Term: 1, Commit: 1}))
+		require.NoError(t, s.config.Store.Apply(entries))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(read(protocol.NewPrefixRange(nil))))
+		s.largeScanSlots.Release(1)
 		require.NoError(t, read(protocol.NewPrefixRange(nil)))
 
 		ctx, cancel := context.WithCancel(t.Context())
 		cancel()
-		_, err := kv.ReadTxn(cancellableState{s.config.Store, ctx}, &protocol.Txn{Compares: []protocol.Compare{{KeyRange: protocol.NewPrefixRange(nil)}}})
+		_, err := kv.ReadTxn(&boundedState{s.config.Store, ctx, maxSmallScanBytes}, &protocol.Txn{Compares: []protocol.Compare{{KeyRange: protocol.NewPrefixRange(nil)}}})
 		require.ErrorIs(t, err, context.Canceled, "a partial scan is never a result")
 	})
 }

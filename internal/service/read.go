@@ -1,15 +1,12 @@
 package service
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/kv"
 	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/store"
 )
 
 const (
@@ -19,9 +16,6 @@ const (
 	// minIndexGrace is how long a read with MinIndex waits for the feed before it
 	// asks for progress, which a leaf with idle prefixes otherwise gets only slowly.
 	minIndexGrace = 10 * time.Millisecond
-	// maxConcurrentScans bounds the multi-key reads that build a result at once. Each
-	// can reach protocol.MaxResponseBytes before a front end can refuse it.
-	maxConcurrentScans = 64
 )
 
 // freshness records that the store reflects every write acknowledged before a time.
@@ -98,27 +92,12 @@ func (s *Service) readTxn(ctx context.Context, txn *protocol.Txn) (*protocol.Res
 	if isPointRead(txn) {
 		return kv.ReadTxn(s.config.Store, txn)
 	}
-	if err := s.scanSlots.Acquire(ctx, 1); err != nil {
-		return nil, err
-	}
-	defer s.scanSlots.Release(1)
-	return kv.ReadTxn(cancellableState{s.config.Store, ctx}, txn)
+	return s.readManyKeys(ctx, txn)
 }
 
 // isPointRead reports whether txn, which has no write, reads exactly one key.
 func isPointRead(txn *protocol.Txn) bool {
 	return len(txn.Compares) == 0 && len(txn.Then) == 1 && txn.Then[0].Kind == protocol.OperationRange && txn.Then[0].IsSingleKey()
-}
-
-// cancellableState ends a scan when ctx ends, so that an abandoned read frees its slot and does not delay shutdown.
-type cancellableState struct {
-	kv.State
-	ctx context.Context
-}
-
-func (c cancellableState) Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
-	err := c.State.Scan(start, end, query, func(keyValue record.KeyValue) bool { return c.ctx.Err() == nil && visit(keyValue) })
-	return cmp.Or(err, c.ctx.Err())
 }
 
 func (s *Service) computeHash(ctx context.Context, request *protocol.Request, response *protocol.Response) error {

@@ -86,7 +86,7 @@ type Service struct {
 
 	linearizableReads, localReads *readBatcher
 
-	readSlots, lockSlots, scanSlots *semaphore.Weighted
+	readSlots, lockSlots, smallScanSlots, largeScanSlots *semaphore.Weighted
 	// ctx ends when intake stops; it cancels the blocking requests.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -106,7 +106,7 @@ func New(config Config) *Service {
 	s := &Service{
 		config: config, hub: watch.NewHub(config.Store, config.Log),
 		readSlots: semaphore.NewWeighted(maxBlockingRequests), lockSlots: semaphore.NewWeighted(maxBlockingRequests),
-		scanSlots: semaphore.NewWeighted(maxConcurrentScans),
+		smallScanSlots: semaphore.NewWeighted(maxConcurrentScans), largeScanSlots: semaphore.NewWeighted(maxConcurrentScans),
 	}
 	s.linearizableReads, s.localReads = newReadBatcher(s, protocol.ReadOptions{}), newReadBatcher(s, protocol.ReadOptions{Local: true})
 	s.ctx, s.cancel = context.WithCancel(context.Background())
