@@ -21,10 +21,11 @@ const (
 // ValueReader reads values from the log and from value files, and verifies the
 // block of each. Read is safe for concurrent use, but not with Add, Drop or Close.
 type ValueReader struct {
-	directory *Directory
-	log       *wal.Log
-	handles   map[uint64]vfs.File
-	cache     [1 << cacheSlotBits]cacheSlot
+	directory  *Directory
+	log        *wal.Log
+	handles    map[uint64]vfs.File
+	cache      [1 << cacheSlotBits]cacheSlot
+	spareSlots sync.Pool
 }
 
 // cacheSlot is one slot of a direct-mapped cache of decoded blocks. It reuses
@@ -39,7 +40,7 @@ type cacheSlot struct {
 
 // NewValueReader returns a reader that knows no value file yet.
 func (d *Directory) NewValueReader(log *wal.Log) *ValueReader {
-	return &ValueReader{directory: d, log: log, handles: map[uint64]vfs.File{}}
+	return &ValueReader{directory: d, log: log, handles: map[uint64]vfs.File{}, spareSlots: sync.Pool{New: func() any { return new(cacheSlot) }}}
 }
 
 // Add opens files for reading.
@@ -84,8 +85,12 @@ func (r *ValueReader) Read(location Location) ([]byte, error) {
 	}
 	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing
 	slot := &r.cache[(uint64(location.Source)<<24+uint64(location.BlockOffset))*goldenRatio>>(64-cacheSlotBits)]
-	slot.mutex.Lock()
-	defer slot.mutex.Unlock()
+	if slot.mutex.TryLock() {
+		defer slot.mutex.Unlock()
+	} else { // its holder may be waiting for the disk
+		slot = r.spareSlots.Get().(*cacheSlot)
+		defer r.spareSlots.Put(slot)
+	}
 	if slot.content == nil || slot.source != location.Source || slot.blockOffset != location.BlockOffset {
 		slot.stored = slices.Grow(slot.stored[:0], int(location.BlockLength))[:location.BlockLength]
 		slot.source, slot.blockOffset = location.Source, location.BlockOffset

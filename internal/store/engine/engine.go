@@ -51,9 +51,10 @@ type OpenFunc func(Options) (Engine, error)
 
 // Options are the parameters for opening an engine.
 type Options struct {
-	Directory      *datafile.Directory
-	Log            *wal.Log
-	HistoryChanges int
+	Directory       *datafile.Directory
+	Log             *wal.Log
+	HistoryChanges  int
+	ValueCacheBytes int
 }
 
 // Space selects a key space.

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"github.com/VictoriaMetrics/fastcache"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/record"
@@ -26,6 +27,7 @@ type indexEngine struct {
 	// is locked before mutex, and Apply never takes it.
 	valuesMutex sync.RWMutex
 	values      *datafile.ValueReader
+	valueCache  *fastcache.Cache // nil if disabled; scans and cleaning bypass it
 
 	mutex      sync.RWMutex // guards the fields below; never held across I/O
 	index      *keyindex.Index
@@ -44,6 +46,9 @@ type indexEngine struct {
 // Open loads the checkpoint, if there is one.
 func Open(options engine.Options) (engine.Engine, error) {
 	e := &indexEngine{Options: options}
+	if options.ValueCacheBytes > 0 {
+		e.valueCache = fastcache.New(options.ValueCacheBytes)
+	}
 	var loaded checkpoint
 	if err := e.Directory.ReadManifest(manifestName, loaded.read); err != nil {
 		return nil, err
@@ -133,7 +138,7 @@ func (e *indexEngine) Get(key []byte, query engine.Query) (record.KeyValue, bool
 	result, location, isFound, err := e.index.Get(key, query)
 	e.mutex.RUnlock()
 	if isFound && !query.KeysOnly {
-		if result.Value, err = e.values.Read(location); err != nil {
+		if result.Value, err = e.readCachedValue(location); err != nil {
 			return record.KeyValue{}, false, err
 		}
 	}
@@ -207,6 +212,9 @@ func (e *indexEngine) ListFiles() []datafile.File {
 }
 
 func (e *indexEngine) Close() error {
+	if e.valueCache != nil {
+		e.valueCache.Reset()
+	}
 	e.values.Close()
 	e.index.Close()
 	return nil

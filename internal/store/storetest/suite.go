@@ -22,7 +22,9 @@ func RunSeededOperations(t *testing.T, seedCount uint64, engines ...engine.OpenF
 			model := NewModel(seed, []int{30, 300, 3000}[seed%3], 400)
 			var replicas []*Replica
 			for _, openEngine := range engines {
-				replicas = append(replicas, NewReplica(t, store.Options{OpenEngine: UseSmallFiles(openEngine), RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2)}))
+				replicas = append(replicas, NewReplica(t, store.Options{
+					OpenEngine: UseSmallFiles(openEngine), RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2), ValueCacheBytes: int(seed%2) << 25,
+				}))
 			}
 			for range 40 {
 				runStep(t, model, replicas)
