@@ -88,6 +88,7 @@ func (l *leader) run(ctx context.Context) {
 		refuseReplies(l.replies, notLeader)
 		refuseWrites(l.taken[l.nextWrite:], notLeader)
 	}()
+	arrived := l.arrived // nil while batchTimer runs: a wake-up per write costs more than its evaluation
 	for {
 		isMaintenanceDue := false
 		select {
@@ -97,10 +98,11 @@ func (l *leader) run(ctx context.Context) {
 			return
 		case <-maintenance.C:
 			isMaintenanceDue = true
-		case <-l.arrived:
+		case <-arrived:
 		case <-l.applied:
 		case <-batchTimer.C:
 		}
+		arrived = l.arrived
 		l.releaseApplied()
 		l.evaluateWrites()
 		if isMaintenanceDue {
@@ -111,6 +113,7 @@ func (l *leader) run(ctx context.Context) {
 		}
 		if remaining := batchInterval - time.Since(l.lastPropose); remaining > 0 && len(l.inFlight) > 0 {
 			batchTimer.Reset(remaining)
+			arrived = nil
 		} else {
 			l.propose()
 		}
