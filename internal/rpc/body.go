@@ -30,11 +30,9 @@ func encodeBody(request *protocol.Request) (body []byte, pooled *[]byte) {
 	return *pooled, pooled
 }
 
-// recycleBodyLocked reuses the body of a write that the leader has just executed, which
-// proves that the stream's writer is done with it. The writer of an earlier attempt may
-// still read it, and the local node keeps it.
-func (c *Client) recycleBodyLocked(call *call) {
-	if call.pooledBody != nil && call.lastError == nil && call.link != c.local {
+// recycleBody returns the body of call to the pool. Nothing may read it afterwards.
+func (call *call) recycleBody() {
+	if call.pooledBody != nil {
 		bodyPool.Put(call.pooledBody)
 	}
 }

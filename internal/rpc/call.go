@@ -139,7 +139,11 @@ func (c *Client) handleResponseLocked(link *link, call *call, response *protocol
 			c.readFloor = max(c.readFloor, response.LogIndex)
 		}
 		call.node = link.key
-		c.recycleBodyLocked(call)
+		// The leader's response proves that this stream's writer is done with the body.
+		// The writer of an earlier attempt may still read it, and the local node keeps it.
+		if call.lastError == nil && link != c.local {
+			call.recycleBody()
+		}
 		c.finishLocked(call, response, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)

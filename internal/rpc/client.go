@@ -78,6 +78,7 @@ type Client struct {
 	goroutines      sync.WaitGroup
 	closeOnce       sync.Once
 	pendingBytes    *semaphore.Weighted
+	errOverloaded   error // formatted once, so that a refusal costs less than a request
 	wakeTicker      chan struct{}
 	// membersMutex orders the calls of OnMembers. It is taken before mutex.
 	membersMutex sync.Mutex
@@ -120,6 +121,7 @@ func New(config Config) *Client {
 		config:          config,
 		minorityTimeout: minorityTimeout,
 		pendingBytes:    semaphore.NewWeighted(config.MaxPendingBytes),
+		errOverloaded:   protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", config.MaxPendingBytes),
 		wakeTicker:      make(chan struct{}, 1),
 		links:           map[identity.Key]*link{},
 	}
@@ -137,7 +139,8 @@ func New(config Config) *Client {
 func (c *Client) Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
 	call, err := c.newCall(ctx, route{}, request)
 	if err == nil && call.chargedBytes > 0 && !c.pendingBytes.TryAcquire(call.chargedBytes) {
-		err = protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", c.config.MaxPendingBytes)
+		err = c.errOverloaded
+		call.recycleBody()
 	}
 	if err != nil {
 		done(nil, err)

@@ -11,6 +11,8 @@ const (
 	tickInterval = 10 * time.Millisecond
 	// sweepInterval spaces the passes over every pending call.
 	sweepInterval = 50 * time.Millisecond
+	// sweepIntervalPerCall lengthens it for a large backlog, whose passes would otherwise keep the mutex from the writer.
+	sweepIntervalPerCall = 2 * time.Microsecond
 	// maxTickStep is the most that one tick adds to the clock. After a pause of
 	// this process, the responses are probably in its socket buffers.
 	maxTickStep = 250 * time.Millisecond
@@ -25,7 +27,7 @@ func (c *Client) runTicker() {
 	ticker := time.NewTicker(tickInterval)
 	ticker.Stop() // until the first call: a node may not have finished starting
 	defer ticker.Stop()
-	var sweptAt time.Duration
+	var sweepAt time.Duration
 	for {
 		select {
 		case <-c.ctx.Done():
@@ -43,9 +45,8 @@ func (c *Client) runTicker() {
 		if c.minorityDuration += step; !c.isInMinorityLocked() {
 			c.minorityDuration = 0
 		}
-		if c.now-sweptAt >= sweepInterval {
-			sweptAt = c.now
-			c.sweepCallsLocked()
+		if c.now >= sweepAt {
+			sweepAt = c.now + max(sweepInterval, time.Duration(c.sweepCallsLocked())*sweepIntervalPerCall)
 		}
 		c.dispatchWaitingLocked(false)
 		if c.pending.first == nil {
@@ -90,9 +91,10 @@ func (c *Client) checkLinksLocked() {
 }
 
 // sweepCallsLocked ends the calls whose context or retry timeout has ended.
-func (c *Client) sweepCallsLocked() {
+func (c *Client) sweepCallsLocked() (visitedCount int) {
 	isNeverAdmitted := c.isNeverAdmittedLocked()
 	for call := range c.pending.all {
+		visitedCount++
 		switch err := call.ctx.Err(); {
 		case err != nil:
 			c.abandonLocked(call, err)
@@ -105,6 +107,7 @@ func (c *Client) sweepCallsLocked() {
 			c.expireLocked(call, c.minorityTimeout)
 		}
 	}
+	return visitedCount
 }
 
 // isNeverAdmittedLocked reports whether no seed has ever admitted this client and all
