@@ -211,11 +211,11 @@ func (e *Evaluator) Release(batch *Batch) {
 func (b *Batch) Members() *membership.List { return b.header.Members }
 
 // Encode returns the batch as the payload of a log entry. Any goroutine may call it.
-func (b *Batch) Encode() []byte {
+func (b *Batch) Encode(compression record.Compression) []byte {
 	encoded := b.header
 	encoded.Changes = make([]record.Change, len(b.entries))
 	for index, entry := range b.entries {
 		encoded.Changes[index] = entry.Change
 	}
-	return encoded.Encode()
+	return encoded.EncodeWith(compression)
 }

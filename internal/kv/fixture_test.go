@@ -60,7 +60,7 @@ func (f *fixture) finishBatch() { f.unapplied = append(f.unapplied, f.evaluator.
 func (f *fixture) applyOldestBatch() {
 	batch := f.unapplied[0]
 	f.unapplied = f.unapplied[1:]
-	require.NoError(f.t, f.replica.Commit([]wal.Entry{{Index: f.replica.Position().RaftIndex + 1, Term: 1, Data: batch.Encode()}}))
+	require.NoError(f.t, f.replica.Commit([]wal.Entry{{Index: f.replica.Position().RaftIndex + 1, Term: 1, Data: batch.Encode(record.CompressionS2)}}))
 	f.evaluator.Release(batch)
 }
 

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -39,6 +40,7 @@ type Config struct {
 	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty"`
 	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty"`
 	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty"`
+	BatchCompression             record.Compression  `toml:"batch_compression,omitempty"`
 	RetentionBytes               int64               `toml:"retention_bytes,omitempty"`
 	HistoryChanges               int                 `toml:"history_changes,omitempty"`
 	MaxChildren                  int                 `toml:"max_children,omitempty"`

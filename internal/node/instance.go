@@ -248,7 +248,7 @@ func (i *instance) startFrontEnds() error {
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,
 		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority,
-		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
+		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests, BatchCompression: config.BatchCompression,
 		GetStatus: func() []byte {
 			document, _ := json.Marshal(i.getStatus()) // Status has no field that can fail
 			return document

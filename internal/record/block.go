@@ -1,11 +1,7 @@
 package record
 
 import (
-	"encoding/binary"
 	"fmt"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/delvane/peerlog/internal/disk"
 )
@@ -15,28 +11,30 @@ import (
 //
 //	encoding (1 byte) | payload | CRC32C of encoding and payload (4 bytes)
 const (
-	encodingRaw = 0
-	encodingS2  = 1
+	encodingRaw  = 0
+	encodingS2   = 1
+	encodingZstd = 2
 
 	blockOverhead = 1 + disk.ChecksumBytes
 
 	// targetBlockBytes trades compression ratio against the cost of one value
 	// read; see journal/batch-format.md. A larger value gets a block of its own.
 	targetBlockBytes = 16 << 10
-	// Below minCompressibleBytes the s2 call costs more than it can save.
+	// Below minCompressibleBytes compression costs more than it can save.
 	minCompressibleBytes = 128
 )
 
-// AppendBlock appends the block that holds content. It compresses only if that
-// saves 1/16 or more, because every reader pays for decompression.
-func AppendBlock(buffer, content []byte) []byte {
+// AppendBlock appends the block that holds content, with CompressionS2.
+func AppendBlock(buffer, content []byte) []byte { return CompressionS2.appendBlock(buffer, content) }
+
+// appendBlock compresses only if that saves 1/16 or more, because every reader pays for decompression.
+func (c Compression) appendBlock(buffer, content []byte) []byte {
 	start := len(buffer)
-	if len(content) >= minCompressibleBytes {
-		buffer = slices.Grow(buffer, s2.MaxEncodedLen(len(content))+blockOverhead)
-		compressed := s2.Encode(buffer[start+1:cap(buffer)], content) //nolint:staticcheck // its successor MinLZ measured no faster; see journal/batch-format.md
-		if len(compressed) <= len(content)-len(content)/16 {
-			return disk.AppendChecksum(append(buffer, encodingS2)[:start+1+len(compressed)], start)
+	if c != CompressionNone && len(content) >= minCompressibleBytes {
+		if buffer = c.appendCompressed(buffer, content); len(buffer)-start-1 <= len(content)-len(content)/16 {
+			return disk.AppendChecksum(buffer, start)
 		}
+		buffer = buffer[:start]
 	}
 	return disk.AppendChecksum(append(append(buffer, encodingRaw), content...), start)
 }
@@ -49,20 +47,9 @@ func DecodeBlock(scratch, block []byte) ([]byte, error) {
 	if !ok || len(content) == 0 {
 		return nil, fmt.Errorf("%w: checksum mismatch in a value block of %d bytes", ErrCorrupt, len(block))
 	}
-	encoding, payload := content[0], content[1:]
-	switch encoding {
-	case encodingRaw:
-		return payload[:len(payload):len(payload)], nil
-	case encodingS2:
-		if size, _ := binary.Uvarint(payload); size > MaxValueBytes {
-			return nil, fmt.Errorf("%w: value block expands to %d bytes, above the limit of %d", ErrCorrupt, size, MaxValueBytes)
-		}
-		decoded, err := s2.Decode(scratch, payload)
-		if err != nil {
-			return nil, fmt.Errorf("%w: decompress value block: %w", ErrCorrupt, err)
-		}
-		return decoded, nil
-	default:
-		return nil, fmt.Errorf("%w: unknown value block encoding %d", ErrCorrupt, encoding)
+	decoded, err := decompressPayload(content[0], scratch, content[1:])
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress value block: %w", ErrCorrupt, err)
 	}
+	return decoded, nil
 }

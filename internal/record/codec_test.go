@@ -96,10 +96,26 @@ func TestDecodeBlockRejectsExcessiveExpansion(t *testing.T) {
 	require.ErrorContains(t, err, "above the limit")
 }
 
+func TestEveryCompressionRoundTrips(t *testing.T) {
+	content := generateValue(rand.New(rand.NewPCG(1, 0)), targetBlockBytes, true)
+	for name, encoding := range map[string]byte{"none": encodingRaw, "s2": encodingS2, "zstd": encodingZstd} {
+		var compression Compression
+		require.NoError(t, compression.UnmarshalText([]byte(name)))
+		require.Equal(t, encoding, compression.appendBlock(nil, content)[0])
+		for seed := range uint64(20) {
+			batch := generateBatch(rand.New(rand.NewPCG(seed, 0)), 50, 4000)
+			decoded, err := Decode(batch.EncodeWith(compression))
+			require.NoError(t, err)
+			require.Equal(t, batch, decoded)
+		}
+	}
+	require.ErrorContains(t, new(Compression).UnmarshalText([]byte("gzip")), `"gzip", expected one of`)
+}
+
 // FuzzDecode adds valid checksums, so that mutations reach the parsers.
 func FuzzDecode(f *testing.F) {
 	for seed := range uint64(8) {
-		data := generateBatch(rand.New(rand.NewPCG(seed, 0)), 8, 1000).Encode()
+		data := generateBatch(rand.New(rand.NewPCG(seed, 0)), 8, 1000).EncodeWith(Compression(seed % 3))
 		end := prefixBytes + int(binary.LittleEndian.Uint32(data[1:]))
 		f.Add(data[prefixBytes:end], data[end+disk.ChecksumBytes:max(len(data)-disk.ChecksumBytes, end+disk.ChecksumBytes)])
 	}
@@ -122,14 +138,15 @@ func FuzzDecode(f *testing.F) {
 
 func BenchmarkCodec(b *testing.B) {
 	const changeCount, valueBytes = 256, 1024
-	for _, content := range []string{"json", "random"} {
+	for variant := range 2 * len(compressionNames) {
+		content, compression := []string{"json", "random"}[variant%2], Compression(variant/2)
 		random := rand.New(rand.NewPCG(1, 0))
 		batch := &Batch{BaseLogIndex: 1, LastLogIndex: 1 + changeCount}
 		for index := range uint64(changeCount) {
 			batch.Changes = append(batch.Changes, Change{KindPut, KeyValue{Key: generateValue(random, 40, false),
 				Value: generateValue(random, valueBytes, content == "json"), CreateIndex: 1, ModIndex: 2 + index, Version: 1}})
 		}
-		data := batch.Encode()
+		data := batch.EncodeWith(compression)
 		_, locations, err := DecodeMetadata(data)
 		require.NoError(b, err)
 		scratch, block := make([]byte, changeCount*valueBytes), data[locations[0].BlockOffset:][:locations[0].BlockLength]
@@ -138,12 +155,12 @@ func BenchmarkCodec(b *testing.B) {
 			valueCount int
 			run        func()
 		}{
-			{"Encode", changeCount, func() { batch.Encode() }},
+			{"Encode", changeCount, func() { batch.EncodeWith(compression) }},
 			{"Decode", changeCount, func() { _, err = Decode(data) }},
 			{"DecodeMetadata", changeCount, func() { _, _, err = DecodeMetadata(data) }},
 			{"DecodeBlock", 1, func() { _, err = DecodeBlock(scratch, block) }},
 		} {
-			b.Run(content+"/"+operation.name, func(b *testing.B) {
+			b.Run(compression.String()+"/"+content+"/"+operation.name, func(b *testing.B) {
 				for b.Loop() {
 					operation.run()
 				}

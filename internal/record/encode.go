@@ -40,19 +40,24 @@ func (k Kind) hasValue() bool { return k == KindPut || k == KindEvent || k == Ki
 
 // encoder holds the scratch buffers of one Encode call.
 type encoder struct {
-	metadata   []byte
-	blocks     []byte
-	blockTable []byte
-	blockCount uint64
-	pending    []byte // the values of the unfinished block
+	compression Compression
+	metadata    []byte
+	blocks      []byte
+	blockTable  []byte
+	blockCount  uint64
+	pending     []byte // the values of the unfinished block
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
 
 // Encode returns the encoding of b in a new slice. Fields that a change's kind
 // does not use are dropped. It panics if the values exceed MaxValueBytes.
-func (b *Batch) Encode() []byte {
+func (b *Batch) Encode() []byte { return b.EncodeWith(CompressionS2) }
+
+// EncodeWith is Encode with a choice of codec.
+func (b *Batch) EncodeWith(compression Compression) []byte {
 	e := encoderPool.Get().(*encoder)
+	e.compression = compression
 	e.encodeValues(b.Changes)
 	e.encodeMetadata(b)
 	data := bytes.Join([][]byte{e.metadata, e.blocks}, nil) // allocates without zeroing

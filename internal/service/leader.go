@@ -206,7 +206,7 @@ func (l *leader) encodeAndPropose() {
 	})
 	for next := range l.toEncode {
 		next.start = time.Now()
-		l.leadership.Propose(next.batch.Encode(), next.batch.Members(), func(err error) { next.result <- err })
+		l.leadership.Propose(next.batch.Encode(l.config.BatchCompression), next.batch.Members(), func(err error) { next.result <- err })
 		toReply <- next
 	}
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/delvane/peerlog/internal/lock"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/wal"
 	"github.com/delvane/peerlog/internal/watch"
@@ -71,6 +72,7 @@ type Config struct {
 
 	MaxRequestBytes  int
 	MaxNamedRequests int
+	BatchCompression record.Compression
 	Logger           *slog.Logger
 	Registerer       prometheus.Registerer
 }
