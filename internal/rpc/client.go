@@ -80,6 +80,7 @@ type Client struct {
 	pendingBytes    *semaphore.Weighted
 	errOverloaded   error // formatted once, so that a refusal costs less than a request
 	wakeTicker      chan struct{}
+	intake          intake
 	// membersMutex orders the calls of OnMembers. It is taken before mutex.
 	membersMutex sync.Mutex
 
@@ -147,7 +148,7 @@ func (c *Client) Submit(ctx context.Context, request *protocol.Request, done fun
 		return
 	}
 	call.done = done
-	c.start(call)
+	c.startWithoutWaiting(call)
 }
 
 // Execute is the blocking form of Submit. Beyond MaxPendingBytes it waits.
@@ -246,6 +247,7 @@ func (c *Client) Close() {
 	c.closeOnce.Do(func() {
 		c.mutex.Lock()
 		c.isClosed = true
+		c.drainIntakeLocked()
 		for call := range c.pending.all {
 			c.abandonLocked(call, ErrClosed)
 		}
