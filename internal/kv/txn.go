@@ -3,8 +3,8 @@ package kv
 import (
 	"bytes"
 	"cmp"
-	"slices"
 	"errors"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/record"
