@@ -65,7 +65,7 @@ func (b *backend) Execute(ctx context.Context, request *protocol.Request) (*prot
 	response, err := b.evaluator.Evaluate(&kv.Write{Request: request, Access: b.access})
 	batch := b.evaluator.FinishBatch()
 	defer b.evaluator.Release(batch)
-	if err := b.replica.Commit([]wal.Entry{{Index: b.replica.Position().RaftIndex + 1, Term: 1, Data: batch.Encode()}}); err != nil {
+	if err := b.replica.Commit([]wal.Entry{{Index: b.replica.Position().RaftIndex + 1, Term: 1, Data: batch.Encode(record.CompressionS2)}}); err != nil {
 		return nil, err
 	}
 	return response, err
