@@ -111,6 +111,24 @@ func TestOrphansMoveWithoutTheirSubtreesOrTheLeader(t *testing.T) {
 	})
 }
 
+func TestLossOfARelayMovesNoChild(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, relays := c.addNode(voter, ""), c.addNodes(2, membership.RoleRelay)
+		depot, leaves := c.addNode(follower, ""), c.addNodes(8, leaf)
+		for _, node := range leaves {
+			node.isRelayOnly, node.Addresses = true, nil
+		}
+		c.start()
+		c.waitUntil(time.Minute, "the follower has every leaf", func() bool { return depot.server.GetStatus().LeafCount == len(leaves) })
+		time.Sleep(10 * time.Second)
+		handshakeCount := source.transport.HandshakeCount()
+		c.network.Isolate(relays[0].host)
+		c.waitForIndex(3*time.Second, c.put(10, "a"), leaves...)
+		require.Zero(t, source.server.GetStatus().LeafCount)
+		require.LessOrEqual(t, source.transport.HandshakeCount()-handshakeCount, uint64(len(leaves)))
+	})
+}
+
 func TestLeavesSpreadOverFollowersThatReturn(t *testing.T) {
 	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net"
 	"net/netip"
 	"slices"
@@ -24,6 +25,8 @@ const (
 	lookupTimeout          = 2 * time.Second
 	// publishDelay is how long every relay must be down before a node turns to the voters.
 	publishDelay = time.Second
+	// Each node waits a random share of publishSpacing per member more, so that a fleet does not arrive at once.
+	publishSpacing = 10 * time.Millisecond
 	// minReissueInterval stops two processes with one key from outbidding each other in a loop.
 	minReissueInterval = 10 * time.Second
 )
@@ -36,6 +39,7 @@ type directory struct {
 	reissueTime        time.Time
 	lastRelayTime      time.Duration                // on the run clock
 	publications       map[identity.Key]publication // by voter
+	publishShare       float64                      // see publishSpacing
 }
 
 // publication names the record that a voter was given, and the start of the voter that has it.
@@ -46,6 +50,7 @@ func newDirectory(advertiseAddresses []string) directory {
 		records:            map[identity.Key]*addressRecord{},
 		advertiseAddresses: advertiseAddresses,
 		publications:       map[identity.Key]publication{},
+		publishShare:       rand.Float64(),
 	}
 }
 
@@ -291,6 +296,13 @@ func (t *Transport) listDirectoryVotersLocked(key identity.Key) []identity.Key {
 	return voters[:min(len(voters), len(voters)/2+1)]
 }
 
+func (t *Transport) getPublishDelayLocked() time.Duration {
+	if t.members == nil {
+		return publishDelay
+	}
+	return publishDelay + time.Duration(t.publishShare*float64(len(t.members.Members())))*publishSpacing
+}
+
 // maintainRegistrationsLocked keeps this node findable.
 func (t *Transport) maintainRegistrationsLocked() {
 	if t.hasRole(membership.RoleClient) || t.hasRole(membership.RoleRelay) {
@@ -309,7 +321,7 @@ func (t *Transport) maintainRegistrationsLocked() {
 			registeredCount++
 		}
 	}
-	if t.hasRole(membership.RoleVoter) || len(t.relays) > 0 && t.clock.now-t.lastRelayTime < publishDelay {
+	if t.hasRole(membership.RoleVoter) || len(t.relays) > 0 && t.clock.now-t.lastRelayTime < t.getPublishDelayLocked() {
 		return
 	}
 	// Addresses that the member list already has need no publication.

@@ -281,6 +281,25 @@ func TestDiscoveryFallsBackToVotersWhenRelaysGoSilent(t *testing.T) {
 	})
 }
 
+func TestLossOfEveryRelaySendsTheFleetToTheVotersGradually(t *testing.T) {
+	const leafCount = 100
+	names := "voter1 relay1"
+	for index := range leafCount {
+		names += fmt.Sprint(" leaf", index)
+	}
+	runCluster(t, names, func(t *testing.T, c *cluster) {
+		c.startAll()
+		voter := c.nodes["voter1"]
+		c.nodes["relay1"].stop()
+		for range 30 {
+			previousCount := voter.HandshakeCount()
+			time.Sleep(100 * time.Millisecond)
+			require.Less(t, voter.HandshakeCount()-previousCount, uint64(leafCount/2))
+		}
+		require.Greater(t, voter.HandshakeCount(), uint64(leafCount))
+	})
+}
+
 func TestOneConfiguredAddressIsEnough(t *testing.T) {
 	t.Parallel()
 	for _, known := range []string{"relay1", "voter1"} {
