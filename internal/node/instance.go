@@ -322,6 +322,14 @@ func (i *instance) supervise(ctx context.Context) error {
 	var members *membership.List
 	wasReady, warningDue := false, time.After(notReadyWarningDelay)
 	for {
+		var storeChanged <-chan struct{}
+		if wasReady && !i.config.Role.IsFullReplica() { // its store changes less often than the ticker fires
+			if storeChanged = i.store.Changed(); i.store.Members() == members {
+				ticker.Stop()
+			} else {
+				ticker.Reset(superviseInterval)
+			}
+		}
 		select {
 		case <-ctx.Done():
 			return nil
@@ -342,6 +350,7 @@ func (i *instance) supervise(ctx context.Context) error {
 		case <-warningDue:
 			i.warnIfNotReady()
 		case <-ticker.C:
+		case <-storeChanged:
 		}
 		if latest := i.store.Members(); latest != members {
 			members = latest

@@ -103,7 +103,7 @@ func (c *pipelinedConn) Read(destination []byte) (int, error) {
 // authenticate runs the dialer's TLS handshake on raw, after sending prefix. It closes raw on failure.
 func (t *Transport) authenticate(ctx context.Context, raw net.Conn, prefix []byte, expected identity.Key) (*link, error) {
 	var opening preamble
-	if t.hasRole(membership.RoleVoter) {
+	if t.hasRole(membership.RoleVoter) || t.hasRole(membership.RoleRelay) { // a fleet waits for both
 		opening.token = computeTicket(t.config.ClusterID, t.self, expected)
 	}
 	carrier := &socket{Conn: &pipelinedConn{Conn: raw, preambles: append(prefix, opening.encode()...)}}

@@ -86,10 +86,12 @@ func (t *Transport) buildRosterLocked(list *membership.List) {
 		switch t.getRoleLocked(key) {
 		case membership.RoleVoter:
 			t.voters = append(t.voters, key)
-			t.tickets[computeTicket(t.config.ClusterID, key, t.self)] = true
 		case membership.RoleRelay:
 			t.relays = append(t.relays, key)
+		default:
+			continue
 		}
+		t.tickets[computeTicket(t.config.ClusterID, key, t.self)] = true
 	}
 }
 
