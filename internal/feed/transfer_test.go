@@ -176,6 +176,26 @@ func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 	})
 }
 
+func TestFollowerReplaysABacklogSmallerThanItsState(t *testing.T) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNode(voter, "")
+		depot := c.addNode(follower, "")
+		c.useFastDisks()
+		c.start()
+		c.preload("cold", 24<<20)
+		c.checkConverges(10*time.Second, depot)
+		depot.stop()
+		time.Sleep(time.Minute)
+		for range 18 {
+			c.preload("hot", 1<<20)
+		}
+		depot.start()
+		c.checkConverges(10*time.Second, depot)
+		require.Zero(t, depot.subscriber.GetStatus().SnapshotCount)
+	})
+}
+
 func TestSlowChildIsReportedAndDelaysNobody(t *testing.T) {
 	runTestForRoles(t, func(t *testing.T, c *testCluster, slow *testNode) {
 		c.nodes = c.nodes[2:]

@@ -36,7 +36,13 @@ func IsSmallerThanReplay(log *wal.Log, source *store.Store, position store.Posit
 		return false
 	}
 	replayBytes := float64(backlogBytes) * max(EstimateShare(source, filter), minShare)
-	return float64(source.EstimateSnapshotBytes(position.LogIndex, filter)) < replayBytes
+	omitThrough := position.LogIndex
+	if filter.IncludeSystem {
+		// The receiver copies each omitted value on its own disk, and shows nothing new
+		// meanwhile. That beats a leaf's link, but not one that can carry the whole log.
+		omitThrough = 0
+	}
+	return float64(source.EstimateSnapshotBytes(omitThrough, filter)) < replayBytes
 }
 
 // EstimateShare returns the fraction of the stored bytes that filter selects.
