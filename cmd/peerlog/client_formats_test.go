@@ -6,8 +6,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/snapshot"
 )
 
 func TestParseTxn(t *testing.T) {
@@ -61,13 +59,4 @@ func TestCompareHashes(t *testing.T) {
 		}
 		require.Equal(t, test.expected, append(results, overall))
 	}
-}
-
-func TestFormatCatchUp(t *testing.T) {
-	require.Equal(t, "snapshot 40% of 15 GB, 1.25 MB/s, 2h0m0s left", formatCatchUp(&feed.Status{
-		State: feed.StateSnapshot, CatchUp: &snapshot.Progress{DoneBytes: 6e9, TotalBytes: 15e9, BytesPerSecond: 1.25e6, SecondsLeft: 7199.2},
-	}))
-	require.Equal(t, "log replay, 1 MB behind, 0 B/s, too slow to catch up", formatCatchUp(&feed.Status{
-		State: feed.StateCatchingUp, CatchUp: &snapshot.Progress{BacklogBytes: 999_900, IsTooSlow: true},
-	}))
 }

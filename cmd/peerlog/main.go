@@ -37,7 +37,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
-	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand(), newStatusCommand(), newVerifyCommand())
+	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand(), newStatusCommand(), newPingCommand(), newVerifyCommand())
 	return root
 }
 

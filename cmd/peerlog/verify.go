@@ -12,6 +12,9 @@ import (
 	"github.com/delvane/peerlog/client"
 )
 
+// maxConcurrentHashes bounds the requests that verify has in flight.
+const maxConcurrentHashes = 512
+
 // The results of verify, for one node and for the cluster.
 const (
 	resultMatch    = "match"
@@ -74,7 +77,7 @@ func collectHashes(ctx context.Context, cluster *client.Client, members []client
 	reports := make([]hashReport, len(members))
 	referenceErrors := make([]string, len(members))
 	var group errgroup.Group
-	group.SetLimit(2 * maxConcurrentNodes)
+	group.SetLimit(maxConcurrentHashes)
 	fetch := func(node client.PublicKey, prefixes client.Prefixes, target **client.StateHash, detail *string) {
 		group.Go(func() error {
 			if hash, err := cluster.GetStateHash(ctx, node, logIndex, prefixes); err != nil {

@@ -9,10 +9,10 @@ import (
 	"sync"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/delvane/peerlog/internal/fleet"
+	"github.com/delvane/peerlog/internal/statuspage"
 )
 
 const httpHeaderTimeout = 10 * time.Second
@@ -29,18 +29,14 @@ func (p *process) startHTTP() (stop func(), err error) {
 	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
-	mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, _ *http.Request) {
-		if err := p.checkReady(); err != nil {
-			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		fmt.Fprintln(writer, "ok")
-	})
-	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) {
-		writer.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(writer).Encode(p.getStatus()) // fails only if the client has left
-	})
+	mux.HandleFunc("GET /readyz", p.serveReadiness)
+	mux.HandleFunc("GET /status", func(writer http.ResponseWriter, _ *http.Request) { serveJSON(writer, p.getStatus()) })
 	mux.Handle("GET /metrics", p.newMetricsHandler())
+	mux.Handle("GET /fleet", p.newFleetHandler(func(writer http.ResponseWriter, _ *http.Request, view *fleet.View) { serveJSON(writer, view) }))
+	mux.Handle("GET /fleet/metrics", p.newFleetHandler(func(writer http.ResponseWriter, request *http.Request, view *fleet.View) {
+		promhttp.HandlerFor(view.NewGatherer(), promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	}))
+	statuspage.Register(mux, p.privateKey.Public(), p.getFleetView)
 	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // profiles cost CPU and have no authentication
 		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -55,20 +51,18 @@ func (p *process) startHTTP() (stop func(), err error) {
 	}, nil
 }
 
-func (p *process) newMetricsHandler() http.Handler {
-	registry := prometheus.NewRegistry()
-	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
-	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "peerlog_ready", Help: "1 if /readyz succeeds, otherwise 0."}, func() float64 {
-		if p.checkReady() != nil {
-			return 0
+func serveJSON(writer http.ResponseWriter, document any) {
+	writer.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(writer).Encode(document) // fails only if the client has left
+}
+
+// newFleetHandler calls serve with the view of the fleet, or says why there is none.
+func (p *process) newFleetHandler(serve func(http.ResponseWriter, *http.Request, *fleet.View)) http.HandlerFunc {
+	return func(writer http.ResponseWriter, request *http.Request) {
+		if view, err := p.getFleetView(); err != nil {
+			http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		} else {
+			serve(writer, request, view)
 		}
-		return 1
-	})
-	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
-		gatherers := prometheus.Gatherers{registry}
-		if running := p.instance.Load(); running != nil {
-			gatherers = append(gatherers, running.registry)
-		}
-		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
-	})
+	}
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -15,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/etcdapi"
 	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/fleet"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/nativeapi"
@@ -33,8 +33,6 @@ const (
 	drainTimeout    = time.Second
 	// superviseInterval bounds how long a new member list takes to reach the transport.
 	superviseInterval = 50 * time.Millisecond
-	// notReadyWarningDelay is how long a start may take before the log says what it waits for.
-	notReadyWarningDelay = 3 * time.Second
 	// Retention drops whole segments, so they must be a small share of it.
 	segmentsPerRetention = 32
 	minSegmentBytes      = 1 << 20
@@ -59,6 +57,7 @@ type instance struct {
 	marker    *wal.MarkerFile
 	transport *transport.Transport
 	replica   replica
+	fleet     *fleet.Server
 
 	consensus  *consensus.Node  // voters
 	catchUp    *feed.CatchUp    // voters
@@ -95,6 +94,7 @@ func (i *instance) start() error {
 		return err
 	}
 	i.registerMetrics()
+	i.startFleet()
 	return i.transport.Start()
 }
 
@@ -249,11 +249,7 @@ func (i *instance) startFrontEnds() error {
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,
 		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority,
 		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests, BatchCompression: config.BatchCompression,
-		GetStatus: func() []byte {
-			document, _ := json.Marshal(i.getStatus()) // Status has no field that can fail
-			return document
-		},
-		Logger: i.logger, Registerer: i.registry,
+		GetStatus: i.encodeStatusFor, Logger: i.logger, Registerer: i.registry,
 	})
 	native := nativeapi.Register(i.transport, i.service)
 	i.onStop(func() {
@@ -320,7 +316,7 @@ func (i *instance) supervise(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
 	var members *membership.List
-	wasReady, warningDue := false, time.After(notReadyWarningDelay)
+	wasReady, readiness := false, readinessLog{instance: i}
 	for {
 		var storeChanged <-chan struct{}
 		if wasReady && !i.config.Role.IsFullReplica() { // its store changes less often than the ticker fires
@@ -347,11 +343,10 @@ func (i *instance) supervise(ctx context.Context) error {
 		case addresses := <-i.options.NetworkChanges:
 			i.config.AdvertiseAddresses = addresses
 			i.transport.NotifyNetworkChange(addresses)
-		case <-warningDue:
-			i.warnIfNotReady()
 		case <-ticker.C:
 		case <-storeChanged:
 		}
+		readiness.update(time.Now())
 		if latest := i.store.Members(); latest != members {
 			members = latest
 			if err := i.applyMembers(members); err != nil {

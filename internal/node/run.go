@@ -61,6 +61,8 @@ type process struct {
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
 	problem  atomic.Pointer[error]    // why instance is nil
+
+	storageFailureCount atomic.Uint64
 }
 
 // storageError marks a failure that reopening the storage may heal.
@@ -164,6 +166,7 @@ func (p *process) loadIdentity() (err error) {
 
 // handleStorageError logs err unless it repeats previous, the failure of the instance before.
 func (p *process) handleStorageError(err, previous error) {
+	p.storageFailureCount.Add(1)
 	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
 	if isDamaged {
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)

@@ -81,10 +81,10 @@ func TestNodeThatIsNotReadyLogsWhy(t *testing.T) {
 		time.Sleep(notReadyWarningDelay)
 		for _, v := range c.voters {
 			require.NoError(t, v.stop())
-			require.NotContains(t, v.readLog(), "not ready yet")
+			require.NotContains(t, v.readLog(), "not ready")
 		}
 		c.start(c.voters[0])
 		time.Sleep(notReadyWarningDelay + time.Second)
-		require.Regexp(t, `not ready yet.* peer_error=.* reason=`, c.voters[0].readLog())
+		require.Regexp(t, `not ready.* peer_error=.* reason=.*cannot reach voter-2, voter-3`, c.voters[0].readLog())
 	})
 }

@@ -1,21 +1,21 @@
 package node
 
 import (
-	"errors"
+	"encoding/json"
 	"fmt"
+	"math"
+	"strings"
 	"time"
-
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/fleet"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/units"
+	"github.com/delvane/peerlog/internal/version"
 )
-
-const hungDiskThreshold = 2 * time.Second
 
 // Status is the document at /status. Scripts depend on its JSON names.
 type Status struct {
@@ -24,6 +24,7 @@ type Status struct {
 	Role      membership.Role    `json:"role"`
 	Site      string             `json:"site"`
 	ClusterID identity.ClusterID `json:"cluster_id"`
+	Version   string             `json:"version"`
 	IsReady   bool               `json:"ready"`
 	// Problem says why the node is not ready.
 	Problem string `json:"problem,omitempty"`
@@ -60,7 +61,7 @@ type VoterStatus struct {
 }
 
 func (p *process) getIdentityStatus() Status {
-	return Status{Key: p.privateKey.Public(), Role: p.config.Role, ClusterID: p.config.ClusterID, Peers: []transport.PeerStatus{}}
+	return Status{Key: p.privateKey.Public(), Role: p.config.Role, ClusterID: p.config.ClusterID, Version: version.Get(), Peers: []transport.PeerStatus{}}
 }
 
 func (p *process) getStatus() Status {
@@ -72,47 +73,17 @@ func (p *process) getStatus() Status {
 	return status
 }
 
-func (p *process) checkReady() error {
-	if running := p.instance.Load(); running != nil {
-		return running.checkReady()
-	}
-	return *p.problem.Load()
-}
-
-// checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, has no leader.
-func (i *instance) checkReady() error {
-	if duration := i.log.GetBusyDuration(); duration > hungDiskThreshold {
-		return fmt.Errorf("the disk has not completed a write or sync of the log for %s", duration.Round(time.Second))
-	}
-	err := i.replica.CheckReadable()
-	if i.consensus != nil {
-		switch status := i.consensus.GetStatus(); {
-		case status.Problem != "":
-			return errors.New(status.Problem)
-		case err == nil && status.Leader.IsZero():
-			return fmt.Errorf("voter is in the state %q and knows no leader", status.State)
-		}
-	}
-	return err
-}
-
-// warnIfNotReady logs why the node is not ready, and the last dial error of one peer, such as "not a member".
-func (i *instance) warnIfNotReady() {
-	err := i.checkReady()
-	if err == nil {
-		return
-	}
-	logger := i.logger
-	for _, peer := range i.transport.GetPeers() {
-		if peer.LastError != "" && !peer.IsResponsive {
-			logger = logger.With("peer", peer.Key.ShortString(), "peer_error", peer.LastError)
-			break
-		}
-	}
-	logger.Warn("not ready yet", "reason", err)
-}
-
 func (i *instance) getStatus() Status {
+	status := i.getReplicaStatus()
+	status.HandshakeCount, status.Peers = i.transport.HandshakeCount(), append(status.Peers, i.transport.GetPeers()...)
+	if i.feedServer != nil {
+		status.Children = new(i.feedServer.GetStatus())
+	}
+	return status
+}
+
+// getReplicaStatus omits the parts whose cost grows with the number of connections.
+func (i *instance) getReplicaStatus() Status {
 	status := i.getIdentityStatus()
 	isReadable := i.replica.CheckReadable() == nil
 	position := i.store.Position()
@@ -124,15 +95,11 @@ func (i *instance) getStatus() Status {
 		status.Problem = err.Error()
 	}
 	status.IsReady = status.Problem == ""
-	status.HandshakeCount, status.Peers = i.transport.HandshakeCount(), append(status.Peers, i.transport.GetPeers()...)
 	if members := i.store.Members(); members != nil {
 		status.MembersVersion = members.Version()
 		if self := members.FindByKey(status.Key); self != nil {
 			status.Name, status.Site = self.Name, self.Site
 		}
-	}
-	if i.feedServer != nil {
-		status.Children = new(i.feedServer.GetStatus())
 	}
 	if i.consensus != nil {
 		i.addConsensusStatus(&status)
@@ -166,7 +133,39 @@ func formatOptionalKey(key identity.Key) string {
 	return key.String()
 }
 
-func (i *instance) registerMetrics() {
-	promauto.With(i.registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "peerlog_log_index", Help: "The applied log index."},
-		func() float64 { return float64(i.store.Position().LogIndex) })
+// encodeStatusFor returns the status document, without the node's connections unless caller may view the fleet.
+func (i *instance) encodeStatusFor(caller identity.Key) []byte {
+	status := i.getStatus()
+	if caller != status.Key && !fleet.MayViewFleet(i.transport.Members().FindByKey(caller)) {
+		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
+	}
+	document, _ := json.Marshal(status) // Status has no field that can fail
+	return document
+}
+
+// FormatNote says what the node is waiting for, if anything.
+func (s *Status) FormatNote() string {
+	switch {
+	case s.Feed != nil && s.Feed.CatchUp != nil:
+		return formatCatchUp(s.Feed)
+	case s.Feed != nil && s.Feed.Error != "" && s.Role != membership.RoleVoter:
+		return s.Feed.Error
+	default:
+		return s.Problem
+	}
+}
+
+func formatCatchUp(status *feed.Status) string {
+	progress := status.CatchUp
+	parts := []string{"log replay, " + units.FormatBytes(float64(progress.BacklogBytes)) + " behind"}
+	if status.State == feed.StateSnapshot {
+		parts[0] = fmt.Sprintf("snapshot %d%% of %s", 100*progress.DoneBytes/max(progress.TotalBytes, 1), units.FormatBytes(float64(progress.TotalBytes)))
+	}
+	parts = append(parts, units.FormatBytes(progress.BytesPerSecond)+"/s")
+	if progress.IsTooSlow {
+		parts = append(parts, "too slow to catch up")
+	} else if progress.SecondsLeft > 0 {
+		parts = append(parts, fmt.Sprintf("%v left", time.Duration(math.Ceil(progress.SecondsLeft))*time.Second))
+	}
+	return strings.Join(parts, ", ")
 }

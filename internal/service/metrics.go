@@ -22,7 +22,10 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		}),
 		commitSeconds: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "peerlog_batch_commit_seconds", Help: "Time from the encoding of a batch to its application on the leader.",
-			Buckets: prometheus.ExponentialBuckets(0.0005, 2, 14),
+			Buckets: prometheus.ExponentialBucketsRange(0.0005, 4, 36),
 		}),
 	}
 }
+
+// GetCommitHistogram returns peerlog_batch_commit_seconds. The node must be a voter.
+func (s *Service) GetCommitHistogram() prometheus.Histogram { return s.proposer.metrics.commitSeconds }

@@ -67,8 +67,8 @@ type Config struct {
 	HasLeader func() bool
 	// IsInMinority, if set, reports whether this node is a voter that reaches no majority of voters.
 	IsInMinority func() bool
-	// GetStatus returns the node's status as JSON.
-	GetStatus func() []byte
+	// GetStatus returns the node's status as JSON, as far as caller may see it.
+	GetStatus func(caller identity.Key) []byte
 
 	MaxRequestBytes  int
 	MaxNamedRequests int
@@ -167,7 +167,7 @@ func (s *Service) HasLeader() bool { return s.config.HasLeader() }
 // goroutine, with a response or a *protocol.Error; done must not block.
 func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error)) {
 	if request.Kind == protocol.KindGetStatus { // works while the node is not ready, and says why
-		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus()}, nil)
+		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(caller.Key)}, nil)
 		return
 	}
 	if err := kv.Validate(request, s.config.MaxRequestBytes); err != nil {

@@ -25,6 +25,7 @@ const (
 	StreamWatch
 	StreamBackup
 	streamQuery // address lookups and circuit requests
+	StreamFleet // status reports and probes
 	streamTypeCount
 )
 
@@ -55,6 +56,7 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamWatch:       {"watch", laneData, maxResponseFrameBytes, 2 << 20, 16384, false},
 	StreamBackup:      {"backup", laneData, maxBatchFrameBytes, bulkWindowBytes, 64, true},
 	streamQuery:       {"query", laneControl, 8 << 10, 256 << 10, 1024, false},
+	StreamFleet:       {"fleet", laneData, 32 << 10, 256 << 10, 16, false},
 }
 
 func (t StreamType) isValid() bool { return t >= StreamRaftControl && t < streamTypeCount }

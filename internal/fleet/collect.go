@@ -1,0 +1,94 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// stragglerTimeout is how long the other voters may take after the first reply,
+// besides the duration of that reply once more.
+const stragglerTimeout = time.Second
+
+var errNoReply = errors.New("no reply")
+
+// outcome is the result of one query.
+type outcome struct {
+	reply *queryReply // nil with err
+	err   error
+}
+
+// Collect queries seeds and every voter, and gives t the newest member list.
+// It needs no quorum, and fails only if no node has answered when ctx ends.
+func Collect(ctx context.Context, t *transport.Transport, seeds []identity.Key) (*View, error) {
+	outcomes := map[identity.Key]outcome{}
+	if queryVoters(ctx, t, seeds, outcomes) && t.Members() != nil {
+		return buildView(t.Members(), outcomes), nil
+	}
+	err := errors.New("no node is reachable")
+	for _, seed := range seeds {
+		if cause := outcomes[seed].err; cause != nil {
+			err = fmt.Errorf("%w\n  seed %s: %w", err, seed.ShortString(), cause)
+		}
+	}
+	return nil, err
+}
+
+// queryVoters adds the outcome of each seed and voter that outcomes lacks, and reports whether any replied.
+func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.Key, outcomes map[identity.Key]outcome) (hasReply bool) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type result struct {
+		key identity.Key
+		outcome
+	}
+	results, pendingCount, startTime := make(chan result), 0, time.Now()
+	startQueries := func(keys []identity.Key) {
+		for _, voter := range t.Members().FilterByRole(membership.RoleVoter) {
+			keys = append(keys, voter.Key)
+		}
+		for _, key := range keys {
+			if _, isStarted := outcomes[key]; !isStarted {
+				outcomes[key] = outcome{}
+				pendingCount++
+				go func() { results <- result{key, queryNode(ctx, t, key)} }()
+			}
+		}
+	}
+	for startQueries(seeds[:len(seeds):len(seeds)]); pendingCount > 0; pendingCount-- {
+		finished := <-results
+		if outcomes[finished.key] = finished.outcome; finished.err != nil {
+			continue
+		}
+		if !hasReply {
+			hasReply = true
+			time.AfterFunc(stragglerTimeout+time.Since(startTime), cancel)
+		}
+		t.SetMembers(finished.reply.members)
+		startQueries(nil)
+	}
+	return hasReply
+}
+
+func queryNode(ctx context.Context, t *transport.Transport, key identity.Key) outcome {
+	stream, err := t.OpenStream(ctx, key, transport.StreamFleet)
+	if err == nil {
+		request := query{includesOthers: true}
+		if members := t.Members(); members != nil {
+			request.membersVersion = members.Version()
+		}
+		var reply *queryReply
+		if reply, err = sendQuery(ctx, stream, request); err == nil {
+			return outcome{reply: reply}
+		}
+	}
+	if ctx.Err() != nil {
+		err = errNoReply
+	}
+	return outcome{err: err}
+}

@@ -1,0 +1,209 @@
+package fleet
+
+import (
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/wire"
+)
+
+// A fleet stream carries one request, which starts with the version, and one
+// messageReply or messageError (text). Numbers are varints, durations are microseconds,
+// and a key is a length of 0 or 32 and the bytes.
+//
+//	push:     reports, the sender's first           reply: empty
+//	query:    member list version | includes others reply: members | is permitted | voter | reports, the node's first
+//	ping:     key                                   reply: count | route... | error | relay | RTT | report
+//
+//	reports:  count | report...
+//	report:   key | version | is ready | is catching up | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
+//	members:  member list (bytes), empty unless it is newer than the requester's
+//	voter:    Raft state | term | is leader | count | (key | contact age)... | count | (writes per second | p50 | p99)...
+//	route:    address | relay | handshake duration | error
+const protocolVersion = 1
+
+const (
+	messagePush uint8 = iota + 1
+	messageQuery
+	messagePing
+	messageReply
+	messageError
+)
+
+const (
+	maxLabelBytes = 64 // of a version or a Raft state
+	maxTextBytes  = 512
+	maxDuration   = 10 * 365 * 24 * time.Hour // so that sums do not overflow
+	maxRouteCount = 64
+
+	minReportBytes = len(identity.Key{}) + 13
+	maxReportBytes = maxLabelBytes + maxTextBytes + 192
+	// maxMessageBytes fits the member list and a report of every member.
+	maxMessageBytes = membership.MaxEncodedBytes + membership.MaxMembers*maxReportBytes
+)
+
+// sanitizeText makes text safe for a terminal, and at most maxBytes long.
+func sanitizeText(text string, maxBytes int) string {
+	return strings.Map(func(r rune) rune {
+		if r == utf8.RuneError || !strconv.IsPrint(r) {
+			return ' '
+		}
+		return r
+	}, text[:min(len(text), maxBytes)])
+}
+
+func appendText(buffer []byte, text string, maxBytes int) []byte {
+	return wire.AppendBytes(buffer, text[:min(len(text), maxBytes)])
+}
+
+func readText(d *wire.Decoder, maxBytes int) string {
+	text := d.ReadBytes()
+	if len(text) > maxBytes {
+		d.Failf("text has %d bytes, above the limit of %d", len(text), maxBytes)
+		return ""
+	}
+	return sanitizeText(string(text), maxBytes)
+}
+
+func appendKey(buffer []byte, key identity.Key) []byte {
+	if key.IsZero() {
+		return wire.AppendBytes(buffer, "")
+	}
+	return wire.AppendBytes(buffer, key[:])
+}
+
+func readKey(d *wire.Decoder) (key identity.Key) {
+	encoded := d.ReadBytes()
+	if len(encoded) != 0 && len(encoded) != len(key) {
+		d.Failf("key has %d bytes, expected 0 or %d", len(encoded), len(key))
+	}
+	copy(key[:], encoded)
+	return key
+}
+
+func appendDuration(buffer []byte, duration time.Duration) []byte {
+	return wire.AppendInt(buffer, duration.Microseconds())
+}
+
+func readSignedDuration(d *wire.Decoder) time.Duration {
+	limit := maxDuration.Microseconds()
+	return time.Duration(max(-limit, min(d.ReadInt(), limit))) * time.Microsecond
+}
+
+func readDuration(d *wire.Decoder) time.Duration { return max(readSignedDuration(d), 0) }
+
+func appendReport(buffer []byte, r *Report) []byte {
+	buffer = appendText(appendKey(buffer, r.Key), r.Version, maxLabelBytes)
+	buffer = appendText(wire.AppendBool(wire.AppendBool(buffer, r.IsReady), r.IsCatchingUp), r.Note, maxTextBytes)
+	buffer = appendDuration(wire.AppendUint(buffer, r.LogIndex), r.Staleness)
+	buffer = appendDuration(appendKey(appendKey(buffer, r.Upstream), r.Relay), r.RTT)
+	return wire.AppendUint(wire.AppendUint(appendDuration(buffer, r.age), r.hopCount), r.lag)
+}
+
+func readReport(d *wire.Decoder) Report {
+	return Report{
+		Key: readKey(d), Version: readText(d, maxLabelBytes), IsReady: d.ReadBool(), IsCatchingUp: d.ReadBool(), Note: readText(d, maxTextBytes),
+		LogIndex: d.ReadUint(), Staleness: readSignedDuration(d), Upstream: readKey(d), Relay: readKey(d), RTT: readDuration(d),
+		age: readDuration(d), hopCount: min(d.ReadUint(), membership.MaxMembers), lag: d.ReadUint(),
+	}
+}
+
+func appendReports(buffer []byte, reports []Report) []byte {
+	buffer = wire.AppendUint(buffer, uint64(len(reports)))
+	for index := range reports {
+		buffer = appendReport(buffer, &reports[index])
+	}
+	return buffer
+}
+
+// readReports fails unless the first report is that of sender.
+func readReports(d *wire.Decoder, sender identity.Key) []Report {
+	reports := make([]Report, d.ReadCount(minReportBytes))
+	for index := range reports {
+		reports[index] = readReport(d)
+	}
+	if len(reports) == 0 || reports[0].Key != sender {
+		d.Failf("the first report is not that of the sender, %s", sender.ShortString())
+	}
+	return reports
+}
+
+type query struct {
+	membersVersion uint64
+	includesOthers bool
+}
+
+func (q query) encode() []byte {
+	return wire.AppendBool(wire.AppendUint(nil, q.membersVersion), q.includesOthers)
+}
+
+func readQuery(d *wire.Decoder) query { return query{d.ReadUint(), d.ReadBool()} }
+
+type queryReply struct {
+	members     *membership.List
+	isPermitted bool // the requester may view the fleet
+	voter       VoterReport
+	reports     []Report
+}
+
+func (r *queryReply) encode() []byte {
+	var members []byte
+	if r.members != nil {
+		members = r.members.Append(nil)
+	}
+	buffer := wire.AppendBool(wire.AppendBytes(nil, members), r.isPermitted)
+	buffer = wire.AppendBool(wire.AppendUint(appendText(buffer, r.voter.RaftState, maxLabelBytes), r.voter.Term), r.voter.IsLeader)
+	buffer = wire.AppendUint(buffer, uint64(len(r.voter.ContactAges)))
+	for key, age := range r.voter.ContactAges {
+		buffer = appendDuration(appendKey(buffer, key), age)
+	}
+	buffer = wire.AppendUint(buffer, uint64(len(r.voter.Writes)))
+	for _, sample := range r.voter.Writes {
+		buffer = appendDuration(appendDuration(wire.AppendUint(buffer, sample.WritesPerSecond), sample.CommitP50), sample.CommitP99)
+	}
+	return appendReports(buffer, r.reports)
+}
+
+func readQueryReply(d *wire.Decoder, sender identity.Key) *queryReply {
+	r := &queryReply{}
+	if encoded := d.ReadBytes(); len(encoded) > 0 {
+		var err error
+		if r.members, err = membership.DecodeList(encoded); err != nil {
+			d.Failf("%v", err)
+		}
+	}
+	r.isPermitted = d.ReadBool()
+	r.voter = VoterReport{RaftState: readText(d, maxLabelBytes), Term: d.ReadUint(), IsLeader: d.ReadBool(), ContactAges: map[identity.Key]time.Duration{}}
+	for range d.ReadCount(len(identity.Key{})) {
+		key := readKey(d)
+		r.voter.ContactAges[key] = readDuration(d)
+	}
+	for range d.ReadCount(3) {
+		r.voter.Writes = append(r.voter.Writes, WriteSample{d.ReadUint(), readDuration(d), readDuration(d)})
+	}
+	r.reports = readReports(d, sender)
+	return r
+}
+
+func (p *PingResult) encode() []byte {
+	routes := p.Routes[:min(len(p.Routes), maxRouteCount)]
+	buffer := wire.AppendUint(nil, uint64(len(routes)))
+	for _, route := range routes {
+		buffer = appendKey(appendText(buffer, route.Address, maxTextBytes), route.Relay)
+		buffer = appendText(appendDuration(buffer, route.HandshakeDuration), route.Error, maxTextBytes)
+	}
+	buffer = appendDuration(appendKey(appendText(buffer, p.Error, maxTextBytes), p.Relay), p.RTT)
+	return appendReport(buffer, &p.Report)
+}
+
+func readPingResult(d *wire.Decoder) (p PingResult) {
+	for range min(d.ReadCount(4), maxRouteCount) {
+		p.Routes = append(p.Routes, Route{readText(d, maxTextBytes), readKey(d), readDuration(d), readText(d, maxTextBytes)})
+	}
+	p.Error, p.Relay, p.RTT, p.Report = readText(d, maxTextBytes), readKey(d), readDuration(d), readReport(d)
+	return p
+}

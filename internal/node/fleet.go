@@ -1,0 +1,67 @@
+package node
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/fleet"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// startFleet makes the node's state available to peerlog status and to the status page.
+func (i *instance) startFleet() {
+	getLogIndex := func() uint64 { return i.store.Position().LogIndex }
+	config := fleet.Config{Transport: i.transport, GetReport: i.getReport, GetLogIndex: getLogIndex, Logger: i.logger}
+	if i.consensus != nil {
+		sampler := fleet.StartWriteSampler(i.isLeader, getLogIndex, i.service.GetCommitHistogram())
+		i.onStop(sampler.Close)
+		config.GetVoterReport = func() fleet.VoterReport { return i.getVoterReport(sampler) }
+	}
+	i.fleet = fleet.Start(config)
+	i.onStop(i.fleet.Close)
+}
+
+func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.GetStatus().IsLeader }
+
+func (i *instance) getReport() fleet.Report {
+	status := i.getReplicaStatus()
+	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote(), LogIndex: status.LogIndex}
+	if leader, _ := i.getLeader(); leader != status.Key {
+		report.Upstream = leader
+	}
+	if status.Feed != nil {
+		report.Upstream, report.IsCatchingUp = status.Feed.Upstream, status.Feed.CatchUp != nil
+	}
+	if i.hasStaleness() {
+		report.Staleness = time.Duration(status.Feed.StalenessSeconds * float64(time.Second))
+	}
+	peer, _ := i.transport.GetPeer(report.Upstream)
+	for _, connection := range peer.Connections { // the data lane comes last
+		if connection.State == transport.StateActive {
+			report.Relay, report.RTT = connection.Relay, connection.RTT
+		}
+	}
+	return report
+}
+
+func (i *instance) getVoterReport(sampler *fleet.WriteSampler) fleet.VoterReport {
+	status := i.consensus.GetStatus()
+	report := fleet.VoterReport{
+		RaftState: status.State, Term: status.Term, IsLeader: status.IsLeader,
+		ContactAges: map[identity.Key]time.Duration{}, Writes: sampler.ListSamples(),
+	}
+	for _, voter := range i.transport.Members().FilterByRole(membership.RoleVoter) {
+		if peer, _ := i.transport.GetPeer(voter.Key); !peer.LastContact.IsZero() {
+			report.ContactAges[voter.Key] = time.Since(peer.LastContact)
+		}
+	}
+	return report
+}
+
+func (p *process) getFleetView() (*fleet.View, error) {
+	if running := p.instance.Load(); running != nil {
+		return running.fleet.GetView()
+	}
+	return nil, *p.problem.Load()
+}

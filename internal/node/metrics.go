@@ -1,0 +1,87 @@
+package node
+
+import (
+	"cmp"
+	"math"
+	"net/http"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/version"
+)
+
+// newMetricsHandler serves the metrics of the process, and those of the instance while there is one.
+func (p *process) newMetricsHandler() http.Handler {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
+		Name: "peerlog_info", Help: "Always 1; the labels describe the node.",
+		ConstLabels: prometheus.Labels{"role": p.config.Role.String(), "version": version.Get()},
+	}).Set(1)
+	registerFlag(registry, "ready", "1 if /readyz succeeds.", func() bool { return p.checkReady(feed.UnknownStaleness) == nil })
+	promauto.With(registry).NewCounterFunc(prometheus.CounterOpts{
+		Name: "peerlog_storage_failures_total", Help: "Times that the storage failed or did not open.",
+	}, func() float64 { return float64(p.storageFailureCount.Load()) })
+	// These outlive the instance, because a full disk stops it.
+	registerGauge(registry, "disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
+		freeBytes, _ := p.getDiskSpace()
+		return freeBytes
+	})
+	registerGauge(registry, "disk_size_bytes", "Size of the file system of the data directory.", func() float64 {
+		_, sizeBytes := p.getDiskSpace()
+		return sizeBytes
+	})
+	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
+		gatherers := prometheus.Gatherers{registry}
+		if running := p.instance.Load(); running != nil {
+			gatherers = append(gatherers, running.registry)
+		}
+		promhttp.HandlerFor(gatherers, promhttp.HandlerOpts{}).ServeHTTP(writer, request)
+	})
+}
+
+func (p *process) getDiskSpace() (freeBytes, sizeBytes float64) {
+	usage, err := cmp.Or(p.options.FS, vfs.Default).GetDiskUsage(p.config.DataDirectory)
+	if err != nil {
+		return math.NaN(), math.NaN()
+	}
+	return float64(usage.AvailBytes), float64(usage.TotalBytes)
+}
+
+// registerMetrics adds what no single package knows. No label names a peer, so
+// the number of series does not grow with the fleet.
+func (i *instance) registerMetrics() {
+	registerGauge(i.registry, "log_index", "The applied log index.", func() float64 { return float64(i.store.Position().LogIndex) })
+	registerGauge(i.registry, "duplicate_keys", "Peers whose key two running processes presented in the last minute.", func() (count float64) {
+		for _, peer := range i.transport.GetPeers() {
+			if peer.HasDuplicate {
+				count++
+			}
+		}
+		return count
+	})
+	if i.consensus != nil {
+		registerFlag(i.registry, "raft_is_leader", "1 if this voter is the leader.", i.isLeader)
+		registerFlag(i.registry, "raft_has_leader", "1 if this voter knows a leader.", i.hasLeader)
+		registerGauge(i.registry, "raft_unreachable_voters", "Other voters that have no responsive connection to this one.",
+			func() float64 { return float64(len(i.listUnreachableVoters())) })
+	}
+}
+
+func registerGauge(registry *prometheus.Registry, name, help string, getValue func() float64) {
+	promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: "peerlog_" + name, Help: help}, getValue)
+}
+
+func registerFlag(registry *prometheus.Registry, name, help string, isSet func() bool) {
+	registerGauge(registry, name, help, func() float64 {
+		if isSet() {
+			return 1
+		}
+		return 0
+	})
+}

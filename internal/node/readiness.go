@@ -1,0 +1,122 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/delvane/peerlog/internal/feed"
+	"github.com/delvane/peerlog/internal/membership"
+)
+
+const (
+	hungDiskThreshold = 2 * time.Second
+	// notReadyWarningDelay keeps a normal start or election out of the log.
+	notReadyWarningDelay = 3 * time.Second
+)
+
+// serveReadiness answers /readyz. A read-only node that is cut off still serves local
+// reads, so it stays ready unless the parameter max_staleness says otherwise.
+func (p *process) serveReadiness(writer http.ResponseWriter, request *http.Request) {
+	maxStaleness := feed.UnknownStaleness
+	if query := request.URL.Query(); query.Has("max_staleness") {
+		var err error
+		if maxStaleness, err = time.ParseDuration(query.Get("max_staleness")); err != nil || maxStaleness <= 0 {
+			http.Error(writer, fmt.Sprintf("max_staleness is %q, expected a positive duration such as 10s", query.Get("max_staleness")), http.StatusBadRequest)
+			return
+		}
+	}
+	if err := p.checkReady(maxStaleness); err != nil {
+		http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(writer, "ok")
+}
+
+func (p *process) checkReady(maxStaleness time.Duration) error {
+	running := p.instance.Load()
+	if running == nil {
+		return *p.problem.Load()
+	}
+	if err := running.checkReady(); err != nil || !running.hasStaleness() {
+		return err
+	}
+	if running.subscriber.GetStaleness() <= maxStaleness {
+		return nil
+	}
+	err := fmt.Errorf("the node cannot confirm that it has the writes of %v ago", maxStaleness)
+	if status := running.getReplicaStatus(); status.FormatNote() != "" {
+		return fmt.Errorf("%w: %s", err, status.FormatNote())
+	}
+	return err
+}
+
+// hasStaleness reports whether the node serves keys that it receives through the feed.
+func (i *instance) hasStaleness() bool {
+	return i.config.Role == membership.RoleFollower || i.config.Role == membership.RoleLeaf
+}
+
+// checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, has no leader.
+func (i *instance) checkReady() error {
+	if duration := i.log.GetBusyDuration(); duration > hungDiskThreshold {
+		return fmt.Errorf("the disk has not completed a write or sync of the log for %s", duration.Round(time.Second))
+	}
+	err := i.replica.CheckReadable()
+	if i.consensus == nil {
+		return err
+	}
+	switch status := i.consensus.GetStatus(); {
+	case status.Problem != "":
+		err = errors.New(status.Problem)
+	case err == nil && status.Leader.IsZero():
+		err = fmt.Errorf("voter is in the state %q and knows no leader", status.State)
+	case err == nil:
+		return nil
+	}
+	if names := i.listUnreachableVoters(); len(names) > 0 {
+		return fmt.Errorf("%w; it cannot reach %s", err, strings.Join(names, ", "))
+	}
+	return err
+}
+
+// listUnreachableVoters returns the names of the other voters that have no responsive connection to this one.
+func (i *instance) listUnreachableVoters() (names []string) {
+	for _, voter := range i.transport.Members().FilterByRole(membership.RoleVoter) {
+		if peer, _ := i.transport.GetPeer(voter.Key); !peer.IsResponsive && voter.Key != i.transport.Self() {
+			names = append(names, voter.Name)
+		}
+	}
+	return names
+}
+
+// readinessLog writes one warning for each period of over notReadyWarningDelay in
+// which the node is not ready, and one line at its end.
+type readinessLog struct {
+	*instance
+	startTime time.Time // of the current period, or zero
+	hasWarned bool
+}
+
+func (r *readinessLog) update(now time.Time) {
+	switch err := r.checkReady(); {
+	case err == nil:
+		if r.hasWarned {
+			r.logger.Info("readiness restored", "duration", now.Sub(r.startTime).Round(time.Millisecond))
+		}
+		r.startTime, r.hasWarned = time.Time{}, false
+	case r.startTime.IsZero():
+		r.startTime = now
+	case !r.hasWarned && now.Sub(r.startTime) >= notReadyWarningDelay:
+		r.hasWarned = true
+		logger := r.logger
+		for _, peer := range r.transport.GetPeers() { // one dial error, such as "not a member"
+			if peer.LastError != "" && !peer.IsResponsive {
+				logger = logger.With("peer", peer.Key.ShortString(), "peer_error", peer.LastError)
+				break
+			}
+		}
+		logger.Warn("not ready", "reason", err)
+	}
+}

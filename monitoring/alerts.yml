@@ -1,0 +1,81 @@
+# Example Prometheus alert rules, for the scrape jobs in docs/monitoring.md. Adjust the thresholds to your network.
+groups:
+  - name: peerlog-cluster
+    rules:
+      - alert: PeerlogNoLeader
+        expr: max by (job) (peerlog_raft_is_leader) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "No voter is the leader, so writes fail."}
+      - alert: PeerlogNodeDown
+        expr: up{job="peerlog"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "Prometheus cannot scrape {{ $labels.instance }}."}
+      - alert: PeerlogVoterUnreachable
+        expr: peerlog_raft_unreachable_voters > 0 and peerlog_raft_is_leader == 1
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "The leader cannot reach {{ $value }} of the other voters."}
+      - alert: PeerlogFrequentElections
+        expr: max by (job) (increase(peerlog_raft_leader_changes_total[15m])) > 3
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "The leader keeps changing."}
+      - alert: PeerlogSlowCommits
+        expr: histogram_quantile(0.99, sum by (job, le) (rate(peerlog_batch_commit_seconds_bucket[5m]))) > 0.25
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 commit latency is above 250 ms."}
+      - alert: PeerlogOverloaded
+        expr: sum by (job) (rate(peerlog_writes_overloaded_total[2m])) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The leader refuses writes because its queue is full."}
+  - name: peerlog-node
+    rules:
+      - alert: PeerlogNodeNotReady
+        expr: peerlog_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is not ready; its /readyz says why."}
+      - alert: PeerlogStorageFailed
+        expr: increase(peerlog_storage_failures_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "The storage of {{ $labels.instance }} has failed; its log has the error."}
+      - alert: PeerlogDiskAlmostFull
+        expr: peerlog_disk_free_bytes < 0.04 * peerlog_disk_size_bytes and peerlog_disk_free_bytes < 15e9
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} has less free space than retention alone would leave."}
+      - alert: PeerlogSlowDisk
+        expr: histogram_quantile(0.99, rate(peerlog_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The p99 sync of the log on {{ $labels.instance }} is above 100 ms."}
+      - alert: PeerlogDuplicateKey
+        expr: max_over_time(peerlog_duplicate_keys[5m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Two processes use one key; the log of {{ $labels.instance }} names it."}
+      - alert: PeerlogFeedTooSlow
+        expr: peerlog_feed_too_slow == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The log grows faster than {{ $labels.instance }} receives it."}
+  - name: peerlog-fleet
+    rules:
+      - alert: PeerlogNodesOffline
+        expr: min by (job, role) (peerlog_fleet_nodes{role=~"relay|follower", health="offline"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes with the role {{ $labels.role }} are offline."}
+      - alert: PeerlogNodesLagging
+        expr: min by (job, role) (peerlog_fleet_nodes{role="follower", health="lagging"}) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} followers are connected but not current."}
+      - alert: PeerlogManyLeavesOffline
+        expr: min by (job) (peerlog_fleet_nodes{role="leaf", health="offline"} / ignoring (health) sum without (health) (peerlog_fleet_nodes{role="leaf"})) > 0.5
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "More than half of the leaves are offline."}

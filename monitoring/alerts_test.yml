@@ -1,0 +1,33 @@
+# Run with: promtool test rules monitoring/alerts_test.yml
+# Every series is healthy for 40 minutes and then unhealthy.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="peerlog"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_is_leader{job="leaderless"}', values: 1+0x40 0+0x40}
+      - {series: peerlog_raft_is_leader, values: 1+0x81}
+      - {series: peerlog_raft_unreachable_voters, values: 0+0x40 1+0x40}
+      - {series: peerlog_raft_leader_changes_total, values: 1+0x40 2+1x40}
+      - {series: 'peerlog_batch_commit_seconds_bucket{le="0.1"}', values: 0+10x40 400+0x40}
+      - {series: 'peerlog_batch_commit_seconds_bucket{le="1"}', values: 0+10x81}
+      - {series: 'peerlog_batch_commit_seconds_bucket{le="+Inf"}', values: 0+10x81}
+      - {series: peerlog_writes_overloaded_total, values: 0+0x40 5+5x40}
+      - {series: peerlog_ready, values: 1+0x40 0+0x40}
+      - {series: peerlog_storage_failures_total, values: 0+0x40 1+1x40}
+      - {series: peerlog_disk_size_bytes, values: 1e10+0x81}
+      - {series: peerlog_disk_free_bytes, values: 5e8+0x40 1e8+0x40}
+      - {series: 'peerlog_log_sync_seconds_bucket{le="0.01"}', values: 0+10x40 400+0x40}
+      - {series: 'peerlog_log_sync_seconds_bucket{le="1"}', values: 0+10x81}
+      - {series: 'peerlog_log_sync_seconds_bucket{le="+Inf"}', values: 0+10x81}
+      - {series: peerlog_duplicate_keys, values: 0+0x40 1+0x40}
+      - {series: peerlog_feed_too_slow, values: 0+0x40 1+0x40}
+      - {series: 'peerlog_fleet_nodes{role="relay", health="offline"}', values: 0+0x40 1+0x40}
+      - {series: 'peerlog_fleet_nodes{role="follower", health="lagging"}', values: 0+0x40 1+0x40}
+      - {series: 'peerlog_fleet_nodes{role="leaf", health="offline"}', values: 20+0x40 120+0x40}
+      - {series: 'peerlog_fleet_nodes{role="leaf", health="ok"}', values: 180+0x40 80+0x40}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 40m, exp_samples: []}
+      - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
+        eval_time: 80m
+        exp_samples: [{value: 15}]
