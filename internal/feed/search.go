@@ -99,6 +99,12 @@ func (r *receiver) findBetterUpstream(ctx context.Context, current identity.Key,
 
 func (s *search) isImprovement() bool { return s.lastResortTime.IsZero() }
 
+// hasReachedJoinLimit exempts a voter. A quorum may depend on its catch-up, and
+// unreachable or equally lagging voters must not use up the attempts.
+func (s *search) hasReachedJoinLimit(joinCount int) bool {
+	return joinCount >= maxImprovementJoins && s.receiver.role != membership.RoleVoter
+}
+
 func (s *search) run(ctx context.Context) (*attachment, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	results := make(chan joinResult)
@@ -120,7 +126,7 @@ func (s *search) run(ctx context.Context) (*attachment, error) {
 			s.limit = maxCost
 		}
 		next := s.selectCandidate(now)
-		if s.isImprovement() && (next == nil || joinCount == maxImprovementJoins) {
+		if s.isImprovement() && (next == nil || s.hasReachedJoinLimit(joinCount)) {
 			if next = nil; inFlightCount == 0 {
 				return nil, errNoImprovement
 			}

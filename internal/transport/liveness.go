@@ -17,7 +17,10 @@ const (
 	pingInterval       = 500 * time.Millisecond
 	voterPingInterval  = 200 * time.Millisecond
 	clientPingInterval = 100 * time.Millisecond // while a client has traffic
-	rttSampleInterval  = 2 * time.Second
+	// A voter that receives data sends something every receiptInterval. Otherwise the
+	// sender, whose own ping waits behind that data, would take a backlog for a stall.
+	receiptInterval   = 40 * time.Millisecond
+	rttSampleInterval = 2 * time.Second
 	// A connection has traffic for trafficDuration after its last stream data.
 	trafficDuration = time.Second
 
@@ -203,13 +206,23 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	return false
 }
 
+// hasOvertaken reports whether c's last tick is evidence against late. Between control
+// connections that takes the answer to a ping that is no older than late's unanswered
+// one: a queue that both paths share delays their pings in order.
+func (c *connection) hasOvertaken(late *connection, now time.Duration) bool {
+	if late.lane == laneData {
+		return c.hasReceived
+	}
+	return c.lane == laneControl && c.hasReceived && now-c.pingTimes[c.stats.AnsweredPing%pingHistoryLength] <= late.getPingAge(now)
+}
+
 // updateLag compares the connection with the others to the same peer. A pause
 // of either process delays all of them alike, so it can use a far shorter
 // threshold than a timeout could. A control connection carries no bulk data, so
 // there a late pong is evidence by itself, and reveals a one-way black hole too.
-func (c *connection) updateLag(now time.Duration, hasOtherReceived bool) {
+func (c *connection) updateLag(now time.Duration, isOvertaken bool) {
 	lateness := c.getPingAge(now) - c.stats.RTT
-	if hasOtherReceived && (c.isStalled.Load() || c.lane == laneControl && lateness > 0) {
+	if isOvertaken && (c.isStalled.Load() || c.lane == laneControl && lateness > 0) {
 		// The count reaches 2 only on a tick on which the reply is late enough.
 		if c.lagTickCount == 0 || lateness >= lagThreshold {
 			c.lagTickCount++
@@ -233,7 +246,8 @@ func (c *connection) pingIfDue(now, interval time.Duration) {
 	}
 	interval -= fastTickInterval / 2 // ticks are not exact
 	sincePing := now - c.pingTime
-	if sincePing >= rttSampleInterval || sincePing >= interval && now-min(c.receiveTime, c.sendTime) >= interval {
+	needsReceipt := c.isBetweenVoters && c.hasReceived && now < c.trafficEndTime && now-c.sendTime >= receiptInterval
+	if needsReceipt || sincePing >= rttSampleInterval || sincePing >= interval && now-min(c.receiveTime, c.sendTime) >= interval {
 		c.sendPing(now)
 	}
 }

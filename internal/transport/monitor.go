@@ -110,11 +110,11 @@ func drainDuplicates(confirmed *connection) {
 func (t *Transport) checkHealthLocked(peer *peer, isLinkCongested bool) {
 	now := t.clock.now
 	for conn := range peer.allConnections {
-		isCongested, hasOtherReceived := isLinkCongested, false
+		isCongested, isOvertaken := isLinkCongested, false
 		for other := range peer.allConnections {
 			if other != conn {
 				isCongested = isCongested || other.relay == conn.relay && now < other.bulkEndTime
-				hasOtherReceived = hasOtherReceived || other.hasReceived && (conn.lane == laneData || other.lane == laneControl)
+				isOvertaken = isOvertaken || other.hasOvertaken(conn, now)
 			}
 		}
 		wasLongSilent := conn.isLongSilent
@@ -125,7 +125,7 @@ func (t *Transport) checkHealthLocked(peer *peer, isLinkCongested bool) {
 			peer.notify()
 		}
 		previous := conn.health
-		conn.updateLag(now, hasOtherReceived)
+		conn.updateLag(now, isOvertaken)
 		// The control connection, which comes first, speaks for its whole path.
 		if control := peer.lanes[laneControl].findPath(conn.relay); control != nil && conn.isBetweenVoters && control.health > conn.health {
 			conn.health, conn.holdDownEndTime = control.health, control.holdDownEndTime
