@@ -76,6 +76,10 @@ the simulated disk adds no delay during a catch-up, when the store holds a mutex
 counted empty disks too. With three intact and four empty disks, the `lost-quorum` scenario then saw fencing token 3238 after 3257, and watchers
 skipped a gap without an error. That case now needs `peerlog restore`, which changes the cluster ID.
 
+One `power-loss` run stayed without a leader for a minute with four voters connected. Two lagging voters most likely followed each other,
+and the search for a better source was limited to five attempts: three went to unreachable voters and two to refusals that only
+corrected a cost estimate. Voters are now exempt from that limit. The regression test failed 10 of 10 times before.
+
 One run under `-race` died with a SIGSEGV inside the race runtime. Go 1.26 gives all timers of a bubble one race context, so two
 goroutines that receive from expired timers in parallel corrupt it. A six-line test crashed in 2 of 5 runs on eight threads and 0 of 5
 on one, so race builds of this package use one thread.

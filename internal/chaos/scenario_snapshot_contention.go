@@ -30,6 +30,8 @@ const (
 	minLinkUtilization     = 0.85
 	// maxResumedBytesRatio allows for the log that follows the snapshot, but not for starting again at the halfway point.
 	maxResumedBytesRatio = 1.3
+	// maxBurstBytesRatio allows for the load, but not for appends that are sent again on another path.
+	maxBurstBytesRatio = 1.6
 )
 
 // A heartbeat's round trip is its base plus the delay of the link's queue.
@@ -67,9 +69,20 @@ func overloadLink(r *Run) {
 	defer r.AddRules(netproxy.Rule{
 		From: SelectNodes(leader), To: SelectNodes(r.Cluster.Nodes...), Link: netproxy.NewLink(contendedBitsPerSecond, queueDepth),
 	})()
+	receivers := Exclude(r.GetVoters(), leader)
+	getMeanReceivedBytes := func() (mean float64) {
+		for _, receiver := range receivers {
+			mean += float64(receiver.Host.ReceivedBytes()) / float64(len(receivers))
+		}
+		return mean
+	}
 	r.RunPhase(Phase{Name: "appends above the rate of the leader's link", AckGap: Limit{Name: "ack gap on an overloaded link"}}, func() {
+		initialBytes := getMeanReceivedBytes()
 		r.Preload("burst/", burstBytes)
 		r.WaitForCatchUp(r.GetVoters()...)
+		if ratio := (getMeanReceivedBytes() - initialBytes) / burstBytes; ratio > maxBurstBytesRatio {
+			r.Failf("resent-appends", "the voters received %.2f times the burst's size, above the limit of %.2f", ratio, maxBurstBytesRatio)
+		}
 	})
 }
 

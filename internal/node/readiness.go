@@ -60,8 +60,8 @@ func (i *instance) hasStaleness() bool {
 
 // checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, has no leader.
 func (i *instance) checkReady() error {
-	if duration := i.log.GetBusyDuration(); duration > hungDiskThreshold {
-		return fmt.Errorf("the disk has not completed a write or sync of the log for %s", duration.Round(time.Second))
+	if duration := i.disk.GetBusyDuration(); duration > hungDiskThreshold {
+		return fmt.Errorf("the disk has not completed a write or sync for %s", duration.Round(time.Second))
 	}
 	err := i.replica.CheckReadable()
 	if i.consensus == nil {

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/consensus"
+	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/feed"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
@@ -57,6 +58,7 @@ type process struct {
 	logger         *slog.Logger
 	privateKey     identity.PrivateKey
 	initialMembers *membership.List
+	disk           *disk.Monitor
 	directory      *DataDirectory
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
@@ -92,7 +94,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 }
 
 func runProcess(ctx context.Context, config Config, options Options) (err error) {
-	p := &process{config: config, options: options}
+	p := &process{disk: &disk.Monitor{FS: cmp.Or(options.FS, vfs.Default)}, config: config, options: options}
 	p.logger = cmp.Or(options.Logger, slog.Default())
 	if err := p.loadIdentity(); err != nil {
 		return err
@@ -179,7 +181,7 @@ func (p *process) handleStorageError(err, previous error) {
 
 func (p *process) openDirectory() (err error) {
 	if p.directory == nil {
-		p.directory, err = OpenDataDirectory(cmp.Or(p.options.FS, vfs.Default), &p.config, p.privateKey.Public())
+		p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public())
 	}
 	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) {
 		return storageError{err}

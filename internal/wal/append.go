@@ -56,8 +56,6 @@ func (w *writer) bufferEntry(entry Entry) {
 func (l *Log) Append(entries []Entry, state HardState) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	l.busySince.Store(new(time.Now()))
-	defer l.busySince.Store(nil)
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
@@ -226,8 +224,6 @@ func (l *Log) writeBuffer() error {
 func (l *Log) Sync() error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
-	l.busySince.Store(new(time.Now()))
-	defer l.busySince.Store(nil)
 	w := &l.writer
 	if err := l.checkWritable(); err != nil || !w.isDirty {
 		return err
@@ -265,12 +261,4 @@ func (l *Log) writeAndSync() error {
 	w.isDirty, w.syncedOffset = false, w.offset
 	w.syncCount++
 	return nil
-}
-
-// GetBusyDuration returns how long the Append or Sync in progress has taken so far, or 0.
-func (l *Log) GetBusyDuration() time.Duration {
-	if start := l.busySince.Load(); start != nil {
-		return time.Since(*start)
-	}
-	return 0
 }

@@ -23,8 +23,6 @@ import (
 	"log/slog"
 	"sort"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -81,8 +79,6 @@ type Log struct {
 	goroutines   sync.WaitGroup
 	removeSignal chan struct{}
 	failed       chan struct{}
-
-	busySince atomic.Pointer[time.Time]
 
 	writeMutex disk.Mutex // serializes Append, Sync, Reset and Close
 	writer     writer

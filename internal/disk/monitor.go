@@ -1,0 +1,88 @@
+package disk
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Monitor is a file system that tracks its writes and syncs in progress, so that
+// a hung disk is noticed whichever file it holds up.
+type Monitor struct {
+	vfs.FS
+
+	mutex      sync.Mutex
+	startTimes []time.Time // oldest first
+}
+
+// GetBusyDuration returns the age of the oldest write or sync in progress, or 0.
+func (m *Monitor) GetBusyDuration() time.Duration {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if len(m.startTimes) == 0 {
+		return 0
+	}
+	return time.Since(m.startTimes[0])
+}
+
+func (m *Monitor) beginOperation() (startTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	startTime = time.Now()
+	m.startTimes = append(m.startTimes, startTime)
+	return startTime
+}
+
+func (m *Monitor) endOperation(startTime time.Time) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	index := slices.IndexFunc(m.startTimes, startTime.Equal)
+	m.startTimes = slices.Delete(m.startTimes, index, index+1)
+}
+
+// Create implements vfs.FS.
+func (m *Monitor) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	return m.wrapFile(m.FS.Create(name, category))
+}
+
+// OpenReadWrite implements vfs.FS.
+func (m *Monitor) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	return m.wrapFile(m.FS.OpenReadWrite(name, category, options...))
+}
+
+// OpenDir implements vfs.FS.
+func (m *Monitor) OpenDir(name string) (vfs.File, error) { return m.wrapFile(m.FS.OpenDir(name)) }
+
+func (m *Monitor) wrapFile(file vfs.File, err error) (vfs.File, error) {
+	if err != nil {
+		return nil, err
+	}
+	return &monitoredFile{file, m}, nil
+}
+
+type monitoredFile struct {
+	vfs.File
+	monitor *Monitor
+}
+
+func (f *monitoredFile) Write(data []byte) (int, error) {
+	defer f.monitor.endOperation(f.monitor.beginOperation())
+	return f.File.Write(data)
+}
+
+func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
+	defer f.monitor.endOperation(f.monitor.beginOperation())
+	return f.File.WriteAt(data, offset)
+}
+
+func (f *monitoredFile) Sync() error {
+	defer f.monitor.endOperation(f.monitor.beginOperation())
+	return f.File.Sync()
+}
+
+func (f *monitoredFile) SyncData() error {
+	defer f.monitor.endOperation(f.monitor.beginOperation())
+	return f.File.SyncData()
+}
