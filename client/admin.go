@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"encoding/json"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
@@ -11,26 +12,15 @@ import (
 // Prefixes is a set of key prefixes. The empty prefix matches every key; an empty set matches none.
 type Prefixes = membership.Prefixes
 
-// Member is one key's entry in the member list.
-type Member struct {
-	Name string    `json:"name" toml:"name"`
-	Key  PublicKey `json:"key" toml:"key"`
-	Role Role      `json:"role" toml:"role"`
-	Site string    `json:"site,omitempty" toml:"site,omitempty"`
-	// Addresses are optional dial hints, as host:port.
-	Addresses []string `json:"addresses,omitempty" toml:"addresses,omitempty"`
-	// Read lists the prefixes that a client may read or that a leaf holds.
-	Read Prefixes `json:"read,omitempty" toml:"read,omitempty"`
-	// Write lists the prefixes that a client, follower or leaf may write.
-	Write Prefixes `json:"write,omitempty" toml:"write,omitempty"`
-	// Admin permits member changes, backups and compaction.
-	Admin bool `json:"admin,omitempty" toml:"admin,omitempty"`
-
-	// RaftID is assigned to each voter by the cluster.
-	RaftID uint64 `json:"raft_id,omitempty" toml:"-"`
-	// Learner is set by the cluster while a new voter catches up.
-	Learner bool `json:"learner,omitempty" toml:"-"`
-}
+// Member is one key's entry in the member list. Its fields are:
+//
+//   - Name, Key, Role, and optionally Site;
+//   - Addresses, optional dial hints as host:port;
+//   - Read, the [Prefixes] that a client may read or that a leaf holds;
+//   - Write, the [Prefixes] that a client, follower or leaf may write;
+//   - Admin, which permits member changes, backups and compaction;
+//   - RaftID and Learner, which the cluster sets on voters. A learner is still catching up.
+type Member = membership.Member
 
 // MemberList is one version of the member list.
 type MemberList struct {
@@ -53,11 +43,7 @@ func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) 
 	if err != nil {
 		return MemberList{}, err
 	}
-	list := MemberList{Version: response.Members.Version()}
-	for _, member := range response.Members.Members() {
-		list.Members = append(list.Members, Member(member))
-	}
-	return list, nil
+	return MemberList{Version: response.Members.Version(), Members: slices.Clone(response.Members.Members())}, nil
 }
 
 // ListMembers returns the member list.
@@ -68,16 +54,17 @@ func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) 
 // ChangeMembers applies change and returns the new list. It needs the admin grant.
 // A change that would lose the quorum fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
-	convert := func(members []Member) (converted []membership.Member) {
+	// A retry must have the same payload after a promotion.
+	clearRaftState := func(members []Member) (cleared []Member) {
 		for _, member := range members {
-			member.RaftID, member.Learner = 0, false // a retry must have the same payload after a promotion
-			converted = append(converted, membership.Member(member))
+			member.RaftID, member.Learner = 0, false
+			cleared = append(cleared, member)
 		}
-		return converted
+		return cleared
 	}
 	return c.executeMembers(ctx, &protocol.Request{
 		Kind: protocol.KindChangeMembers, ID: getRequestID(id),
-		MemberChange: &protocol.MemberChange{Add: convert(change.Add), Update: convert(change.Update), Remove: change.Remove},
+		MemberChange: &protocol.MemberChange{Add: clearRaftState(change.Add), Update: clearRaftState(change.Update), Remove: change.Remove},
 	})
 }
 

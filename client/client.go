@@ -51,7 +51,7 @@ func Open(path string) (*Client, error) {
 
 // New returns a client, which connects on its first request.
 func New(config Config) (*Client, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
 	privateKey, err := identity.LoadPrivateKey(config.KeyFile)

@@ -48,7 +48,7 @@ type Seed struct {
 type Config struct {
 	ClusterID ClusterID `toml:"cluster_id"`
 	// KeyFile is the path of the client's private key. Any number of processes may share it.
-	KeyFile string `toml:"key_file"`
+	KeyFile string `toml:"key_file" type:"file"`
 	// DialProxy is the host:port of an optional SOCKS5 proxy for every connection.
 	DialProxy string `toml:"dial_proxy,omitempty"`
 	// Node is the name or public key of the node that serves reads and watches.
@@ -81,35 +81,32 @@ func (dialNetwork) Listen(string) (net.Listener, error) { return nil, errors.Err
 // LoadConfig reads a TOML file. A relative key_file is relative to that file.
 func LoadConfig(path string) (Config, error) {
 	var config Config
-	if err := configfile.Load(path, &config); err != nil {
+	if err := configfile.LoadAndValidate(path, &config, nil, func() error { return config.Validate() }); err != nil {
 		return Config{}, err
 	}
-	if err := config.validate(); err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
-	}
-	configfile.ResolvePaths(path, &config.KeyFile)
 	return config, nil
 }
 
 // Save writes c as a TOML file.
 func (c Config) Save(path string) error { return configfile.Save(path, c) }
 
-func (c Config) validate() error {
+// Validate reports the first setting that is missing or wrong.
+func (c Config) Validate() error {
 	switch {
 	case c.ClusterID == ClusterID{}:
 		return errors.New("cluster_id is missing")
 	case c.KeyFile == "":
 		return errors.New("key_file is missing")
 	case c.NodeOnly && c.Node == "":
-		return errors.New("node_only is set, but node is missing")
+		return configfile.Errorf("node_only", "is set, but node is missing")
 	}
 	if err := membership.ValidateAddress(c.DialProxy); err != nil && c.DialProxy != "" {
-		return fmt.Errorf("dial_proxy: %w", err)
+		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
 	}
 	hasReplica, hasAddress := false, false
 	for index, seed := range c.Seeds {
-		if err := seed.validate(); err != nil {
-			return fmt.Errorf("seed %d: %w", index+1, err)
+		if err := seed.Validate(); err != nil {
+			return &configfile.KeyError{Key: fmt.Sprint("seeds.", index), Err: fmt.Errorf("seed %d: %w", index+1, err)}
 		}
 		hasReplica = hasReplica || seed.Role != RoleRelay
 		hasAddress = hasAddress || len(seed.Addresses) > 0
@@ -123,7 +120,8 @@ func (c Config) validate() error {
 	return nil
 }
 
-func (s Seed) validate() error {
+// Validate reports the first field that is missing or wrong.
+func (s Seed) Validate() error {
 	if s.Key.IsZero() {
 		return errors.New("key is missing")
 	}

@@ -81,11 +81,7 @@ func verifyBackup(path string) (backup.Summary, error) {
 }
 
 func saveBackup(ctx context.Context, options *backupOptions, path string, stderr io.Writer) error {
-	configPath := cmp.Or(options.configPath, os.Getenv("PEERLOG_CONFIG"))
-	if configPath == "" {
-		return newUsageError("no client configuration: pass --config FILE or set PEERLOG_CONFIG")
-	}
-	config, err := loadClientConfig(configPath)
+	config, err := loadClientConfig(options.configPath)
 	if err != nil {
 		return err
 	}

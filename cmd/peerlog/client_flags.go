@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"time"
 
 	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/protocol"
 )
 
@@ -49,7 +47,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 	flags.StringVar(&in.configPath, "config", "", "client configuration `file` (default $PEERLOG_CONFIG)")
 	flags.BoolVar(&in.isJSON, "json", false, "print JSON")
 	flags.StringVar(&in.node, "node", "", "`name` of the only node to read from; writes always go to the leader")
-	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s; 800ms in a minority partition)")
+	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s; 700ms in a minority partition)")
 	if extra&writeFlags != 0 {
 		flags.StringVar(&in.requestID, "request-id", "", "`ID` under which the write applies at most once (default a new UUID)")
 	}
@@ -71,10 +69,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 }
 
 func (in *invocation) open(extra flagSet) error {
-	path := cmp.Or(in.configPath, os.Getenv("PEERLOG_CONFIG"))
 	switch {
-	case path == "":
-		return newUsageError("no client configuration: pass --config FILE or set PEERLOG_CONFIG")
 	case in.retryTimeout < 0 || in.maxStaleness < 0:
 		return newUsageError("--retry-timeout and --max-staleness must not be negative")
 	case in.hasFlag("request-id") && in.requestID == "":
@@ -82,7 +77,7 @@ func (in *invocation) open(extra flagSet) error {
 	case in.hasFlag("node") && in.node == "":
 		return newUsageError("--node is empty")
 	}
-	config, err := loadClientConfig(path)
+	config, err := loadClientConfig(in.configPath)
 	if err != nil {
 		return err
 	}
@@ -200,15 +195,4 @@ func requireArguments(names ...string) cobra.PositionalArgs {
 		}
 		return nil
 	}
-}
-
-// loadClientConfig is client.LoadConfig, with a clearer error for a node's config file.
-func loadClientConfig(path string) (client.Config, error) {
-	config, err := client.LoadConfig(path)
-	if err != nil {
-		if nodeConfig, nodeErr := node.LoadConfig(path); nodeErr == nil {
-			err = fmt.Errorf("%s configures a %s; this command needs a client's config file, such as %s", path, nodeConfig.Role, node.ClientConfigName)
-		}
-	}
-	return config, err
 }

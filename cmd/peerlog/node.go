@@ -1,9 +1,7 @@
 package main
 
 import (
-	"cmp"
 	"fmt"
-	"os"
 
 	"github.com/spf13/cobra"
 
@@ -13,38 +11,47 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var options node.Options
-	command := newRunCommand(&options, 0)
-	command.Use, command.Short = "node", "Run one node, in the role that its config file names"
-	command.Example = "  peerlog node --config voter-1/node.toml"
+	command := bindNode(&cobra.Command{
+		Use:   "node",
+		Short: "Run one node, in the role that its config file names",
+		Example: `  peerlog node --config voter-1/node.toml
+  PEERLOG_LOG_FORMAT=json peerlog node --config truck-7/node.toml --data-dir /mnt/peerlog`,
+	}, &options, 0)
 	command.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
 		"resume with too few intact voter disks; can lose acknowledged writes (see docs/recovery.md)")
 	return command
 }
 
 func newRelayCommand() *cobra.Command {
-	command := newRunCommand(&node.Options{}, membership.RoleRelay)
-	command.Use, command.Short = "relay", "Run a relay, which connects members that cannot dial each other"
-	command.Example = "  peerlog relay --config relay-1/node.toml"
-	return command
+	return bindNode(&cobra.Command{
+		Use:     "relay",
+		Short:   "Run a relay, which connects members that cannot dial each other",
+		Example: "  peerlog relay --config relay-1/node.toml",
+	}, &node.Options{}, membership.RoleRelay)
 }
 
-// newRunCommand returns a command that runs a node. A requiredRole of 0 accepts any role.
-func newRunCommand(options *node.Options, requiredRole membership.Role) *cobra.Command {
-	var path string
-	command := &cobra.Command{
-		Args: cobra.NoArgs,
-		RunE: func(command *cobra.Command, _ []string) error {
-			if path = cmp.Or(path, os.Getenv("PEERLOG_CONFIG")); path == "" {
-				return newUsageError("--config or PEERLOG_CONFIG must name the node's config file")
+// bindNode makes command run a node. A requiredRole of 0 accepts any role.
+func bindNode(command *cobra.Command, options *node.Options, requiredRole membership.Role) *cobra.Command {
+	command.Args = requireArguments()
+	command.Long = command.Short + `.
+
+A flag such as --data-dir overrides the variable PEERLOG_DATA_DIR, which overrides data_dir in the file.
+SIGTERM stops the node, after a handover if it leads. SIGHUP reloads advertise_addresses.`
+	command.Flags().SortFlags = false
+	configFlag := command.Flags().String("config", "", "node configuration `file` (default $PEERLOG_CONFIG)")
+	options.Overrides = addNodeSettings(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		path, err := getConfigPath(*configFlag, "node")
+		if err != nil {
+			return err
+		}
+		warnOfUnknownVariables(command.ErrOrStderr())
+		if requiredRole != 0 {
+			if config, err := node.LoadConfigWith(path, options.Overrides); err == nil && config.Role != requiredRole {
+				return fmt.Errorf("%s has the role %s, expected %s", path, config.Role, requiredRole)
 			}
-			if requiredRole != 0 {
-				if config, err := node.LoadConfig(path); err == nil && config.Role != requiredRole {
-					return fmt.Errorf("%s has the role %s, expected %s", path, config.Role, requiredRole)
-				}
-			}
-			return node.RunFile(command.Context(), path, *options)
-		},
+		}
+		return node.RunFile(command.Context(), path, *options)
 	}
-	command.Flags().StringVar(&path, "config", "", "the node's config `FILE` (default $PEERLOG_CONFIG)")
 	return command
 }

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
+	"slices"
 	"sort"
 	"strings"
 	"time"
@@ -17,26 +17,39 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// Load decodes the file at path into value, which keeps its fields for absent keys.
+// Load decodes the file at path into the struct that value points to, which keeps its fields for absent keys.
 func Load(path string, value any) error {
-	content, err := os.ReadFile(path)
-	if err != nil {
-		return err
+	_, err := decodeFile(path, value)
+	return err
+}
+
+func decodeFile(path string, value any) (content []byte, err error) {
+	if content, err = os.ReadFile(path); err != nil {
+		return nil, err
 	}
-	content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content)
-	if err != nil {
-		return fmt.Errorf("%s: %w", path, err)
+	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
 	}
-	if err = decode(content, value); err == nil {
-		return nil
+	if err := decode(content, value); err != nil {
+		line, message := describeDecodeError(err, content, value)
+		return nil, fmt.Errorf("%s: line %d: %s", path, line, message)
 	}
+	return content, nil
+}
+
+func describeDecodeError(err error, content []byte, value any) (line int, message string) {
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
-		line, _ := decodeError.Position()
-		message := strings.TrimPrefix(decodeError.Error(), "toml: ")
-		if key := decodeError.Key(); len(key) > 0 {
-			message = fmt.Sprintf("key %q: %s", strings.Join(key, "."), message)
+		line, _ = decodeError.Position()
+		message = strings.TrimPrefix(decodeError.Error(), "toml: ")
+		key := decodeError.Key()
+		if len(key) == 0 {
+			return line, message
 		}
-		return fmt.Errorf("%s: line %d: %s", path, line, message)
+		_, isUnknown := errors.AsType[*toml.StrictMissingError](err)
+		if isUnknown && slices.ContainsFunc(ListSettings(value), func(setting Setting) bool { return setting.Key == key[len(key)-1] }) {
+			message += "; move this top-level setting above the first [table]"
+		}
+		return line, fmt.Sprintf("key %q: %s", strings.Join(key, "."), message)
 	}
 	// The library gives no position when UnmarshalText rejects a number or a
 	// boolean, so search for the shortest prefix of content with the same error.
@@ -45,7 +58,7 @@ func Load(path string, value any) error {
 		prefixError := decode(bytes.Join(lines[:index+1], nil), value)
 		return prefixError != nil && prefixError.Error() == err.Error()
 	})
-	return fmt.Errorf("%s: line %d: %s: %w", path, index+1, bytes.TrimSpace(lines[index]), err)
+	return index + 1, fmt.Sprintf("%s: %v", bytes.TrimSpace(lines[index]), err)
 }
 
 func decode(content []byte, value any) error {
@@ -59,15 +72,6 @@ func Save(path string, value any) error {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
 	return os.WriteFile(path, content, 0o644)
-}
-
-// ResolvePaths joins each relative, non-empty path to the directory of configPath.
-func ResolvePaths(configPath string, paths ...*string) {
-	for _, path := range paths {
-		if *path != "" && !filepath.IsAbs(*path) {
-			*path = filepath.Join(filepath.Dir(configPath), *path)
-		}
-	}
 }
 
 // Duration is a time.Duration whose text form needs a unit, as in "300ms". It is

@@ -38,6 +38,7 @@ func TestLoadErrorsNameLineAndKey(t *testing.T) {
 		"[[peers]]\n\nport = 'x'":     `line 3: key "peers.port"`,
 		"name = 'a'\ntimeout = 300":   `line 2: timeout = 300: invalid duration "300"`,
 		"name = 'a'\ntimeout = '-1s'": `line 2: key "timeout": invalid duration "-1s"`,
+		"[[peers]]\nname = 'a'":       `line 2: key "peers.name": unknown field; move this top-level setting above`,
 		"\nname = 'a":                 `line 2`,
 	} {
 		_, err := loadText(t, text)
@@ -53,11 +54,4 @@ func TestSaveRoundTrips(t *testing.T) {
 		require.NoError(t, Load(path, &loaded))
 		require.Equal(t, saved, loaded)
 	}
-}
-
-func TestResolvePaths(t *testing.T) {
-	directory := t.TempDir()
-	relative, absolute, empty := "node.key", directory, ""
-	ResolvePaths(filepath.Join(directory, "node.toml"), &relative, &absolute, &empty)
-	require.Equal(t, []string{filepath.Join(directory, "node.key"), directory, ""}, []string{relative, absolute, empty})
 }

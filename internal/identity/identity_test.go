@@ -34,6 +34,13 @@ func TestKeyFile(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, saved.Public().Verify([]byte("message"), loaded.Sign([]byte("message"))))
 
+	require.NoError(t, os.Chmod(path, 0o644))
+	_, err = LoadPrivateKey(path)
+	require.ErrorContains(t, err, "mode 0644")
+	require.NoError(t, os.Chmod(path, 0o640))
+	_, err = LoadPrivateKey(path)
+	require.NoError(t, err)
+
 	require.NoError(t, os.WriteFile(path, []byte("not a key"), 0o600))
 	_, err = LoadPrivateKey(path)
 	require.ErrorContains(t, err, "no PEM block")

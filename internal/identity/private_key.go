@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"runtime"
 )
 
 const pemBlockType = "PRIVATE KEY"
@@ -42,7 +43,7 @@ func (k PrivateKey) Save(path string) error {
 	return errors.Join(pem.Encode(file, &pem.Block{Type: pemBlockType, Bytes: encoded}), file.Sync(), file.Close())
 }
 
-// LoadPrivateKey reads a key file.
+// LoadPrivateKey reads a key file, which only its owner and its group may be able to read.
 func LoadPrivateKey(path string) (PrivateKey, error) {
 	content, err := os.ReadFile(path)
 	if err != nil {
@@ -60,5 +61,18 @@ func LoadPrivateKey(path string) (PrivateKey, error) {
 	if !ok {
 		return PrivateKey{}, fmt.Errorf("key file %s holds a %T, expected an Ed25519 key", path, parsed)
 	}
+	if err := checkPermissions(path); err != nil {
+		return PrivateKey{}, err
+	}
 	return PrivateKey{signer}, nil
+}
+
+// checkPermissions permits group read access, which mounted container secrets need.
+func checkPermissions(path string) error {
+	const forbiddenBits = 0o027
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&forbiddenBits != 0 && runtime.GOOS != "windows" { // Windows has ACLs instead
+		return fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return err
 }

@@ -58,7 +58,17 @@ func (l *List) Replace(members []Member) (*List, error) {
 	return next, nil
 }
 
-func (l *List) buildIndexes() error {
+// MemberError is an invalid field, named by its TOML key, of the member at Index.
+type MemberError struct {
+	Index int
+	Field string
+	error
+}
+
+// ValidateMembers verifies each member, and that no two share a name or a key. They need not form a whole list.
+func ValidateMembers(members []Member) error { return (&List{members: members}).indexMembers() }
+
+func (l *List) indexMembers() error {
 	if len(l.members) > MaxMembers {
 		return fmt.Errorf("member list has %d members, above the limit of %d", len(l.members), MaxMembers)
 	}
@@ -67,18 +77,25 @@ func (l *List) buildIndexes() error {
 	for index := range l.members {
 		member := &l.members[index]
 		if member.Name == "" {
-			return fmt.Errorf("member %d of %d has no name", index+1, len(l.members))
+			return &MemberError{index, "name", fmt.Errorf("member %d of %d has no name", index+1, len(l.members))}
 		}
-		if err := member.validate(); err != nil {
-			return fmt.Errorf("member %q: %w", member.Name, err)
+		if field, err := member.validate(); err != nil {
+			return &MemberError{index, field, fmt.Errorf("member %q: %w", member.Name, err)}
 		}
 		if other := l.byKey[member.Key]; other != nil {
-			return fmt.Errorf("members %q and %q have the same key", other.Name, member.Name)
+			return &MemberError{index, "key", fmt.Errorf("members %q and %q have the same key", other.Name, member.Name)}
 		}
 		if l.byName[member.Name] != nil {
-			return fmt.Errorf("two members have the name %q", member.Name)
+			return &MemberError{index, "name", fmt.Errorf("two members have the name %q", member.Name)}
 		}
 		l.byKey[member.Key], l.byName[member.Name] = member, member
+	}
+	return nil
+}
+
+func (l *List) buildIndexes() error {
+	if err := l.indexMembers(); err != nil {
+		return err
 	}
 	voters := l.FilterByRole(RoleVoter)
 	if !slices.ContainsFunc(voters, func(voter *Member) bool { return !voter.Learner }) {
@@ -90,29 +107,29 @@ func (l *List) buildIndexes() error {
 	return nil
 }
 
-func (m *Member) validate() error {
+func (m *Member) validate() (field string, err error) {
 	switch {
 	case !namePattern.MatchString(m.Name):
-		return errors.New("name must have 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit")
+		return "name", errors.New("name must have 1 to 63 letters, digits, '.', '_' or '-', and start with a letter or digit")
 	case m.Key.IsZero():
-		return errors.New("key is missing")
+		return "key", errors.New("key is missing")
 	case !m.Role.isValid():
-		return errors.New("role is missing")
+		return "role", errors.New("role is missing")
 	case m.Site != "" && !namePattern.MatchString(m.Site):
-		return fmt.Errorf("site %q must have the form of a member name", m.Site)
+		return "site", fmt.Errorf("site %q must have the form of a member name", m.Site)
 	case m.Role.IsFullReplica() && len(m.Read) > 0:
-		return fmt.Errorf("a %s holds every key and takes no read prefixes; use the role leaf", m.Role)
+		return "read", fmt.Errorf("a %s holds every key and takes no read prefixes; use the role leaf", m.Role)
 	case m.Role == RoleRelay && (len(m.Read)+len(m.Write) > 0 || m.Admin):
-		return errors.New("a relay takes no grants")
+		return "role", errors.New("a relay takes no grants")
 	case m.Role != RoleVoter && (m.RaftID != 0 || m.Learner):
-		return errors.New("only a voter has Raft state")
+		return "role", errors.New("only a voter has Raft state")
 	}
 	for _, address := range m.Addresses {
 		if err := ValidateAddress(address); err != nil {
-			return err
+			return "addresses", err
 		}
 	}
-	return nil
+	return "", nil
 }
 
 // ValidateAddress verifies that address is host:port with a numeric port.

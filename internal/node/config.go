@@ -7,8 +7,10 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
@@ -17,67 +19,65 @@ import (
 	"github.com/delvane/peerlog/internal/transport"
 )
 
-// Config is a node's TOML file; docs/configuration.md describes each setting.
-// A zero value selects the default.
+// Config is a node's TOML file, and defines its flags and variables (see configfile.Setting).
+// docs/configuration.md describes each setting. A zero value selects the default.
 type Config struct {
-	ClusterID     identity.ClusterID `toml:"cluster_id"`
-	Role          membership.Role    `toml:"role"`
-	KeyFile       string             `toml:"key_file"`
-	DataDirectory string             `toml:"data_dir"`
-	MarkerFile    string             `toml:"marker_file,omitempty"`
-	// MembersFile is the first member list. Only the founding voters have one.
-	MembersFile string `toml:"members_file,omitempty"`
+	ClusterID     identity.ClusterID `toml:"cluster_id" type:"ID" help:"the cluster, as printed by init"`
+	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"must match the member list"`
+	KeyFile       string             `toml:"key_file" type:"file" help:"the node's private key"`
+	DataDirectory string             `toml:"data_dir" type:"directory" help:"location of the log and the store"`
+	MarkerFile    string             `toml:"marker_file,omitempty" type:"file" help:"proves after a process restart that the data is current (default in /dev/shm on Linux)"`
+	MembersFile   string             `toml:"members_file,omitempty" type:"file" help:"the first member list; founding voters only"`
 
-	ListenAddress      string   `toml:"listen_address,omitempty"`
-	AdvertiseAddresses []string `toml:"advertise_addresses,omitempty"`
-	RelayOnly          bool     `toml:"relay_only,omitempty"`
-	DialProxy          string   `toml:"dial_proxy,omitempty"`
-	HTTPAddress        string   `toml:"http_address,omitempty"`
-	EtcdAddress        string   `toml:"etcd_address,omitempty"`
-	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty"`
-	EtcdKeyFile        string   `toml:"etcd_key_file,omitempty"`
+	ListenAddress      string   `toml:"listen_address,omitempty" type:"host:port" help:"listener for peers and clients (default none: the node only dials)"`
+	AdvertiseAddresses []string `toml:"advertise_addresses,omitempty" type:"host:port,..." help:"what peers are told to dial (default the listener's addresses)"`
+	RelayOnly          bool     `toml:"relay_only,omitempty" help:"reach every peer through relays"`
+	DialProxy          string   `toml:"dial_proxy,omitempty" type:"host:port" help:"SOCKS5 proxy for every outbound connection"`
+	HTTPAddress        string   `toml:"http_address,omitempty" type:"host:port" help:"listener for health, status and metrics, or off (default 127.0.0.1:7180)"`
+	EtcdAddress        string   `toml:"etcd_address,omitempty" type:"host:port" help:"listener for the etcd v3 API"`
+	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty" type:"file" help:"TLS certificate of the etcd listener"`
+	EtcdKeyFile        string   `toml:"etcd_key_file,omitempty" type:"file" help:"TLS private key of the etcd listener"`
 
-	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty"`
-	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty"`
-	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty"`
-	BatchCompression             record.Compression  `toml:"batch_compression,omitempty"`
-	RetentionBytes               int64               `toml:"retention_bytes,omitempty"`
-	HistoryChanges               int                 `toml:"history_changes,omitempty"`
-	MaxChildren                  int                 `toml:"max_children,omitempty"`
-	RelayMaxCircuitsPerKey       int                 `toml:"relay_max_circuits_per_key,omitempty"`
-	RelayMaxBytesPerSecondPerKey int                 `toml:"relay_max_bytes_per_second_per_key,omitempty"`
+	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty" type:"duration" help:"the same on all voters (default 300ms)"`
+	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty" type:"N" help:"limit on the keys and values of one request"`
+	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty" type:"N" help:"limit on the named request IDs remembered at once"`
+	BatchCompression             record.Compression  `toml:"batch_compression,omitempty" type:"s2|zstd" help:"how a leader compresses batches"`
+	RetentionBytes               int64               `toml:"retention_bytes,omitempty" type:"N" help:"size of the retained log"`
+	HistoryChanges               int                 `toml:"history_changes,omitempty" type:"N" help:"changes kept for reads at a past index"`
+	MaxChildren                  int                 `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
+	RelayMaxCircuitsPerKey       int                 `toml:"relay_max_circuits_per_key,omitempty" type:"N" help:"limit on one member's circuits through this relay"`
+	RelayMaxBytesPerSecondPerKey int                 `toml:"relay_max_bytes_per_second_per_key,omitempty" type:"N" help:"limit on one member's traffic through this relay"`
 	// TrustDiskOffline lets a follower or leaf serve local reads after a reboot
 	// without reaching the cluster. It is off because a disk that was replaced by
 	// an old copy would make reads go backwards; turn it on for a truck that must
 	// start offline. See journal/feed-tree.md.
-	TrustDiskOffline bool       `toml:"trust_disk_offline,omitempty"`
-	LogLevel         slog.Level `toml:"log_level,omitempty"`
+	TrustDiskOffline bool       `toml:"trust_disk_offline,omitempty" help:"serve local reads after a reboot without contact with the cluster"`
+	LogLevel         slog.Level `toml:"log_level,omitempty" type:"debug|info|warn|error" help:"lowest level to log (default info)"`
+	LogFormat        string     `toml:"log_format,omitempty" type:"text|json" help:"format of the log on standard error (default text)"`
 
 	// ForwardAppends is described at consensus.Config.ForwardAppends.
-	ForwardAppends bool `toml:"forward_appends,omitempty"`
+	ForwardAppends bool `toml:"forward_appends,omitempty" help:"send appends once to each remote site, whose voters pass them on"`
 
 	// EtcdEndpoints maps member names to the etcd addresses that MemberList reports.
 	EtcdEndpoints map[string]string `toml:"etcd_endpoints,omitempty"`
 	Seeds         []transport.Seed  `toml:"seeds"`
 }
 
-const minElectionTimeout = 100 * time.Millisecond
+const (
+	minElectionTimeout  = 100 * time.Millisecond
+	defaultHTTPAddress  = "127.0.0.1:7180"
+	disabledHTTPAddress = "off"
+)
 
 // LoadConfig reads and validates a config file. Relative paths in it are
 // resolved against the file's directory.
-func LoadConfig(path string) (Config, error) {
+func LoadConfig(path string) (Config, error) { return LoadConfigWith(path, nil) }
+
+// LoadConfigWith is LoadConfig with the values of flags and variables.
+func LoadConfigWith(path string, overrides configfile.Overrides) (Config, error) {
 	var config Config
-	if err := configfile.Load(path, &config); err != nil {
+	if err := configfile.LoadAndValidate(path, &config, overrides, config.validate); err != nil {
 		return Config{}, err
-	}
-	absolutePath, err := filepath.Abs(path)
-	if err != nil {
-		return Config{}, err
-	}
-	configfile.ResolvePaths(absolutePath,
-		&config.KeyFile, &config.DataDirectory, &config.MarkerFile, &config.MembersFile, &config.EtcdCertFile, &config.EtcdKeyFile)
-	if err := config.validate(); err != nil {
-		return Config{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return config, nil
 }
@@ -90,25 +90,27 @@ func (c *Config) validate() error {
 	case c.ClusterID == identity.ClusterID{}:
 		return errors.New("cluster_id is missing")
 	case c.Role == 0 || c.Role == membership.RoleClient:
-		return errors.New("role must be voter, follower, leaf or relay; a client's config file cannot run a node")
+		return configfile.Errorf("role", "must be voter, follower, leaf or relay; a client's config file cannot run a node")
 	case c.KeyFile == "":
-		return errors.New("key_file is missing")
+		return configfile.Errorf("key_file", "is missing")
 	case c.DataDirectory == "":
-		return errors.New("data_dir is missing")
+		return configfile.Errorf("data_dir", "is missing")
 	case isInside(c.KeyFile, c.DataDirectory):
-		return fmt.Errorf("key_file %s must be outside data_dir, so that the key survives a replaced disk", c.KeyFile)
+		return configfile.Errorf("key_file", "%s must be outside data_dir, so that the key survives a replaced disk", c.KeyFile)
 	case c.MarkerFile != "" && isInside(c.MarkerFile, c.DataDirectory):
-		return fmt.Errorf("marker_file %s must be outside data_dir, or it cannot reveal an old copy of data_dir", c.MarkerFile)
+		return configfile.Errorf("marker_file", "%s must be outside data_dir, or it cannot reveal an old copy of data_dir", c.MarkerFile)
 	case c.MembersFile != "" && c.Role != membership.RoleVoter:
-		return fmt.Errorf("members_file is for founding voters, and role is %s", c.Role)
+		return configfile.Errorf("members_file", "is for founding voters, and role is %s", c.Role)
 	case c.MembersFile == "" && len(c.Seeds) == 0:
-		return errors.New("seeds is empty: list at least one relay or voter")
+		return configfile.Errorf("seeds", "is empty: list at least one relay or voter")
 	case c.Role == membership.RoleRelay && (c.ListenAddress == "" || c.RelayOnly || c.EtcdAddress != ""):
-		return errors.New("a relay needs listen_address, and takes neither relay_only nor etcd_address")
+		return configfile.Errorf("role", "is relay, which needs listen_address and takes neither relay_only nor etcd_address")
 	case c.ElectionTimeout.Duration != 0 && c.ElectionTimeout.Duration < minElectionTimeout:
-		return fmt.Errorf("election_timeout is %s, below the minimum of %s", c.ElectionTimeout, minElectionTimeout)
+		return configfile.Errorf("election_timeout", "is %s, below the minimum of %s", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxRequestBytes > protocol.MaxRequestBytesCeiling:
-		return fmt.Errorf("max_request_bytes is %d, above the maximum of %d", c.MaxRequestBytes, protocol.MaxRequestBytesCeiling)
+		return configfile.Errorf("max_request_bytes", "is %d, above the maximum of %d", c.MaxRequestBytes, protocol.MaxRequestBytesCeiling)
+	case !slices.Contains([]string{"", "text", "json"}, c.LogFormat):
+		return configfile.Errorf("log_format", "is %q, expected text or json", c.LogFormat)
 	}
 	for name, value := range map[string]int64{
 		"max_request_bytes": int64(c.MaxRequestBytes), "max_named_requests": int64(c.MaxNamedRequests),
@@ -116,7 +118,7 @@ func (c *Config) validate() error {
 		"relay_max_circuits_per_key": int64(c.RelayMaxCircuitsPerKey), "relay_max_bytes_per_second_per_key": int64(c.RelayMaxBytesPerSecondPerKey),
 	} {
 		if value < 0 {
-			return fmt.Errorf("%s is %d, expected a positive number", name, value)
+			return configfile.Errorf(name, "is %d, expected a positive number", value)
 		}
 	}
 	return c.validateAddresses()
@@ -124,20 +126,21 @@ func (c *Config) validate() error {
 
 func (c *Config) validateAddresses() error {
 	settings := map[string][]string{
-		"listen_address": {c.ListenAddress}, "advertise_addresses": c.AdvertiseAddresses, "dial_proxy": {c.DialProxy},
-		"http_address": {c.HTTPAddress}, "etcd_address": {c.EtcdAddress},
+		"listen_address": {c.ListenAddress}, "advertise_addresses": c.AdvertiseAddresses, "dial_proxy": {c.DialProxy}, "etcd_address": {c.EtcdAddress},
 	}
-	for index, seed := range c.Seeds {
-		if seed.Key.IsZero() || seed.Role == 0 {
-			return fmt.Errorf("seed %d needs a key and a role", index+1)
-		}
-		settings[fmt.Sprintf("addresses of seed %d", index+1)] = seed.Addresses
+	if c.HTTPAddress != disabledHTTPAddress {
+		settings["http_address"] = []string{c.HTTPAddress}
 	}
 	for name, addresses := range settings {
 		for _, address := range addresses {
 			if err := membership.ValidateAddress(address); address != "" && err != nil {
-				return fmt.Errorf("%s: %w", name, err)
+				return configfile.Errorf(name, "is invalid: %w", err)
 			}
+		}
+	}
+	for index, seed := range c.Seeds {
+		if err := client.Seed(seed).Validate(); err != nil {
+			return &configfile.KeyError{Key: fmt.Sprint("seeds.", index), Err: fmt.Errorf("seed %d: %w", index+1, err)}
 		}
 	}
 	return nil

@@ -28,13 +28,15 @@ func TestLoadConfigNamesTheProblem(t *testing.T) {
 	valid, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for expected, content := range map[string]string{
-		"listen_host":                        "listen_host = 'x'\n" + string(valid),
-		"listen_address: expected host:port": "listen_address = '7100'\n" + string(valid),
-		"below the minimum of 100ms":         "election_timeout = '5ms'\n" + string(valid),
-		"retention_bytes is -1":              "retention_bytes = -1\n" + string(valid),
-		"must be outside data_dir":           strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
-		"unknown role":                       strings.Replace(string(valid), "'voter'", "'leader'", 1),
-		"cluster_id is missing":              "",
+		"listen_host":                       "listen_host = 'x'\n" + string(valid),
+		"line 1: listen_address is invalid": "listen_address = '7100'\n" + string(valid),
+		"below the minimum of 100ms":        "election_timeout = '5ms'\n" + string(valid),
+		`line 1: log_format is "xml"`:       "log_format = 'xml'\n" + string(valid),
+		"seed 1: key is missing":            strings.Replace(string(valid), "\nkey =", "\n#", 1),
+		"line 2: retention_bytes is -1":     "\nretention_bytes = -1\n" + string(valid),
+		"must be outside data_dir":          strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
+		"unknown role":                      strings.Replace(string(valid), "'voter'", "'leader'", 1),
+		"cluster_id is missing":             "",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err := LoadConfig(path)

@@ -22,32 +22,46 @@ func RunFile(ctx context.Context, path string, options Options) error {
 	hangups := make(chan os.Signal, 1)
 	signal.Notify(hangups, syscall.SIGHUP)
 	defer signal.Stop(hangups)
-	config, err := LoadConfig(path)
+	config, err := LoadConfigWith(path, options.Overrides)
 	if err != nil {
 		return err
 	}
 	if options.Logger == nil {
-		options.Logger = slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: config.LogLevel}))
+		options.Logger = newLogger(&config)
+	}
+	switch config.HTTPAddress {
+	case "":
+		config.HTTPAddress, options.isHTTPOptional = defaultHTTPAddress, true
+	case disabledHTTPAddress:
+		config.HTTPAddress = ""
 	}
 	defer runtime.KeepAlive(make([]byte, heapHeadroomBytes[config.Role]))
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	changes := make(chan []string)
 	options.NetworkChanges = changes
-	go forwardNetworkChanges(ctx, path, hangups, changes, options.Logger)
+	go forwardNetworkChanges(ctx, path, hangups, changes, options)
 	return Run(ctx, config, options)
 }
 
-func forwardNetworkChanges(ctx context.Context, path string, hangups <-chan os.Signal, changes chan<- []string, logger *slog.Logger) {
+func newLogger(config *Config) *slog.Logger {
+	options := &slog.HandlerOptions{Level: config.LogLevel}
+	if config.LogFormat == "json" {
+		return slog.New(slog.NewJSONHandler(os.Stderr, options))
+	}
+	return slog.New(slog.NewTextHandler(os.Stderr, options))
+}
+
+func forwardNetworkChanges(ctx context.Context, path string, hangups <-chan os.Signal, changes chan<- []string, options Options) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-hangups:
 		}
-		config, err := LoadConfig(path)
+		config, err := LoadConfigWith(path, options.Overrides)
 		if err != nil {
-			logger.Error("cannot reload the config file", "error", err)
+			options.Logger.Error("cannot reload the config file", "error", err)
 			continue
 		}
 		select {

@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/feed"
@@ -49,6 +50,11 @@ type Options struct {
 	// consensus.Config.TailBytes, so that a test reaches compaction with little data.
 	SegmentBytes int64
 	TailBytes    int
+	// Overrides are the flags and variables that RunFile applies to the file.
+	Overrides configfile.Overrides
+
+	// isHTTPOptional is set with the default http_address, which only one node of a machine can have.
+	isHTTPOptional bool
 }
 
 // process is what outlives the instances of one node.
@@ -117,11 +123,14 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		return fmt.Errorf("marker_file %s: %w", p.config.MarkerFile, err)
 	}
 	p.setProblem(errors.New("node is opening its storage"))
-	stopHTTP, err := p.startHTTP()
-	if err != nil {
+	switch stopHTTP, err := p.startHTTP(); {
+	case err == nil:
+		defer stopHTTP()
+	case options.isHTTPOptional:
+		p.logger.Warn("serving no HTTP; give each node of this machine its own http_address", "error", err)
+	default:
 		return err
 	}
-	defer stopHTTP()
 	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
 	for {
 		previous := *p.problem.Load()
