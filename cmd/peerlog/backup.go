@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -25,8 +24,6 @@ import (
 	"github.com/delvane/peerlog/internal/transport"
 )
 
-const backupProgressInterval = 5 * time.Second
-
 type backupOptions struct {
 	configPath, nodeName          string
 	isLocal, isVerifyOnly, isJSON bool
@@ -44,13 +41,9 @@ The client needs the admin grant.`,
 		Example: "  peerlog backup monday.backup\n  peerlog backup --verify monday.backup",
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {
-			path := arguments[0]
-			if !options.isVerifyOnly {
-				if err := saveBackup(command.Context(), &options, path, command.ErrOrStderr()); err != nil {
-					return err
-				}
-			}
-			summary, err := verifyBackup(path)
+			path, progress := arguments[0], startProgress(command.ErrOrStderr())
+			summary, err := runBackup(command.Context(), &options, path, progress)
+			progress.stop()
 			if err != nil {
 				return err
 			}
@@ -67,20 +60,25 @@ The client needs the admin grant.`,
 	return command
 }
 
-func verifyBackup(path string) (backup.Summary, error) {
+func runBackup(ctx context.Context, options *backupOptions, path string, progress *progressReporter) (backup.Summary, error) {
+	if !options.isVerifyOnly {
+		if err := saveBackup(ctx, options, path, progress); err != nil {
+			return backup.Summary{}, err
+		}
+	}
 	file, err := os.Open(path)
 	if err != nil {
 		return backup.Summary{}, err
 	}
 	defer file.Close()
-	summary, err := backup.Verify(file)
+	summary, err := backup.Verify(progress.trackFile("verifying", file))
 	if err != nil {
 		err = fmt.Errorf("%s: %w", path, err)
 	}
 	return summary, err
 }
 
-func saveBackup(ctx context.Context, options *backupOptions, path string, stderr io.Writer) error {
+func saveBackup(ctx context.Context, options *backupOptions, path string, progress *progressReporter) error {
 	config, err := loadClientConfig(options.configPath)
 	if err != nil {
 		return err
@@ -104,19 +102,14 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, stderr
 	if err != nil {
 		return err
 	}
-	reportTime := time.Now()
-	request := backup.Request{ClusterID: config.ClusterID, OnProgress: func(doneBytes, totalBytes int64) {
-		if time.Since(reportTime) >= backupProgressInterval {
-			reportTime = time.Now()
-			fmt.Fprintf(stderr, "received %d of about %d MB\n", doneBytes/1e6, totalBytes/1e6)
-		}
-	}}
+	request := backup.Request{ClusterID: config.ClusterID, OnProgress: progress.setBytes}
 	if !options.isLocal {
 		request.MinLogIndex = response.LogIndex
 	}
 	var failures error
 	for _, source := range sources {
 		request.Node = source.Key
+		progress.setStage("receiving from %s", source.Name)
 		err := downloadBackup(ctx, keyed, request, path)
 		if err == nil {
 			return nil

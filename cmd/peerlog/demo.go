@@ -27,9 +27,10 @@ const (
 
 func newDemoCommand() *cobra.Command {
 	return &cobra.Command{
-		Use:   "demo",
-		Short: "Start a local cluster, kill its leader under load, and verify every acknowledged write",
-		Args:  cobra.NoArgs,
+		Use:     "demo",
+		Short:   "Start a local cluster, kill its leader under load, and verify every acknowledged write",
+		Example: "  peerlog demo",
+		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) (err error) {
 			directory, err := os.MkdirTemp("", "peerlog-demo-")
 			if err != nil {

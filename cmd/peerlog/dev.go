@@ -23,6 +23,8 @@ func newDevCommand() *cobra.Command {
 
 DIR/cluster.json appears once every node is ready. A node that dies is not restarted.
 If DIR already holds a cluster, it resumes on the same ports and the node counts are ignored.`,
+		Example: `  peerlog dev --dir /tmp/cluster
+  peerlog dev --dir /tmp/fleet --followers 4 --leaves 20 --site-rtt 20ms,30ms,45ms`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if command.Flags().Changed("site-rtt") && len(siteRTTs) != len(options.SiteRTT) {
@@ -36,7 +38,7 @@ If DIR already holds a cluster, it resumes on the same ports and the node counts
 		},
 	}
 	flags := command.Flags()
-	flags.StringVar(&options.Directory, "dir", "", "directory for keys, configs, data and logs (required)")
+	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configs, data and logs (required)")
 	flags.IntVar(&options.Voters, "voters", 7, "number of voters, spread over sites A, B and C")
 	flags.IntVar(&options.Followers, "followers", 0, "number of followers")
 	flags.IntVar(&options.Leaves, "leaves", 0, "number of leaves; leaf-n holds the prefix truck/n/")
@@ -46,7 +48,10 @@ If DIR already holds a cluster, it resumes on the same ports and the node counts
 }
 
 func runDevCluster(ctx context.Context, options devcluster.Options, stdout, stderr io.Writer) error {
+	progress := startProgress(stderr)
+	progress.setStage("starting the nodes in %s", options.Directory)
 	cluster, err := devcluster.Start(ctx, options)
+	progress.stop()
 	if err != nil {
 		if ctx.Err() != nil {
 			return nil

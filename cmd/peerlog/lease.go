@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -34,16 +35,19 @@ func newLeaseCommand() *cobra.Command {
   peerlog put truck/7/online yes --lease $lease
   peerlog lease renew $lease --keep-alive`,
 	}
-	renew := &cobra.Command{Use: "renew ID", Short: "Restart the TTL of a lease", Args: requireArguments("ID")}
+	newSubcommand := func(use, summary, exampleArguments string) *cobra.Command {
+		return &cobra.Command{Use: use, Short: summary, Example: "  peerlog lease " + exampleArguments, Args: requireArguments(strings.Fields(use)[1:]...)}
+	}
+	renew := newSubcommand("renew ID", "Restart the TTL of a lease", "renew $lease --keep-alive")
 	keepsAlive := renew.Flags().Bool("keep-alive", false, "keep renewing until interrupted")
 	command.AddCommand(
-		bindClient(&cobra.Command{Use: "grant TTL", Short: "Create a lease, such as for 30s, and print its ID", Args: requireArguments("TTL")}, writeFlags, runLeaseGrant),
+		bindClient(newSubcommand("grant TTL", "Create a lease, such as for 30s, and print its ID", "grant 30s"), writeFlags, runLeaseGrant),
 		bindLease(renew, writeFlags, func(ctx context.Context, in *invocation, id client.LeaseID) error {
 			return runLeaseRenew(ctx, in, id, *keepsAlive)
 		}),
-		bindLease(&cobra.Command{Use: "revoke ID", Short: "End a lease and delete its keys", Args: requireArguments("ID")}, writeFlags, runLeaseRevoke),
-		bindLease(&cobra.Command{Use: "get ID", Short: "Print the remaining time and the keys of a lease", Args: requireArguments("ID")}, readFlags, runLeaseGet),
-		bindClient(&cobra.Command{Use: "list", Short: "Print the IDs of the live leases", Args: requireArguments()}, readFlags, runLeaseList),
+		bindLease(newSubcommand("revoke ID", "End a lease and delete its keys", "revoke $lease"), writeFlags, runLeaseRevoke),
+		bindLease(newSubcommand("get ID", "Print the remaining time and the keys of a lease", "get $lease --json"), readFlags, runLeaseGet),
+		bindClient(newSubcommand("list", "Print the IDs of the live leases", "list"), readFlags, runLeaseList),
 	)
 	return command
 }

@@ -72,7 +72,10 @@ func holdLock(ctx context.Context, in *invocation, lease *client.Lease, name str
 	if wait > 0 {
 		defer time.AfterFunc(wait, cancelWait).Stop()
 	}
+	progress := startProgress(in.command.ErrOrStderr())
+	progress.setStage("waiting for the lock %q", name)
 	lock, err := lease.Lock(waitCtx, name)
+	progress.stop()
 	if err != nil {
 		if waitCtx.Err() != nil && ctx.Err() == nil {
 			return &exitError{exitNotApplied, fmt.Errorf("lock %q was not acquired within %v", name, wait)}

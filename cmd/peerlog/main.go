@@ -7,9 +7,12 @@ import (
 	"io"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/internal/version"
 )
 
 func main() {
@@ -27,13 +30,17 @@ func newRootCommand() *cobra.Command {
 
 Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed,
 4 write not applied, 5 outcome of the write unknown.`,
+		Example: `  peerlog demo
+  peerlog dev --dir /tmp/cluster
+  peerlog put --config /tmp/cluster/client-a/client.toml truck/7/route Lyon`,
+		Version:       fmt.Sprintf("%s %s/%s", version.Get(), runtime.GOOS, runtime.GOARCH),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
 	// Cluster commands.
 	root.AddCommand(newDevCommand(), newDemoCommand(), newBenchCommand())
 	root.AddCommand(newNodeCommand(), newRelayCommand(), newKeygenCommand(), newInitCommand())
-	root.AddCommand(newBackupCommand(), newRestoreCommand())
+	root.AddCommand(newBackupCommand(), newRestoreCommand(), newWaitCommand())
 
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
@@ -48,6 +55,8 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	addCompletion(root)
+	groupCommands(root)
 	hasStarted := false
 	wrapCommands(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)

@@ -11,13 +11,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/node"
 )
-
-// memberFile is the content of the file of --file.
-type memberFile struct {
-	Members []client.Member `toml:"members"`
-}
 
 func newMemberCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -32,15 +28,18 @@ func newMemberCommand() *cobra.Command {
   key = "64 hexadecimal digits, from peerlog keygen"
   role = "leaf"
   read = ["truck/7/"]`,
+		Example: `  peerlog member list
+  peerlog member add truck-7 --role leaf --read truck/7/ --dir cluster`,
 	}
-	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand(), newMoveLeaderCommand())
+	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand())
+	command.AddCommand(newMemberConfigCommand(), newMoveLeaderCommand())
 	return command
 }
 
 func newMemberListCommand() *cobra.Command {
-	command := &cobra.Command{Use: "list", Short: "Print the members", Args: requireArguments()}
+	command := &cobra.Command{Use: "list", Short: "Print the members", Example: "  peerlog member list --role voter", Args: requireArguments()}
 	var role client.Role
-	command.Flags().Func("role", "print only the members with this `role`", func(text string) error { return role.UnmarshalText([]byte(text)) })
+	command.Flags().Func("role", "print only the role `voter|follower|leaf|client|relay`", func(text string) error { return role.UnmarshalText([]byte(text)) })
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, _ []string) error {
 		list, err := in.client.ListMembers(ctx, getConsistency[client.ConsistencyOption](in)...)
 		if err != nil {
@@ -100,67 +99,26 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 }
 
 // loadMembers returns the members in the file at path, or nil if the command names members instead.
-func loadMembers(path string, arguments []string) ([]client.Member, error) {
+func loadMembers(path string, arguments []string, validate func([]client.Member) error) ([]client.Member, error) {
 	if (path == "") == (len(arguments) == 0) {
 		return nil, newUsageError("expected either NAME or --file")
 	}
 	if path == "" {
 		return nil, nil
 	}
-	var file memberFile
-	if err := configfile.Load(path, &file); err != nil {
-		return nil, err
-	}
-	if len(file.Members) == 0 {
-		return nil, fmt.Errorf("%s has no [[members]]", path)
-	}
-	if index := slices.IndexFunc(file.Members, func(member client.Member) bool { return member.Name == "" }); index >= 0 {
-		return nil, fmt.Errorf("%s: member %d has no name", path, index+1)
-	}
-	return file.Members, nil
+	return node.LoadMembersFile(path, validate)
 }
 
-func changeMembers(ctx context.Context, in *invocation, verb string, change client.MemberChange) error {
-	return in.runWrite(func(id client.RequestID) error {
-		list, err := in.client.ChangeMembers(ctx, change, id)
-		if err != nil {
-			return err
-		}
+// changeMembers applies change, prints a summary and returns the new list.
+func changeMembers(ctx context.Context, in *invocation, verb string, change client.MemberChange) (list client.MemberList, err error) {
+	err = in.runWrite(func(id client.RequestID) (err error) {
+		list, err = in.client.ChangeMembers(ctx, change, id)
+		return err
+	})
+	if err == nil {
 		in.printResult(list, "%s %d; the member list is at version %d", verb, len(change.Add)+len(change.Update)+len(change.Remove), list.Version)
-		if !in.isJSON && slices.ContainsFunc(change.Add, func(member client.Member) bool { return member.Role == client.RoleVoter }) {
-			fmt.Fprintln(in, "The new voter is a learner until it has caught up; the cluster then promotes it.")
-		}
-		return nil
-	})
-}
-
-func newMemberAddCommand() *cobra.Command {
-	command := &cobra.Command{
-		Use:   "add NAME --role ROLE --key KEY | --file FILE",
-		Short: "Add members",
-		Example: `  peerlog member add truck-7 --role leaf --key $KEY --read truck/7/
-  peerlog member add dispatch --role client --key $KEY --read '' --write ''
-  peerlog member add voter-8 --role voter --key $KEY --site B --address 10.0.2.8:7100
-  peerlog member add --file trucks.toml`,
-		Args: requireArguments("[NAME]"),
 	}
-	member, path := addMemberFlags(command)
-	command.Flags().Func("role", "`role`: voter, follower, leaf, client or relay", func(text string) error { return member.Role.UnmarshalText([]byte(text)) })
-	command.MarkFlagsMutuallyExclusive("file", "role")
-	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		members, err := loadMembers(*path, arguments)
-		if err != nil {
-			return err
-		}
-		if members == nil {
-			if !in.hasFlag("key") || !in.hasFlag("role") {
-				return newUsageError("NAME needs --role and --key")
-			}
-			member.Name = arguments[0]
-			members = append(members, *member)
-		}
-		return changeMembers(ctx, in, "added", client.MemberChange{Add: members})
-	})
+	return list, err
 }
 
 func newMemberUpdateCommand() *cobra.Command {
@@ -174,13 +132,14 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		Example: `  peerlog member update truck-7 --key $NEW_KEY
   peerlog member update truck-7 --read truck/7/ --read depot/north/
   peerlog member update dispatch --clear write --admin=false`,
-		Args: requireArguments("[NAME]"),
+		Args:              requireArguments("[NAME]"),
+		ValidArgsFunction: completeMembers(),
 	}
 	changes, path := addMemberFlags(command)
 	cleared := command.Flags().StringSlice("clear", nil, "`fields` to empty: address, read or write")
 	command.MarkFlagsMutuallyExclusive("file", "clear")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		members, err := loadMembers(*path, arguments)
+		members, err := loadMembers(*path, arguments, membership.ValidateMembers)
 		if err == nil && members == nil {
 			members = make([]client.Member, 1)
 			members[0], err = mergeMember(ctx, in, arguments[0], changes, *cleared)
@@ -188,7 +147,8 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		if err != nil {
 			return err
 		}
-		return changeMembers(ctx, in, "updated", client.MemberChange{Update: members})
+		_, err = changeMembers(ctx, in, "updated", client.MemberChange{Update: members})
+		return err
 	})
 }
 
@@ -199,8 +159,12 @@ func mergeMember(ctx context.Context, in *invocation, name string, changes *clie
 			return member, newUsageError("--clear has %q, expected address, read or write, and not also as a flag", field)
 		}
 	}
-	if member, err = findMember(ctx, in, name); err != nil {
-		return member, err
+	list, err := in.client.ListMembers(ctx)
+	if err == nil {
+		member, err = findMemberByName(list.Members, name)
+	}
+	if err != nil {
+		return member, &exitError{exitNotApplied, err}
 	}
 	hasChange := false
 	for field, replace := range map[string]func(){
@@ -222,43 +186,42 @@ func mergeMember(ctx context.Context, in *invocation, name string, changes *clie
 	return member, nil
 }
 
-func findMember(ctx context.Context, in *invocation, name string) (client.Member, error) {
-	list, err := in.client.ListMembers(ctx)
-	if err != nil {
-		return client.Member{}, &exitError{exitNotApplied, err}
-	}
-	index := slices.IndexFunc(list.Members, func(member client.Member) bool { return member.Name == name })
+func findMemberByName(members []client.Member, name string) (client.Member, error) {
+	index := slices.IndexFunc(members, func(member client.Member) bool { return member.Name == name })
 	if index < 0 {
-		return client.Member{}, &exitError{exitNotApplied, fmt.Errorf("no member has the name %q", name)}
+		return client.Member{}, fmt.Errorf("no member has the name %q", name)
 	}
-	return list.Members[index], nil
+	return members[index], nil
 }
 
 func newMemberRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "remove NAME... | --file FILE",
-		Short:   "Remove members, and close their connections",
-		Example: `  peerlog member remove truck-7 truck-8`,
+		Use:               "remove NAME... | --file FILE",
+		Short:             "Remove members, and close their connections",
+		Example:           `  peerlog member remove truck-7 truck-8`,
+		ValidArgsFunction: completeMembers(),
 	}
 	path := command.Flags().String("file", "", "TOML `file` of [[members]], instead of NAME")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
-		members, err := loadMembers(*path, names)
+		members, err := loadMembers(*path, names, func([]client.Member) error { return nil }) // only the names matter
 		if err != nil {
 			return err
 		}
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
-		return changeMembers(ctx, in, "removed", client.MemberChange{Remove: names})
+		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names})
+		return err
 	})
 }
 
 func newMoveLeaderCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "move-leader [NAME]",
-		Short:   "Hand the leadership to a voter; without NAME the leader chooses one",
-		Example: `  peerlog member move-leader voter-2`,
-		Args:    requireArguments("[NAME]"),
+		Use:               "move-leader [NAME]",
+		Short:             "Hand the leadership to a voter; without NAME the leader chooses one",
+		Example:           `  peerlog member move-leader voter-2`,
+		ValidArgsFunction: completeMembers(client.RoleVoter),
+		Args:              requireArguments("[NAME]"),
 	}
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		err := in.client.MoveLeader(ctx, strings.Join(arguments, ""))

@@ -3,6 +3,7 @@ package main
 import (
 	"fmt"
 
+	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/internal/membership"
@@ -39,6 +40,7 @@ A flag such as --data-dir overrides the variable PEERLOG_DATA_DIR, which overrid
 SIGTERM stops the node, after a handover if it leads. SIGHUP reloads advertise_addresses.`
 	command.Flags().SortFlags = false
 	configFlag := command.Flags().String("config", "", "node configuration `file` (default $PEERLOG_CONFIG)")
+	printsConfig := command.Flags().Bool("print-config", false, "validate the settings, print those that are set, and exit")
 	options.Overrides = addNodeSettings(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		path, err := getConfigPath(*configFlag, "node")
@@ -46,10 +48,13 @@ SIGTERM stops the node, after a handover if it leads. SIGHUP reloads advertise_a
 			return err
 		}
 		warnOfUnknownVariables(command.ErrOrStderr())
-		if requiredRole != 0 {
-			if config, err := node.LoadConfigWith(path, options.Overrides); err == nil && config.Role != requiredRole {
-				return fmt.Errorf("%s has the role %s, expected %s", path, config.Role, requiredRole)
-			}
+		switch config, err := node.LoadConfigWith(path, options.Overrides); {
+		case err != nil:
+			return err
+		case requiredRole != 0 && config.Role != requiredRole:
+			return fmt.Errorf("%s has the role %s, expected %s", path, config.Role, requiredRole)
+		case *printsConfig:
+			return toml.NewEncoder(command.OutOrStdout()).Encode(config)
 		}
 		return node.RunFile(command.Context(), path, *options)
 	}

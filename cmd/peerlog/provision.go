@@ -2,11 +2,9 @@ package main
 
 import (
 	"fmt"
-	"net"
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/node"
@@ -18,7 +16,7 @@ func newKeygenCommand() *cobra.Command {
 		Use:     "keygen FILE",
 		Short:   "Create a private key file and print its public key",
 		Example: "  peerlog keygen key.pem\n  peerlog keygen --show key.pem",
-		Args:    cobra.ExactArgs(1),
+		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			privateKey := identity.GeneratePrivateKey()
 			if showsExisting {
@@ -97,34 +95,13 @@ DIR one directory for each machine. See docs/inventory.md.`,
 }
 
 func loadMemberSpecs(path string) ([]node.MemberSpec, error) {
-	var file node.MembersFile
-	if err := configfile.Load(path, &file); err != nil {
-		return nil, err
+	members, err := node.LoadMembersFile(path, node.ValidateFoundingMembers)
+	return newMemberSpecs(members), err
+}
+
+func newMemberSpecs(members []membership.Member) (specs []node.MemberSpec) {
+	for _, member := range members {
+		specs = append(specs, node.NewMemberSpec(member))
 	}
-	if len(file.Members) == 0 {
-		return nil, fmt.Errorf("%s has no [[members]] table", path)
-	}
-	var specs []node.MemberSpec
-	hasEntryPoint := false
-	for _, member := range file.Members {
-		spec := node.MemberSpec{Member: member}
-		switch {
-		case len(member.Addresses) > 0:
-			host, port, err := net.SplitHostPort(member.Addresses[0])
-			if err != nil {
-				return nil, fmt.Errorf("%s: member %q: expected host:port: %w", path, member.Name, err)
-			}
-			spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = node.GetListenAddress(host, port), member.Addresses
-			hasEntryPoint = hasEntryPoint || member.Role == membership.RoleVoter || member.Role == membership.RoleRelay
-		case member.Role == membership.RoleRelay:
-			return nil, fmt.Errorf("%s: relay %q needs addresses", path, member.Name)
-		case member.Role.IsFullReplica():
-			spec.Config.ListenAddress = ":0" // discovery publishes the port
-		}
-		specs = append(specs, spec)
-	}
-	if !hasEntryPoint {
-		return nil, fmt.Errorf("%s: at least one relay or voter needs addresses", path)
-	}
-	return specs, nil
+	return specs
 }

@@ -36,7 +36,7 @@ func writeDocumentedMembers(t *testing.T, path string) {
 // startNode runs a node until the test ends, and then requires a clean exit on SIGTERM.
 func startNode(t *testing.T, subcommand, configPath string) {
 	var log bytes.Buffer
-	command := exec.Command(clustertest.BuildExecutable(t), subcommand, "--config", configPath)
+	command := exec.Command(clustertest.BuildExecutable(t), subcommand, "--config", configPath, "--marker-file", configPath+".marker")
 	command.Stderr = &log
 	require.NoError(t, command.Start())
 	t.Cleanup(func() {
@@ -56,12 +56,6 @@ func TestDocumentedClusterCreation(t *testing.T) {
 	c.run(0, "init", "--members", getPath("members.toml"), "--dir", directory)
 	c.requireFailure(exitFailure, "already exists", "init", "--members", getPath("members.toml"), "--dir", directory)
 	c.requireFailure(exitFailure, "has no [[members]]", "init", "--members", os.DevNull, "--dir", directory)
-	for _, name := range []string{"voter-1", "relay-1", "truck-7"} {
-		path := getPath(name + "/node.toml")
-		content, err := os.ReadFile(path)
-		require.NoError(t, err)
-		require.NoError(t, os.WriteFile(path, append([]byte("marker_file = 'marker'\n"), content...), 0o600)) // removed with the test
-	}
 	startNode(t, "node", getPath("voter-1/node.toml"))
 	startNode(t, "relay", getPath("relay-1/node.toml"))
 	startNode(t, "node", getPath("truck-7/node.toml"))
@@ -72,12 +66,16 @@ func TestDocumentedClusterCreation(t *testing.T) {
 	key, _ := c.run(0, "keygen", getPath("truck-8/key.pem"))
 	c.requireOutput(key, "keygen", "--show", getPath("truck-8/key.pem"))
 	c.requireFailure(exitFailure, "file exists", "keygen", getPath("truck-8/key.pem"))
-	c.run(0, "member", "add", "truck-8", "--role=leaf", "--read=truck/", "--key", strings.TrimSpace(key))
-	content, err := os.ReadFile(getPath("truck-7/node.toml"))
-	require.NoError(t, err)
-	require.NoError(t, os.WriteFile(getPath("truck-8/node.toml"), content, 0o600))
+	c.requireFailure(exitNotApplied, "two members have the name", "member", "add", "truck-7", "--role=leaf", "--dir", getPath("other"))
+	require.NoFileExists(t, getPath("other/truck-7/node.toml"))
+	c.run(0, "member", "add", "truck-8", "--role=leaf", "--read=truck/", "--key", strings.TrimSpace(key), "--dir", directory)
+	c.requireFailure(exitFailure, "is not ready", "wait", "truck-8", "--timeout=1s")
 	startNode(t, "node", getPath("truck-8/node.toml"))
 	c.requireOutput("Lyon\n", "get", "truck/7/route", "--node=truck-8", "--retry-timeout=1m")
+
+	c.run(0, "member", "add", "revoked", "--role=client", "--dir", directory)
+	c.run(0, "member", "remove", "revoked")
+	c.requireFailure(exitNotApplied, "needs a new directory", "member", "add", "revoked", "--role=leaf", "--dir", directory)
 
 	c.requireFailure(exitFailure, "in use by another process", "node", "--config", getPath("voter-1/node.toml"))
 	c.requireFailure(exitFailure, "expected relay", "relay", "--config", getPath("voter-1/node.toml"))

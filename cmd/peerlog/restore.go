@@ -49,7 +49,9 @@ Each voter's directory includes its data. Stop the old cluster's voters first.`,
 			if options.directory == "" || (options.backupPath == "") == (options.nodeConfigPath == "") {
 				return newUsageError("--dir and exactly one of --from and --from-node are required")
 			}
-			result, err := restoreCluster(command.Context(), &options)
+			progress := startProgress(command.ErrOrStderr())
+			result, err := restoreCluster(command.Context(), &options, progress)
+			progress.stop()
 			if err != nil {
 				return err
 			}
@@ -78,7 +80,7 @@ func printSummary(output io.Writer, isJSON bool, summary any, format string, arg
 
 // restoreCluster builds the cluster beside its destination, so that a failure
 // leaves no voter that could start with part of the data.
-func restoreCluster(ctx context.Context, options *restoreOptions) (result restoreResult, err error) {
+func restoreCluster(ctx context.Context, options *restoreOptions, progress *progressReporter) (result restoreResult, err error) {
 	destination := filepath.Clean(options.directory)
 	if _, err := os.Lstat(destination); !errors.Is(err, os.ErrNotExist) {
 		return result, cmp.Or(err, fmt.Errorf("%s already exists; a restored cluster needs a new directory", destination))
@@ -102,7 +104,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions) (result restor
 		return result, err
 	}
 	defer source.Close()
-	if err := loadRestoreSource(ctx, options, source); err != nil {
+	if err := loadRestoreSource(ctx, options, source, progress); err != nil {
 		return result, err
 	}
 	// No cluster sustains a million writes a second, so the time in microseconds
@@ -112,13 +114,11 @@ func restoreCluster(ctx context.Context, options *restoreOptions) (result restor
 		return result, fmt.Errorf("%w; correct this machine's clock or pass --log-index", err)
 	}
 	if options.membersPath == "" {
-		path := filepath.Join(workDirectory, "old-members.toml")
-		if err = configfile.Save(path, node.MembersFile{Members: source.Store.Members().Members()}); err == nil {
-			specs, err = loadMemberSpecs(path)
-		}
-		if err != nil {
+		oldMembers := source.Store.Members().Members()
+		if err := node.ValidateFoundingMembers(oldMembers); err != nil {
 			return result, fmt.Errorf("cannot reuse the old members: %w; pass --members", err)
 		}
+		specs = newMemberSpecs(oldMembers)
 	}
 	clusterDirectory := filepath.Join(workDirectory, "cluster")
 	var members *membership.List
@@ -128,7 +128,9 @@ func restoreCluster(ctx context.Context, options *restoreOptions) (result restor
 	if err := source.Rebase(members, result.LogIndex); err != nil {
 		return result, err
 	}
-	for _, voter := range members.FilterByRole(membership.RoleVoter) {
+	voters := members.FilterByRole(membership.RoleVoter)
+	for index, voter := range voters {
+		progress.setStage("writing the data of %s, voter %d of %d", voter.Name, index+1, len(voters))
 		if err := writeRestoredVoter(ctx, node.GetConfigPath(clusterDirectory, voter), voter.Key, source); err != nil {
 			return result, fmt.Errorf("write the data of %s: %w", voter.Name, err)
 		}
@@ -139,19 +141,19 @@ func restoreCluster(ctx context.Context, options *restoreOptions) (result restor
 	return result, disk.SyncDirectory(vfs.Default, filepath.Dir(destination))
 }
 
-func loadRestoreSource(ctx context.Context, options *restoreOptions, destination *backup.Replica) error {
+func loadRestoreSource(ctx context.Context, options *restoreOptions, destination *backup.Replica, progress *progressReporter) error {
 	if options.backupPath != "" {
 		file, err := os.Open(options.backupPath)
 		if err != nil {
 			return err
 		}
 		defer file.Close()
-		if _, err := destination.LoadFile(ctx, file); err != nil {
+		if _, err := destination.LoadFile(ctx, progress.trackFile("loading", file)); err != nil {
 			return fmt.Errorf("%s: %w", options.backupPath, err)
 		}
 		return nil
 	}
-	config, err := node.LoadConfig(options.nodeConfigPath)
+	config, err := node.LoadConfigWith(options.nodeConfigPath, configfile.ReadEnvironment(&node.Config{}))
 	if err != nil {
 		return err
 	}
@@ -162,6 +164,7 @@ func loadRestoreSource(ctx context.Context, options *restoreOptions, destination
 	if err != nil {
 		return err
 	}
+	progress.setStage("copying from %s", config.DataDirectory)
 	err = useReplica(&config, privateKey.Public(), func(survivor *backup.Replica) error { return destination.CopyFrom(ctx, survivor) })
 	if err != nil {
 		return fmt.Errorf("copy from %s: %w", config.DataDirectory, err)

@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -68,18 +69,25 @@ has not reached the index, or no longer has it.`,
 				return &exitError{exitUnknownOutcome, fmt.Errorf("unknown: with no quorum, pass --at-index: %w", err)}
 			}
 		}
-		return printVerification(in, *atIndex, collectHashes(ctx, in.client, members, *atIndex))
+		progress := startProgress(command.ErrOrStderr())
+		reports := collectHashes(ctx, in.client, members, *atIndex, progress)
+		progress.stop()
+		return printVerification(in, *atIndex, reports)
 	})
 }
 
 // collectHashes asks for every hash at once, because under load logIndex soon leaves the history window.
-func collectHashes(ctx context.Context, cluster *client.Client, members []client.Member, logIndex uint64) []hashReport {
+func collectHashes(ctx context.Context, cluster *client.Client, members []client.Member, logIndex uint64, progress *progressReporter) []hashReport {
 	reports := make([]hashReport, len(members))
 	referenceErrors := make([]string, len(members))
 	var group errgroup.Group
 	group.SetLimit(maxConcurrentHashes)
+	var pendingCount atomic.Int64
+	addPending := func(count int64) { progress.setStage("waiting for %d state hashes", pendingCount.Add(count)) }
 	fetch := func(node client.PublicKey, prefixes client.Prefixes, target **client.StateHash, detail *string) {
+		addPending(1)
 		group.Go(func() error {
+			defer addPending(-1)
 			if hash, err := cluster.GetStateHash(ctx, node, logIndex, prefixes); err != nil {
 				*detail = err.Error()
 			} else {

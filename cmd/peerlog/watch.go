@@ -103,7 +103,12 @@ func newWatchCommand() *cobra.Command {
 }
 
 func newLogCommand() *cobra.Command {
-	command := &cobra.Command{Use: "log", Short: "Append to the log, read it or follow it"}
+	command := &cobra.Command{
+		Use:   "log",
+		Short: "Append to the log, read it or follow it",
+		Example: `  peerlog log append truck/7/delivered '{"job": 42}'
+  peerlog log follow truck/7/`,
+	}
 	command.AddCommand(newLogAppendCommand(), newLogReadCommand(), newLogFollowCommand())
 	return command
 }

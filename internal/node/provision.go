@@ -7,6 +7,8 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/pelletier/go-toml/v2"
+
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/configfile"
 	"github.com/delvane/peerlog/internal/identity"
@@ -23,30 +25,27 @@ const (
 	membersFileName   = "members.toml"
 )
 
-// MembersFile is the TOML form of a member list.
-type MembersFile struct {
-	Members []membership.Member `toml:"members"`
-}
-
-// LoadMembers reads a member list file.
-func LoadMembers(path string) (*membership.List, error) {
-	var file MembersFile
-	if err := configfile.Load(path, &file); err != nil {
-		return nil, err
-	}
-	list, err := membership.NewList(file.Members)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
-	}
-	return list, nil
-}
-
 // MemberSpec describes one member for WriteCluster.
 type MemberSpec struct {
 	// Member.Key may be zero, and then a key is generated.
 	Member membership.Member
 	// Config holds the optional settings. A client uses only DialProxy.
 	Config Config
+}
+
+// NewMemberSpec returns the spec of a member that listens on the port of its first address.
+func NewMemberSpec(member membership.Member) MemberSpec {
+	spec := MemberSpec{Member: member}
+	if len(member.Addresses) > 0 {
+		host, port, _ := net.SplitHostPort(member.Addresses[0]) // the member list validates it
+		if !net.ParseIP(host).IsLoopback() {
+			host = "" // the advertised address may belong to a NAT, not to this machine
+		}
+		spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = net.JoinHostPort(host, port), member.Addresses
+	} else if member.Role.IsFullReplica() {
+		spec.Config.ListenAddress = ":0" // discovery publishes the port
+	}
+	return spec
 }
 
 // GetConfigPath returns the config file that WriteCluster writes for member.
@@ -79,7 +78,6 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 	clusterID := identity.NewClusterID()
 	members := make([]membership.Member, len(specs))
 	generatedKeys := map[identity.Key]identity.PrivateKey{}
-	var seeds []transport.Seed
 	etcdEndpoints := map[string]string{}
 	for index, spec := range specs {
 		member := spec.Member
@@ -87,9 +85,6 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 			privateKey := identity.GeneratePrivateKey()
 			member.Key = privateKey.Public()
 			generatedKeys[member.Key] = privateKey
-		}
-		if member.Role == membership.RoleVoter || member.Role == membership.RoleRelay {
-			seeds = append(seeds, transport.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
 		}
 		if member.Role == membership.RoleVoter && spec.Config.EtcdAddress != "" {
 			etcdEndpoints[member.Name] = spec.Config.EtcdAddress
@@ -105,6 +100,7 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 			return clusterID, nil, err
 		}
 	}
+	seeds := listSeeds(list.Members())
 	for index := range members {
 		member, config := &members[index], specs[index].Config
 		config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, seeds
@@ -127,20 +123,41 @@ func writeMember(directory string, member *membership.Member, config Config, mem
 	if err := os.MkdirAll(filepath.Join(directory, member.Name), 0o700); err != nil {
 		return err
 	}
-	path := GetConfigPath(directory, member)
-	if member.Role == membership.RoleClient {
-		clientConfig := client.Config{ClusterID: config.ClusterID, KeyFile: KeyFileName, DialProxy: config.DialProxy}
-		for _, seed := range config.Seeds {
-			clientConfig.Seeds = append(clientConfig.Seeds, client.Seed(seed))
-		}
-		return clientConfig.Save(path)
-	}
-	config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
 	if member.Role == membership.RoleVoter {
 		config.MembersFile = membersFileName
 		if err := configfile.Save(filepath.Join(directory, member.Name, membersFileName), MembersFile{members}); err != nil {
 			return err
 		}
 	}
-	return config.Save(path)
+	return configfile.Save(GetConfigPath(directory, member), newFileContent(config))
+}
+
+// EncodeJoiningConfig returns the config file of a member of a cluster that already exists.
+func EncodeJoiningConfig(clusterID identity.ClusterID, member membership.Member, members []membership.Member) ([]byte, error) {
+	config := NewMemberSpec(member).Config
+	config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, listSeeds(members)
+	return toml.Marshal(newFileContent(config))
+}
+
+// newFileContent returns a Config or a client.Config, with the paths of a member's directory.
+func newFileContent(config Config) any {
+	if config.Role != membership.RoleClient {
+		config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
+		return config
+	}
+	clientConfig := client.Config{ClusterID: config.ClusterID, KeyFile: KeyFileName, DialProxy: config.DialProxy}
+	for _, seed := range config.Seeds {
+		clientConfig.Seeds = append(clientConfig.Seeds, client.Seed(seed))
+	}
+	return clientConfig
+}
+
+func listSeeds(members []membership.Member) []transport.Seed {
+	var seeds []transport.Seed
+	for _, member := range members {
+		if member.Role == membership.RoleVoter && !member.Learner || member.Role == membership.RoleRelay {
+			seeds = append(seeds, transport.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
+		}
+	}
+	return seeds
 }

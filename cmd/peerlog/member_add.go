@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+func newMemberAddCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "add (NAME --role ROLE | --file FILE)",
+		Short: "Add members",
+		Long: `Add members.
+
+With --dir, it writes a directory for each, as init does, and generates a key for each that has none.`,
+		Example: `  peerlog member add truck-7 --role leaf --read truck/7/ --dir cluster
+  peerlog member add voter-8 --role voter --site B --address 10.0.2.8:7100 --dir cluster
+  peerlog member add dispatch --role client --key $KEY --read '' --write ''
+  peerlog member add --file trucks.toml --dir cluster`,
+		Args: requireArguments("[NAME]"),
+	}
+	member, path := addMemberFlags(command)
+	command.Flags().Func("role", "one of `voter|follower|leaf|client|relay`", func(text string) error { return member.Role.UnmarshalText([]byte(text)) })
+	directory := command.Flags().String("dir", "", "parent `directory` for each new member's config file and key")
+	command.MarkFlagsMutuallyExclusive("file", "role")
+	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		validate := membership.ValidateMembers
+		if *directory != "" {
+			validate = node.ValidateNewMembers
+		}
+		members, err := loadMembers(*path, arguments, validate)
+		if err != nil {
+			return err
+		}
+		if members == nil {
+			if !in.hasFlag("role") || !in.hasFlag("key") && *directory == "" {
+				return newUsageError("NAME needs --role, and --key or --dir")
+			}
+			member.Name = arguments[0]
+			members = append(members, *member)
+			if err := validate(members); err != nil {
+				return newUsageError("%w", err)
+			}
+		}
+		return addMembers(ctx, in, members, *directory)
+	})
+}
+
+func addMembers(ctx context.Context, in *invocation, members []client.Member, directory string) error {
+	if directory != "" {
+		for index := range members {
+			if err := prepareMemberDirectory(directory, &members[index]); err != nil {
+				return &exitError{exitNotApplied, err}
+			}
+		}
+	}
+	list, err := changeMembers(ctx, in, "added", client.MemberChange{Add: members})
+	if err != nil {
+		return err
+	}
+	if directory != "" {
+		for _, member := range members {
+			if err := writeMemberConfig(in, directory, member, list.Members); err != nil {
+				return fmt.Errorf("%s is now a member, but its config file was not written (peerlog member config prints it): %w", member.Name, err)
+			}
+		}
+	}
+	if !in.isJSON && slices.ContainsFunc(members, func(member client.Member) bool { return member.Role == client.RoleVoter }) {
+		fmt.Fprintln(in, "The new voter is a learner until it has caught up; the cluster then promotes it.")
+	}
+	return nil
+}
+
+// prepareMemberDirectory creates the member's directory, and its key if it has none. A key file
+// with no config file is from an attempt that failed, and is reused so that a retry has the
+// same payload. One with a config file may be a revoked key, and is never reused.
+func prepareMemberDirectory(directory string, member *client.Member) error {
+	for _, name := range []string{node.NodeConfigName, node.ClientConfigName} {
+		path := filepath.Join(directory, member.Name, name)
+		if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
+			return cmp.Or(err, fmt.Errorf("%s already exists; a new member needs a new directory", path))
+		}
+	}
+	if err := os.MkdirAll(filepath.Join(directory, member.Name), 0o700); err != nil || !member.Key.IsZero() {
+		return err
+	}
+	keyPath := filepath.Join(directory, member.Name, node.KeyFileName)
+	privateKey, err := identity.LoadPrivateKey(keyPath)
+	if errors.Is(err, os.ErrNotExist) {
+		privateKey = identity.GeneratePrivateKey()
+		err = privateKey.Save(keyPath)
+	}
+	if err == nil {
+		member.Key = privateKey.Public()
+	}
+	return err
+}
+
+func writeMemberConfig(in *invocation, directory string, member client.Member, members []client.Member) error {
+	content, err := node.EncodeJoiningConfig(in.config.ClusterID, member, members)
+	if err != nil {
+		return err
+	}
+	path := node.GetConfigPath(directory, &member)
+	if err = os.WriteFile(path, content, 0o644); err == nil && !in.isJSON {
+		fmt.Fprintln(in, "wrote", path)
+	}
+	return err
+}
+
+func newMemberConfigCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:               "config NAME",
+		Short:             "Print a config file for a member, with the current voters and relays as seeds",
+		Example:           "  peerlog member config truck-7 > node.toml",
+		Args:              requireArguments("NAME"),
+		ValidArgsFunction: completeMembers(),
+	}
+	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		list, err := in.client.ListMembers(ctx, getConsistency[client.ConsistencyOption](in)...)
+		if err != nil {
+			return err
+		}
+		member, err := findMemberByName(list.Members, arguments[0])
+		if err != nil {
+			return err
+		}
+		content, err := node.EncodeJoiningConfig(in.config.ClusterID, member, list.Members)
+		if err == nil {
+			in.printResult(map[string]string{"config": string(content)}, "%s", content)
+		}
+		return err
+	})
+}

@@ -1,0 +1,138 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+const waitPollInterval = 200 * time.Millisecond
+
+func newWaitCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "wait [NAME...]",
+		Short: "Wait until nodes are ready and have caught up; by default all voters",
+		Long: `Wait until the cluster has a quorum, and each named node is ready and has applied every
+earlier write. A new voter must also have been promoted. The default is all voters.`,
+		Example: `  peerlog wait
+  peerlog wait depot-1 truck-7 --timeout 10m`,
+		ValidArgsFunction: completeMembers(replicaRoles...),
+	}
+	timeout := command.Flags().Duration("timeout", 0, "give up after this long, with exit code 1 (default no limit)")
+	return bindClient(command, nodeIsFilter, func(ctx context.Context, in *invocation, names []string) error {
+		if in.hasFlag("timeout") {
+			if *timeout <= 0 {
+				return newUsageError("--timeout must be positive")
+			}
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, *timeout)
+			defer cancel()
+		}
+		if in.node != "" {
+			names = append(names, in.node)
+		}
+		progress := startProgress(command.ErrOrStderr())
+		defer progress.stop()
+		return waitForNodes(ctx, in, names, progress)
+	})
+}
+
+func waitForNodes(ctx context.Context, in *invocation, names []string, progress *progressReporter) error {
+	var list client.MemberList
+	var logIndex uint64
+	err := pollUntilReady(ctx, progress, "the cluster", func() (err error) {
+		if list, err = in.client.ListMembers(ctx); err == nil {
+			logIndex, err = in.client.GetLogIndex(ctx)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	members, err := selectReplicas(list.Members, names)
+	if err != nil {
+		return err
+	}
+	var readyNames []string
+	for _, member := range members {
+		if err := pollUntilReady(ctx, progress, member.Name, func() error { return checkCaughtUp(ctx, in.client, member, logIndex) }); err != nil {
+			return err
+		}
+		readyNames = append(readyNames, member.Name)
+	}
+	in.printResult(map[string]any{"log_index": logIndex, "nodes": readyNames}, "ready at log index %d: %s", logIndex, strings.Join(readyNames, ", "))
+	return nil
+}
+
+// selectReplicas returns the members with names, or with no names the voters.
+func selectReplicas(members []client.Member, names []string) (selected []client.Member, err error) {
+	if len(names) == 0 {
+		return slices.DeleteFunc(members, func(member client.Member) bool { return member.Role != client.RoleVoter }), nil
+	}
+	for _, name := range names {
+		member, err := findMemberByName(members, name)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(replicaRoles, member.Role) {
+			return nil, newUsageError("%s is a %s, expected a voter, follower or leaf", name, member.Role)
+		}
+		selected = append(selected, member)
+	}
+	return selected, nil
+}
+
+// pollUntilReady calls check until it succeeds or ctx ends, and shows its last error as progress.
+func pollUntilReady(ctx context.Context, progress *progressReporter, subject string, check func() error) error {
+	progress.setStage("waiting for %s", subject)
+	for reason := ""; ; {
+		err := check()
+		if err == nil {
+			return nil
+		}
+		if reason == "" || ctx.Err() == nil { // an interrupted check says less than the one before
+			reason = quoteIfNeeded(err.Error())
+		}
+		progress.setStage("waiting for %s: %s", subject, reason)
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %s", subject, reason)
+		case <-time.After(waitPollInterval):
+		}
+	}
+}
+
+func checkCaughtUp(ctx context.Context, cluster *client.Client, member client.Member, logIndex uint64) error {
+	reply, err := cluster.GetStatus(ctx, member.Key)
+	if err != nil {
+		return err
+	}
+	var status node.Status
+	if err := json.Unmarshal(reply.Document, &status); err != nil {
+		return err
+	}
+	if !status.IsReady || status.LogIndex < logIndex {
+		return errors.New(cmp.Or(status.FormatNote(), fmt.Sprintf("it is at log index %d of %d", status.LogIndex, logIndex)))
+	}
+	if !member.Learner {
+		return nil
+	}
+	list, err := cluster.ListMembers(ctx)
+	if err == nil {
+		member, err = findMemberByName(list.Members, member.Name)
+	}
+	if err == nil && member.Learner {
+		return errors.New("it is still a learner")
+	}
+	return err
+}

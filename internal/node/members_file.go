@@ -1,0 +1,79 @@
+package node
+
+import (
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// MembersFile is the TOML form of a member list.
+type MembersFile struct {
+	Members []membership.Member `toml:"members"`
+}
+
+// LoadMembersFile reads a file of at least one member. A membership.MemberError of validate gets its line.
+func LoadMembersFile(path string, validate func([]membership.Member) error) ([]membership.Member, error) {
+	var file MembersFile
+	err := configfile.LoadAndValidate(path, &file, nil, func() error {
+		if len(file.Members) == 0 {
+			return errors.New("the file has no [[members]] table")
+		}
+		err := validate(file.Members)
+		if invalid, ok := errors.AsType[*membership.MemberError](err); ok {
+			return &configfile.KeyError{Key: fmt.Sprintf("members.%d.%s", invalid.Index, invalid.Field), Err: err}
+		}
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	return file.Members, nil
+}
+
+// LoadMembers reads a whole member list.
+func LoadMembers(path string) (list *membership.List, err error) {
+	_, err = LoadMembersFile(path, func(members []membership.Member) (err error) {
+		list, err = membership.NewList(members)
+		return err
+	})
+	return list, err
+}
+
+// ValidateNewMembers verifies members whose directories are to be written. They need no keys yet.
+func ValidateNewMembers(members []membership.Member) error {
+	for index, member := range members {
+		if member.Role == membership.RoleRelay && len(member.Addresses) == 0 {
+			return &configfile.KeyError{Key: fmt.Sprint("members.", index), Err: fmt.Errorf("relay %q needs addresses", member.Name)}
+		}
+	}
+	return membership.ValidateMembers(addPlaceholderKeys(members))
+}
+
+// ValidateFoundingMembers is ValidateNewMembers for the whole list of a new cluster.
+func ValidateFoundingMembers(members []membership.Member) error {
+	if err := ValidateNewMembers(members); err != nil {
+		return err
+	}
+	if _, err := membership.NewList(addPlaceholderKeys(members)); err != nil {
+		return err
+	}
+	if !slices.ContainsFunc(listSeeds(members), func(seed transport.Seed) bool { return len(seed.Addresses) > 0 }) {
+		return errors.New("at least one relay or voter needs addresses")
+	}
+	return nil
+}
+
+func addPlaceholderKeys(members []membership.Member) []membership.Member {
+	members = slices.Clone(members)
+	for index := range members {
+		if members[index].Key.IsZero() {
+			rand.Read(members[index].Key[:])
+		}
+	}
+	return members
+}
