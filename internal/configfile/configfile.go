@@ -38,12 +38,13 @@ func decodeFile(path string, value any) (content []byte, err error) {
 }
 
 func describeDecodeError(err error, content []byte, value any) (line int, message string) {
+	lines := bytes.SplitAfter(content, []byte("\n"))
 	if decodeError, ok := errors.AsType[*toml.DecodeError](err); ok {
 		line, _ = decodeError.Position()
 		message = strings.TrimPrefix(decodeError.Error(), "toml: ")
 		key := decodeError.Key()
-		if len(key) == 0 {
-			return line, message
+		if len(key) == 0 { // a syntax error; quoting reveals invisible characters
+			return line, fmt.Sprintf("%s, in %.80q", message, bytes.TrimRight(lines[line-1], "\r\n"))
 		}
 		_, isUnknown := errors.AsType[*toml.StrictMissingError](err)
 		if isUnknown && slices.ContainsFunc(ListSettings(value), func(setting Setting) bool { return setting.Key == key[len(key)-1] }) {
@@ -53,7 +54,6 @@ func describeDecodeError(err error, content []byte, value any) (line int, messag
 	}
 	// The library gives no position when UnmarshalText rejects a number or a
 	// boolean, so search for the shortest prefix of content with the same error.
-	lines := bytes.SplitAfter(content, []byte("\n"))
 	index := sort.Search(len(lines)-1, func(index int) bool {
 		prefixError := decode(bytes.Join(lines[:index+1], nil), value)
 		return prefixError != nil && prefixError.Error() == err.Error()

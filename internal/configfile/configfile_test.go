@@ -39,6 +39,7 @@ func TestLoadErrorsNameLineAndKey(t *testing.T) {
 		"name = 'a'\ntimeout = 300":   `line 2: timeout = 300: invalid duration "300"`,
 		"name = 'a'\ntimeout = '-1s'": `line 2: key "timeout": invalid duration "-1s"`,
 		"[[peers]]\nname = 'a'":       `line 2: key "peers.name": unknown field; move this top-level setting above`,
+		"name =\u00a0'a'":             `, in "name =\u00a0'a'"`,
 		"\nname = 'a":                 `line 2`,
 	} {
 		_, err := loadText(t, text)

@@ -89,7 +89,7 @@ func (c *Config) validate() error {
 	switch {
 	case c.ClusterID == identity.ClusterID{}:
 		return errors.New("cluster_id is missing")
-	case c.Role == 0 || c.Role == membership.RoleClient:
+	case !c.Role.IsFullReplica() && c.Role != membership.RoleLeaf && c.Role != membership.RoleRelay:
 		return configfile.Errorf("role", "must be voter, follower, leaf or relay; a client's config file cannot run a node")
 	case c.KeyFile == "":
 		return configfile.Errorf("key_file", "is missing")
