@@ -70,6 +70,9 @@ func LoadAndValidate(path string, value any, overrides Overrides, validate func(
 	if err != nil {
 		return err
 	}
+	if err := checkTextSettings(content, value); err != nil {
+		return addLocation(err, path, content)
+	}
 	for _, setting := range ListSettings(value) {
 		baseDirectory := filepath.Dir(path)
 		if override, ok := overrides[setting.Key]; ok {
@@ -87,6 +90,21 @@ func LoadAndValidate(path string, value any, overrides Overrides, validate func(
 		return fmt.Errorf("%s: %w", overrides[keyError.Key].Source, err)
 	}
 	return addLocation(err, path, content)
+}
+
+// checkTextSettings rejects a number for an enumeration, which the decoder stores without calling UnmarshalText.
+func checkTextSettings(content []byte, value any) error {
+	var document map[string]any
+	if err := decode(content, &document); err != nil {
+		return err
+	}
+	for _, setting := range ListSettings(value) {
+		_, isText := setting.getField(value).Addr().Interface().(encoding.TextUnmarshaler)
+		if number, isNumber := document[setting.Key].(int64); isText && isNumber {
+			return Errorf(setting.Key, "is the number %d, expected a string: %s", number, setting.Type)
+		}
+	}
+	return nil
 }
 
 func (s Setting) getField(value any) reflect.Value {

@@ -35,6 +35,7 @@ func TestLoadConfigNamesTheProblem(t *testing.T) {
 		"seed 1: key is missing":            strings.Replace(string(valid), "\nkey =", "\n#", 1),
 		"line 2: retention_bytes is -1":     "\nretention_bytes = -1\n" + string(valid),
 		"must be outside data_dir":          strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
+		"line 1: log_level is the number 7": "log_level = 7\n" + string(valid),
 		"unknown role":                      strings.Replace(string(valid), "'voter'", "'leader'", 1),
 		"cluster_id is missing":             "",
 	} {
