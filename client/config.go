@@ -81,7 +81,7 @@ func (dialNetwork) Listen(string) (net.Listener, error) { return nil, errors.Err
 // LoadConfig reads a TOML file. A relative key_file is relative to that file.
 func LoadConfig(path string) (Config, error) {
 	var config Config
-	if err := configfile.LoadAndValidate(path, &config, nil, func() error { return config.Validate() }); err != nil {
+	if err := configfile.LoadAndValidate(path, &config, nil, config.Validate); err != nil {
 		return Config{}, err
 	}
 	return config, nil
@@ -91,7 +91,7 @@ func LoadConfig(path string) (Config, error) {
 func (c Config) Save(path string) error { return configfile.Save(path, c) }
 
 // Validate reports the first setting that is missing or wrong.
-func (c Config) Validate() error {
+func (c *Config) Validate() error {
 	switch {
 	case c.ClusterID == ClusterID{}:
 		return errors.New("cluster_id is missing")

@@ -32,7 +32,7 @@ func loadClientConfig(flagValue string) (config client.Config, err error) {
 	if err != nil {
 		return config, err
 	}
-	err = configfile.LoadAndValidate(path, &config, configfile.ReadEnvironment(&config), func() error { return config.Validate() })
+	err = configfile.LoadAndValidate(path, &config, configfile.ReadEnvironment(&config), config.Validate)
 	if err != nil {
 		if nodeConfig, nodeErr := node.LoadConfig(path); nodeErr == nil {
 			err = fmt.Errorf("%s configures a %s; this command needs a client's config file, such as %s", path, nodeConfig.Role, node.ClientConfigName)

@@ -81,7 +81,7 @@ func FuzzErrorLineIsWithinTheFile(f *testing.F) {
 	f.Add(sampleSettingsText, "peers.2.port")
 	f.Add("timeout = 3\npeers = [{port = 1}]", "peers.0")
 	f.Fuzz(func(t *testing.T, text, key string) {
-		line := 0
+		var line int
 		if err := decode([]byte(text), &sampleSettings{}); err != nil {
 			line, _ = describeDecodeError(err, []byte(text), &sampleSettings{})
 			require.Positive(t, line)
