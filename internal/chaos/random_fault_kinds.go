@@ -234,7 +234,7 @@ func (j *injector) replaceVoter() (heal func()) {
 		current, isAdded := members[added.Name]
 		_, isStillMember := members[leaving.Name]
 		if !isAdded {
-			change.Add = []client.Member{client.Member(added.Member)}
+			change.Add = []client.Member{added.Member}
 		} else if !current.Learner {
 			change.Remove = []string{leaving.Name}
 		}
@@ -253,7 +253,7 @@ func (j *injector) changePrefixes() (heal func()) {
 		return func() {}
 	}
 	leaf := j.drawFrom(j.GetNodes(membership.RoleLeaf), 1)[0]
-	member := client.Member(leaf.Member)
+	member := leaf.Member
 	if member.Read = (client.Prefixes{leaf.Read[0], groupPrefix}); len(leaf.Read) == len(member.Read) {
 		member.Read = append(member.Read, sampledPrefix)
 	}

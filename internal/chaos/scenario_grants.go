@@ -320,7 +320,7 @@ func narrowGrants(r *Run, restricted *principal) {
 		prefix string
 		change client.MemberChange
 	}{
-		{"read/", client.MemberChange{Update: []client.Member{restricted.member, client.Member(leaf.Member)}}},
+		{"read/", client.MemberChange{Update: []client.Member{restricted.member, leaf.Member}}},
 		{"own/", client.MemberChange{Remove: []string{restricted.member.Name}}},
 	} {
 		started, ended := make(chan error, 2*len(tlsNodeNames)), make(chan error, 2*len(tlsNodeNames))

@@ -44,7 +44,7 @@ func (f *fault) replaceVoter() {
 	config.MembersFile, config.AdvertiseAddresses, config.ElectionTimeout.Duration = "", spec.Config.AdvertiseAddresses, electionTimeout
 	config.Seeds = listSeeds(f.listMachines(membership.RoleVoter, membership.RoleRelay))
 	added := f.addMachine(spec.Member, config, forkRandom(f.random))
-	isPromoted := f.changeMembers("addition of "+added.name, client.MemberChange{Add: []client.Member{client.Member(added.member)}}) &&
+	isPromoted := f.changeMembers("addition of "+added.name, client.MemberChange{Add: []client.Member{added.member}}) &&
 		f.waitUntil("promotion of "+added.name, progressTimeout, func(ctx context.Context) error {
 			member, err := f.findMember(ctx, added.name)
 			if member.Learner {
@@ -67,7 +67,7 @@ func (f *fault) replaceVoter() {
 func (f *fault) changeLeafPrefixes() {
 	leaf := f.listMachines(membership.RoleLeaf)[0]
 	for _, extra := range [][]string{{optionalPrefix}, nil}[:1+f.random.IntN(2)] {
-		member := client.Member(leaf.member)
+		member := leaf.member
 		member.Read = slices.Concat(member.Read, extra)
 		f.changeMembers(fmt.Sprint("grant of ", member.Read), client.MemberChange{Update: []client.Member{member}})
 		f.holdFault()
