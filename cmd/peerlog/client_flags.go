@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"runtime/debug"
 	"time"
 
 	"github.com/google/uuid"
@@ -14,6 +15,9 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/protocol"
 )
+
+// clientGCPercent lets a short command end before the first collection, which costs it 2 ms.
+const clientGCPercent = 300
 
 // invocation is what one client command works with: its common flags, and the client once it runs.
 type invocation struct {
@@ -77,6 +81,7 @@ func (in *invocation) open(extra flagSet) error {
 	case in.hasFlag("node") && in.node == "":
 		return newUsageError("--node is empty")
 	}
+	debug.SetGCPercent(clientGCPercent)
 	config, err := loadClientConfig(in.configPath)
 	if err != nil {
 		return err
