@@ -43,6 +43,7 @@ type connection struct {
 
 	isStalled atomic.Bool
 	liveness
+	tcpPoller
 }
 
 func (c *connection) isDirect() bool { return c.relay.IsZero() }

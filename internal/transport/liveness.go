@@ -101,7 +101,7 @@ type liveness struct {
 
 func (c *connection) startLiveness(now time.Duration) {
 	c.stats = c.session.GetStats()
-	c.receiveTime, c.sendTime, c.useTime, c.drainTime = now, now, now, now
+	c.receiveTime, c.sendTime, c.useTime, c.drainTime, c.bbrStartTime = now, now, now, now, now
 }
 
 func (c *connection) sendPing(now time.Duration) uint64 {
@@ -222,6 +222,9 @@ func (c *connection) hasOvertaken(late *connection, now time.Duration) bool {
 // there a late pong is evidence by itself, and reveals a one-way black hole too.
 func (c *connection) updateLag(now time.Duration, isOvertaken bool) {
 	lateness := c.getPingAge(now) - c.stats.RTT
+	if c.stats.IsLossy { // allow for one retransmission
+		lateness -= c.stats.RTT + fastTickInterval
+	}
 	if isOvertaken && (c.isStalled.Load() || c.lane == laneControl && lateness > 0) {
 		// The count reaches 2 only on a tick on which the reply is late enough.
 		if c.lagTickCount == 0 || lateness >= lagThreshold {

@@ -19,6 +19,7 @@ const (
 	messageRecord                   // an address record
 	messageIncoming                 // an incomingCircuit, from a relay
 	messageDialBack                 // lane (1): the sender asks to be dialed directly
+	messageLoss                     // a packet to the sender was lost
 )
 
 // Message is what a peer passed to SendMessage. The receiver owns Payload.
@@ -96,6 +97,9 @@ func (t *Transport) handleMessage(conn *connection, message []byte) error {
 			return fmt.Errorf("decode dial-back request: %w", err)
 		}
 		t.dialBack(conn.peer.id, lane)
+		return nil
+	case messageLoss:
+		conn.session.RecordLoss()
 		return nil
 	default:
 		return fmt.Errorf("%w: unknown message kind %d", wire.ErrMalformed, message[0])

@@ -70,6 +70,7 @@ func (t *Transport) tickLocked() time.Duration {
 			}
 			t.metrics.sentBytes.Add(float64(conn.stats.SentBytes - conn.countedSentBytes))
 			conn.countedSentBytes = conn.stats.SentBytes
+			conn.pollTCPState(t.clock.now)
 			if conn.hasReceived {
 				peer.lastContactTime = t.clock.lastTime
 			}

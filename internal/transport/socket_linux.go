@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"net"
 	"syscall"
 	"time"
 
@@ -36,4 +37,35 @@ func checkBBR() error {
 	}
 	defer unix.Close(descriptor)
 	return enableBBR(descriptor)
+}
+
+// controlSocket calls operation unless conn is closed or is not a socket.
+func controlSocket(conn net.Conn, operation func(descriptor int)) {
+	if socket, ok := conn.(syscall.Conn); ok {
+		if raw, err := socket.SyscallConn(); err == nil {
+			_ = raw.Control(func(descriptor uintptr) { operation(int(descriptor)) })
+		}
+	}
+}
+
+func getTCPState(conn net.Conn) (state tcpState) {
+	controlSocket(conn, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
+			state = tcpState{
+				rtt: time.Duration(info.Rtt) * time.Microsecond, minRTT: time.Duration(info.Min_rtt) * time.Microsecond,
+				outOfOrderCount: info.Rcv_ooopack,
+			}
+		}
+	})
+	return state
+}
+
+// restartBBR selects Reno for an instant, because selecting the current algorithm has no effect.
+func restartBBR(conn net.Conn) {
+	controlSocket(conn, func(descriptor int) {
+		if name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
+			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+			_ = enableBBR(descriptor)
+		}
+	})
 }

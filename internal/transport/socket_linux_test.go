@@ -3,21 +3,27 @@ package transport
 import (
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
 )
 
-func TestBothEndsBoundRetransmissions(t *testing.T) {
+func connectSockets(t *testing.T) (dialed, accepted net.Conn) {
 	listener, err := tcpNetwork{}.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	defer listener.Close()
-	dialed, err := tcpNetwork{}.Dial(t.Context(), listener.Addr().String())
+	dialed, err = tcpNetwork{}.Dial(t.Context(), listener.Addr().String())
 	require.NoError(t, err)
-	defer dialed.Close()
-	accepted, err := listener.Accept()
+	t.Cleanup(func() { dialed.Close() })
+	accepted, err = listener.Accept()
 	require.NoError(t, err)
-	defer accepted.Close()
+	t.Cleanup(func() { accepted.Close() })
+	return dialed, accepted
+}
+
+func TestBothEndsBoundRetransmissions(t *testing.T) {
+	dialed, accepted := connectSockets(t)
 	for _, conn := range []net.Conn{dialed, accepted} {
 		raw, err := conn.(*net.TCPConn).SyscallConn()
 		require.NoError(t, err)
@@ -27,4 +33,27 @@ func TestBothEndsBoundRetransmissions(t *testing.T) {
 			require.EqualValues(t, unacknowledgedTimeout.Milliseconds(), timeoutMillis)
 		}))
 	}
+}
+
+func TestRestartBBRResetsItsModel(t *testing.T) {
+	if err := checkBBR(); err != nil {
+		t.Skip("BBR is unavailable:", err)
+	}
+	dialed, _ := connectSockets(t)
+	hasBandwidthEstimate := func() (result bool) {
+		controlSocket(dialed, func(descriptor int) {
+			info, err := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO)
+			require.NoError(t, err)
+			name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			require.Equal(t, "bbr", name)
+			result = info.Bw_lo|info.Bw_hi != 0
+		})
+		return result
+	}
+	_, err := dialed.Write([]byte{1})
+	require.NoError(t, err)
+	require.Eventually(t, hasBandwidthEstimate, time.Minute, time.Millisecond)
+	require.Positive(t, getTCPState(dialed).minRTT)
+	restartBBR(dialed)
+	require.False(t, hasBandwidthEstimate())
 }

@@ -4,9 +4,14 @@ package transport
 
 import (
 	"errors"
+	"net"
 	"syscall"
 )
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
 func checkBBR() error { return errors.ErrUnsupported }
+
+func getTCPState(net.Conn) tcpState { return tcpState{} }
+
+func restartBBR(net.Conn) {}

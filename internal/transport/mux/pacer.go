@@ -32,6 +32,11 @@ const (
 	basePeriod      = 5 * time.Second
 	basePeriodCount = 3
 
+	// A lost packet holds up the acknowledgements of everything behind it, although that
+	// has left the queue. So on a lossy path a stream keeps its rate while acknowledgements
+	// are absent, up to lossWindowFactor windows. See journal/packet-loss.md.
+	lossWindowFactor = 4
+
 	// maxBurst is how far sending may run ahead of the rate; timers are no finer.
 	maxBurst = 2 * time.Millisecond
 )
@@ -48,6 +53,8 @@ type pacer struct {
 	segments      []pacedSegment
 	nextSendTime  time.Time
 	isStarting    bool // no queue has been seen yet, so the window grows faster
+	isLossy       bool
+	ackTime       time.Time
 
 	period   int64
 	baseRTTs [basePeriodCount]time.Duration // newest first
@@ -92,6 +99,9 @@ func (p *pacer) getDelays() (base, target time.Duration) {
 	if base == unknownRTT {
 		base = 0
 	}
+	if p.isLossy { // retransmissions would pass for jitter
+		return base, max(minTargetDelay, base/8)
+	}
 	return base, max(minTargetDelay, base/8) + min(p.jitter, maxJitterAllowance)
 }
 
@@ -107,7 +117,15 @@ func (p *pacer) getAllowance(now time.Time) (byteCount int, wakeTime time.Time) 
 	}
 	byteCount = min(max(p.windowBytes/16, minPacedSegmentBytes), MaxSegmentBytes)
 	if p.inFlightBytes+byteCount > p.windowBytes {
-		return 0, time.Time{}
+		if !p.isLossy || p.inFlightBytes+byteCount > lossWindowFactor*p.windowBytes {
+			return 0, time.Time{}
+		}
+		// A queue only slows acknowledgements, and each one postpones this.
+		base, target := p.getDelays()
+		interval := (base + target) * time.Duration(byteCount) / time.Duration(p.windowBytes)
+		if wakeTime = p.ackTime.Add(2 * interval); now.Before(wakeTime) {
+			return 0, wakeTime
+		}
 	}
 	if p.nextSendTime.Sub(now) > maxBurst {
 		return 0, p.nextSendTime.Add(-maxBurst / 2)
@@ -121,15 +139,19 @@ func (p *pacer) recordSend(now time.Time, size int) {
 	// whole segments would cancel the additive increase, and freeze unequal shares.
 	usedBytes := p.inFlightBytes
 	if usedBytes+minPacedSegmentBytes > p.windowBytes {
-		usedBytes = max(usedBytes, p.windowBytes)
+		usedBytes = p.windowBytes
 	}
 	p.segments = append(p.segments, pacedSegment{now, size, usedBytes})
 	// Spreading the window over 7/8 of the base round trip avoids bursts without limiting the rate.
-	base, _ := p.getDelays()
+	base, target := p.getDelays()
+	spread := base * 7 / 8
+	if p.inFlightBytes > p.windowBytes { // no acknowledgement limits the rate
+		spread = base + target
+	}
 	if p.nextSendTime.Before(now) {
 		p.nextSendTime = now
 	}
-	p.nextSendTime = p.nextSendTime.Add(base * 7 / 8 * time.Duration(size) / time.Duration(p.windowBytes))
+	p.nextSendTime = p.nextSendTime.Add(spread * time.Duration(size) / time.Duration(p.windowBytes))
 }
 
 // recordAck handles the acknowledgement of the oldest segment, and reports whether there was one.
@@ -140,6 +162,7 @@ func (p *pacer) recordAck(now time.Time) bool {
 	segment := p.segments[0]
 	p.segments = p.segments[1:]
 	p.inFlightBytes -= segment.size
+	p.ackTime = now
 
 	rtt := max(now.Sub(segment.sendTime), time.Microsecond)
 	p.baseRTTs[0] = min(p.baseRTTs[0], rtt)

@@ -178,3 +178,30 @@ func TestPacerFollowsAChangingPath(t *testing.T) {
 		}
 	})
 }
+
+func TestPacedStreamKeepsItsRateThroughRetransmissions(t *testing.T) {
+	t.Parallel()
+	const linkRate, rtt = 1_250_000, 80 * time.Millisecond
+	runLink(t, rtt, func(t *testing.T, l *link) {
+		l.SetBandwidth("dialer", "acceptor", linkRate)
+		takeP99, pair := l.startAppends(l.connect(testOptions), 10_000), l.connect(testOptions)
+		delivered := l.startBulk(pair, true)
+		// A few late bytes hold up those behind them, as a lost packet does.
+		measureShare := func(onLoss func()) float64 {
+			before, start := delivered.Load(), time.Now()
+			for range 100 {
+				l.SetDelay("dialer", "acceptor", rtt/2+rtt*5/4)
+				time.Sleep(5 * time.Millisecond)
+				l.SetDelay("dialer", "acceptor", rtt/2)
+				onLoss()
+				time.Sleep(2 * rtt)
+			}
+			return float64(delivered.Load()-before) / time.Since(start).Seconds() / linkRate
+		}
+		unawareShare, share, latency := measureShare(func() {}), measureShare(pair.dialer.RecordLoss), takeP99()
+		t.Logf("%.1f%% of the link, or %.1f%% without RecordLoss; other traffic takes %v at p99", 100*share, 100*unawareShare, latency)
+		require.Greater(t, share, 0.85)
+		require.Less(t, unawareShare, 0.85)
+		require.Less(t, latency, 3*rtt)
+	})
+}

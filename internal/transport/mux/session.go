@@ -34,6 +34,7 @@ const (
 	maxQueuedBytes        = 8 << 20
 	// lingerTimeout bounds the wait for the peer to read the last segments.
 	lingerTimeout = 500 * time.Millisecond
+	lossMemory    = 10 * time.Second
 )
 
 var (
@@ -85,6 +86,7 @@ type Session struct {
 	isPeerDraining bool
 	err            error
 	stats          Stats
+	lossTime       time.Time
 }
 
 // Stats is a snapshot of a session.
@@ -100,6 +102,8 @@ type Stats struct {
 	LocalStreamCount int // opened by this end
 	IsDraining       bool
 	IsClosed         bool
+	// IsLossy is set for lossMemory after RecordLoss.
+	IsLossy bool
 }
 
 // signal wakes one goroutine and remembers one wake-up.
@@ -327,6 +331,17 @@ func (s *Session) GetStats() Stats {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	stats := s.stats
-	stats.StreamCount, stats.IsClosed = len(s.streams), s.err != nil
+	stats.StreamCount, stats.IsClosed, stats.IsLossy = len(s.streams), s.err != nil, s.isLossyLocked()
 	return stats
+}
+
+// RecordLoss tells the session that its path has lost a packet.
+func (s *Session) RecordLoss() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.lossTime = time.Now()
+}
+
+func (s *Session) isLossyLocked() bool {
+	return !s.lossTime.IsZero() && time.Since(s.lossTime) < lossMemory
 }

@@ -290,6 +290,7 @@ func (s *Stream) getAllowanceLocked() (byteCount int, wakeTime time.Time) {
 		if s.pacer == nil {
 			s.pacer = newPacer(time.Now(), session.stats)
 		}
+		s.pacer.isLossy = session.isLossyLocked()
 		byteCount, wakeTime = s.pacer.getAllowance(time.Now())
 		quota = pacedStreamQuotaBytes
 	}

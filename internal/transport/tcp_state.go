@@ -1,0 +1,53 @@
+package transport
+
+import "time"
+
+// See journal/packet-loss.md.
+const (
+	tcpPollInterval = 500 * time.Millisecond
+	// After 10 s without a new minimum round trip, BBR cuts its window to 4 packets for
+	// 200 ms to measure one. Restarting it sooner keeps the window and resets that timer.
+	bbrRestartInterval = 7 * time.Second
+	// Below minLossRTT a retransmission is too quick to matter.
+	minLossRTT = 2 * time.Millisecond
+)
+
+// tcpState is the kernel's view of a socket. It is zero for any other connection.
+type tcpState struct {
+	rtt, minRTT time.Duration
+	// outOfOrderCount counts the packets received after a missing one. The sender's count
+	// of retransmissions includes spurious ones, and misses the far side of a relay.
+	outOfOrderCount uint32
+}
+
+// isRTTProbeRedundant reports whether BBR would find neither a long queue nor a longer route.
+func (s tcpState) isRTTProbeRedundant() bool { return s.rtt < s.minRTT*3/2 }
+
+// tcpPoller belongs to the monitor. Times are on the run clock.
+type tcpPoller struct {
+	pollTime, bbrStartTime time.Duration
+	outOfOrderCount        uint32
+}
+
+func (p *tcpPoller) recordState(now time.Duration, state tcpState) (needsBBRRestart, hasNewLoss bool) {
+	if needsBBRRestart = now-p.bbrStartTime >= bbrRestartInterval && state.isRTTProbeRedundant(); needsBBRRestart {
+		p.bbrStartTime = now
+	}
+	hasNewLoss = state.outOfOrderCount != p.outOfOrderCount && state.minRTT >= minLossRTT
+	p.pollTime, p.outOfOrderCount = now, state.outOfOrderCount
+	return needsBBRRestart, hasNewLoss
+}
+
+func (c *connection) pollTCPState(now time.Duration) {
+	if now-c.pollTime < tcpPollInterval || !c.hasReceived || !c.isBetweenVoters && now >= c.trafficEndTime {
+		return
+	}
+	needsBBRRestart, hasNewLoss := c.recordState(now, getTCPState(c.socket.Conn))
+	if needsBBRRestart {
+		restartBBR(c.socket.Conn)
+	}
+	if hasNewLoss {
+		c.session.RecordLoss()
+		c.sendNotice(messageLoss, nil)
+	}
+}
