@@ -12,8 +12,10 @@ import (
 const (
 	// callOverheadBytes is charged for each call besides its encoded body.
 	callOverheadBytes = 512
-	minRetryBackoff   = 5 * time.Millisecond
-	maxRetryBackoff   = 60 * time.Millisecond
+	// bodyFieldBytes covers the fields around the keys and values of a typical request.
+	bodyFieldBytes  = 32
+	minRetryBackoff = 5 * time.Millisecond
+	maxRetryBackoff = 60 * time.Millisecond
 )
 
 // call is one request across all of its attempts. A pending call is in exactly
@@ -23,7 +25,6 @@ type call struct {
 	done         func(*protocol.Response, error)
 	kind         protocol.RequestKind // 0 finishes as soon as a node is selected
 	body         []byte
-	pooledBody   *[]byte // holds body, if that came from bodyPool
 	chargedBytes int64
 	id           protocol.RequestID
 	origin       protocol.Origin
@@ -58,12 +59,12 @@ func (c *Client) newCall(ctx context.Context, route route, request *protocol.Req
 	if err := ctx.Err(); err != nil {
 		return nil, newLocalError(err)
 	}
-	body, pooledBody := encodeBody(request)
+	body := protocol.AppendRequestBody(make([]byte, 0, request.Txn.GetSize()+bodyFieldBytes), request)
 	if size := len(body) + len(request.ID.Name); size > protocol.MaxRequestMessageBytes-callOverheadBytes {
 		return nil, protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes, above the highest configurable limit of %d", size, protocol.MaxRequestBytesCeiling)
 	}
 	call := &call{
-		ctx: ctx, kind: request.Kind, body: body, pooledBody: pooledBody, id: request.ID, origin: request.Origin, read: request.Read, route: route,
+		ctx: ctx, kind: request.Kind, body: body, id: request.ID, origin: request.Origin, read: request.Read, route: route,
 		chargedBytes: min(int64(len(body))+callOverheadBytes, c.config.MaxPendingBytes),
 		isWrite:      request.NeedsLeader(),
 		isBlocking:   request.Kind.IsBlocking(),
@@ -139,11 +140,6 @@ func (c *Client) handleResponseLocked(link *link, call *call, response *protocol
 			c.readFloor = max(c.readFloor, response.LogIndex)
 		}
 		call.node = link.key
-		// The leader's response proves that this stream's writer is done with the body.
-		// The writer of an earlier attempt may still read it, and the local node keeps it.
-		if call.lastError == nil && link != c.local {
-			call.recycleBody()
-		}
 		c.finishLocked(call, response, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)
@@ -202,7 +198,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 
 func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
 	call.isFinished, call.response, call.err = true, response, err
-	call.link, call.body, call.pooledBody = nil, nil, nil
+	call.link, call.body = nil, nil
 	call.leaveSession()
 	c.pending.remove(call)
 	c.finished = append(c.finished, call)

@@ -141,7 +141,6 @@ func (c *Client) Submit(ctx context.Context, request *protocol.Request, done fun
 	call, err := c.newCall(ctx, route{}, request)
 	if err == nil && call.chargedBytes > 0 && !c.pendingBytes.TryAcquire(call.chargedBytes) {
 		err = c.errOverloaded
-		call.recycleBody()
 	}
 	if err != nil {
 		done(nil, err)
