@@ -70,10 +70,10 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes with the role {{ $labels.role }} are offline."}
       - alert: PeerlogNodesLagging
-        expr: min by (job, role) (peerlog_fleet_nodes{role="follower", health="lagging"}) > 0
+        expr: min by (job, role) (peerlog_fleet_nodes{role=~"voter|follower", health="lagging"}) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: "{{ $value }} followers are connected but not current."}
+        annotations: {summary: "{{ $value }} nodes with the role {{ $labels.role }} are connected but not current."}
       - alert: PeerlogManyLeavesOffline
         expr: min by (job) (peerlog_fleet_nodes{role="leaf", health="offline"} / ignoring (health) sum without (health) (peerlog_fleet_nodes{role="leaf"})) > 0.5
         for: 10m

@@ -39,7 +39,7 @@ func (c commandLine) withKeyOf(name string) commandLine {
 func TestStatusAndPing(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Leaves: 1, Relays: 1}) // the leaf is relay-only
 	c.waitForOutput(`(?s)leader +voter-1, term.*1/1 voters, 1/1 relays, 1/1 followers, 1/1 leaves`+
-		`.*\nfollower-1 +follower +A +live +0 +\S+ +voter-1 +direct +\S+s .*\nleaf-1 +leaf +A +live +0 +\S+ +\S+-1 +relay-1 `, "status")
+		`.*\nrelay-1 +relay +A +live +- .*\nfollower-1 +follower +A +live +0 +\S+ +voter-1 +direct +\S+s .*\nleaf-1 +leaf +A +live +0 +\S+ +\S+-1 +relay-1 `, "status")
 	leaf := c.cluster.FindByName("leaf-1")
 	c.waitForOutput(`address +\S+ +ok.*\n +relay +relay-1 +ok.*\nReachable on a direct connection`, "ping", "follower-1")
 	c.waitForOutput(`leaf-1 .* from voter-1\n.*not tried.*\n +relay +relay-1 +ok.*\nReachable through relay-1`, "ping", leaf.Key.ShortString(), "--from", "voter-1")

@@ -106,7 +106,11 @@ func (c *testCluster) startNode(name string) {
 		config := Config{Transport: keyed, GetReport: getReport, GetLogIndex: func() uint64 { return getReport().LogIndex }, Logger: slog.New(slog.DiscardHandler)}
 		if n.config.Role == membership.RoleVoter {
 			config.GetVoterReport = func() VoterReport {
-				return VoterReport{Term: 3, IsLeader: name == "voter1", Writes: []WriteSample{{WritesPerSecond: 1000}}}
+				report := VoterReport{Term: 3, IsLeader: name == "voter1"}
+				for secondsAgo := uint64(10); secondsAgo > 0; secondsAgo-- {
+					report.Writes = append(report.Writes, WriteSample{LogIndex: getReport().LogIndex - 1000*secondsAgo})
+				}
+				return report
 			}
 		}
 		n.server = Start(config)

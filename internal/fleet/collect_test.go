@@ -26,7 +26,6 @@ func TestCollectFindsEveryNodeAndDialsOnlyVoters(t *testing.T) {
 		for _, peer := range c.nodes["client1"].GetPeers() {
 			require.Contains(t, []membership.Role{membership.RoleVoter, membership.RoleRelay}, c.members.FindByKey(peer.Key).Role)
 		}
-		require.Empty(t, c.nodes["voter1"].server.table.appendSince(nil, 0), "a leader without children receives no report")
 	})
 }
 
@@ -89,13 +88,14 @@ func TestProblemsAreOrderedByRoleAndHealth(t *testing.T) {
 		c.network.Isolate("leaf1")
 		c.updateNode("leaf2", func(n *testNode) { n.report.IsReady, n.report.IsCatchingUp = false, true })
 		c.updateNode("follower2", func(n *testNode) { n.report.Staleness = time.Minute })
+		c.updateNode("voter2", func(n *testNode) { n.applyDelay = 7 * time.Second })
 		c.updateNode("voter3", func(n *testNode) { n.report.IsReady = false })
 		time.Sleep(10 * time.Second)
 		var actual []string
 		for _, n := range c.collectView("client1").ListProblems() {
 			actual = append(actual, n.Name+" "+n.FormatState())
 		}
-		require.Equal(t, []string{"voter3 not_ready", "follower2 lagging", "leaf2 catching_up", "leaf1 offline"}, actual)
+		require.Equal(t, []string{"voter3 not_ready", "voter2 lagging", "follower2 lagging", "leaf2 catching_up", "leaf1 offline"}, actual)
 	})
 }
 

@@ -22,7 +22,7 @@ import (
 //	reports:  count | report...
 //	report:   key | version | is ready | is catching up | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
 //	members:  member list (bytes), empty unless it is newer than the requester's
-//	voter:    Raft state | term | is leader | count | (key | contact age)... | count | (writes per second | p50 | p99)...
+//	voter:    Raft state | term | is leader | count | (key | contact age)... | count | (log index | writes per second | p50 | p99)...
 //	route:    address | relay | handshake duration | error
 const protocolVersion = 1
 
@@ -163,7 +163,8 @@ func (r *queryReply) encode() []byte {
 	}
 	buffer = wire.AppendUint(buffer, uint64(len(r.voter.Writes)))
 	for _, sample := range r.voter.Writes {
-		buffer = appendDuration(appendDuration(wire.AppendUint(buffer, sample.WritesPerSecond), sample.CommitP50), sample.CommitP99)
+		buffer = wire.AppendUint(wire.AppendUint(buffer, sample.LogIndex), sample.WritesPerSecond)
+		buffer = appendDuration(appendDuration(buffer, sample.CommitP50), sample.CommitP99)
 	}
 	return appendReports(buffer, r.reports)
 }
@@ -182,8 +183,8 @@ func readQueryReply(d *wire.Decoder, sender identity.Key) *queryReply {
 		key := readKey(d)
 		r.voter.ContactAges[key] = readDuration(d)
 	}
-	for range d.ReadCount(3) {
-		r.voter.Writes = append(r.voter.Writes, WriteSample{d.ReadUint(), readDuration(d), readDuration(d)})
+	for range d.ReadCount(4) {
+		r.voter.Writes = append(r.voter.Writes, WriteSample{d.ReadUint(), d.ReadUint(), readDuration(d), readDuration(d)})
 	}
 	r.reports = readReports(d, sender)
 	return r

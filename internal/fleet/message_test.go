@@ -15,7 +15,7 @@ func FuzzDecode(f *testing.F) {
 	sender := identity.Key{1}
 	report := Report{sender, "v1", true, true, "note", 7, -time.Second, identity.Key{2}, identity.Key{3}, time.Millisecond, time.Minute, 2, 5}
 	reply := &queryReply{isPermitted: true, reports: []Report{report, {Key: identity.Key{2}}}, voter: VoterReport{
-		"leader", 3, true, map[identity.Key]time.Duration{{2}: time.Second}, []WriteSample{{9, time.Millisecond, time.Second}},
+		"leader", 3, true, map[identity.Key]time.Duration{{2}: time.Second}, []WriteSample{{8, 9, time.Millisecond, time.Second}},
 	}}
 	ping := PingResult{[]Route{{"host:1", identity.Key{3}, time.Second, "refused"}}, "error", identity.Key{3}, time.Second, report}
 	require.Equal(f, reply, readQueryReply(wire.NewDecoder(reply.encode()), sender))

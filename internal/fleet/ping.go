@@ -3,6 +3,7 @@ package fleet
 import (
 	"context"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -54,6 +55,9 @@ func Ping(ctx context.Context, t *transport.Transport, target identity.Key) (res
 			route.Error = sanitizeText(probe.Err.Error(), maxTextBytes)
 		}
 		result.Routes = append(result.Routes, route)
+	}
+	if result.Error != "" && !slices.ContainsFunc(result.Routes, func(route Route) bool { return route.Error == "" }) {
+		result.Error = "no route works" // the dial's error would repeat every route
 	}
 	return result, err
 }

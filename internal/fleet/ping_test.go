@@ -35,7 +35,7 @@ func TestPingReportsEachRoute(t *testing.T) {
 		require.NoError(t, err)
 		require.Contains(t, result.Routes[0].Error, "refused")
 		require.Contains(t, result.Routes[1].Error, "not registered at this relay")
-		require.NotEmpty(t, result.Error)
+		require.Equal(t, "no route works", result.Error)
 	})
 }
 

@@ -15,7 +15,7 @@ type Report struct {
 	IsCatchingUp bool
 	// Note says what the node is waiting for, if anything.
 	Note string
-	// LogIndex is 0 until the node is readable.
+	// LogIndex is 0 on a relay, and until the node is readable.
 	LogIndex uint64
 	// Staleness is the feed's bound, negative if that is unknown, and 0 on a voter or a relay.
 	Staleness time.Duration
@@ -46,6 +46,8 @@ type VoterReport struct {
 
 // WriteSample describes the leader's writes during one second.
 type WriteSample struct {
+	// LogIndex is the index at the end of the second.
+	LogIndex        uint64 `json:"log_index"`
 	WritesPerSecond uint64 `json:"writes_per_second"`
 	// The quantiles are of the time from encoding a batch to applying it. They are 0 without writes.
 	CommitP50 time.Duration `json:"commit_p50_ns"`

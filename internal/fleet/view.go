@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -148,18 +149,15 @@ func (b *viewBuilder) buildNode(member *membership.Member) *Node {
 	report, hasReport := b.reports[member.Key]
 	result := b.outcomes[member.Key]
 	if !hasReport {
-		if result.err != nil {
-			n.Note = sanitizeText(result.err.Error(), maxTextBytes)
-		}
-		if age, isKnown := b.contactAges[member.Key]; isKnown {
-			n.ContactAge = &age
-		}
+		b.explainMissingReport(n, result.err)
 		return n
 	}
-	if member.Role == membership.RoleVoter {
-		n.RaftState = result.reply.voter.RaftState
-	}
 	n.Health, n.Note, n.Version, n.ContactAge, n.LogIndex = report.ComputeHealth(), report.Note, report.Version, &report.age, report.LogIndex
+	if member.Role == membership.RoleVoter {
+		if n.RaftState = result.reply.voter.RaftState; n.Health == HealthOK && n.LogIndex < b.getOverdueIndex() {
+			n.Health, n.Note = HealthLagging, "lacks writes that the leader applied over "+laggingStaleness.String()+" ago"
+		}
+	}
 	if n.Health == HealthOffline {
 		report.lag, report.Staleness, n.Note = computeLag(b.LogIndex, report.LogIndex), -1, ""
 	} else if n.Health == HealthLagging && n.Note == "" {
@@ -180,6 +178,28 @@ func (b *viewBuilder) buildNode(member *membership.Member) *Node {
 		n.Path = transport.PathDirect
 	}
 	return n
+}
+
+// explainMissingReport takes the error of the query to n, which is nil if n was not asked.
+func (b *viewBuilder) explainMissingReport(n *Node, err error) {
+	if errors.Is(err, transport.ErrUnreachable) {
+		n.Note = "no route works (see peerlog ping)"
+	} else if err != nil {
+		n.Note = sanitizeText(err.Error(), maxTextBytes)
+	}
+	if age, isKnown := b.contactAges[n.Key]; isKnown {
+		if n.ContactAge = &age; age < time.Second {
+			n.Note += ", but another voter is in contact with it; the nodes that it feeds may appear offline"
+		}
+	}
+}
+
+// getOverdueIndex returns the leader's log index of at least laggingStaleness ago, or 0.
+func (v *View) getOverdueIndex() uint64 {
+	if index := len(v.Writes) - 1 - int(laggingStaleness/time.Second); index >= 0 {
+		return v.Writes[index].LogIndex
+	}
+	return 0
 }
 
 // ComputeHealth classifies the node by this report.

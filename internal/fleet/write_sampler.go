@@ -73,7 +73,8 @@ func (s *WriteSampler) addSample(previous, current *writeCounters) {
 	}
 	rate := float64(current.logIndex-previous.logIndex) / current.time.Sub(previous.time).Seconds()
 	s.samples = append(s.samples[max(0, len(s.samples)+1-MaxWriteSamples):], WriteSample{
-		uint64(math.Round(rate)), computeQuantile(previous.commits, current.commits, 0.5), computeQuantile(previous.commits, current.commits, 0.99),
+		current.logIndex, uint64(math.Round(rate)),
+		computeQuantile(previous.commits, current.commits, 0.5), computeQuantile(previous.commits, current.commits, 0.99),
 	})
 }
 

@@ -24,7 +24,7 @@ func TestWriteSamplerDescribesEachSecondOfOneLeadership(t *testing.T) {
 			histogram.Observe(seconds)
 		}
 		time.Sleep(2 * time.Second)
-		require.Equal(t, []WriteSample{{700, 1500 * time.Millisecond, 4 * time.Second}, {}}, sampler.ListSamples())
+		require.Equal(t, []WriteSample{{700, 700, 1500 * time.Millisecond, 4 * time.Second}, {LogIndex: 700}}, sampler.ListSamples())
 		time.Sleep(time.Hour)
 		require.Len(t, sampler.ListSamples(), MaxWriteSamples)
 		isDeposed.Store(true)

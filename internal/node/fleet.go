@@ -26,7 +26,10 @@ func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.Ge
 
 func (i *instance) getReport() fleet.Report {
 	status := i.getReplicaStatus()
-	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote(), LogIndex: status.LogIndex}
+	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote()}
+	if status.Role != membership.RoleRelay { // its index moves only with the member list
+		report.LogIndex = status.LogIndex
+	}
 	if leader, _ := i.getLeader(); leader != status.Key {
 		report.Upstream = leader
 	}

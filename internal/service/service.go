@@ -87,6 +87,7 @@ type Service struct {
 	watches   sync.Map // for each watch, a *func() error that rechecks its grant, and its context.CancelCauseFunc
 
 	linearizableReads, localReads *readBatcher
+	readCounter                   prometheus.Counter
 
 	readSlots, lockSlots, smallScanSlots, largeScanSlots *semaphore.Weighted
 	// ctx ends when intake stops; it cancels the blocking requests.
@@ -115,6 +116,7 @@ func New(config Config) *Service {
 	if config.Consensus != nil {
 		s.proposer = startProposer(&s.config)
 	}
+	s.registerReadMetrics()
 	s.forwarder = config.NewForwarder(s)
 	return s
 }
@@ -178,6 +180,9 @@ func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.R
 		// The leader judges the grants: this node's member list may lag.
 		done(nil, s.newNotLeaderError())
 		return
+	}
+	if request.Kind == protocol.KindTxn && !request.IsWrite() {
+		s.readCounter.Inc()
 	}
 	access, err := s.authorize(caller, request)
 	switch {
