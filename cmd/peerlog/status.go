@@ -26,7 +26,7 @@ func newStatusCommand() *cobra.Command {
 		Short: "Print the state of every node, or with --node of one",
 		Long: `Print the state of every node, problems first, or with --node of one. It needs no quorum.
 
-LAG counts log indexes behind the newest voter. A node has every write older than
+LAG counts log indexes behind the leader. A node has every write older than
 STALENESS. PATH and RTT describe the connection to UPSTREAM. CONTACT is the age of the row.
 
 Without --node, the exit code is 1 if no reachable node is the leader.`,

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -14,6 +15,9 @@ import (
 // stragglerTimeout is how long the other voters may take after the first reply,
 // besides the duration of that reply once more.
 const stragglerTimeout = time.Second
+
+// sampleTimeout bounds the second round of Collect.
+const sampleTimeout = 5 * time.Second
 
 var errNoReply = errors.New("no reply")
 
@@ -27,8 +31,16 @@ type outcome struct {
 // It needs no quorum, and fails only if no node has answered when ctx ends.
 func Collect(ctx context.Context, t *transport.Transport, seeds []identity.Key) (*View, error) {
 	outcomes := map[identity.Key]outcome{}
-	if queryVoters(ctx, t, seeds, outcomes) && t.Members() != nil {
-		return buildView(t.Members(), outcomes), nil
+	// The first round connects. Sampling in it would make near voters look
+	// behind far ones by the writes of a whole handshake.
+	if queryVoters(ctx, t, seeds, query{}, outcomes) && t.Members() != nil {
+		maps.DeleteFunc(outcomes, func(_ identity.Key, result outcome) bool { return result.err == nil })
+		// A silent voter may have used up ctx.
+		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleTimeout)
+		defer cancel()
+		if queryVoters(ctx, t, seeds, query{includesOthers: true}, outcomes) {
+			return buildView(t.Members(), outcomes), nil
+		}
 	}
 	err := errors.New("no node is reachable")
 	for _, seed := range seeds {
@@ -40,7 +52,7 @@ func Collect(ctx context.Context, t *transport.Transport, seeds []identity.Key) 
 }
 
 // queryVoters adds the outcome of each seed and voter that outcomes lacks, and reports whether any replied.
-func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.Key, outcomes map[identity.Key]outcome) (hasReply bool) {
+func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.Key, request query, outcomes map[identity.Key]outcome) (hasReply bool) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	type result struct {
@@ -56,7 +68,7 @@ func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.K
 			if _, isStarted := outcomes[key]; !isStarted {
 				outcomes[key] = outcome{}
 				pendingCount++
-				go func() { results <- result{key, queryNode(ctx, t, key)} }()
+				go func() { results <- result{key, queryNode(ctx, t, key, request)} }()
 			}
 		}
 	}
@@ -75,10 +87,9 @@ func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.K
 	return hasReply
 }
 
-func queryNode(ctx context.Context, t *transport.Transport, key identity.Key) outcome {
+func queryNode(ctx context.Context, t *transport.Transport, key identity.Key, request query) outcome {
 	stream, err := t.OpenStream(ctx, key, transport.StreamFleet)
 	if err == nil {
-		request := query{includesOthers: true}
 		if members := t.Members(); members != nil {
 			request.membersVersion = members.Version()
 		}

@@ -34,11 +34,19 @@ func TestLagDoesNotIncludeTheAgeOfTheReport(t *testing.T) {
 		for name, delay := range map[string]time.Duration{"follower1": 20, "follower2": 50, "leaf1": 300} {
 			c.updateNode(name, func(n *testNode) { n.applyDelay = delay * time.Millisecond })
 		}
-		c.collectView("client1") // connects, so that the voters are then sampled together
 		time.Sleep(2 * reportInterval)
 		for range 10 {
 			time.Sleep(reportInterval / 7)
 			require.EqualValues(t, 300+3*oneWayDelay.Milliseconds(), *c.collectNode("leaf1").Lag)
+		}
+	})
+}
+
+func TestLeaderHasNoLagBehindADistantVoter(t *testing.T) {
+	runCluster(t, "voter1 voter2 voter3", func(t *testing.T, c *testCluster) {
+		c.network.SetDelay("client1", "voter3", 5*oneWayDelay)
+		for _, n := range c.collectView("client1").Nodes {
+			require.Zero(t, *n.Lag, n.Name)
 		}
 	})
 }
@@ -106,7 +114,7 @@ func TestNarrowClientAndLeafLearnNothingAboutOtherNodes(t *testing.T) {
 		require.Equal(t, []string{"voter1", "voter2", "voter3"}, listNames(view.Nodes))
 		for _, name := range []string{"client2", "leaf1", "relay1"} {
 			for _, asked := range []string{"voter2", "follower2"} {
-				result := queryNode(t.Context(), c.nodes[name].Transport, c.nodes[asked].key)
+				result := queryNode(t.Context(), c.nodes[name].Transport, c.nodes[asked].key, query{includesOthers: true})
 				require.NoError(t, result.err)
 				require.Len(t, result.reply.reports, 1, "%s asks %s", name, asked)
 				require.Empty(t, result.reply.voter.Writes)

@@ -199,7 +199,7 @@ func (s *Server) collectView() (*View, error) {
 	if own.isPermitted {
 		ctx, cancel := context.WithTimeout(s.ctx, 2*stragglerTimeout)
 		defer cancel()
-		queryVoters(ctx, t, nil, outcomes)
+		queryVoters(ctx, t, nil, query{includesOthers: true}, outcomes)
 	}
 	return buildView(t.Members(), outcomes), nil
 }

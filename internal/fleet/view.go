@@ -41,7 +41,7 @@ type View struct {
 	// Leader is the name of the leader, or empty if no voter that answered leads.
 	Leader string `json:"leader"`
 	Term   uint64 `json:"term"`
-	// LogIndex is the highest among the nodes that answered.
+	// LogIndex is the leader's, or else the highest among the voters and followers that answered.
 	LogIndex uint64 `json:"log_index"`
 	// IsRestricted means that the requester may not view the fleet, so Nodes has only those that it asked.
 	IsRestricted bool `json:"restricted,omitempty"`
@@ -65,7 +65,7 @@ type Node struct {
 	// ContactAge is the age of the row: the other fields are from that time.
 	ContactAge *time.Duration `json:"contact_age_ns,omitempty"`
 	LogIndex   uint64         `json:"log_index,omitempty"`
-	// Lag counts log indexes behind the newest voter. For an offline node it includes the writes since.
+	// Lag counts log indexes behind View.LogIndex. For an offline node it includes the writes since.
 	Lag       *uint64        `json:"lag,omitempty"`
 	Staleness *time.Duration `json:"staleness_ns,omitempty"`
 	// Upstream names the feed upstream, or a voter's leader. Path, Relay and RTT describe the connection to it.
@@ -102,16 +102,18 @@ func buildView(members *membership.List, outcomes map[identity.Key]outcome) *Vie
 	for key, result := range outcomes {
 		if member := members.FindByKey(key); member != nil && result.reply != nil {
 			replies[member] = result.reply
-			b.LogIndex = max(b.LogIndex, result.reply.reports[0].LogIndex)
+			if member.Role.IsFullReplica() {
+				b.LogIndex, b.Term = max(b.LogIndex, result.reply.reports[0].LogIndex), max(b.Term, result.reply.voter.Term)
+			}
+		}
+	}
+	for member, reply := range replies {
+		if member.Role == membership.RoleVoter && reply.voter.IsLeader && reply.voter.Term == b.Term {
+			b.Leader, b.Writes, b.LogIndex = member.Name, reply.voter.Writes, cmp.Or(reply.reports[0].LogIndex, b.LogIndex)
 		}
 	}
 	for member, reply := range replies {
 		b.addReply(member, reply)
-	}
-	for member, reply := range replies {
-		if member.Role == membership.RoleVoter && reply.voter.IsLeader && reply.voter.Term == b.Term {
-			b.Leader, b.Writes = member.Name, reply.voter.Writes
-		}
 	}
 	for _, role := range Roles {
 		for _, member := range members.FilterByRole(role) {
@@ -136,7 +138,6 @@ func (b *viewBuilder) addReply(sender *membership.Member, reply *queryReply) {
 	if sender.Role != membership.RoleVoter {
 		return
 	}
-	b.Term = max(b.Term, reply.voter.Term)
 	for key, age := range reply.voter.ContactAges {
 		if known, isKnown := b.contactAges[key]; !isKnown || age < known {
 			b.contactAges[key] = age
