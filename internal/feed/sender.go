@@ -194,7 +194,7 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 	s.server.idleHolds.Release(s.key)
 	s.snapshotIndex.Store(export.RaftIndex())
 	s.setBehind(true)
-	err = snapshot.SendChunks(ctx, export, s.server.diskReaders, func(chunk snapshot.Chunk) error {
+	err = snapshot.SendChunks(ctx, export, s.server.chunkReaders, func(chunk snapshot.Chunk) error {
 		defer s.snapshotIndex.Store(chunk.RaftIndex)
 		s.advanceHold(min(s.resumeIndex.Load(), chunk.RaftIndex))
 		return s.sendChecked(messageChunk, chunk.Data)

@@ -30,7 +30,7 @@ const (
 	refreshInterval     = 250 * time.Millisecond // between a voter's checks that it is current
 	readIndexTimeout    = 1500 * time.Millisecond
 	memberCheckInterval = 50 * time.Millisecond
-	maxDiskReaders      = 4 // concurrent reads for replays and snapshots
+	maxDiskReaders      = 4 // concurrent reads for replays
 )
 
 // ServerConfig configures a Server.
@@ -67,8 +67,10 @@ type Server struct {
 	batches     batchCache
 	idleHolds   snapshot.IdleHolds
 	diskReaders *semaphore.Weighted
-	metrics     serverMetrics
-	handlers    *transport.HandlerGroup
+	// chunkReaders admits one read of a snapshot at a time, because one already uses several cores.
+	chunkReaders *semaphore.Weighted
+	metrics      serverMetrics
+	handlers     *transport.HandlerGroup
 
 	mutex       sync.Mutex // guards the fields below
 	children    map[identity.Key]*child
@@ -81,7 +83,10 @@ func NewServer(config ServerConfig) *Server {
 	config.MaxChildren = cmp.Or(config.MaxChildren, DefaultMaxChildren)
 	config.MaxLeaves = cmp.Or(config.MaxLeaves, DefaultMaxLeaves)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
-	s := &Server{config: config, diskReaders: semaphore.NewWeighted(maxDiskReaders), children: map[identity.Key]*child{}, childCounts: map[membership.Role]int{}}
+	s := &Server{
+		config: config, diskReaders: semaphore.NewWeighted(maxDiskReaders), chunkReaders: semaphore.NewWeighted(1),
+		children: map[identity.Key]*child{}, childCounts: map[membership.Role]int{},
+	}
 	s.handlers = config.Transport.NewHandlerGroup()
 	s.metrics = newServerMetrics(config.Registerer, s)
 	if config.Subscriber != nil {
