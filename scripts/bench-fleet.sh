@@ -11,7 +11,7 @@ trap 'rm -rf "$directory"' EXIT
 cd "$directory"
 
 cat >inventory.toml <<END
-first_port = ${FIRST_PORT:-2000}
+first_port = ${FIRST_PORT:-2100}
 relay_only_percent = 20
 leaf_prefix_count = 240
 hosts = [{ name = "local", address = "127.0.0.1", voters = 7, relays = 2, followers = $followers, leaves = $leaves, clients = 1 }]

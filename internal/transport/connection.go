@@ -40,6 +40,7 @@ type connection struct {
 	dialSequence    uint64
 	startTime       time.Time
 	helloRecord     []byte // the peer's encoded address record at the handshake
+	hasReservations bool   // or has requested them
 
 	isStalled atomic.Bool
 	liveness

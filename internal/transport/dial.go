@@ -99,10 +99,6 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 			t.mutex.Unlock()
 			err = t.completeDial(link, lane)
 			t.mutex.Lock()
-			// Voters have a second path instead, and clients share keys.
-			if err == nil && !link.relay.IsZero() && !t.isVoterPairLocked(peer.id) && !t.hasRole(membership.RoleClient) {
-				t.requestReservationsLocked(peer, lane)
-			}
 		}
 		dial.cancel = nil
 		if isOptional {

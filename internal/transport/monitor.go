@@ -204,6 +204,7 @@ func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
 	if peer.id.isClient() {
 		return
 	}
+	t.prepareRedialLocked(active)
 	age := time.Since(active.startTime)
 	if (isInUse || active.stats.StreamCount > 0) && (!active.isOutbound || age >= upgradeDelay) {
 		t.startDialLocked(peer, lane, goalDirect)

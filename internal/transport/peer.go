@@ -32,7 +32,7 @@ type peer struct {
 	// What the last successful dial found.
 	lastAddress string
 	lastRTT     time.Duration
-	wasRelayed  bool
+	wasRelayed  bool // or the peer had to dial back
 
 	// On a relay: notices to repeat if the peer registers again, since it may have moved before they arrived.
 	incomingCircuits []incomingCircuit

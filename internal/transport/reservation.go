@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
 )
 
 // A reservation is a single-use token that opens a circuit with no query. After an
@@ -15,6 +17,9 @@ import (
 
 // maxReservationsPerKey bounds a relay's memory by the size of the member list. The oldest is dropped.
 const maxReservationsPerKey = 4
+
+// reservationDelay keeps short uses of other peers from evicting a reservation.
+const reservationDelay = 300 * time.Millisecond
 
 // issuedReservation is what a relay remembers of a token.
 type issuedReservation struct {
@@ -86,8 +91,15 @@ func (t *Transport) redeemToken(token Token) (Token, error) {
 	return Token(sourceToken), nil
 }
 
-// requestReservationsLocked prepares the next dial to peer, at both of its relays.
-func (t *Transport) requestReservationsLocked(peer *peer, lane lane) {
+// prepareRedialLocked reserves circuits at both of the peer's relays, if this process
+// uses conn and did not reach the peer directly. Voters have a second path instead, and clients share keys.
+func (t *Transport) prepareRedialLocked(conn *connection) {
+	if conn.hasReservations || conn.isOutbound && conn.isDirect() || conn.isBetweenVoters || t.hasRole(membership.RoleClient) ||
+		conn.lane != laneData || conn.stats.LocalStreamCount == 0 || time.Since(conn.startTime) < reservationDelay {
+		return
+	}
+	peer, lane := conn.peer, conn.lane
+	conn.hasReservations, peer.wasRelayed = true, true
 	relays := sortByRendezvous(t.relays, peer.id.key)
 	peer.lanes[lane].reservations = map[identity.Key]Token{}
 	for _, relay := range relays[:min(len(relays), relayRegistrationCount)] {
@@ -99,11 +111,16 @@ func (t *Transport) requestReservationsLocked(peer *peer, lane lane) {
 func (t *Transport) requestReservation(peer *peer, lane lane, relay identity.Key) {
 	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 	defer cancel()
-	control, err := t.getConnection(ctx, relay, laneControl, goalAny)
-	if err != nil {
-		return
+	var reply []byte
+	err := ErrConnectionLost
+	for errors.Is(err, ErrConnectionLost) { // after a silent address change, the first control connection may be dead
+		var control *connection
+		if control, err = t.getConnection(ctx, relay, laneControl, goalAny); err != nil {
+			return
+		}
+		reply, err = t.sendQuery(ctx, control, query{queryReservation, peer.id.key, lane})
 	}
-	if reply, err := t.sendQuery(ctx, control, query{queryReservation, peer.id.key, lane}); err == nil && len(reply) == len(Token{}) {
+	if err == nil && len(reply) == len(Token{}) {
 		t.mutex.Lock()
 		defer t.mutex.Unlock()
 		peer.lanes[lane].reservations[relay] = Token(reply)

@@ -68,6 +68,29 @@ func TestPeerBehindNATFollowsAMove(t *testing.T) {
 	}
 }
 
+func TestShortStreamsDoNotEvictAReservation(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 voter2 voter3 voter4 voter5 relay1 leaf1", func(t *testing.T, c *cluster) {
+		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+		leaf.config.RelayOnly = true
+		c.startAll()
+		stream := leaf.connect(t, voter, transport.StreamFeed)
+		measureRedial := func() time.Duration {
+			time.Sleep(2 * time.Second)
+			c.network.BlackHole("leaf1")
+			leaf.NotifyNetworkChange(nil)
+			stream.Close()
+			return measureDuration(func() { stream = leaf.connect(t, voter, transport.StreamFeed) })
+		}
+		reservedDuration := measureRedial()
+		time.Sleep(2 * time.Second)
+		for number := 2; number <= 5; number++ {
+			leaf.connect(t, c.nodes[fmt.Sprint("voter", number)], transport.StreamFeed).Close()
+		}
+		assert.LessOrEqual(t, measureRedial(), reservedDuration+10*time.Millisecond)
+	})
+}
+
 func TestReservationLostInARelayRestartFallsBackToAQuery(t *testing.T) {
 	t.Parallel()
 	runCluster(t, "voter1 relay1 leaf1", func(t *testing.T, c *cluster) {
