@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -49,6 +50,7 @@ type cluster struct {
 	clientConfig client.Config
 	lastWriteID  atomic.Uint64
 	processes    sync.WaitGroup
+	nodeRequests sync.WaitGroup
 
 	mutex    sync.Mutex // guards the fields below
 	machines []*machine
@@ -62,21 +64,28 @@ type settings struct {
 	RetentionBytes int64
 	TailBytes      int
 	// StaticBytes is the size of the keys that never change. Snapshots have 1 MiB chunks.
-	StaticBytes     int
-	SyncDelay       time.Duration
-	IsLeafRelayOnly bool
-	ForwardAppends  bool
+	StaticBytes                 int
+	SyncDelay                   time.Duration
+	LosesAllUnsynced            bool
+	Compression                 record.Compression
+	HistoryChanges, MaxChildren int
+	IsLeafRelayOnly             bool
+	ForwardAppends              bool
 }
 
 func drawSettings(random *rand.Rand) settings {
 	return settings{
-		VoterCount:      drawItem(random, 7, 7, 7, 5, 3),
-		RetentionBytes:  drawItem[int64](random, 32<<10, 64<<10, 256<<10),
-		TailBytes:       drawItem(random, 8<<10, 64<<10, 0),
-		StaticBytes:     drawItem(random, 0, 0, 0, 0, 64<<10, 1280<<10),
-		SyncDelay:       drawItem(random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
-		IsLeafRelayOnly: random.IntN(2) == 0,
-		ForwardAppends:  random.IntN(4) == 0,
+		VoterCount:       drawItem(random, 7, 7, 7, 5, 3),
+		RetentionBytes:   drawItem[int64](random, 32<<10, 64<<10, 256<<10),
+		TailBytes:        drawItem(random, 8<<10, 64<<10, 0),
+		StaticBytes:      drawItem(random, 0, 0, 0, 0, 64<<10, 1280<<10),
+		SyncDelay:        drawItem(random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
+		LosesAllUnsynced: random.IntN(3) == 0,
+		Compression:      drawItem(random, record.CompressionS2, record.CompressionS2, record.CompressionNone, record.CompressionZstd),
+		HistoryChanges:   drawItem(random, 0, 100),
+		MaxChildren:      drawItem(random, 0, 2),
+		IsLeafRelayOnly:  random.IntN(2) == 0,
+		ForwardAppends:   random.IntN(4) == 0,
 	}
 }
 

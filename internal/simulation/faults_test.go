@@ -1,14 +1,16 @@
 package simulation
 
 import (
+	"bytes"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
-	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/simnet"
 )
@@ -28,7 +30,7 @@ var faultKinds = []faultKind{
 	{name: "minority partition", run: (*fault).isolateMinority},
 	{name: "site partition", run: (*fault).isolateSite},
 	{name: "random partition", run: (*fault).partitionRandomly},
-	{name: "one-way partition", run: (*fault).blockOneWay},
+	{name: "one-way partition", run: func(f *fault) { f.imposeOneWay(conditions{blockCount: 1}) }},
 	{name: "partial partition", run: (*fault).partitionPartially},
 	{name: "flapping partition", run: (*fault).flapPartition},
 	{name: "slow links", run: (*fault).slowLinks},
@@ -41,12 +43,14 @@ var faultKinds = []faultKind{
 	{name: "failed fsync", run: (*fault).failSyncs},
 	{name: "lost disk of a read-only node", run: (*fault).loseReadOnlyDisk},
 	{name: "empty disks of voters", run: (*fault).eraseVoters, reducesRedundancy: true},
+	{name: "damaged disk", run: (*fault).damageDisk, reducesRedundancy: true},
 	{name: "lost disk in a bare quorum", run: (*fault).loseDiskInBareQuorum, reducesRedundancy: true},
 
 	{name: "handovers", run: (*fault).moveLeaderRepeatedly},
 	{name: "aborted handover", run: (*fault).abortHandover},
 	{name: "return of a deposed leader", run: (*fault).reelectDeposedLeader},
 	{name: "leader with slow timers", run: (*fault).isolateSlowLeader},
+	{name: "crash after an acknowledgement", run: (*fault).crashAfterAcknowledgement},
 	{name: "crashes of new leaders", run: (*fault).crashNewLeaders},
 	{name: "crashes during recovery", run: (*fault).crashDuringRecovery},
 	{name: "crashes during compaction", run: (*fault).crashDuringCompaction},
@@ -139,26 +143,20 @@ func (f *fault) partitionRandomly() {
 	f.holdIsolation(slices.DeleteFunc(f.network.listHosts(), func(*host) bool { return f.drawBool() }))
 }
 
-// drawDirection returns a few replicas and all other hosts, in either order.
-func (f *fault) drawDirection() (senders, receivers []*host) {
-	group := getHosts(f.drawMachines(f.listReplicas(), 3)...)
-	if f.drawBool() {
-		f.logf("from %v", group)
-		return group, exclude(f.network.listHosts(), group...)
+// imposeOneWay changes either what a few replicas send or what they receive.
+func (f *fault) imposeOneWay(change conditions) {
+	group, isOutbound := f.drawMachines(f.listReplicas(), 3), f.drawBool()
+	f.logf("%v (isOutbound %t, delay %v)", group, isOutbound, change.delay)
+	senders, receivers := exclude(f.network.listHosts(), getHosts(group...)...), getHosts(group...)
+	if isOutbound {
+		senders, receivers = receivers, senders
 	}
-	f.logf("to %v", group)
-	return exclude(f.network.listHosts(), group...), group
-}
-
-func (f *fault) blockOneWay() {
-	defer f.network.block(f.drawDirection())()
-	f.holdFault()
+	defer f.network.impose(senders, receivers, change)()
+	f.readRepeatedly(group, f.drawFaultDuration())
 }
 
 func (f *fault) slowLinks() {
-	senders, receivers := f.drawDirection()
-	defer f.network.impose(senders, receivers, conditions{throttleCount: 1, delay: drawDuration(f.random, 2*electionTimeout)})()
-	f.holdFault()
+	f.imposeOneWay(conditions{throttleCount: 1, delay: drawDuration(f.random, 2*electionTimeout)})
 }
 
 func (f *fault) partitionPartially() {
@@ -238,7 +236,7 @@ func (f *fault) failSyncs() {
 	f.logf("%v", machines)
 	for _, m := range machines {
 		m.hadFailedSync.Store(true)
-		assert.NoError(f.t, m.getDisk().FailNextSync())
+		require.NoError(f.t, m.getDisk().FailNextSync())
 	}
 	if f.holdFault(); f.drawBool() {
 		f.cutPower(machines)
@@ -275,4 +273,36 @@ func (f *fault) eraseVoters() {
 	for _, m := range f.drawMachines(f.listVoters(), max(f.getMinorityCount()-1, 1)) {
 		f.prepareDiskLoss(m, true)()
 	}
+}
+
+// damageDisk changes one byte of a file of the replica.
+func (f *fault) damageDisk() {
+	const scrubDelay = 2 * time.Second // covers the first scrub after a start
+	m := f.shuffle(f.listReplicas())[0]
+	m.kill()
+	f.sleepUpTo(electionTimeout)
+	content := m.getDisk().Unwrap()
+	directory := content.PathJoin(diskRoot, "data", "replica", drawItem(f.random, "log", "state"))
+	if names, _ := content.List(directory); len(names) > 0 { // another fault may have emptied the disk
+		slices.Sort(names)
+		m.isDamaged.Store(true)
+		f.flipByte(m, content, content.PathJoin(directory, drawItem(f.random, names...)))
+	}
+	m.restart()
+	f.readRepeatedly([]*machine{m}, scrubDelay)
+}
+
+func (f *fault) flipByte(m *machine, content vfs.FS, path string) {
+	data, err := disk.ReadFile(content, path)
+	require.NoError(f.t, err)
+	if data = bytes.TrimRight(data, "\x00"); len(data) == 0 { // a segment ends with unused zeros
+		return
+	}
+	offset := f.random.IntN(len(data))
+	f.logf("offset %d of %d in %s on %v", offset, len(data), path, m)
+	file, err := content.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	require.NoError(f.t, err)
+	defer file.Close()
+	_, err = file.WriteAt([]byte{^data[offset]}, int64(offset))
+	require.NoError(f.t, err)
 }

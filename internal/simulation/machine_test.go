@@ -29,9 +29,9 @@ type machine struct {
 
 	// The sums of the disk faults in force.
 	extraSyncDelay, stallCount, fullCount atomic.Int64
-	// hadFailedSync excuses an error from a graceful stop, and isLeaving an exit.
-	hadFailedSync, isLeaving atomic.Bool
-	trigger                  atomic.Pointer[trigger]
+	// hadFailedSync excuses an error from a graceful stop, isDamaged a repair, and isLeaving an exit.
+	hadFailedSync, isDamaged, isLeaving atomic.Bool
+	trigger                             atomic.Pointer[trigger]
 
 	mutex       sync.Mutex // guards the fields below
 	random      *rand.Rand
@@ -45,7 +45,8 @@ type machine struct {
 
 func (c *cluster) addMachine(member membership.Member, config node.Config, random *rand.Rand) *machine {
 	config.DataDirectory, config.MarkerFile, config.RetentionBytes = diskRoot+"/data", markerPath, c.settings.RetentionBytes
-	config.ForwardAppends = c.settings.ForwardAppends
+	config.ForwardAppends, config.BatchCompression = c.settings.ForwardAppends, c.settings.Compression
+	config.HistoryChanges, config.MaxChildren = c.settings.HistoryChanges, c.settings.MaxChildren
 	m := &machine{host: c.network.addHost(member.Name, member.Site), cluster: c, member: member, random: random, config: config, killCount: 1}
 	m.replaceDisk(vfs.NewMem(), false)
 	m.restart()
@@ -98,7 +99,9 @@ func (m *machine) mountLocked(content vfs.FS) {
 		m.disk.Close()
 	}
 	var err error
-	m.disk, err = faultfs.New(faultfs.Options{FS: content, Root: diskRoot, Seed: m.random.Uint64(), CacheFailedPages: m.random.IntN(2) == 0})
+	m.disk, err = faultfs.New(faultfs.Options{
+		FS: content, Root: diskRoot, Seed: m.random.Uint64(), LoseAll: m.cluster.settings.LosesAllUnsynced, CacheFailedPages: m.random.IntN(2) == 0,
+	})
 	require.NoError(m.cluster.t, err)
 }
 

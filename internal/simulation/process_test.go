@@ -31,6 +31,7 @@ var (
 	countedMessages = map[string]string{
 		"installed a snapshot": "snapshot installs", "starting joint recovery": "joint recoveries",
 		"caught up": "voter catch-ups", "trimming the unsynced tail": "torn log tails", "storage failed": "storage failures",
+		"data is damaged": "repairs",
 	}
 )
 
@@ -125,7 +126,7 @@ func (p *process) Write(data []byte) (int, error) {
 		}
 	}
 	// A repair from peers would otherwise hide a defect in crash recovery.
-	if strings.Contains(line, `msg="data is damaged`) {
+	if strings.Contains(line, `msg="data is damaged`) && !m.isDamaged.Load() {
 		c.failf("damage", "no fault damaged synced data, but %v logged %s", m, line)
 	}
 	if match := electionPattern.FindStringSubmatch(line); match != nil {

@@ -106,23 +106,50 @@ func (c *cluster) startProbe() {
 	c.t.Cleanup(func() { c.probe.Close() })
 }
 
-// readFromNode records one attempt at a read on m. The Go client would hide a node that went backwards.
-func (c *cluster) readFromNode(ctx context.Context, m *machine, r request) history.Result {
+// executeOnNode records one attempt at a read or a put on m. The Go client would hide
+// a node that went backwards, and its retry a refused write that applied anyway.
+func (c *cluster) executeOnNode(m *machine, r request, timeout time.Duration) history.Result {
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	defer cancel()
+	operation := protocol.Operation{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte(r.Key)}}
+	if r.Kind == history.Put {
+		operation.Kind, operation.Value = protocol.OperationPut, chaos.NewValue(r.WriteID)
+	}
 	r.Node = m.name
 	finish := c.recorder.Begin(r.Request)
 	response, err := rpctest.ExecuteOnce(ctx, c.probe, m.member.Key, &protocol.Request{
-		Kind: protocol.KindTxn, Read: protocol.ReadOptions{Local: r.Kind == history.LocalRead, MinIndex: r.MinIndex, MaxStaleness: r.MaxStaleness},
-		Txn: &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte(r.Key)}}}},
+		Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{operation}},
+		Read: protocol.ReadOptions{Local: r.Kind == history.LocalRead, MinIndex: r.MinIndex, MaxStaleness: r.MaxStaleness},
 	})
 	result := history.Result{Outcome: history.NotApplied, Err: err}
-	if err == nil {
+	if code := protocol.GetCode(err); err == nil {
 		result.Outcome, result.LogIndex = history.Acknowledged, response.LogIndex
 		for _, found := range response.Txn.Results[0].KeyValues {
 			result.Observed = chaos.ParseVersion(found.Value, found.ModIndex, found.Version)
 		}
+	} else if r.Kind == history.Put && (code == 0 || code == protocol.CodeUnknownOutcome) {
+		result.Outcome = history.Unknown
 	}
-	finish(result)
+	if finish(result); err == nil && m.member.Role == membership.RoleLeaf && r.Key == privateKey {
+		c.failf("grant", "%v answered a read of %q, which it does not hold", m, r.Key)
+	}
 	return result
+}
+
+// startOnNode does not wait for the result, so a silent node does not delay the requests to the others.
+func (c *cluster) startOnNode(m *machine, r request, delay time.Duration) {
+	c.nodeRequests.Go(func() {
+		time.Sleep(delay)
+		c.executeOnNode(m, r, 2*time.Second)
+	})
+}
+
+func drawRead(random *rand.Rand) request {
+	r := newRead(drawItem(random, history.Read, history.LocalRead, history.LocalRead), drawItem(random, registerKeys...))
+	if r.Kind == history.LocalRead {
+		r.MaxStaleness = drawItem(random, 0, 0, 0, 100*time.Millisecond, 500*time.Millisecond)
+	}
+	return r
 }
 
 // writeFiller makes one attempt to write byteCount incompressible bytes. The state hashes cover them.

@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 )
 
 const (
-	episodeCount        = 3
-	maxFaultsPerEpisode = 4
-	electionTimeout     = 300 * time.Millisecond
+	episodeCount    = 3
+	electionTimeout = 300 * time.Millisecond
 )
 
 // faultKind is one kind of fault. run injects it, waits, and heals it.
@@ -48,24 +48,42 @@ func runSeed(t *testing.T, seed uint64, directory string) {
 	}
 	c.writeFiller(random, "static/%d", c.settings.StaticBytes)
 	w := startWorkload(c, forkRandom(random))
-	// Consecutive seeds begin with consecutive kinds, so a few seeds cover them all.
-	first := faultKinds[seed%uint64(len(faultKinds))]
+	first := selectFirstKind(seed)
 	for range episodeCount {
 		if c.runEpisode(random, c.drawEpisode(random, first)); t.Failed() {
 			break
 		}
-		first = drawItem(random, faultKinds...)
+		first = c.drawKind(random, nil)
 	}
 	w.verify()
 }
 
+// selectFirstKind gives consecutive seeds consecutive kinds, so that a few seeds cover them all.
+func selectFirstKind(seed uint64) faultKind {
+	kinds := listFirstKinds()
+	return kinds[seed%uint64(len(kinds))]
+}
+
+func listFirstKinds() []faultKind {
+	return slices.DeleteFunc(slices.Clone(faultKinds), func(kind faultKind) bool { return !strings.Contains(kind.name, *firstFault) })
+}
+
+// drawKind returns a kind that may join those of an episode.
+func (c *cluster) drawKind(random *rand.Rand, episode []faultKind) faultKind {
+	// Damage may be found only in a later episode.
+	isDamaged := slices.ContainsFunc(c.listVoters(), func(m *machine) bool { return m.isDamaged.Load() })
+	if isDamaged || slices.ContainsFunc(episode, reducesRedundancy) {
+		return drawItem(random, slices.DeleteFunc(slices.Clone(faultKinds), reducesRedundancy)...)
+	}
+	return drawItem(random, faultKinds...)
+}
+
+func reducesRedundancy(kind faultKind) bool { return kind.reducesRedundancy }
+
 func (c *cluster) drawEpisode(random *rand.Rand, first faultKind) []faultKind {
 	kinds := []faultKind{first}
-	reducesRedundancy := func(kind faultKind) bool { return kind.reducesRedundancy }
-	for range random.IntN(maxFaultsPerEpisode) {
-		if kind := drawItem(random, faultKinds...); !kind.reducesRedundancy || !slices.ContainsFunc(kinds, reducesRedundancy) {
-			kinds = append(kinds, kind)
-		}
+	for range drawItem(random, 0, 0, 1, 2, 3, 6) {
+		kinds = append(kinds, c.drawKind(random, kinds))
 	}
 	// With three voters, one lost disk and one reboot need an operator.
 	if index := slices.IndexFunc(kinds, reducesRedundancy); index >= 0 && c.settings.VoterCount == 3 {
@@ -97,11 +115,13 @@ func (f *fault) logf(format string, arguments ...any) {
 
 func (f *fault) sleepUpTo(limit time.Duration) { time.Sleep(drawDuration(f.random, limit)) }
 
-// holdFault waits for less than an election, or for longer than the transport's
+// drawFaultDuration returns less than an election takes, or up to more than the transport's
 // 1.5 s of silence, the TTLs, and the 3 s for which a joint recovery waits for absent voters.
-func (f *fault) holdFault() {
-	f.sleepUpTo(drawItem(f.random, electionTimeout/2, 3*electionTimeout, 2*time.Second, 5*time.Second))
+func (f *fault) drawFaultDuration() time.Duration {
+	return drawDuration(f.random, drawItem(f.random, electionTimeout/2, 3*electionTimeout, 2*time.Second, 5*time.Second))
 }
+
+func (f *fault) holdFault() { time.Sleep(f.drawFaultDuration()) }
 
 func (f *fault) drawBool() bool { return f.random.IntN(2) == 0 }
 

@@ -32,6 +32,7 @@ const (
 var (
 	firstSeed  = flag.Uint64("first-seed", 1, "first seed of TestSeeds")
 	seedCount  = flag.Uint64("seed-count", getDefaultSeedCount(), "number of seeds of TestSeeds")
+	firstFault = flag.String("fault", "", "begin each schedule with a fault whose name contains this text")
 	singleSeed = flag.Uint64("seed", 0, "run only this seed, in this process, and print the logs of its nodes")
 )
 
@@ -49,6 +50,7 @@ func TestMain(m *testing.M) {
 
 // TestSeeds gives each seed a process, so that a panic or a hang names its seed and spares the others.
 func TestSeeds(t *testing.T) {
+	require.NotEmpty(t, listFirstKinds(), "no fault has %q in its name", *firstFault)
 	if *singleSeed != 0 {
 		directory := t.TempDir()
 		synctest.Test(t, func(t *testing.T) { runSeed(t, *singleSeed, directory) })
@@ -71,7 +73,7 @@ func TestSeeds(t *testing.T) {
 func runSeedProcess(t *testing.T, seed uint64, totals *counters) {
 	executable, err := os.Executable()
 	require.NoError(t, err)
-	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", fmt.Sprint("-test.timeout=", seedTimeout), fmt.Sprint("-seed=", seed))
+	command := exec.CommandContext(t.Context(), executable, "-test.run=^TestSeeds$", fmt.Sprint("-test.timeout=", seedTimeout), fmt.Sprint("-seed=", seed), "-fault="+*firstFault)
 	// Few goroutines are runnable at one fake instant, so more threads only add wake-ups.
 	// The post-quantum key exchange would take about a tenth of the CPU time.
 	command.Env = append(os.Environ(), "GOMAXPROCS=1", "GOGC=400", "GODEBUG=tlsmlkem=0")

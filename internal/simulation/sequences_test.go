@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/history"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/simnet"
 )
@@ -35,17 +36,31 @@ func (f *fault) waitForSuccessor(leader *machine) {
 }
 
 // startBurst sends writes at short intervals, so that every stage of the leader's pipeline holds some.
-func (f *fault) startBurst(writer *siteClient, duration time.Duration) (wait func()) {
-	const writeCount = 40
-	var writes sync.WaitGroup
+func (f *fault) startBurst(leader *machine, writeCount int, duration time.Duration) {
 	for range writeCount {
-		delay := drawDuration(f.random, duration)
-		writes.Go(func() {
-			time.Sleep(delay)
-			f.execute(writer, f.newInsert(), requestTimeout)
-		})
+		f.startOnNode(leader, f.newInsert(), drawDuration(f.random, duration))
 	}
-	return writes.Wait
+}
+
+// readRepeatedly reads from machines for duration, far more often than the workload does.
+func (f *fault) readRepeatedly(machines []*machine, duration time.Duration) {
+	for deadline := time.Now().Add(duration); time.Now().Before(deadline); f.sleepUpTo(pollInterval) {
+		f.startOnNode(drawItem(f.random, machines...), drawRead(f.random), 0)
+	}
+}
+
+// crashAfterAcknowledgement ends the leader before most voters know that its last write is committed.
+func (f *fault) crashAfterAcknowledgement() {
+	leader, others := f.drawRoles()
+	defer f.network.impose(getHosts(leader), getHosts(others...), conditions{delay: 2 * localRoundTrip})()
+	f.executeOnNode(leader, f.newPut(registerKeys[0]), time.Second)
+	f.logf("power loss of %v", leader)
+	leader.cutPower()
+	defer leader.restart()
+	for _, m := range others {
+		f.startOnNode(m, newRead(history.Read, registerKeys[0]), 0)
+	}
+	f.readRepeatedly(others, 2*electionTimeout)
 }
 
 // isolateMinority checks P4, and that the majority continues.
@@ -108,8 +123,8 @@ func (f *fault) moveLeaderRepeatedly() {
 // abortHandover makes the leader drop proposals and then continue in the same term.
 func (f *fault) abortHandover() {
 	const burstDuration = 8 * time.Millisecond
-	_, others := f.drawRoles()
-	defer f.startBurst(f.admin, burstDuration)()
+	leader, others := f.drawRoles()
+	f.startBurst(leader, 30, burstDuration)
 	time.Sleep(burstDuration / 2)
 	defer f.network.block(f.network.listHosts(), getHosts(others[0]))()
 	f.moveLeader(others[0], 4*electionTimeout)
@@ -126,13 +141,14 @@ func (f *fault) reelectDeposedLeader() {
 	if f.settings.VoterCount > 3 { // otherwise the election needs that voter
 		defer f.network.partition(delayed, rest)()
 	}
-	defer f.startBurst(f.admin, drawDuration(f.random, burstDuration))()
+	f.startBurst(leader, 1+f.random.IntN(10), burstDuration)
 	time.Sleep(burstDuration)
 	healAppends := f.network.block(getHosts(leader), delayed)
 	f.waitForSuccessor(leader)
 	f.sleepUpTo(electionTimeout / 2)
 	healLeader()
 	f.moveLeader(leader, 2*time.Second)
+	f.startBurst(leader, f.random.IntN(20), burstDuration) // new entries take the indexes of the lost ones
 	f.sleepUpTo(electionTimeout / 2)
 	releaseReplies()
 	f.sleepUpTo(electionTimeout / 2)
@@ -158,7 +174,7 @@ func (f *fault) isolateSlowLeader() {
 	f.sleepUpTo(electionTimeout)
 	heal := f.isolateFromNodes(slow)
 	f.waitForSuccessor(slow)
-	f.sleepUpTo(slowdown * electionTimeout)
+	f.readRepeatedly([]*machine{slow}, drawDuration(f.random, slowdown*electionTimeout))
 	heal()
 	f.sleepUpTo(electionTimeout)
 }

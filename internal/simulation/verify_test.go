@@ -73,8 +73,8 @@ func (c *cluster) verifyConvergence() bool {
 	c.probe.SetMembers(members)
 	for _, m := range c.listReplicas() {
 		for _, kind := range []history.Kind{history.Read, history.LocalRead} {
-			if !c.waitUntil(fmt.Sprintf("%v on %v", kind, m), progressTimeout, func(ctx context.Context) error {
-				return c.readFromNode(ctx, m, newRead(kind, registerKeys[0])).Err
+			if !c.waitUntil(fmt.Sprintf("%v on %v", kind, m), progressTimeout, func(context.Context) error {
+				return c.executeOnNode(m, newRead(kind, registerKeys[0]), requestTimeout).Err
 			}) {
 				return false
 			}
@@ -133,6 +133,7 @@ func (w *workload) verify() {
 	}
 	w.stop()
 	w.workers.Wait()
+	w.nodeRequests.Wait()
 	if w.waitUntil("scan of the recorded keys", recoveryLimit, w.scanRecordedKeys) {
 		var repetitions sync.WaitGroup
 		for _, named := range w.namedRequests {

@@ -12,7 +12,6 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/chaos"
 	"github.com/delvane/peerlog/internal/history"
-	"github.com/delvane/peerlog/internal/membership"
 )
 
 // groupPrefix sorts first, so a snapshot scans it early and needs its log tail for the deletes.
@@ -50,7 +49,8 @@ func startWorkload(c *cluster, random *rand.Rand) *workload {
 	for _, contender := range c.clients[:3] {
 		w.startWorker(time.Second, func(random *rand.Rand) { w.contendForLock(random, contender) })
 	}
-	w.startWorker(30*time.Millisecond, w.startNodeRead)
+	w.startWorker(50*time.Millisecond, func(random *rand.Rand) { w.startOnNode(drawItem(random, w.listReplicas()...), drawRead(random), 0) })
+	w.startWorker(200*time.Millisecond, func(*rand.Rand) { w.startOnNode(w.getLeader(), w.newInsert(), 0) })
 	w.startWorker(400*time.Millisecond, w.sendNamedRequest)
 	w.startWorker(400*time.Millisecond, w.repeatNamedRequest)
 	w.startWorker(300*time.Millisecond, w.replaceGroup)
@@ -101,22 +101,6 @@ func (w *workload) startRegisterClient(sender *siteClient) {
 			seen[r.Key], lastWriteIndex = history.Version{WriteID: r.WriteID, ModIndex: result.LogIndex}, result.LogIndex
 		default:
 			seen[r.Key] = result.Observed
-		}
-	})
-}
-
-// startNodeRead does not wait for the read, so a silent node does not delay the reads of the others.
-func (w *workload) startNodeRead(random *rand.Rand) {
-	m := drawItem(random, append(w.listReplicas(), w.getLeader())...)
-	r := newRead(drawItem(random, history.Read, history.LocalRead, history.LocalRead), drawItem(random, registerKeys...))
-	if r.Kind == history.LocalRead {
-		r.MaxStaleness = drawItem(random, 0, 0, 0, 100*time.Millisecond, 500*time.Millisecond)
-	}
-	w.workers.Go(func() {
-		ctx, cancel := context.WithTimeout(w.ctx, time.Second)
-		defer cancel()
-		if w.readFromNode(ctx, m, r).Err == nil && m.member.Role == membership.RoleLeaf && r.Key == privateKey {
-			w.failf("grant", "%v answered a read of %q, which it does not hold", m, r.Key)
 		}
 	})
 }
