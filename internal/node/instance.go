@@ -38,6 +38,10 @@ const (
 	minSegmentBytes      = 1 << 20
 	// maxLeaderSilence is the staleness at which a read-only node counts as having no leader.
 	maxLeaderSilence = 3 * time.Second
+	// maxVoterSilence spans two pings between voters. IsResponsive alone can outlast the
+	// 1 s in which a minority must refuse: it waits for every connection, and allows for
+	// round trips that an earlier partition has inflated. See journal/simulation.md.
+	maxVoterSilence = 500 * time.Millisecond
 )
 
 // replica keeps the store current: consensus on a voter, a subscriber elsewhere.
@@ -304,7 +308,8 @@ func (i *instance) isInMinority() bool {
 			continue
 		}
 		voterCount++
-		if peer, _ := i.transport.GetPeer(voter.Key); peer.IsResponsive || voter.Key == i.transport.Self() {
+		peer, _ := i.transport.GetPeer(voter.Key)
+		if peer.IsResponsive && time.Since(peer.LastContact) < maxVoterSilence || voter.Key == i.transport.Self() {
 			reachableCount++
 		}
 	}

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -37,6 +38,7 @@ var voterSites = []string{"A", "B", "C", "A", "B", "C", "A"}
 type cluster struct {
 	t         *testing.T
 	directory string
+	output    io.Writer
 	settings  settings
 	network   *network
 	recorder  *history.Recorder
@@ -94,9 +96,9 @@ type siteClient struct {
 	*host
 }
 
-func startCluster(t *testing.T, random *rand.Rand, directory string) *cluster {
+func startCluster(t *testing.T, random *rand.Rand, directory string, output io.Writer) *cluster {
 	c := &cluster{
-		t: t, directory: directory, settings: drawSettings(random), network: newNetwork(forkRandom(random)),
+		t: t, directory: directory, output: output, settings: drawSettings(random), network: newNetwork(forkRandom(random)),
 		recorder: history.NewRecorder(), leaders: map[uint64]*machine{},
 	}
 	c.logf("%+v", c.settings)
@@ -199,7 +201,7 @@ func (c *cluster) recordElection(winner *machine, term uint64) {
 
 // logf prints a line of the schedule at once, so that a panic does not lose it.
 func (c *cluster) logf(format string, arguments ...any) {
-	fmt.Printf("%7.3f %s\n", c.recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
+	fmt.Fprintf(c.output, "%7.3f %s\n", c.recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
 }
 
 // failf reports a violation and continues.

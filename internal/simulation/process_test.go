@@ -118,7 +118,7 @@ func (p *process) Write(data []byte) (int, error) {
 	}
 	m, c := p.machine, p.machine.cluster
 	_, line, _ := strings.Cut(string(data), " ") // drops the time
-	fmt.Printf("%s%7.3f %v %s", nodeLogPrefix, c.recorder.Now().Seconds(), m, line)
+	fmt.Fprintf(c.output, "%s%7.3f %v %s", nodeLogPrefix, c.recorder.Now().Seconds(), m, line)
 	for message, name := range countedMessages {
 		if strings.Contains(line, `msg="`+message) {
 			c.counters.add(name, 1)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -38,7 +39,7 @@ type fault struct {
 func runSeed(t *testing.T, seed uint64, directory string) {
 	fmt.Println("seed", seed)
 	random := rand.New(rand.NewPCG(seed, 0))
-	c := startCluster(t, random, directory)
+	c := startCluster(t, random, directory, os.Stdout)
 	defer func() {
 		c.counters.add("simulated seconds", int(c.recorder.Now().Round(time.Second).Seconds()))
 		fmt.Print(c.counters.format(countPrefix))

@@ -55,7 +55,7 @@ func (c *cluster) printStatuses() {
 		ctx, cancel := context.WithTimeout(context.Background(), electionTimeout)
 		status, err := c.admin.GetStatus(ctx, m.member.Key)
 		cancel()
-		fmt.Printf("%sstatus of %v: %s (error %v)\n", nodeLogPrefix, m, status.Document, err)
+		fmt.Fprintf(c.output, "%sstatus of %v: %s (error %v)\n", nodeLogPrefix, m, status.Document, err)
 	}
 }
 

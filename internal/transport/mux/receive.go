@@ -89,8 +89,12 @@ func (s *Session) handlePongLocked(payload []byte) error {
 	if s.stats.AnsweredPing == 0 {
 		s.stats.RTT = rtt
 	}
-	// The cap keeps one pause of either process from lengthening every timeout.
-	s.stats.RTT += (min(rtt, 4*s.stats.RTT+50*time.Millisecond) - s.stats.RTT) / 4
+	// The cap keeps one pause of either process from lengthening every timeout. The
+	// pongs that the pause held arrive together, and count once, or the cap would compound.
+	if isBunched := now-s.lastPongTime < (sendTime-s.lastPingTime)/2; !isBunched || rtt < s.stats.RTT {
+		s.stats.RTT += (min(rtt, 4*s.stats.RTT+50*time.Millisecond) - s.stats.RTT) / 4
+	}
+	s.lastPingTime, s.lastPongTime = sendTime, now
 	s.stats.AnsweredPing = max(s.stats.AnsweredPing, sequence)
 	return nil
 }

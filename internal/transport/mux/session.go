@@ -87,6 +87,8 @@ type Session struct {
 	err            error
 	stats          Stats
 	lossTime       time.Time
+	// lastPingTime and lastPongTime belong to the last answered ping, and count from startTime.
+	lastPingTime, lastPongTime time.Duration
 }
 
 // Stats is a snapshot of a session.
