@@ -58,8 +58,10 @@ func compareWithMarker(config *Config, marker wal.Marker) trust {
 		return trustStale
 	}
 	// A higher last term alone is not enough: the marked entry may have replaced it.
+	// A higher applied term is, because no entry of a lower term can commit after it.
 	_, lastTerm := config.Log.Last()
-	isSuperseded := config.Store.Position().RaftIndex >= marker.LastIndex || lastTerm > marker.LastTerm && lastTerm >= marker.Term
+	applied := config.Store.Position()
+	isSuperseded := applied.RaftIndex >= marker.LastIndex || applied.Term > marker.LastTerm || lastTerm > marker.LastTerm && lastTerm >= marker.Term
 	if term, err := config.Log.Term(marker.LastIndex); isSuperseded || err == nil && term == marker.LastTerm {
 		return trustVerified
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/wal"
 )
 
-// openDisk returns a Config whose log holds entries, none of them committed.
+// openDisk returns a Config whose log holds entries, and whose store has applied them through state.Commit.
 func openDisk(t *testing.T, state wal.HardState, entries ...wal.Entry) *Config {
 	fileSystem := vfs.NewMem()
 	log, err := wal.Open(wal.Options{FS: fileSystem, Directory: "log", SegmentBytes: 256 << 10})
@@ -42,6 +42,13 @@ func TestCompareWithMarker(t *testing.T) {
 	} {
 		require.Equal(t, test.expected, compareWithMarker(config, test.marker), name)
 	}
+}
+
+func TestInterruptedCatchUpThatReplacedTheMarkedEntryIsNotStale(t *testing.T) {
+	// The voter is in term 8. The feed has replaced its entries of term 6 by fewer committed ones.
+	config := openDisk(t, wal.HardState{Term: 8, Commit: 2}, wal.Entry{Index: 1, Term: 6}, wal.Entry{Index: 2, Term: 7})
+	require.Equal(t, trustVerified, compareWithMarker(config, wal.Marker{Term: 8, LastIndex: 4, LastTerm: 6}))
+	require.Equal(t, trustStale, compareWithMarker(config, wal.Marker{Term: 8, LastIndex: 4, LastTerm: 7}))
 }
 
 func TestLoadStateRepairsTermAndCommitIndex(t *testing.T) {
