@@ -46,6 +46,7 @@ var faultKinds = []faultKind{
 	{name: "damaged disk", run: (*fault).damageDisk, reducesRedundancy: true},
 	{name: "lost disk in a bare quorum", run: (*fault).loseDiskInBareQuorum, reducesRedundancy: true},
 
+	{name: "churn of voters", run: (*fault).churnVoters},
 	{name: "handovers", run: (*fault).moveLeaderRepeatedly},
 	{name: "aborted handover", run: (*fault).abortHandover},
 	{name: "return of a deposed leader", run: (*fault).reelectDeposedLeader},

@@ -1,17 +1,22 @@
 package simulation
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/history"
 )
 
-const leaseTTL = 2 * time.Second
+const (
+	leaseTTL = 2 * time.Second
+	lockName = "lock/dock"
+)
 
 // observeLease grants a lease, renews it a few times, and then polls it until it is gone.
 func (w *workload) observeLease(random *rand.Rand) {
@@ -44,6 +49,18 @@ func (w *workload) observeLease(random *rand.Rand) {
 	_ = renewLease() // the check reports a success
 }
 
+// revokeAndFindHolder returns the token of the lock's holder after the revocation, or 0.
+func (w *workload) revokeAndFindHolder(ctx context.Context, lease client.LeaseID) (token uint64) {
+	if w.admin.RevokeLease(ctx, lease) != nil {
+		return 0
+	}
+	queue, _ := w.admin.List(ctx, client.Prefix(lockName+"/"))
+	for _, waiter := range queue.KeyValues {
+		token = min(cmp.Or(token, waiter.CreateIndex), waiter.CreateIndex)
+	}
+	return token
+}
+
 // contendForLock waits for the lock and writes under it. Some waiters give up, some
 // lose their lease while they wait, and some holders write after losing theirs.
 func (w *workload) contendForLock(random *rand.Rand, contender *siteClient) {
@@ -54,15 +71,19 @@ func (w *workload) contendForLock(random *rand.Rand, contender *siteClient) {
 		return
 	}
 	defer func() { _ = lease.Revoke(ctx) }() // otherwise it expires
+	var tokenAfterRevocation atomic.Uint64
 	if random.IntN(3) == 0 {
-		defer time.AfterFunc(drawDuration(random, electionTimeout), func() { _ = w.admin.RevokeLease(ctx, lease.ID()) }).Stop()
+		defer time.AfterFunc(drawDuration(random, electionTimeout), func() { tokenAfterRevocation.Store(w.revokeAndFindHolder(ctx, lease.ID())) }).Stop()
 	}
 	waitCtx, cancelWait := context.WithTimeout(w.ctx, drawDuration(random, leaseTTL))
 	defer cancelWait()
 	call := w.recorder.Now()
-	lock, err := lease.Lock(waitCtx, "lock/dock")
+	lock, err := lease.Lock(waitCtx, lockName)
 	if err != nil {
 		return
+	}
+	if earlier := tokenAfterRevocation.Load(); earlier != 0 && earlier < lock.Token() {
+		w.failf(history.CheckFencing, "%v acquired token %d, but its lease ended while token %d held the lock", contender, lock.Token(), earlier)
 	}
 	acquisition := &history.Acquisition{Holder: contender.name, Token: lock.Token(), Call: call, Return: w.recorder.Now()}
 	appendRecord(w, &w.acquisitions, acquisition)

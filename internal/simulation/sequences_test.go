@@ -110,6 +110,31 @@ func (f *fault) loseDiskInBareQuorum() {
 	f.holdFault()
 }
 
+// churnVoters overlaps many short outages, so that elections and catch-ups are interrupted in turn.
+func (f *fault) churnVoters() {
+	var outages sync.WaitGroup
+	defer outages.Wait()
+	for range 8 + f.random.IntN(12) {
+		m, duration := f.shuffle(f.listVoters())[0], drawDuration(f.random, 3*electionTimeout)
+		cause, heal := drawItem(f.random, "kill", "power loss", "isolation", "isolation"), m.restart
+		f.logf("%s of %v for %v", cause, m, duration)
+		switch cause {
+		case "kill":
+			m.kill()
+		case "power loss":
+			m.cutPower()
+		default:
+			heal = f.network.isolate(m.host)
+			f.startBurst(m, f.random.IntN(12), electionTimeout/3)
+		}
+		outages.Go(func() {
+			time.Sleep(duration)
+			heal()
+		})
+		f.sleepUpTo(2 * electionTimeout)
+	}
+}
+
 func (f *fault) moveLeaderRepeatedly() {
 	for range 1 + f.random.IntN(4) {
 		_, others := f.drawRoles()
