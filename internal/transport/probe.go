@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -46,7 +47,7 @@ func (t *Transport) ProbeRoutes(ctx context.Context, key identity.Key) ([]RouteR
 	for index, probed := range routes {
 		probes.Go(func() {
 			duration, err := t.probeRoute(ctx, probed, key)
-			if err != nil && ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
+			if err != nil && ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
 				err = errNoReply
 			}
 			results[index] = RouteResult{probed.address, probed.relay, duration, err}
