@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/delvane/peerlog/internal/transport"
 )
 
 const (
@@ -25,7 +27,9 @@ func (s *Server) splice(ctx context.Context, destination, source net.Conn, limit
 	small := make([]byte, smallBufferBytes)
 	var large *[largeBufferBytes]byte
 	var extendTime time.Time
-	for {
+	var poller transport.TCPPoller
+	for startTime := time.Now(); ; {
+		poller.PollSocket(destination, time.Since(startTime))
 		if now := time.Now(); !now.Before(extendTime) {
 			extendTime = now.Add(progressTimeout / 4)
 			_ = source.SetReadDeadline(now.Add(progressTimeout))

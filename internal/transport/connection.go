@@ -43,8 +43,8 @@ type connection struct {
 	hasReservations bool   // or has requested them
 
 	isStalled atomic.Bool
+	poller    TCPPoller
 	liveness
-	tcpPoller
 }
 
 func (c *connection) isDirect() bool { return c.relay.IsZero() }

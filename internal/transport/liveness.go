@@ -101,7 +101,7 @@ type liveness struct {
 
 func (c *connection) startLiveness(now time.Duration) {
 	c.stats = c.session.GetStats()
-	c.receiveTime, c.sendTime, c.useTime, c.drainTime, c.bbrStartTime = now, now, now, now, now
+	c.receiveTime, c.sendTime, c.useTime, c.drainTime = now, now, now, now
 }
 
 func (c *connection) sendPing(now time.Duration) uint64 {

@@ -1,6 +1,9 @@
 package transport
 
-import "time"
+import (
+	"net"
+	"time"
+)
 
 // See journal/packet-loss.md.
 const (
@@ -23,13 +26,13 @@ type tcpState struct {
 // isRTTProbeRedundant reports whether BBR would find neither a long queue nor a longer route.
 func (s tcpState) isRTTProbeRedundant() bool { return s.rtt < s.minRTT*3/2 }
 
-// tcpPoller belongs to the monitor. Times are on the run clock.
-type tcpPoller struct {
+// TCPPoller restarts BBR on one socket and detects packet loss. Times are ages of the socket.
+type TCPPoller struct {
 	pollTime, bbrStartTime time.Duration
 	outOfOrderCount        uint32
 }
 
-func (p *tcpPoller) recordState(now time.Duration, state tcpState) (needsBBRRestart, hasNewLoss bool) {
+func (p *TCPPoller) recordState(now time.Duration, state tcpState) (needsBBRRestart, hasNewLoss bool) {
 	if needsBBRRestart = now-p.bbrStartTime >= bbrRestartInterval && state.isRTTProbeRedundant(); needsBBRRestart {
 		p.bbrStartTime = now
 	}
@@ -38,15 +41,21 @@ func (p *tcpPoller) recordState(now time.Duration, state tcpState) (needsBBRRest
 	return needsBBRRestart, hasNewLoss
 }
 
-func (c *connection) pollTCPState(now time.Duration) {
-	if now-c.pollTime < tcpPollInterval || !c.hasReceived || !c.isBetweenVoters && now >= c.trafficEndTime {
-		return
+// PollSocket should be called whenever conn has traffic; it limits its own rate.
+func (p *TCPPoller) PollSocket(conn net.Conn, age time.Duration) (hasNewLoss bool) {
+	if age-p.pollTime < tcpPollInterval {
+		return false
 	}
-	needsBBRRestart, hasNewLoss := c.recordState(now, getTCPState(c.socket.Conn))
+	needsBBRRestart, hasNewLoss := p.recordState(age, getTCPState(conn))
 	if needsBBRRestart {
-		restartBBR(c.socket.Conn)
+		restartBBR(conn)
 	}
-	if hasNewLoss {
+	return hasNewLoss
+}
+
+func (c *connection) pollTCPState(now time.Duration) {
+	isInUse := c.hasReceived && (c.isBetweenVoters || now < c.trafficEndTime)
+	if isInUse && c.poller.PollSocket(c.socket.Conn, time.Since(c.startTime)) {
 		c.session.RecordLoss()
 		c.sendNotice(messageLoss, nil)
 	}

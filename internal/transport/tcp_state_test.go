@@ -11,7 +11,7 @@ import (
 
 func TestTCPPollerDecisions(t *testing.T) {
 	const rtt = 20 * time.Millisecond
-	var poller tcpPoller
+	var poller TCPPoller
 	for _, step := range []struct {
 		name                        string
 		now                         time.Duration
