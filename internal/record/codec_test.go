@@ -101,7 +101,10 @@ func TestEveryCompressionRoundTrips(t *testing.T) {
 	for name, encoding := range map[string]byte{"none": encodingRaw, "s2": encodingS2, "zstd": encodingZstd} {
 		var compression Compression
 		require.NoError(t, compression.UnmarshalText([]byte(name)))
-		require.Equal(t, encoding, compression.appendBlock(nil, content)[0])
+		data := (&Batch{Changes: []Change{{Kind: KindPut, KeyValue: KeyValue{Value: content}}}}).EncodeWith(compression)
+		_, locations, err := DecodeMetadata(data)
+		require.NoError(t, err)
+		require.Equal(t, encoding, data[locations[0].BlockOffset], "encoding byte of a batch with compression %s", name)
 		for seed := range uint64(20) {
 			batch := generateBatch(rand.New(rand.NewPCG(seed, 0)), 50, 4000)
 			decoded, err := Decode(batch.EncodeWith(compression))

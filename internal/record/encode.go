@@ -97,7 +97,7 @@ func (e *encoder) flushPending() {
 
 func (e *encoder) addBlock(content []byte) {
 	start := len(e.blocks)
-	e.blocks = AppendBlock(e.blocks, content)
+	e.blocks = e.compression.appendBlock(e.blocks, content)
 	e.blockTable = wire.AppendUint(e.blockTable, uint64(len(e.blocks)-start))
 	e.blockTable = wire.AppendUint(e.blockTable, uint64(len(content)))
 	e.blockCount++
