@@ -82,7 +82,7 @@ func TestRemoveInStepsTruncatesLargeFile(t *testing.T) {
 	path := filepath.Join(root, "file")
 	require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 70<<20)))
 	for range 2 { // a missing file is not an error
-		require.NoError(t, disk.RemoveInSteps(t.Context(), fileSystem, path))
+		require.NoError(t, disk.RemoveInSteps(t.Context(), &disk.Monitor{FS: fileSystem}, path)) // wrapped as in a node
 	}
 	require.Equal(t, 2, truncationCount)
 	_, err = os.Stat(path)

@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -85,4 +86,14 @@ func (f *monitoredFile) Sync() error {
 func (f *monitoredFile) SyncData() error {
 	defer f.monitor.endOperation(f.monitor.beginOperation())
 	return f.File.SyncData()
+}
+
+// Truncate implements Truncater if the wrapped file does. RemoveInSteps depends on it.
+func (f *monitoredFile) Truncate(size int64) error {
+	truncater, ok := f.File.(Truncater)
+	if !ok {
+		return errors.ErrUnsupported
+	}
+	defer f.monitor.endOperation(f.monitor.beginOperation())
+	return truncater.Truncate(size)
 }
