@@ -16,7 +16,7 @@ import (
 
 const (
 	// joinStagger is how long an unanswered attempt delays the next one.
-	joinStagger      = 500 * time.Millisecond
+	joinStagger      = 300 * time.Millisecond
 	maxJoinsInFlight = 4
 	// After fastJoinCount attempts, the delay between two grows by joinDelayStep up to maxJoinDelay.
 	fastJoinCount = 12

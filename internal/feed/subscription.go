@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/wal"
@@ -23,6 +24,10 @@ const (
 	maxQueueBytes    = 16 << 20
 	maxQueueMessages = 1024
 	maxCommitBytes   = 8 << 20 // under one sync
+
+	// After stallDelay without a message, the transport is asked every stallPollInterval whether the connection has stalled.
+	stallDelay        = heartbeatInterval + 250*time.Millisecond
+	stallPollInterval = 100 * time.Millisecond
 
 	maxImprovementBackoff = 16 // as a multiple of the delay in getImprovementPolicy
 )
@@ -42,6 +47,7 @@ type subscription struct {
 	queueBytes  *semaphore.Weighted
 	currentCost atomic.Int64
 	costChanged chan struct{}
+	silence     *time.Timer // reset by each message
 
 	staged      *store.Import // the applier's snapshot in progress
 	resumeIndex atomic.Uint64 // see ping
@@ -60,7 +66,7 @@ func newSubscription(r *receiver, a *attachment) *subscription {
 	s := &subscription{
 		attachment: a, receiver: r, replica: r.replica,
 		queue: make(chan message, maxQueueMessages), queueBytes: semaphore.NewWeighted(maxQueueBytes),
-		costChanged: make(chan struct{}, 1),
+		costChanged: make(chan struct{}, 1), silence: time.NewTimer(stallDelay),
 	}
 	s.currentCost.Store(int64(a.cost))
 	return s
@@ -142,6 +148,7 @@ func (s *subscription) readMessages(ctx context.Context) error {
 			s.isSilent = isNetworkError && timeout.Timeout()
 			return err
 		}
+		s.silence.Reset(stallDelay)
 		switch messageType {
 		case messageReadReply:
 			reply, err := decodeMessage(payload, readReadReply)
@@ -215,8 +222,8 @@ func (s *subscription) updateProgress(update func(*Status)) {
 	}
 }
 
-// findSuccessor looks for a better upstream whenever the cost calls for it. The
-// subscription keeps running until one has accepted. It returns nil if ctx ends.
+// findSuccessor looks for a better upstream whenever the cost or a stall calls for it.
+// The subscription keeps running until one has accepted. It returns nil if ctx ends.
 func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 	var due <-chan time.Time
 	var previousDelay, backoff time.Duration
@@ -237,6 +244,15 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 				}
 			}
 			due, backoff = nil, min(2*backoff, maxImprovementBackoff)
+		case <-s.silence.C:
+			// Waiting for heartbeatTimeout would leave no time to search within the 3 s that a child has to resume.
+			if !s.stream.IsStalled() {
+				s.silence.Reset(stallPollInterval)
+			} else if s.receiver.role != membership.RoleVoter && s.receiver.getStatus().State == StateLive {
+				if successor, err := s.receiver.findBetterUpstream(ctx, s.upstream, max(costVoterForLeaf-1, int(s.currentCost.Load()))); err == nil {
+					return successor
+				}
+			}
 		case <-s.costChanged:
 		case <-ctx.Done():
 			return nil

@@ -95,19 +95,34 @@ func TestOrphansMoveWithoutTheirSubtreesOrTheLeader(t *testing.T) {
 			}
 			return voters[0].server.GetStatus() == ServerStatus{} && maps.Equal(depthCounts, map[int]int{1: 3, 2: 9, 3: 8})
 		})
-		time.Sleep(10 * time.Second) // the voters dial their second paths
+		time.Sleep(30 * time.Second) // unused connections close after 20 s
 		inner := followers[slices.IndexFunc(followers, func(node *testNode) bool { return node.findUpstream() == voters[1] })]
 		survivors := slices.DeleteFunc(followers, func(node *testNode) bool { return node == inner })
 		others := slices.DeleteFunc(slices.Clone(survivors), func(node *testNode) bool {
 			return node.findUpstream() == inner || node.subscriber.GetStatus().Depth == 3 // those may take the vacated slots
 		})
-		handshakeCount, otherCount, totalCount := voters[0].transport.HandshakeCount(), countSubscriptions(others), countSubscriptions(survivors)
+		otherCount, totalCount := countSubscriptions(others), countSubscriptions(survivors)
 		inner.stop()
 		c.waitForIndex(time.Second, c.put(10, "a"), survivors...)
 		require.Equal(t, otherCount, countSubscriptions(others))
 		require.LessOrEqual(t, countSubscriptions(survivors)-totalCount, 2*DefaultMaxChildren)
-		time.Sleep(time.Minute)
-		require.Equal(t, handshakeCount, voters[0].transport.HandshakeCount())
+		for range 4 {
+			time.Sleep(10 * time.Second)
+			for _, node := range survivors {
+				peer, _ := voters[0].transport.GetPeer(node.Key)
+				require.Empty(t, peer.Connections, node.Name)
+			}
+		}
+	})
+}
+
+func TestChildrenLeaveASilentUpstreamBeforeTheTimeout(t *testing.T) {
+	runTestForRoles(t, func(t *testing.T, c *testCluster, node *testNode) {
+		c.start()
+		c.checkConverges(5*time.Second, node)
+		time.Sleep(time.Second)
+		c.network.Isolate(node.findUpstream().host)
+		c.waitForIndex(1300*time.Millisecond, c.put(10, "truck/0/a"), node)
 	})
 }
 

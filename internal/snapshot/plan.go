@@ -16,6 +16,7 @@ import (
 const (
 	minBacklogBytes = 16 << 20
 	minBacklogTime  = 10 * time.Second
+	minReplayBytes  = 2 << 20 // a leaf's share of the backlog
 
 	// minShare accounts for the sender's work: it reads the whole log to replay
 	// a part of it, however small the part.
@@ -42,7 +43,7 @@ func IsSmallerThanReplay(log *wal.Log, source *store.Store, position store.Posit
 		// meanwhile. That beats a leaf's link, but not one that can carry the whole log.
 		omitThrough = 0
 	}
-	return float64(source.EstimateSnapshotBytes(omitThrough, filter)) < replayBytes
+	return replayBytes >= minReplayBytes && float64(source.EstimateSnapshotBytes(omitThrough, filter)) < replayBytes
 }
 
 // EstimateShare returns the fraction of the stored bytes that filter selects.
