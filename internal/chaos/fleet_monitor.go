@@ -111,6 +111,9 @@ func (m *fleetMonitor) reportLag(writes []history.Operation, window history.Inte
 				r.AddSample(Limit{Name: "lag on a connected path, every " + n.Role.String(), P99: maxReadLag}, lag)
 			}
 		}
+		if index := slices.IndexFunc(connectedLags, func(lag history.Interval) bool { return lag.Length() > 2*maxReadLag }); index >= 0 {
+			r.Logf("%s lagged by over %v on a connected path at %.3fs", n.Name, 2*maxReadLag, connectedLags[index].End.Seconds())
+		}
 		if len(connectedLags) >= minRankedSamples && getP99(connectedLags) >= getP99(worstLags) {
 			worstLags, worstName = connectedLags, n.Name
 		}

@@ -30,9 +30,9 @@ type nodeFault struct {
 	limit Limit
 }
 
-// mayAffect includes the time for which a node may not yet know that its connections are dead.
+// mayAffect includes the time to resume. Even a change that the node sees is silent to its children.
 func (f nodeFault) mayAffect(window history.Interval) bool {
-	return f.Start <= window.End && window.Start <= f.End+min(f.limit.Max, SilentFaultResume.Max)
+	return f.Start <= window.End && window.Start <= f.End+SilentFaultResume.Max
 }
 
 // findSample returns the latest sample of n at instant, or the zero value.

@@ -28,7 +28,7 @@ func TestTimelineExcusesOnlyTheSubtreeOfAFault(t *testing.T) {
 	require.True(t, timeline.isConnected(truck, getWindow(8, 9)))
 	require.False(t, timeline.isConnected(truck, getWindow(10, 11)))
 	require.True(t, timeline.isConnected(sibling, getWindow(10, 11)))
-	require.True(t, timeline.isConnected(truck, getWindow(14, 15)))
+	require.True(t, timeline.isConnected(truck, getWindow(16, 17)))
 	require.False(t, timeline.isConnected(truck, getWindow(21, 22)), "its upstream is searching")
 	require.True(t, timeline.isOnlyFault(depot, depotFault, 13*time.Second))
 	require.False(t, timeline.isOnlyFault(truck, truckFault, 13*time.Second))

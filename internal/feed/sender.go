@@ -216,7 +216,7 @@ func (s *sender) followLog(ctx context.Context, startIndex uint64) error {
 	}
 	limiter := rate.NewLimiter(rate.Every(interval), sendBurst)
 	s.changeLimiter = rate.NewLimiter(rate.Every(leafSendInterval), sendBurst)
-	s.scannedIndex, s.sendTime = startIndex, time.Now()
+	s.scannedIndex, s.sendTime = startIndex, time.Now().Add(-leafIndexInterval) // the first message is due at once
 	s.sentIndex.Store(startIndex)
 	s.setBehind(s.isRecovering || s.log.EstimateBytesAfter(startIndex) > maxUnpacedBytes)
 	for {
