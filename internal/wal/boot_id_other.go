@@ -1,12 +1,6 @@
-//go:build !darwin
+//go:build !darwin && !linux
 
 package wal
 
-import "os"
-
-// readBootID returns a string that changes at each boot, or "" if there is none,
-// as on every system other than Linux and macOS.
-func readBootID() string {
-	id, _ := os.ReadFile("/proc/sys/kernel/random/boot_id")
-	return string(id)
-}
+// readBootID returns "", so no marker is valid and each start counts as a reboot.
+func readBootID() string { return "" }
