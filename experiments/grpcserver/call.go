@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/protoadapt"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // A stream's data is a sequence of messages:
@@ -152,7 +154,7 @@ func (c *Call) bufferInput(data []byte, paddingBytes int, isEnd bool) {
 	c.input = append(c.input, data...)
 	c.isInputEnded.Store(isEnd)
 	c.returnCreditLocked(paddingBytes)
-	signal(c.inputReady)
+	syncutil.Notify(c.inputReady)
 }
 
 func (c *Call) returnCreditLocked(size int) {
@@ -248,13 +250,6 @@ func adaptMessage(message any) proto.Message {
 		return current
 	}
 	return protoadapt.MessageV2Of(message.(protoadapt.MessageV1))
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }
 
 // serverStream implements grpc.ServerStream.

@@ -13,6 +13,8 @@ import (
 	"golang.org/x/net/http2/hpack"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -208,7 +210,7 @@ func (w *writer) writeTurn(call *Call) {
 		}
 	}
 	if writtenBytes > 0 && call.unwrittenBytes.Add(-int64(writtenBytes)) < sendQuotaBytes {
-		signal(call.outputReady)
+		syncutil.Notify(call.outputReady)
 	}
 	out.isWaiting = len(out.messages) > 0
 	switch {

@@ -1,18 +1,17 @@
 package consensus
 
-import "sync"
+import (
+	"sync"
+
+	"github.com/delvane/peerlog/internal/syncutil"
+)
 
 // signal wakes one goroutine. Notifications coalesce.
 type signal chan struct{}
 
 func newSignal() signal { return make(signal, 1) }
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { syncutil.Notify(s) }
 
 // queue hands items to one consumer, which takes all of them at once. It never
 // blocks, so each producer bounds what it adds.

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/watch"
 )
 
@@ -253,9 +254,6 @@ func (w *watchStream) requestProgress() {
 	defer w.mu.Unlock()
 	for _, target := range w.watches {
 		target.isProgressRequested = true
-		select {
-		case target.progressRequests <- struct{}{}:
-		default:
-		}
+		syncutil.Notify(target.progressRequests)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"sync/atomic"
 
-	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -45,7 +45,7 @@ type replica struct {
 	marker     wal.Marker // the cluster ID and the key
 	isVerified atomic.Bool
 
-	mutex disk.Mutex // orders verification with changes of the store
+	mutex syncutil.Mutex // orders verification with changes of the store
 	// verifiedIndex is a raft index that no earlier process of this node has
 	// shown more than. The replica is verified once it has applied that index.
 	verifiedIndex uint64

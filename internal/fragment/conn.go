@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wire"
 )
 
@@ -36,13 +37,11 @@ type Stream interface {
 type Conn struct {
 	stream        Stream
 	receivedBytes atomic.Int64
-	// writeLock is a channel because its holder waits for the network, and
-	// testing/synctest advances no clock while a goroutine waits for a mutex.
-	writeLock chan struct{}
+	writeMutex    syncutil.Mutex
 }
 
 // NewConn returns a Conn on stream. The caller still closes the stream.
-func NewConn(stream Stream) *Conn { return &Conn{stream: stream, writeLock: make(chan struct{}, 1)} }
+func NewConn(stream Stream) *Conn { return &Conn{stream: stream} }
 
 // GetReceivedBytes returns the payload bytes of every frame read so far.
 func (c *Conn) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
@@ -53,8 +52,8 @@ func (c *Conn) WriteMessage(messageType uint8, parts ...[]byte) error {
 	for _, part := range parts {
 		length += len(part)
 	}
-	c.writeLock <- struct{}{}
-	defer func() { <-c.writeLock }()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
 	var err error
 	if length <= MaxFrameBytes {
 		err = c.writeFrameLocked(messageType, parts...)

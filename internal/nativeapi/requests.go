@@ -8,6 +8,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/service"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -98,7 +99,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 			r.mutex.Lock()
 			r.needsMembers = true
 			r.mutex.Unlock()
-			signal(r.wakeWriter)
+			syncutil.Notify(r.wakeWriter)
 		default:
 			err = fmt.Errorf("unexpected frame type %d on a request stream", frameType)
 		}
@@ -199,7 +200,7 @@ func (r *requestStream) addReply(callID uint64, requestBytes int, isWrite bool, 
 	isFirst := len(r.replies) == 1
 	r.mutex.Unlock()
 	if isFirst {
-		signal(r.wakeWriter)
+		syncutil.Notify(r.wakeWriter)
 	}
 }
 
@@ -236,7 +237,7 @@ func (r *requestStream) notify(view protocol.View, isHeartbeatDue bool) {
 		r.hasWritten, r.hasReadPart = false, false
 	}
 	if r.needsView = r.needsView || view != r.sentView; r.needsView {
-		signal(r.wakeWriter)
+		syncutil.Notify(r.wakeWriter)
 	}
 }
 
@@ -276,7 +277,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 		r.mutex.Lock()
 		r.responseBytes -= writtenBytes
 		r.mutex.Unlock()
-		signal(r.wakeReader)
+		syncutil.Notify(r.wakeReader)
 		if err := r.stream.Flush(); err != nil || isLast {
 			return err
 		}
@@ -303,11 +304,4 @@ func (r *requestStream) writeClusterState(writer *protocol.MessageWriter, needsV
 		}
 	}
 	return nil
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

@@ -6,6 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // severedLifetime bounds how long the proxy keeps the sockets of a severed
@@ -114,7 +116,7 @@ func (c *Connection) IsHalfOpen() bool { return c.isSevered.Load() && c.ctx.Err(
 func (c *Connection) DiscardData() {
 	for _, p := range c.pipes {
 		p.discardsData.Store(c.isSevered.Load())
-		notify(p.hasRoom)
+		syncutil.Notify(p.hasRoom)
 	}
 }
 

@@ -10,6 +10,8 @@ import (
 	"time"
 
 	pool "github.com/libp2p/go-buffer-pool"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -100,7 +102,7 @@ func (p *pipe) receive() {
 		p.mutex.Lock()
 		p.queue = append(p.queue, next)
 		p.mutex.Unlock()
-		notify(p.hasSegments)
+		syncutil.Notify(p.hasSegments)
 		if err != nil {
 			if c := p.connection; c.closedEndCount.Add(1) == 2 && c.isSevered.Load() {
 				c.cancel()
@@ -187,7 +189,7 @@ func (p *pipe) write(segments []segment) bool {
 	p.deliveredBytes.Add(count)
 	p.to.receivedBytes.Add(count)
 	p.queuedBytes.Add(-count)
-	notify(p.hasRoom)
+	syncutil.Notify(p.hasRoom)
 	for _, next := range segments {
 		pool.Put(next.data)
 	}
@@ -210,12 +212,5 @@ func (p *pipe) sleep(duration time.Duration) bool {
 		return true
 	case <-p.connection.ctx.Done():
 		return false
-	}
-}
-
-func notify(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -259,10 +259,3 @@ func (c *Client) Close() {
 		c.goroutines.Wait()
 	})
 }
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
-}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -66,7 +67,7 @@ func (c *Client) addLinkLocked(key identity.Key) *link {
 func (c *Client) connectLocked(key identity.Key) *link {
 	target := c.connectStandbyLocked(key)
 	if !target.isConnected {
-		signal(target.wakeDialer)
+		syncutil.Notify(target.wakeDialer)
 	}
 	return target
 }
@@ -107,7 +108,7 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	c.recallLocked(link, protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.getNameLocked(link.key), err), func(*call) bool { return true })
 	link.isSilent, link.cancelledIDs = false, nil
 	for _, other := range c.links {
-		signal(other.wakeDialer)
+		syncutil.Notify(other.wakeDialer)
 	}
 	c.updateLeaderLocked()
 }
@@ -128,7 +129,7 @@ func (l *link) enqueue(call *call) {
 	} else {
 		l.queue = append(l.queue, call)
 	}
-	signal(l.wakeWriter)
+	syncutil.Notify(l.wakeWriter)
 }
 
 // cancelAttempt makes the link ignore the response to the attempt of call.
@@ -136,7 +137,7 @@ func (l *link) cancelAttempt(call *call) {
 	delete(l.sent, call.callID)
 	if call.isBlocking {
 		l.cancelledIDs = append(l.cancelledIDs, call.callID)
-		signal(l.wakeWriter)
+		syncutil.Notify(l.wakeWriter)
 	}
 }
 
@@ -156,6 +157,6 @@ func (l *link) shrinkWindow() { l.window = max(min(l.window, len(l.sent)), minWi
 func (l *link) growWindow() {
 	l.window = min(l.window+l.window/32, maxWindow)
 	if len(l.queue) > 0 {
-		signal(l.wakeWriter)
+		syncutil.Notify(l.wakeWriter)
 	}
 }

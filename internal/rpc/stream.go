@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -201,7 +202,7 @@ func (c *Client) handleResults(link *link, results []result) {
 		}
 	}
 	if len(link.queue) > 0 {
-		signal(link.wakeWriter)
+		syncutil.Notify(link.wakeWriter)
 	}
 }
 
@@ -235,7 +236,7 @@ func (c *Client) handleView(link *link, stream *transport.Stream, view protocol.
 	link.isConnected, link.stream, link.view, link.lastError = true, stream, view, nil
 	if c.config.GetMembers == nil && c.isNewerListLocked(view.MembersVersion) && c.isTrustedLocked(link.key) {
 		link.needsMembers = true
-		signal(link.wakeWriter)
+		syncutil.Notify(link.wakeWriter)
 	}
 	c.updateLeaderLocked()
 	c.dispatchWaitingLocked(true)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -64,7 +65,7 @@ func (c *Client) startTickingLocked() {
 	for _, link := range c.links {
 		link.heardAt = c.now
 	}
-	signal(c.wakeTicker)
+	syncutil.Notify(c.wakeTicker)
 	c.pollLocalNodeLocked()
 }
 

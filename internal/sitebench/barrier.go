@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -26,7 +27,7 @@ func (h *hostRun) retryUntilDone(ctx context.Context, stage string, attempt func
 	progress := rate.Sometimes{Interval: progressInterval}
 	for err := attempt(); err != nil; err = attempt() {
 		progress.Do(func() { h.Logger.Info("waiting", "stage", stage, "reason", err) })
-		if !sleepUntilDone(ctx, barrierPollInterval) {
+		if syncutil.Sleep(ctx, barrierPollInterval) != nil {
 			return fmt.Errorf("%s: %w: %w", stage, err, ctx.Err())
 		}
 	}

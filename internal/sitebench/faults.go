@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/bench"
 	"github.com/delvane/peerlog/internal/devcluster"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // A node returns at a new address once a minute on average, and is offline for a tenth of the time.
@@ -141,7 +142,7 @@ func (p *phaseRun) applyFault(ctx context.Context, fault *Fault, n *localNode) e
 	if err != nil {
 		return err
 	}
-	sleepUntilDone(ctx, fault.Duration.Duration)
+	_ = syncutil.Sleep(ctx, fault.Duration.Duration)
 	if err := restore(); err != nil {
 		return err
 	}

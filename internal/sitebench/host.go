@@ -24,6 +24,7 @@ import (
 	"github.com/delvane/peerlog/internal/inventory"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // Options configures RunHost. All hosts need the same Inventory, Plan and Seed.
@@ -120,7 +121,7 @@ func (h *hostRun) runPlan(ctx context.Context) error {
 	verifyErr := h.verifyState(ctx)
 	stopTime, err := h.waitForHosts(ctx, "stop")
 	now, _ := h.prober.readSharedClock()
-	sleepUntilDone(ctx, stopTime+stopDelay-now)
+	_ = syncutil.Sleep(ctx, stopTime+stopDelay-now)
 	return errors.Join(verifyErr, err)
 }
 
@@ -193,13 +194,4 @@ func (h *hostRun) verifyState(ctx context.Context) error {
 		})
 	}
 	return checks.Wait()
-}
-
-// sleepUntilDone reports whether ctx is still live after duration.
-func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err() == nil
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/bench"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -36,7 +37,7 @@ func (p *phaseRun) getOffset() time.Duration {
 }
 
 func (p *phaseRun) sleepUntilOffset(ctx context.Context, offset time.Duration) bool {
-	return sleepUntilDone(ctx, offset-p.getOffset())
+	return syncutil.Sleep(ctx, offset-p.getOffset()) == nil
 }
 
 func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.Duration) *hostRecord {
@@ -54,7 +55,7 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 	for index, generator := range h.generators {
 		tasks.Go(func() { p.runLoad(ctx, generator, &record.Generators[index]) })
 		tasks.Go(func() {
-			for sleepUntilDone(phaseCtx, ackSampleInterval) {
+			for syncutil.Sleep(phaseCtx, ackSampleInterval) == nil {
 				record.Generators[index].Acks.appendSample(p.getOffset(), generator.GetAckedIndex())
 			}
 		})
@@ -123,7 +124,7 @@ func (p *phaseRun) limitLink(ctx context.Context, n *localNode) {
 
 // pollUntilDone calls poll now, after each interval, and once more when ctx ends.
 func pollUntilDone(ctx context.Context, getInterval func() time.Duration, poll func(context.Context)) {
-	for isRunning := true; ; isRunning = sleepUntilDone(ctx, getInterval()) {
+	for isRunning := true; ; isRunning = syncutil.Sleep(ctx, getInterval()) == nil {
 		pollCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), pollTimeout)
 		poll(pollCtx)
 		cancel()

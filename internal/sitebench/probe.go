@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/inventory"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // A probe is one UDP datagram, which the receiver returns with its own clock filled in:
@@ -84,7 +85,7 @@ func (p *prober) sendProbes(ctx context.Context) {
 	defer p.socket.Close()
 	var packet [probeBytes]byte
 	// All hosts send in the middle of each interval, so that one interval's probes describe one moment.
-	for now, _ := p.readSharedClock(); sleepUntilDone(ctx, p.interval-(now+p.interval/2)%p.interval); now, _ = p.readSharedClock() {
+	for now, _ := p.readSharedClock(); syncutil.Sleep(ctx, p.interval-(now+p.interval/2)%p.interval) == nil; now, _ = p.readSharedClock() {
 		for _, target := range p.targets {
 			binary.BigEndian.PutUint64(packet[:], uint64(p.readLocalClock()))
 			_, _ = p.socket.WriteToUDPAddrPort(packet[:], target) // counts as lost

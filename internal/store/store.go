@@ -25,12 +25,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/delvane/peerlog/internal/disk"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/store/datafile"
 	"github.com/delvane/peerlog/internal/store/engine"
 	"github.com/delvane/peerlog/internal/store/indexstore"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -93,10 +93,10 @@ type Store struct {
 	retentionBytes int64
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
-	importMutex      disk.Mutex   // guards staged and isImporting
-	maintenanceMutex disk.Mutex   // held while files are written, verified or removed
-	applyMutex       disk.Mutex   // held while the engine is ahead of the published state
-	engineMutex      disk.RWMutex // shared by reads; exclusive for Install and Close
+	importMutex      syncutil.Mutex   // guards staged and isImporting
+	maintenanceMutex syncutil.Mutex   // held while files are written, verified or removed
+	applyMutex       syncutil.Mutex   // held while the engine is ahead of the published state
+	engineMutex      syncutil.RWMutex // shared by reads; exclusive for Install and Close
 
 	engine      engine.Engine
 	published   atomic.Pointer[publishedState]

@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -77,7 +79,7 @@ func (a *admission) addWaiting(conn net.Conn) (remove func()) {
 func (a *admission) admit(ctx context.Context, conn net.Conn, ticket Token, isVoter bool) (release func(), err error) {
 	release, delay, err := a.reserve(conn, ticket, isVoter)
 	if delay > 0 {
-		sleep(ctx, delay)
+		_ = syncutil.Sleep(ctx, delay)
 	}
 	return release, err
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // Slow replies may mean overload, so a race adds attempts sparingly. See journal/admission.md.
@@ -157,7 +158,7 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 			conn.sendNotice(messageDialBack, []byte{byte(r.lane)})
 		}
 		r.mutex.Unlock()
-		sleep(ctx, retryInterval*9/10) // the inbound connection ends the race
+		_ = syncutil.Sleep(ctx, retryInterval*9/10) // the inbound connection ends the race
 	}
 	select {
 	case r.results <- result:
@@ -173,10 +174,7 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case r.progressed <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(r.progressed)
 	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
 	if err == nil {
 		link.address = address
@@ -217,15 +215,7 @@ func (r *dialRace) runInCircuitSlot(ctx context.Context, maxWait time.Duration, 
 	expectsDirect := r.goal == goalAny && !r.config.RelayOnly && !r.peer.wasRelayed && len(r.listAddressesLocked(r.peer)) > 0
 	r.mutex.Unlock()
 	if err == nil && expectsDirect {
-		sleep(ctx, min(2*link.rtt, maxCircuitDelay))
+		_ = syncutil.Sleep(ctx, min(2*link.rtt, maxCircuitDelay))
 	}
 	return link, err
-}
-
-// sleep returns after duration, or when ctx ends.
-func sleep(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wire"
 )
 
@@ -177,7 +178,7 @@ func (t *Transport) runListener() {
 			return
 		}
 		t.logger.Warn("cannot accept a connection", "error", err) // usually out of descriptors
-		if sleep(t.ctx, 250*time.Millisecond); t.ctx.Err() != nil {
+		if syncutil.Sleep(t.ctx, 250*time.Millisecond) != nil {
 			return
 		}
 	}

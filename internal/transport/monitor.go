@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -21,10 +22,7 @@ const (
 )
 
 func (t *Transport) wakeMonitor() {
-	select {
-	case t.monitorWakeUp <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(t.monitorWakeUp)
 }
 
 // runMonitor is the one goroutine that owns every liveness and maintenance timer.

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const manifestName = "manifest"
@@ -95,10 +96,7 @@ func (l *Log) dropLocked(count int, base entryID) {
 		l.sizeBytes -= dropped.capacity
 	}
 	l.views, l.base = slices.Delete(l.views, 0, count), base
-	select {
-	case l.removeSignal <- struct{}{}:
-	default:
-	}
+	syncutil.Notify(l.removeSignal)
 }
 
 // GetObsoleteBytes returns the size of the dropped segments that still occupy

@@ -27,7 +27,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // Errors that callers test with errors.Is.
@@ -80,10 +80,10 @@ type Log struct {
 	removeSignal chan struct{}
 	failed       chan struct{}
 
-	writeMutex disk.Mutex // serializes Append, Sync, Reset and Close
+	writeMutex syncutil.Mutex // serializes Append, Sync, Reset and Close
 	writer     writer
 
-	manifestMutex disk.Mutex // held by whoever drops or truncates sealed segments
+	manifestMutex syncutil.Mutex // held by whoever drops or truncates sealed segments
 
 	mutex      sync.RWMutex // guards the fields below; never held during I/O
 	base       entryID

@@ -21,6 +21,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -199,7 +200,7 @@ func (h *Hub) subscribe(request *protocol.WatchRequest) *subscription {
 		position := h.store.Position()
 		h.raftIndex = position.RaftIndex
 		h.logIndex.Store(position.LogIndex)
-		signal(h.wake)
+		syncutil.Notify(h.wake)
 	}
 	added := &subscription{request: request, baseIndex: h.logIndex.Load(), ready: make(chan struct{}, 1)}
 	added.interval = h.ranges.insert(request.Key, request.GetUpperBound(), added)
@@ -239,12 +240,5 @@ func (h *Hub) runRead(ctx context.Context, read func() error) error {
 		return read()
 	case <-ctx.Done():
 		return context.Cause(ctx)
-	}
-}
-
-func signal(channel chan struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // subscription is the queue between the dispatcher and one watcher.
@@ -44,7 +45,7 @@ func (s *subscription) enqueueStaged(epoch, lastLogIndex uint64) bool {
 	}
 	s.queue = append(s.queue, batch)
 	s.queueBytes += batch.size
-	signal(s.ready)
+	syncutil.Notify(s.ready)
 	return true
 }
 
@@ -63,7 +64,7 @@ func (s *subscription) drop(dispatchedIndex uint64) {
 		s.resumeIndex = s.queue[0].events[0].ModIndex - 1
 	}
 	s.queue, s.staged = nil, nil
-	signal(s.ready)
+	syncutil.Notify(s.ready)
 }
 
 // dequeue returns about chunkBytes of events and the log index through which
@@ -92,6 +93,6 @@ func (s *subscription) dequeue(dispatchedIndex uint64) (events []*event, through
 		return events, max(throughIndex, dispatchedIndex), false
 	}
 	s.queue = s.queue[count:]
-	signal(s.ready)
+	syncutil.Notify(s.ready)
 	return events, throughIndex, false
 }

@@ -17,6 +17,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -111,12 +113,7 @@ type Stats struct {
 // signal wakes one goroutine and remembers one wake-up.
 type signal chan struct{}
 
-func (s signal) notify() {
-	select {
-	case s <- struct{}{}:
-	default:
-	}
-}
+func (s signal) notify() { syncutil.Notify(s) }
 
 // NewSession returns a session that owns conn. The caller must call Run.
 func NewSession(conn net.Conn, config Config) *Session {

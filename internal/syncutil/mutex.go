@@ -1,10 +1,10 @@
-package disk
+package syncutil
 
 import "sync"
 
-// Mutex is a first-in, first-out lock for code that holds it across a write or a
-// sync. Its waiters block on a channel: under testing/synctest, time stops while a
-// goroutine waits for a sync.Mutex, so a simulated slow sync would never finish.
+// Mutex is a first-in, first-out lock for code that holds it across disk or network
+// I/O. Its waiters block on a channel: under testing/synctest, time stops while a
+// goroutine waits for a sync.Mutex, so simulated slow I/O would never finish.
 // The zero value is unlocked.
 type Mutex struct {
 	once  sync.Once
@@ -34,7 +34,7 @@ func (m *Mutex) Unlock() {
 	select {
 	case <-m.getToken():
 	default:
-		panic("disk: unlock of an unlocked Mutex")
+		panic("syncutil: unlock of an unlocked Mutex")
 	}
 }
 

@@ -1,4 +1,4 @@
-package disk_test
+package syncutil_test
 
 import (
 	"sync"
@@ -9,12 +9,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 func TestFakeTimeAdvancesWhileGoroutinesWaitForTheLock(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var mutex disk.RWMutex
+		var mutex syncutil.RWMutex
 		var goroutines sync.WaitGroup
 		start, isWriting := time.Now(), false
 		for range 3 {
@@ -38,7 +38,7 @@ func TestFakeTimeAdvancesWhileGoroutinesWaitForTheLock(t *testing.T) {
 }
 
 func TestTryLockAndUnlockCheckTheState(t *testing.T) {
-	var mutex disk.Mutex
+	var mutex syncutil.Mutex
 	require.True(t, mutex.TryLock())
 	require.False(t, mutex.TryLock())
 	mutex.Unlock()
