@@ -129,31 +129,11 @@ type acceptance struct {
 }
 
 func (m acceptance) encode() []byte {
-	return appendMembers(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term), m.members)
+	return membership.AppendOptionalList(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term), m.members)
 }
 
 func readAcceptance(d *wire.Decoder) acceptance {
-	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint(), readMembers(d)}
-}
-
-func appendMembers(buffer []byte, members *membership.List) []byte {
-	var encoded []byte
-	if members != nil {
-		encoded = members.Append(nil)
-	}
-	return wire.AppendBytes(buffer, encoded)
-}
-
-func readMembers(d *wire.Decoder) *membership.List {
-	encoded := d.ReadBytes()
-	if len(encoded) == 0 {
-		return nil
-	}
-	members, err := membership.DecodeList(encoded)
-	if err != nil {
-		d.Failf("%v", err)
-	}
-	return members
+	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint(), membership.ReadOptionalList(d)}
 }
 
 // vacancy names a follower that can take another follower. The zero value names none.
@@ -195,7 +175,7 @@ func (m *refusal) encode() []byte {
 	for _, vacancy := range m.vacancies {
 		buffer = vacancy.append(buffer)
 	}
-	return appendMembers(append(buffer, m.leader[:]...), m.members)
+	return membership.AppendOptionalList(append(buffer, m.leader[:]...), m.members)
 }
 
 func readRefusal(d *wire.Decoder) *refusal {
@@ -203,7 +183,7 @@ func readRefusal(d *wire.Decoder) *refusal {
 	for range d.ReadCount(len(identity.Key{}) + 1) {
 		m.vacancies = append(m.vacancies, readVacancy(d))
 	}
-	m.leader, m.members = readKey(d), readMembers(d)
+	m.leader, m.members = readKey(d), membership.ReadOptionalList(d)
 	return m
 }
 

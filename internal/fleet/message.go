@@ -151,11 +151,7 @@ type queryReply struct {
 }
 
 func (r *queryReply) encode() []byte {
-	var members []byte
-	if r.members != nil {
-		members = r.members.Append(nil)
-	}
-	buffer := wire.AppendBool(wire.AppendBytes(nil, members), r.isPermitted)
+	buffer := wire.AppendBool(membership.AppendOptionalList(nil, r.members), r.isPermitted)
 	buffer = wire.AppendBool(wire.AppendUint(appendText(buffer, r.voter.RaftState, maxLabelBytes), r.voter.Term), r.voter.IsLeader)
 	buffer = wire.AppendUint(buffer, uint64(len(r.voter.ContactAges)))
 	for key, age := range r.voter.ContactAges {
@@ -170,13 +166,7 @@ func (r *queryReply) encode() []byte {
 }
 
 func readQueryReply(d *wire.Decoder, sender identity.Key) *queryReply {
-	r := &queryReply{}
-	if encoded := d.ReadBytes(); len(encoded) > 0 {
-		var err error
-		if r.members, err = membership.DecodeList(encoded); err != nil {
-			d.Failf("%v", err)
-		}
-	}
+	r := &queryReply{members: membership.ReadOptionalList(d)}
 	r.isPermitted = d.ReadBool()
 	r.voter = VoterReport{RaftState: readText(d, maxLabelBytes), Term: d.ReadUint(), IsLeader: d.ReadBool(), ContactAges: map[identity.Key]time.Duration{}}
 	for range d.ReadCount(len(identity.Key{})) {

@@ -70,3 +70,25 @@ func ReadMembers(decoder *wire.Decoder) []Member {
 	}
 	return members
 }
+
+// AppendOptionalList appends the length and the encoding of list, which is empty for nil.
+func AppendOptionalList(buffer []byte, list *List) []byte {
+	var encoded []byte
+	if list != nil {
+		encoded = list.Append(nil)
+	}
+	return wire.AppendBytes(buffer, encoded)
+}
+
+// ReadOptionalList reads and validates the output of AppendOptionalList.
+func ReadOptionalList(decoder *wire.Decoder) *List {
+	encoded := decoder.ReadBytes()
+	if len(encoded) == 0 {
+		return nil
+	}
+	list, err := DecodeList(encoded)
+	if err != nil {
+		decoder.Failf("%v", err)
+	}
+	return list
+}

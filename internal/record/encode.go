@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/wire"
 )
 
@@ -109,11 +110,7 @@ func (e *encoder) encodeMetadata(b *Batch) {
 	buffer = wire.AppendUint(buffer, b.BaseLogIndex)
 	buffer = wire.AppendUint(buffer, b.LastLogIndex)
 	buffer = wire.AppendInt(buffer, int64(b.ClusterTime))
-	var members []byte
-	if b.Members != nil {
-		members = b.Members.Append(nil)
-	}
-	buffer = wire.AppendBytes(buffer, members)
+	buffer = membership.AppendOptionalList(buffer, b.Members)
 	buffer = append(wire.AppendUint(buffer, e.blockCount), e.blockTable...)
 	buffer = wire.AppendUint(buffer, uint64(len(b.Changes)))
 	previousIndex := b.BaseLogIndex

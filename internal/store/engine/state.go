@@ -54,24 +54,14 @@ type State struct {
 func (s State) Append(buffer []byte) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, s.RaftIndex), s.Term), s.LogIndex)
 	buffer = s.Filter.Append(wire.AppendInt(buffer, int64(s.ClusterTime)))
-	var members []byte
-	if s.Members != nil {
-		members = s.Members.Append(nil)
-	}
-	return wire.AppendBytes(buffer, members)
+	return membership.AppendOptionalList(buffer, s.Members)
 }
 
 // ReadState reads the output of State.Append.
 func ReadState(decoder *wire.Decoder) State {
-	state := State{
+	return State{
 		Position: Position{decoder.ReadUint(), decoder.ReadUint(), decoder.ReadUint(), time.Duration(decoder.ReadInt())},
 		Filter:   ReadFilter(decoder),
+		Members:  membership.ReadOptionalList(decoder),
 	}
-	if members := decoder.ReadBytes(); members != nil {
-		var err error
-		if state.Members, err = membership.DecodeList(members); err != nil {
-			decoder.Failf("%v", err)
-		}
-	}
-	return state
 }
