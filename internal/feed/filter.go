@@ -64,10 +64,7 @@ func (e *decodedEntry) readValue(cache *batchCache, location record.ValueLocatio
 		e.blocks[location.BlockOffset] = block
 		cache.charge(e, len(block))
 	}
-	if end := uint64(location.Offset) + uint64(location.Length); end > uint64(len(block)) {
-		return nil, fmt.Errorf("%w: value ends at offset %d of a block of %d bytes", record.ErrCorrupt, end, len(block))
-	}
-	return block[location.Offset:][:location.Length], nil
+	return location.Slice(block)
 }
 
 // batchCache shares the newest entries among the senders of leaves. A leaf that

@@ -35,6 +35,15 @@ type ValueLocation struct {
 	Offset, Length uint32
 }
 
+// Slice returns the value within content, the decoded block of l.
+func (l ValueLocation) Slice(content []byte) ([]byte, error) {
+	end := uint64(l.Offset) + uint64(l.Length)
+	if end > uint64(len(content)) {
+		return nil, fmt.Errorf("%w: value ends at offset %d of a block of %d bytes", ErrCorrupt, end, len(content))
+	}
+	return content[l.Offset:end:end], nil
+}
+
 type blockExtent struct{ offset, storedLength, decodedLength uint32 }
 
 // DecodeHeader decodes the header from the first MaxHeaderBytes of data. It

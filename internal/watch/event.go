@@ -123,9 +123,10 @@ func (d *batchDecoder) newEvent(index int) (*event, error) {
 		}
 		d.blockOffset = location.BlockOffset
 	}
-	if uint64(location.Offset)+uint64(location.Length) > uint64(len(d.block)) {
-		return nil, fmt.Errorf("%w: value of %d bytes at offset %d exceeds its block of %d bytes", record.ErrCorrupt, location.Length, location.Offset, len(d.block))
+	value, err := location.Slice(d.block)
+	if err != nil {
+		return nil, err
 	}
-	copied.Value = bytes.Clone(d.block[location.Offset:][:location.Length])
+	copied.Value = bytes.Clone(value)
 	return copied, nil
 }

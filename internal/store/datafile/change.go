@@ -49,13 +49,13 @@ type Location struct {
 	record.ValueLocation
 }
 
-// Slice returns the value within content, the decoded block of l.
+// Slice is record.ValueLocation.Slice with an error that names the source and wraps ErrCorrupt.
 func (l Location) Slice(content []byte) ([]byte, error) {
-	end := uint64(l.Offset) + uint64(l.Length)
-	if end > uint64(len(content)) {
-		return nil, fmt.Errorf("%w: value ends at offset %d of a block of %d bytes in %s", ErrCorrupt, end, len(content), l.Source)
+	value, err := l.ValueLocation.Slice(content)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", l.Source, MarkCorruption(err))
 	}
-	return content[l.Offset:end:end], nil
+	return value, nil
 }
 
 // Change is a put or a delete whose value is stored apart from it.
