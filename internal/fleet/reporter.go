@@ -24,14 +24,14 @@ type reporter struct {
 	acknowledgedSequence uint64
 }
 
-func (r *reporter) run() {
+func (r *reporter) run(ctx context.Context) {
 	ticker := time.NewTicker(forwardInterval)
 	defer ticker.Stop()
 	var sent Report
 	var dueTime time.Time
 	for {
 		select {
-		case <-r.ctx.Done():
+		case <-ctx.Done():
 			return
 		case <-ticker.C:
 		}
@@ -41,7 +41,7 @@ func (r *reporter) run() {
 		if own.Upstream.IsZero() || !hasChanged && now.Before(dueTime) && r.table.getSequence() == r.acknowledgedSequence {
 			continue
 		}
-		if err := r.pushReports(own.Upstream); err != nil {
+		if err := r.pushReports(ctx, own.Upstream); err != nil {
 			r.config.Logger.Debug("cannot send the status report", "upstream", own.Upstream.ShortString(), "error", err)
 			continue
 		}
@@ -54,8 +54,8 @@ func (r *reporter) run() {
 
 // pushReports sends what upstream lacks. A new or restarted upstream gets the whole
 // table, so the last contact of an offline node outlives the voter that held it.
-func (r *reporter) pushReports(upstream identity.Key) error {
-	dialCtx, cancel := context.WithTimeout(r.ctx, forwardInterval) // the feed does the dialing
+func (r *reporter) pushReports(ctx context.Context, upstream identity.Key) error {
+	dialCtx, cancel := context.WithTimeout(ctx, forwardInterval) // the feed does the dialing
 	defer cancel()
 	stream, err := r.config.Transport.OpenStream(dialCtx, upstream, transport.StreamFleet)
 	if err != nil {
@@ -66,7 +66,7 @@ func (r *reporter) pushReports(upstream identity.Key) error {
 	}
 	sequence := r.table.getSequence()
 	reports := r.table.appendSince([]Report{r.config.GetReport()}, r.acknowledgedSequence)
-	if err := sendRequest(r.ctx, stream, messagePush, appendReports(nil, reports), func(*wire.Decoder) {}); err != nil {
+	if err := sendRequest(ctx, stream, messagePush, appendReports(nil, reports), func(*wire.Decoder) {}); err != nil {
 		return err
 	}
 	r.acknowledgedSequence = sequence

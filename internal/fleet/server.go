@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/singleflight"
@@ -47,43 +46,25 @@ type Server struct {
 	view       *View
 	viewTime   time.Time
 
-	ctx        context.Context
-	cancel     context.CancelFunc
-	mutex      sync.Mutex // orders goroutines.Add before Close
-	goroutines sync.WaitGroup
+	handlers *transport.HandlerGroup
 }
 
 // Start serves fleet streams and, except on a voter, reports to the node's upstream.
 func Start(config Config) *Server {
 	s := &Server{config: config, table: table{entries: map[identity.Key]entry{}}}
-	s.ctx, s.cancel = context.WithCancel(context.Background())
+	s.handlers = config.Transport.NewHandlerGroup()
 	if config.GetVoterReport == nil {
-		s.goroutines.Go((&reporter{Server: s}).run)
+		s.handlers.Go((&reporter{Server: s}).run)
 	}
-	config.Transport.Handle(transport.StreamFleet, s.handleStream)
+	s.handlers.Handle(transport.StreamFleet, s.handleStream)
 	return s
 }
 
 // Close returns once no stream or reporter calls the functions of Config.
-func (s *Server) Close() {
-	s.mutex.Lock()
-	s.cancel()
-	s.mutex.Unlock()
-	s.goroutines.Wait()
-}
+func (s *Server) Close() { s.handlers.Close() }
 
-func (s *Server) handleStream(stream *transport.Stream) {
-	s.mutex.Lock()
-	isOpen := s.ctx.Err() == nil
-	if isOpen {
-		s.goroutines.Add(1)
-		defer s.goroutines.Done()
-	}
-	s.mutex.Unlock()
-	if !isOpen {
-		return
-	}
-	defer context.AfterFunc(s.ctx, func() { stream.Close() })()
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	conn := fragment.NewConn(stream)
 	// The requester has its own timeout for a reply that is lost.
 	if reply, err := s.serveRequest(conn, stream.Peer()); err != nil {
@@ -169,7 +150,7 @@ func (s *Server) servePing(decoder *wire.Decoder, requester *membership.Member) 
 	case target == s.config.Transport.Self():
 		return nil, errors.New("a node cannot ping itself")
 	}
-	result, err := Ping(s.ctx, s.config.Transport, target)
+	result, err := Ping(s.handlers.Context(), s.config.Transport, target)
 	return result.encode(), err
 }
 
@@ -197,7 +178,7 @@ func (s *Server) collectView() (*View, error) {
 	own := s.buildReply(query{includesOthers: true}, members, members.FindByKey(t.Self()))
 	outcomes := map[identity.Key]outcome{t.Self(): {reply: own}}
 	if own.isPermitted {
-		ctx, cancel := context.WithTimeout(s.ctx, 2*stragglerTimeout)
+		ctx, cancel := context.WithTimeout(s.handlers.Context(), 2*stragglerTimeout)
 		defer cancel()
 		queryVoters(ctx, t, nil, query{includesOthers: true}, outcomes)
 	}

@@ -40,6 +40,9 @@ func (g *HandlerGroup) Handle(streamType StreamType, handler func(context.Contex
 // Go starts a goroutine that Close waits for. Call it before Close or from a handler.
 func (g *HandlerGroup) Go(task func(context.Context)) { g.goroutines.Go(func() { task(g.ctx) }) }
 
+// Context returns the context that Close ends.
+func (g *HandlerGroup) Context() context.Context { return g.ctx }
+
 // Close ends the context of every handler and goroutine, and waits for them.
 func (g *HandlerGroup) Close() {
 	g.mutex.Lock()
