@@ -38,10 +38,7 @@ func NewMemberSpec(member membership.Member) MemberSpec {
 	spec := MemberSpec{Member: member}
 	if len(member.Addresses) > 0 {
 		host, port, _ := net.SplitHostPort(member.Addresses[0]) // the member list validates it
-		if !net.ParseIP(host).IsLoopback() {
-			host = "" // the advertised address may belong to a NAT, not to this machine
-		}
-		spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = net.JoinHostPort(host, port), member.Addresses
+		spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = GetListenAddress(host, port), member.Addresses
 	} else if member.Role.IsFullReplica() {
 		spec.Config.ListenAddress = ":0" // discovery publishes the port
 	}
