@@ -48,7 +48,7 @@ type Call struct {
 	isIgnoringInput bool
 
 	isInputEnded atomic.Bool
-	mu           sync.Mutex // guards the next two fields, unless start is set
+	mutex        sync.Mutex // guards the next two fields, unless start is set
 	input        []byte
 	usedCredit   int           // consumed input that the client may not yet replace
 	inputReady   chan struct{} // nil if start is set, like outputReady
@@ -145,8 +145,8 @@ func (c *Call) receiveData(data []byte, paddingBytes int, isEnd bool) {
 }
 
 func (c *Call) bufferInput(data []byte, paddingBytes int, isEnd bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if window := c.connection.getStreamWindow(); len(c.input)+len(data) > window {
 		c.reject(status.Errorf(codes.ResourceExhausted, "client exceeded the flow control window of %d bytes", window))
 		return
@@ -167,14 +167,14 @@ func (c *Call) returnCreditLocked(size int) {
 // RecvMsg decodes the next request into message. It returns io.EOF after the last.
 func (c *Call) RecvMsg(message any) error {
 	for {
-		c.mu.Lock()
+		c.mutex.Lock()
 		encoded, size, err := c.cutMessage(c.input)
 		remainingBytes, isEnded := len(c.input), c.isInputEnded.Load()
 		if c.input = c.input[size:]; len(c.input) == 0 {
 			c.input = nil
 		}
 		c.returnCreditLocked(size)
-		c.mu.Unlock()
+		c.mutex.Unlock()
 		switch {
 		case err != nil:
 			return err

@@ -34,7 +34,7 @@ type connection struct {
 	server   *Server
 	tlsState *tls.ConnectionState
 
-	mu           sync.Mutex
+	mutex        sync.Mutex
 	hasCommands  sync.Cond // wakes the writer
 	hasRoom      sync.Cond // wakes the reader
 	commands     []command
@@ -49,7 +49,7 @@ func (s *Server) serveConnection(socket net.Conn) {
 	raw := socket
 	defer context.AfterFunc(s.aborted, func() { raw.Close() })()
 	c := &connection{server: s, calls: make(map[uint32]*Call)}
-	c.hasCommands.L, c.hasRoom.L = &c.mu, &c.mu
+	c.hasCommands.L, c.hasRoom.L = &c.mutex, &c.mutex
 	if s.config.TLS != nil {
 		socket = tls.Server(socket, s.config.TLS)
 	}
@@ -97,28 +97,28 @@ func (c *connection) readPreface(socket net.Conn, input io.Reader) error {
 
 // close cancels every call. The writer ends after the commands that are already queued.
 func (c *connection) close() {
-	c.mu.Lock()
+	c.mutex.Lock()
 	calls := c.calls
 	c.calls, c.isClosed = nil, true
 	c.hasCommands.Signal()
 	c.hasRoom.Signal()
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	for _, call := range calls {
 		call.cancel()
 	}
 }
 
 func (c *connection) startDrain() {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.isDraining = true
 	c.enqueueLocked(command{kind: commandGoAway, value: uint32(http2.ErrCodeNo)})
 }
 
 // enqueue passes a command to the writer without blocking.
 func (c *connection) enqueue(next command) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	c.enqueueLocked(next)
 }
 
@@ -131,8 +131,8 @@ func (c *connection) enqueueLocked(next command) {
 
 // enqueueFromReader waits for room, because a client can cause any number of these commands.
 func (c *connection) enqueueFromReader(next command) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for len(c.commands) >= maxQueuedCommands && !c.isClosed {
 		c.hasRoom.Wait()
 	}
@@ -141,8 +141,8 @@ func (c *connection) enqueueFromReader(next command) {
 
 // takeCommands swaps the queue for spare. isLast reports that no command will follow.
 func (c *connection) takeCommands(spare []command, mayWait bool) (commands []command, isLast bool) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	for {
 		isLast = c.isClosed || (c.isDraining && len(c.calls) == 0)
 		if isLast || !mayWait || len(c.commands) > 0 {
@@ -156,8 +156,8 @@ func (c *connection) takeCommands(spare []command, mayWait bool) (commands []com
 }
 
 func (c *connection) admit(call *Call) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	if c.isClosed || c.isDraining || len(c.calls) >= maxCalls {
 		return false
 	}
@@ -166,21 +166,21 @@ func (c *connection) admit(call *Call) bool {
 }
 
 func (c *connection) findCall(streamID uint32) *Call {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.calls[streamID]
 }
 
 func (c *connection) removeCall(call *Call) {
-	c.mu.Lock()
+	c.mutex.Lock()
 	delete(c.calls, call.streamID)
-	c.mu.Unlock()
+	c.mutex.Unlock()
 	call.cancel()
 }
 
 func (c *connection) getLastStreamID() uint32 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
 	return c.lastStreamID
 }
 

@@ -112,9 +112,9 @@ func (l *loop) finishHandover(err error) {
 
 func (l *loop) canSucceed(p *peer) bool { return !p.isLearner && !p.isUnhealthy && l.isActive(p) }
 
-// getDoubtTicks returns for how much longer p counts as recently returned. Clients
+// getReconnectionTicks returns for how much longer p counts as recently returned. Clients
 // may not have reconnected to such a voter. Every voter is first heard as the term starts.
-func (l *loop) getDoubtTicks(p *peer) int64 {
+func (l *loop) getReconnectionTicks(p *peer) int64 {
 	if p.returnTick <= l.leading.startTick+electionTicks/2 {
 		return 0
 	}
@@ -142,7 +142,7 @@ func (l *loop) chooseSuccessor() *peer {
 		return nil
 	}
 	return slices.MinFunc(candidates, func(a, b candidate) int {
-		return cmp.Or(cmp.Compare(a.missedHeartbeats, b.missedHeartbeats), cmp.Compare(l.getDoubtTicks(a.peer), l.getDoubtTicks(b.peer)),
+		return cmp.Or(cmp.Compare(a.missedHeartbeats, b.missedHeartbeats), cmp.Compare(l.getReconnectionTicks(a.peer), l.getReconnectionTicks(b.peer)),
 			cmp.Compare(a.betterPlacedCount, b.betterPlacedCount), cmp.Compare(b.matchIndex, a.matchIndex), cmp.Compare(a.roundTrip, b.roundTrip))
 	}).peer
 }

@@ -84,8 +84,8 @@ func (l *loop) tickRecovery() {
 	}
 }
 
-// census summarizes the reports of the reachable voters, this one included.
-type census struct {
+// reportSummary counts the reports of the reachable voters, this one included.
+type reportSummary struct {
 	voterCount       int
 	participantCount int // voters that can vote now
 	verifiedCount    int // participants that are verified
@@ -101,14 +101,14 @@ func countRequiredDisks(voterCount int) int {
 	return min(voterCount, max(quorum, voterCount-quorum+2))
 }
 
-func (c census) isSufficient() bool {
+func (c reportSummary) isSufficient() bool {
 	quorum := c.voterCount/2 + 1
 	isFirstStart := c.participantCount == c.voterCount && !c.hasHistory
 	return c.participantCount >= quorum && (isFirstStart || c.isForced && c.withDataCount >= quorum ||
 		c.withDataCount >= countRequiredDisks(c.voterCount) || c.verifiedCount > c.voterCount-quorum)
 }
 
-func (c census) describeProblem() string {
+func (c reportSummary) describeProblem() string {
 	if !c.hasHistory {
 		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, and all are required", c.participantCount, c.voterCount)
 	}
@@ -120,9 +120,9 @@ func (c census) describeProblem() string {
 		"start the missing voters, or %s", c.participantCount, c.voterCount, c.withDataCount, countRequiredDisks(c.voterCount), remedy)
 }
 
-// takeCensus also returns the participants by Raft ID, the highest term, and
+// summarizeReports also returns the participants by Raft ID, the highest term, and
 // whether this voter has the best log of all that reported.
-func (l *loop) takeCensus() (c census, participants map[uint64]report, maxTerm uint64, isBest bool) {
+func (l *loop) summarizeReports() (c reportSummary, participants map[uint64]report, maxTerm uint64, isBest bool) {
 	own := l.buildReport()
 	reports := []report{{message: own}}
 	for _, p := range l.peerList {
@@ -160,7 +160,7 @@ func (l *loop) coordinateRecovery() {
 	if l.self.Learner || state.round.isActive(l.now) {
 		return
 	}
-	c, participants, maxTerm, isBest := l.takeCensus()
+	c, participants, maxTerm, isBest := l.summarizeReports()
 	// An ordinary election is possible, or all that is missing is connectivity.
 	if c.verifiedCount >= l.getQuorum() || c.verifiedCount == c.participantCount {
 		state.waitedTicks, state.problem = 0, ""

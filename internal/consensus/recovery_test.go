@@ -187,23 +187,23 @@ func TestShortenedLogUnderTheSameLeader(t *testing.T) {
 	})
 }
 
-func TestCensus(t *testing.T) {
+func TestReportSummaryIsSufficient(t *testing.T) {
 	var required []int
 	for voterCount := 1; voterCount <= 9; voterCount++ {
 		required = append(required, countRequiredDisks(voterCount))
 	}
 	require.Equal(t, []int{1, 2, 3, 3, 4, 4, 5, 5, 6}, required)
 	for name, test := range map[string]struct {
-		census
+		reportSummary
 		isSufficient bool
 	}{
-		"empty disks do not count":               {census{voterCount: 7, participantCount: 7, withDataCount: 4}, false},
-		"verified half of an even group":         {census{voterCount: 4, participantCount: 3, withDataCount: 2, verifiedCount: 2}, true},
-		"verified minority of an odd group":      {census{voterCount: 5, participantCount: 5, withDataCount: 2, verifiedCount: 2}, false},
-		"forced, with a quorum":                  {census{voterCount: 7, participantCount: 4, withDataCount: 4, isForced: true}, true},
-		"forced, but a minority is never enough": {census{voterCount: 7, participantCount: 7, withDataCount: 3, isForced: true}, false},
+		"empty disks do not count":               {reportSummary{voterCount: 7, participantCount: 7, withDataCount: 4}, false},
+		"verified half of an even group":         {reportSummary{voterCount: 4, participantCount: 3, withDataCount: 2, verifiedCount: 2}, true},
+		"verified minority of an odd group":      {reportSummary{voterCount: 5, participantCount: 5, withDataCount: 2, verifiedCount: 2}, false},
+		"forced, with a quorum":                  {reportSummary{voterCount: 7, participantCount: 4, withDataCount: 4, isForced: true}, true},
+		"forced, but a minority is never enough": {reportSummary{voterCount: 7, participantCount: 7, withDataCount: 3, isForced: true}, false},
 	} {
 		test.hasHistory = true
-		require.Equal(t, test.isSufficient, test.census.isSufficient(), name)
+		require.Equal(t, test.isSufficient, test.reportSummary.isSufficient(), name)
 	}
 }

@@ -17,7 +17,7 @@ const (
 
 // leaderMonitor tracks whether the node has been without a leader for noLeaderTimeout.
 type leaderMonitor struct {
-	mu       sync.Mutex
+	mutex    sync.Mutex
 	ctx      context.Context // ends when the leader is lost; replaced when one is found
 	cancel   context.CancelFunc
 	lastSeen time.Time
@@ -26,8 +26,8 @@ type leaderMonitor struct {
 // getContext returns a context that ends once the node has had no leader for
 // noLeaderTimeout. The caller has just seen a leader, perhaps before the next poll.
 func (m *leaderMonitor) getContext() context.Context {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	m.lastSeen = time.Now()
 	if m.ctx == nil {
 		m.ctx, m.cancel = context.WithCancel(context.Background())
@@ -37,8 +37,8 @@ func (m *leaderMonitor) getContext() context.Context {
 
 // update records one poll and reports whether a leader was seen within noLeaderTimeout.
 func (m *leaderMonitor) update(hasLeader bool) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	if hasLeader {
 		m.lastSeen = time.Now()
 	}

@@ -39,7 +39,7 @@ type watchStream struct {
 	server *Server
 	stream pb.Watch_WatchServer
 
-	mu      sync.Mutex // guards the fields below and stream.Send
+	mutex   sync.Mutex // guards the fields below and stream.Send
 	watches map[int64]*streamWatch
 	nextID  int64
 }
@@ -51,7 +51,7 @@ type streamWatch struct {
 	progressRequests chan struct{}
 	answered         chan struct{} // closed once the create request has its response
 
-	// Guarded by watchStream.mu.
+	// Guarded by watchStream.mutex.
 	id                  int64 // noWatchID until the watch is confirmed
 	isProgressRequested bool
 }
@@ -85,9 +85,9 @@ func (s watchServer) Watch(stream pb.Watch_WatchServer) error {
 // createWatch returns after answering request, because clients match answers to requests by order.
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	converted := convertWatchRequest(request)
-	w.mu.Lock()
+	w.mutex.Lock()
 	isDuplicate := request.WatchId != 0 && w.watches[request.WatchId] != nil
-	w.mu.Unlock()
+	w.mutex.Unlock()
 	switch end := converted.GetUpperBound(); {
 	case request.StartRevision < 0:
 		return w.refuseWatch(rpctypes.ErrCompacted.Error())
@@ -138,8 +138,8 @@ func (w *watchStream) newCurrentHeader() *pb.ResponseHeader {
 }
 
 func (w *watchStream) refuseWatch(reason string) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	return w.stream.Send(&pb.WatchResponse{Header: w.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
 }
 
@@ -158,8 +158,8 @@ func (w *watchStream) confirmWatchLocked(added *streamWatch, header *pb.Response
 }
 
 func (w *watchStream) sendResponse(source *streamWatch, response *protocol.WatchResponse) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	header := w.server.newHeader(response.LogIndex)
 	switch {
 	case source.id == noWatchID:
@@ -222,8 +222,8 @@ func (w *watchStream) endWatch(ended *streamWatch, cause error) error {
 }
 
 func (w *watchStream) reportCompaction(ended *streamWatch, oldestIndex uint64) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if ended.id == noWatchID {
 		if err := w.confirmWatchLocked(ended, w.newCurrentHeader()); err != nil {
 			return err
@@ -238,8 +238,8 @@ func (w *watchStream) reportCompaction(ended *streamWatch, oldestIndex uint64) e
 }
 
 func (w *watchStream) cancelWatch(id int64) error {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	cancelled := w.watches[id]
 	if cancelled == nil {
 		return nil
@@ -250,8 +250,8 @@ func (w *watchStream) cancelWatch(id int64) error {
 }
 
 func (w *watchStream) requestProgress() {
-	w.mu.Lock()
-	defer w.mu.Unlock()
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	for _, target := range w.watches {
 		target.isProgressRequested = true
 		syncutil.Notify(target.progressRequests)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -12,9 +13,9 @@ import (
 	"github.com/delvane/peerlog/internal/transport"
 )
 
-// stragglerTimeout is how long the other voters may take after the first reply,
+// lateReplyTimeout is how long the other voters may take after the first reply,
 // besides the duration of that reply once more.
-const stragglerTimeout = time.Second
+const lateReplyTimeout = time.Second
 
 // sampleTimeout bounds the second round of Collect.
 const sampleTimeout = 5 * time.Second
@@ -72,14 +73,14 @@ func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.K
 			}
 		}
 	}
-	for startQueries(seeds[:len(seeds):len(seeds)]); pendingCount > 0; pendingCount-- {
+	for startQueries(slices.Clip(seeds)); pendingCount > 0; pendingCount-- {
 		finished := <-results
 		if outcomes[finished.key] = finished.outcome; finished.err != nil {
 			continue
 		}
 		if !hasReply {
 			hasReply = true
-			time.AfterFunc(stragglerTimeout+time.Since(startTime), cancel)
+			time.AfterFunc(lateReplyTimeout+time.Since(startTime), cancel)
 		}
 		t.SetMembers(finished.reply.members)
 		startQueries(nil)

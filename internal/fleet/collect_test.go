@@ -86,7 +86,7 @@ func TestSilentVoterDelaysCollectBriefly(t *testing.T) {
 		c.network.Isolate("voter3")
 		startTime := time.Now()
 		voter := c.collectNode("voter3")
-		require.Less(t, time.Since(startTime), stragglerTimeout+20*oneWayDelay) // simulated time
+		require.Less(t, time.Since(startTime), lateReplyTimeout+20*oneWayDelay) // simulated time
 		require.Equal(t, []any{HealthOffline, "no reply"}, []any{voter.Health, voter.Note})
 	})
 }

@@ -178,7 +178,7 @@ func (s *Server) collectView() (*View, error) {
 	own := s.buildReply(query{includesOthers: true}, members, members.FindByKey(t.Self()))
 	outcomes := map[identity.Key]outcome{t.Self(): {reply: own}}
 	if own.isPermitted {
-		ctx, cancel := context.WithTimeout(s.handlers.Context(), 2*stragglerTimeout)
+		ctx, cancel := context.WithTimeout(s.handlers.Context(), 2*lateReplyTimeout)
 		defer cancel()
 		queryVoters(ctx, t, nil, query{includesOthers: true}, outcomes)
 	}

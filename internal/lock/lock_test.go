@@ -33,7 +33,7 @@ type backend struct {
 	replica *storetest.Replica
 	access  kv.Access
 
-	mu        sync.Mutex
+	mutex     sync.Mutex
 	evaluator *kv.Evaluator
 }
 
@@ -54,8 +54,8 @@ func newBackend(t *testing.T) *backend {
 }
 
 func (b *backend) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	b.mu.Lock()
-	defer b.mu.Unlock()
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	if err := ctx.Err(); err != nil {
 		return nil, err
 	}

@@ -129,7 +129,7 @@ type fixedListener struct{ net.Listener }
 func (fixedListener) Addr() net.Addr { return &net.TCPAddr{IP: net.IPv4(127, 0, 0, 1), Port: 1} }
 
 // A node whose clock has gone back must still be able to replace its record.
-func TestOwnerOutbidsItsOwnOlderProcess(t *testing.T) {
+func TestOwnerSupersedesTheRecordOfItsOlderProcess(t *testing.T) {
 	key := identity.GeneratePrivateKey()
 	node, err := New(Config{PrivateKey: key, Role: membership.RoleFollower})
 	require.NoError(t, err)

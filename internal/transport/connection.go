@@ -205,9 +205,9 @@ func (t *Transport) resolveBootConflictLocked(ctx context.Context, peer *peer, b
 
 func (t *Transport) refuseDuplicateLocked(peer *peer, refused, incumbent identity.BootID) error {
 	// One refusal proves nothing: it may be the delayed hello of a process that has exited.
-	if now := time.Now(); peer.rivalBootID != refused {
-		peer.rivalBootID, peer.rivalTime = refused, now
-	} else if now.Sub(peer.rivalTime) > time.Second && !peer.hasDuplicate() {
+	if now := time.Now(); peer.refusedBootID != refused {
+		peer.refusedBootID, peer.firstRefusalTime = refused, now
+	} else if now.Sub(peer.firstRefusalTime) > time.Second && !peer.hasDuplicate() {
 		peer.duplicateTime = now
 		t.logger.Error("two running processes have the same key", "key", peer.id.key, "connected_boot_id", incumbent, "refused_boot_id", refused)
 	}

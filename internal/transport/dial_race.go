@@ -90,7 +90,7 @@ func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, er
 			r.pendingCounts[next]++
 			failures.record(next, context.DeadlineExceeded)
 			attempts.Go(func() { r.runAttempt(ctx, next) })
-			// A lookup is cheap, so it holds up the rest only when it is the first hope.
+			// A lookup is cheap, so it holds up the rest only when it is the first route.
 			if next.kind == routeRelayed || next.kind == routeDirect && !wasRelayed || next.kind == routeLookup && index == 0 {
 				stagger = time.After(r.delay)
 			}
@@ -135,7 +135,7 @@ func (r *dialRace) prepareRetries(retryCount int) bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	// A direct attempt that began in a black hole backs off inside TCP, and would be
-	// slow to notice the repair. It gets one fresh companion, or one a second between voters.
+	// slow to notice the repair. One parallel attempt is added, or one a second between voters.
 	hedgesDirect := retryCount == 2 || r.isVoterPairLocked(r.peer.id)
 	maps.DeleteFunc(r.started, func(started route, _ bool) bool {
 		return r.pendingCounts[started] == 0 || started.kind == routeDirect && hedgesDirect

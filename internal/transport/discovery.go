@@ -27,7 +27,7 @@ const (
 	publishDelay = time.Second
 	// Each node waits a random share of publishSpacing per member more, so that a fleet does not arrive at once.
 	publishSpacing = 10 * time.Millisecond
-	// minReissueInterval stops two processes with one key from outbidding each other in a loop.
+	// minReissueInterval stops two processes with one key from superseding each other's record in a loop.
 	minReissueInterval = 10 * time.Second
 )
 
@@ -125,16 +125,16 @@ func (t *Transport) learnOwnerRecord(conn *connection, encoded []byte) {
 	}
 }
 
-// learnRecord decodes a record, and keeps it if it is news about a trusted key.
+// learnRecord decodes a record, and keeps it if it is the newest of a trusted key.
 func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, error) {
 	record, err := decodeAddressRecord(encoded)
 	if err != nil {
 		return nil, err
 	}
 	t.mutex.Lock()
-	isNews := t.isNewsLocked(record)
+	isNewer := t.isNewerRecordLocked(record)
 	t.mutex.Unlock()
-	if !isNews {
+	if !isNewer {
 		return record, nil
 	}
 	if err := record.verify(t.config.ClusterID); err != nil {
@@ -144,7 +144,7 @@ func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, e
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	switch {
-	case !t.isNewsLocked(record):
+	case !t.isNewerRecordLocked(record):
 	case record.key == t.self && t.ownRecord != nil:
 		t.reissueTime = time.Now()
 		t.refreshOwnRecordLocked(record.sequence + 1)
@@ -180,7 +180,7 @@ func (t *Transport) handlePeerMoveLocked(peer *peer, record *addressRecord) {
 	t.wakeMonitor()
 }
 
-func (t *Transport) isNewsLocked(record *addressRecord) bool {
+func (t *Transport) isNewerRecordLocked(record *addressRecord) bool {
 	if record.key == t.self && t.ownRecord != nil {
 		return record.sequence >= t.ownRecord.sequence && !bytes.Equal(record.encoded, t.ownRecord.encoded) &&
 			time.Since(t.reissueTime) >= minReissueInterval

@@ -83,7 +83,7 @@ func decodeRefusal(data []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode refusal: %w", err)
 	}
-	// The text may come from a stranger and end up on a terminal.
+	// The text may come from an unauthenticated peer and be printed on a terminal.
 	quoted := strconv.Quote(text)
 	refused := &refusal{
 		retryAfter: time.Duration(min(milliseconds, uint64(maxRetryAfter.Milliseconds()))) * time.Millisecond,

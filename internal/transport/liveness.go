@@ -89,8 +89,8 @@ type liveness struct {
 	pingTimes                       [pingHistoryLength]time.Duration // by sequence
 
 	probeSequence      uint64 // of the unanswered probe, or 0
-	isDoubted          bool   // probeTimeout applies, from doubtTime
-	doubtTime          time.Duration
+	hasProbeTimeout    bool   // probeTimeout applies, from probeStartTime
+	probeStartTime     time.Duration
 	networkChangeProbe uint64 // the sequence of the ping sent at the last network change
 	isLongSilent       bool   // for suspicionTimeout
 
@@ -113,9 +113,9 @@ func (c *connection) sendPing(now time.Duration) uint64 {
 }
 
 // sendProbe sends a ping whose answer confirms the connection.
-func (c *connection) sendProbe(now time.Duration, isDoubted bool) uint64 {
-	if isDoubted && !c.isDoubted {
-		c.isDoubted, c.doubtTime = true, now
+func (c *connection) sendProbe(now time.Duration, hasProbeTimeout bool) uint64 {
+	if hasProbeTimeout && !c.hasProbeTimeout {
+		c.hasProbeTimeout, c.probeStartTime = true, now
 	}
 	c.probeSequence = c.sendPing(now)
 	return c.probeSequence
@@ -151,7 +151,7 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 	if c.probeSequence == 0 || c.stats.AnsweredPing < c.probeSequence {
 		return false
 	}
-	c.probeSequence, c.networkChangeProbe, c.isDoubted = 0, 0, false
+	c.probeSequence, c.networkChangeProbe, c.hasProbeTimeout = 0, 0, false
 	return true
 }
 
@@ -196,7 +196,7 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance)
 	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
 		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
-	if silence > timeout+allowance || c.isDoubted && min(silence, now-c.doubtTime) > probeTimeout+allowance {
+	if silence > timeout+allowance || c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance {
 		c.session.Abort(fmt.Errorf("%w: nothing received for %v", errSilent, silence.Round(time.Millisecond)))
 		return true
 	}

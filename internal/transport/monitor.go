@@ -158,7 +158,7 @@ func (t *Transport) sendPingsLocked(peer *peer, lane lane) time.Duration {
 			interval = voterPingInterval
 		}
 		conn.pingIfDue(now, interval)
-		if conn.isDoubted {
+		if conn.hasProbeTimeout {
 			delay = fastTickInterval
 		}
 	}

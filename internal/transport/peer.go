@@ -37,9 +37,9 @@ type peer struct {
 	// On a relay: notices to repeat if the peer registers again, since it may have moved before they arrived.
 	incomingCircuits []incomingCircuit
 
-	rivalBootID   identity.BootID // the last process refused as a duplicate
-	rivalTime     time.Time
-	duplicateTime time.Time
+	refusedBootID    identity.BootID // the last process refused as a duplicate
+	firstRefusalTime time.Time
+	duplicateTime    time.Time
 
 	deliveryMutex     sync.Mutex // guards the next two, and orders calls of the message handler
 	deliveredBootID   identity.BootID

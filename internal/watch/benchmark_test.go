@@ -51,8 +51,8 @@ func BenchmarkDispatch(b *testing.B) {
 					hub.ranges.visitContaining(change.Key, func(target *subscription) { matches[index] = append(matches[index], target) })
 				}
 			}
-			hub.mu.Lock()
-			defer hub.mu.Unlock()
+			hub.mutex.Lock()
+			defer hub.mutex.Unlock()
 			for index := 0; b.Loop(); index = (index + 1) % len(entries) {
 				require.NoError(b, hub.dispatchEntryLocked(entries[index]))
 				for _, target := range matches[index] {

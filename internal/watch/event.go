@@ -26,7 +26,7 @@ var errGap = errors.New("the log skips log indexes")
 type event struct {
 	record.Change
 
-	mu sync.Mutex
+	mutex sync.Mutex
 	// previous is weak because the queue limits do not count it.
 	previous weak.Pointer[record.KeyValue]
 }
@@ -46,8 +46,8 @@ func (e *event) hasPrevious() bool {
 
 // loadPrevious returns the version that e replaced, or nil if it is outside the history window.
 func (e *event) loadPrevious(state *store.Store) (*record.KeyValue, error) {
-	e.mu.Lock()
-	defer e.mu.Unlock()
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	if previous := e.previous.Value(); previous != nil {
 		return previous, nil
 	}

@@ -49,10 +49,10 @@ type Hub struct {
 	// replaySlots bounds the CPU, disk reads and buffers of all replays together.
 	replaySlots chan struct{}
 
-	// logIndex is the index through which every event is queued. It is written under mu.
+	// logIndex is the index through which every event is queued. It is written under mutex.
 	logIndex atomic.Uint64
 
-	mu            sync.Mutex // guards the fields below; taken before subscription.mu
+	mutex         sync.Mutex // guards the fields below; taken before subscription.mutex
 	raftIndex     uint64     // the last entry dispatched
 	advanced      chan struct{}
 	subscriptions map[*subscription]struct{}
@@ -90,9 +90,9 @@ func (h *Hub) runDispatcher() {
 	for h.ctx.Err() == nil {
 		changed := h.store.Changed()
 		position := h.store.Position()
-		h.mu.Lock()
+		h.mutex.Lock()
 		isIdle, raftIndex := len(h.subscriptions) == 0, h.raftIndex
-		h.mu.Unlock()
+		h.mutex.Unlock()
 		if isIdle {
 			changed = nil
 		} else if raftIndex < position.RaftIndex {
@@ -113,8 +113,8 @@ func (h *Hub) runDispatcher() {
 // dispatchChunk dispatches some of the entries after raftIndex, none beyond position.
 func (h *Hub) dispatchChunk(raftIndex uint64, position store.Position) {
 	entries, err := h.log.Read(raftIndex+1, position.RaftIndex, chunkBytes)
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.raftIndex != raftIndex {
 		return // the hub was idle meanwhile, and subscribe moved it to the store's position
 	}
@@ -194,8 +194,8 @@ func (h *Hub) endEpochLocked() {
 
 // subscribe returns a subscription to the matching events after its baseIndex.
 func (h *Hub) subscribe(request *protocol.WatchRequest) *subscription {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if len(h.subscriptions) == 0 {
 		position := h.store.Position()
 		h.raftIndex = position.RaftIndex
@@ -209,8 +209,8 @@ func (h *Hub) subscribe(request *protocol.WatchRequest) *subscription {
 }
 
 func (h *Hub) unsubscribe(removed *subscription) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	h.dropLocked(removed)
 }
 
@@ -224,8 +224,8 @@ func (h *Hub) dropLocked(dropped *subscription) {
 
 // getAdvanced returns a channel that is closed after the next dispatch.
 func (h *Hub) getAdvanced() <-chan struct{} {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
 	if h.advanced == nil {
 		h.advanced = make(chan struct{})
 	}

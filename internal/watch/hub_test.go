@@ -150,8 +150,8 @@ func (w *receiver) collect(logIndex uint64) (events []protocol.WatchEvent) {
 
 func (r *replica) countSubscriptions() int {
 	synctest.Wait()
-	r.hub.mu.Lock()
-	defer r.hub.mu.Unlock()
+	r.hub.mutex.Lock()
+	defer r.hub.mutex.Unlock()
 	return len(r.hub.subscriptions)
 }
 

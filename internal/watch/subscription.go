@@ -13,11 +13,11 @@ type subscription struct {
 	baseIndex uint64        // the queue starts after this log index
 	ready     chan struct{} // signalled after each enqueue and at the drop
 
-	// Guarded by Hub.mu.
+	// Guarded by Hub.mutex.
 	interval *interval[*subscription]
 	staged   []*event // the matches in the entry being dispatched
 
-	mu         sync.Mutex // guards the fields below
+	mutex      sync.Mutex // guards the fields below
 	queue      []queuedBatch
 	queueBytes int
 	isDropped  bool
@@ -38,8 +38,8 @@ type queuedBatch struct {
 func (s *subscription) enqueueStaged(epoch, lastLogIndex uint64) bool {
 	batch := queuedBatch{events: s.staged, size: getTotalSize(s.staged), epoch: epoch, lastLogIndex: lastLogIndex}
 	s.staged = nil
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.queueBytes >= maxQueueBytes {
 		return false
 	}
@@ -50,15 +50,15 @@ func (s *subscription) enqueueStaged(epoch, lastLogIndex uint64) bool {
 }
 
 func (s *subscription) hasEventsBefore(epoch uint64) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	return len(s.queue) > 0 && s.queue[0].epoch < epoch
 }
 
 // drop discards the queue, which was complete through dispatchedIndex.
 func (s *subscription) drop(dispatchedIndex uint64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	s.isDropped, s.resumeIndex = true, dispatchedIndex
 	if len(s.queue) > 0 {
 		s.resumeIndex = s.queue[0].events[0].ModIndex - 1
@@ -70,8 +70,8 @@ func (s *subscription) drop(dispatchedIndex uint64) {
 // dequeue returns about chunkBytes of events and the log index through which
 // they are complete. dispatchedIndex is Hub.logIndex, read before the call.
 func (s *subscription) dequeue(dispatchedIndex uint64) (events []*event, throughIndex uint64, isDropped bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
 	if s.isDropped {
 		return nil, s.resumeIndex, true
 	}
