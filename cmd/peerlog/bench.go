@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
-	"os"
 	"runtime/debug"
 	"time"
 
@@ -46,9 +45,6 @@ linearizable read per five writes. It uses keys of its own and deletes them afte
 		Example: "  peerlog bench --config client.toml --rate 30000 --duration 60s\n  peerlog bench --config client.toml --rate 0 --puts-only --json",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if flags.configPath = cmp.Or(flags.configPath, os.Getenv("PEERLOG_CONFIG")); flags.configPath == "" {
-				return newUsageError("--config or PEERLOG_CONFIG must name a client config file")
-			}
 			if flags.rate < 0 || flags.duration <= 0 {
 				return newUsageError("--rate must not be negative and --duration must be positive; they are %d and %s", flags.rate, flags.duration)
 			}
@@ -76,7 +72,11 @@ linearizable read per five writes. It uses keys of its own and deletes them afte
 }
 
 func runBench(ctx context.Context, flags *benchFlags, output, progress io.Writer) (err error) {
-	cluster, err := client.Open(flags.configPath)
+	config, err := loadClientConfig(flags.configPath)
+	if err != nil {
+		return err
+	}
+	cluster, err := client.New(config)
 	if err != nil {
 		return err
 	}
