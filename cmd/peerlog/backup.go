@@ -14,10 +14,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/backup"
 	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/rpc"
@@ -120,32 +118,6 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 		}
 	}
 	return failures
-}
-
-func startClientTransport(config client.Config) (*transport.Transport, []identity.Key, error) {
-	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
-	if err != nil {
-		return nil, nil, err
-	}
-	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
-	if config.DialProxy != "" {
-		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
-	}
-	var replicaSeeds []identity.Key
-	for _, seed := range config.Seeds {
-		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
-		if seed.Role != membership.RoleRelay {
-			replicaSeeds = append(replicaSeeds, seed.Key)
-		}
-	}
-	keyed, err := transport.New(transportConfig)
-	if err != nil {
-		return nil, nil, err
-	}
-	if err := keyed.Start(); err != nil {
-		return nil, nil, errors.Join(err, keyed.Close())
-	}
-	return keyed, replicaSeeds, nil
 }
 
 // selectBackupSources returns the nodes to try, in order.

@@ -113,3 +113,11 @@ type writeJSON struct {
 	Deleted   *uint64 `json:"deleted,omitempty"`
 	RequestID string  `json:"request_id,omitempty"`
 }
+
+func printSummary(output io.Writer, isJSON bool, summary any, format string, arguments ...any) error {
+	if isJSON {
+		return json.NewEncoder(output).Encode(summary)
+	}
+	_, err := fmt.Fprintf(output, format, arguments...)
+	return err
+}

@@ -3,10 +3,8 @@ package main
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"time"
@@ -68,14 +66,6 @@ Each voter's directory includes its data. Stop the old cluster's voters first.`,
 	flags.Uint64Var(&options.logIndex, "log-index", 0, "first log `index` of the new cluster (default the Unix time in microseconds)")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return command
-}
-
-func printSummary(output io.Writer, isJSON bool, summary any, format string, arguments ...any) error {
-	if isJSON {
-		return json.NewEncoder(output).Encode(summary)
-	}
-	_, err := fmt.Fprintf(output, format, arguments...)
-	return err
 }
 
 // restoreCluster builds the cluster beside its destination, so that a failure

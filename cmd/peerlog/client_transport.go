@@ -1,0 +1,38 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/transport"
+)
+
+// startClientTransport serves the commands that open streams which package client does
+// not expose. It also returns the keys of the seeds that are not relays.
+func startClientTransport(config client.Config) (*transport.Transport, []identity.Key, error) {
+	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	if err != nil {
+		return nil, nil, err
+	}
+	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
+	if config.DialProxy != "" {
+		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
+	}
+	var replicaSeeds []identity.Key
+	for _, seed := range config.Seeds {
+		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
+		if seed.Role != membership.RoleRelay {
+			replicaSeeds = append(replicaSeeds, seed.Key)
+		}
+	}
+	keyed, err := transport.New(transportConfig)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := keyed.Start(); err != nil {
+		return nil, nil, errors.Join(err, keyed.Close())
+	}
+	return keyed, replicaSeeds, nil
+}
