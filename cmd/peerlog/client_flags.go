@@ -75,7 +75,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 func (in *invocation) open(extra flagSet) error {
 	switch {
 	case in.retryTimeout < 0 || in.maxStaleness < 0:
-		return newUsageError("--retry-timeout and --max-staleness must not be negative")
+		return newUsageError("--retry-timeout and --max-staleness must not be negative; they are %v and %v", in.retryTimeout, in.maxStaleness)
 	case in.hasFlag("request-id") && in.requestID == "":
 		return newUsageError("--request-id is empty")
 	case in.hasFlag("node") && in.node == "":

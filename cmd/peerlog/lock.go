@@ -38,8 +38,11 @@ The exit code is that of COMMAND. If the lock is lost, COMMAND gets SIGTERM and 
 	ttl := command.Flags().Duration("ttl", 10*time.Second, "how long the lock outlives this process")
 	wait := command.Flags().Duration("wait", 0, "give up after this long, with exit code 4 (default no limit)")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		if *ttl <= 0 || (in.hasFlag("wait") && *wait <= 0) {
-			return newUsageError("--ttl and --wait must be positive")
+		if *ttl <= 0 {
+			return newUsageError("--ttl is %v, expected a positive duration", *ttl)
+		}
+		if in.hasFlag("wait") && *wait <= 0 {
+			return newUsageError("--wait is %v, expected a positive duration", *wait)
 		}
 		lease, err := startLease(ctx, in, *ttl)
 		if err != nil {

@@ -32,7 +32,7 @@ earlier write. A new voter must also have been promoted. The default is all vote
 	return bindClient(command, nodeIsFilter, func(ctx context.Context, in *invocation, names []string) error {
 		if in.hasFlag("timeout") {
 			if *timeout <= 0 {
-				return newUsageError("--timeout must be positive")
+				return newUsageError("--timeout is %v, expected a positive duration", *timeout)
 			}
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeout(ctx, *timeout)

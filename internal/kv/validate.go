@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/protocol"
@@ -94,7 +95,7 @@ func (v *txnValidator) validateOperation(operation *protocol.Operation, depth in
 	switch operation.Kind {
 	case protocol.OperationRange:
 		if operation.Range != nil && operation.Range.SortField >= protocol.FieldLease {
-			problem = "range has an invalid sort field"
+			problem = fmt.Sprintf("range has the invalid sort field %d", operation.Range.SortField)
 		}
 	case protocol.OperationDelete:
 		v.writeCount++
@@ -109,10 +110,10 @@ func (v *txnValidator) validateOperation(operation *protocol.Operation, depth in
 			problem = "put has a lease and also keeps the existing one"
 		}
 	default:
-		problem = "operation has an invalid kind"
+		problem = fmt.Sprintf("operation has the invalid kind %d", operation.Kind)
 	}
 	if problem != "" {
-		return protocol.Errorf(protocol.CodeInvalidArgument, "%s", problem)
+		return protocol.Errorf(protocol.CodeInvalidArgument, "%s: %s", operation.KeyRange, problem)
 	}
 	return nil
 }
