@@ -1,6 +1,9 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -34,6 +37,23 @@ func TestParseTxn(t *testing.T) {
 		_, err := parseTxn([]byte(document))
 		require.ErrorContains(t, err, expected)
 	}
+}
+
+func FuzzParseTxn(f *testing.F) {
+	f.Add([]byte(`{"if": [{"key_base64": "/w==", "relation": "<", "lease": "1f"}], "then": [{"op": "put", "key": "k", "value": "v"}],
+		"else": [{"op": "txn", "txn": {"then": [{"op": "del", "key": "p/", "prefix": true}]}}]}`))
+	f.Add([]byte("{\n\"if\": [,"))
+	f.Fuzz(func(t *testing.T, document []byte) {
+		txn, err := parseTxn(slices.Clip(document))
+		if err != nil {
+			return
+		}
+		var compacted bytes.Buffer
+		require.NoError(t, json.Compact(&compacted, document), "parseTxn accepted a document that is not one JSON value")
+		again, err := parseTxn(compacted.Bytes())
+		require.NoError(t, err)
+		require.Equal(t, txn, again)
+	})
 }
 
 func TestCompareHashes(t *testing.T) {

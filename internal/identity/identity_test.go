@@ -5,6 +5,7 @@ import (
 	"crypto/x509"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,4 +56,13 @@ func TestParseKey(t *testing.T) {
 	require.ErrorContains(t, err, "8 characters, expected 64")
 	_, err = ParseKey("x" + expected.String()[1:])
 	require.ErrorContains(t, err, "not hexadecimal")
+}
+
+func FuzzParseKey(f *testing.F) {
+	f.Add(strings.ToUpper(Key{0xab}.String()))
+	f.Fuzz(func(t *testing.T, text string) {
+		if key, err := ParseKey(text); err == nil {
+			require.Equal(t, strings.ToLower(text), key.String())
+		}
+	})
 }

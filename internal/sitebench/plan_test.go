@@ -59,3 +59,21 @@ func TestClockOffsetComesFromTheFastestRecentEcho(t *testing.T) {
 	}
 	require.EqualValues(t, 1005, p.clockOffset)
 }
+
+func FuzzLoadPlan(f *testing.F) {
+	hosts := &inventory.Inventory{Hosts: []inventory.Host{{Address: "192.0.2.1", Site: "A", Voters: 1, Clients: 2}}}
+	f.Add([]byte("[[phases]]\nname = 'a'\nrate = 10\nduration = '10s'\nfaults = [{kind = 'kill', target = 'site:A', at = '1s'}]"))
+	f.Fuzz(func(t *testing.T, content []byte) {
+		path := filepath.Join(t.TempDir(), "plan.toml")
+		require.NoError(t, os.WriteFile(path, content, 0o600))
+		plan, err := LoadPlan(path, hosts)
+		if err != nil {
+			require.ErrorContains(t, err, path)
+			return
+		}
+		for _, phase := range plan.Phases {
+			require.True(t, filepath.IsLocal(phase.Name), "the phase name %q is part of a file name", phase.Name)
+			require.Positive(t, phase.Duration.Duration)
+		}
+	})
+}
