@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/devcluster"
 	"github.com/delvane/peerlog/internal/history"
 	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -146,12 +147,7 @@ func (r *Run) Sleep(duration time.Duration) {
 
 // sleepUntilDone reports false if ctx ends before duration has passed.
 func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return ctx.Err() == nil
-	case <-ctx.Done():
-		return false
-	}
+	return syncutil.Sleep(ctx, duration) == nil
 }
 
 // DrawDuration returns a seeded duration in [low, high).

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -184,7 +185,7 @@ func (c *child) handleReadRequest(ctx context.Context, payload []byte) error {
 func (c *child) raiseDemand(raftIndex uint64) {
 	for demanded := c.demandedIndex.Load(); demanded < raftIndex; demanded = c.demandedIndex.Load() {
 		if c.demandedIndex.CompareAndSwap(demanded, raftIndex) {
-			notify(c.demandChanged)
+			syncutil.Notify(c.demandChanged)
 		}
 	}
 }

@@ -24,6 +24,7 @@ import (
 	"github.com/delvane/peerlog/internal/simnet"
 	"github.com/delvane/peerlog/internal/store"
 	"github.com/delvane/peerlog/internal/store/indexstore"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wal"
 )
@@ -229,7 +230,7 @@ func (c *testCluster) startLoad(interval time.Duration, truckCount, valueBytes i
 	ctx, cancel := context.WithCancel(context.Background())
 	var writer sync.WaitGroup
 	writer.Go(func() {
-		for count := 0; sleep(ctx, interval) == nil; count++ {
+		for count := 0; syncutil.Sleep(ctx, interval) == nil; count++ {
 			c.put(valueBytes, fmt.Sprintf("truck/%d/%d", count%truckCount, count%7))
 		}
 	})

@@ -1,9 +1,7 @@
 package feed
 
 import (
-	"context"
 	"math"
-	"math/rand/v2"
 	"sync"
 	"time"
 )
@@ -75,24 +73,4 @@ func (f *freshness) getStaleness() time.Duration {
 		return UnknownStaleness
 	}
 	return max(0, f.getClock()-freshTime)
-}
-
-// sleep returns ctx's error if ctx ends within duration.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return ctx.Err()
-}
-
-// addJitter returns a random duration of 0.5 to 1.5 times mean.
-func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }
-
-// notify wakes the receiver of a channel of capacity 1 without blocking.
-func notify(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
-	}
 }

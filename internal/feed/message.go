@@ -7,6 +7,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/engine"
 	"github.com/delvane/peerlog/internal/wal"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -187,14 +188,6 @@ func readRefusal(d *wire.Decoder) *refusal {
 	return m
 }
 
-func appendFilter(buffer []byte, filter store.Filter) []byte {
-	return wire.AppendBool(wire.AppendStrings(buffer, filter.Prefixes), filter.IncludeSystem)
-}
-
-func readFilter(d *wire.Decoder) store.Filter {
-	return store.Filter{Prefixes: d.ReadStrings(), IncludeSystem: d.ReadBool()}
-}
-
 // startRequest says what the child holds. The upstream decides what it may have.
 type startRequest struct {
 	position       store.Position
@@ -205,12 +198,12 @@ type startRequest struct {
 func (m startRequest) encode() []byte {
 	buffer := appendNumbers(nil, m.position.RaftIndex, m.position.Term, m.position.LogIndex)
 	buffer = wire.AppendUint(wire.AppendInt(buffer, int64(m.position.ClusterTime)), m.membersVersion)
-	return appendFilter(buffer, m.filter)
+	return m.filter.Append(buffer)
 }
 
 func readStartRequest(d *wire.Decoder) startRequest {
 	position := store.Position{RaftIndex: d.ReadUint(), Term: d.ReadUint(), LogIndex: d.ReadUint(), ClusterTime: readDuration(d)}
-	return startRequest{position, d.ReadUint(), readFilter(d)}
+	return startRequest{position, d.ReadUint(), engine.ReadFilter(d)}
 }
 
 // encodeEntries returns the parts of an entries message. It copies no batch.

@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"sync"
 	"time"
+
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 // maxReadsInFlight bounds the pipeline of one subscription. With one request at
@@ -53,7 +55,7 @@ func (q *readQueue) request(ctx context.Context) (uint64, error) {
 	}
 	if q.unsent == nil {
 		q.unsent = &readBatch{done: make(chan struct{})}
-		notify(q.sendable)
+		syncutil.Notify(q.sendable)
 	}
 	batch := q.unsent
 	q.mutex.Unlock()
@@ -90,7 +92,7 @@ func (q *readQueue) handleReply(reply readReply) error {
 		err = errors.New(reply.errorText)
 	}
 	batch.finish(reply.raftIndex, err)
-	notify(q.sendable)
+	syncutil.Notify(q.sendable)
 	return nil
 }
 

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/snapshot"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 )
 
@@ -124,7 +126,7 @@ func (r *receiver) run(ctx context.Context) error {
 		if failureDelay > 0 {
 			previous.round = 1
 		}
-		if err := sleep(ctx, addJitter(failureDelay)); err != nil {
+		if err := syncutil.Sleep(ctx, addJitter(failureDelay)); err != nil {
 			return err
 		}
 		failureDelay = min(2*failureDelay+minRetryDelay/4, maxFailureDelay)
@@ -208,3 +210,6 @@ func (r *receiver) learnMembers(members *membership.List) {
 		r.transport.SetMembers(members)
 	}
 }
+
+// addJitter returns a random duration of 0.5 to 1.5 times mean.
+func addJitter(mean time.Duration) time.Duration { return mean/2 + rand.N(mean+1) }

@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/record"
 	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -149,7 +150,7 @@ func (s *sender) releaseHold() {
 func (s *sender) setBehind(isBehind bool) {
 	if s.isBehind.Swap(isBehind) != isBehind {
 		s.stream.SetPaced(isBehind)
-		notify(s.heartbeatDue)
+		syncutil.Notify(s.heartbeatDue)
 	}
 }
 
@@ -177,7 +178,7 @@ func (s *sender) sendChecked(messageType uint8, parts ...[]byte) error {
 }
 
 func (s *sender) sendSnapshot(ctx context.Context) error {
-	if err := s.conn.WriteMessage(messageSnapshotOffer, appendFilter(nil, s.filter)); err != nil {
+	if err := s.conn.WriteMessage(messageSnapshotOffer, s.filter.Append(nil)); err != nil {
 		return err
 	}
 	cursor, err := s.waitForRequest(ctx, messageCursor)
@@ -337,7 +338,7 @@ func (s *sender) publishFreshTime(freshTime time.Duration) error {
 		return err
 	}
 	if previous := s.deliveredFreshTime.Swap(&freshTime); previous == nil || (*previous != freshTime && s.role == membership.RoleFollower) {
-		notify(s.heartbeatDue)
+		syncutil.Notify(s.heartbeatDue)
 	}
 	return nil
 }
@@ -368,7 +369,7 @@ func (s *sender) sendMemberLists(ctx context.Context, sent store.Position, sentV
 		case <-freshnessChanged:
 		case <-ctx.Done():
 		}
-		if err := sleep(ctx, memberCheckInterval); err != nil {
+		if err := syncutil.Sleep(ctx, memberCheckInterval); err != nil {
 			return err
 		}
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wal"
 )
@@ -129,7 +130,7 @@ func (s *Server) refreshVoter(ctx context.Context) {
 			s.freshness.advance(requestTime)
 			delay = refreshInterval
 		}
-		if sleep(ctx, delay) != nil {
+		if syncutil.Sleep(ctx, delay) != nil {
 			return
 		}
 	}
@@ -148,7 +149,7 @@ func (s *Server) requestReadIndex(ctx context.Context) (uint64, error) {
 // their senders are blocked. Each sender also checks before it sends.
 func (s *Server) enforceGrants(ctx context.Context) {
 	var checked *membership.List
-	for sleep(ctx, memberCheckInterval) == nil {
+	for syncutil.Sleep(ctx, memberCheckInterval) == nil {
 		changed := s.config.Store.Changed()
 		if members := s.config.Store.Members(); members != checked {
 			checked = members

@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wal"
 )
@@ -142,7 +143,7 @@ func (s *Subscriber) ReadIndex(ctx context.Context) (uint64, error) {
 		if err == nil {
 			return raftIndex, nil
 		}
-		if sleep(retryCtx, readRetryDelay) != nil {
+		if syncutil.Sleep(retryCtx, readRetryDelay) != nil {
 			if ctx.Err() != nil {
 				return 0, ctx.Err()
 			}

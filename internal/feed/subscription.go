@@ -14,6 +14,8 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/snapshot"
 	"github.com/delvane/peerlog/internal/store"
+	"github.com/delvane/peerlog/internal/store/engine"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -184,7 +186,7 @@ func getQueuedBytes(payload []byte) int64 { return min(int64(len(payload)), maxQ
 func (s *subscription) observeHeartbeat(beat heartbeat) {
 	s.receiver.setLeader(beat.leader)
 	if s.currentCost.Swap(int64(beat.cost)) != int64(beat.cost) {
-		notify(s.costChanged)
+		syncutil.Notify(s.costChanged)
 	}
 	s.updateProgress(func(status *Status) {
 		status.Depth, status.UpstreamLogIndex = beat.depth+1, beat.logIndex
@@ -343,7 +345,7 @@ func (s *subscription) applyGroup(first message) error {
 func (s *subscription) applySnapshotMessage(m message) error {
 	switch {
 	case m.messageType == messageSnapshotOffer && s.staged == nil:
-		filter, err := decodeMessage(m.payload, readFilter)
+		filter, err := decodeMessage(m.payload, engine.ReadFilter)
 		if err != nil {
 			return err
 		}
