@@ -66,9 +66,9 @@ func (r *Run) countElections(isPlanned bool) {
 	r.phaseName = "between phases"
 }
 
-// judgeElections takes one stall of half the election timeout as an explanation,
+// evaluateElections takes one stall of half the election timeout as an explanation,
 // since the probes see only part of what a node's own threads suffer.
-func (p *Report) judgeElections(elections []election, stalls stallList) {
+func (p *Report) evaluateElections(elections []election, stalls stallList) {
 	for _, election := range elections {
 		p.Elections++
 		_, longest := stalls.measureOverlap(history.Interval{Start: election.seenTime - electionLookback, End: election.seenTime})

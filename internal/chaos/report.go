@@ -92,7 +92,7 @@ func (p *Report) addMiss(check, message string, isExplainedByStall bool) {
 	p.Messages = append(p.Messages, fmt.Sprintf("host stall: %s: %s", check, message))
 }
 
-// finish stops the cluster and judges the run.
+// finish stops the cluster and evaluates the run.
 func (r *Run) finish() Report {
 	report := Report{Scenario: r.scenarioName, Seed: r.options.Seed, Size: r.Size.Name, Figures: r.figures, messageCounts: map[string]int{}}
 	schedulerStalls, diskStalls := r.stalls.stop()
@@ -124,18 +124,18 @@ func (r *Run) finish() Report {
 	for _, violation := range append(history.Check(operations, checkTimeout), r.violations...) {
 		report.addViolation(violation.Check, violation.Message)
 	}
-	r.judgeLoad(&report, operations, stalls)
-	report.judgeElections(r.elections, stalls)
+	r.evaluateLoad(&report, operations, stalls)
+	report.evaluateElections(r.elections, stalls)
 	for _, limit := range slices.SortedFunc(maps.Keys(r.samples), func(a, b Limit) int { return strings.Compare(a.Name, b.Name) }) {
-		report.judgeSamples(limit, r.samples[limit], stalls)
+		report.evaluateSamples(limit, r.samples[limit], stalls)
 	}
 	r.removeFiles(&report)
 	report.Seconds = math.Round(r.Now().Seconds())
 	return report
 }
 
-// judgeLoad checks what the load's callers saw, and turns each phase's gap and lag into samples.
-func (r *Run) judgeLoad(report *Report, operations []history.Operation, stalls stallList) {
+// evaluateLoad checks what the load's callers saw, and turns each phase's gap and lag into samples.
+func (r *Run) evaluateLoad(report *Report, operations []history.Operation, stalls stallList) {
 	var forbiddenFailures []*history.Operation
 	localReadCount := 0
 	for index := range operations {
@@ -215,7 +215,7 @@ func getLengths(samples []history.Interval, stalls stallList) []time.Duration {
 	return lengths
 }
 
-func (p *Report) judgeSamples(limit Limit, samples []history.Interval, stalls stallList) {
+func (p *Report) evaluateSamples(limit Limit, samples []history.Interval, stalls stallList) {
 	lengths, unstalledLengths := getLengths(samples, nil), getLengths(samples, stalls)
 	getMillis := func(quantile float64) float64 { return toMillis(history.GetQuantile(lengths, quantile)) }
 	p.Measurements = append(p.Measurements, Measurement{limit.Name, len(samples), getMillis(0.5), getMillis(0.9), getMillis(0.99), getMillis(1)})

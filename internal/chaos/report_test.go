@@ -30,7 +30,7 @@ func TestStallExplainsOnlyTheTimeThatItCovers(t *testing.T) {
 		"long stall":            {samples: gap, stalls: stallList{newInterval(1100, 1260)}, stalledMisses: 1},
 	} {
 		report := Report{messageCounts: map[string]int{}}
-		report.judgeSamples(SteadyAckGap, testCase.samples, mergeStalls(testCase.stalls))
+		report.evaluateSamples(SteadyAckGap, testCase.samples, mergeStalls(testCase.stalls))
 		require.Equal(t, testCase.violations, report.Violations, name)
 		require.Equal(t, testCase.stalledMisses, report.StalledMisses, name)
 	}
@@ -38,7 +38,7 @@ func TestStallExplainsOnlyTheTimeThatItCovers(t *testing.T) {
 
 func TestStallExplainsOnlyAnElectionRightAfterIt(t *testing.T) {
 	report := Report{messageCounts: map[string]int{}}
-	report.judgeElections([]election{{term: 2, seenTime: 2 * time.Second}, {term: 3, seenTime: 9 * time.Second}}, stallList{newInterval(1200, 1600), newInterval(8500, 8600)})
+	report.evaluateElections([]election{{term: 2, seenTime: 2 * time.Second}, {term: 3, seenTime: 9 * time.Second}}, stallList{newInterval(1200, 1600), newInterval(8500, 8600)})
 	require.EqualValues(t, 2, report.Elections)
 	require.Equal(t, 1, report.StalledMisses)
 	require.Equal(t, 1, report.Violations)
@@ -53,7 +53,7 @@ func TestLoadMayFailOnlyInPhasesThatAllowIt(t *testing.T) {
 	for interval, expectedViolations := range map[history.Interval]int{newInterval(2000, 3000): 0, newInterval(7000, 8000): 1} {
 		run := Run{load: &load{}, phases: []recordedPhase{{Phase{AllowsErrors: true}, interval}}}
 		report := Report{messageCounts: map[string]int{}}
-		run.judgeLoad(&report, operations, nil)
+		run.evaluateLoad(&report, operations, nil)
 		require.Equal(t, expectedViolations, report.Violations)
 	}
 }

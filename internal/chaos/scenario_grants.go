@@ -59,7 +59,7 @@ func runGrants(r *Run) {
 		}
 	}})
 	r.StartLoad(r.Size.WriteRate)
-	restricted, stranger := r.newPrincipal("restricted", serverKey), r.newPrincipal("stranger", serverKey)
+	restricted, nonMember := r.newPrincipal("restricted", serverKey), r.newPrincipal("non-member", serverKey)
 	restricted.member.Read, restricted.member.Write = client.Prefixes{"own/", "read/", "shared/"}, client.Prefixes{"own/", "write/"}
 	_, err := r.Admin.ChangeMembers(r.Context, client.MemberChange{Add: []client.Member{restricted.member}})
 	r.Must(err)
@@ -71,11 +71,11 @@ func runGrants(r *Run) {
 
 	r.RunPhase(Phase{Name: "ask for keys outside the grants"}, func() {
 		checkRequests(r, restricted, lease.ID)
-		checkNonMember(r, stranger)
+		checkNonMember(r, nonMember)
 		checkNodeGrants(r)
 		r.checkSecretCopies()
 	})
-	r.RunPhase(Phase{Name: "start nodes with keys that are granted no feed"}, func() { claimLargerRoles(r, restricted, stranger) })
+	r.RunPhase(Phase{Name: "start nodes with keys that are granted no feed"}, func() { claimLargerRoles(r, restricted, nonMember) })
 	voter := r.Cluster.FindByName(tlsNodeNames[0])
 	r.RunPhase(Phase{Name: "ask again, after snapshot installs and a handover", CausesElection: true, AllowsErrors: true}, func() {
 		erased := append(r.GetReadOnlyNodes(), voter)
@@ -236,8 +236,8 @@ func checkAdminRequests(r *Run, f *nativeFrontEnd, self client.Member) {
 	}
 }
 
-func checkNonMember(r *Run, stranger *principal) {
-	stranger.forEachFrontEnd(r, func(_ *Node, f frontEnd) {
+func checkNonMember(r *Run, nonMember *principal) {
+	nonMember.forEachFrontEnd(r, func(_ *Node, f frontEnd) {
 		ForEach(r, []transaction{{key: "own/1"}, {key: "own/1", isLocal: true}, {key: "own/1", value: []byte("value")}}, func(txn transaction) {
 			if result := executeWithin(r.Context, attemptTimeout, f, txn); result.Err == nil {
 				r.Failf(checkGrant, "the %v answered %+v for a key that is not a member", f, txn)
@@ -284,11 +284,11 @@ func (r *Run) checkSecretCopies() {
 }
 
 // claimLargerRoles configures followers with the keys of a client, a non-member, a leaf and a relay.
-func claimLargerRoles(r *Run, restricted, stranger *principal) {
-	donors := []*Node{r.Cluster.FindByName("leaf-1"), r.Cluster.FindByName("relay-2")}
-	keyPaths := []string{restricted.keyPath, stranger.keyPath}
-	for _, donor := range donors {
-		keyPaths = append(keyPaths, filepath.Join(filepath.Dir(donor.ConfigPath), node.KeyFileName))
+func claimLargerRoles(r *Run, restricted, nonMember *principal) {
+	keyOwners := []*Node{r.Cluster.FindByName("leaf-1"), r.Cluster.FindByName("relay-2")}
+	keyPaths := []string{restricted.keyPath, nonMember.keyPath}
+	for _, keyOwner := range keyOwners {
+		keyPaths = append(keyPaths, filepath.Join(filepath.Dir(keyOwner.ConfigPath), node.KeyFileName))
 	}
 	var claimants []*Node
 	for index, keyPath := range keyPaths {
@@ -297,7 +297,7 @@ func claimLargerRoles(r *Run, restricted, stranger *principal) {
 		r.Must(claimant.UpdateConfig(func(config *node.Config) { config.KeyFile = keyPath }))
 		claimants = append(claimants, claimant)
 	}
-	r.KillNodes(donors...)
+	r.KillNodes(keyOwners...)
 	r.StartNodes(claimants...)
 	ForEach(r, claimants, func(n *Node) {
 		n.AllowExit()
@@ -306,8 +306,8 @@ func claimLargerRoles(r *Run, restricted, stranger *principal) {
 			r.Failf(checkGrant, "%s, a follower with a key of another role or none, received keys outside its grants", n.Name)
 		}
 	})
-	r.StartNodes(donors...)
-	r.WaitForCatchUp(donors...)
+	r.StartNodes(keyOwners...)
+	r.WaitForCatchUp(keyOwners...)
 }
 
 // narrowGrants writes a key right after each change. No open watch may deliver it, and no leaf may store it.

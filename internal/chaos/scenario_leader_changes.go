@@ -54,7 +54,7 @@ func returnDeposedLeader(r *Run) {
 func deliverOldAcknowledgements(r *Run) {
 	const entryInterval = 2 * time.Millisecond
 	leader, nonLeaders := r.WaitForLeader(), r.DrawNonLeaders()
-	stalled, witness := nonLeaders[:2], nonLeaders[2]
+	stalled, onlyReceiver := nonLeaders[:2], nonLeaders[2]
 	stream := r.OpenNodeStream(leader)
 	defer stream.Close()
 	sendWrites := func(duration time.Duration, done func(history.Result)) {
@@ -74,12 +74,12 @@ func deliverOldAcknowledgements(r *Run) {
 		r.WaitUntil(leader.Name+" takes over", func(ctx context.Context) error { return r.Admin.MoveLeader(ctx, leader.Name) })
 		r.WaitForWrites()
 
-		pair := netproxy.Hosts(leader.Host, stream.Host, witness.Host)
+		pair := netproxy.Hosts(leader.Host, stream.Host, onlyReceiver.Host)
 		defer r.AddRules(netproxy.Rule{From: pair, To: netproxy.Except(pair), Drop: true})()
 		r.Sleep(time.Millisecond)
 		sendWrites(electionTimeout/2, func(result history.Result) {
 			if result.Err == nil {
-				r.Failf("quorum", "%s acknowledged log index %d, which only it and %s have received", leader.Name, result.LogIndex, witness.Name)
+				r.Failf("quorum", "%s acknowledged log index %d, which only it and %s have received", leader.Name, result.LogIndex, onlyReceiver.Name)
 			}
 		})
 		release()

@@ -95,20 +95,20 @@ func outlastLeader(w *workloads, faultName string, inject func(*Node) (heal func
 
 // abandonLeasesDuringHandovers changes the leader several times within each TTL, until both leases have ended.
 func abandonLeasesDuringHandovers(w *workloads) {
-	const tenure, maxHandoverCount = 400 * time.Millisecond, 40
+	const termDuration, maxHandoverCount = 400 * time.Millisecond, 40
 	w.RunPhase(Phase{Name: "abandon leases while the leader keeps changing", CausesElection: true, AllowsErrors: true}, func() {
 		leases := []*observedLease{w.mustGrantObservedLease(w.nativeWriters), w.mustGrantObservedLease(w.etcdWriters)}
 		var handovers []history.Interval
 		for !leases[0].hasEnded() || !leases[1].hasEnded() {
 			if len(handovers) == maxHandoverCount {
-				w.Failf(history.CheckLease, "a lease with a TTL of %v has outlasted %d leaders of %v each", liveLeaseTTL, maxHandoverCount, tenure)
+				w.Failf(history.CheckLease, "a lease with a TTL of %v has outlasted %d leaders of %v each", liveLeaseTTL, maxHandoverCount, termDuration)
 				return
 			}
 			start, successor := w.Now(), w.DrawNonLeaders()[0]
 			w.WaitUntil(successor.Name+" takes over", func(ctx context.Context) error { return w.Admin.MoveLeader(ctx, successor.Name) })
 			w.WaitForWrites()
 			handovers = append(handovers, history.Interval{Start: start, End: w.Now()})
-			w.Sleep(tenure)
+			w.Sleep(termDuration)
 		}
 		for _, lease := range leases {
 			deadline := lease.record.Renewals[0].End + liveLeaseTTL

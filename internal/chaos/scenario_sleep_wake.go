@@ -32,20 +32,20 @@ func runSleepWake(r *Run) {
 			r.Must(n.AnnounceAddress()) // the signal waits for the wake
 		}},
 	) {
-		sleepers := slices.Concat(Shuffle(r, r.GetReadOnlyNodes())[:3], r.DrawNonLeaders()[:1])
+		suspendedNodes := slices.Concat(Shuffle(r, r.GetReadOnlyNodes())[:3], r.DrawNonLeaders()[:1])
 		// Short sleeps end before the peers notice; long ones after every timeout.
 		duration := Shuffle(r, []time.Duration{500 * time.Millisecond, 2500 * time.Millisecond, 7 * time.Second})[0]
-		r.RunSteadyPhase(fmt.Sprintf("suspend %s for %v and wake them %s", joinNames(sleepers), duration, wake.name), func() {
-			suspendAndWake(r, sleepers, duration, wake)
+		r.RunSteadyPhase(fmt.Sprintf("suspend %s for %v and wake them %s", joinNames(suspendedNodes), duration, wake.name), func() {
+			suspendAndWake(r, suspendedNodes, duration, wake)
 		})
 	}
 }
 
 // suspendAndWake adds a partition to the pause, because the kernel of a paused
 // process still completes handshakes and that of a suspended machine does not.
-func suspendAndWake(r *Run, sleepers []*Node, duration time.Duration, wake wakeKind) {
-	steps := []func(){r.Isolate(SelectNodes(sleepers...))}
-	for _, n := range sleepers {
+func suspendAndWake(r *Run, suspendedNodes []*Node, duration time.Duration, wake wakeKind) {
+	steps := []func(){r.Isolate(SelectNodes(suspendedNodes...))}
+	for _, n := range suspendedNodes {
 		steps = append(steps, r.Pause(n))
 		for _, connection := range n.Host.GetConnections() {
 			connection.Sever()
@@ -53,16 +53,16 @@ func suspendAndWake(r *Run, sleepers []*Node, duration time.Duration, wake wakeK
 	}
 	missedIndex := r.WaitForWrites()
 	r.Sleep(duration)
-	for _, n := range sleepers {
+	for _, n := range suspendedNodes {
 		wake.beforeWake(n)
 	}
 	start := r.Now()
 	for _, step := range steps {
 		step()
 	}
-	r.measureLogIndex(wake.limit, start, missedIndex, sleepers...)
-	r.MeasureResume(Limit{Name: "a woken node has caught up"}, start, sleepers...)
-	for _, n := range sleepers {
+	r.measureLogIndex(wake.limit, start, missedIndex, suspendedNodes...)
+	r.MeasureResume(Limit{Name: "a woken node has caught up"}, start, suspendedNodes...)
+	for _, n := range suspendedNodes {
 		r.Must(n.AnnounceAddress())
 	}
 	r.WaitForCatchUp(r.GetReplicas()...)

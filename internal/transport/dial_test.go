@@ -67,10 +67,10 @@ func TestDialErrorsNameTheCause(t *testing.T) {
 		c.nodes["client1"].config.ClusterID = identity.NewClusterID()
 		requireError(c.start("client1"), voter, transport.ErrWrongCluster, c.nodes["client1"].config.ClusterID.String())
 
-		stranger := c.addNode("client9")
-		stranger.config.Seeds = voter.config.Seeds
-		requireError(c.start("client9"), voter, transport.ErrNotMember, stranger.key.String())
-		requireError(voter, stranger, transport.ErrUnknownPeer, stranger.key.ShortString())
+		nonMember := c.addNode("client9")
+		nonMember.config.Seeds = voter.config.Seeds
+		requireError(c.start("client9"), voter, transport.ErrNotMember, nonMember.key.String())
+		requireError(voter, nonMember, transport.ErrUnknownPeer, nonMember.key.ShortString())
 
 		c.nodes["client2"].config.Seeds = []transport.Seed{{Key: c.nodes["voter2"].key, Role: membership.RoleVoter, Addresses: []string{"voter1:1"}}}
 		requireError(c.start("client2"), c.nodes["voter2"], transport.ErrWrongKey, "found "+voter.key.ShortString())
@@ -166,9 +166,9 @@ func TestClientsSharingAKeyCoexist(t *testing.T) {
 		voter := c.start("voter1")
 		streams := []*transport.Stream{c.start("client1").connect(t, voter, transport.StreamRequest)}
 		for index := 2; index <= 20; index++ {
-			streams = append(streams, c.start(c.addTwin(fmt.Sprint("client", index), c.nodes["client1"]).name).connect(t, voter, transport.StreamRequest))
+			streams = append(streams, c.start(c.addNodeWithSameKey(fmt.Sprint("client", index), c.nodes["client1"]).name).connect(t, voter, transport.StreamRequest))
 		}
-		streams = append(streams, c.start(c.addTwin("client21", voter).name).connect(t, voter, transport.StreamRequest))
+		streams = append(streams, c.start(c.addNodeWithSameKey("client21", voter).name).connect(t, voter, transport.StreamRequest))
 		time.Sleep(10 * time.Second)
 		for _, stream := range streams {
 			require.NoError(t, exchangeFrame(stream))
@@ -181,7 +181,7 @@ func TestDuplicateKeyIsReportedAndEvictsNobody(t *testing.T) {
 	runCluster(t, "voter1 follower1", func(t *testing.T, c *cluster) {
 		voter, first := c.start("voter1"), c.start("follower1")
 		stream := first.connect(t, voter, transport.StreamFeed)
-		second := c.start(c.addTwin("follower2", first).name)
+		second := c.start(c.addNodeWithSameKey("follower2", first).name)
 		for deadline := time.Now().Add(30 * time.Second); time.Now().Before(deadline); {
 			_, err := second.tryConnect(voter, transport.StreamFeed)
 			require.ErrorIs(t, err, transport.ErrDuplicateKey)
@@ -258,7 +258,7 @@ func TestRedialStormIsPacedAndVotersBypassIt(t *testing.T) {
 		}
 		var clients sync.WaitGroup
 		for index := range clientCount {
-			client := c.start(c.addTwin(fmt.Sprint("client", index+2), c.nodes["client1"]).name)
+			client := c.start(c.addNodeWithSameKey(fmt.Sprint("client", index+2), c.nodes["client1"]).name)
 			clients.Go(func() {
 				_, err := client.tryConnect(voter, transport.StreamRequest)
 				assert.NoError(t, err)

@@ -98,11 +98,11 @@ func (c *cluster) addNode(name string) *node {
 	return c.nodes[name]
 }
 
-// addTwin creates a second process, on its own host, with the key of original.
-func (c *cluster) addTwin(name string, original *node) *node {
-	twin := c.addNode(name)
-	twin.key, twin.config.PrivateKey, twin.config.Seeds = original.key, original.config.PrivateKey, original.config.Seeds
-	return twin
+// addNodeWithSameKey creates a second process, on its own host, with the key of original.
+func (c *cluster) addNodeWithSameKey(name string, original *node) *node {
+	duplicate := c.addNode(name)
+	duplicate.key, duplicate.config.PrivateKey, duplicate.config.Seeds = original.key, original.config.PrivateKey, original.config.Seeds
+	return duplicate
 }
 
 // start starts a new process of the node, which echoes the frames of every stream.

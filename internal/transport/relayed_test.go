@@ -195,7 +195,7 @@ func TestRelayLimitsCircuitsPerKey(t *testing.T) {
 	t.Parallel()
 	runCluster(t, "voter1 relay1 client1 client2", func(t *testing.T, c *cluster) {
 		c.relayConfig.MaxCircuitsPerKey = 2
-		c.addTwin("client3", c.nodes["client1"])
+		c.addNodeWithSameKey("client3", c.nodes["client1"])
 		for _, name := range []string{"client1", "client2", "client3"} {
 			c.nodes[name].config.RelayOnly = true
 		}
