@@ -36,10 +36,8 @@ func main() {
 
 func runCommand(ctx context.Context, arguments []string, stdout, stderr io.Writer) (exitCode int) {
 	var scenarioNames []string
-	var sizeName string
+	var size sizeFlags
 	var external inventoryFlags
-	var writeRate int
-	var followerCount, leafCount uint16
 	var isList, allowsHostStalls bool
 	options := chaos.Options{Progress: stderr}
 	root := &cobra.Command{
@@ -59,23 +57,11 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 			if err != nil {
 				return err
 			}
-			if options.Size, err = chaos.FindSize(sizeName); err != nil {
+			if options.Size, err = size.getSize(command); err != nil {
 				return err
 			}
-			if options.Duration < 0 || writeRate < 0 {
-				return fmt.Errorf("--duration is %v and --write-rate is %d, expected neither to be negative", options.Duration, writeRate)
-			}
-			if writeRate > 0 {
-				options.Size.WriteRate, options.Size.FleetWriteRate = writeRate, writeRate
-			}
-			if command.Flags().Changed("followers") {
-				options.Size.FleetFollowers = int(followerCount)
-			}
-			if command.Flags().Changed("leaves") {
-				options.Size.FleetLeaves = int(leafCount)
-			}
-			if options.Size.FleetFollowers == 0 {
-				return errors.New("--followers is 0, expected at least 1")
+			if options.Duration < 0 {
+				return fmt.Errorf("--duration is %v, which is negative", options.Duration)
 			}
 			if exitCode = runScenarios(ctx, scenarios, options, stdout); exitCode == exitHostStall && allowsHostStalls {
 				exitCode = 0
@@ -88,13 +74,10 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.StringSliceVar(&scenarioNames, "scenario", nil, `scenarios to run, separated by commas, or "all"`)
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the workload")
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
-	flags.StringVar(&sizeName, "size", "auto", "small, medium, large, or auto to choose by the number of cores")
-	flags.IntVar(&writeRate, "write-rate", 0, "writes per second, instead of the rates of the size")
-	flags.Uint16Var(&followerCount, "followers", 0, "followers in the fleet, instead of those of the size")
-	flags.Uint16Var(&leafCount, "leaves", 0, "leaves in the fleet, instead of those of the size")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")
+	size.addTo(root)
 	external.addTo(root)
 	root.MarkFlagsMutuallyExclusive("scenario", "inventory")
 	root.AddCommand(newInitCommand(&exitCode), newNodeCommand(&exitCode))
