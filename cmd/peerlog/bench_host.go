@@ -42,7 +42,7 @@ made for the purpose. See docs/inventory.md.`,
 			}
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			options.CompareReplicas = func(ctx context.Context, clientConfigPath string) error {
-				arguments := []string{"verify", "--config", clientConfigPath}
+				arguments := []string{"verify", "--config", clientConfigPath, "--retry-timeout", options.Plan.SettleTimeout.String()}
 				if code := runCommand(ctx, arguments, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()); code != 0 {
 					return fmt.Errorf("peerlog verify exited with code %d", code)
 				}

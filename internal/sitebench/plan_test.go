@@ -35,6 +35,17 @@ func TestLoadPlanNamesTheCause(t *testing.T) {
 	}
 }
 
+func TestShippedPlansAreValid(t *testing.T) {
+	hosts := &inventory.Inventory{Hosts: []inventory.Host{{Address: "192.0.2.1", Site: "A", Voters: 7, Clients: 1}, {Address: "192.0.2.2", Site: "B", Followers: 1}}}
+	paths, err := filepath.Glob("../../scripts/plans/*.toml")
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+	for _, path := range paths {
+		_, err := LoadPlan(path, hosts)
+		require.NoError(t, err)
+	}
+}
+
 func TestChurnHasTheReferenceRates(t *testing.T) {
 	const nodeCount, duration = 1000, 30 * time.Minute
 	var outageCount int
