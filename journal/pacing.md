@@ -79,4 +79,4 @@ cancelled the additive term, and the window never moved.
 | its own segment size | 20-36%, 4 runs | 16 ms |
 | **a 4 KiB segment** | 21-31%, 24 runs | 10 ms |
 
-Not tested: packet loss, and competition with a loss-based flow that keeps the queue full.
+Packet loss has [its own entry](packet-loss.md). Not tested: competition with a loss-based flow that keeps the queue full.
