@@ -61,7 +61,7 @@ I did not find the cause of the stalls in the earlier series without faults. The
 The tails at 30,000/s vary too much on eight shared cores to compare.
 
 In simulated time, with a quorum that needs both forwarded voters (`go test ./internal/consensus -run TestForwarding -v`), the longest
-gap was 37 to 180 ms for forwarders that are killed, isolated or cut from the leader. It was 497 ms for ones that answer heartbeats
+gap was 37 to 180 ms for forwarders that are killed, isolated or cut from the leader. It was 497 to 507 ms for ones that answer heartbeats
 while their disks stall and their local links are cut. With `PEERLOG_FORWARD_APPENDS=true`, ten fault scenarios at `--size small` had
 no violation: `leader-failure`, `leader-changes`, `minority-partition`, `random-faults`, `voter-change`, `stale-disk`, `power-loss`,
 `relay-failure`, `shutdown-race` and `roaming`. Nor had 120 seeds of `TestRandomFaultsWithForwarding`.
@@ -70,7 +70,7 @@ no violation: `leader-failure`, `leader-changes`, `minority-partition`, `random-
 
 Direct appends are the default, and `forward_appends` is a switch. Forwarding halves the bytes between sites at no measurable cost in
 median latency, and a link that cannot carry two copies carries one with ease. But it makes the voters of a site fail together, and
-the tail through failures is what the default is for. I had expected it to save CPU on the leader; it saves at most 4%.
+the tail through failures is what the default is for. I had expected it to save CPU on the leader; it saves 5% at best.
 
 Limits:
 
