@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/bench"
@@ -125,5 +126,17 @@ func loadRecord(path string) (*hostRecord, error) {
 	if record.Version != recordVersion {
 		return nil, fmt.Errorf("%s has the format version %d, expected %d", path, record.Version, recordVersion)
 	}
+	if !record.isWellFormed() {
+		return nil, fmt.Errorf("%s has a duration out of range or an incomplete series", path)
+	}
 	return &record, nil
+}
+
+// isWellFormed checks what a merge would otherwise index or allocate by.
+func (r *hostRecord) isWellFormed() bool {
+	hasBadGenerator := slices.ContainsFunc(r.Generators, func(g generatorRecord) bool {
+		return g.Trace == nil || slices.Contains(g.Trace.WriteLatencies, bench.Histogram{}) || len(g.Acks.Millis) != len(g.Acks.Indexes)
+	})
+	hasBadNode := slices.ContainsFunc(r.Nodes, func(n *nodeRecord) bool { return n == nil || len(n.Applied.Millis) != len(n.Applied.Indexes) })
+	return !hasBadGenerator && !hasBadNode && r.WarmUp >= 0 && r.Phase.Duration.Duration <= maxPhaseDuration
 }
