@@ -48,6 +48,8 @@ const (
 // Config configures the listener.
 type Config struct {
 	Address string
+	// Listen defaults to TCP.
+	Listen func(address string) (net.Listener, error)
 	// CertFile and KeyFile hold the server's certificate. Setting them turns on
 	// TLS and client certificates, which an address beyond loopback requires.
 	CertFile, KeyFile string
@@ -104,7 +106,10 @@ func Start(config Config, backend Service) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	if s.listener, err = net.ListenTCP("tcp", address); err != nil {
+	if config.Listen == nil {
+		config.Listen = func(address string) (net.Listener, error) { return net.Listen("tcp", address) }
+	}
+	if s.listener, err = config.Listen(address.String()); err != nil {
 		return nil, fmt.Errorf("etcd listener: %w", err)
 	}
 	s.grpc = grpc.NewServer(

@@ -267,10 +267,14 @@ func (i *instance) startFrontEnds() error {
 	if config.EtcdAddress == "" {
 		return nil
 	}
-	server, err := etcdapi.Start(etcdapi.Config{
+	etcdConfig := etcdapi.Config{
 		Address: config.EtcdAddress, CertFile: config.EtcdCertFile, KeyFile: config.EtcdKeyFile, Endpoints: config.EtcdEndpoints,
 		ClusterID: config.ClusterID, MaxRequestBytes: config.MaxRequestBytes, Logger: i.logger,
-	}, i.service)
+	}
+	if network := i.options.Network; network != nil {
+		etcdConfig.Listen = network.Listen
+	}
+	server, err := etcdapi.Start(etcdConfig, i.service)
 	if err != nil {
 		return fmt.Errorf("etcd_address: %w", err)
 	}

@@ -29,6 +29,10 @@ const (
 	// optionalPrefix is granted to the leaf and withdrawn again. privateKey is never granted.
 	optionalPrefix = "truck/2/"
 	privateKey     = "truck/3/route"
+
+	staticKeyFormat = "static/%d"
+	// twoChunkBytes is more than one chunk of a snapshot.
+	twoChunkBytes = 1280 << 10
 )
 
 // voterSites gives 1/1/1, 2/2/1 and 3/2/2 for three, five and seven voters.
@@ -65,7 +69,7 @@ type settings struct {
 	VoterCount     int
 	RetentionBytes int64
 	TailBytes      int
-	// StaticBytes is the size of the keys that never change. Snapshots have 1 MiB chunks.
+	// StaticBytes is the size of the keys that never change.
 	StaticBytes                 int
 	SyncDelay                   time.Duration
 	LosesAllUnsynced            bool
@@ -80,7 +84,7 @@ func drawSettings(random *rand.Rand) settings {
 		VoterCount:       drawItem(random, 7, 7, 7, 5, 3),
 		RetentionBytes:   drawItem[int64](random, 32<<10, 64<<10, 256<<10),
 		TailBytes:        drawItem(random, 8<<10, 64<<10, 0),
-		StaticBytes:      drawItem(random, 0, 0, 0, 0, 64<<10, 1280<<10),
+		StaticBytes:      drawItem(random, 0, 0, 0, 0, 0, 64<<10, 64<<10, twoChunkBytes),
 		SyncDelay:        drawItem(random, 100*time.Microsecond, time.Millisecond, 8*time.Millisecond),
 		LosesAllUnsynced: random.IntN(3) == 0,
 		Compression:      drawItem(random, record.CompressionS2, record.CompressionS2, record.CompressionNone, record.CompressionZstd),
@@ -148,8 +152,13 @@ func (c *cluster) describeMembers() (specs []node.MemberSpec) {
 		leaf.Member.Addresses, leaf.Config = nil, node.Config{RelayOnly: true}
 	}
 	admin := membership.Member{Name: "admin", Role: membership.RoleClient, Read: membership.AllPrefixes, Write: membership.AllPrefixes, Admin: true}
-	return append(specs, leaf, node.MemberSpec{Member: admin}, describeNode("relay", membership.RoleRelay, "C"),
-		describeNode("follower-1", membership.RoleFollower, "B"), describeNode("follower-2", membership.RoleFollower, "B"))
+	specs = append(specs, leaf, node.MemberSpec{Member: admin}, describeNode("relay", membership.RoleRelay, "C"))
+	for _, name := range []string{"follower-1", "follower-2"} { // in one site, so that one feeds the other
+		follower := describeNode(name, membership.RoleFollower, "B")
+		follower.Member.Write = membership.AllPrefixes // for its etcd listener
+		specs = append(specs, follower)
+	}
+	return specs
 }
 
 func (c *cluster) openClient(name, site string, config client.Config) *siteClient {

@@ -47,6 +47,9 @@ func (c *cluster) addMachine(member membership.Member, config node.Config, rando
 	config.DataDirectory, config.MarkerFile, config.RetentionBytes = diskRoot+"/data", markerPath, c.settings.RetentionBytes
 	config.ForwardAppends, config.BatchCompression = c.settings.ForwardAppends, c.settings.Compression
 	config.HistoryChanges, config.MaxChildren = c.settings.HistoryChanges, c.settings.MaxChildren
+	if member.Role != membership.RoleRelay {
+		config.EtcdAddress = "127.0.0.1" + etcdPort // on the simulated host
+	}
 	m := &machine{host: c.network.addHost(member.Name, member.Site), cluster: c, member: member, random: random, config: config, killCount: 1}
 	m.replaceDisk(vfs.NewMem(), false)
 	m.restart()
@@ -141,7 +144,7 @@ func (m *machine) editConfig(edit func(*node.Config)) (node.Config, *process) {
 func (m *machine) announceAddress() {
 	config, running := m.editConfig(func(config *node.Config) {
 		if !config.RelayOnly {
-			m.cluster.network.applyToHost(m.host, func(_ *simnet.Network, name string) { config.AdvertiseAddresses = []string{name + listenPort} })
+			config.AdvertiseAddresses = []string{m.cluster.network.getAddress(m.host) + listenPort}
 		}
 	})
 	select {

@@ -12,6 +12,7 @@ import (
 
 const (
 	listenPort = ":7000"
+	etcdPort   = ":2379"
 	// observerSite is close to every other site, and no fault cuts it off.
 	observerSite   = "observer"
 	localRoundTrip = time.Millisecond
@@ -121,6 +122,12 @@ func (n *network) applyToHost(h *host, method func(*simnet.Network, string)) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	method(n.simulated, h.address)
+}
+
+func (n *network) getAddress(h *host) string {
+	n.mutex.Lock()
+	defer n.mutex.Unlock()
+	return h.address
 }
 
 // roam silently moves h to a new address.

@@ -6,12 +6,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"net"
 	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
-	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/chaos"
 	"github.com/delvane/peerlog/internal/history"
 	"github.com/delvane/peerlog/internal/identity"
@@ -27,12 +29,7 @@ const requestTimeout = 6 * time.Second
 // registerKeys are written and read by every client. The leaf holds the first two.
 var registerKeys = []string{leafPrefix + "route", leafPrefix + "load", optionalPrefix + "route", privateKey}
 
-// request is a recorded request, with the fields that the history does not need.
-type request struct {
-	history.Request
-	expectedModIndex uint64
-	id               client.RequestID
-}
+type request = chaos.Attempt
 
 func newRead(kind history.Kind, key string) request {
 	return request{Request: history.Request{Kind: kind, Key: key}}
@@ -51,7 +48,7 @@ func (c *cluster) newInsert() request {
 
 func (c *cluster) newSwap(key string, expected history.Version) request {
 	swap := c.newPut(key)
-	swap.Kind, swap.ExpectedWriteID, swap.expectedModIndex = history.CompareAndSwap, expected.WriteID, expected.ModIndex
+	swap.Kind, swap.ExpectedWriteID, swap.ExpectedModIndex = history.CompareAndSwap, expected.WriteID, expected.ModIndex
 	return swap
 }
 
@@ -59,32 +56,25 @@ func (c *cluster) newSwap(key string, expected history.Version) request {
 func (c *cluster) execute(sender *siteClient, r request, timeout time.Duration) history.Result {
 	r.Node = sender.name // the Go client's local reads are monotonic across nodes
 	finish := c.recorder.Begin(r.Request)
-	result := sender.send(r, timeout)
+	result := r.SendThroughClient(sender.Client, timeout)
 	finish(result)
 	return result
 }
 
-func (s *siteClient) send(r request, timeout time.Duration) history.Result {
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
-	defer cancel()
-	txn, options := client.Txn{Then: []client.Op{client.OpGet(r.Key)}}, []client.TxnOption{r.id, client.MinIndex(r.MinIndex)}
-	switch r.Kind {
-	case history.LocalRead:
-		options = append(options, client.Local())
-	case history.CompareAndSwap:
-		txn.If, txn.Else = []client.Compare{client.ModIndex(r.Key).Equal(r.expectedModIndex)}, txn.Then
+// executeThroughEtcd records a call from the machine m itself, whose node forwards a write to the leader.
+func (c *cluster) executeThroughEtcd(m *machine, r request) {
+	dial := func(ctx context.Context, _ string) (net.Conn, error) {
+		return m.simulated.Dial(ctx, c.network.getAddress(m.host)+etcdPort)
 	}
-	if r.Kind.IsWrite() {
-		txn.Then = []client.Op{client.OpPut(r.Key, chaos.NewValue(r.WriteID))}
+	connection, err := grpc.NewClient("passthrough:///"+m.name, grpc.WithContextDialer(dial), grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(c.t, err)
+	defer connection.Close()
+	r.Node = m.name
+	finish := c.recorder.Begin(r.Request)
+	result := r.SendThroughEtcd(connection, requestTimeout)
+	if finish(result); result.Err == nil {
+		c.counters.add("etcd results", 1)
 	}
-	reply, err := s.Txn(ctx, txn, options...)
-	result := history.Result{Outcome: chaos.GetOutcome(err), Err: err, LogIndex: reply.LogIndex, CompareFailed: err == nil && !reply.Succeeded}
-	if err == nil {
-		for _, found := range reply.Results[0].KeyValues {
-			result.Observed = chaos.ParseVersion(found.Value, found.ModIndex, found.Version)
-		}
-	}
-	return result
 }
 
 func listSeeds(machines []*machine) (seeds []transport.Seed) {

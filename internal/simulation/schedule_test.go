@@ -47,7 +47,7 @@ func runSeed(t *testing.T, seed uint64, directory string) {
 	if !c.verifyConvergence() {
 		return
 	}
-	c.writeFiller(random, "static/%d", c.settings.StaticBytes)
+	c.writeFiller(random, staticKeyFormat, c.settings.StaticBytes)
 	w := startWorkload(c, forkRandom(random))
 	first := selectFirstKind(seed)
 	for range episodeCount {

@@ -271,6 +271,9 @@ func (f *fault) crashDuringSnapshot() {
 	f.logf("%v misses a compaction", m)
 	m.cutPower()
 	f.overwriteLog(f.random)
+	if f.random.IntN(3) == 0 { // a second chunk lets the transfer resume, and gives it a log tail
+		f.writeFiller(f.random, staticKeyFormat, twoChunkBytes)
+	}
 	defer f.network.impose(f.network.listHosts(), getHosts(m), conditions{throttleCount: 1})()
 	m.restart()
 	for range f.random.IntN(4) {

@@ -138,7 +138,7 @@ func (w *workload) verify() {
 		var repetitions sync.WaitGroup
 		for _, named := range w.namedRequests {
 			repetitions.Go(func() {
-				w.waitUntil("result of "+string(named.id), recoveryLimit, func(context.Context) error { return w.checkFirstResult(w.admin, named) })
+				w.waitUntil("result of "+named.RequestID, recoveryLimit, func(context.Context) error { return w.checkFirstResult(w.admin, named) })
 			})
 		}
 		repetitions.Wait()
@@ -168,7 +168,7 @@ func (w *workload) waitForClients() {
 				return fmt.Errorf("the watch of %s is at log index %d, expected %d", name, reached.Load(), written.LogIndex)
 			}
 		}
-		for _, name := range []string{"expired leases", "lock acquisitions", "range reads", "repeated request IDs", "watch events"} {
+		for _, name := range []string{"etcd results", "expired leases", "lock acquisitions", "range reads", "repeated request IDs", "watch events"} {
 			if w.counters.add(name, 0) == 0 {
 				return fmt.Errorf("the run has no %s", name)
 			}

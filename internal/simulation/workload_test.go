@@ -50,7 +50,8 @@ func startWorkload(c *cluster, random *rand.Rand) *workload {
 		w.startWorker(time.Second, func(random *rand.Rand) { w.contendForLock(random, contender) })
 	}
 	w.startWorker(50*time.Millisecond, func(random *rand.Rand) { w.startOnNode(drawItem(random, w.listReplicas()...), drawRead(random), 0) })
-	w.startWorker(200*time.Millisecond, func(*rand.Rand) { w.startOnNode(w.getLeader(), w.newInsert(), 0) })
+	w.startWorker(400*time.Millisecond, func(*rand.Rand) { w.startOnNode(w.getLeader(), w.newInsert(), 0) })
+	w.startWorker(200*time.Millisecond, w.startEtcdRequest)
 	w.startWorker(400*time.Millisecond, w.sendNamedRequest)
 	w.startWorker(400*time.Millisecond, w.repeatNamedRequest)
 	w.startWorker(300*time.Millisecond, w.replaceGroup)
@@ -105,14 +106,20 @@ func (w *workload) startRegisterClient(sender *siteClient) {
 	})
 }
 
+func (w *workload) startEtcdRequest(random *rand.Rand) {
+	m, key := drawItem(random, w.listReplicas()...), drawItem(random, registerKeys...)
+	r := drawItem(random, w.newPut(key), w.newPut(key), w.newInsert(), newRead(history.Read, key), newRead(history.LocalRead, key))
+	w.nodeRequests.Go(func() { w.executeThroughEtcd(m, r) })
+}
+
 // sendNamedRequest retries through random clients. All attempts are one operation of the history.
 func (w *workload) sendNamedRequest(random *rand.Rand) {
 	key := drawItem(random, registerKeys...)
 	r := drawItem(random, w.newPut(key), w.newPut(key), w.newSwap(key, history.Version{}))
-	r.id = client.RequestID(fmt.Sprint("request-", r.WriteID))
+	r.RequestID = fmt.Sprint("request-", r.WriteID)
 	finish := w.recorder.Begin(r.Request)
 	for w.sleep(pollInterval) {
-		if result := drawItem(random, w.clients...).send(r, drawTimeout(random)); result.Err == nil {
+		if result := r.SendThroughClient(drawItem(random, w.clients...).Client, drawTimeout(random)); result.Err == nil {
 			finish(result)
 			appendRecord(w, &w.namedRequests, namedRequest{r, result})
 			return
@@ -132,12 +139,12 @@ func (w *workload) repeatNamedRequest(random *rand.Rand) {
 
 // checkFirstResult returns an error if the repetition got no result.
 func (w *workload) checkFirstResult(sender *siteClient, named namedRequest) error {
-	result := sender.send(named.request, time.Second)
+	result := named.SendThroughClient(sender.Client, time.Second)
 	if result.Err != nil {
 		return result.Err
 	}
 	if w.counters.add("repeated request IDs", 1); result != named.first {
-		w.failf("first-result", "%s returned %+v, expected its first result %+v", named.id, result, named.first)
+		w.failf("first-result", "%s returned %+v, expected its first result %+v", named.RequestID, result, named.first)
 	}
 	return nil
 }
