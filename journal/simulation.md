@@ -1,0 +1,50 @@
+# Whole-cluster simulation
+
+A `random-faults` run with real processes takes about a minute of a whole machine, and one seed of it caught three of ten planted
+defects ([promise-check.md](promise-check.md)). Rare orderings need thousands of schedules, so the cluster had to run in fake time.
+[docs/simulation.md](../docs/simulation.md) describes the result.
+
+## Decisions
+
+| Problem | Choice | Not chosen |
+|---|---|---|
+| `synctest` stops time while a goroutine waits for a `sync.Mutex`. The log and the store hold mutexes across syncs, so a slow simulated sync can hang the run. | Those locks are a channel-based type. Its shared mode keeps the fast path of `sync.RWMutex`. | Instant syncs while such a lock is held, as the consensus tests do: no crash could then fall inside a slow snapshot install. A patched runtime: plain `go test` could not run it. |
+| Goroutines cannot be killed. | A kill closes the process's sockets and fails its later file operations. Its goroutines shut down with no effect, while the next process runs. | A graceful stop, which syncs and hands over. |
+| A kill keeps unsynced data, which a later power loss must still drop. | One `faultfs` for each boot, and the stalls in a wrapper for each process. | Stalls in `faultfs`, where the sync of a killed process would complete under its successor. |
+| A panic or a hang ends the whole test binary. | One operating-system process for each seed. | Parallel subtests. |
+| Faults overlap. | Each has its own goroutine and random source. Blocked links, stalls and kills are counted, so one fault's end does not heal another. | One list of inject and heal steps, in which a sequence that waits for an election is awkward. |
+| Exact replay | None. A failure keeps its schedule and the nodes' logs instead. | Seeding the Go scheduler, `select` and map order needs a patched runtime. |
+
+The aim was 1 to 2 CPU-seconds for each seed, and the first version took 2.5. Its profile was flat: TLS handshakes 23%, the
+transport's liveness ticks 10%, the Raft loop 7%. Turning off the post-quantum key exchange removes about half of the first share.
+Anything more would have meant replacing product code, so it was left.
+
+## Found in unmodified builds
+
+**An intact voter declared its own disk stale, and writes stopped for good** (1 of 2,000 seeds). A voter in term 8 had uncommitted
+entries of term 6 through raft index 284. Its catch-up replaced them by committed entries of term 7, and ended at index 281 when the
+leader resigned. The comparison with its earlier state accepted a shorter log only if that ended in the current term. With three voters,
+of which another had rebooted, recovery then had two disks with data and needed `--force-recovery`. No write was lost. An applied entry
+of a higher term now also proves that the marked entry can never commit. `TestInterruptedCatchUpThatReplacedTheMarkedEntryIsNotStale` covers it.
+
+One variant remains, found by reading and in no run: committed entries of a *lower* term replace the tail, and the catch-up ends before
+the first entry of the leader that committed them. The voter then counts as stale until its next catch-up, which is safe.
+
+**A minority refused after 1.24 s instead of within 1 s** (1 of 1,000 seeds), one second after a short partition had healed. A directed
+test took 0.96 to 1.21 s. There were two causes.
+
+| Cause | Change | Directed test afterwards |
+|---|---|---|
+| A voter counted a peer as reachable until every connection to it had stalled. | It also requires contact within 500 ms. | 0.71 to 0.86 s, but up to 1.31 s if the first partition included the client |
+| Each round-trip sample is capped at four times the estimate, but a partition releases many pongs together. Ten took the estimate from 20 ms to over 900 ms, and every stall timeout adds twice that. | Pongs that arrive together count once. | 0.71 to 0.96 s in both cases |
+
+`TestMinorityRefusesInTimeAfterAnEarlierPartition` and `TestRTTCountsAPauseOnceAndFollowsALastingDelay` cover them.
+
+## Misses of the first version
+
+| Planted defect | Result | Change |
+|---|---|---|
+| `evaluate-past-drop` | Missed by 120 seeds. The Go client retried the refused write with the same ID, so its effect looked correct. | Bursts of writes are single attempts with no ID. |
+| `ack-before-sync` | First caught by seed 60. Each disk kept a random share of its unsynced data, and one complete copy saves the write. | A third of the seeds lose all unsynced data. |
+| `lock-ignores-own-lease` | Missed by 120 seeds. The guard fences the false holder's writes, so the history is clean. | A waiter must not get the lock if an earlier token held it after the waiter's lease was revoked. |
+| `snapshot-tail-omits-deletes` | First caught by seed 105. A snapshot of one chunk is scanned in no time, so it has no log tail. | Some snapshots over a slow link have two chunks. |
