@@ -40,7 +40,7 @@ func getDefaultSeedCount() uint64 {
 	if race.IsEnabled {
 		return 2
 	}
-	return uint64(len(faultKinds)) // each kind begins one schedule
+	return 28
 }
 
 func TestMain(m *testing.M) {
