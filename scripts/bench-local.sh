@@ -1,31 +1,19 @@
 #!/usr/bin/env bash
 # Starts a fresh local cluster and runs `peerlog bench` on it. Prints what the leader, another voter
 # and a follower spent per write in the middle 80% of the measured run, followed by the result.
-# NODE_SETTING, such as 'batch_compression = "zstd"', is added to each voter's config file.
 #
 #   scripts/bench-local.sh PEERLOG_BINARY "DEV_FLAGS" BENCH_FLAGS...
 set -euo pipefail
 peerlog=$1 dev_flags=$2
 shift 2
 directory=$(mktemp -d)
-manifest=$directory/cluster.json
-
-start_cluster() {
-	rm -f "$manifest"
-	# shellcheck disable=SC2086 # dev_flags is a list of words
-	"$peerlog" dev --dir "$directory" $dev_flags >/dev/null &
-	dev_pid=$!
-	until [ -f "$manifest" ]; do
-		kill -0 $dev_pid
-		sleep 0.1
-	done
-}
-stop_cluster() { kill $dev_pid && wait $dev_pid; }
+# shellcheck source=scripts/dev-cluster.sh
+source "$(dirname "$0")/dev-cluster.sh"
 
 # Appends "writes, CPU ticks, resident pages, read and write calls, written bytes" to one file per node.
 sample_nodes() {
 	local write_count pid
-	write_count=$(curl -s "${metrics_urls[@]}" | awk '$1 == "peerlog_writes_committed_total" { sum += $2 } END { printf "%.0f", sum }')
+	write_count=$(count_committed_writes)
 	for pid in "${pids[@]}"; do
 		awk -v writes="$write_count" 'NR == 1 { ticks = $14 + $15; pages = $24 } /^sysc[rw]/ { calls += $2 } /^wchar/ { bytes = $2 }
 			END { print writes, ticks, pages, calls, bytes }' "/proc/$pid/stat" "/proc/$pid/io" >>"$directory/samples-$pid"
@@ -34,12 +22,6 @@ sample_nodes() {
 
 trap 'stop_cluster || true; rm -rf "$directory"' EXIT
 start_cluster
-if [ -n "${NODE_SETTING:-}" ]; then
-	stop_cluster
-	sed -i "1i $NODE_SETTING" "$directory"/voter-*/node.toml
-	start_cluster
-fi
-mapfile -t metrics_urls < <(jq -r '.nodes[] | select(.role == "voter") | "\(.http_address)/metrics"' "$manifest")
 replicas=$(jq -r '.nodes | map(select(.role == "voter")) + map(select(.role == "follower"))[:1] | .[] | "\(.role) \(.pid) \(.http_address)"' "$manifest")
 mapfile -t pids < <(cut -d ' ' -f 2 <<<"$replicas")
 

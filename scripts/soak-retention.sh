@@ -6,21 +6,13 @@
 #   scripts/soak-retention.sh PEERLOG_BINARY DIRECTORY RATE VALUE_BYTES ROUND_SECONDS ROUND_COUNT
 set -euo pipefail
 peerlog=$1 directory=$2 rate=$3 value_bytes=$4 round_seconds=$5 round_count=$6
-manifest=$directory/cluster.json
+dev_flags='--voters 3 --relays 0'
+# shellcheck source=scripts/dev-cluster.sh
+source "$(dirname "$0")/dev-cluster.sh"
 
-start_cluster() {
-	rm -f "$manifest"
-	"$peerlog" dev --dir "$directory" --voters 3 --relays 0 >/dev/null &
-	dev_pid=$!
-	until [ -f "$manifest" ]; do kill -0 $dev_pid && sleep 0.1; done
-}
-stop_cluster() { kill $dev_pid && wait $dev_pid; }
 run_bench() { "$peerlog" bench --config "$directory/client-a/client.toml" --puts-only --incompressible --uniform "$@"; }
 
-start_cluster
-stop_cluster
-sed -i '1i retention_bytes = 2000000000' "$directory"/voter-*/node.toml
-start_cluster
+VOTER_SETTING='retention_bytes = 2000000000' start_cluster
 trap stop_cluster EXIT
 run_bench --preload --keep-keys --rate 1000 --duration 1s >/dev/null
 for round in $(seq "$round_count"); do
