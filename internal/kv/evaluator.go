@@ -13,7 +13,7 @@ const (
 	maxEffectBytes  = 16 << 20
 	maxOutcomeBytes = 6 << 20
 	// BatchBytes is the size at which a batch is full.
-	BatchBytes = 512 << 10
+	BatchBytes = 1 << 20
 	// ClockInterval is how often an idle leader logs the cluster time while leases
 	// exist. A leader change extends a lease by at most this plus the leaderless time.
 	ClockInterval = 250 * time.Millisecond

@@ -35,7 +35,6 @@ type reply struct {
 type proposal struct {
 	batch     *kv.Batch
 	replies   []reply
-	encode    func() []byte // runs once
 	start     time.Time
 	result    chan error // receives the outcome from consensus
 	isApplied atomic.Bool
@@ -192,10 +191,6 @@ func (l *leader) propose() {
 	l.replies, l.lastPropose = make([]reply, 0, len(l.replies)), time.Now()
 	l.inFlight = append(l.inFlight, next)
 	l.inFlightBytes += next.batch.Size
-	next.encode = sync.OnceValue(func() []byte { return next.batch.Encode(l.config.BatchCompression) })
-	if len(l.toEncode) > 0 { // the encoder is behind
-		l.running.Go(func() { next.encode() })
-	}
 	l.toEncode <- next
 }
 
@@ -211,7 +206,7 @@ func (l *leader) encodeAndPropose() {
 	})
 	for next := range l.toEncode {
 		next.start = time.Now()
-		l.leadership.Propose(next.encode(), next.batch.Members(), func(err error) { next.result <- err })
+		l.leadership.Propose(next.batch.Encode(l.config.BatchCompression), next.batch.Members(), func(err error) { next.result <- err })
 		toReply <- next
 	}
 }
