@@ -18,6 +18,8 @@ const (
 	batchInterval = time.Millisecond
 	// maxInFlightBytes bounds the overlay and the uncommitted log.
 	maxInFlightBytes = 64 << 20
+	// throttledBytesPerSecond is the write rate while the store's cleaning is behind.
+	throttledBytesPerSecond = 8 << 20
 	// maintenanceInterval is the resolution of lease expiry.
 	maintenanceInterval = 25 * time.Millisecond
 	encodeQueueLength   = 8
@@ -55,6 +57,7 @@ type leader struct {
 	nextWrite   int     // index in taken
 	replies     []reply // of the batch under construction
 	lastPropose time.Time
+	throttleEnd time.Time // when the last batch has passed at throttledBytesPerSecond
 	// takenAt is the cluster time just before taken left the queue. Every write that
 	// arrived before expiryLimit is evaluated, so no queued renewal loses its lease.
 	takenAt, expiryLimit time.Duration
@@ -126,8 +129,8 @@ func (l *leader) updateClock() { l.evaluator.SetClusterTime(l.getClusterTime()) 
 
 // evaluateWrites evaluates queued writes until one batch is full.
 func (l *leader) evaluateWrites() {
-	if l.inFlightBytes >= maxInFlightBytes {
-		return
+	if l.inFlightBytes >= maxInFlightBytes || (l.config.Store.IsCleaningBehind() && time.Until(l.throttleEnd) > 0) {
+		return // the next applied batch or maintenance tick resumes
 	}
 	if l.nextWrite == len(l.taken) {
 		l.takenAt = l.getClusterTime()
@@ -189,6 +192,7 @@ func (l *leader) maintain() {
 func (l *leader) propose() {
 	next := &proposal{batch: l.evaluator.FinishBatch(), replies: l.replies, result: make(chan error, 1)}
 	l.replies, l.lastPropose = make([]reply, 0, len(l.replies)), time.Now()
+	l.throttleEnd = l.lastPropose.Add(time.Duration(next.batch.Size) * time.Second / throttledBytesPerSecond)
 	l.inFlight = append(l.inFlight, next)
 	l.inFlightBytes += next.batch.Size
 	l.toEncode <- next

@@ -3,10 +3,13 @@ package service
 import (
 	"context"
 	"log/slog"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -67,6 +70,54 @@ func TestRenewalBehindBacklogKeepsItsLease(t *testing.T) {
 		require.True(t, runMaintenanceTicks(), "the renewal arrived before the deadline")
 		time.Sleep(2 * time.Second)
 		require.False(t, runMaintenanceTicks())
+	})
+}
+
+// stalledCleaningFS blocks the creation of the store's data files until resumed is closed.
+type stalledCleaningFS struct {
+	vfs.FS
+	resumed chan struct{}
+}
+
+func (f stalledCleaningFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	if strings.HasSuffix(name, ".data") {
+		<-f.resumed
+	}
+	return f.FS.Create(name, category)
+}
+
+func TestLeaderSlowsWritesWhileCleaningIsBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resumed := make(chan struct{})
+		config := newVoterConfig(t)
+		replica := storetest.NewReplica(t, store.Options{
+			InitialMembers: config.Store.Members(), FS: &storetest.SmallDisk{FS: stalledCleaningFS{vfs.NewMem(), resumed}, TotalBytes: 1 << 20},
+		})
+		config.Store, config.Log = replica.Store, replica.Log
+		batch := record.Batch{BaseLogIndex: 1, LastLogIndex: 1, Changes: []record.Change{{Kind: record.KindSystemPut, KeyValue: record.KeyValue{Key: []byte("key")}}}}
+		for index := uint64(1); replica.Log.Size() < 990<<10; index++ {
+			require.NoError(t, replica.Commit([]wal.Entry{{Index: index, Term: 1, Control: make([]byte, 4<<10), Data: batch.Encode()}}))
+		}
+		l := newLeader(&proposer{config: &config, metrics: newMetrics(nil), arrived: make(chan struct{}, 1)}, nil)
+		access, err := kv.NewAccess(config.Store.Members(), voterKey, protocol.Origin{})
+		require.NoError(t, err)
+		request := protocol.NewTxnRequest()
+		request.Txn.Then = []protocol.Operation{{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: []byte("key")}, Value: make([]byte, kv.BatchBytes)}}
+		for range 10 {
+			l.enqueue(queuedWrite{kv.Write{Request: request, Access: access}, t.Context(), nil})
+		}
+		countBatchesAfterPause := func() int {
+			time.Sleep(time.Second)
+			for range 3 {
+				l.evaluateWrites()
+			}
+			return len(l.inFlight)
+		}
+
+		assert.Equal(t, 1, countBatchesAfterPause())
+		assert.Equal(t, 2, countBatchesAfterPause())
+		close(resumed)
+		assert.Equal(t, 5, countBatchesAfterPause())
 	})
 }
 

@@ -1,11 +1,13 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,6 +18,8 @@ import (
 const (
 	maintenanceInterval = 250 * time.Millisecond
 	fullDiskRetryDelay  = 5 * time.Second
+	// cleaningMonitorInterval rarely coincides with the other timers; see race.SerializeGoroutines.
+	cleaningMonitorInterval = 199 * time.Millisecond
 	// restartHoldTimeout is how long the log stays held after a restart, which forgets every hold.
 	restartHoldTimeout = 2 * time.Minute
 	// maxFreeReserveBytes caps the tenth of the disk that retention leaves free.
@@ -23,6 +27,8 @@ const (
 )
 
 type maintenanceState struct {
+	isBehind atomic.Bool
+
 	mutex     sync.Mutex // guards the fields below; never held across I/O
 	interrupt context.CancelFunc
 	garbage   []datafile.File
@@ -38,6 +44,7 @@ func (s *Store) startMaintenance() {
 		})
 	}
 	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(s.monitorCleaning)
 	s.goroutines.Go(func() {
 		for delay := maintenanceInterval; sleep(s.lifetime, delay) == nil; {
 			delay = maintenanceInterval
@@ -75,10 +82,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	// Freeing space comes first as well, because the checkpoint may need it.
 	err := s.freeSpace(ctx)
 	if err == nil {
-		err = s.engine.Maintain(ctx, s.getReleaseTarget())
-	}
-	if err == nil {
-		err = s.freeSpace(ctx)
+		err = s.releaseLog(ctx, s.getReleaseTarget())
 	}
 	if err == nil || errors.Is(err, ctx.Err()) || errors.Is(err, syscall.ENOSPC) {
 		return err
@@ -156,6 +160,57 @@ func (s *Store) getReleaseTarget() uint64 {
 	const stepBytesPerKey = 512 // about 8 times the size of a key in a checkpoint
 	step := min(max(statistics.KeyCount*stepBytesPerKey, limit/8), limit/2)
 	return min(findCut(segments, limit-step), s.Position().RaftIndex)
+}
+
+// releaseLog maintains the engine and makes it release the log through target. One pass frees nothing
+// until it ends, and all of its values may be live, so it covers only a share of the free space.
+func (s *Store) releaseLog(ctx context.Context, target uint64) error {
+	const freeToPassRatio = 4
+	for {
+		affordable := findPassEnd(s.log.Segments(), s.engine.GetStatistics().ReleasedIndex, s.directory.GetFreeBytes()/freeToPassRatio)
+		through := min(target, cmp.Or(affordable, target))
+		if err := s.engine.Maintain(ctx, through); err != nil {
+			return err
+		}
+		if err := s.freeSpace(ctx); err != nil || through == target {
+			return err
+		}
+	}
+}
+
+// findPassEnd returns the last index of the oldest segments after releasedIndex that fit in maxBytes, and at least of one.
+func findPassEnd(segments []wal.Segment, releasedIndex uint64, maxBytes int64) (through uint64) {
+	for _, segment := range segments {
+		if segment.LastIndex <= releasedIndex {
+			continue
+		}
+		if maxBytes -= segment.Bytes; maxBytes < 0 && through != 0 {
+			break
+		}
+		through = segment.LastIndex
+	}
+	return through
+}
+
+// IsCleaningBehind reports whether the log has taken half of the free reserve while it
+// waits for cleaning. Writers should slow down, because cleaning cannot run on a full disk.
+func (s *Store) IsCleaningBehind() bool { return s.maintenance.isBehind.Load() }
+
+// monitorCleaning has its own goroutine because a round can take minutes.
+func (s *Store) monitorCleaning() {
+	for sleep(s.lifetime, cleaningMonitorInterval) == nil {
+		_, heldLimit := s.getRetentionLimits()
+		isBehind := s.log.Size() > heldLimit && !s.isReleased(findCut(s.log.Segments(), heldLimit))
+		if wasBehind := s.maintenance.isBehind.Swap(isBehind); isBehind && !wasBehind {
+			s.logger.Warn("cleaning is behind and the disk is nearly full; a leader slows writes", "log_bytes", s.log.Size(), "free_bytes", s.directory.GetFreeBytes())
+		}
+	}
+}
+
+func (s *Store) isReleased(raftIndex uint64) bool {
+	s.engineMutex.RLock()
+	defer s.engineMutex.RUnlock()
+	return s.checkOpen() != nil || raftIndex <= s.engine.GetStatistics().ReleasedIndex
 }
 
 // getRetentionLimits returns the log's size limit, and the most that free space

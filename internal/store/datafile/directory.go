@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -99,6 +100,15 @@ func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 		}
 	}
 	return d, nil
+}
+
+// GetFreeBytes returns the available disk space, which is unlimited on a file system that does not report it.
+func (d *Directory) GetFreeBytes() int64 {
+	usage, err := d.FS.GetDiskUsage(d.Path)
+	if err != nil {
+		return math.MaxInt64
+	}
+	return int64(usage.AvailBytes)
 }
 
 // ListInitialFiles returns the data files that existed at OpenDirectory, with only Number set.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/store/datafile"
 	"github.com/delvane/peerlog/internal/store/engine"
@@ -21,6 +22,10 @@ const (
 	entryReplayCost   = 2
 	minReplayCost     = 500_000
 	keysPerReplayCost = 4
+
+	// Cleaning runs for this many times the duration of a checkpoint before another interrupts it.
+	// Under a bulk load, each checkpoint would otherwise end with the next one due.
+	cleaningToCheckpointRatio = 3
 
 	// stepSize is the number of keys handled under one acquisition of the lock.
 	stepSize = 512
@@ -69,6 +74,9 @@ func (e *indexEngine) isCheckpointDue() bool {
 // writeCheckpoint requires that the index no longer refers to emptiedFiles or
 // to the log through releaseThrough.
 func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64, emptiedFiles []datafile.File) (err error) {
+	defer func(start time.Time) {
+		e.nextInterruptionTime = time.Now().Add(cleaningToCheckpointRatio * time.Since(start))
+	}(time.Now())
 	next := checkpoint{releasedIndex: max(releaseThrough, e.checkpoint.releasedIndex)}
 	next.ValueFiles = datafile.SubtractFiles(e.valueFiles, emptiedFiles)
 	e.mutex.RLock()

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/store/datafile"
 	"github.com/delvane/peerlog/internal/store/engine"
@@ -13,7 +14,8 @@ import (
 const (
 	// maxRewriteBytes bounds the live bytes taken from value files in one round,
 	// and so its temporary disk space and the delay of its checkpoint.
-	maxRewriteBytes = 2 << 30
+	maxRewriteBytes    = 2 << 30
+	freeToRewriteRatio = 8
 	// Files below smallFileBytes are merged once there are more than maxSmallFiles.
 	smallFileBytes = 4 << 20
 	maxSmallFiles  = 16
@@ -94,8 +96,9 @@ func (e *indexEngine) selectVictims() (victims []datafile.File) {
 		}
 	}
 	var rewriteBytes int64
+	rewriteLimit := min(maxRewriteBytes, e.Directory.GetFreeBytes()/freeToRewriteRatio)
 	for _, file := range files {
-		if rewriteBytes < maxRewriteBytes && (getLiveShare(file) < 0.5 || (file.Bytes < smallFileBytes && smallCount > maxSmallFiles)) {
+		if rewriteBytes <= rewriteLimit && (getLiveShare(file) < 0.5 || (file.Bytes < smallFileBytes && smallCount > maxSmallFiles)) {
 			victims, rewriteBytes = append(victims, file), rewriteBytes+liveBytes[file.Number]
 		}
 	}
@@ -144,7 +147,7 @@ func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, referenc
 		}
 		targets = targets[:0]
 		// Cleaning can take minutes, and the replay at a restart must not grow with it.
-		if len(references) > 0 && e.isCheckpointDue() {
+		if len(references) > 0 && e.isCheckpointDue() && time.Until(e.nextInterruptionTime) <= 0 {
 			if err := e.writeCheckpoint(ctx, 0, nil); err != nil {
 				return err
 			}

@@ -9,6 +9,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/VictoriaMetrics/fastcache"
 	"golang.org/x/sync/errgroup"
@@ -37,6 +38,8 @@ type indexEngine struct {
 	// replayCost estimates the microseconds that replay from the checkpoint would take.
 	replayCost                           int64
 	checkpointCount, relocatedValueBytes int64
+
+	nextInterruptionTime time.Time // of cleaning by a checkpoint; owned by Maintain
 
 	// Buffers of Apply.
 	changes []datafile.Change

@@ -24,10 +24,12 @@ type Replica struct {
 	LogOptions wal.Options
 }
 
+const logDirectory, stateDirectory = "data/log", "data/state"
+
 // NewReplica opens a replica with small segments, by default in memory, and closes it when the test ends.
 func NewReplica(t testing.TB, options store.Options) *Replica {
-	options.FS, options.Directory = cmp.Or[vfs.FS](options.FS, vfs.NewCrashableMem()), "data/state"
-	r := &Replica{Options: options, LogOptions: wal.Options{Directory: "data/log", SegmentBytes: 32 << 10, CacheBytes: 16 << 10}}
+	options.FS, options.Directory = cmp.Or[vfs.FS](options.FS, vfs.NewCrashableMem()), stateDirectory
+	r := &Replica{Options: options, LogOptions: wal.Options{Directory: logDirectory, SegmentBytes: 32 << 10, CacheBytes: 16 << 10}}
 	require.NoError(t, r.Open())
 	t.Cleanup(func() { _ = r.Close() })
 	return r
