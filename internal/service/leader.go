@@ -10,6 +10,7 @@ import (
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/kv"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -155,9 +156,9 @@ func (l *leader) evaluateWrites() {
 	}
 	if l.evaluator.IsBatchFull() {
 		l.propose()
-		signal(l.arrived)
+		syncutil.Notify(l.arrived)
 	} else if l.hasQueuedWrites() { // their token may have been spent on the rest of taken
-		signal(l.arrived)
+		syncutil.Notify(l.arrived)
 	}
 }
 
@@ -219,7 +220,7 @@ func (l *leader) sendReplies(completed *proposal) {
 	switch err := <-completed.result; {
 	case err == nil:
 		completed.isApplied.Store(true)
-		signal(l.applied)
+		syncutil.Notify(l.applied)
 		l.metrics.commitSeconds.Observe(time.Since(completed.start).Seconds())
 		l.metrics.committedWrites.Add(float64(len(completed.replies)))
 		for _, held := range completed.replies {

@@ -8,6 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/consensus"
 	"github.com/delvane/peerlog/internal/kv"
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -86,7 +87,7 @@ func (p *proposer) enqueue(write queuedWrite) {
 		write.done(nil, refusal)
 		return
 	}
-	signal(p.arrived)
+	syncutil.Notify(p.arrived)
 }
 
 var errQueueFull = protocol.Errorf(protocol.CodeOverloaded, "leader has its limit of %d bytes of queued writes", maxQueuedBytes)
@@ -130,7 +131,7 @@ func (p *proposer) run(ctx context.Context, leaderships <-chan *consensus.Leader
 		case leadership := <-leaderships:
 			newLeader(p, leadership).run(ctx)
 			poll = nil
-			signal(p.arrived)
+			syncutil.Notify(p.arrived)
 		case <-p.arrived:
 			if poll == nil {
 				waitStart, poll = time.Now(), time.After(leadershipPollInterval)
@@ -149,12 +150,5 @@ func (p *proposer) run(ctx context.Context, leaderships <-chan *consensus.Leader
 func refuseWrites(writes []queuedWrite, err error) {
 	for index := range writes {
 		writes[index].done(nil, err)
-	}
-}
-
-func signal(channel chan<- struct{}) {
-	select {
-	case channel <- struct{}{}:
-	default:
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/syncutil"
 )
 
 const (
@@ -90,7 +91,7 @@ func (b *readBatcher) finishConfirmation() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.confirmingCount--; len(b.pending) > 0 {
-		signal(b.confirmed)
+		syncutil.Notify(b.confirmed)
 	}
 }
 

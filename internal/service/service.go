@@ -177,7 +177,7 @@ func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.R
 		return
 	}
 	if request.NeedsLeader() && !caller.Forward && !s.isLeader() {
-		// The leader judges the grants: this node's member list may lag.
+		// The leader checks the grants: this node's member list may lag.
 		done(nil, s.newNotLeaderError())
 		return
 	}

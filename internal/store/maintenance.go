@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -39,14 +40,14 @@ func (s *Store) startMaintenance() {
 		baseIndex, _ := s.log.Base()
 		hold := s.log.Hold(baseIndex)
 		s.goroutines.Go(func() {
-			_ = sleep(s.lifetime, restartHoldTimeout) // Close ends it early
+			_ = syncutil.Sleep(s.lifetime, restartHoldTimeout) // Close ends it early
 			hold.Release()
 		})
 	}
 	s.goroutines.Go(s.runScrubber)
 	s.goroutines.Go(s.monitorCleaning)
 	s.goroutines.Go(func() {
-		for delay := maintenanceInterval; sleep(s.lifetime, delay) == nil; {
+		for delay := maintenanceInterval; syncutil.Sleep(s.lifetime, delay) == nil; {
 			delay = maintenanceInterval
 			if err := s.Maintain(s.lifetime); errors.Is(err, syscall.ENOSPC) {
 				s.logger.Error("the disk is full; retrying the checkpoint later", "error", err)
@@ -54,15 +55,6 @@ func (s *Store) startMaintenance() {
 			}
 		}
 	})
-}
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
 }
 
 // Maintain runs one round of checkpointing, cleaning and retention, which also
@@ -198,7 +190,7 @@ func (s *Store) IsCleaningBehind() bool { return s.maintenance.isBehind.Load() }
 
 // monitorCleaning has its own goroutine because a round can take minutes.
 func (s *Store) monitorCleaning() {
-	for sleep(s.lifetime, cleaningMonitorInterval) == nil {
+	for syncutil.Sleep(s.lifetime, cleaningMonitorInterval) == nil {
 		_, heldLimit := s.getRetentionLimits()
 		isBehind := s.log.Size() > heldLimit && !s.isReleased(findCut(s.log.Segments(), heldLimit))
 		if wasBehind := s.maintenance.isBehind.Swap(isBehind); isBehind && !wasBehind {

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/store/datafile"
+	"github.com/delvane/peerlog/internal/syncutil"
 	"github.com/delvane/peerlog/internal/wal"
 )
 
@@ -20,9 +21,9 @@ const (
 
 func (s *Store) runScrubber() {
 	pace := func(byteCount int64) error {
-		return sleep(s.lifetime, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
+		return syncutil.Sleep(s.lifetime, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
 	}
-	for delay := firstScrubDelay; sleep(s.lifetime, delay) == nil; delay = scrubPassInterval {
+	for delay := firstScrubDelay; syncutil.Sleep(s.lifetime, delay) == nil; delay = scrubPassInterval {
 		_ = s.scrub(pace) // an error is latched
 	}
 }
