@@ -22,6 +22,9 @@ type Chunk struct {
 // paced stream buffers little and its link would idle during each read. Each
 // read takes one unit of readers, unless that is nil.
 func SendChunks(ctx context.Context, export *store.Export, readers *semaphore.Weighted, send func(Chunk) error) error {
+	if err := export.WaitForReceiverPosition(ctx); err != nil {
+		return err
+	}
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan Chunk, 1)
 	readChunk := func() ([]byte, error) {

@@ -180,7 +180,7 @@ func (b *chunkBuilder) add(change record.Change, valueLength uint32) {
 }
 
 func (e *Export) fillChunk(ctx context.Context, builder *chunkBuilder) error {
-	if err := e.waitForReceiverPosition(ctx); err != nil {
+	if err := e.WaitForReceiverPosition(ctx); err != nil {
 		return err
 	}
 	if baseIndex, _ := e.store.log.Base(); baseIndex > e.progress.tailIndex {
@@ -222,7 +222,9 @@ func (e *Export) interleaveLogTail(ctx context.Context, builder *chunkBuilder) e
 	return err
 }
 
-func (e *Export) waitForReceiverPosition(ctx context.Context) error {
+// WaitForReceiverPosition waits up to catchUpTimeout for this store to reach the receiver.
+// Next does so too; a caller that holds a shared resource during Next calls it first.
+func (e *Export) WaitForReceiverPosition(ctx context.Context) error {
 	required := max(e.receiver.raftIndex, e.progress.state.RaftIndex)
 	timeoutCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
