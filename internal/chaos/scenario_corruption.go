@@ -57,11 +57,11 @@ func runCorruption(r *Run) {
 	static, err := r.Admin.List(r.Context, client.Prefix(staticPrefix))
 	r.Must(err)
 	victims := slices.Concat(r.DrawNonLeaders()[:2], []*Node{r.Cluster.FindByName("follower-1"), r.Cluster.FindByName("leaf-1")})
-	readers := map[*Node]*client.Client{}
+	reader := staticReader{r, static.KeyValues, map[*Node]*client.Client{}}
 	for _, n := range victims {
 		r.EraseDisk(n) // a snapshot gives the store its own files
 		r.StartNodes(n)
-		readers[n] = r.newNodeClient(n)
+		reader.clients[n] = r.newNodeClient(n)
 	}
 	r.WaitForCatchUp(victims...)
 	r.StartLoad(storageWriteRate)
@@ -88,23 +88,65 @@ func runCorruption(r *Run) {
 			start := r.Now()
 			r.StartNodes(victims...)
 			ForEach(r, victims, func(n *Node) {
-				r.WaitUntil(n.Name+" finds the damage and serves the correct data again", func(ctx context.Context) error {
-					isFound := damage.resemblesTornWrite || countReports[n]() > 0
-					page, err := readers[n].List(ctx, client.Prefix(staticPrefix), client.Local())
-					if err == nil && !reflect.DeepEqual(page.KeyValues, static.KeyValues) {
-						r.Must(fmt.Errorf("%s served %d keys that differ from the %d written", n.Name, len(page.KeyValues), len(static.KeyValues)))
-					}
-					if err == nil && !isFound {
-						err = fmt.Errorf("its log has no %q", logDamageFound)
-					}
-					return err
-				})
-				r.WaitForCatchUp(n)
+				reader.waitForRepair(n, func() bool { return damage.resemblesTornWrite || countReports[n]() > 0 })
 				r.Measure(damageRepair, start)
 			})
 		})
 		r.CompareReplicas(victims...)
 	}
+	damageRunningNodes(r, reader, victims)
+}
+
+// damageRunningNodes flips a bit at any offset, with the caches as they are. No read
+// need meet it, and the periodic scrub is an hour away, so a restart starts a scrub.
+func damageRunningNodes(r *Run, reader staticReader, victims []*Node) {
+	r.moveLeader(victims[0])
+	r.RunPhase(Phase{Name: "flip a bit in a data file of a running node", CausesElection: true}, func() {
+		countReports := map[*Node]func() int{}
+		for _, n := range victims {
+			countReports[n] = r.watchLog(logDamageFound, n)
+			r.flipBit(r.findLargestFile(n, "state/*.data"))
+		}
+		ForEach(r, victims, func(n *Node) {
+			for deadline := r.Now() + time.Second; r.Now() < deadline; r.Sleep(pollInterval) {
+				_ = callWithin(r.Context, attemptTimeout, func(ctx context.Context) error { return reader.readKeys(ctx, n) })
+			}
+			if countReports[n]() == 0 {
+				r.Must(n.Restart())
+			}
+			start := r.Now()
+			reader.waitForRepair(n, func() bool { return countReports[n]() > 0 })
+			r.Measure(damageRepair, start)
+		})
+	})
+	r.CompareReplicas(victims...)
+}
+
+// staticReader reads the keys under staticPrefix from single nodes, and aborts on a wrong answer.
+type staticReader struct {
+	*Run
+	expected []client.KeyValue
+	clients  map[*Node]*client.Client
+}
+
+func (s staticReader) readKeys(ctx context.Context, n *Node) error {
+	page, err := s.clients[n].List(ctx, client.Prefix(staticPrefix), client.Local())
+	if err == nil && !reflect.DeepEqual(page.KeyValues, s.expected) {
+		s.Must(fmt.Errorf("%s served %d keys that differ from the %d written", n.Name, len(page.KeyValues), len(s.expected)))
+	}
+	return err
+}
+
+func (s staticReader) waitForRepair(n *Node, hasFoundDamage func() bool) {
+	s.WaitUntil(n.Name+" finds the damage and serves the correct data again", func(ctx context.Context) error {
+		isFound := hasFoundDamage()
+		err := s.readKeys(ctx, n)
+		if err == nil && !isFound {
+			err = fmt.Errorf("its log has no %q", logDamageFound)
+		}
+		return err
+	})
+	s.WaitForCatchUp(n)
 }
 
 // sealSegments writes until each of nodes has a sealed segment, and enough synced records in the active one.
@@ -125,16 +167,21 @@ func sealSegments(r *Run, nodes []*Node) {
 
 func listFileDamage(r *Run, static []client.KeyValue) []fileDamage {
 	// The static values are incompressible, so a file holds them verbatim.
-	flipBitInValue := func(path string) {
+	keyValue := drawItem(r.Random, static)
+	findValue := func(path string) (offset int) {
 		content, err := os.ReadFile(path)
 		r.Must(err)
-		keyValue := static[r.Random.IntN(len(static))]
-		offset := bytes.Index(content, keyValue.Value)
-		if offset < 0 {
-			r.Must(fmt.Errorf("%s does not hold the value of %q", path, keyValue.Key))
-		}
-		r.overwriteFile(path, offset, []byte{content[offset] ^ 1})
+		return bytes.Index(content, keyValue.Value)
 	}
+	findValueFile := func(n *Node) string {
+		paths := r.listFiles(n, "state/*.data")
+		index := slices.IndexFunc(paths, func(path string) bool { return findValue(path) >= 0 })
+		if index < 0 {
+			r.Must(fmt.Errorf("no data file of %s holds the value of %q", n.Name, keyValue.Key))
+		}
+		return paths[index]
+	}
+	flipBitInValue := func(path string) { r.overwriteFile(path, findValue(path), []byte{keyValue.Value[0] ^ 1}) }
 	findSealedSegment := func(n *Node) string { return r.listSegments(n)[1] }
 	findLargest := func(pattern string) func(*Node) string {
 		return func(n *Node) string { return r.findLargestFile(n, pattern) }
@@ -147,7 +194,7 @@ func listFileDamage(r *Run, static []client.KeyValue) []fileDamage {
 		{name: "zero the end of the active segment", findFile: r.findActiveSegment, apply: r.zeroTail, resemblesTornWrite: true},
 		{name: "flip a bit in the log's manifest", findFile: findLargest("log/manifest"), apply: r.flipBit},
 		{name: "flip a bit in a data file", findFile: findLargest("state/*.data"), apply: r.flipBit},
-		{name: "flip a bit in a value of a running node", findFile: findLargest("state/*.data"), apply: flipBitInValue, isOnline: true},
+		{name: "flip a bit in a value of a running node", findFile: findValueFile, apply: flipBitInValue, isOnline: true},
 		{name: "truncate a data file", findFile: findLargest("state/*.data"), apply: r.truncateFile},
 		{name: "flip a bit in the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.flipBit},
 		{name: "delete the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.removeFile},

@@ -1,9 +1,11 @@
 package chaos
 
 import (
+	"context"
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -26,17 +28,13 @@ const (
 	resumedBitsPerSecond = 80_000_000
 	// overwriteBytesPerSecond moves the log through several retention limits during one transfer.
 	overwriteBytesPerSecond = 1536 << 10
-	// maxRepeatedBytes is what one interruption may cost in chunks that were in flight.
+	// maxRepeatedBytes is what one interruption may cost: chunks in flight, and chunks not yet synced.
 	maxRepeatedBytes = 4 << 20
-	// stagingSyncInterval is how often a receiver syncs what it has, besides at the end of each stream.
-	stagingSyncInterval = 10 * time.Second
 )
 
 type snapshotInterruption struct {
 	name   string
 	inject func(receiver, sender *Node)
-	// losesUnsynced permits the loss of what has arrived since the previous interruption.
-	losesUnsynced bool
 }
 
 func runSnapshotResume(r *Run) {
@@ -75,21 +73,16 @@ func interruptSnapshot(r *Run, receiver *Node) {
 			return receiver.Host.ReceivedBytes() >= targetBytes && isReceivingSnapshot(status)
 		})
 	}
-	interruptions := drawSnapshotInterruptions(r)
-	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 2))
-	var syncedBytes, allowedBytes int64
+	interruptions := Shuffle(r, listSnapshotInterruptions(r, writtenBytes))
+	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 3))
 	before := waitForTransfer(stepBytes)
 	for _, interruption := range interruptions {
 		sender := r.Cluster.FindByKey(before.Feed.Upstream)
 		r.Logf("%s, with %+v from %s", interruption.name, *before.Feed.CatchUp, sender.Name)
-		if !interruption.losesUnsynced {
-			syncedBytes = before.Feed.CatchUp.DoneBytes
-		}
-		allowedBytes += before.Feed.CatchUp.DoneBytes - syncedBytes + maxRepeatedBytes
 		interruption.inject(receiver, sender)
 		after := waitForTransfer(stepBytes)
-		if after.Feed.CatchUp.DoneBytes < syncedBytes+stepBytes-maxRepeatedBytes {
-			r.Failf("snapshot-restart", "%s: %s had synced %d bytes, and has %d after receiving %d more", interruption.name, receiver.Name, syncedBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
+		if after.Feed.CatchUp.DoneBytes < before.Feed.CatchUp.DoneBytes+stepBytes-maxRepeatedBytes {
+			r.Failf("snapshot-restart", "%s: %s had %d bytes before, and %d after receiving %d more", interruption.name, receiver.Name, before.Feed.CatchUp.DoneBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
 		}
 		before = after
 	}
@@ -101,23 +94,35 @@ func interruptSnapshot(r *Run, receiver *Node) {
 	receivedBytes, neededBytes := receiver.Host.ReceivedBytes()-initialBytes, resumedSnapshotBytes+writtenBytes.Load()
 	r.SetFigure(fmt.Sprintf("received_to_needed_ratio_%s", receiver.Role), math.Round(100*float64(receivedBytes)/float64(neededBytes))/100)
 	r.SetFigure(fmt.Sprintf("retention_limits_written_during_transfer_%s", receiver.Role), writtenBytes.Load()/smallRetentionBytes)
-	if count := countInstalls(); count != 1 || receivedBytes > neededBytes+allowedBytes {
+	if count := countInstalls(); count != 1 || receivedBytes > neededBytes+int64(len(interruptions))*maxRepeatedBytes {
 		r.Failf("snapshot-loop", "%s installed %d snapshots and received %d bytes; expected 1, and about %d bytes", receiver.Name, count, receivedBytes, neededBytes)
 	}
 }
 
-// drawSnapshotInterruptions never starts with one that may lose everything received so far.
-func drawSnapshotInterruptions(r *Run) []snapshotInterruption {
+// waitForCompaction waits until the incompressible writtenBytes exceed twice the retention limit and
+// the log of some voter. Only a sender that holds its log for the transfer can resume it then.
+func waitForCompaction(r *Run, writtenBytes *atomic.Int64, voters []*Node) {
+	r.WaitUntil("the log is compacted past the start of the snapshot", func(context.Context) error {
+		byteCount := writtenBytes.Load()
+		if byteCount < 2*smallRetentionBytes || !slices.ContainsFunc(voters, func(n *Node) bool { return r.GetStatus(n).LogBytes < byteCount }) {
+			return fmt.Errorf("%d bytes were written since the transfer began", byteCount)
+		}
+		return nil
+	})
+}
+
+func listSnapshotInterruptions(r *Run, writtenBytes *atomic.Int64) []snapshotInterruption {
 	restartGracefully := func(n *Node) {
 		start := r.Now()
 		r.Must(n.Stop())
 		r.Measure(normalShutdown, start)
 		r.StartNodes(n)
 	}
-	interruptions := Shuffle(r, []snapshotInterruption{
+	return []snapshotInterruption{
 		{name: "cut the link", inject: func(receiver, _ *Node) {
 			defer r.Isolate(SelectNodes(receiver))()
 			r.Sleep(3 * time.Second)
+			waitForCompaction(r, writtenBytes, Exclude(r.GetVoters(), receiver))
 		}},
 		{name: "change the receiver's address", inject: func(receiver, _ *Node) {
 			receiver.Host.Roam()
@@ -126,25 +131,21 @@ func drawSnapshotInterruptions(r *Run) []snapshotInterruption {
 		{name: "shut down the receiver", inject: func(receiver, _ *Node) { restartGracefully(receiver) }},
 		{name: "shut down the sender", inject: func(_, sender *Node) { restartGracefully(sender) }},
 		{name: "kill the sender", inject: func(_, sender *Node) { r.Must(sender.Restart()) }},
-	})
-	for _, interruption := range []snapshotInterruption{
-		{name: "cut the receiver's power", losesUnsynced: true, inject: func(receiver, _ *Node) {
+		{name: "cut the receiver's power", inject: func(receiver, _ *Node) {
 			r.CutPower(receiver)
 			r.StartNodes(receiver)
 		}},
-		{name: "fill the receiver's disk", losesUnsynced: true, inject: func(receiver, _ *Node) {
+		{name: "fill the receiver's disk", inject: func(receiver, _ *Node) {
 			defer r.SetDiskFaults(faultfs.Faults{IsFull: true}, receiver)()
 			r.expectReport(receiver, syscall.ENOSPC.Error())
 		}},
-	} {
-		interruptions = slices.Insert(interruptions, 1+r.Random.IntN(len(interruptions)), interruption)
 	}
-	return interruptions
 }
 
 // starveSnapshot expects the receiver to say that it cannot catch up, and to do so once the link is fast.
 func starveSnapshot(r *Run, receiver *Node) {
 	const slowBitsPerSecond = overwriteBytesPerSecond * 8 / 3
+	const minResumedBytes = 5 << 19 // more than the one chunk that a restarted snapshot begins with
 	// A sender may hold twice the state's size of log for a transfer.
 	const maxHeldBytes = 2*smallRetentionBytes + 2*(resumedSnapshotBytes+smallRetentionBytes)
 	heal := limitInboundRate(r, receiver, slowBitsPerSecond)
@@ -152,26 +153,19 @@ func starveSnapshot(r *Run, receiver *Node) {
 	r.EraseDisk(receiver)
 	r.StartNodes(receiver)
 	start := r.Now()
-	waitForProgress := func(exceededBytes int64) int64 {
-		return r.WaitForStatus(receiver, "receives another chunk", func(status node.Status) bool {
-			return isReceivingSnapshot(status) && status.Feed.CatchUp.DoneBytes > exceededBytes
-		}).Feed.CatchUp.DoneBytes
-	}
-	oldBytes := waitForProgress(3 << 19) // more than the one chunk that a restarted snapshot begins with
-	syncDeadline := r.Now() + stagingSyncInterval
 	r.WaitForStatus(receiver, "reports that its link is too slow", func(status node.Status) bool {
 		return isReceivingSnapshot(status) && status.Feed.CatchUp.IsTooSlow
 	})
 	r.Measure(Limit{Name: "a link is reported as too slow", Max: 30 * time.Second}, start)
-	// This stream has never ended, so only the periodic sync, at the first chunk after each interval, can save its progress.
-	r.Sleep(syncDeadline - r.Now())
-	waitForProgress(waitForProgress(0))
-	r.Sleep(time.Second)
+	// This stream has never ended, so only a sync in mid-stream can have saved its progress.
+	oldBytes := r.WaitForStatus(receiver, "receives more than it may repeat", func(status node.Status) bool {
+		return isReceivingSnapshot(status) && status.Feed.CatchUp.DoneBytes > maxRepeatedBytes+minResumedBytes
+	}).Feed.CatchUp.DoneBytes
 	r.CutPower(receiver)
 	r.StartNodes(receiver)
 	status := r.WaitForStatus(receiver, "resumes the snapshot", isReceivingSnapshot)
-	if status.Feed.CatchUp.DoneBytes < oldBytes {
-		r.Failf("snapshot-restart", "%s resumed at %d bytes after a power loss, but had %d more than %v before it", receiver.Name, status.Feed.CatchUp.DoneBytes, oldBytes, stagingSyncInterval)
+	if status.Feed.CatchUp.DoneBytes < oldBytes-maxRepeatedBytes {
+		r.Failf("snapshot-restart", "%s resumed at %d bytes after a power loss, but had %d before it", receiver.Name, status.Feed.CatchUp.DoneBytes, oldBytes)
 	}
 	stopOverwriting()
 	overwriteHotKeys(r, maxHeldBytes+2*smallRetentionBytes)

@@ -16,6 +16,9 @@ const (
 	importManifestName = "IMPORT"
 	// importSyncInterval bounds what a slow transfer repeats after a crash.
 	importSyncInterval = 10 * time.Second
+	// A fast transfer syncs after each of importSyncCount equal parts, if they have minImportSyncBytes.
+	importSyncCount    = 64
+	minImportSyncBytes = targetChunkBytes * 3 / 2
 )
 
 // stagedSnapshot is the durable part of an import, and the import manifest:
@@ -178,7 +181,9 @@ func (i *Import) writeChunk(next *chunk) error {
 		return err
 	}
 	i.setProgress(next.progress)
-	if i.IsComplete() || i.keys.IsFull() || i.values.IsFull() || time.Since(i.lastSyncTime) >= importSyncInterval {
+	unsyncedBytes := i.progress.doneBytes - i.store.staged.progress.doneBytes
+	isSyncDue := unsyncedBytes >= max(minImportSyncBytes, i.progress.totalBytes/importSyncCount) || time.Since(i.lastSyncTime) >= importSyncInterval
+	if isSyncDue || i.IsComplete() || i.keys.IsFull() || i.values.IsFull() {
 		return i.syncStaged()
 	}
 	return nil
