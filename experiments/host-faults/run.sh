@@ -1,17 +1,17 @@
 #!/usr/bin/env bash
 # Runs one node of a `chaos --inventory` cluster until it is killed, and injects seeded
-# faults into it. Use a disposable Linux machine: it deletes the node's data, fills its
-# file system and sets the clock. A line with VIOLATION reports a crash or a slow shutdown.
+# faults into it for a duration. Use a disposable Linux machine: it deletes the node's data,
+# fills its file system and sets the clock. A line with VIOLATION reports a crash or a slow shutdown.
 #
-# Usage: run.sh PEERLOG MEMBER-DIRECTORY SEED MEAN-INTERVAL-SECONDS [FAULT...]
+# Usage: run.sh PEERLOG MEMBER-DIRECTORY SEED MEAN-INTERVAL-SECONDS DURATION-SECONDS [FAULT...]
 # Faults: sigkill sigstop sigterm clock_jump full_disk empty_disk old_disk
 set -u
-if [ $# -lt 4 ] || [ ! -f "$2/node.toml" ]; then
-	echo "usage: $0 PEERLOG MEMBER-DIRECTORY SEED MEAN-INTERVAL-SECONDS [FAULT...]" >&2
+if [ $# -lt 5 ] || [ ! -f "$2/node.toml" ]; then
+	echo "usage: $0 PEERLOG MEMBER-DIRECTORY SEED MEAN-INTERVAL-SECONDS DURATION-SECONDS [FAULT...]" >&2
 	exit 2
 fi
-peerlog=$1 directory=$2 RANDOM=$3 mean_interval_seconds=$4
-faults=("${@:5}")
+peerlog=$1 directory=$2 RANDOM=$3 mean_interval_seconds=$4 duration_seconds=$5
+faults=("${@:6}")
 clock_offsets=(2 -2 40 -40 3600 -3600 90000 -90000)
 
 log_event() { echo "$(date -u +%FT%T.%3N) $(basename "$directory") $*"; }
@@ -94,12 +94,13 @@ for fault in "${faults[@]}"; do
 	fi
 done
 rm -rf "$directory"/{filler,data.old,data.erased} # left by a power loss during a fault
+end_centiseconds=$(($(get_uptime_centiseconds) + 100 * duration_seconds))
 start_node
 while sleep_up_to $((2 * mean_interval_seconds)); do
 	if ! kill -0 "$pid"; then
 		log_event "VIOLATION: the node exited by itself"
 		start_node
-	elif [ ${#faults[@]} -gt 0 ]; then
+	elif [ ${#faults[@]} -gt 0 ] && [ "$(get_uptime_centiseconds)" -lt "$end_centiseconds" ]; then
 		fault=${faults[RANDOM % ${#faults[@]}]}
 		log_event "inject $fault"
 		"inject_$fault"
