@@ -54,6 +54,8 @@ particular split of the voters. So a long run of passing seeds does not replace 
   marker, and a second win of that term. No scenario builds that.
 - **The first wiped-voter patch** made an empty disk verified at start. `stale-disk` failed only because that voter never became ready,
   before it could meet the lagging voters. The kept patch lets it catch up normally, and loses acknowledged writes.
+  Its second form, which applied only while the log was empty, was missed in one of two runs, apparently because the voter first copied
+  a lagging log and so never voted. It now applies to any voter that started empty.
 - **Comparing the order of lock replies** would report false violations, since a paused node can answer after the lease has ended.
   The check uses calls that began after a reply, and the log order of guarded writes.
 
@@ -63,4 +65,41 @@ particular split of the voters. So a long run of passing seeds does not replace 
 |---|---|
 | A leaf whose etcd listener required certificates denied every read and watch (`grants`). | The rule that a leaf may not vouch for another key was also applied to reads that it serves itself. Fixed. |
 | A client could not read its offline leaf (`stale-reads`). | The scenario: it cut the client off before its first connection, and the leaf was not a seed. It now covers both documented cases. |
-| A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | Not established. The build had the race detector and the load average was 300. No ordinary build repeated it. |
+| A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | SLOWSNAP |
+| A follower that was cut off reported a staleness of 0 s (found by reading each use of the wall clock; `clock-jumps` reproduces it). | The feed's clock was the larger of the monotonic and the wall time. After a forward jump was corrected it went back, and the last fresh time lay in the future for the length of the jump. Children would not have left such an upstream. `MaxStaleness` reads use another clock, and were right. Fixed: forward jumps accumulate, and backward ones are ignored. |
+
+## Checking half an hour
+
+At 30,000 writes/s, 30 minutes are 65 million operations of about 200 bytes each, before the checker's own maps.
+
+| Option | Verdict |
+|---|---|
+| Rounds that each stop the load, read all keys back and start again | Not built. Faults between rounds would meet no load, and a write of unknown outcome can cross a boundary. |
+| New keys for each period | Not built. Every workload would have to know the period, and no key would outlive a few faults. |
+| **Check the history so far, then compact it** | No workload changes. A check of 690,000 operations takes 4.2 s on 8 cores, every 15 s, and keeps 300,000. |
+
+The cut is a log index, not a time, because a local read may lag without bound. It is the lowest index that every node had shown before
+the oldest pending call, so no correct answer can fall below it. Each key keeps its last write below the cut and the count of those
+before it, so the version count still exposes a lost or repeated write. Writes of unknown outcome that no read has seen are kept for
+good. One detection is lost: a write of unknown outcome that only watches saw, once on each side of a cut, shows only in its key's count.
+
+## Clock jumps on one machine
+
+Go reads the clock through the vDSO, not libc, so libfaketime has no effect, and time namespaces do not move the wall clock. A clock
+interface in the product would cover only the calls that remember to use it, and not gRPC or TLS. `go build -overlay` with one changed
+line of `time.Now` covers all of them and leaves the product alone. It recompiles every package, so it is a separate build.
+
+## Review of changes to fault tests
+
+Each change that followed a failure was reviewed by a model that had not written it.
+
+| Change | Verdict |
+|---|---|
+| `snapshot-resume` let a power loss or a full disk repeat everything since the last interruption, and never put them first. | Loosened: a receiver that never synced in mid-stream passed those two steps. The 4 MiB limit and the free order are back. The receiver now syncs after each 64th of a snapshot, besides every 10 s, which adds at most 64 syncs. |
+| `snapshot-resume` reported the bytes written during the transfer, and required nothing of them. | A fast run could have ended before any compaction. The cut now lasts until twice the retention limit is written and a voter's log is shorter than that. |
+| `snapshot-resume` judged the slow link's sync by progress instead of the link rate. | Right idea, but the bound fell from 2.5 MB to two chunks. It now cuts the power above 6.5 MiB, and allows 4 MiB. |
+| `corruption` restarted the nodes and flipped a bit inside a value, instead of at a random offset of a running node. | The old test was wrong to expect a read to meet every offset, but the new one dropped warm caches and bytes outside values. Both now run; after the random flip, a restart starts the scrub if no read has found the damage. |
+| `stale-reads` connects its client before the cut. | Sound. The docs promise an offline read only to a client that knows the node, and both such cases are checked. |
+| `grants` generates its server key earlier. | Sound: no check changed. |
+| `retention` allowed a snapshot's sender more disk. | Already reverted, after the sender was fixed. |
+| `half-open` drains all connections before it waits. | Sound: the 30 s limit is the same. |

@@ -66,23 +66,30 @@ func interruptSnapshot(r *Run, receiver *Node) {
 	r.EraseDisk(receiver)
 	countInstalls, initialBytes := r.watchLog(logSnapshotInstalled, receiver), receiver.Host.ReceivedBytes()
 	r.StartNodes(receiver)
-	// waitForTransfer returns once byteCount more bytes have arrived, so the progress is that of a resumed stream.
-	waitForTransfer := func(byteCount int64) node.Status {
-		targetBytes := receiver.Host.ReceivedBytes() + byteCount
-		return r.WaitForStatus(receiver, "receives more of the snapshot", func(status node.Status) bool {
-			return receiver.Host.ReceivedBytes() >= targetBytes && isReceivingSnapshot(status)
-		})
-	}
 	interruptions := Shuffle(r, listSnapshotInterruptions(r, writtenBytes))
 	stepBytes := int64(resumedSnapshotBytes / (len(interruptions) + 3))
-	before := waitForTransfer(stepBytes)
+	// waitForTransfer returns once stepBytes more have arrived, so the progress is that of a resumed stream.
+	// Chunks that wait behind a slow sync are not lost, so an excess must persist for two more steps.
+	waitForTransfer := func(doneBytes int64) (status node.Status, lostBytes int64) {
+		startBytes := receiver.Host.ReceivedBytes()
+		status = r.WaitForStatus(receiver, "receives more of the snapshot", func(status node.Status) bool {
+			receivedBytes := receiver.Host.ReceivedBytes() - startBytes
+			if receivedBytes < stepBytes || !isReceivingSnapshot(status) {
+				return false
+			}
+			lostBytes = doneBytes + receivedBytes - status.Feed.CatchUp.DoneBytes
+			return lostBytes <= maxRepeatedBytes || receivedBytes >= 3*stepBytes
+		})
+		return status, lostBytes
+	}
+	before, _ := waitForTransfer(0)
 	for _, interruption := range interruptions {
 		sender := r.Cluster.FindByKey(before.Feed.Upstream)
 		r.Logf("%s, with %+v from %s", interruption.name, *before.Feed.CatchUp, sender.Name)
 		interruption.inject(receiver, sender)
-		after := waitForTransfer(stepBytes)
-		if after.Feed.CatchUp.DoneBytes < before.Feed.CatchUp.DoneBytes+stepBytes-maxRepeatedBytes {
-			r.Failf("snapshot-restart", "%s: %s had %d bytes before, and %d after receiving %d more", interruption.name, receiver.Name, before.Feed.CatchUp.DoneBytes, after.Feed.CatchUp.DoneBytes, stepBytes)
+		after, lostBytes := waitForTransfer(before.Feed.CatchUp.DoneBytes)
+		if lostBytes > maxRepeatedBytes {
+			r.Failf("snapshot-restart", "%s: %s had %d bytes before, and repeated %d", interruption.name, receiver.Name, before.Feed.CatchUp.DoneBytes, lostBytes)
 		}
 		before = after
 	}

@@ -7,6 +7,8 @@ import (
 	"strings"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/history"
 	"github.com/delvane/peerlog/internal/membership"
@@ -45,21 +47,43 @@ func (r *Run) verifyCluster() {
 	r.CompareReplicas(r.GetReplicas()...)
 }
 
+// splitRecordedKeys returns ranges of similar size that cover RecordedPrefix. One
+// scan moves a page per round trip, which is too slow for a million keys.
+func splitRecordedKeys() (ranges []client.Range) {
+	start := RecordedPrefix
+	for _, suffix := range []string{"12", "14", "16", "18", "2", "22", "3", "5", "7"} {
+		ranges, start = append(ranges, client.Between(start, RecordedPrefix+suffix)), RecordedPrefix+suffix
+	}
+	_, end := getEtcdRange(RecordedPrefix)
+	return append(ranges, client.Between(start, string(end)))
+}
+
 func (r *Run) scanRecordedKeys() {
 	r.WaitUntil("a scan of all recorded keys completes", func(ctx context.Context) error {
 		call, found := r.Now(), map[string]history.Version{}
-		var logIndex uint64
-		for page, err := range r.Admin.ScanPages(ctx, client.Prefix(RecordedPrefix)) {
-			if err != nil {
-				return err
-			}
-			logIndex = page.LogIndex
-			for _, keyValue := range page.KeyValues {
-				found[keyValue.Key] = ParseVersion(keyValue.Value, keyValue.ModIndex, keyValue.Version)
-			}
+		logIndex, err := r.Admin.GetLogIndex(ctx)
+		if err != nil {
+			return err
 		}
-		r.Recorder.RecordScan(call, logIndex, found)
-		return nil
+		var mutex sync.Mutex
+		scans, ctx := errgroup.WithContext(ctx)
+		for _, keys := range splitRecordedKeys() {
+			scans.Go(func() error {
+				for keyValue, err := range r.Admin.Scan(ctx, keys, client.AtIndex(logIndex)) {
+					if err != nil {
+						return err
+					}
+					mutex.Lock()
+					found[keyValue.Key] = ParseVersion(keyValue.Value, keyValue.ModIndex, keyValue.Version)
+					mutex.Unlock()
+				}
+				return nil
+			})
+		}
+		if err = scans.Wait(); err == nil {
+			r.Recorder.RecordScan(call, logIndex, found)
+		}
+		return err
 	})
 }
 

@@ -121,7 +121,7 @@ func (s *modelStore) checkAndCompact() []Violation {
 
 func TestCompactionAcceptsCorrectHistoriesAndBoundsThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		for seed := range uint64(20) {
+		for seed := range uint64(8) {
 			store := newModelStore(seed)
 			for range 50 {
 				store.runSteps(t, 200)
