@@ -74,10 +74,10 @@ type search struct {
 	byKey      map[identity.Key]*candidate
 	excluded   identity.Key
 
-	limit             int       // the highest acceptable cost
-	lastResortTime    time.Time // when limit rises to maxCost; zero for an improvement
-	startTime         time.Time
-	resumeRefusalTime time.Time // of the first refusedResume
+	limit          int       // the highest acceptable cost
+	lastResortTime time.Time // when limit rises to maxCost; zero for an improvement
+	startTime      time.Time
+	resumeDeadline time.Time // when the staged snapshot is given up; zero before the first refusedResume
 }
 
 // findUpstream searches until it succeeds or ctx ends. It tries previous first, unless that is nil.
@@ -215,8 +215,8 @@ func (s *search) handleFailure(result joinResult) {
 	if refused.reason == refusedFull && !s.isImprovement() && time.Since(s.startTime) < maxLastResortDelay-lastResortDelay {
 		s.lastResortTime = time.Now().Add(lastResortDelay)
 	}
-	if refused.reason == refusedResume && s.resumeRefusalTime.IsZero() {
-		s.resumeRefusalTime = time.Now()
+	if refused.reason == refusedResume && !s.isImprovement() {
+		s.deferUntilResumeDeadline(c)
 	}
 	if !refused.leader.IsZero() {
 		s.receiver.setLeader(refused.leader)
@@ -235,12 +235,20 @@ func (s *search) handleFailure(result joinResult) {
 // getResumeIndex returns 0 once the staged snapshot may be given up. With a short
 // retention only its sender has the log for it, and that node may be restarting.
 func (s *search) getResumeIndex() uint64 {
-	raftIndex, stagedBytes := s.receiver.replica.store.GetStagedProgress()
-	delay := min(minResumeDelay+time.Duration(float64(stagedBytes)/resumeBytesPerSecond*float64(time.Second)), maxResumeDelay)
-	if !s.isImprovement() && !s.resumeRefusalTime.IsZero() && time.Since(s.resumeRefusalTime) >= delay {
+	if !s.resumeDeadline.IsZero() && !time.Now().Before(s.resumeDeadline) {
 		return 0
 	}
+	raftIndex, _ := s.receiver.replica.store.GetStagedProgress()
 	return raftIndex
+}
+
+// deferUntilResumeDeadline leaves the attempts to the candidates that may still have the log, which c never regains.
+func (s *search) deferUntilResumeDeadline(c *candidate) {
+	if s.resumeDeadline.IsZero() {
+		_, stagedBytes := s.receiver.replica.store.GetStagedProgress()
+		s.resumeDeadline = time.Now().Add(min(minResumeDelay+time.Duration(float64(stagedBytes)/resumeBytesPerSecond*float64(time.Second)), maxResumeDelay))
+	}
+	c.retryTime = s.resumeDeadline
 }
 
 // checkCluster fails once most voters say that they belong to another cluster,

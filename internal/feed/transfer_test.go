@@ -111,8 +111,10 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 	for name, isReturning := range map[string]bool{"sender returns": true, "sender is gone": false} {
 		t.Run(name, func(t *testing.T) {
 			runTest(t, func(t *testing.T, c *testCluster) {
-				other, sender, depot := c.addNode(voter, ""), c.addNode(voter, ""), c.addNode(follower, "")
-				other.retentionBytes = 1 << 20
+				others, sender, depot := c.addNodes(6, voter, "A"), c.addNode(voter, "B"), c.addNode(follower, "B")
+				for _, other := range others {
+					other.retentionBytes = 1 << 20
+				}
 				c.useFastDisks()
 				c.start(depot)
 				c.preload("big", 6<<20)
@@ -124,7 +126,9 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 				sender.stop()
 				startIndex := c.lastIndex.Load()
 				c.preload("big", 2<<20)
-				require.Greater(t, other.compactLog(), startIndex)
+				for _, other := range others {
+					require.Greater(t, other.compactLog(), startIndex)
+				}
 				depot.start()
 				time.Sleep(minResumeDelay - time.Second)
 				require.Nil(t, depot.findUpstream())
