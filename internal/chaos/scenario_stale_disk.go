@@ -47,8 +47,11 @@ func runStaleDisk(r *Run) {
 		diskLoss{"a shortened log", shortenLog, false},
 	) {
 		returnAlone(r, loss)
-		meetLaggards(r, loss)
+		meetLaggards(r, loss, 0)
 	}
+	// Heartbeats that the partition delayed can send a voter that starts at once into a catch-up, where it
+	// is asked for no vote. This one starts after the lagging voters have forgotten the leader again.
+	meetLaggards(r, diskLoss{"an empty disk", eraseDisk, false}, 5*electionTimeout)
 }
 
 // prepareDiskLoss returns once nodes are running and current. lose leaves them stopped.
@@ -84,7 +87,7 @@ func returnAlone(r *Run, loss diskLoss) {
 }
 
 // meetLaggards commits writes on four voters, takes them from one, and leaves that one with the three that never had them.
-func meetLaggards(r *Run, loss diskLoss) {
+func meetLaggards(r *Run, loss diskLoss, startDelay time.Duration) {
 	nonLeaders := r.DrawNonLeaders()
 	victim, laggards, group := nonLeaders[0], nonLeaders[1:4], nonLeaders[:4]
 	current := Shuffle(r, Exclude(r.GetVoters(), group...))
@@ -97,6 +100,7 @@ func meetLaggards(r *Run, loss diskLoss) {
 		healFifth := r.Isolate(SelectNodes(current[0]))
 		healOthers := r.Isolate(SelectNodes(current[1:]...))
 		healLaggards()
+		r.Sleep(startDelay)
 		r.StartNodes(victim)
 		r.expectNoQuorum(laggardQuorumDuration, group...)
 		// One current voter makes a valid quorum, whose history must be that voter's.
