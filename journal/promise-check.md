@@ -55,7 +55,8 @@ particular split of the voters. So a long run of passing seeds does not replace 
 - **The first wiped-voter patch** made an empty disk verified at start. `stale-disk` failed only because that voter never became ready,
   before it could meet the lagging voters. The kept patch lets it catch up normally, and loses acknowledged writes.
   Its second form, which applied only while the log was empty, was missed in one of two runs, apparently because the voter first copied
-  a lagging log and so never voted. It now applies to any voter that started empty.
+  a lagging log and so never voted. It now applies to any voter that started empty, which 5 of 6 runs caught. `stale-disk` then gained a
+  round in which the voter starts after the lagging ones have forgotten the leader.
 - **Comparing the order of lock replies** would report false violations, since a paused node can answer after the lease has ended.
   The check uses calls that began after a reply, and the log order of guarded writes.
 
@@ -65,7 +66,8 @@ particular split of the voters. So a long run of passing seeds does not replace 
 |---|---|
 | A leaf whose etcd listener required certificates denied every read and watch (`grants`). | The rule that a leaf may not vouch for another key was also applied to reads that it serves itself. Fixed. |
 | A client could not read its offline leaf (`stale-reads`). | The scenario: it cut the client off before its first connection, and the leaf was not a seed. It now covers both documented cases. |
-| A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | SLOWSNAP |
+| A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | CPU starvation: the pacer takes scheduling delay beyond 24 ms for a queue, and yields below the write rate. That seed passes under the race detector on 8 idle cores, and stalls beside two more such runs. With four `snapshot-resume` runs on 8 cores, snapshots moved 0.2 to 4.5 MB/s, and about 10 MB/s, the link's rate, with `no-pacing`. Not changed: a minimum rate would overload a link that is really slow. |
+| A snapshot started again from zero although its sender was back within 3 s (`snapshot-resume`, once, among those overloaded runs). | Probable, as 16 more runs did not repeat it: the receiver kept asking the seven upstreams that had compacted the log, so the sender had a turn only every 3 to 4 s of the 6 s allowed. A simulated test lost the snapshot that way in 1 of 20 runs. Fixed: an upstream that cannot resume is asked once. |
 | A follower that was cut off reported a staleness of 0 s (found by reading each use of the wall clock; `clock-jumps` reproduces it). | The feed's clock was the larger of the monotonic and the wall time. After a forward jump was corrected it went back, and the last fresh time lay in the future for the length of the jump. Children would not have left such an upstream. `MaxStaleness` reads use another clock, and were right. Fixed: forward jumps accumulate, and backward ones are ignored. |
 
 ## Checking half an hour

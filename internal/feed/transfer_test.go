@@ -130,7 +130,11 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 					require.Greater(t, other.compactLog(), startIndex)
 				}
 				depot.start()
-				time.Sleep(minResumeDelay - time.Second)
+				time.Sleep(minResumeDelay - 3*time.Second)
+				for range 20 {
+					require.NotContains(t, depot.subscriber.GetStatus().Error, "the staged snapshot needs the log", "a voter that cannot resume it was asked again")
+					time.Sleep(100 * time.Millisecond)
+				}
 				require.Nil(t, depot.findUpstream())
 				if isReturning {
 					sender.start()
