@@ -56,7 +56,7 @@ particular split of the voters. So a long run of passing seeds does not replace 
   before it could meet the lagging voters. The kept patch lets it catch up normally, and loses acknowledged writes.
   Its second form, which applied only while the log was empty, was missed in one of two runs, apparently because the voter first copied
   a lagging log and so never voted. It now applies to any voter that started empty, which 5 of 6 runs caught. `stale-disk` then gained a
-  round in which the voter starts after the lagging ones have forgotten the leader.
+  round in which the voter starts after the lagging ones have forgotten the leader, and caught it in 8 of 8.
 - **Comparing the order of lock replies** would report false violations, since a paused node can answer after the lease has ended.
   The check uses calls that began after a reply, and the log order of guarded writes.
 

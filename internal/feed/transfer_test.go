@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/record"
@@ -131,10 +132,14 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 				}
 				depot.start()
 				time.Sleep(minResumeDelay - 3*time.Second)
-				for range 20 {
-					require.NotContains(t, depot.subscriber.GetStatus().Error, "the staged snapshot needs the log", "a voter that cannot resume it was asked again")
-					time.Sleep(100 * time.Millisecond)
+				countRefusals := func() float64 {
+					var metric dto.Metric
+					require.NoError(t, others[1].server.metrics.refusals.Write(&metric)) // the first is the leader, which is asked late
+					return metric.GetCounter().GetValue()
 				}
+				refusalCount := countRefusals()
+				time.Sleep(2 * time.Second)
+				require.Equal(t, refusalCount, countRefusals(), "a voter that cannot resume the snapshot was asked again")
 				require.Nil(t, depot.findUpstream())
 				if isReturning {
 					sender.start()
