@@ -127,6 +127,10 @@ func (l *loop) finishReadRound(sequence, index uint64) {
 		close(reads.rounds[0].done)
 		reads.rounds = reads.rounds[1:]
 	}
+	if len(reads.rounds) == 0 && reads.spacing != nil { // the round trip is shorter than readSpacing
+		reads.spacing = nil
+		l.reads.ready.notify()
+	}
 }
 
 func (l *loop) tickReads() {
