@@ -12,7 +12,7 @@ const maxCachedValueBytes = 8 << 10
 // readCachedValue spares a repeated read two system calls and the decoding of a block.
 // The value at a location never changes, so a write invalidates nothing.
 func (e *indexEngine) readCachedValue(location datafile.Location) ([]byte, error) {
-	if e.valueCache == nil || location.Length == 0 || location.Length > maxCachedValueBytes {
+	if e.valueCache == nil || location.Length == 0 || location.Length > maxCachedValueBytes || e.values.IsBlockCached(location) {
 		return e.values.Read(location)
 	}
 	var key [16]byte
