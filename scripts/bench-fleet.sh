@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # Runs 7 voters, 2 relays and a fleet on this machine at each RATE in turn, and prints latency, lag and
 # the cost of each role. A first phase runs the first RATE without the fleet. DURATION is that of a phase.
+# The nodes take 10 loopback ports each, from FIRST_PORT.
 #
 #   scripts/bench-fleet.sh PEERLOG_BINARY FOLLOWERS LEAVES RATE...
 set -euo pipefail
@@ -27,5 +28,6 @@ END
 } >plan.toml
 
 "$peerlog" init --inventory inventory.toml --dir cluster >/dev/null
-"$peerlog" bench host --inventory inventory.toml --plan plan.toml --dir cluster --host local --seed $RANDOM --output records >&2
+"$peerlog" bench host --inventory inventory.toml --plan plan.toml --dir cluster --host local --seed $RANDOM --output records >&2 || exit_code=$?
 "$peerlog" bench report records
+exit "${exit_code:-0}"

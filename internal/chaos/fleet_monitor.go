@@ -88,8 +88,9 @@ func (m *fleetMonitor) reportLag(writes []history.Operation, window history.Inte
 	var worstLags []history.Interval
 	var worstName string
 	var sampleCount, connectedCount, currentCount float64
+	operations := writes
 	for n, samples := range m.timeline.samples {
-		operations := slices.Clip(writes)
+		operations = operations[:len(writes)]
 		for _, sample := range samples {
 			if sample.logIndex > 0 {
 				operations = append(operations, history.Operation{

@@ -64,8 +64,10 @@ func runReference(r *Run) {
 	})
 	monitor.stop()
 	r.load.stop()
-	monitor.report(window)
-	reportLatencyAboveFloor(r, leader, window)
+	r.CloseAtEnd(func() { // a long history stalls this process, which also carries the network
+		monitor.report(window)
+		reportLatencyAboveFloor(r, leader, window)
+	})
 }
 
 // churnEvent takes a node offline for its interval or, if that is empty, changes its address.

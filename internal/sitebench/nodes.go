@@ -20,7 +20,7 @@ import (
 	"github.com/delvane/peerlog/internal/node"
 )
 
-// localNode is a node of this host. Only followers and leaves have a Host in the proxy.
+// localNode is a node of this host. Only followers and leaves have a Host in the proxy, if the plan needs one.
 type localNode struct {
 	*devcluster.Node
 	// number is unique in the cluster.
@@ -78,8 +78,13 @@ func (h *hostRun) openNodes() error {
 	return nil
 }
 
-// attachToProxy rewrites the node's config so that all of its traffic crosses its emulated link.
+// attachToProxy rewrites the node's config so that all of its traffic crosses its emulated link, if the plan has any.
 func (h *hostRun) attachToProxy(n *devcluster.Node, placement *inventory.Placement) (err error) {
+	if !h.Plan.needsProxy() {
+		return n.UpdateConfig(func(config *node.Config) { // an earlier plan may have changed it
+			config.DialProxy, config.ListenAddress, config.AdvertiseAddresses = "", placement.Config.ListenAddress, placement.Config.AdvertiseAddresses
+		})
+	}
 	if n.Host, err = h.network.AddHost(netproxy.HostConfig{Name: n.Name, ListenAddress: placement.GetLoopbackAddress()}); err != nil {
 		return err
 	}

@@ -104,6 +104,12 @@ func (p *Plan) getGeneratorOptions(generatorCount int) bench.Options {
 	return bench.Options{Prefix: keyPrefix, KeyCount: p.KeyCount / generatorCount, ValueBytes: p.ValueBytes, Incompressible: p.Phases[0].IsIncompressible}
 }
 
+func (p *Plan) needsProxy() bool {
+	return p.FollowerLink != Link{} || p.LeafLink != Link{} || slices.ContainsFunc(p.Phases, func(phase Phase) bool {
+		return phase.HasChurn || slices.ContainsFunc(phase.Faults, func(fault Fault) bool { return fault.Kind == faultRedial })
+	})
+}
+
 func (p *Plan) getLink(role membership.Role) Link {
 	if role == membership.RoleLeaf {
 		return p.LeafLink
