@@ -42,7 +42,7 @@ and the background moves repair its poor placement. A full tree of this size has
 
 An index cannot tell an idle cluster from a stale upstream. So each voter runs a ReadIndex four times a second, and the time
 of the request travels down behind the data, converted to each child's clock with the offset from its last ping. The error
-is one network delay per hop, always toward older. The same number serves staleness-bounded reads.
+is one network delay per hop, always toward older.
 
 With one threshold, a voter's whole subtree would search at once, so the threshold grows with depth. The first guess, 1 s
 per hop, was too tight: heartbeat, jitter and join add up to 1.2 s, and a simulated run had every leaf move twice. It is
@@ -61,19 +61,54 @@ A routing table from prefix to leaves could cut the 18 ms further, but needs a q
 log has no queue, and treats live and replaying leaves alike.
 
 A leaf whose keys were idle first got its log index only once a second, to save syncs. Its data was current, but its
-reported index trailed by 1.2 s, and the index is what users and monitors see. Showing the index without a sync would need
-the marker to stand in for the log's tail, and the store's checkpoints to know about it. Now it syncs every 100 ms like a
-busy leaf. The cost of that to voters on the same disk has not been measured.
+reported index trailed by 1.2 s, and the index is what users and monitors see. The second version synced every 100 ms, so
+every leaf paid for the whole cluster's writes. Now such an entry is written but not synced. The page cache lives as long
+as the marker, and after a reboot a quorum verifies the leaf anyway. A checkpoint syncs the log first, and
+`trust_disk_offline` turns the saving off.
 
-With real processes, 7 voters, 40 followers and 200 leaves at 3,000 writes/s, the tree had depth 4 and the leader had no
-children. Lag was 33 / 502 ms (p50 / p99) on followers and 99 / 580 ms on leaves. That misses the 250 ms target, at a load
-average of 168 on 32 cores, where writes themselves had a p99 of 280 ms. It needs a quiet machine.
+## Lag
+
+One 100 ms timer per leaf left no margin: the worst leaf of `reference` had a p99 of 211 and 220 ms (medium size, 8 cores).
+It fell to 127 to 146 ms in six runs after three changes, which were not measured apart:
+
+- The log is scanned every 25 ms, and only messages with changes count against the leaf's rate of one per 80 ms. A plain
+  25 ms interval would have quadrupled the syncs of a busy leaf.
+- Followers forward at up to twice the voter's message rate. At equal rates the limiters drift out of phase, and each hop
+  adds up to 20 ms.
+- A move to a better upstream starts right after a message, so its round trip overlaps the pause. Receiving from both
+  upstreams would hide it fully, but their coalesced entries end at different indexes and would need trimming.
+
+With 240 followers on one machine, the 50 messages a second cost more than their content: a follower used 0.058 core at
+both 1,000 and 5,000 writes/s. A longer interval would help there, and cost every leaf lag; it was not tried.
+
+## What grew with the fleet
+
+| Finding | Evidence | Change |
+|---|---|---|
+| Every search asked the leader, only to be refused. | Read from the code; a simulated test now checks it. | Heartbeats and refusals name the leader. A node with no member list still cannot know it: a cold start of 1,000 cost the leader 527 and 1,747 handshakes in two runs. |
+| Snapshots took a voter's cores. | Three at once on 4 cores raised its write p99 from 2.8 ms to 23, 20 and 20 ms. | One chunk is read at a time: 6.5, 4.8 and 6.1 ms, alternating. The transfers take 16 to 20 s instead of 13 to 14. |
+| Leaves stayed on the first followers that were ready. | A simulated test: all 18 on one of three. | A cost for crowding. It is relative to the mean, or in a large fleet every leaf would search in vain. |
+| The loss of all relays sent every node to the voters at once. | Read from the code. | Spread over 10 ms per member. |
+| Relays got their member list last in a cold start, and the relay-only fifth waited for them. | 8 s, with 1,000 nodes at a load average of 250. | Relays bypass handshake admission, as voters do. The log suggests that CPU starvation was the larger cause; the gain was not measured. |
+| A search was quadratic in the number of followers. | Read from the code. | An index by key. |
+| A relay's idle CPU is linear in its nodes. | 0.43 core for 1,000, half of it in system calls for pings and circuits. | None. Each node uses two relays, so more relays divide it. |
+
+Left alone: a change of the member list sends the whole list. A difference would be smaller, but a leaf's coalesced
+entries and a relay's skipped versions rely on each list being complete.
 
 ## Resuming
 
 Simulated, 80 ms round trip, from an address change that the node sees until it has applied a new write: 730 ms with join
 and start as two round trips, 650 ms with start sent behind join. Of that, the transport then spent 330 ms probing the old
 connection. After a silent change: 1.6 to 2.1 s.
+
+With real processes under the reference churn, three more cases were slow:
+
+| Case | Before | Cause and change |
+|---|---|---|
+| The upstream vanishes | 3.1 to 4.0 s for a leaf, on separate machines | The search began after the 2 s timeout. It now begins after 0.75 s if the transport reports a stall, and the old stream stays open meanwhile. Simulated at 20 ms: under 1.3 s. |
+| A leaf moves, and its upstream had moved silently before | up to 927 ms, against a limit of 1 s | The first guess was a missing relay reservation. Two real defects were fixed, but the maximum stayed at 968 and 978 ms. |
+| The same | | A new subscription held back the first log index for 100 ms. Without that, 172 moves on one machine took at most 694 ms. A slower, saturated 8-core machine still had one of 181 at 1,106 ms. |
 
 ## `trust_disk_offline`
 

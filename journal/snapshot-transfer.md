@@ -37,6 +37,21 @@ sender does. A fault run lost 28 of 70 MB because the next search picked another
 join now names the index that the staged snapshot needs, and an upstream without it refuses. The child gives the staged
 bytes up only after 5 s plus 1 s per 10 MB, at most a minute, which covers a restart of the sender.
 
+## Outlasting the log
+
+Two 15 GB transfers over links of 34 and 39 MB/s, against 27 MB/s of writes, started again from zero: the scan held the log
+from its start, and the sender's disk filled.
+
+| Option | Verdict |
+|---|---|
+| Hold more log | The disk was the limit. |
+| Start a second scan that omits the staged values | Not built. It lists every key again, and the receiver must index what it has staged to find deleted keys. |
+| Send the log during the scan | Chosen. The hold follows what the receiver has synced. A change to a key that the scan has yet to read is left out, so on uniform keys about half of the log is never sent. |
+
+On a link slower than the writes the scan would then never end, and the receiver's disk would fill. So one chunk in eight is
+always keys. The backlog also stopped showing a slow link until the scan reached the busy keys, so the sender now reports the
+bytes logged, and the receiver compares its rate with that.
+
 ## Reading ahead
 
 A paced stream buffers little, so a sender that alternates between reading and writing leaves the link idle during each

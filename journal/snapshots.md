@@ -18,7 +18,7 @@ Only the last was built; the others were rejected by reasoning.
 
 The log holds idempotent effects, so replaying it from the scan's start repairs whatever the scan saw too early or too late. The sender
 keeps only a log hold. The cursor is a key and two Raft indexes, which mean the same on every replica. The cost is the tail: every write
-during the transfer is sent once more, even if it is overwritten.
+to a key that the scan has passed is sent, even if it is overwritten. It is [interleaved with the scan](snapshot-transfer.md#outlasting-the-log).
 
 A value is omitted if its `ModIndex` is at or below the receiver's log index. That is valid only if the sender is not behind the
 receiver, so the sender waits 5 s for that and then refuses.
