@@ -136,10 +136,12 @@ func TestFollowLogDeliversEveryKindOfEvent(t *testing.T) {
 	first := must(c.Put(ctx, prefix+"k", []byte("v")))
 	must(c.Append(ctx, prefix+"topic", []byte("e")))
 	last := must(c.Delete(ctx, prefix+"k")).LogIndex
-	var events []string
-	for event, err := range c.FollowLog(ctx, client.Prefix(prefix), first, client.ThroughIndex(last), client.WithPrevious()) {
-		require.NoError(t, err)
-		events = append(events, fmt.Sprintf("%s %s %s %t", event.Type, event.Key[len(prefix):], event.Value, event.Previous != nil))
+	for _, startIndex := range []uint64{first, 0} {
+		var events []string
+		for event, err := range c.FollowLog(ctx, client.Prefix(prefix), startIndex, client.ThroughIndex(last), client.WithPrevious()) {
+			require.NoError(t, err)
+			events = append(events, fmt.Sprintf("%s %s %s %t", event.Type, event.Key[len(prefix):], event.Value, event.Previous != nil))
+		}
+		require.Equal(t, []string{"put k v false", "append topic e false", "delete k  true"}, events)
 	}
-	require.Equal(t, []string{"put k v false", "append topic e false", "delete k  true"}, events)
 }

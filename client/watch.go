@@ -55,6 +55,7 @@ type WatchOption func(*protocol.WatchRequest)
 
 // FromIndex starts at logIndex instead of after the node's current index. If the
 // log no longer has it, the error is [ErrCompacted]: list the keys and watch from there.
+// FromIndex(0) has no effect.
 func FromIndex(logIndex uint64) WatchOption {
 	return func(request *protocol.WatchRequest) { request.StartIndex = logIndex }
 }
@@ -99,8 +100,9 @@ func (c *Client) Watch(ctx context.Context, keys Range, options ...WatchOption) 
 }
 
 // FollowLog is a [Client.Watch] from logIndex that includes appended events.
+// A logIndex of 0 is the beginning, so a consumer with no saved position misses nothing.
 func (c *Client) FollowLog(ctx context.Context, keys Range, logIndex uint64, options ...WatchOption) iter.Seq2[Event, error] {
-	return c.Watch(ctx, keys, append([]WatchOption{FromIndex(logIndex), WithAppended()}, options...)...)
+	return c.Watch(ctx, keys, append([]WatchOption{FromIndex(max(logIndex, 1)), WithAppended()}, options...)...)
 }
 
 var errStopIteration = errors.New("iteration stopped")

@@ -39,6 +39,9 @@ The client needs the admin grant.`,
 		Example: "  peerlog backup monday.backup\n  peerlog backup --verify monday.backup",
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {
+			if arguments[0] == "" || arguments[0] == "-" {
+				return newUsageError("FILE is %q, expected a path; a backup cannot use standard input or output", arguments[0])
+			}
 			path, progress := arguments[0], startProgress(command.ErrOrStderr())
 			summary, err := runBackup(command.Context(), &options, path, progress)
 			progress.stop()
@@ -83,6 +86,9 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	}
 	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s already exists", path))
+	}
+	if _, err := os.Stat(filepath.Dir(path)); err != nil {
+		return fmt.Errorf("directory of %s: %w", path, err)
 	}
 	keyed, seeds, err := startClientTransport(config)
 	if err != nil {

@@ -103,6 +103,9 @@ func runBench(ctx context.Context, flags *benchFlags, output, progress io.Writer
 	} else {
 		result = generator.Run(ctx, flags.rate, flags.duration)
 	}
+	if ctx.Err() != nil { // the rate would be averaged over time that did not run
+		return fmt.Errorf("the run has no result: %w", ctx.Err())
+	}
 	_, verifyErr := generator.Verify(ctx, "the cluster", cluster, membership.AllPrefixes)
 	generator.UpdateViolations(&result)
 	if flags.isJSON {

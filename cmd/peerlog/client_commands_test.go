@@ -152,13 +152,30 @@ func TestLeaseAndLockCommands(t *testing.T) {
 	holder, readGuard := c.start("lock", "dock", "--ttl", "1m")
 	guard := readGuard()
 	c.run(0, "put", "state", "loading", "--guard", guard)
+	c.requireFailure(1, "executable file not found", "lock", "dock", "--", "no-such-command")
 	c.requireFailure(4, "not acquired within", "lock", "dock", "--wait", "100ms")
 	require.NoError(t, holder.Process.Signal(os.Interrupt))
 	require.NoError(t, holder.Wait())
 	c.run(3, "put", "state", "stale", "--guard", guard)
 	c.run(7, "lock", "dock", "--", "sh", "-c", `"$PEERLOG" put state empty --guard "$PEERLOG_LOCK_GUARD" && exit 7`)
+	c.requireFailure(137, "sh: signal: killed", "lock", "dock", "--", "sh", "-c", "kill -9 $$")
+	c.run(0, "put", "truck/7/route", "north")
+	c.requireFailure(4, `key "truck/7/route" has no lease`, "lock", "truck/7", "--", "true")
 	c.requireOutput("", "lease", "list")
 	c.requireFailure(1, `lost lock "dock"`, "lock", "dock", "--ttl", "3s", "--", "sh", "-c", `"$PEERLOG" lease revoke $("$PEERLOG" lease list) && exec sleep 60`)
+}
+
+func TestInterruptedBenchPrintsNoResult(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	var stdout, stderr bytes.Buffer
+	bench := c.newCommand(t.Context(), "bench", "--rate", "50", "--duration", "10m", "--keys", "1000", "--json")
+	bench.Stdout, bench.Stderr = &stdout, &stderr
+	require.NoError(t, bench.Start())
+	c.run(0, "watch", "--prefix", "bench/", "--from-index", "1", "--limit", "50")
+	require.NoError(t, bench.Process.Signal(os.Interrupt))
+	require.Error(t, bench.Wait())
+	require.Empty(t, stdout.String())
+	require.Contains(t, stderr.String(), "the run has no result: interrupt signal received")
 }
 
 func TestMemberCommands(t *testing.T) {
@@ -257,6 +274,7 @@ func TestUsageErrors(t *testing.T) {
 		"bogus": "unknown command", "member": "needs a subcommand", "lease bogus": "unknown command", "put": "KEY is missing",
 		"get a b": `unexpected argument "b"`, "get a --bogus": "unknown flag", "get a --prefix --end b": "none of the others",
 		"member add a --role votr": "unknown role", "get a": "PEERLOG_CONFIG", "lock -- true": "NAME is missing",
+		"dev": "--dir is required", "backup -": "expected a path",
 	} {
 		var stderr bytes.Buffer
 		require.Equal(t, exitUsage, runCommand(t.Context(), strings.Fields(commandText), nil, io.Discard, &stderr), commandText)

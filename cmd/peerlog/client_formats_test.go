@@ -24,9 +24,16 @@ func TestParseTxn(t *testing.T) {
 	}, txn)
 
 	for document, expected := range map[string]string{
-		"":                       "empty",
+		"":     "expected a JSON object",
+		"null": "expected a JSON object",
+		`{"if": [{"key": "k", "version": 0}], "if": []}`:       `duplicate field "if"`,
+		`{"if": [{"key": "k", "version": 0}], "IF": []}`:       `unknown field "IF"`,
+		`{"if": [{"key": "\ud800", "version": 0}]}`:            "surrogate",
+		`{"if": [{"key": "k", "value": 3}]}`:                   "line 1: /if/0/value has the wrong JSON type",
+		`{"if": [{"key": "k", "lease": "z"}]}`:                 `/if/0/lease: lease ID "z"`,
+		`{"then": [{"op": "del", "key": "", "prefix": true}]}`: "deletes every key",
 		"{\n\"if\": [,]}":        "line 2",
-		"{}{}":                   "continues",
+		"{}{}":                   "after top-level value",
 		"{\"\xff\": 1}":          "not UTF-8",
 		`{"iff": []}`:            `unknown field "iff"`,
 		`{"if": [{"key": "k"}]}`: `if[0]: expected exactly one of "value", "version"`,

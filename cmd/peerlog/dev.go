@@ -27,6 +27,9 @@ If DIR already holds a cluster, it resumes on the same ports and the node counts
   peerlog dev --dir /tmp/fleet --followers 4 --leaves 20 --site-rtt 20ms,30ms,45ms`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if options.Directory == "" {
+				return newUsageError("--dir is required")
+			}
 			if command.Flags().Changed("site-rtt") && len(siteRTTs) != len(options.SiteRTT) {
 				return newUsageError("--site-rtt has %d values, expected 3: A-B, A-C and B-C, as in 20ms,30ms,45ms", len(siteRTTs))
 			}

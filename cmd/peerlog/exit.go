@@ -14,6 +14,7 @@ const (
 	exitNoMatch        = 3 // key not found or compare failed
 	exitNotApplied     = 4
 	exitUnknownOutcome = 5
+	exitSignalBase     = 128 // plus the signal that ended the command of a lock, as in a shell
 )
 
 // exitError is an error with an explicit exit code. An empty message prints nothing.

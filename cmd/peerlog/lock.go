@@ -25,7 +25,8 @@ func newLockCommand() *cobra.Command {
 
 Without COMMAND it prints the lock's guard, KEY=TOKEN, for the --guard flag of a write.
 COMMAND gets it in PEERLOG_LOCK_GUARD, and the fencing token in PEERLOG_LOCK_TOKEN.
-The exit code is that of COMMAND. If the lock is lost, COMMAND gets SIGTERM and the exit code is 1.`,
+The exit code is that of COMMAND, or 128 plus the signal that ended it.
+If the lock is lost, COMMAND gets SIGTERM and the exit code is 1.`,
 		Example: `  peerlog lock dock/3 -- sh -c 'peerlog put dock-state/3 loading --guard "$PEERLOG_LOCK_GUARD"'
   peerlog lock dock/3 --wait 10s --ttl 30s`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -43,6 +44,11 @@ The exit code is that of COMMAND. If the lock is lost, COMMAND gets SIGTERM and 
 		}
 		if in.hasFlag("wait") && *wait <= 0 {
 			return newUsageError("--wait is %v, expected a positive duration", *wait)
+		}
+		if len(arguments) > 1 { // before the wait, which may be long
+			if _, err := exec.LookPath(arguments[1]); err != nil {
+				return err
+			}
 		}
 		lease, err := startLease(ctx, in, *ttl)
 		if err != nil {
@@ -110,7 +116,10 @@ func runChild(ctx context.Context, parent *cobra.Command, commandLine []string, 
 	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = commandKillDelay
 	err := child.Run()
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok && exit.ExitCode() > 0 {
+	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
+			return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("%s: %w", commandLine[0], err)}
+		}
 		return newSilentError(exit.ExitCode())
 	}
 	return err

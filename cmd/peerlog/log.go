@@ -30,7 +30,7 @@ func newLogAppendCommand() *cobra.Command {
 	}
 	conditions := addGuardFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		return runValueWrite(in, conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
+		return runValueWrite(in, "TOPIC", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
 			return in.client.Append(ctx, arguments[0], value, condition, id)
 		})
 	})

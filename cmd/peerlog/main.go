@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -67,6 +68,9 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 		err = &exitError{exitUsage, err}
 	}
 	if message := err.Error(); message != "" {
+		if cause := context.Cause(ctx); cause != nil { // names the signal
+			message = strings.ReplaceAll(message, context.Canceled.Error(), cause.Error())
+		}
 		fmt.Fprintln(stderr, "peerlog:", message)
 	}
 	code := getExitCode(err)

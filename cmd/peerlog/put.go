@@ -70,16 +70,16 @@ func newPutCommand() *cobra.Command {
 	command.Flags().BoolVar(&conditions.isMissing, "if-missing", false, "only if KEY does not exist")
 	command.Flags().Func("lease", "delete the key when the lease with this `ID` ends", func(text string) error { return lease.UnmarshalText([]byte(text)) })
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		return runValueWrite(in, conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
+		return runValueWrite(in, "KEY", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
 			return in.client.Put(ctx, arguments[0], value, condition, client.WithLease(lease), id)
 		})
 	})
 }
 
 // runValueWrite runs a put or an append, whose arguments are a key and an optional value.
-func runValueWrite(in *invocation, conditions *conditionFlags, arguments []string, write func([]byte, client.WriteOption, client.RequestID) (uint64, error)) error {
+func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, arguments []string, write func([]byte, client.WriteOption, client.RequestID) (uint64, error)) error {
 	if arguments[0] == "" {
-		return newUsageError("the first argument is empty")
+		return newUsageError("%s is empty", keyName)
 	}
 	condition, err := conditions.getOption(in, arguments[0])
 	if err != nil {

@@ -2,12 +2,13 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
 	"unicode/utf8"
+
+	"github.com/go-json-experiment/json"
+	"github.com/go-json-experiment/json/jsontext"
 
 	"github.com/delvane/peerlog/client"
 )
@@ -38,24 +39,40 @@ type operationJSON struct {
 	Txn      *txnJSON       `json:"txn"`
 }
 
+// parseTxn uses a decoder that refuses duplicate names and unpaired surrogates. encoding/json
+// accepts both, and would drop the compares of a repeated "if" or alter a key.
 func parseTxn(document []byte) (client.Txn, error) {
-	if !utf8.Valid(document) { // the JSON decoder would replace such bytes silently
+	if !utf8.Valid(document) {
 		return client.Txn{}, errors.New(`the document is not UTF-8; use "key_base64" and "value_base64" for binary data`)
 	}
-	decoder := json.NewDecoder(bytes.NewReader(document))
-	decoder.DisallowUnknownFields()
-	var parsed txnJSON
-	if err := decoder.Decode(&parsed); errors.Is(err, io.EOF) {
-		return client.Txn{}, errors.New("the document is empty, expected a JSON object")
-	} else if syntax, ok := errors.AsType[*json.SyntaxError](err); ok {
-		return client.Txn{}, fmt.Errorf("line %d: %w", 1+bytes.Count(document[:syntax.Offset], []byte("\n")), err)
-	} else if err != nil {
-		return client.Txn{}, err
+	if !bytes.HasPrefix(bytes.TrimSpace(document), []byte("{")) {
+		return client.Txn{}, errors.New(`expected a JSON object with "if", "then" or "else"`)
 	}
-	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
-		return client.Txn{}, errors.New("the document continues after the transaction")
+	var parsed txnJSON
+	if err := json.Unmarshal(document, &parsed, json.RejectUnknownMembers(true)); err != nil {
+		return client.Txn{}, describeJSONError(document, err)
 	}
 	return parsed.convert()
+}
+
+// describeJSONError adds the line number to err, and omits the names of Go types.
+func describeJSONError(document []byte, err error) error {
+	var offset int64
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		if offset, err = syntax.ByteOffset, syntax.Err; errors.Is(err, jsontext.ErrDuplicateName) {
+			err = fmt.Errorf("duplicate field %q", syntax.JSONPointer.LastToken())
+		}
+	} else if semantic, ok := errors.AsType[*json.SemanticError](err); ok {
+		switch offset = semantic.ByteOffset; {
+		case errors.Is(err, json.ErrUnknownName):
+			err = fmt.Errorf("unknown field %q", semantic.JSONPointer.LastToken())
+		case semantic.Err == nil:
+			err = fmt.Errorf("%s has the wrong JSON type", semantic.JSONPointer)
+		default:
+			err = fmt.Errorf("%s: %w", semantic.JSONPointer, semantic.Err)
+		}
+	}
+	return fmt.Errorf("line %d: %w", 1+bytes.Count(document[:offset], []byte("\n")), err)
 }
 
 func (t *txnJSON) convert() (txn client.Txn, err error) {
@@ -182,6 +199,9 @@ func (o *operationJSON) convert() (op client.Op, err error) {
 	case "get":
 		op = client.OpList(keys)
 	case "del":
+		if key == "" && o.Prefix { // an unset shell variable must not empty the store
+			return op, errors.New(`an empty prefix deletes every key; to do that, run: peerlog del --prefix '' --all`)
+		}
 		op = client.OpDeleteRange(keys)
 	case "put":
 		op, err = client.OpPut(key, []byte(value)).WithLease(o.Lease), valueError

@@ -12,6 +12,7 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -38,8 +39,8 @@ type Backend interface {
 var errStopWatch = errors.New("watch stopped by its receiver")
 
 // Acquire blocks until lease holds the lock name, and returns the lock and a
-// log index at which it was held. The key stores value. If ctx ends, Acquire
-// leaves the queue; after any other error the key remains for a retry.
+// log index at which it was held. The key stores value. If ctx ends, or a key with
+// no lease blocks the queue, Acquire leaves it; after any other error the key remains for a retry.
 func Acquire(ctx context.Context, backend Backend, name []byte, lease int64, value []byte) (*protocol.Lock, uint64, error) {
 	if lease == 0 {
 		return nil, 0, protocol.Errorf(protocol.CodeInvalidArgument, "lock %q needs a lease, but the lease ID is 0", name)
@@ -69,9 +70,9 @@ func Acquire(ctx context.Context, backend Backend, name []byte, lease int64, val
 	if holder.CreateIndex != lock.Token {
 		logIndex, err = waitForPredecessors(ctx, backend, queue, lock, lease)
 	}
-	if ctx.Err() != nil {
+	if ctx.Err() != nil || protocol.GetCode(err) == protocol.CodeInvalidArgument {
 		_, _ = executeTxn(writeCtx, backend, newWithdrawTxn(queue, own)) // on failure the lease ends the key
-		return nil, 0, ctx.Err()
+		return nil, 0, cmp.Or(ctx.Err(), err)
 	}
 	if err != nil {
 		return nil, 0, err
@@ -97,6 +98,10 @@ func waitForPredecessors(ctx context.Context, backend Backend, queue protocol.Ke
 		predecessors := response.Txn.Results[0].KeyValues
 		if len(predecessors) == 0 {
 			return response.LogIndex, nil
+		}
+		if predecessors[0].Lease == 0 { // ordinary data, which never expires
+			return 0, protocol.Errorf(protocol.CodeInvalidArgument,
+				"key %q has no lease and would block the lock forever; the prefix %q must hold only the lock's own keys", predecessors[0].Key, queue.Key)
 		}
 		// Watching only the predecessor makes a release wake one waiter.
 		err = waitForAnyDelete(ctx, backend, response.LogIndex+1, predecessors[0].Key, lock.Key)

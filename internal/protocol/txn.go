@@ -47,6 +47,8 @@ func (r KeyRange) String() string {
 	switch end := r.GetUpperBound(); {
 	case r.IsSingleKey():
 		return fmt.Sprintf("key %q", r.Key)
+	case end == nil && string(r.Key) == "\x00":
+		return "every key"
 	case end == nil:
 		return fmt.Sprintf("the keys from %q on", r.Key)
 	default:
