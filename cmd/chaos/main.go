@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"runtime/debug"
 	"strings"
 	"syscall"
@@ -75,7 +77,7 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.Uint64Var(&options.Seed, "seed", 1, "seed of the faults and the workload")
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
-	flags.StringVar(&options.Peerlog, "peerlog", "", "peerlog executable for operator commands (default: built from the module in the current directory)")
+	flags.StringVar(&options.Peerlog, "peerlog", findSiblingPeerlog(), "peerlog executable for operator commands; if empty, it is built from the module in the current directory")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")
 	size.addTo(root)
 	external.addTo(root)
@@ -169,4 +171,15 @@ func runScenarios(ctx context.Context, scenarios []chaos.Scenario, options chaos
 		fmt.Fprintf(options.Progress, "messages of all %d scenarios:\n%s", len(scenarios), &summary)
 	}
 	return exitCode
+}
+
+// findSiblingPeerlog returns the peerlog in the directory of this executable, as after
+// `go install ./cmd/...`, or "" if there is none.
+func findSiblingPeerlog() string {
+	self, err := os.Executable()
+	if err != nil {
+		return ""
+	}
+	path, _ := exec.LookPath(filepath.Join(filepath.Dir(self), "peerlog"))
+	return path
 }
