@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/fleet"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -65,7 +66,7 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	}
 	var readyNames []string
 	for _, member := range members {
-		if err := pollUntilReady(ctx, progress, member.Name, func() error { return checkCaughtUp(ctx, in.client, member, logIndex) }); err != nil {
+		if err := pollUntilReady(ctx, progress, member.Name, func() error { return checkCaughtUp(ctx, in, member, logIndex) }); err != nil {
 			return err
 		}
 		readyNames = append(readyNames, member.Name)
@@ -112,10 +113,21 @@ func pollUntilReady(ctx context.Context, progress *progressReporter, subject str
 	}
 }
 
-func checkCaughtUp(ctx context.Context, cluster *client.Client, member client.Member, logIndex uint64) error {
-	reply, err := cluster.GetStatus(ctx, member.Key)
+// findStorageFailure returns the error that an unreachable node reported to its peers, or nil if none is known.
+func findStorageFailure(ctx context.Context, in *invocation, key client.PublicKey) (failure error) {
+	if view, keyed, err := collectFleet(ctx, in); err == nil {
+		defer keyed.Close()
+		if index := slices.IndexFunc(view.Nodes, func(n *fleet.Node) bool { return n.Key == key && n.HasFailed }); index >= 0 {
+			failure = errors.New(view.Nodes[index].Note)
+		}
+	}
+	return failure
+}
+
+func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, logIndex uint64) error {
+	reply, err := in.client.GetStatus(ctx, member.Key)
 	if err != nil {
-		return err
+		return cmp.Or(findStorageFailure(ctx, in, member.Key), err)
 	}
 	var status node.Status
 	if err := json.Unmarshal(reply.Document, &status); err != nil {
@@ -127,7 +139,7 @@ func checkCaughtUp(ctx context.Context, cluster *client.Client, member client.Me
 	if !member.Learner {
 		return nil
 	}
-	list, err := cluster.ListMembers(ctx)
+	list, err := in.client.ListMembers(ctx)
 	if err == nil {
 		member, err = findMemberByName(list.Members, member.Name)
 	}

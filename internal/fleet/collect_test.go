@@ -2,6 +2,7 @@ package fleet
 
 import (
 	"slices"
+	"syscall"
 	"testing"
 	"time"
 
@@ -48,6 +49,23 @@ func TestLeaderHasNoLagBehindADistantVoter(t *testing.T) {
 		for _, n := range c.collectView("client1").Nodes {
 			require.Zero(t, *n.Lag, n.Name)
 		}
+	})
+}
+
+func TestFailedNodeIsOfflineWithItsErrorUntilItReturns(t *testing.T) {
+	runCluster(t, treeLayout, func(t *testing.T, c *testCluster) {
+		leaf := c.nodes["leaf1"]
+		leaf.server.Close()
+		leaf.server.ReportFailure(leaf.server.config.GetReport(), syscall.ENOSPC)
+		leaf.stop()
+		for _, delay := range []time.Duration{time.Second, time.Minute} {
+			time.Sleep(delay)
+			row := c.collectNode("leaf1")
+			require.Equal(t, []any{HealthOffline, true, "storage failed: no space left on device"}, []any{row.Health, row.HasFailed, row.Note})
+		}
+		c.startNode("leaf1")
+		time.Sleep(2 * reportInterval)
+		require.Empty(t, c.collectView("client1").ListProblems())
 	})
 }
 

@@ -20,7 +20,7 @@ import (
 //	ping:     key                                   reply: count | route... | error | relay | RTT | report
 //
 //	reports:  count | report...
-//	report:   key | version | is ready | is catching up | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
+//	report:   key | version | is ready | is catching up | has failed | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
 //	members:  member list (bytes), empty unless it is newer than the requester's
 //	voter:    Raft state | term | is leader | count | (key | contact age)... | count | (log index | writes per second | p50 | p99)...
 //	route:    address | relay | handshake duration | error
@@ -40,7 +40,7 @@ const (
 	maxDuration   = 10 * 365 * 24 * time.Hour // so that sums do not overflow
 	maxRouteCount = 64
 
-	minReportBytes = len(identity.Key{}) + 13
+	minReportBytes = len(identity.Key{}) + 14
 	maxReportBytes = maxLabelBytes + maxTextBytes + 192
 	// maxMessageBytes fits the member list and a report of every member.
 	maxMessageBytes = membership.MaxEncodedBytes + membership.MaxMembers*maxReportBytes
@@ -98,7 +98,8 @@ func readDuration(d *wire.Decoder) time.Duration { return max(readSignedDuration
 
 func appendReport(buffer []byte, r *Report) []byte {
 	buffer = appendText(appendKey(buffer, r.Key), r.Version, maxLabelBytes)
-	buffer = appendText(wire.AppendBool(wire.AppendBool(buffer, r.IsReady), r.IsCatchingUp), r.Note, maxTextBytes)
+	buffer = wire.AppendBool(wire.AppendBool(buffer, r.IsReady), r.IsCatchingUp)
+	buffer = appendText(wire.AppendBool(buffer, r.HasFailed), r.Note, maxTextBytes)
 	buffer = appendDuration(wire.AppendUint(buffer, r.LogIndex), r.Staleness)
 	buffer = appendDuration(appendKey(appendKey(buffer, r.Upstream), r.Relay), r.RTT)
 	return wire.AppendUint(wire.AppendUint(appendDuration(buffer, r.age), r.hopCount), r.lag)
@@ -106,7 +107,8 @@ func appendReport(buffer []byte, r *Report) []byte {
 
 func readReport(d *wire.Decoder) Report {
 	return Report{
-		Key: readKey(d), Version: readText(d, maxLabelBytes), IsReady: d.ReadBool(), IsCatchingUp: d.ReadBool(), Note: readText(d, maxTextBytes),
+		Key: readKey(d), Version: readText(d, maxLabelBytes), IsReady: d.ReadBool(), IsCatchingUp: d.ReadBool(),
+		HasFailed: d.ReadBool(), Note: readText(d, maxTextBytes),
 		LogIndex: d.ReadUint(), Staleness: readSignedDuration(d), Upstream: readKey(d), Relay: readKey(d), RTT: readDuration(d),
 		age: readDuration(d), hopCount: min(d.ReadUint(), membership.MaxMembers), lag: d.ReadUint(),
 	}

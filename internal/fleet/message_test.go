@@ -13,7 +13,7 @@ import (
 // FuzzDecode checks that whatever decodes survives a second round trip.
 func FuzzDecode(f *testing.F) {
 	sender := identity.Key{1}
-	report := Report{sender, "v1", true, true, "note", 7, -time.Second, identity.Key{2}, identity.Key{3}, time.Millisecond, time.Minute, 2, 5}
+	report := Report{sender, "v1", true, true, true, "note", 7, -time.Second, identity.Key{2}, identity.Key{3}, time.Millisecond, time.Minute, 2, 5}
 	reply := &queryReply{isPermitted: true, reports: []Report{report, {Key: identity.Key{2}}}, voter: VoterReport{
 		"leader", 3, true, map[identity.Key]time.Duration{{2}: time.Second}, []WriteSample{{8, 9, time.Millisecond, time.Second}},
 	}}

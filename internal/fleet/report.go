@@ -13,6 +13,8 @@ type Report struct {
 	IsReady bool
 	// IsCatchingUp is set during a snapshot or a log replay.
 	IsCatchingUp bool
+	// HasFailed is set in the last report of a node whose storage failed. Note is the error.
+	HasFailed bool
 	// Note says what the node is waiting for, if anything.
 	Note string
 	// LogIndex is 0 on a relay, and until the node is readable.

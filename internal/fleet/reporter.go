@@ -2,9 +2,11 @@ package fleet
 
 import (
 	"context"
+	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/membership"
 	"github.com/delvane/peerlog/internal/transport"
 	"github.com/delvane/peerlog/internal/wire"
 )
@@ -50,6 +52,36 @@ func (r *reporter) run(ctx context.Context) {
 			ticker.Reset(reportInterval)
 		}
 	}
+}
+
+// ReportFailure tells the node's upstream, or from a voter the other voters, that its storage
+// has failed, because nobody can ask a node that has closed its transport. It takes at
+// most forwardInterval, and works after Close.
+func (s *Server) ReportFailure(last Report, cause error) {
+	t := s.config.Transport
+	receivers := []identity.Key{last.Upstream}
+	if s.config.GetVoterReport != nil {
+		receivers = nil
+		for _, voter := range t.Members().FilterByRole(membership.RoleVoter) {
+			receivers = append(receivers, voter.Key)
+		}
+	}
+	last.IsReady, last.HasFailed, last.Note = false, true, "storage failed: "+cause.Error()
+	request := appendReports(nil, []Report{last})
+	ctx, cancel := context.WithTimeout(context.Background(), forwardInterval)
+	defer cancel()
+	var pushes sync.WaitGroup
+	for _, key := range receivers {
+		if peer, _ := t.GetPeer(key); !peer.IsResponsive {
+			continue
+		}
+		pushes.Go(func() {
+			if stream, err := t.OpenStream(ctx, key, transport.StreamFleet); err == nil {
+				_ = sendRequest(ctx, stream, messagePush, request, func(*wire.Decoder) {}) // the node's log has the cause too
+			}
+		})
+	}
+	pushes.Wait()
 }
 
 // pushReports sends what upstream lacks. A new or restarted upstream gets the whole

@@ -9,7 +9,8 @@ import (
 	"github.com/delvane/peerlog/internal/membership"
 )
 
-// table holds the latest report of each member that is or was below this node in the feed tree.
+// table holds the latest report of each member that is or was below this node in the feed tree,
+// and the last failure of each voter.
 type table struct {
 	mutex    sync.Mutex
 	entries  map[identity.Key]entry
@@ -24,18 +25,21 @@ type entry struct {
 }
 
 // add stores the reports that are about a member's node and newer than the stored ones.
+// The first is the sender's own.
 func (t *table) add(members *membership.List, reports []Report) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if members != t.members {
 		t.members = members
-		maps.DeleteFunc(t.entries, func(key identity.Key, _ entry) bool { return !isReporting(members.FindByKey(key)) })
+		maps.DeleteFunc(t.entries, func(key identity.Key, _ entry) bool { return members.FindByKey(key) == nil })
 	}
 	t.sequence++
 	now := time.Now()
-	for _, report := range reports {
+	for index, report := range reports {
 		creationTime := now.Add(-report.age)
-		if isReporting(members.FindByKey(report.Key)) && !creationTime.Before(t.entries[report.Key].creationTime) {
+		member := members.FindByKey(report.Key)
+		isAccepted := isReporting(member) || index == 0 && isFailedVoter(member, &report)
+		if isAccepted && !creationTime.Before(t.entries[report.Key].creationTime) {
 			t.entries[report.Key] = entry{report, creationTime, t.sequence}
 		}
 	}
@@ -59,6 +63,10 @@ func (t *table) appendSince(reports []Report, sequence uint64) []Report {
 		}
 	}
 	return reports
+}
+
+func isFailedVoter(member *membership.Member, report *Report) bool {
+	return member != nil && member.Role == membership.RoleVoter && report.HasFailed
 }
 
 // isReporting reports whether member sends reports up the feed tree. Voters are queried instead.

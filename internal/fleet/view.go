@@ -73,6 +73,8 @@ type Node struct {
 	Path     string        `json:"path,omitempty"`
 	Relay    string        `json:"relay,omitempty"`
 	RTT      time.Duration `json:"rtt_ns,omitempty"`
+	// HasFailed means that the node went offline because of the storage error in Note.
+	HasFailed bool `json:"storage_failed,omitempty"`
 }
 
 // ListProblems returns the nodes that are not healthy, most urgent first.
@@ -91,12 +93,13 @@ type viewBuilder struct {
 	outcomes    map[identity.Key]outcome
 	reports     map[identity.Key]Report        // the newest of each node
 	contactAges map[identity.Key]time.Duration // the lowest of each voter
+	failures    map[identity.Key]Report        // the newest of each voter
 }
 
 func buildView(members *membership.List, outcomes map[identity.Key]outcome) *View {
 	b := &viewBuilder{
 		View: View{IsRestricted: true}, members: members, outcomes: outcomes,
-		reports: map[identity.Key]Report{}, contactAges: map[identity.Key]time.Duration{},
+		reports: map[identity.Key]Report{}, contactAges: map[identity.Key]time.Duration{}, failures: map[identity.Key]Report{},
 	}
 	replies := map[*membership.Member]*queryReply{}
 	for key, result := range outcomes {
@@ -138,6 +141,11 @@ func (b *viewBuilder) addReply(sender *membership.Member, reply *queryReply) {
 	if sender.Role != membership.RoleVoter {
 		return
 	}
+	for _, report := range reply.reports[1:] {
+		if known, isKnown := b.failures[report.Key]; isFailedVoter(b.members.FindByKey(report.Key), &report) && (!isKnown || report.age < known.age) {
+			b.failures[report.Key] = report
+		}
+	}
 	for key, age := range reply.voter.ContactAges {
 		if known, isKnown := b.contactAges[key]; !isKnown || age < known {
 			b.contactAges[key] = age
@@ -160,7 +168,10 @@ func (b *viewBuilder) buildNode(member *membership.Member) *Node {
 		}
 	}
 	if n.Health == HealthOffline {
-		report.lag, report.Staleness, n.Note = computeLag(b.LogIndex, report.LogIndex), -1, ""
+		report.lag, report.Staleness = computeLag(b.LogIndex, report.LogIndex), -1
+		if n.HasFailed = report.HasFailed; !n.HasFailed {
+			n.Note = ""
+		}
 	} else if n.Health == HealthLagging && n.Note == "" {
 		n.Note = "cannot confirm that it has the latest writes"
 	}
@@ -192,6 +203,10 @@ func (b *viewBuilder) explainMissingReport(n *Node, err error) {
 		if n.ContactAge = &age; age < time.Second {
 			n.Note += ", but another voter is in contact with it; the nodes that it feeds may appear offline"
 		}
+		// A later contact means that the voter has recovered from that failure.
+		if failure, hasFailed := b.failures[n.Key]; hasFailed && failure.age < age+time.Second {
+			n.HasFailed, n.Note = true, failure.Note
+		}
 	}
 }
 
@@ -206,7 +221,7 @@ func (v *View) getOverdueIndex() uint64 {
 // ComputeHealth classifies the node by this report.
 func (r *Report) ComputeHealth() Health {
 	switch {
-	case r.age > offlineAge+time.Duration(r.hopCount)*forwardInterval:
+	case r.HasFailed || r.age > offlineAge+time.Duration(r.hopCount)*forwardInterval:
 		return HealthOffline
 	case r.IsCatchingUp:
 		return HealthCatchingUp

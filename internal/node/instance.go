@@ -70,6 +70,8 @@ type instance struct {
 	service    *service.Service // all but relays
 
 	closers []func() error // run in reverse
+	// reportFailure, if not nil, runs just before the transport closes, so that it delays no failover.
+	reportFailure func()
 }
 
 func (i *instance) onStop(close func()) {
@@ -166,6 +168,11 @@ func (i *instance) createTransport() (err error) {
 		return err
 	}
 	i.closers = append(i.closers, i.transport.Close)
+	i.onStop(func() {
+		if i.reportFailure != nil {
+			i.reportFailure()
+		}
+	})
 	if members := i.store.Members(); members != nil {
 		i.transport.SetMembers(members)
 	}

@@ -209,6 +209,10 @@ func (p *process) runInstance(ctx context.Context) error {
 		if err = running.supervise(ctx); err != nil {
 			p.options.ForceRecovery = false // the operator's consent covers one start
 		}
+		if isStorageError(err) && cmp.Or(running.log.Err(), running.store.Err()) != nil {
+			last := running.getReport()
+			running.reportFailure = func() { running.fleet.ReportFailure(last, err) }
+		}
 		p.setProblem(cmp.Or(err, errors.New("node is shutting down")))
 		p.instance.Store(nil)
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/disk"
+	"github.com/delvane/peerlog/internal/fleet"
+	"github.com/delvane/peerlog/internal/identity"
 	"github.com/delvane/peerlog/internal/protocol"
 	"github.com/delvane/peerlog/internal/transport"
 )
@@ -42,6 +45,29 @@ func TestFailedSyncIsLoggedAndHeals(t *testing.T) {
 		c.waitForLeader(c.voters)
 		require.Equal(t, map[string]uint64{"key": 2}, c.readModIndexes(failing))
 		require.Equal(t, 1, strings.Count(failing.readLog(), "storage failed; reopening"))
+	})
+}
+
+func TestFleetViewNamesAStorageFailureUntilItHeals(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.voters)
+		failing := c.listOthers(leader)[0]
+		getRow := func() *fleet.Node {
+			view, err := fleet.Collect(t.Context(), c.client, []identity.Key{leader.key})
+			require.NoError(t, err)
+			return view.Nodes[slices.Index(c.voters, failing)]
+		}
+		failing.isSyncFailing.Store(true)
+		c.mustExecute(leader, makeCreate("key", ""))
+		time.Sleep(10 * reopenDelay)
+		require.Regexp(t, "^storage failed: .*input/output error", getRow().Note)
+
+		failing.isSyncFailing.Store(false)
+		leader = c.waitForLeader(c.voters)
+		require.NoError(t, failing.stop())
+		row := getRow()
+		require.Equal(t, fleet.HealthOffline, row.Health)
+		require.False(t, row.HasFailed, row.Note)
 	})
 }
 
