@@ -140,9 +140,6 @@ func (i *instance) openStorage() (err error) {
 		FS: i.directory.fs, Directory: i.directory.GetStatePath(), Log: i.log,
 		RetentionBytes: retentionBytes, HistoryChanges: historyChanges, Logger: i.logger, Registerer: i.registry,
 	}
-	if !isSparse {
-		options.ValueCacheBytes = store.FullReplicaValueCacheBytes
-	}
 	// Voters that lost their data must never found a new, empty history.
 	if !i.directory.isRepairing() {
 		options.InitialMembers = i.initialMembers

@@ -36,11 +36,10 @@ import (
 
 // Values for Options. The defaults suit a full replica.
 const (
-	DefaultRetentionBytes      = 400e9
-	DefaultHistoryChanges      = 1 << 20
-	FullReplicaValueCacheBytes = 128 << 20
-	LeafRetentionBytes         = 256 << 20
-	LeafHistoryChanges         = 1 << 16
+	DefaultRetentionBytes = 400e9
+	DefaultHistoryChanges = 1 << 20
+	LeafRetentionBytes    = 256 << 20
+	LeafHistoryChanges    = 1 << 16
 
 	maxHistoryChanges = 1 << 28
 )
@@ -77,8 +76,6 @@ type Options struct {
 	RetentionBytes int64
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
 	HistoryChanges int
-	// ValueCacheBytes, if positive, bounds a cache of the values that Get has returned. It is at least 32 MiB.
-	ValueCacheBytes int
 	// OpenEngine replaces the default engine, for comparisons.
 	OpenEngine engine.OpenFunc
 	Logger     *slog.Logger
@@ -144,7 +141,6 @@ func Open(options Options) (*Store, error) {
 	if s.directory, err = datafile.OpenDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err == nil {
 		s.engine, err = options.OpenEngine(engine.Options{
 			Directory: s.directory, Log: s.log, HistoryChanges: cmp.Or(options.HistoryChanges, DefaultHistoryChanges),
-			ValueCacheBytes: options.ValueCacheBytes,
 		})
 	}
 	if err == nil {

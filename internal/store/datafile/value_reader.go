@@ -83,14 +83,15 @@ func (r *ValueReader) Read(location Location) ([]byte, error) {
 		}
 		return location.Slice(content)
 	}
-	slot := r.getSlot(location)
+	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	slot := &r.cache[(uint64(location.Source)<<24+uint64(location.BlockOffset))*goldenRatio>>(64-cacheSlotBits)]
 	if slot.mutex.TryLock() {
 		defer slot.mutex.Unlock()
 	} else { // its holder may be waiting for the disk
 		slot = r.spareSlots.Get().(*cacheSlot)
 		defer r.spareSlots.Put(slot)
 	}
-	if !slot.hasBlock(location) {
+	if slot.content == nil || slot.source != location.Source || slot.blockOffset != location.BlockOffset {
 		slot.stored = slices.Grow(slot.stored[:0], int(location.BlockLength))[:location.BlockLength]
 		slot.source, slot.blockOffset = location.Source, location.BlockOffset
 		var err error
@@ -104,25 +105,6 @@ func (r *ValueReader) Read(location Location) ([]byte, error) {
 	}
 	value, err := location.Slice(slot.content)
 	return bytes.Clone(value), err
-}
-
-// IsBlockCached reports whether Read would probably find the block of location decoded.
-func (r *ValueReader) IsBlockCached(location Location) bool {
-	slot := r.getSlot(location)
-	if !slot.mutex.TryLock() {
-		return false
-	}
-	defer slot.mutex.Unlock()
-	return slot.hasBlock(location)
-}
-
-func (r *ValueReader) getSlot(location Location) *cacheSlot {
-	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing
-	return &r.cache[(uint64(location.Source)<<24+uint64(location.BlockOffset))*goldenRatio>>(64-cacheSlotBits)]
-}
-
-func (s *cacheSlot) hasBlock(location Location) bool {
-	return s.content != nil && s.source == location.Source && s.blockOffset == location.BlockOffset
 }
 
 func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (content []byte, err error) {

@@ -51,10 +51,9 @@ type OpenFunc func(Options) (Engine, error)
 
 // Options are the parameters for opening an engine.
 type Options struct {
-	Directory       *datafile.Directory
-	Log             *wal.Log
-	HistoryChanges  int
-	ValueCacheBytes int
+	Directory      *datafile.Directory
+	Log            *wal.Log
+	HistoryChanges int
 }
 
 // Space selects a key space.

@@ -11,7 +11,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/VictoriaMetrics/fastcache"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/record"
@@ -28,7 +27,6 @@ type indexEngine struct {
 	// is locked before mutex, and Apply never takes it.
 	valuesMutex sync.RWMutex
 	values      *datafile.ValueReader
-	valueCache  *fastcache.Cache // nil if disabled; scans and cleaning bypass it
 
 	mutex      sync.RWMutex // guards the fields below; never held across I/O
 	index      *keyindex.Index
@@ -49,9 +47,6 @@ type indexEngine struct {
 // Open loads the checkpoint, if there is one.
 func Open(options engine.Options) (engine.Engine, error) {
 	e := &indexEngine{Options: options}
-	if options.ValueCacheBytes > 0 {
-		e.valueCache = fastcache.New(options.ValueCacheBytes)
-	}
 	var loaded checkpoint
 	if err := e.Directory.ReadManifest(manifestName, loaded.read); err != nil {
 		return nil, err
@@ -141,7 +136,7 @@ func (e *indexEngine) Get(key []byte, query engine.Query) (record.KeyValue, bool
 	result, location, isFound, err := e.index.Get(key, query)
 	e.mutex.RUnlock()
 	if isFound && !query.KeysOnly {
-		if result.Value, err = e.readCachedValue(location); err != nil {
+		if result.Value, err = e.values.Read(location); err != nil {
 			return record.KeyValue{}, false, err
 		}
 	}
@@ -215,9 +210,6 @@ func (e *indexEngine) ListFiles() []datafile.File {
 }
 
 func (e *indexEngine) Close() error {
-	if e.valueCache != nil {
-		e.valueCache.Reset()
-	}
 	e.values.Close()
 	e.index.Close()
 	return nil

@@ -23,7 +23,7 @@ func RunSeededOperations(t *testing.T, seedCount uint64, engines ...engine.OpenF
 			var replicas []*Replica
 			for _, openEngine := range engines {
 				replicas = append(replicas, NewReplica(t, store.Options{
-					OpenEngine: UseSmallFiles(openEngine), RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2), ValueCacheBytes: int(seed%2) << 25,
+					OpenEngine: UseSmallFiles(openEngine), RetentionBytes: 128 << 10, HistoryChanges: 50 << (seed % 4 * 2),
 				}))
 			}
 			for range 40 {
