@@ -27,7 +27,7 @@ client has one connection.
 
 Linux has no setting for the probe. Selecting Reno and then BBR again resets its timer and keeps the window. A restarted BBR takes
 its minimum from the last 5 minutes, which would starve it after a route became longer, and it starts up again, which would add to a
-queue. So the restart is skipped, and the probe happens, once the smoothed round trip is 1.5 times the minimum. Not measured: the
+queue. So the restart is skipped, and the probe happens, once the smoothed round trip is 1.5 times the minimum and 5 ms above it. Not measured: the
 effect on other programs' BBR flows on the same link.
 
 By itself it also raised a leaf's catch-up from 1,130-1,142 to 1,185-1,188 KB/s. I first forgot the relay's spliced sockets: with the

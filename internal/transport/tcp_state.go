@@ -11,6 +11,8 @@ const (
 	// After 10 s without a new minimum round trip, BBR cuts its window to 4 packets for
 	// 200 ms to measure one. Restarting it sooner keeps the window and resets that timer.
 	bbrRestartInterval = 7 * time.Second
+	// Within a site, scheduling alone can double the round trip, but by less than minRTTGrowth.
+	minRTTGrowth = 5 * time.Millisecond
 	// Below minLossRTT a retransmission is too quick to matter.
 	minLossRTT = 2 * time.Millisecond
 )
@@ -24,7 +26,9 @@ type tcpState struct {
 }
 
 // isRTTProbeRedundant reports whether BBR would find neither a long queue nor a longer route.
-func (s tcpState) isRTTProbeRedundant() bool { return s.rtt < s.minRTT*3/2 }
+func (s tcpState) isRTTProbeRedundant() bool {
+	return s.rtt > 0 && s.rtt-s.minRTT < max(s.minRTT/2, minRTTGrowth)
+}
 
 // TCPPoller restarts BBR on one socket and detects packet loss. Times are ages of the socket.
 type TCPPoller struct {

@@ -22,6 +22,7 @@ func TestTCPPollerDecisions(t *testing.T) {
 		{"a queue or a longer route needs BBR's probe", 7 * time.Second, tcpState{2 * rtt, rtt, 5}, false, false},
 		{"before BBR's probe", 8 * time.Second, tcpState{rtt, rtt, 5}, true, false},
 		{"reordering on a local network", 9 * time.Second, tcpState{rtt / 100, rtt / 100, 9}, false, false},
+		{"scheduling delay on a local network", 15 * time.Second, tcpState{3 * time.Millisecond, time.Millisecond, 9}, true, false},
 		{"not a socket", time.Minute, tcpState{}, false, false},
 	} {
 		needsBBRRestart, hasNewLoss := poller.recordState(step.now, step.state)
