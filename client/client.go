@@ -18,6 +18,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 
 	"github.com/delvane/peerlog/internal/identity"
@@ -73,6 +74,11 @@ func New(config Config) (*Client, error) {
 	}
 	if rpcConfig.Node, err = identity.ParseKey(config.Node); err != nil { // a name is shorter than a key
 		rpcConfig.Node, rpcConfig.NodeName = identity.Key{}, config.Node
+	}
+	for name, node := range config.Nodes {
+		if (name == rpcConfig.NodeName || node.Key == rpcConfig.Node) && !slices.Contains(rpcConfig.Seeds, node.Key) {
+			rpcConfig.OfflineNode, transportConfig.Seeds = node.Key, append(transportConfig.Seeds, transport.Seed(node))
+		}
 	}
 	keyed, err := transport.New(transportConfig)
 	if err != nil {

@@ -62,6 +62,9 @@ type Config struct {
 	RetryTimeout Duration `toml:"retry_timeout,omitempty"`
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
 	Seeds []Seed `toml:"seeds"`
+	// Nodes describes followers and leaves by name. The one that Node selects can then serve
+	// a new client while no seed is reachable. Unlike a seed, it is not trusted to name other nodes.
+	Nodes map[string]Seed `toml:"nodes,omitempty"`
 
 	// Dial, if set, opens every connection instead of TCP and DialProxy.
 	Dial func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
@@ -102,6 +105,13 @@ func (c *Config) Validate() error {
 	}
 	if err := membership.ValidateAddress(c.DialProxy); err != nil && c.DialProxy != "" {
 		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
+	}
+	for name, node := range c.Nodes {
+		if err := node.Validate(); err != nil {
+			return configfile.Errorf("nodes."+name, "is invalid: %w", err)
+		} else if node.Role != RoleFollower && node.Role != RoleLeaf {
+			return configfile.Errorf("nodes."+name, "has role %s, expected follower or leaf", node.Role)
+		}
 	}
 	hasReplica, hasAddress := false, false
 	for index, seed := range c.Seeds {

@@ -268,6 +268,25 @@ func TestStatusVerifyAndOutcomesUnderFaults(t *testing.T) {
 	c.run(3, "get", "refused", "--retry-timeout", "1m")
 }
 
+func TestLocalReadsWithoutVoters(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Leaves: 1, Relays: 1})
+	c.run(0, "put", "truck/1/a", "v")
+	readFromEachNode := func() {
+		for _, node := range []string{"follower-1", "leaf-1", c.cluster.FindByName("leaf-1").Key.String()} {
+			stdout, _ := c.run(0, "get", "truck/1/a", "--local", "--min-index", "2", "--node", node, "--retry-timeout", "1m")
+			require.Equal(t, "v", strings.TrimSpace(stdout))
+		}
+	}
+	readFromEachNode()
+	voter := c.cluster.FindByName("voter-1")
+	require.NoError(t, voter.Pause())
+	readFromEachNode()
+	voter.Kill()
+	readFromEachNode()
+	c.run(1, "get", "truck/1/a", "--node", "follower-1", "--retry-timeout", "1s")
+	c.requireFailure(4, "not applied", "put", "refused", "v", "--node", "leaf-1", "--retry-timeout", "1s")
+}
+
 func TestUsageErrors(t *testing.T) {
 	t.Setenv("PEERLOG_CONFIG", "")
 	for commandText, expected := range map[string]string{

@@ -155,13 +155,15 @@ func (c *Cluster) attachMember(member memberLayout) error {
 	n := &Node{Member: member.Member, ConfigPath: path, LogPath: filepath.Join(filepath.Dir(path), logFileName), cluster: c}
 	var err error
 	if member.Role == membership.RoleClient {
-		err = updateFile(path, func(config *client.Config) { config.DialProxy = hostConfig.ProxyAddress })
+		err = updateFile(path, func(config *client.Config) {
+			config.DialProxy, config.Nodes = hostConfig.ProxyAddress, c.describeReadOnlyNodes()
+		})
 	} else if err = n.UpdateConfig(func(config *node.Config) { config.DialProxy = hostConfig.ProxyAddress }); err == nil {
 		var config node.Config
 		config, err = node.LoadConfig(path)
 		n.DataDirectory, n.MarkerPath, n.IsRelayOnly = config.DataDirectory, config.MarkerFile, config.RelayOnly
 		n.HTTPAddress, n.EtcdAddress, hostConfig.ListenAddress = config.HTTPAddress, config.EtcdAddress, config.ListenAddress
-		if len(config.AdvertiseAddresses) > 0 {
+		if n.initialAddresses = config.AdvertiseAddresses; len(config.AdvertiseAddresses) > 0 {
 			hostConfig.Address = config.AdvertiseAddresses[0]
 		}
 		c.Nodes = append(c.Nodes, n)
@@ -170,6 +172,16 @@ func (c *Cluster) attachMember(member memberLayout) error {
 		n.Host, err = c.Network.AddHost(hostConfig)
 	}
 	return err
+}
+
+func (c *Cluster) describeReadOnlyNodes() map[string]client.Seed {
+	nodes := map[string]client.Seed{}
+	for _, n := range c.Nodes {
+		if n.Role == membership.RoleFollower || n.Role == membership.RoleLeaf {
+			nodes[n.Name] = client.Seed{Key: n.Key, Role: n.Role, Addresses: n.initialAddresses}
+		}
+	}
+	return nodes
 }
 
 // AddNode writes the key and config of one more node. The caller adds the

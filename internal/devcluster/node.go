@@ -31,6 +31,8 @@ type Node struct {
 
 	cluster *Cluster
 	process atomic.Pointer[process]
+
+	initialAddresses []string
 }
 
 type process struct {

@@ -53,6 +53,9 @@ type Config struct {
 	// Node or NodeName selects the node that serves reads and watches, instead of the leader.
 	Node     identity.Key
 	NodeName string
+	// OfflineNode is the configured key of that node, which Transport must know. It is
+	// not trusted, and is used only while no seed can supply a member list.
+	OfflineNode identity.Key
 	// NodeOnly forbids reads and watches on any other node.
 	NodeOnly bool
 	// GetMembers, if set, supplies the member list instead of the peers. It may return nil.

@@ -71,7 +71,7 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	var preferred *link
 	if !key.IsZero() {
 		if c.members.FindByKey(key) == nil && !slices.Contains(c.config.Seeds, key) {
-			if c.discoverLocked(); c.members == nil {
+			if c.discoverLocked(); c.members == nil && (key != c.config.OfflineNode || !c.needsOfflineNodeLocked()) {
 				return nil // the transport dials only seeds and members
 			}
 		}
@@ -82,8 +82,7 @@ func (c *Client) selectLinkLocked(call *call) *link {
 		if preferred.isUsable() && (isPinned || c.now >= *preferred.getAvoidUntil(call)) {
 			return preferred
 		}
-		isFirstDial := preferred.lastError == nil && !preferred.isConnected && c.now-preferred.createdAt < silenceTimeout
-		if isPinned || isFirstDial {
+		if isPinned || c.isFirstDialLocked(preferred) {
 			return nil
 		}
 	}
@@ -109,7 +108,22 @@ func (c *Client) getPreferredNodeLocked(route route) (key identity.Key, isPinned
 	if member := c.members.FindByName(c.config.NodeName); member != nil && (member.Role.IsFullReplica() || member.Role == membership.RoleLeaf) {
 		return member.Key, c.config.NodeOnly
 	}
+	if c.needsOfflineNodeLocked() {
+		return c.config.OfflineNode, c.config.NodeOnly
+	}
 	return c.config.Node, c.config.NodeOnly
+}
+
+// needsOfflineNodeLocked gives the seeds priority, because only they know whether OfflineNode was removed.
+func (c *Client) needsOfflineNodeLocked() bool {
+	return c.members == nil && !c.config.OfflineNode.IsZero() && !slices.ContainsFunc(c.config.Seeds, func(key identity.Key) bool {
+		seed := c.links[key]
+		return seed == nil || seed.isConnected || c.isFirstDialLocked(seed)
+	})
+}
+
+func (c *Client) isFirstDialLocked(target *link) bool {
+	return target.lastError == nil && !target.isConnected && c.now-target.createdAt < silenceTimeout
 }
 
 // isTrustedLocked reports whether key may name the leader and the members. A leaf may not, unless it is a seed.
