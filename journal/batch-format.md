@@ -34,8 +34,30 @@ disk and on the network. A read-heavy deployment could prefer 4 KiB, and readers
 Four alternating runs. S2's encoder is deprecated in favour of MinLZ, which I learned from the linter after the format was written.
 The two tie, and MinLZ limits a block to 8 MiB, so S2 stays. Each block has an encoding byte, so adding a codec is cheap.
 
-zstd was not built. In earlier measurements on 64 KiB it compressed 6.2x against 3.7x, at 351 MB/s against 796 MB/s, and the leader
-pays that before it can replicate.
+## None, S2 or zstd in a cluster
+
+All three are behind `batch_compression`; zstd uses its fastest level. Commit `af46656`, seven voters on one idle 32-core machine,
+JSON-like values, three alternating runs with `PEERLOG_BATCH_COMPRESSION` set:
+
+```sh
+scripts/bench-local.sh ./peerlog "--relays 0 --site-rtt 20ms,30ms,45ms" --rate 30000 --duration 4s
+scripts/bench-local.sh ./peerlog "--relays 0" --rate 400000 --duration 1500ms --puts-only
+```
+
+| | None | **S2** | zstd |
+|---|---|---|---|
+| p99 at 30,000/s, ms | 28.8 / 27.7 / 28.6 | 38.1 / 26.8 / 26.5 | 27.4 / 27.0 / 27.1 |
+| Leader CPU there, µs per write | 69 / 65 / 67 | 78 / 64 / 63 | 72 / 69 / 71 |
+| Thousands of puts/s from one saturating client | 174 / 281 / 273 | 145 / 327 / 304 | 233 / 265 / 248 |
+| Leader CPU there | 27.3 / 18.8 / 19.1 | 22.3 / 12.7 / 13.2 | 15.1 / 13.3 / 13.9 |
+| Another voter's | 10.1 / 4.3 / 4.5 | 8.2 / 2.8 / 2.8 | 2.7 / 2.4 / 2.5 |
+| Bytes per put and replica | 1,096 / 1,086 / 1,067 | 340 / 346 / 343 | 205 / 207 / 204 |
+
+The first run was the first on a fresh machine, whose memory is slow on first use. No compression costs more CPU than S2, because the
+leader encrypts and sends six copies. zstd came closer than I expected: 40% fewer bytes for 10% more leader CPU at the normal load and
+a fifth of the peak rate. S2 stays the default for the peak, and because every read and every leaf's filter decodes blocks.
+
+The first comparison showed three identical columns: the encoder ignored the setting, and the test checked only the block function.
 
 ## Not tried
 

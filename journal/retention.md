@@ -34,7 +34,7 @@ loading took 13 s, and the same 40 s had five checkpoints. The changes were not 
 
 ## Limits
 
-Nothing slows writers when cleaning falls behind. Three runs of 90 s at 180,000-460,000 writes/s, with a retention of less than half the
+Nothing slows writers while the disk has room. Three runs of 90 s at 180,000-460,000 writes/s, with a retention of less than half the
 live data, raised disk use from 5-8 GB to 10-15 GB; it returned to 7-8 GB within 38-84 s. A round copies each live value at most once, so
 the lag is bounded by the time to copy the whole state. Memory stayed at 2.6-2.7 GB throughout.
 
@@ -47,3 +47,20 @@ The `retention` scenario found 48 MB of log under a limit of 8 MiB. Every closed
 one that had completed, and each new follower starts with an export. The feed already holds the log for a child that has
 disconnected, and releases that hold when the child returns, so the store's timer was removed. The first guess, that
 cleaning could not keep up with a burst, was wrong: the data files stayed at 18 MB.
+
+## Cleaning filled the disk
+
+One voter with 24 GB of free disk and 4 GB of retention was loaded with 15 GB of incompressible values. In both runs the disk filled
+about a minute later, and the node never recovered, because cleaning itself needs space. There were three causes:
+
+- Under the bulk load each checkpoint ended with the next one due, so cleaning copied one 64 MiB file between them: 1.1 GB in 143 s.
+  Cleaning now runs for three times the length of a checkpoint before another interrupts it.
+- The next round took the whole backlog, and a round frees nothing until it ends. One pass now covers a quarter of the free space.
+- Nothing slowed the writers. A leader now limits them to 8 MiB/s while the log waits for cleaning with less than half of the reserve free.
+
+With all three, cleaning copied 11 GB during the load, which took 81 s, and disk use stayed below 18 GB at every 10 s sample. The
+limit applied in three of those intervals, with a p99 of 1-2.2 s, and not after the backlog was gone. They were not measured apart.
+
+Refusing writes was rejected because deletes are writes too. Delaying `Apply` on every replica would cover the other voters' disks,
+but a voter that applies slowly counts as unhealthy, and the others commit without it anyway. Pacing the copy was not needed: at 30,000
+writes/s, p99 was 3.3-3.9 ms while cleaning copied 55-130 MB/s, against 2.4 ms without it.
