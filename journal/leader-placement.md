@@ -31,3 +31,9 @@ followed by at most one move whatever the measurements do, and an operator who w
 A handover with no named target, such as at shutdown, also prefers a well placed voter.
 
 Client locations are ignored, so A and B count as equal.
+
+## Successors that have just returned
+
+A handover avoids a voter that returned in the last 3 s, because clients may not have reconnected to it. At first any Raft message counted
+as presence. A voter that could send but not receive therefore never looked absent, and one `leader-failure` run handed over to it 0.7 s
+after the fault healed: a gap of 391 ms against the usual 57. Now only heartbeat responses count.

@@ -111,6 +111,20 @@ func TestHandoverAvoidsVoterThatJustReturned(t *testing.T) {
 	})
 }
 
+func TestHandoverAvoidsVoterThatCouldOnlySend(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		c.network.SetDelay(leader.name, others[1].name, 20*time.Millisecond) // others[0] is nearer
+		c.network.SetBlocked(leader.name, others[0].name, true)
+		c.network.SetBlocked(others[1].name, others[0].name, true)
+		time.Sleep(500 * time.Millisecond) // its read requests and pre-votes still arrive
+		c.network.Heal()
+		time.Sleep(2 * time.Second)
+		require.NoError(c.t, leader.node.TransferLeadership(context.Background(), identity.Key{}))
+		require.Equal(c.t, others[1].name, c.waitForLeader(c.voters).name)
+	})
+}
+
 func TestHandoverErrors(t *testing.T) {
 	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
 		others := exclude(c.voters, leader)

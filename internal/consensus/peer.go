@@ -29,7 +29,8 @@ type peer struct {
 	lastAppend  entryID // the term and previous index of the last append with entries
 
 	heardTick       int64  // of its last Raft message
-	returnTick      int64  // of its first Raft message after a silence
+	responseTick    int64  // of its last heartbeat response
+	returnTick      int64  // of its first heartbeat response after a silence
 	matchIndex      uint64 // on the leader, as of the last checkQuorumProgress
 	matchTick       int64  // when matchIndex last advanced
 	isUnhealthy     bool

@@ -21,9 +21,6 @@ func (l *loop) handleRaftMessage(sender *peer, m *message) {
 	case !l.isVerified() && !l.isFromSponsor(m):
 		return
 	}
-	if !l.isActive(sender) {
-		sender.returnTick = l.now
-	}
 	sender.heardTick = l.now
 	switch m.kind {
 	case kindAppend, kindHeartbeat, kindBehind:
@@ -57,6 +54,11 @@ func (l *loop) handleRaftMessage(sender *peer, m *message) {
 			l.metrics.countDrop(dropInvalid)
 			return
 		}
+		// Only a response shows that the sender can be reached, and not merely send.
+		if l.now-sender.responseTick > electionTicks {
+			sender.returnTick = l.now
+		}
+		sender.responseTick = l.now
 		sender.isUnhealthy, sender.quorumRoundTrip = m.flags.has(flagUnhealthy), time.Duration(m.hint)
 	case kindRead:
 		if !l.isLeader() || !l.canConfirmReads() {

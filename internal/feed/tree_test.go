@@ -291,7 +291,7 @@ var (
 	treeLeaves    = flag.Int("leaves", 0, "leaves in TestLargeTree")
 )
 
-// TestLargeTree prints the figures of docs/feed.md. It takes minutes at their sizes.
+// TestLargeTree prints figures for journal/feed-tree.md. It takes minutes at hundreds of followers.
 func TestLargeTree(t *testing.T) {
 	if *treeFollowers == 0 {
 		t.Skip("needs -followers")
