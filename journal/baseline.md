@@ -42,3 +42,12 @@ The same commands, with `--duration 10s` for the first.
 
 The baseline's reads of hot keys walked every version in Pebble's memtable, which was 80% of the leader's CPU in a profile.
 [state-engine.md](state-engine.md) describes the engine that replaced it.
+
+## Against `d5e4152`
+
+[docs/performance.md](../docs/performance.md) has these runs. The maximum rates were 69,444 / 79,733 / 73,302 for the baseline and
+302,874 / 320,468 / 164,934 for `d5e4152`. An earlier series gave 59,932 / 183,424 / 181,753 for `ddc53b8` and 183,075 / 279,309 / 125,251
+for `a07e23c`. In that last search 320,000/s held for 2 s, and then ever lower rates failed. The host's disk and the first use of
+memory for the page cache are both suspects; neither was proven.
+
+The script now samples CPU time within the measured run. The CPU figures above include the start and the verification.

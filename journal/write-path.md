@@ -82,4 +82,6 @@ which wastes at most that much work. Taking the second slot in the middle instea
 - Reads still wait while a snapshot is installed. Building the new index beside the old one needs 2.1 GB more at 15 million keys,
   which breaks the 4 GB limit.
 - Requests that alias the receive buffer would save a copy and an allocation, but one slow request would hold 64 KiB.
+- Under overload the leader refuses about one write for every four that it commits, and each refusal was received and decoded first.
+  Pausing the stream instead would save that work, but lease renewals share the stream.
 - The Raft library clones each entry, which is 1.6% of the leader's CPU.
