@@ -15,9 +15,9 @@ defects ([promise-check.md](promise-check.md)). Rare orderings need thousands of
 | Faults overlap. | Each has its own goroutine and random source. Blocked links, stalls and kills are counted, so one fault's end does not heal another. | One list of inject and heal steps, in which a sequence that waits for an election is awkward. |
 | Exact replay | None. A failure keeps its schedule and the nodes' logs instead. | Seeding the Go scheduler, `select` and map order needs a patched runtime. |
 
-The aim was 1 to 2 CPU-seconds for each seed, and the first version took 2.5. Its profile was flat: TLS handshakes 23%, the
-transport's liveness ticks 10%, the Raft loop 7%. Turning off the post-quantum key exchange removes about half of the first share.
-Anything more would have meant replacing product code, so it was left.
+The aim of 1 to 2 CPU-seconds for each seed was missed. The first version took 2.5, and the etcd listeners and longer episodes added to
+that. The profile of one seed was flat: TLS handshakes 23%, the transport's liveness ticks 10%, the Raft loop 7%. The runs turn off the
+post-quantum key exchange. Anything more would have meant replacing product code.
 
 ## Found in unmodified builds
 
@@ -40,7 +40,42 @@ test took 0.96 to 1.21 s. There were two causes.
 
 `TestMinorityRefusesInTimeAfterAnEarlierPartition` and `TestRTTCountsAPauseOnceAndFollowsALastingDelay` cover them.
 
-## Misses of the first version
+## Planted defects
+
+```sh
+experiments/mechanism-removal/run.sh keep-overlay --simulation -run Seeds -failfast -seed-count 300
+```
+
+Each row is one run from seed 1 at commit d5e4152. Runs do not repeat exactly, so the numbers show only the order of magnitude: an
+earlier version needed seed 69 for `count-old-term-reply`, and seed 2 for `ack-before-sync`. The default 28 seeds caught 16 of the 21.
+
+| Patch | Lowest failing seed | Main failed checks |
+|---|---|---|
+| `ack-before-sync` | 47 | `durable`, `linearizable` |
+| `count-old-term-reply` | 38 | `durable`, `crash` |
+| `ack-any-term` | 3 | `durable`, `linearizable` |
+| `keep-overlay` | 8 | `durable`, `linearizable` |
+| `evaluate-past-drop` | 20 | `not-applied`, `linearizable` |
+| `vote-request-before-sync` | 9 | `unsynced-vote` |
+| `read-without-quorum` | 2 | `linearizable`, `staleness` |
+| `follower-trusts-disk` | 27 | `monotonic-reads` |
+| `snapshot-omits-request-ids` | 1 | `at-most-once`, `first-result` |
+| `wiped-voter-votes` | 42 | `durable`, `linearizable` |
+| `read-before-first-commit` | 1 | `index-order`, `linearizable` |
+| `read-reuses-confirmation` | 3 | `index-order`, `linearizable` |
+| `staleness-unchecked` | 20 | `staleness` |
+| `snapshot-omits-session-outcomes` | 34 | `at-most-once` |
+| `snapshot-tail-omits-deletes` | 20 | `state-hash` |
+| `watch-skips-compaction` | 3 | `watch` |
+| `watch-outlives-grant` | 26 | `grant` |
+| `lock-ignores-own-lease` | 3 | `fencing` |
+| `lock-skips-queue` | 2 | `fencing` |
+| `lease-clock-runs-fast` | 1 | `lease` |
+| `lease-restarts-with-leader` | Missed by 300 | None: nothing checks how late a lease ends. The scenario `leases-and-locks` does. |
+
+`vote-request-before-sync` is caught as a broken rule, by reading the winner's marker, and not by a forked log.
+
+## Misses of earlier versions
 
 | Planted defect | Result | Change |
 |---|---|---|
