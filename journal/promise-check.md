@@ -28,6 +28,10 @@ One run shows that a scenario can catch a defect, not how often it does.
 Random faults caught three of ten in one seed. The others need three or four events in order, within milliseconds, and with a
 particular split of the voters. So a long run of passing seeds does not replace the directed scenarios.
 
+After the speed work, all but `ack-any-term` were planted again, with seeds 1 to 3 of the first scenario in each row, on 8 cores.
+26 of the 27 runs caught theirs. `evaluate-past-drop` was missed by seed 1, which had caught it in an earlier run, and the other two
+seeds saw only that writes stopped. [The simulation](simulation.md) catches it as a wrong answer.
+
 ## Defects aimed at the other checks
 
 | Patch | Caught by | Failed checks |
