@@ -73,6 +73,7 @@ seeds saw only that writes stopped. [The simulation](simulation.md) catches it a
 | A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | CPU starvation: the pacer takes scheduling delay beyond 24 ms for a queue, and yields below the write rate. That seed passes under the race detector on 8 idle cores, and stalls beside two more such runs. With four `snapshot-resume` runs on 8 cores, snapshots moved 0.2 to 4.5 MB/s, and about 10 MB/s, the link's rate, with `no-pacing`. Not changed: a minimum rate would overload a link that is really slow. |
 | A snapshot started again from zero although its sender was back within 3 s (`snapshot-resume`, once, among those overloaded runs). | Probable, as 16 more runs did not repeat it: the receiver kept asking the seven upstreams that had compacted the log, so the sender had a turn only every 3 to 4 s of the 6 s allowed. A simulated test lost the snapshot that way in 1 of 20 runs. Fixed: an upstream that cannot resume is asked once. |
 | A follower that was cut off reported a staleness of 0 s (found by reading each use of the wall clock; `clock-jumps` reproduces it). | The feed's clock was the larger of the monotonic and the wall time. After a forward jump was corrected it went back, and the last fresh time lay in the future for the length of the jump. Children would not have left such an upstream. `MaxStaleness` reads use another clock, and were right. Fixed: forward jumps accumulate, and backward ones are ignored. |
+| A voter refused the final state hash, because log index 35508 was compacted and 35509 was the oldest (`random-faults`, seed 701; 1 of 432 small runs). | From reading, not reproduced. It had neither restarted nor installed a snapshot. With 2 MiB of retention and 1 MiB segments, the release that follows a rotation covers every sealed segment, and so the whole history window. The history checks passed. Not fixed: the check should repeat at a new index, where it now repeats at the same one. |
 
 ## Checking half an hour
 
