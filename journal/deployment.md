@@ -16,7 +16,7 @@ no measure of lag. [Performance](../docs/performance.md#three-sites) has the har
 | Lag | A watch on every node; sampling each node's log index | Sampling. Watches add 1,000 client connections that are themselves cut by the churn. |
 | Several generators and one model | Shared keys; disjoint keys | Disjoint, so each generator checks its own answers. Order between generators is left to `chaos`. Their hottest keys share a prefix, so leaves see the skew of one Zipf distribution. |
 
-With one generator in each site, the stalls of seconds never came back. In one run at 60,000/s the echo from site A's generator had a p99 of 107 ms
+With one generator in each site, the stalls of seconds never came back at 30,000/s. In one run at 60,000/s the echo from site A's generator had a p99 of 107 ms
 while that from site B, through the same leader and quorum, had 63: single pairs of these machines do become congested at 20 MB/s.
 
 ## Where the tail comes from
@@ -33,6 +33,12 @@ Clients in the leader's site, 30,000 writes/s, in ms. Each row is one run of 20 
 
 Writes stay 3.5 to 5 ms above the echo at the median and 5 to 9 ms at p99, whatever the fleet. The rest moves with the hypervisor.
 I first blamed a new build for the fourth row, and added steal time to the records because of such doubts.
+
+The 30-minute run was worse than all of these: echo p99 43.5 ms, write p99 53.8 ms. Two things show only at that length. The
+network stalls for 150 to 250 ms every few minutes. And every 230 s, which is 2 GB of log and so one round of cleaning at this
+retention, writes slow down for some seconds, more than the echo does. All voters have the same log and so clean at the same
+moment, which a quorum cannot hide. That cause is inferred from the period alone; giving each voter a different threshold is the
+next thing to try.
 
 ## What broke
 
