@@ -20,6 +20,8 @@ and 9 of 30 of a loaded one were in C, and each stayed there until it failed.
 | **Hand over once, on base round trips** | 6 of 30 elected leaders were in C, and none remained there. That took 6 handovers, with a longest gap between acknowledgements of 79 ms. The election timer is unchanged. |
 
 The figures are from the simulated cluster of `internal/consensus`, under load, killing the leader 30 times, with the delay cut to 1 s.
+The loop that produced them was not kept. The automatic move has not run on real processes; `go test ./internal/consensus -run RemoteLeader`
+checks it in simulated time.
 
 ## Choice
 

@@ -42,12 +42,12 @@ required, because after a pause one reader may run before the other. The fast pi
 data, so in practice on the leader's paths: 600 a second with seven voters.
 
 That rule misfired when both paths shared one congested link. With 4 MB of appends per voter on a 40 Mbit/s link, the streams moved between
-direct and relayed again and again, and each move sent the backlog anew. The leader stepped down in 2 of 8 `snapshot-contention` runs.
+direct and relayed again and again, and each move sent the backlog anew. The leader stepped down in 2 of at most 15 `snapshot-contention` runs.
 There were two causes. Any byte on the other path counted as evidence, although its pongs were just as late; now it must have answered
 a ping at least as new. And a data connection looked stalled while the leader's ping waited behind its own appends; now a voter that
 receives data sends a ping every 40 ms.
 
-| Real processes, one run each | Time for the burst | Bytes received per voter |
+| That scenario's last phase alone, one run each on a busy machine | Time for the burst | Bytes received per voter |
 |---|---|---|
 | Before | 12.8 s | 5.4-15.8 MB |
 | After | 5.9 s | 4.7 MB |

@@ -8,8 +8,8 @@ The target is a ratio to the peers in the same run, so a weak driver for a peer 
 ## One driver for all
 
 `peerlog bench` checks every answer against log indexes, which the peers lack. `compat/peerbench` has a smaller driver behind three
-methods, and reads back a sample. It doubles the window of a closed loop instead of bisecting an open-loop rate: that takes a third as many
-steps, and does not count a backlog against a system that stalls once. Dragonboat has no client protocol, so the driver runs inside its leader.
+methods, and reads back a sample. It doubles the window of a closed loop instead of bisecting an open-loop rate, so that it
+does not count a backlog against a system that stalls once. Dragonboat has no client protocol, so the driver runs inside its leader.
 
 ## Settings
 
