@@ -2,6 +2,9 @@ version: "2"
 linters:
   default: standard
   enable: [bodyclose, copyloopvar, errorlint, gocritic, misspell, nolintlint, unconvert, usestdlibvars, wastedassign]
+  settings:
+    lll:
+      line-length: 120
   exclusions:
     presets: [std-error-handling]
 formatters:

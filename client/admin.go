@@ -5,8 +5,8 @@ import (
 	"encoding/json"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // Prefixes is a set of key prefixes. The empty prefix matches every key; an empty set matches none.
@@ -34,8 +34,15 @@ type MemberChange struct {
 	Add []Member
 	// Update replaces every field of the members with these names, the key included.
 	Update []Member
+	// Expected, if set, lists the members of Update, in the same order, as the caller read them.
+	// If one has changed since, the error is [ErrMembershipRefused]. A leader of protocol version 1 ignores it.
+	Expected []Member
 	// Remove lists names.
 	Remove []string
+	// Force removes a voter even if a majority of the others has not finished copying
+	// the log. Appended events that only that voter holds are then lost.
+	// It also permits a change that leaves no admin or no relay.
+	Force bool
 }
 
 func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) (MemberList, error) {
@@ -52,7 +59,7 @@ func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) 
 }
 
 // ChangeMembers applies change and returns the new list. It needs the admin grant.
-// A change that would lose the quorum fails with [ErrMembershipRefused].
+// A change that would lose the quorum, or older events, fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
 	// A retry must have the same payload after a promotion.
 	clearRaftState := func(members []Member) (cleared []Member) {
@@ -62,9 +69,16 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 		}
 		return cleared
 	}
+	var expectedHash uint64
+	if len(change.Expected) > 0 {
+		expectedHash = membership.HashMembers(change.Expected)
+	}
 	return c.executeMembers(ctx, &protocol.Request{
-		Kind: protocol.KindChangeMembers, ID: getRequestID(id),
-		MemberChange: &protocol.MemberChange{Add: clearRaftState(change.Add), Update: clearRaftState(change.Update), Remove: change.Remove},
+		Kind: protocol.KindChangeMembers, ID: getRequestID(id), Index: expectedHash,
+		MemberChange: &protocol.MemberChange{
+			Add: clearRaftState(change.Add), Update: clearRaftState(change.Update),
+			Remove: change.Remove, Force: change.Force,
+		},
 	})
 }
 

@@ -5,10 +5,11 @@
 // either side changes its address. Callers see none of that. It promises:
 //
 //   - A write applies at most once, however often the client retries it.
-//   - The error of a write matches either [ErrNotApplied] or [ErrUnknownOutcome].
+//   - The error of a write matches one of [ErrNotApplied], [ErrUnknownOutcome] and [ErrRequestIDConflict].
 //   - A request that no node can serve fails after [Config.RetryTimeout].
 //   - Reads are linearizable unless given [Local]. A local read may lag, but
-//     never reflects less than an earlier read of the same Client.
+//     never reflects less than an earlier result or watch event of the same Client.
+//     A Client of a leaf keeps its local reads and watches there, and counts only that leaf's results.
 //   - A watch delivers every event once and in order, or ends with an error.
 //
 // The log index numbers the writes of a cluster. Every result reports the index
@@ -16,16 +17,17 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"sync"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/rpc"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // Client is a connection to a cluster. It is safe for concurrent use, and one
@@ -55,17 +57,21 @@ func New(config Config) (*Client, error) {
 	if err := config.Validate(); err != nil {
 		return nil, fmt.Errorf("client configuration: %w", err)
 	}
-	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	privateKey, err := config.loadPrivateKey()
 	if err != nil {
 		return nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
+	if config.PeerCacheFile != "" || config.KeyFile != "" {
+		transportConfig.PeerCache = transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
+	}
 	if config.Dial != nil {
 		transportConfig.Network = dialNetwork(config.Dial)
 	} else if config.DialProxy != "" {
 		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
+	rpcConfig.LossRemedy = config.LossRemedy
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
 		if seed.Role != RoleRelay {
@@ -80,6 +86,7 @@ func New(config Config) (*Client, error) {
 			rpcConfig.OfflineNode, transportConfig.Seeds = node.Key, append(transportConfig.Seeds, transport.Seed(node))
 		}
 	}
+	rpcConfig.IsNodeLeaf = config.isLeaf(cmp.Or(rpcConfig.OfflineNode, rpcConfig.Node))
 	keyed, err := transport.New(transportConfig)
 	if err != nil {
 		return nil, err

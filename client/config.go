@@ -2,14 +2,18 @@ package client
 
 import (
 	"context"
+	"crypto/ed25519"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
+	"slices"
 
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // PublicKey names a node or a client. Its text form is 64 hexadecimal digits.
@@ -36,6 +40,16 @@ const (
 	RoleRelay    = membership.RoleRelay    // splices connections
 )
 
+// LossRemedy is a way to keep a lost packet from delaying the writes behind it.
+type LossRemedy = rpc.LossRemedy
+
+// The remedies. They use the connections to the other voters of the leader's site, and only while packets are lost.
+const (
+	LossDuplicate = rpc.LossDuplicate // each write takes two connections
+	LossSpread    = rpc.LossSpread    // each write takes one of them, which adds no traffic and gains less
+	LossIgnore    = rpc.LossIgnore    // every write takes the connection to the leader
+)
+
 // Seed is a node through which the client first reaches the cluster.
 type Seed struct {
 	Key  PublicKey `toml:"key"`
@@ -49,10 +63,17 @@ type Config struct {
 	ClusterID ClusterID `toml:"cluster_id"`
 	// KeyFile is the path of the client's private key. Any number of processes may share it.
 	KeyFile string `toml:"key_file" type:"file"`
+	// PrivateKey replaces KeyFile, for a key that comes from a secret store.
+	PrivateKey ed25519.PrivateKey `toml:"-"`
+	// PeerCacheFile is where the client keeps the newest voters and relays and their addresses, so that a later
+	// run needs none of the seeds. The default is a file beside KeyFile. Set it if that directory is read-only,
+	// or with PrivateKey.
+	PeerCacheFile string `toml:"peer_cache_file,omitempty" type:"file"`
 	// DialProxy is the host:port of an optional SOCKS5 proxy for every connection.
 	DialProxy string `toml:"dial_proxy,omitempty"`
 	// Node is the name or public key of the node that serves reads and watches.
-	// Other nodes serve them while it is unreachable. By default the leader does.
+	// Other nodes serve them while it is unreachable or behind, except that a leaf keeps
+	// the local reads and the watches. By default the nearest voter serves them.
 	Node string `toml:"node,omitempty"`
 	// NodeOnly makes reads and watches fail instead of using a node other than Node.
 	NodeOnly bool `toml:"node_only,omitempty"`
@@ -60,6 +81,9 @@ type Config struct {
 	// it. The default is 5 s, and 0.7 s while every reachable voter says that it is
 	// on the minority side of a partition, or if every seed refuses a new client.
 	RetryTimeout Duration `toml:"retry_timeout,omitempty"`
+	// LossRemedy selects how writes are sent while the connection to the leader loses packets.
+	// The default is LossDuplicate.
+	LossRemedy LossRemedy `toml:"loss_remedy,omitempty"`
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
 	Seeds []Seed `toml:"seeds"`
 	// Nodes describes followers and leaves by name. The one that Node selects can then serve
@@ -90,6 +114,19 @@ func LoadConfig(path string) (Config, error) {
 	return config, nil
 }
 
+// isLeaf reports whether Seeds or Nodes describes key as a leaf.
+func (c *Config) isLeaf(key PublicKey) bool {
+	nodes := slices.Concat(c.Seeds, slices.Collect(maps.Values(c.Nodes)))
+	return slices.ContainsFunc(nodes, func(node Seed) bool { return node.Key == key && node.Role == RoleLeaf })
+}
+
+func (c *Config) loadPrivateKey() (identity.PrivateKey, error) {
+	if c.PrivateKey != nil {
+		return identity.NewPrivateKey(c.PrivateKey), nil
+	}
+	return identity.LoadPrivateKey(c.KeyFile)
+}
+
 // Save writes c as a TOML file.
 func (c Config) Save(path string) error { return configfile.Save(path, c) }
 
@@ -98,13 +135,18 @@ func (c *Config) Validate() error {
 	switch {
 	case c.ClusterID == ClusterID{}:
 		return errors.New("cluster_id is missing")
-	case c.KeyFile == "":
+	case c.KeyFile == "" && c.PrivateKey == nil:
 		return errors.New("key_file is missing")
+	case c.PrivateKey != nil && len(c.PrivateKey) != ed25519.PrivateKeySize:
+		return fmt.Errorf("PrivateKey has %d bytes, expected %d", len(c.PrivateKey), ed25519.PrivateKeySize)
 	case c.NodeOnly && c.Node == "":
 		return configfile.Errorf("node_only", "is set, but node is missing")
 	}
 	if err := membership.ValidateAddress(c.DialProxy); err != nil && c.DialProxy != "" {
 		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
+	}
+	if err := c.LossRemedy.Validate(); err != nil {
+		return configfile.Errorf("loss_remedy", "is invalid: %w", err)
 	}
 	for name, node := range c.Nodes {
 		if err := node.Validate(); err != nil {

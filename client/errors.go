@@ -2,9 +2,10 @@ package client
 
 import (
 	"errors"
+	"fmt"
 
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/rpc"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // The error of a write matches exactly one of these, with [errors.Is].
@@ -12,8 +13,11 @@ var (
 	// ErrNotApplied means that this call changed nothing and never will.
 	ErrNotApplied = errors.New("not applied")
 	// ErrUnknownOutcome means that the write may have applied, or may still apply.
-	// Repeating a write that has a [RequestID] resolves it.
+	// Repeating a write that has a [RequestID] resolves it, unless the cause is [ErrRequestIDExpired].
 	ErrUnknownOutcome = errors.New("outcome unknown")
+	// ErrRequestIDConflict means that another write has used the [RequestID], and may have applied.
+	// This call changed nothing. Repeating it under a new ID could do the same work twice.
+	ErrRequestIDConflict = errors.New("request ID was used with another payload")
 )
 
 // An error may also match one of these causes, or the error of its context.
@@ -22,7 +26,7 @@ var (
 	ErrCompareFailed     = errors.New("compare failed")
 	ErrUnavailable       = errors.New("no node can serve the request")
 	ErrOverloaded        = errors.New("overloaded")
-	ErrQuotaExceeded     = errors.New("the cluster is at its limit of request IDs, sessions or leases")
+	ErrQuotaExceeded     = errors.New("a quota or the voters' disk space is used up")
 	ErrInvalidArgument   = errors.New("invalid argument")
 	ErrTooLarge          = errors.New("above a size limit")
 	ErrPermissionDenied  = errors.New("permission denied")
@@ -31,39 +35,47 @@ var (
 	ErrFutureIndex       = errors.New("log index is in the future")
 	ErrLeaseNotFound     = errors.New("lease has expired or never existed")
 	ErrRequestIDExpired  = errors.New("request ID is too old to check")
-	ErrRequestIDConflict = errors.New("request ID was used with another payload")
 	ErrMembershipRefused = errors.New("member change refused")
+	ErrUnsupported       = errors.New("the nodes need an upgrade")
 	ErrClosed            = rpc.ErrClosed
 )
 
+// ErrBehind means that no usable node has reached the minimum index of a local read.
+// [Error] has both indexes. It also matches [ErrUnavailable].
+var ErrBehind = fmt.Errorf("%w: the node is behind", ErrUnavailable)
+
 var causesByCode = map[protocol.Code]error{
-	protocol.CodeNotLeader:         ErrUnavailable,
-	protocol.CodeUnavailable:       ErrUnavailable,
-	protocol.CodeStorageFailure:    ErrUnavailable,
-	protocol.CodeOverloaded:        ErrOverloaded,
-	protocol.CodeQuotaExceeded:     ErrQuotaExceeded,
-	protocol.CodeInvalidArgument:   ErrInvalidArgument,
-	protocol.CodeEmptyKey:          ErrInvalidArgument,
-	protocol.CodeDuplicateKey:      ErrInvalidArgument,
-	protocol.CodeLeaseExists:       ErrInvalidArgument,
-	protocol.CodeLeaseTTLTooLarge:  ErrInvalidArgument,
-	protocol.CodeTooLarge:          ErrTooLarge,
-	protocol.CodeTooManyOperations: ErrTooLarge,
-	protocol.CodeKeyNotFound:       ErrKeyNotFound,
-	protocol.CodePermissionDenied:  ErrPermissionDenied,
-	protocol.CodeNotHeld:           ErrNotHeld,
-	protocol.CodeCompacted:         ErrCompacted,
-	protocol.CodeFutureIndex:       ErrFutureIndex,
-	protocol.CodeLeaseNotFound:     ErrLeaseNotFound,
-	protocol.CodeRequestIDExpired:  ErrRequestIDExpired,
-	protocol.CodeRequestIDConflict: ErrRequestIDConflict,
-	protocol.CodeMembershipRefused: ErrMembershipRefused,
+	protocol.CodeNotLeader:          ErrUnavailable,
+	protocol.CodeUnavailable:        ErrUnavailable,
+	protocol.CodeStorageFailure:     ErrUnavailable,
+	protocol.CodeBehind:             ErrBehind,
+	protocol.CodeUnsupported:        ErrUnsupported,
+	protocol.CodeOverloaded:         ErrOverloaded,
+	protocol.CodeQuotaExceeded:      ErrQuotaExceeded,
+	protocol.CodeInvalidArgument:    ErrInvalidArgument,
+	protocol.CodeEmptyKey:           ErrInvalidArgument,
+	protocol.CodeDuplicateKey:       ErrInvalidArgument,
+	protocol.CodeLeaseExists:        ErrInvalidArgument,
+	protocol.CodeLeaseTTLTooLarge:   ErrInvalidArgument,
+	protocol.CodeTooLarge:           ErrTooLarge,
+	protocol.CodeTooManyOperations:  ErrTooLarge,
+	protocol.CodeKeyNotFound:        ErrKeyNotFound,
+	protocol.CodePermissionDenied:   ErrPermissionDenied,
+	protocol.CodeNotHeld:            ErrNotHeld,
+	protocol.CodeCompacted:          ErrCompacted,
+	protocol.CodeFutureIndex:        ErrFutureIndex,
+	protocol.CodeLeaseNotFound:      ErrLeaseNotFound,
+	protocol.CodeRequestIDExpired:   ErrRequestIDExpired,
+	protocol.CodeRequestNameExpired: ErrRequestIDExpired,
+	protocol.CodeMembershipRefused:  ErrMembershipRefused,
 }
 
 // Error is the type of the errors of requests. Test it with [errors.Is].
 type Error struct {
 	// OldestIndex is the oldest available log index, with [ErrCompacted].
 	OldestIndex uint64
+	// MinIndex is the log index that the read needed, and NodeIndex that of the node, with [ErrBehind].
+	MinIndex, NodeIndex uint64
 
 	outcome error // nil for a read
 	cause   error
@@ -78,7 +90,7 @@ func (e *Error) Error() string {
 }
 
 // Is reports whether target is the outcome or the cause.
-func (e *Error) Is(target error) bool { return target == e.outcome || target == e.cause }
+func (e *Error) Is(target error) bool { return target == e.outcome || errors.Is(e.cause, target) }
 
 func (e *Error) Unwrap() error { return e.detail }
 
@@ -89,11 +101,18 @@ func convertError(err error, isWrite bool) error {
 	converted := &Error{detail: err}
 	code := protocol.GetCode(err)
 	if typed, ok := errors.AsType[*protocol.Error](err); ok {
-		converted.cause, converted.OldestIndex = causesByCode[code], typed.Index
+		converted.cause = causesByCode[code]
+		if code == protocol.CodeBehind {
+			converted.MinIndex, converted.NodeIndex = typed.Index, typed.LogIndex
+		} else {
+			converted.OldestIndex = typed.Index
+		}
 	}
 	switch {
-	case isWrite && code == protocol.CodeUnknownOutcome:
+	case isWrite && (code == protocol.CodeUnknownOutcome || errors.Is(converted.cause, ErrRequestIDExpired)):
 		converted.outcome = ErrUnknownOutcome
+	case code == protocol.CodeRequestIDConflict:
+		converted.outcome = ErrRequestIDConflict
 	case isWrite:
 		converted.outcome = ErrNotApplied
 	}

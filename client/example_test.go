@@ -42,8 +42,9 @@ func Example_assignRoute() {
 	// did not assign east loop: the route has changed
 }
 
-// Exactly one truck claims a job. The request ID lets a truck that restarts, or
-// that got ErrUnknownOutcome, repeat its claim and learn the first result.
+// One truck at a time has a job, until its lease ends. The transaction needs no request ID: a truck
+// that got ErrUnknownOutcome repeats it and reads the owner. With an ID it would get its first
+// result again, even after the claim has expired.
 func Example_claimJob() {
 	ctx := context.Background()
 	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
@@ -53,24 +54,149 @@ func Example_claimJob() {
 	defer cluster.Close()
 
 	for _, truck := range []string{"truck-7", "truck-8", "truck-7"} {
+		lease, err := cluster.NewLease(ctx, 30*time.Second)
+		if err != nil {
+			log.Panic(err)
+		}
 		result, err := cluster.Txn(ctx, client.Txn{
 			If:   []client.Compare{client.Missing("job/42/owner")},
-			Then: []client.Op{client.OpPut("job/42/owner", []byte(truck)), client.OpAppend("job/42/claimed", []byte(truck))},
+			Then: []client.Op{client.OpPut("job/42/owner", []byte(truck)).WithLease(lease.ID())},
 			Else: []client.Op{client.OpGet("job/42/owner")},
-		}, client.RequestID("claim-42-"+truck))
+		})
 		if err != nil {
 			log.Panic(err)
 		}
 		if result.Succeeded {
-			fmt.Println(truck, "has the job")
-		} else {
-			fmt.Printf("%s lost to %s\n", truck, result.Results[0].KeyValues[0].Value)
+			fmt.Println(truck, "claimed the job")
+			continue
+		}
+		fmt.Printf("%s found the owner %s\n", truck, result.Results[0].KeyValues[0].Value)
+		if err := lease.Revoke(ctx); err != nil {
+			log.Panic(err)
 		}
 	}
 	// Output:
-	// truck-7 has the job
-	// truck-8 lost to truck-7
-	// truck-7 has the job
+	// truck-7 claimed the job
+	// truck-8 found the owner truck-7
+	// truck-7 found the owner truck-7
+}
+
+// A request ID records a payment once, however often its sender repeats it.
+func Example_recordPaymentOnce() {
+	ctx := context.Background()
+	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
+	if err != nil {
+		log.Panic(err)
+	}
+	defer cluster.Close()
+
+	for _, amount := range []string{"120", "120", "95"} {
+		var isReplay bool
+		_, err := cluster.Append(ctx, "payment/9", []byte(amount),
+			client.RequestID("payment-9"), client.ReportReplay(&isReplay))
+		switch {
+		case errors.Is(err, client.ErrRequestIDConflict):
+			fmt.Println("refused", amount, "because the ID belongs to another payment")
+		case err != nil:
+			log.Panic(err)
+		case isReplay:
+			fmt.Println("had already recorded", amount)
+		default:
+			fmt.Println("recorded", amount)
+		}
+	}
+	// Output:
+	// recorded 120
+	// had already recorded 120
+	// refused 95 because the ID belongs to another payment
+}
+
+// A consumer commits its work together with its cursor, so it handles each event exactly once,
+// also if it restarts between two events of one transaction.
+func Example_consumeLog() {
+	ctx := context.Background()
+	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
+	if err != nil {
+		log.Panic(err)
+	}
+	defer cluster.Close()
+
+	deliveries := []client.Op{client.OpAppend("delivered/1", nil), client.OpAppend("delivered/2", nil)}
+	if _, err := cluster.Txn(ctx, client.Txn{Then: deliveries}); err != nil {
+		log.Panic(err)
+	}
+	for range deliveries { // each round is one run of the consumer
+		saved, err := cluster.Get(ctx, "billing/cursor")
+		if err != nil && !errors.Is(err, client.ErrKeyNotFound) {
+			log.Panic(err)
+		}
+		cursor, err := client.ParseCursor(string(saved.Value))
+		if err != nil {
+			log.Panic(err)
+		}
+		for event, err := range cluster.FollowLogFrom(ctx, client.Prefix("delivered/"), cursor) {
+			if err != nil {
+				log.Panic(err)
+			}
+			result, err := cluster.Txn(ctx, client.Txn{
+				// The compare stops a second consumer from billing the same event.
+				If: []client.Compare{client.ModIndex("billing/cursor").Equal(saved.ModIndex)},
+				Then: []client.Op{
+					client.OpAppend("billing/invoice", []byte(event.Key)),
+					client.OpPut("billing/cursor", []byte(event.Cursor.String())),
+				},
+			})
+			if err != nil || !result.Succeeded {
+				log.Panic("cannot save the cursor: ", err)
+			}
+			saved.ModIndex = result.LogIndex
+			fmt.Println("billed", event.Key)
+			break // as if the process restarted
+		}
+	}
+	// Output:
+	// billed delivered/1
+	// billed delivered/2
+}
+
+// A truck sends its positions without waiting for each, and the log has them in order.
+func Example_appendInOrder() {
+	ctx := context.Background()
+	cluster, err := client.Open(os.Getenv("PEERLOG_CONFIG"))
+	if err != nil {
+		log.Panic(err)
+	}
+	defer cluster.Close()
+
+	// The watch has every write that begins after this call.
+	events := cluster.Watch(ctx, client.Key("truck/7/position"), client.WithAppended())
+	order, positions := cluster.NewOrder(), []string{"depot", "bridge", "harbor"}
+	for _, position := range positions {
+		txn := client.Txn{Then: []client.Op{client.OpAppend("truck/7/position", []byte(position))}}
+		cluster.TxnAsync(ctx, txn, func(_ client.TxnResult, err error) {
+			if err != nil {
+				log.Panic(err)
+			}
+		}, client.InOrder(order))
+	}
+	// A blocking write of the order also waits for those before it.
+	if _, err := cluster.Append(ctx, "truck/7/position", []byte("parked"), client.InOrder(order)); err != nil {
+		log.Panic(err)
+	}
+	for event, err := range events {
+		if err != nil {
+			log.Panic(err)
+		}
+		fmt.Println(string(event.Value))
+		if string(event.Value) == "parked" {
+			break
+		}
+	}
+	// Output:
+	// depot
+	// bridge
+	// harbor
+	// parked
 }
 
 // A guarded write applies only while the lock is held, however long its holder was paused.

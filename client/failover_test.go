@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
-	"github.com/delvane/peerlog/internal/netproxy"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
 func TestCallersSeeNoErrorThroughLeaderFailures(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 const scanPageBytes = 1 << 20
@@ -109,7 +109,9 @@ func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOptio
 				rangeOptions.Limit -= count
 			}
 			// Any node that has reached the index can serve the other pages.
-			rangeOptions.AtIndex, collected.read = logIndex, protocol.ReadOptions{Local: true}
+			rangeOptions.AtIndex = logIndex
+			collected.allowsAnyNode = collected.allowsAnyNode || !collected.read.Local
+			collected.read = protocol.ReadOptions{Local: true, MinIndex: logIndex}
 		}
 	}
 }
@@ -126,7 +128,9 @@ func (c *Client) readRange(ctx context.Context, keys protocol.KeyRange, options 
 // Put sets key to value, and returns the log index of the write, which is the key's new ModIndex.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...PutOption) (logIndex uint64, err error) {
 	collected := collectOptions(options)
-	_, logIndex, err = c.write(ctx, OpPut(key, value).WithLease(collected.lease), collected)
+	put := OpPut(key, value).WithLease(collected.lease)
+	put.operation.KeepLease = collected.keepsLease
+	_, logIndex, err = c.write(ctx, put, collected)
 	return logIndex, err
 }
 

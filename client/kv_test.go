@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 func listKeys(page client.Page) (keys []string) {
@@ -116,7 +116,6 @@ func TestErrorsNameTheOutcomeAndTheCause(t *testing.T) {
 		{getError(c.Put(ctx, prefix, make([]byte, 9<<20))), client.ErrTooLarge},
 		{getError(c.Txn(ctx, client.Txn{Then: slices.Repeat([]client.Op{client.OpAppend(prefix, nil)}, 1025)})), client.ErrTooLarge},
 		{getError(c.Put(ctx, prefix, nil, client.WithLease(5))), client.ErrLeaseNotFound},
-		{getError(c.Put(ctx, prefix, []byte("other"), client.RequestID(prefix))), client.ErrRequestIDConflict},
 		{getError(c.ChangeMembers(ctx, client.MemberChange{Remove: []string{"absent"}})), client.ErrMembershipRefused},
 		{getError(reader.Put(ctx, prefix, nil)), client.ErrPermissionDenied},
 		{getError(closed.Put(ctx, prefix, nil)), client.ErrClosed},

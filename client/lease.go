@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,7 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/lock"
 )
 
 const (
@@ -43,6 +45,21 @@ func (id *LeaseID) UnmarshalText(text []byte) error {
 	return nil
 }
 
+type keepLeaseOption struct{}
+
+func (keepLeaseOption) apply(target *options) { target.keepsLease = true }
+func (keepLeaseOption) isPutOption()          {}
+
+// KeepLease leaves the key attached to its lease; any other put without [WithLease] makes the key permanent.
+// If the key does not exist, for example because its lease has ended, the error is [ErrKeyNotFound].
+func KeepLease() PutOption { return keepLeaseOption{} }
+
+// KeepLease makes a put leave its key attached to its lease. See [KeepLease].
+func (o Op) KeepLease() Op {
+	o.operation.KeepLease = true
+	return o
+}
+
 // LeaseInfo describes a live lease.
 type LeaseInfo struct {
 	ID        LeaseID
@@ -50,6 +67,10 @@ type LeaseInfo struct {
 	Remaining time.Duration
 	// Keys is set by [Client.GetLease] only.
 	Keys []string
+	// IsReplay is set by [Client.GrantLease] like [TxnResult.IsReplay]. The lease may have ended since.
+	IsReplay bool
+	// Owner is the member that granted the lease. Only [Client.GetLease] sets it, and not from a node of version 1.
+	Owner PublicKey
 }
 
 func (c *Client) executeLease(ctx context.Context, request *protocol.Request) (LeaseInfo, error) {
@@ -58,6 +79,8 @@ func (c *Client) executeLease(ctx context.Context, request *protocol.Request) (L
 		return LeaseInfo{}, err
 	}
 	info := LeaseInfo{ID: LeaseID(response.Lease.ID), TTL: response.Lease.TTL, Remaining: response.Lease.Remaining}
+	info.IsReplay = response.IsReplay
+	info.Owner = response.Lease.Owner
 	for _, key := range response.Lease.Keys {
 		info.Keys = append(info.Keys, string(key))
 	}
@@ -69,10 +92,18 @@ func getRequestID(ids []RequestID) protocol.RequestID {
 	return protocol.RequestID{Name: collectOptions(ids).requestID}
 }
 
+func checkTTL(ttl time.Duration) error {
+	if ttl > 0 {
+		return nil
+	}
+	err := protocol.Errorf(protocol.CodeInvalidArgument, "lease TTL is %v, expected a positive duration", ttl)
+	return convertError(err, true)
+}
+
 // GrantLease creates a lease that expires after ttl unless the caller renews it. See also [Client.NewLease].
 func (c *Client) GrantLease(ctx context.Context, ttl time.Duration, id ...RequestID) (LeaseInfo, error) {
-	if ttl <= 0 {
-		return LeaseInfo{}, convertError(protocol.Errorf(protocol.CodeInvalidArgument, "lease TTL is %v, expected a positive duration", ttl), true)
+	if err := checkTTL(ttl); err != nil {
+		return LeaseInfo{}, err
 	}
 	return c.executeLease(ctx, &protocol.Request{Kind: protocol.KindGrantLease, TTL: ttl, ID: getRequestID(id)})
 }
@@ -114,10 +145,15 @@ type Lease struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 
+	revocation *release
+	// lockClaims has a *nameClaim for the name of each lock that is held, awaited or being released.
+	lockClaims sync.Map
+
 	mutex sync.Mutex
 	// renewedAt is when the last successful renewal was first sent. The cluster's TTL started later.
+	// It is zero until the lease is granted.
 	renewedAt time.Time
-	lockNames map[string]chan struct{} // the locks held or awaited; closed on release
+	roundTrip time.Duration // of that renewal
 }
 
 // NewLease grants a lease and renews it after each third of ttl. ctx bounds the
@@ -128,7 +164,7 @@ func (c *Client) NewLease(ctx context.Context, ttl time.Duration) (*Lease, error
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(sentAt) > info.TTL/2 { // as during an election; little of the TTL is certain
+	if isGrantStale(sentAt, info.TTL) {
 		return c.ResumeLease(ctx, info.ID)
 	}
 	return c.keepLease(info, sentAt), nil
@@ -145,11 +181,24 @@ func (c *Client) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 }
 
 func (c *Client) keepLease(info LeaseInfo, renewedAt time.Time) *Lease {
-	lease := &Lease{client: c, id: info.ID, ttl: info.TTL, renewedAt: renewedAt, lockNames: map[string]chan struct{}{}}
-	lease.ctx, lease.cancel = context.WithCancelCause(c.ctx)
-	c.startGoroutine(lease.renewUntilDone)
+	lease := c.newLease(info.ID, info.TTL)
+	lease.startRenewals(renewedAt)
 	return lease
 }
+
+func (c *Client) newLease(id LeaseID, ttl time.Duration) *Lease {
+	lease := &Lease{client: c, id: id, ttl: ttl, revocation: newRelease()}
+	lease.ctx, lease.cancel = context.WithCancelCause(c.ctx)
+	return lease
+}
+
+func (l *Lease) startRenewals(renewedAt time.Time) {
+	l.recordRenewal(renewedAt)
+	l.client.startGoroutine(l.renewUntilDone)
+}
+
+// isGrantStale reports whether a grant took so long, as during an election, that little of its ttl is certain.
+func isGrantStale(sentAt time.Time, ttl time.Duration) bool { return time.Since(sentAt) > ttl/2 }
 
 // ID returns the ID, for [WithLease].
 func (l *Lease) ID() LeaseID { return l.id }
@@ -173,13 +222,66 @@ func (l *Lease) Err() error {
 	return context.Cause(l.ctx)
 }
 
-// Revoke stops the renewals, ends the lease and deletes its keys. A lease that has already ended is not an error.
+// Revoke ends the lease, deletes its keys and stops the renewals. A lease that has already ended is not an error.
+// It works with a context that has already ended, and then waits for at most 2 s. After [ErrUnknownOutcome], the
+// client repeats the revocation until it succeeds or the client is closed.
 func (l *Lease) Revoke(ctx context.Context) error {
-	l.cancel(ErrLeaseRevoked)
-	if err := l.client.RevokeLease(ctx, l.id); !errors.Is(err, ErrLeaseNotFound) {
-		return err
+	l.startRevocation()
+	isFinished, err := l.revocation.wait(ctx, l.client)
+	if err != nil {
+		l.cancel(ErrReleasePending)
 	}
-	return nil
+	return convertReleaseError(fmt.Sprint("revocation of lease ", l.id), isFinished, err)
+}
+
+func (l *Lease) startRevocation() {
+	if !l.revocation.request() {
+		return
+	}
+	l.client.startGoroutine(func() {
+		ctx, request := l.client.ctx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: int64(l.id)}
+		backend := releaseBackend{Backend: l.client.rpc, release: l.revocation}
+		var unknownError error
+		err := lock.Retry(ctx, func() error {
+			_, err := backend.Execute(ctx, request)
+			if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+				unknownError = err
+			}
+			return err
+		})
+		if err != nil && protocol.GetCode(err) != protocol.CodeLeaseNotFound {
+			l.revocation.finish(cmp.Or(unknownError, err))
+			return
+		}
+		l.cancel(ErrLeaseRevoked)
+		l.revocation.finish(nil)
+	})
+}
+
+// isKnownEnded reports whether the cluster has confirmed that the lease, and so each of its keys, is gone.
+func (l *Lease) isKnownEnded() bool {
+	cause := context.Cause(l.ctx)
+	return errors.Is(cause, ErrLeaseRevoked) || errors.Is(cause, ErrLeaseNotFound)
+}
+
+// getKeyLossCause returns the reason that a lock ends with when its key is gone.
+func (l *Lease) getKeyLossCause() error {
+	if isClosed(l.revocation.requested) {
+		return ErrLeaseRevoked
+	}
+	return ErrLockLost
+}
+
+func (l *Lease) recordRenewal(sentAt time.Time) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.renewedAt, l.roundTrip = sentAt, time.Since(sentAt)
+}
+
+func (l *Lease) getRoundTrip() time.Duration {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.roundTrip
 }
 
 func (l *Lease) getSafeLifetime() time.Duration { return l.ttl - l.ttl/leaseMarginDivisor }
@@ -188,6 +290,9 @@ func (l *Lease) getSafeLifetime() time.Duration { return l.ttl - l.ttl/leaseMarg
 func (l *Lease) getAge() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if l.renewedAt.IsZero() {
+		return 0
+	}
 	return max(time.Since(l.renewedAt), time.Since(l.renewedAt.Round(0)))
 }
 
@@ -213,11 +318,12 @@ func (l *Lease) renewUntilDone() {
 		case <-l.ctx.Done():
 		case err := <-results:
 			isRenewing = false
-			if err == nil {
-				l.mutex.Lock()
-				l.renewedAt = sentAt
-				l.mutex.Unlock()
-			} else if !protocol.GetCode(err).IsRetryable() {
+			switch {
+			case err == nil:
+				l.recordRenewal(sentAt)
+			case protocol.GetCode(err) == protocol.CodeLeaseNotFound && isClosed(l.revocation.requested):
+				l.cancel(ErrLeaseRevoked)
+			case !protocol.GetCode(err).IsRetryable():
 				l.cancel(convertError(err, false))
 			}
 		}

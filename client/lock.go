@@ -3,142 +3,141 @@ package client
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/lock"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/rpc"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/lock"
 )
 
-// revokeTimeout bounds the cleanup after a failed Client.Lock. The lease expires anyway.
-const revokeTimeout = 2 * time.Second
+// lossWatchDelay saves the watch of a lock that is released at once. The watch starts in the past, so it misses
+// nothing. See journal/locks.md.
+const lossWatchDelay = 10 * time.Millisecond
 
-// ErrUnlocked is the reason that a [Lock] ends after [Lock.Unlock].
-var ErrUnlocked = errors.New("lock was released")
+// The reasons for which a [Lock] ends, besides those of its [Lease] and [ErrReleasePending].
+var (
+	// ErrUnlocked means that [Lock.Unlock] has released the lock.
+	ErrUnlocked = errors.New("lock was released")
+	// ErrLockLost means that the key of the lock was deleted: directly, with its lease, or by another process
+	// that resumed the lease and asked for the lock.
+	ErrLockLost = errors.New("the key of the lock was deleted")
+)
 
 // Lock is an acquired lock. Its holder can lose it at any time, for example
 // during a pause, so writes that depend on it need [Lock.Guard] or [Lock.Token].
 type Lock struct {
 	lease     *Lease
 	ownsLease bool
-	name      string
-	key       string
-	token     uint64
-	claim     chan struct{}
+	grant     lock.Grant
+	claim     *nameClaim
 	ctx       context.Context
 	cancel    context.CancelCauseFunc
+
+	// watchTimer runs startWatch. Whoever stops it, or else that watch, calls finish.
+	watchTimer *time.Timer
+	release    *release
+
+	mutex             sync.Mutex
+	stopWatch         context.CancelFunc // nil until startWatch
+	isReleaseReported bool
 }
 
-// Lock waits for the lock name, on a new lease of ttl that ends with the lock.
-// Waiters get the lock in order of arrival. ctx bounds the wait only. The caller
-// needs read and write grants for the prefix name+"/", which must hold no other
-// keys and no other locks.
-func (c *Client) Lock(ctx context.Context, name string, ttl time.Duration) (*Lock, error) {
-	lease, err := c.NewLease(ctx, ttl)
-	if err != nil {
-		return nil, err
+// startWatch reports the loss of the key, and deletes the key once the lock has ended for any other reason.
+func (l *Lock) startWatch() {
+	ctx, cancel := context.WithCancel(l.ctx)
+	l.mutex.Lock()
+	l.stopWatch = cancel
+	l.mutex.Unlock()
+	if isClosed(l.release.requested) {
+		cancel()
 	}
-	acquired, err := lease.Lock(ctx, name)
-	if err != nil {
-		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), revokeTimeout)
+	l.lease.client.startGoroutine(func() {
 		defer cancel()
-		_ = lease.Revoke(ctx)
-		return nil, err
-	}
-	acquired.ownsLease = true
-	return acquired, nil
-}
-
-// Lock is like [Client.Lock] on a shared lease, which saves a write. It is not
-// reentrant. After [ErrUnknownOutcome], the lease may be in the queue of the lock:
-// call Lock again or revoke the lease.
-func (l *Lease) Lock(ctx context.Context, name string) (*Lock, error) {
-	if name == "" {
-		return nil, convertError(protocol.Errorf(protocol.CodeInvalidArgument, "lock name is empty"), true)
-	}
-	ctx, cancel := context.WithCancelCause(ctx)
-	defer cancel(nil)
-	defer context.AfterFunc(l.ctx, func() { cancel(context.Cause(l.ctx)) })()
-	claim, err := l.claimName(ctx, name)
-	if err != nil {
-		return nil, convertError(err, true)
-	}
-	// The recipe runs here instead of on the leader, so a waiter keeps its position when a connection fails.
-	backend := &queueTracker{Target: l.client.rpc.OnLeader()}
-	granted, _, err := lock.Acquire(ctx, backend, []byte(name), int64(l.id), nil)
-	leaseError := l.Err()
-	if err == nil && leaseError == nil {
-		acquired := &Lock{lease: l, name: name, key: string(granted.Key), token: granted.Token, claim: claim}
-		acquired.ctx, acquired.cancel = context.WithCancelCause(l.ctx)
-		return acquired, nil
-	}
-	l.releaseName(name, claim)
-	if leaseError != nil { // the key ends with the lease
-		return nil, convertError(leaseError, true)
-	}
-	failure := &Error{outcome: ErrNotApplied, cause: causesByCode[protocol.GetCode(err)], detail: err}
-	if backend.mayBeQueued && protocol.GetCode(err) != protocol.CodeLeaseNotFound {
-		failure.outcome = ErrUnknownOutcome
-	}
-	return nil, failure
-}
-
-// queueTracker observes the writes of lock.Acquire: the first joins the queue, and a second leaves it.
-type queueTracker struct {
-	rpc.Target
-	mayBeQueued bool
-}
-
-func (t *queueTracker) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	response, err := t.Target.Execute(ctx, request)
-	if request.IsWrite() && err == nil {
-		t.mayBeQueued = !t.mayBeQueued
-	} else if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
-		t.mayBeQueued = true
-	}
-	return response, err
-}
-
-// claimName excludes the other goroutines of this lease, which the cluster cannot tell apart.
-func (l *Lease) claimName(ctx context.Context, name string) (chan struct{}, error) {
-	for {
-		l.mutex.Lock()
-		other := l.lockNames[name]
-		if other == nil {
-			claim := make(chan struct{})
-			l.lockNames[name] = claim
-			l.mutex.Unlock()
-			return claim, nil
+		if lock.WaitForLoss(ctx, l.lease.client.getLockBackend(), &l.grant.Lock, l.grant.LogIndex) == nil {
+			l.cancel(l.lease.getKeyLossCause())
+			l.finish(ErrCompareFailed)
+			return
 		}
-		l.mutex.Unlock()
-		select {
-		case <-other:
-		case <-ctx.Done():
-			return nil, context.Cause(ctx)
-		}
-	}
+		<-ctx.Done() // if the watch was refused, the lease still reports its own end
+		l.leaveQueue()
+	})
 }
 
-func (l *Lease) releaseName(name string, claim chan struct{}) {
+func (l *Lock) startRelease() {
+	l.release.request()
+	if l.watchTimer.Stop() {
+		l.lease.client.startGoroutine(l.leaveQueue)
+		return
+	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.lockNames[name] == claim {
-		delete(l.lockNames, name)
-		close(claim)
+	if l.stopWatch != nil {
+		l.stopWatch()
 	}
+}
+
+func (l *Lock) leaveQueue() {
+	l.claim.isLeaving.Store(true)
+	l.finish(l.deleteKey(l.lease.client.getLockBackend()))
+}
+
+// finish ends the handle with the result of deleteKey.
+func (l *Lock) finish(err error) {
+	// Until now, another Lock on this lease would have taken the key for that of another process.
+	l.claim.release()
+	if err == nil {
+		l.cancel(ErrUnlocked)
+	} else if errors.Is(err, ErrCompareFailed) {
+		l.cancel(l.lease.getKeyLossCause())
+	}
+	if l.ownsLease {
+		l.cancel(ErrReleasePending)
+		l.lease.cancel(ErrLeaseRevoked) // the lease expires by itself, which saves a round trip
+	}
+	l.release.finish(err)
+}
+
+// deleteKey returns ErrCompareFailed if the lock was no longer held.
+func (l *Lock) deleteKey(backend lock.Backend) error {
+	ctx := l.lease.client.ctx
+	switch cause := context.Cause(l.lease.ctx); {
+	case l.lease.isKnownEnded():
+		return ErrCompareFailed
+	case errors.Is(cause, ErrLeaseNotRenewed):
+		// The lease may outlive an outage and be resumed, and its key would then hold the lock for nobody.
+		// The holder first gets the margin that Done promises.
+		select {
+		case <-time.After(l.lease.ttl / leaseMarginDivisor):
+		case <-l.release.requested:
+		case <-ctx.Done():
+		}
+	}
+	wasHeld, err := lock.Release(ctx, releaseBackend{Backend: backend, release: l.release}, &l.grant.Lock)
+	if err == nil && !wasHeld {
+		return ErrCompareFailed
+	}
+	if err != nil && wasHeld {
+		return protocol.Errorf(protocol.CodeUnknownOutcome, "an attempt got no result, and the last one failed: %v", err)
+	}
+	return err
 }
 
 // Token returns the fencing token, which is greater than that of every earlier
 // holder. Another system can refuse a token below the highest that it has seen.
-func (l *Lock) Token() uint64 { return l.token }
+func (l *Lock) Token() uint64 { return l.grant.Token }
 
 // Key returns the key that exists, with the CreateIndex Token, while the lock is held.
-func (l *Lock) Key() string { return l.key }
+func (l *Lock) Key() string { return string(l.grant.Key) }
+
+// GetLease returns the lease of the lock. One that [Client.Lock] has granted is no longer renewed once the lock ends.
+func (l *Lock) GetLease() *Lease { return l.lease }
 
 // Guard returns a compare that holds only while the lock is held.
-func (l *Lock) Guard() Compare { return CreateIndex(l.key).Equal(l.token) }
+func (l *Lock) Guard() Compare { return CreateIndex(l.Key()).Equal(l.Token()) }
 
-// Done is closed by Unlock, and when the lease is done; see [Lease.Done].
+// Done is closed by Unlock, when the lease is done (see [Lease.Done]), and within a round trip of the deletion of
+// the lock's key while the client is connected.
 func (l *Lock) Done() <-chan struct{} { return l.ctx.Done() }
 
 // Context returns a context that ends with Done. Its cause is Err.
@@ -150,18 +149,31 @@ func (l *Lock) Err() error {
 	return context.Cause(l.ctx)
 }
 
-// Unlock releases the lock, and never that of a later holder. If the lock was
-// already lost or released, the error is [ErrCompareFailed]. After any other
-// error, call it again; a lock from [Client.Lock] also expires by itself.
-func (l *Lock) Unlock(ctx context.Context) error {
-	l.cancel(ErrUnlocked)
-	if l.ownsLease {
-		l.lease.cancel(ErrLeaseRevoked) // the empty lease expires by itself, which saves a round trip
-	}
-	_, err := l.lease.client.Delete(ctx, l.key, If(l.Guard()))
-	// Until the key is certainly gone, another Lock on this lease would inherit it and its token.
-	if err == nil || errors.Is(err, ErrCompareFailed) {
-		l.lease.releaseName(l.name, l.claim)
-	}
+// SetValue replaces the value that [Client.GetLockHolder] reports. If the lock is no longer held, the error is
+// [ErrCompareFailed].
+func (l *Lock) SetValue(ctx context.Context, value []byte) error {
+	_, _, err := l.lease.client.write(ctx, OpPut(l.Key(), value).KeepLease(), options{compares: []Compare{l.Guard()}})
 	return err
+}
+
+// Unlock releases the lock, and never that of a later holder. It works with a context that has already ended, and
+// then waits for at most 2 s. If the lock was already lost or released, the error is [ErrCompareFailed].
+// After [ErrUnknownOutcome], the client repeats the release until it succeeds or the client is closed.
+func (l *Lock) Unlock(ctx context.Context) error {
+	l.startRelease()
+	isFinished, err := l.release.wait(ctx, l.lease.client)
+	if !isFinished || (err != nil && !errors.Is(err, ErrCompareFailed)) {
+		l.cancel(ErrReleasePending)
+		if l.ownsLease {
+			l.lease.cancel(ErrReleasePending)
+		}
+		return convertReleaseError(fmt.Sprintf("release of key %q", l.grant.Key), isFinished, err)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if err != nil || l.isReleaseReported {
+		return errCompareFailed
+	}
+	l.isReleaseReported = true
+	return nil
 }

@@ -106,3 +106,69 @@ func TestLeaseIsRenewedUntilTheClientCloses(t *testing.T) {
 	require.ErrorIs(t, lease.Err(), client.ErrClosed)
 	waitForKeyCount(t, observer, key, 0)
 }
+
+func TestSecondHandleOfALeaseReplacesTheLock(t *testing.T) {
+	first, second, ctx, name := openClient(t), openClient(t), t.Context(), newPrefix()+"lock"
+	lease := must(first.NewLease(ctx, time.Hour))
+	oldLock := must(lease.Lock(ctx, name))
+	newLock := must(must(second.ResumeLease(ctx, lease.ID())).Lock(ctx, name))
+	require.Greater(t, newLock.Token(), oldLock.Token())
+	<-oldLock.Done()
+	require.ErrorIs(t, oldLock.Err(), client.ErrLockLost)
+	_, err := first.Put(ctx, name+"-state", nil, client.If(oldLock.Guard()))
+	require.ErrorIs(t, err, client.ErrCompareFailed)
+	require.ErrorIs(t, oldLock.Unlock(ctx), client.ErrCompareFailed)
+	require.NoError(t, newLock.Err())
+	require.NoError(t, newLock.Unlock(ctx))
+}
+
+func TestLockReportsTheDeletionOfItsKey(t *testing.T) {
+	c, ctx, name := openClient(t), t.Context(), newPrefix()+"lock"
+	lease := must(c.NewLease(ctx, time.Hour))
+	for range 2 { // the lease can acquire the lock again with no Unlock
+		lock := must(lease.Lock(ctx, name))
+		must(openClient(t).DeleteRange(ctx, client.Prefix(name)))
+		<-lock.Context().Done()
+		require.ErrorIs(t, lock.Err(), client.ErrLockLost)
+	}
+	require.NoError(t, lease.Err())
+}
+
+func TestTryLockDoesNotWait(t *testing.T) {
+	c, ctx, name := openClient(t), t.Context(), newPrefix()+"lock"
+	lease := must(c.NewLease(ctx, longTTL))
+	holder := must(lease.TryLock(ctx, name))
+	_, otherError := c.TryLock(ctx, name, longTTL)
+	_, ownError := lease.TryLock(ctx, name)
+	for _, err := range []error{otherError, ownError} {
+		require.ErrorIs(t, err, client.ErrLocked)
+		require.ErrorIs(t, err, client.ErrNotApplied)
+		require.ErrorContains(t, err, holder.Key())
+	}
+	require.NoError(t, holder.Unlock(ctx))
+	require.Greater(t, must(c.TryLock(ctx, name, longTTL)).Token(), holder.Token())
+}
+
+func TestValueOfALockEndsWithItsLease(t *testing.T) {
+	c, ctx, name := openClient(t), t.Context(), newPrefix()+"lock"
+	lease := must(c.NewLease(ctx, longTTL))
+	lock := must(lease.LockWith(ctx, name, client.WithValue([]byte("first"))))
+	require.Equal(t, "first", string(must(c.GetLockHolder(ctx, name)).Value))
+	require.NoError(t, lock.SetValue(ctx, []byte("second")))
+	require.Equal(t, "second", string(must(c.GetLockHolder(ctx, name)).Value))
+	must(c.Put(ctx, lock.Key(), []byte("third"), client.If(lock.Guard())))
+	require.NoError(t, lease.Revoke(ctx))
+	_, err := c.GetLockHolder(ctx, name)
+	require.ErrorIs(t, err, client.ErrKeyNotFound)
+	require.ErrorIs(t, lock.SetValue(ctx, nil), client.ErrCompareFailed)
+}
+
+func TestKeepLeaseUpdatesAClaimOnlyWhileItExists(t *testing.T) {
+	c, ctx, key := openClient(t), t.Context(), newPrefix()
+	lease := must(c.GrantLease(ctx, longTTL)).ID
+	modIndex := must(c.Put(ctx, key, []byte("0%"), client.WithLease(lease)))
+	must(c.CompareAndSwap(ctx, key, modIndex, []byte("50%"), client.KeepLease()))
+	require.NoError(t, c.RevokeLease(ctx, lease))
+	_, err := c.Put(ctx, key, []byte("60%"), client.KeepLease())
+	require.ErrorIs(t, err, client.ErrKeyNotFound)
+}

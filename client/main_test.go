@@ -10,8 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 // TestMain gives the examples, and the tests that inject no fault, one cluster of real processes.

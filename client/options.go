@@ -3,7 +3,7 @@ package client
 import (
 	"time"
 
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // options collects every kind of option. The interfaces below make an option
@@ -13,7 +13,12 @@ type options struct {
 	rangeOptions protocol.RangeOptions
 	requestID    string
 	compares     []Compare
+	keepsLease   bool
 	lease        LeaseID
+	order        *Order
+	isReplay     *bool
+	// allowsAnyNode lets a local read leave the configured leaf.
+	allowsAnyNode bool
 }
 
 type option interface{ apply(*options) }
@@ -35,13 +40,14 @@ type ReadOption interface {
 	isReadOption()
 }
 
-// TxnOption is a [ConsistencyOption], which affects a transaction that cannot write, or a [RequestID].
+// TxnOption is a [ConsistencyOption], which affects a transaction that cannot write, a [RequestID]
+// or a [RequestOption].
 type TxnOption interface {
 	option
 	isTxnOption()
 }
 
-// WriteOption is a [RequestID] or the result of [If].
+// WriteOption is a [RequestID], a [RequestOption] or the result of [If].
 type WriteOption interface {
 	PutOption
 	isWriteOption()
@@ -61,6 +67,8 @@ func (ConsistencyOption) isReadOption()           {}
 func (ConsistencyOption) isTxnOption()            {}
 
 // Local reads the state of one node, which may lag. It needs no quorum, so it works offline.
+// It reflects every result and watch event that the Client has returned; if [Config.Node] is
+// a leaf, only those from that leaf. If no usable node has them, the error is [ErrBehind].
 func Local() ConsistencyOption { return func(o *options) { o.read.Local = true } }
 
 // MinIndex waits until the node has applied logIndex. With [Local] and the index
@@ -97,13 +105,29 @@ func Descending() RangeOption { return func(o *options) { o.rangeOptions.Descend
 
 // RequestID names a write, so that repeating it within 24 hours, from any process
 // with the same key, returns the first result instead of applying it again. The
-// client's own retries are safe without it.
+// client's own retries are safe without it. That result may no longer describe the
+// keys, so see [ReportReplay]. Another write with the same ID fails with [ErrRequestIDConflict].
+//
+// A member can have about two million such names at once. For more, use [NewTimedID], [SequenceID] or
+// [RequestID.WithWindow].
 type RequestID string
 
 func (id RequestID) apply(target *options) { target.requestID = string(id) }
 func (RequestID) isTxnOption()             {}
 func (RequestID) isWriteOption()           {}
 func (RequestID) isPutOption()             {}
+
+// RequestOption modifies any write or transaction.
+type RequestOption func(*options)
+
+func (o RequestOption) apply(target *options) { o(target) }
+func (RequestOption) isTxnOption()            {}
+func (RequestOption) isWriteOption()          {}
+func (RequestOption) isPutOption()            {}
+
+// ReportReplay stores [TxnResult.IsReplay] in isReplay, also after [ErrCompareFailed]. A leader
+// of version 1 cannot tell, so the write then fails with [ErrUnsupported]. Nil has no effect.
+func ReportReplay(isReplay *bool) RequestOption { return func(o *options) { o.isReplay = isReplay } }
 
 type guardOption []Compare
 

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 func TestIncompleteResponsesAreErrors(t *testing.T) {

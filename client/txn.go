@@ -1,11 +1,14 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // KeyValue is one version of a key.
@@ -22,8 +25,16 @@ type KeyValue struct {
 	Lease LeaseID
 }
 
+// convertKeyValue copies the value, so that a caller who keeps it does not keep the whole response.
 func convertKeyValue(source *record.KeyValue) KeyValue {
-	return KeyValue{string(source.Key), source.Value, source.CreateIndex, source.ModIndex, source.Version, LeaseID(source.Lease)}
+	return KeyValue{
+		Key:         string(source.Key),
+		Value:       bytes.Clone(source.Value),
+		CreateIndex: source.CreateIndex,
+		ModIndex:    source.ModIndex,
+		Version:     source.Version,
+		Lease:       LeaseID(source.Lease),
+	}
 }
 
 // Range is a set of keys. The zero value is invalid.
@@ -188,6 +199,9 @@ type TxnResult struct {
 	Succeeded bool
 	// LogIndex is the index after the transaction.
 	LogIndex uint64
+	// IsReplay reports that this call changed nothing, and that this is the result of an earlier
+	// call with the same [RequestID]. A leader of version 1 never sets it; see [ReportReplay].
+	IsReplay bool
 	// Results has one element for each operation of the branch that ran.
 	Results []OpResult
 }
@@ -239,27 +253,60 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...TxnOption) (TxnRes
 }
 
 func (c *Client) executeTxn(ctx context.Context, txn Txn, options options) (TxnResult, error) {
-	response, err := c.execute(ctx, newTxnRequest(txn, options))
-	if err != nil {
-		return TxnResult{}, err
+	request := newTxnRequest(txn, options)
+	target, err := c.getTarget(request, &options)
+	var response *protocol.Response
+	if err == nil {
+		response, err = target.Execute(ctx, request)
 	}
-	return convertTxnResult(response.Txn, response.LogIndex), nil
+	return finishTxn(request, options.isReplay, response, err)
+}
+
+// getTarget applies the options that are not part of request.
+func (c *Client) getTarget(request *protocol.Request, options *options) (rpc.Target, error) {
+	target := c.rpc.OnNode(PublicKey{})
+	if options.allowsAnyNode {
+		target = target.WithAnyNode()
+	}
+	if options.isReplay != nil && request.ID.Name != "" {
+		target = target.WithMinVersion(version.V2)
+	}
+	if order := options.order; order != nil {
+		if order.client != c {
+			return target, protocol.Errorf(protocol.CodeInvalidArgument, "the order belongs to another Client")
+		}
+		target = target.WithOrder(order.order)
+	}
+	return target, nil
+}
+
+// finishTxn converts the outcome of request, and sets isReplay unless it is nil.
+func finishTxn(request *protocol.Request, isReplay *bool, response *protocol.Response, err error) (TxnResult, error) {
+	if err == nil {
+		err = checkResponse(request, response)
+	}
+	if isReplay != nil {
+		*isReplay = err == nil && response.IsReplay
+	}
+	if err != nil {
+		return TxnResult{}, convertError(err, request.IsWrite())
+	}
+	result := convertTxnResult(response.Txn, response.LogIndex)
+	result.IsReplay = response.IsReplay
+	return result, nil
 }
 
 // TxnAsync starts txn without blocking, and copies it before returning. It calls
 // done exactly once, on any goroutine; done must not block. Transactions in flight
-// together have no order. Beyond 256 MiB of them, the error is [ErrOverloaded].
+// together have no order without [InOrder]. Beyond 256 MiB of them, the error is [ErrOverloaded].
 func (c *Client) TxnAsync(ctx context.Context, txn Txn, done func(TxnResult, error), options ...TxnOption) {
-	request := newTxnRequest(txn, collectOptions(options))
-	isWrite := request.IsWrite()
-	c.rpc.Submit(ctx, request, func(response *protocol.Response, err error) {
-		if err == nil {
-			err = checkResponse(request, response)
-		}
-		if err != nil {
-			done(TxnResult{}, convertError(err, isWrite))
-			return
-		}
-		done(convertTxnResult(response.Txn, response.LogIndex), nil)
-	})
+	collected := collectOptions(options)
+	request, isReplay := newTxnRequest(txn, collected), collected.isReplay
+	finish := func(response *protocol.Response, err error) { done(finishTxn(request, isReplay, response, err)) }
+	target, err := c.getTarget(request, &collected)
+	if err != nil {
+		finish(nil, err)
+		return
+	}
+	target.Submit(ctx, request, finish)
 }

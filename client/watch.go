@@ -7,8 +7,8 @@ import (
 	"iter"
 	"time"
 
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/record"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // EventType says what an [Event] did.
@@ -19,6 +19,8 @@ const (
 	EventPut    = EventType(record.KindPut)
 	EventDelete = EventType(record.KindDelete)
 	EventAppend = EventType(record.KindEvent) // from [Client.Append]; Key is the topic
+	// EventMemberChange is delivered only with [WithMemberChanges] or [OnlyMemberChanges].
+	EventMemberChange = EventType(16)
 )
 
 func (t EventType) String() string {
@@ -29,6 +31,8 @@ func (t EventType) String() string {
 		return "delete"
 	case EventAppend:
 		return "append"
+	case EventMemberChange:
+		return "member"
 	default:
 		return fmt.Sprintf("EventType(%d)", uint8(t))
 	}
@@ -38,8 +42,20 @@ func (t EventType) String() string {
 type Event struct {
 	Type EventType
 	KeyValue
-	// Previous is the replaced version, with [WithPrevious], while the node still has it.
+	// Writer is the name of the member that made the change, or [ClusterWriter]. Time is the leader's wall
+	// clock, in milliseconds, and can step back. Both are zero if protocol version 1 wrote or copied the event.
+	Writer string
+	Time   time.Time
+	// Member is set for an [EventMemberChange], which has no key or value.
+	Member *MemberDiff
+	// Cursor is the position after this event, for [Client.FollowLogFrom] and [FromCursor].
+	Cursor Cursor
+	// Previous is the replaced version, with [WithPrevious]. It is nil if the event replaced nothing,
+	// or if IsPreviousUnavailable is set.
 	Previous *KeyValue
+	// IsPreviousUnavailable reports, with [WithPrevious], that the event replaced a version which has
+	// left the node's window for past reads.
+	IsPreviousUnavailable bool
 }
 
 // Batch holds the events of whole transactions, in order.
@@ -51,42 +67,79 @@ type Batch struct {
 }
 
 // WatchOption modifies a watch.
-type WatchOption func(*protocol.WatchRequest)
+type WatchOption func(*watchOptions)
+
+type watchOptions struct {
+	protocol.WatchRequest
+	// cursor, if it is within a transaction, is within the one at StartIndex.
+	cursor Cursor
+	// hasEnd distinguishes ThroughIndex(0) from a watch with no end.
+	hasEnd bool
+	// yieldsPartial passes on the parts of a large transaction, instead of joining them.
+	yieldsPartial bool
+}
 
 // FromIndex starts at logIndex instead of after the node's current index. If the
 // log no longer has it, the error is [ErrCompacted]: list the keys and watch from there.
-// FromIndex(0) has no effect.
+// FromIndex(0) has no effect, like revision 0 in etcd; FromIndex(1) is the beginning.
 func FromIndex(logIndex uint64) WatchOption {
-	return func(request *protocol.WatchRequest) { request.StartIndex = logIndex }
+	return func(request *watchOptions) {
+		if logIndex != 0 {
+			request.StartIndex, request.cursor = logIndex, Cursor{}
+		}
+	}
 }
 
-// ThroughIndex ends the iteration after logIndex.
+// FromCursor starts after the event that had cursor. A cursor within a transaction needs the same
+// keys and types of event as the watch that delivered it; otherwise the error is [ErrInvalidArgument].
+func FromCursor(cursor Cursor) WatchOption {
+	return func(request *watchOptions) { request.StartIndex, request.cursor = cursor.LogIndex(), cursor }
+}
+
+// ThroughIndex ends the iteration after logIndex. With ThroughIndex(0) it yields nothing.
 func ThroughIndex(logIndex uint64) WatchOption {
-	return func(request *protocol.WatchRequest) { request.EndIndex = logIndex }
+	return func(request *watchOptions) { request.EndIndex, request.hasEnd = logIndex, true }
 }
 
-// WithPrevious sets [Event.Previous].
+// WithPrevious sets [Event.Previous] and [Event.IsPreviousUnavailable].
 func WithPrevious() WatchOption {
-	return func(request *protocol.WatchRequest) { request.PreviousValue = true }
+	return func(request *watchOptions) { request.PreviousValue = true }
 }
 
 // WithProgress makes [Client.WatchBatches] yield an empty batch after about interval with no event.
 func WithProgress(interval time.Duration) WatchOption {
-	return func(request *protocol.WatchRequest) { request.ProgressInterval = interval }
+	return func(request *watchOptions) { request.ProgressInterval = interval }
 }
 
 // WithAppended delivers the events of [Client.Append] besides puts and deletes.
 func WithAppended() WatchOption {
-	return func(request *protocol.WatchRequest) { request.IncludeEvents = true }
+	return func(request *watchOptions) { request.IncludeEvents = true }
+}
+
+// OnlyAppended delivers the events of [Client.Append], and no puts or deletes. Such a watch can also
+// read the events from before a restore, which keeps no older puts or deletes.
+func OnlyAppended() WatchOption {
+	return func(request *watchOptions) {
+		request.IncludeEvents, request.OmitPuts, request.OmitDeletes = true, true, true
+	}
+}
+
+// WithPartialBatches lets [Client.WatchBatches] split a transaction of several MiB over batches, so that
+// memory stays bounded. A batch's last events are then above its LogIndex; resume from their [Event.Cursor].
+// Without it, a transaction whose events exceed 256 MiB ends the watch with [ErrTooLarge].
+func WithPartialBatches() WatchOption {
+	return func(request *watchOptions) { request.yieldsPartial = true }
 }
 
 // Watch iterates over the puts and deletes of keys, with no gap or duplicate.
-// The watch starts with the iteration, and then reconnects without a time limit.
-// It ends when the loop does, or after one error, such as that of ctx. A slow
-// loop delays nothing else.
+// Unless an option sets the start, the call waits for one read of the log index, so
+// the watch has every write that begins after the call returns. The iteration
+// reconnects without a time limit. It ends when the loop does, or after one error,
+// such as that of ctx. A slow loop delays nothing else.
 func (c *Client) Watch(ctx context.Context, keys Range, options ...WatchOption) iter.Seq2[Event, error] {
+	batches := c.WatchBatches(ctx, keys, append([]WatchOption{WithPartialBatches()}, options...)...)
 	return func(yield func(Event, error) bool) {
-		for batch, err := range c.WatchBatches(ctx, keys, options...) {
+		for batch, err := range batches {
 			if err != nil {
 				yield(Event{}, err)
 			}
@@ -100,9 +153,18 @@ func (c *Client) Watch(ctx context.Context, keys Range, options ...WatchOption) 
 }
 
 // FollowLog is a [Client.Watch] from logIndex that includes appended events.
-// A logIndex of 0 is the beginning, so a consumer with no saved position misses nothing.
+// A logIndex of 0 is the beginning. A consumer that saves its position after each event
+// needs [Client.FollowLogFrom], because the events of a transaction share one log index.
 func (c *Client) FollowLog(ctx context.Context, keys Range, logIndex uint64, options ...WatchOption) iter.Seq2[Event, error] {
 	return c.Watch(ctx, keys, append([]WatchOption{FromIndex(max(logIndex, 1)), WithAppended()}, options...)...)
+}
+
+// FollowLogFrom is a [Client.FollowLog] that continues after the event that had cursor.
+// The zero cursor is the beginning, so a consumer with no saved cursor misses nothing.
+func (c *Client) FollowLogFrom(
+	ctx context.Context, keys Range, cursor Cursor, options ...WatchOption,
+) iter.Seq2[Event, error] {
+	return c.Watch(ctx, keys, append([]WatchOption{FromCursor(cursor), WithAppended()}, options...)...)
 }
 
 var errStopIteration = errors.New("iteration stopped")
@@ -110,31 +172,84 @@ var errStopIteration = errors.New("iteration stopped")
 // WatchBatches is like [Client.Watch], but keeps transactions together and
 // reports progress. The first batch is empty and confirms the start.
 func (c *Client) WatchBatches(ctx context.Context, keys Range, options ...WatchOption) iter.Seq2[Batch, error] {
-	request := &protocol.WatchRequest{KeyRange: keys.keyRange}
+	request := &watchOptions{WatchRequest: protocol.WatchRequest{KeyRange: keys.keyRange, AllowsPartial: true}}
 	for _, option := range options {
 		option(request)
 	}
+	if request.hasEnd && request.EndIndex == 0 {
+		return func(func(Batch, error) bool) {}
+	}
+	startErr := c.resolveWatchStart(ctx, &request.WatchRequest)
 	return func(yield func(Batch, error) bool) {
-		isStopped := false
-		err := c.rpc.Watch(ctx, request, func(response *protocol.WatchResponse) error {
-			if isStopped = !yield(convertBatch(response), nil); isStopped {
-				return errStopIteration
-			}
-			return nil
-		})
-		if err != nil && !isStopped {
-			yield(Batch{}, convertError(err, false))
+		err := startErr
+		if err == nil {
+			err = c.runWatch(ctx, request, yield)
+		}
+		if err != nil {
+			yield(Batch{}, err)
 		}
 	}
 }
 
-func convertBatch(response *protocol.WatchResponse) Batch {
+// resolveWatchStart gives request a start index unless it has one. A local read is enough:
+// the index of any node is below that of a write that has not begun.
+func (c *Client) resolveWatchStart(ctx context.Context, request *protocol.WatchRequest) error {
+	if request.StartIndex != 0 || request.SinceUnixMillis != 0 {
+		return nil
+	}
+	logIndex, err := c.GetLogIndex(ctx, Local())
+	if err != nil {
+		return err
+	}
+	hasEnded := request.EndIndex != 0 && request.EndIndex <= logIndex
+	if !hasEnded { // a node refuses a start above the end
+		request.StartIndex = logIndex + 1
+	}
+	return nil
+}
+
+// runWatch yields the batches of request. It returns nil once yield has returned false.
+func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func(Batch, error) bool) error {
+	cursors, err := newCursorCounter(request.cursor, &request.WatchRequest)
+	if err != nil {
+		return convertError(err, false)
+	}
+	isStopped := false
+	var joiner responseJoiner
+	err = c.rpc.Watch(ctx, &request.WatchRequest, func(response *protocol.WatchResponse) error {
+		if !request.yieldsPartial {
+			isComplete, err := joiner.joinResponse(response)
+			if !isComplete {
+				return err
+			}
+		}
+		batch := convertBatch(response, request.PreviousValue)
+		if err := decodeMemberChanges(batch.Events); err != nil {
+			return err
+		}
+		cursors.assignCursors(&batch)
+		isStopped = !yield(batch, nil)
+		if isStopped {
+			return errStopIteration
+		}
+		return nil
+	})
+	if isStopped {
+		return nil
+	}
+	return convertError(err, false)
+}
+
+func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
 	batch := Batch{LogIndex: response.LogIndex, Events: make([]Event, len(response.Events))}
 	for index := range response.Events {
 		source := &response.Events[index]
 		batch.Events[index] = Event{Type: EventType(source.Kind), KeyValue: convertKeyValue(&source.KeyValue)}
+		batch.Events[index].Writer, batch.Events[index].Time = source.Stamp.Writer, source.Stamp.GetTime()
 		if source.Previous != nil {
 			batch.Events[index].Previous = new(convertKeyValue(source.Previous))
+		} else {
+			batch.Events[index].IsPreviousUnavailable = needsPrevious && source.HasPrevious()
 		}
 	}
 	return batch

@@ -156,13 +156,7 @@ func (c *comparison) openWatch(request *pb.WatchCreateRequest) (finish func()) {
 		defer cancel()
 		if !isRefused {
 			c.compare(request, func(connection *grpc.ClientConn) (proto.Message, error) {
-				response, err := drainWatch(streams[connection])
-				for _, event := range response.GetEvents() {
-					if event.Kv.ModRevision == request.StartRevision {
-						event.PrevKv = nil // etcd has discarded it if this is the compacted revision
-					}
-				}
-				return response, err
+				return drainWatch(streams[connection])
 			})
 		}
 	}

@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
@@ -55,8 +57,14 @@ func TestRequestID(t *testing.T) {
 			require.NoError(t, err)
 			require.Equal(t, lease.ID, regranted.ID)
 
+			var header metadata.MD
+			_, err = pb.NewLeaseClient(client.ActiveConnection()).LeaseGrant(withRequestID(ctx, "grant-17"),
+				&pb.LeaseGrantRequest{TTL: 3600}, grpc.Header(&header))
+			require.NoError(t, err)
+			require.Equal(t, []string{"true"}, header.Get("request-id-replay"))
+
 			_, err = client.Put(withRequestID(ctx, "claim-17"), "job/18", "truck-3")
-			require.Equal(t, codes.InvalidArgument, status.Code(err), "the same ID with another payload: %v", err)
+			require.Equal(t, codes.AlreadyExists, status.Code(err), "the same ID with another payload: %v", err)
 			current, err := client.Get(ctx, "job/17")
 			require.NoError(t, err)
 			require.Equal(t, last.Header.Revision, current.Header.Revision)

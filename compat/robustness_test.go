@@ -24,8 +24,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/delvane/peerlog/compat/internal/cluster"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // trafficPhase is the time before the leader is killed, while it is down, and after its restart.

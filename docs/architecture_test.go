@@ -5,6 +5,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os"
+	"os/exec"
 	"path"
 	"regexp"
 	"strings"
@@ -33,18 +34,15 @@ func readPackageRows(t *testing.T) map[string]int {
 	return rows
 }
 
-// getTableName returns the name under which the table lists directory. A subpackage counts as its parent.
+// getTableName returns the name under which the table lists directory. A package counts as its group.
 func getTableName(directory string) string {
-	if name, isInternal := strings.CutPrefix(directory, "internal/"); isInternal {
-		name, _, _ = strings.Cut(name, "/")
-		return name
-	}
-	return directory
+	name, _, _ := strings.Cut(strings.TrimPrefix(directory, "internal/"), "/")
+	return name
 }
 
 // listSourceFiles returns the Go files of every platform, without tests, relative to the module root.
 func listSourceFiles(t *testing.T) (paths []string) {
-	for _, root := range []string{"client", "cmd", "internal"} {
+	for _, root := range []string{"client", "cmd", "internal", "peerlogtest"} {
 		require.NoError(t, fs.WalkDir(os.DirFS(".."), root, func(filePath string, _ fs.DirEntry, err error) error {
 			if strings.HasSuffix(filePath, ".go") && !strings.HasSuffix(filePath, "_test.go") {
 				paths = append(paths, filePath)
@@ -84,4 +82,22 @@ func TestImportsPointDownThePackageTable(t *testing.T) {
 		}
 	}
 	require.NotZero(t, checkedCount, "no import starts with %s", modulePrefix)
+}
+
+func TestProgramsLinkNoForbiddenPackage(t *testing.T) {
+	forbiddenPrefixes := map[string][]string{
+		"../cmd/peerlog": {modulePrefix + "internal/testkit/", "testing", "github.com/stretchr/"},
+		"../client":      {modulePrefix + "internal/storage/", "github.com/cockroachdb/", "github.com/getsentry/"},
+	}
+	for target, prefixes := range forbiddenPrefixes {
+		output, err := exec.Command("go", "list", "-deps", target).Output()
+		require.NoError(t, err)
+		dependencies := strings.Fields(string(output))
+		require.Contains(t, dependencies, modulePrefix+"internal/base/wire")
+		for _, dependency := range dependencies {
+			for _, prefix := range prefixes {
+				assert.False(t, strings.HasPrefix(dependency, prefix), "%s links %s", target, dependency)
+			}
+		}
+	}
 }

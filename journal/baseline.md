@@ -45,7 +45,7 @@ The baseline's reads of hot keys walked every version in Pebble's memtable, whic
 
 ## Against `d5e4152`
 
-[docs/performance.md](../docs/performance.md) has these runs. The maximum rates were 69,444 / 79,733 / 73,302 for the baseline and
+[first-release-figures.md](first-release-figures.md) has these runs. The maximum rates were 69,444 / 79,733 / 73,302 for the baseline and
 302,874 / 320,468 / 164,934 for `d5e4152`. An earlier series gave 59,932 / 183,424 / 181,753 for `ddc53b8` and 183,075 / 279,309 / 125,251
 for `a07e23c`. In that last search 320,000/s held for 2 s, and then ever lower rates failed. The host's disk and the first use of
 memory for the page cache are both suspects; neither was proven.

@@ -47,4 +47,7 @@ scripts/bench-local.sh ./peerlog "--relays 0 --site-rtt 20ms,30ms,45ms" --rate 3
 A shorter interval does not lower p99, and a longer one adds about its own length. So 1 ms stays. While the timer runs, the evaluator no
 longer wakes for each arrival, which saves about 4%. An interval that grows with the load lost too; see [write-path.md](write-path.md).
 
+With all seven voters on one 8-core machine, 2 ms together with a `minReadInterval` of 4 ms gained little, in two alternating runs of 3 s. At 3,000 writes/s the
+leader used 343 and 332 µs per write instead of 349 and 345, and p50 was 25.4 and 24.9 ms instead of 25.6 and 25.4. At 30,000 it saved 3%. Both intervals stay.
+
 Not measured: hundreds of followers, where each batch costs more.

@@ -127,5 +127,5 @@ and two descriptors per direction, and a relayed stream already matches a direct
 
 Flooding every record costs each node the whole fleet's churn. Only those of voters and relays flood; the rest are looked up at
 servers chosen by rendezvous hashing. When 1,000 simulated nodes all change their addresses, a leaf receives at most 1,084 bytes in the
-next second, pings included, or 1,319 with no relay (`go test ./internal/transport -run Fleet -v -fleet-size 1000`). With 100 nodes
+next second, pings included, or 1,319 with no relay (`go test ./internal/network/transport -run Fleet -v -fleet-size 1000`). With 100 nodes
 it is 704 and 1,409.

@@ -4,7 +4,7 @@
 
 Earlier runs with 15 GB had a p99 of 38 to 59 ms in their best minutes and 1 to 8 s in their worst. One generator sent all 30 MB/s
 over one link, which was the suspect, but nothing could tell the product's delay from the machines'. There was no churn, no fleet and
-no measure of lag. [Performance](../docs/performance.md#three-sites) has the hardware and the final figures.
+no measure of lag. [first-release-figures.md](first-release-figures.md#three-sites) has the hardware and the final figures.
 
 ## The tool
 

@@ -49,7 +49,7 @@ The 32-vCPU machine had a load average of 70 to 220, so rates were not comparabl
 The last two peerlog rows ran after nodes got a minimum heap size, so compare them with the `GOGC=400` row. clientv3 itself used 55 to
 77 µs per request in these runs.
 
-**Read batching** (`internal/service/read_batch.go`) lets single-key reads share one confirmation and one goroutine for 16 reads. It
+**Read batching** (`internal/server/service/read_batch.go`) lets single-key reads share one confirmation and one goroutine for 16 reads. It
 serves the native front end too.
 
 **A custom gRPC server** on `x/net/http2`'s framer decodes a unary call on the connection's reader and encodes the reply on its writer,
@@ -70,7 +70,7 @@ The final code, with `etcdbench -rounds 1 -duration 3s -keys 20000` (7 voters, o
 
 Both miss the target of 2. etcd ran with `GOMAXPROCS=8`, as in its fastest earlier write measurements, which may hold back its reads.
 
-On an idle machine both ratios are above 2.5 (docs/performance.md), so that run measured the contention for cores more than the servers.
+On an idle machine both ratios are above 2.5 ([figures](first-release-figures.md#through-the-etcd-api-7-voters)), so that run measured the contention for cores more than the servers.
 
 ## The worst gaps
 

@@ -4,6 +4,8 @@
 a fifth are relay-only, all roam, and nobody wants to configure parents. Figures are from a shared 32-core machine at load
 averages of 70 to 170, or from the simulated network where it says so.
 
+Leaves have since moved to the voters, and followers have neighbors; see [feed-neighbors.md](feed-neighbors.md).
+
 ## Who picks the parent
 
 | Option | Verdict |

@@ -72,3 +72,13 @@ series per node. A voter had 104 series of its own with 249 nodes and with 1,009
 Log volume needed no change. In 121 s of the reference churn, 249 nodes wrote 113 lines: 92 "feed has no upstream", 19
 "installed a snapshot", and 2 for one restart. Voters and relays wrote none. The gap was in the other direction: a node that
 lost its readiness after its start logged nothing. It now warns once per outage.
+
+## Reports that may be outdated
+
+A leaf moved to another follower and went offline. That follower and its voter restarted, and the leaf's earlier report, held by another
+voter, then appeared as its last. No node can know that a lost report existed. Telling the previous upstream of a move fails when that upstream's
+death caused the move, and copying reports between voters would load the leader. So each voter says for how long it has kept every report, and the view
+marks any older report of an offline node. That is conservative: after a rolling restart, every node that was already offline is marked.
+
+Lag was measured against the highest index among the nodes that answered. On a node that is cut off, that is its own, so it showed 0. Lag is
+now unknown unless the leader answers.

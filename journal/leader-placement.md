@@ -19,8 +19,8 @@ and 9 of 30 of a loaded one were in C, and each stayed there until it failed.
 | Hand over whenever another voter's smoothed round trip is lower | Not built. The smoothed value includes queueing, and the leader's links are the loaded ones, so each new leader would again look worse than the others. |
 | **Hand over once, on base round trips** | 6 of 30 elected leaders were in C, and none remained there. That took 6 handovers, with a longest gap between acknowledgements of 79 ms. The election timer is unchanged. |
 
-The figures are from the simulated cluster of `internal/consensus`, under load, killing the leader 30 times, with the delay cut to 1 s.
-The loop that produced them was not kept. The automatic move has not run on real processes; `go test ./internal/consensus -run RemoteLeader`
+The figures are from the simulated cluster of `internal/replication/consensus`, under load, killing the leader 30 times, with the delay cut to 1 s.
+The loop that produced them was not kept. The automatic move has not run on real processes; `go test ./internal/replication/consensus -run RemoteLeader`
 checks it in simulated time.
 
 ## Choice
@@ -32,7 +32,8 @@ A leader that was handed its term never moves by itself, and a failed attempt is
 followed by at most one move whatever the measurements do, and an operator who wants the leader near the clients is not overruled.
 A handover with no named target, such as at shutdown, also prefers a well placed voter.
 
-Client locations are ignored, so A and B count as equal.
+Client locations were ignored, so A and B counted as equal. With [one round trip](round-trip.md) they are not: a leader in B costs site C
+45 ms instead of 30. That entry describes the rule that replaced this one from cluster version 2 on.
 
 ## Successors that have just returned
 

@@ -9,7 +9,7 @@ Unless said otherwise: an 8-core AMD EPYC VM, Linux 7.3, MTU 1,500, three altern
 reference delays, the leader at site A, and 3,000 incompressible writes/s for 22 s:
 
 ```sh
-go build ./cmd/peerlog && go build ./experiments/siteforward
+go build ./cmd/peerlog && go build -C experiments -o .. ./siteforward
 sudo ./siteforward -peerlog ./peerlog -client-site B -loss 1 -relays 2 -duration 22s -- --rate 3000 --incompressible
 ```
 

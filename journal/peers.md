@@ -25,7 +25,7 @@ More than 8 cores per peer process was not tried.
 ## Result
 
 Against the reference figure peerlog's 458,000 puts/s would be 4.7 times Dragonboat. Against this driver it is 1.6 times, and that is the figure
-in [performance.md](../docs/performance.md#against-etcd-and-dragonboat). The first run, on a busy machine and before the changes in
+in [first-release-figures.md](first-release-figures.md#against-etcd-and-dragonboat). The first run, on a busy machine and before the changes in
 [write-path.md](write-path.md), gave 247,000 against 201,000.
 
 All three systems often slow down to a half or a third in their later steps, with the largest windows. A maximum over the windows hides that, so

@@ -73,7 +73,7 @@ seeds saw only that writes stopped. [The simulation](simulation.md) catches it a
 | A new voter's first snapshot took 82 s, and ended only after the load did (`random-faults`, seed 14). | CPU starvation: the pacer takes scheduling delay beyond 24 ms for a queue, and yields below the write rate. That seed passes under the race detector on 8 idle cores, and stalls beside two more such runs. With four `snapshot-resume` runs on 8 cores, snapshots moved 0.2 to 4.5 MB/s, and about 10 MB/s, the link's rate, with `no-pacing`. Not changed: a minimum rate would overload a link that is really slow. |
 | A snapshot started again from zero although its sender was back within 3 s (`snapshot-resume`, once, among those overloaded runs). | Probable, as 16 more runs did not repeat it: the receiver kept asking the seven upstreams that had compacted the log, so the sender had a turn only every 3 to 4 s of the 6 s allowed. A simulated test lost the snapshot that way in 1 of 20 runs. Fixed: an upstream that cannot resume is asked once. |
 | A follower that was cut off reported a staleness of 0 s (found by reading each use of the wall clock; `clock-jumps` reproduces it). | The feed's clock was the larger of the monotonic and the wall time. After a forward jump was corrected it went back, and the last fresh time lay in the future for the length of the jump. Children would not have left such an upstream. `MaxStaleness` reads use another clock, and were right. Fixed: forward jumps accumulate, and backward ones are ignored. |
-| A voter refused the final state hash, because log index 35508 was compacted and 35509 was the oldest (`random-faults`, seed 701; 1 of 432 small runs). | From reading, not reproduced. It had neither restarted nor installed a snapshot. With 2 MiB of retention and 1 MiB segments, the release that follows a rotation covers every sealed segment, and so the whole history window. The history checks passed. Not fixed: the check should repeat at a new index, where it now repeats at the same one. |
+| A voter refused the final state hash, because log index 35508 was compacted and 35509 was the oldest (`random-faults`, seed 701; 1 of 432 small runs). | From reading, not reproduced. It had neither restarted nor installed a snapshot. With 2 MiB of retention and 1 MiB segments, the release that follows a rotation covers every sealed segment, and so the whole history window. The history checks passed. The check repeated at the same index, and now takes a new one. |
 
 ## Checking half an hour
 
@@ -110,3 +110,110 @@ Each change that followed a failure was reviewed by a model that had not written
 | `grants` generates its server key earlier. | Sound: no check changed. |
 | `retention` allowed a snapshot's sender more disk. | Already reverted, after the sender was fixed. |
 | `half-open` drains all connections before it waits. | Sound: the 30 s limit is the same. |
+
+## Runs of the first release
+
+Each seed below ran once, on 8-core virtual machines. No history broke a promise, and one run failed.
+Rows marked † ran before the last change to the code, which concerns the choice of a successor in a handover.
+
+| Command | Seeds | Passed | Faults | Checked operations |
+|---|---|---|---|---|
+| `chaos --scenario random-faults --size small --seed N` (500 writes/s, three runs per machine) | 501 to 716 | 215 of 216 | 6,287 | 13.6 million |
+| | 1 to 216 † | all | 6,287 | 13.9 million |
+| The same with `--size medium` (5,000 writes/s, one run per machine) | 717 to 796 | all | 2,402 | 29.3 million |
+| | 217 to 320 † | all | 3,086 | 38.8 million |
+| `--size small` with [clock jumps](../docs/chaos.md#clock-jumps) | 901 to 924 | all | 720 | 1.6 million |
+| | 401 to 430 † | all | 900 | 1.9 million |
+| `go test ./internal/testkit/simulation -run Seeds -seed-count 6000 -timeout 0` ([simulation](../docs/simulation.md)) | 1 to 6,000 | all | 52,327 | 5.6 million |
+
+Seed 701 could not compare one voter's final state hash: the voter answered that the log index had left its
+[history window](../docs/storage.md#history-window). The scenario's 2 MiB retention makes that possible in any run. The comparison now repeats at a new log index.
+
+### On separate machines
+
+Seven voters in three sites (round trips of 20, 30 and 45 ms) each had a 4-core virtual machine. Two more each ran a relay, a follower
+and a leaf. Their traffic crossed userspace tunnels, and the client reached every site with no added delay. Power losses dropped
+the disks' unsynced data, and faults overlapped at random.
+
+```sh
+chaos --inventory hosts.toml --cluster-dir cluster --write-rate 30000 --duration 33m   # see docs/chaos.md
+```
+
+| | 33 minutes † | 21 minutes |
+|---|---|---|
+| Violations, crashes | 0, 0 | 0, 0 |
+| Writes acknowledged; refused or unknown | 57.1 million; 3.4 million | 37.0 million; 1.8 million |
+| Reads and watch events checked | 10.6 million and 105 million | 6.6 million and 67 million |
+| Power losses of one machine, the three-voter site, all machines | 14, 6, 9 | 13, 8, 8 |
+| Partitions (two-way, one-way or partial) | 37 | 22 |
+| Paused machines, slow disks, lossy links | 13, 15, 5 | 9, 3, 4 |
+| SIGKILL, SIGSTOP, SIGTERM | 68, 95, 103 | 43, 58, 52 |
+| Full, empty, old disks | 53, 41, 27 | 27, 20, 21 |
+| Clock jumps of up to 25 hours | 33 | 26 |
+| Term changes | 120 | 68 |
+| Longest shutdown; longest gap in acknowledgements, outages included | 1.6 s; 14.4 s | 1.9 s; 14.0 s |
+
+## Checking version 2 from outside
+
+Version 2 changed recovery, the log's history, locks, the commit path, the feed and the queue at once. A model that had written none
+of it checked the documented promises with its own program, which shares no code with `internal/testkit` and is not kept here.
+
+The program uses the public Go client from all three sites and etcd's gRPC API on every node, against
+`peerlog dev --site-rtt 20ms,30ms,45ms --followers 3 --leaves 3`. Every write has a unique value, and one call in five has a timeout
+below 80 ms. The oracle is the final log, so no search for a linearization is needed.
+
+| Recorded | Check against the log |
+|---|---|
+| Puts, appends, compare-and-swaps, first writes of new clients, writes under overload | Acknowledged: once, at the reported index. Not applied: never. Unknown: at most once. A compare held or failed at its index. |
+| Reads, linearizable and local | The value is that of the reported index. No linearizable call is below a result that preceded it. No client or node goes backwards. |
+| The four kinds of request ID, each sent by two clients at once and again later | One effect, one index, and at most one result that is not a replay |
+| Ordered asynchronous appends | The log has them in the order of their calls. |
+| Locks with guarded writes | Each write's token is the oldest in the queue at its index. No key remains after "not applied". |
+| Leases of 1 s, renewed at intervals of up to 20, 150 or 600 ms | No watcher has the deletion within a TTL of the call of a confirmed renewal. Every lease ends. |
+| Claims, completed or revoked | Each job ends either queued or done once. |
+| Nine watches through the run, and a replay on each of the 13 replicas | Each equals the log, or ends with an error. |
+
+The faults followed each other, with `peerlog wait` in between: SIGKILL, SIGTERM, SIGSTOP and erased disks on up to three voters and
+another node; handovers; a leader that is paused with an uncommitted tail; a kill and a reboot of every node; a voter replaced, or
+removed and added again; and in the later runs an old disk after a reboot of all voters, overload, and outages of 1.5 to 12 s.
+There were no partitions, since `peerlog dev` has none. The load average of the 32 cores was 40 to 135.
+
+| Run | Fault rounds | Calls | Events in the log | Violations |
+|---|---|---|---|---|
+| First faults only | 22 | 90,343 | 64,354 | 0 |
+| With overload: 5,545 refusals | 16 | 80,297 | 51,389 | 0 |
+| With outages of 4 s | 16 | 91,607 | 62,075 | 0 |
+| With outages of 12 s | 15 | 106,506 | 74,719 | 0 |
+| Started on the first release, 15 nodes upgraded in random order | 5 | 54,021 | 23,118 | 0 |
+| The same | 8 | 77,087 | 39,316 | 0 |
+| After the fixes below, with every fault | 17 | 124,646 | 86,233 | 0 |
+| After the fixes below, with the upgrade | 11 | 91,469 | 53,350 | 0 |
+
+With 50 events removed from the oracle, seven of the checks failed. The only watches that ended with an error were replays on an erased
+follower or leaf, which starts at its snapshot. A wrong guess: 100 MB of overwrites in 4 s was meant to force snapshots, but a node that is less than
+10 s behind always replays. Only the outages of 12 s tested the backfill under watches.
+
+### Found by directed cases
+
+| Finding | Cause and result |
+|---|---|
+| After `--force-recovery` from four old disks, two followers and three leaves with the lost writes retried for ever instead of exiting. | The old disks had forgotten term 3, so the new leader used it again, and the upstream compared only terms. Those nodes were stopped by a difference in log indexes, by chance. With equal ones, a test showed them continuing on top of the lost writes. Fixed: the upstream also compares the log index and cluster time of the last batch. |
+| The first form of that fix stopped healthy nodes in 3 of 40 simulation seeds. | The batch of a voter's start has no cluster time, and a leaf's entry that ends with one has none either. The comparison now skips those. |
+| A voter with the lost writes, returned against the runbook's advice, failed to apply the next entry and kept reopening its storage. | The same repeated term defeats Raft's own check. Not fixed; the docs say so. A forced election could skip a large random number of terms, which was not tried. |
+| `peerlog log read PREFIX` printed nothing, and no note, on a node that had dropped every change of that prefix. | The note waited for a batch that a watch with no match never yields. Fixed. |
+| Adding a prefix to a leaf drops the events of the prefixes that it keeps, and ends its watches as compacted. | By design, and explicit. It is now a stated limit. |
+
+### Review of the changes to fault tests
+
+| Change | Verdict |
+|---|---|
+| The simulation's minority check excused a write after the start of any voter removal. | Loosened: one removal never makes a minority a majority. It now counts the voters that remain. |
+| `stale-reads` lets a writing client get `ErrBehind` from an offline follower. | It follows the new promise, and a client that does not write must still succeed. The writer's read after the restart had been dropped, and is back. |
+| `reference` judges a node whenever its own link is up. | Stricter for an upstream's outage, which excuses nothing now. Looser for a node whose feed takes over 75% of its link: it is named in the report, and fails nothing. |
+| The test of pacing through retransmissions no longer requires a low rate without `RecordLoss`. | Its limits are the same, but it no longer tests `RecordLoss`: it passes at 91% of the link with that method emptied. |
+| The simulation runs four seeds for each core by default, at most 32. | Looser below seven cores: two cores run 8 seeds, where they ran 28. |
+| `backup-restore` passes `--events-from`; `voter-change` forces two removals and waits for the backfill; `snapshot-contention` waits for it. | Sound. Events were not checked before, and without `Force` the backfill's guard would refuse in place of the quorum. |
+| Host stalls excuse at most 500 ms and three misses, and disk stalls nothing. `random-faults` and the simulation combine more faults, and the simulation exempts no local read. | Stricter |
+| The final comparison repeats at a new index after a compaction. | Sound: it still needs one round in which every replica answers, and a mismatch in any round fails. |
+| `skewed-sites` uses a new key for each write. `snapshot-resume` keeps the disk full until `status` shows it. | As strict, each with one more check |
+| Three feed tests pin their leaves. A lease test adds the 250 ms of slack. Four consensus scripts drop announcements too, or elect another voter. | Sound: each restores the situation that it tested, and checks the same result. |

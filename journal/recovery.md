@@ -18,7 +18,74 @@ The **boot entry** settles three things at once. It follows every entry that the
 index is true again. A quorum of others holds it, so no candidate with a forgotten vote can still win. And the library
 never sees the short log. The voter asks for it only when near the leader, since inside a snapshot it would be invisible.
 
-## Joint recovery
+## One quorum rule
+
+Version 1 had a second election protocol for voters that could not prove their disks, described at the end of this page. Directed tests on whole nodes
+found that it lost acknowledged writes in four ways, with default settings, and stalled a healthy majority in three:
+
+| Case | Cause |
+|---|---|
+| One empty disk after a voter removal | The thresholds came from an outdated, even member list, of which half was enough |
+| A founder of a grown cluster returns with an empty disk | The founding list in its configuration stayed valid for ever |
+| A partly repaired disk reboots | The knowledge of the loss was only in memory and in the marker |
+| A voter moves to another machine and back | Nothing voided the first machine's marker |
+| Stall: the best log has a hung disk, or reaches too few voters | Everyone deferred to one coordinator, with no timeout |
+| Stall: a voter missed an addition; a learner missed its own promotion | Committed entries were copied only under a leader |
+
+Its model had no voter changes and no markers, and the simulation never combined a voter change with a lost disk.
+
+| Option | Verdict, from `models/recovery` |
+|---|---|
+| Keep joint recovery, and add a rule for each case | Closes the four losses, and has two more: a start that is recorded only in a vote never reaches the next candidate, and an even list has no margin |
+| Admit every unproven voter by a logged change | Tolerates any number of old disks, but a power loss on a majority always needs an operator |
+| No marker | As safe, but every process restart counts as a reboot: with three voters, one down and one restart stop writes |
+| Trust a disk after a reboot | The best availability, and one rollback loses writes. This is `--force-recovery`. |
+| One quorum rule for votes and acknowledgements: a verified majority, or one voter more | Chosen. [consensus.md](../docs/consensus.md) states it. |
+
+The price is in even lists: four voters now stop as three do when one is down and another reboots, and two cannot replace a lost disk.
+
+### What the model did not say
+
+- **Following a leader.** The library's match index never falls, so an unverified voter may take appends only from a leader that holds no older acknowledgement
+  of it. "The leader that I voted for" is not enough: a delayed vote request can reach a new process after the old one has acknowledged in that term. So the leader
+  names the process whose vote it counted, in each append. That also removed all state about the vote from the follower.
+- **Withholding acknowledgements.** Passing a clamped acknowledgement of 0 would move the follower out of probing with its next index at 1. Only an index that
+  advances is passed.
+- **Reads** count only verified voters, which is stricter than the model. Electors are verified one commit after the election, so the recovery quorum would gain nothing.
+- **Forcing** one voter cannot be local to it, because it may not have the best log. Its reports extend the permission to any candidate.
+- **A source with a hung disk** would keep a leaderless voter copying, and so not voting, for ever. Such a copy ends after 1.5 s without progress.
+- **The first election** needs every vote. With random timeouts alone, a voter other than the first won in 4 of 20 runs of a placement test that relies on it.
+  Founders now wait until all are reachable, and take turns.
+- **Permits.** The first idea was to treat a founder as founding while its log is empty, and as lost once it copies. Appends fill the log too, so the state is a durable record.
+
+Removing each of 22 conditions from the core, one at a time, fails a script in `core/testdata` for 21. The exception is the term check on a heartbeat's
+commit index: the rule for following a leader already covers it. It stays because the model relies on it, and has no rule for following.
+
+### An exact marker
+
+Version 1 could take an intact disk for an old one, when a write replaced the marker's last entry and the process died before updating the marker. With a durable loss
+record that mistake would be permanent. No comparison of the two states can avoid it: "last entry 3 of term 3" in the marker and "2 of term 2" on the disk fit both orders.
+
+| Option | Verdict |
+|---|---|
+| A sync counter on the disk and in the marker | Exact, but needs a new record in the log's format, which version 1 could not read after a rollback |
+| Lower the marker to the common prefix before the write | For a snapshot that prefix is unknown, and a lower bound would verify an old disk |
+| Add the replacing entry to the marker before the write, and accept either | Chosen. It costs one marker write for each truncation or install, and nothing for an ordinary append. |
+
+### The split
+
+The old event loop was one struct with 97 methods that called the transport, the store, the clock and the global random source, so no seed replayed. The core now calls a
+`Host` that never blocks. Returning a list of actions was the other option; it would copy every message and job once more on the write path, for the same determinism.
+The steps whose order makes a crash safe went into `core.Storage`, behind a `Disk` interface, so that tests crash between any two of them.
+
+Failover did not change. `go test ./internal/replication/consensus -v -run FailoverTime -trial-count 150` gave a median of 411 ms and a p90 of 473 ms in simulated time,
+where version 1 documented 413 and 474.
+
+The cost of a write shows no change, within a wide noise. `scripts/bench-local.sh BINARY "--voters 3 --relays 0" --rate 10000 --duration 6s`, alternately on the commits
+before and after the split, on 32 cores with a load average near 100, gave the leader 81, 105 and 165 us of CPU for each write before, and 81, 152 and 121 us after.
+The runs differ by how many writes share a batch. The maximum rate was not compared.
+
+## Version 1: joint recovery
 
 The starting design was an exchange of reports, then an ordinary election restricted to the best log. Two counterexamples,
 found on paper, changed it. The model loses a write without either fix, but it has no report step, so it reproduces only the second as told here.
@@ -35,16 +102,16 @@ found on paper, changed it. The model loses a write without either fix, but it h
 Empty disks vote but do not count toward the required number. Counting them would let three voters recover from a power loss
 plus one wiped disk unaided, but only by spending the tolerance for the old disk that nobody can see.
 
-## The marker comparison
+### The marker comparison
 
 The obvious rule is "the log's last entry is at least the marker's". That is wrong after a truncation: an old copy can end in a
 higher term than the entries that replaced it. The log must contain the marked entry, or have provably moved past it. Two more
 cases were found by reasoning, not by a test: a stale voter that acknowledges its sponsor could later pass its old marker, so it first writes a
 marker that nothing passes; and a partial catch-up gave an empty disk a term, so that after a restart it counted as data.
 
-## The model
+### The model
 
-`models/recovery.pml`, run by `models/check.sh`. The first version, with free reboots and unbounded campaigns, did not finish in
+It was a spin model. The first version, with free reboots and unbounded campaigns, did not finish in
 150 s for five voters, even with voters sorted to remove symmetry. What made it tractable: a reboot with an intact disk
 only removes options, so it needs no step; and a campaign may pick any term, so two campaigns cover many failed ones.
 
@@ -65,7 +132,7 @@ only removes options, so it needs no step; and a campaign may pick any term, so 
 
 Seven voters, and tolerances above one old disk, rest on the quorum intersection argument, not on the model.
 
-## Tests
+### Tests
 
 Clusters run under `testing/synctest` with the real transport, log, store and feed. Removing rules one at a time showed that the
 cluster tests missed four of them (unanimity, the boot ID in a vote request, the pre-vote term, and no campaign before a voter

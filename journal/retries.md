@@ -80,7 +80,7 @@ way; a waiter costs two watch streams. The cluster cannot tell two goroutines of
 
 ## Throughput
 
-`go test ./internal/rpc -run '^$' -bench Pipelined -benchtime 1000000x -cpu 4,32` runs the client and the native front end in
+`go test ./internal/network/rpc -run '^$' -bench Pipelined -benchtime 1000000x -cpu 4,32` runs the client and the native front end in
 one process, over TLS on loopback, with 1 KB puts, 8,192 in flight and a backend that answers at once. Three runs each, at a
 load average of 69-77 on 32 cores:
 

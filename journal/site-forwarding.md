@@ -11,7 +11,7 @@ writes/s that is about 110 MB/s, half of it redundant. A voter at each remote si
 |---|---|
 | The forwarder builds appends from its own log | Not built: its disk, its catch-up and its term would all affect the other voter. |
 | Merge identical appends into one message with several recipients | Not built: Raft cuts each voter's appends differently once their acknowledgements differ, and an empty append sent directly would overtake the forwarded ones. |
-| **Route a voter's appends over the forwarder's stream, and omit entry data that the stream has just carried** | Built, in `internal/consensus/forward.go` and `entry_cache.go`. |
+| **Route a voter's appends over the forwarder's stream, and omit entry data that the stream has just carried** | Built, in `core/forward.go` and `entry_cache.go` of `internal/replication/consensus`. |
 
 Raft is unchanged. The leader still tracks each voter, and heartbeats and acknowledgements stay direct, so a forwarder can only delay,
 reorder or lose an append. Both ends of a stream cache its last 8 MiB of entries. Each append counts its omitted entries, and a
@@ -28,7 +28,7 @@ Seven voters on tmpfs, the client at site A and the packet network all on one 8-
 or a wrong answer.
 
 ```sh
-go build ./cmd/peerlog && go build ./experiments/siteforward
+go build ./cmd/peerlog && go build -C experiments -o .. ./siteforward
 sudo ./siteforward -peerlog ./peerlog -mtu 9000 [-forward] [-megabits 120] [-kill BC] -- --rate 10000 --incompressible
 ```
 
@@ -60,7 +60,7 @@ I did not find the cause of the stalls in the earlier series without faults. The
 
 The tails at 30,000/s vary too much on eight shared cores to compare.
 
-In simulated time, with a quorum that needs both forwarded voters (`go test ./internal/consensus -run TestForwarding -v`), the longest
+In simulated time, with a quorum that needs both forwarded voters (`go test ./internal/replication/consensus -run TestForwarding -v`), the longest
 gap was 37 to 180 ms for forwarders that are killed, isolated or cut from the leader. It was 497 to 507 ms for ones that answer heartbeats
 while their disks stall and their local links are cut. With `PEERLOG_FORWARD_APPENDS=true`, ten fault scenarios at `--size small` had
 no violation: `leader-failure`, `leader-changes`, `minority-partition`, `random-faults`, `voter-change`, `stale-disk`, `power-loss`,

@@ -9,11 +9,11 @@ but only the index had been measured, not cleaning, value reads or recovery.
 
 ## Options
 
-Both implement `internal/store/engine`, under the same replay, snapshot and retention code, and are tested against each other.
+Both implement `internal/storage/store/engine`, under the same replay, snapshot and retention code, and are tested against each other.
 
 - **Pebble** (`experiments/pebblestore`): its own log off, 128 MiB memtables, a 768 MiB cache, bloom filters, no value separation.
   Past reads use Pebble snapshots plus the log since. It is not tuned further, and on a leaf it has 8 MiB memtables and a 48 MiB cache.
-- **Index** (`internal/store/indexstore`): keys in memory, values left in the log, background checkpoints and cleaning.
+- **Index** (`internal/storage/store/indexstore`): keys in memory, values left in the log, background checkpoints and cleaning.
 
 `experiments/pebblestore/compare`, 1 KiB JSON values, 2 GiB retention, 30 s phases, three alternating runs. The machine was shared
 and overloaded (load average 40-400 on 32 cores). CPU is for the whole process, including generating, compressing and logging.

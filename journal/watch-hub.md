@@ -23,7 +23,7 @@ never finish under load, because the dispatcher is always one batch further.
 
 ## Dispatch
 
-`go test ./internal/watch -run '^$' -bench .`: batches of 100 compressible 1 KB puts, each watcher on its own prefix. One run on a
+`go test ./internal/state/watch -run '^$' -bench .`: batches of 100 compressible 1 KB puts, each watcher on its own prefix. One run on a
 32-vCPU EPYC at a load average of 1 to 2.
 
 | Watchers | Share of changes that match | Dispatcher time per change |

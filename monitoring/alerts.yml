@@ -48,6 +48,15 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} has less free space than retention alone would leave."}
+      - alert: PeerlogLimitNearlyUsed
+        expr: peerlog_limit_used_ratio >= 0.9
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "The limit {{ $labels.limit }} of {{ $labels.instance }} is nearly used; its /status names the member."}
+      - alert: PeerlogLimitRefusing
+        expr: increase(peerlog_limit_refusals_total[5m]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} refuses work because of the limit {{ $labels.limit }}."}
       - alert: PeerlogSlowDisk
         expr: histogram_quantile(0.99, rate(peerlog_log_sync_seconds_bucket[5m])) > 0.1
         for: 10m
@@ -62,6 +71,20 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The log grows faster than {{ $labels.instance }} receives it."}
+      # An oldest index of 2 means that the log is whole. A new follower or leaf has a short log by design.
+      - alert: PeerlogLogShort
+        expr: >-
+          time() - peerlog_log_oldest_timestamp_seconds < 3600
+          and peerlog_log_oldest_index > 2 and peerlog_backfill_gaps == 0
+          and on (job, instance) peerlog_info{role="voter"}
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The log of {{ $labels.instance }} reaches back only {{ $value | humanizeDuration }}."}
+      - alert: PeerlogBackfillStalled
+        expr: peerlog_backfill_gaps > 0 and rate(peerlog_backfill_received_bytes_total[5m]) == 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} lacks a part of the log and copies nothing; its /status says why."}
   - name: peerlog-fleet
     rules:
       - alert: PeerlogNodesOffline

@@ -20,8 +20,20 @@ tests:
       - {series: 'peerlog_log_sync_seconds_bucket{le="0.01"}', values: 0+10x40 400+0x40}
       - {series: 'peerlog_log_sync_seconds_bucket{le="1"}', values: 0+10x81}
       - {series: 'peerlog_log_sync_seconds_bucket{le="+Inf"}', values: 0+10x81}
+      - {series: 'peerlog_limit_used_ratio{limit="watches"}', values: 0.8+0x40 0.95+0x40}
+      - {series: 'peerlog_limit_refusals_total{limit="watches"}', values: 3+0x40 4+1x40}
       - {series: peerlog_duplicate_keys, values: 0+0x40 1+0x40}
       - {series: peerlog_feed_too_slow, values: 0+0x40 1+0x40}
+      - {series: 'peerlog_info{instance="short", role="voter"}', values: 1+0x81}
+      - {series: 'peerlog_log_oldest_timestamp_seconds{instance="short"}', values: -7200+60x40 2400+60x40}
+      - {series: 'peerlog_log_oldest_index{instance="short"}', values: 500+10x81}
+      - {series: 'peerlog_backfill_gaps{instance="short"}', values: 0+0x81}
+      - {series: 'peerlog_info{instance="young", role="voter"}', values: 1+0x81}
+      - {series: 'peerlog_log_oldest_timestamp_seconds{instance="young"}', values: 0+0x81}
+      - {series: 'peerlog_log_oldest_index{instance="young"}', values: 2+0x81}
+      - {series: 'peerlog_backfill_gaps{instance="young"}', values: 0+0x81}
+      - {series: peerlog_backfill_gaps, values: 1+0x81}
+      - {series: peerlog_backfill_received_bytes_total, values: 0+1000x40 40000+0x40}
       - {series: 'peerlog_fleet_nodes{role="relay", health="offline"}', values: 0+0x40 1+0x40}
       - {series: 'peerlog_fleet_nodes{role="follower", health="lagging"}', values: 0+0x40 1+0x40}
       - {series: 'peerlog_fleet_nodes{role="leaf", health="offline"}', values: 20+0x40 120+0x40}
@@ -30,4 +42,4 @@ tests:
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{value: 15}]
+        exp_samples: [{value: 19}]

@@ -23,3 +23,5 @@ tar -cf - -C "$release" peerlog peerlog@.service install.sh -C "$(dirname "$dire
 	tar -xf - -C \$staging
 	[ \$(id -u) = 0 ] || sudo=sudo
 	\$sudo \$staging/install.sh \$staging/$name ${3-}"
+# The host now has the founder's permit, which must exist only once.
+rm -f "$directory/permit.toml"

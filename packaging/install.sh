@@ -33,6 +33,8 @@ fi
 find "$1/" -maxdepth 1 -xtype f -exec install -m 600 -t "$state" {} +
 chown -R --from=root peerlog: "$state"
 sync --file-system "$state"
+# A second copy of a founder's permit could be installed again after a disk is lost.
+[ "$(realpath "$1")" = "$(realpath "$state")" ] || rm -f "$1/permit.toml"
 systemctl enable --quiet "peerlog@$name"
 systemctl restart "peerlog@$name"
 echo "started peerlog@$name"

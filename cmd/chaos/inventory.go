@@ -3,7 +3,7 @@ package main
 import (
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/chaos"
+	"github.com/delvane/peerlog/internal/testkit/chaos"
 )
 
 // inventoryFlags names a cluster on other machines.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/chaos"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/testkit/chaos"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 func TestChecksAnInventoryClusterOnlyWhileItIsNew(t *testing.T) {

@@ -18,7 +18,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/chaos"
+	"github.com/delvane/peerlog/internal/testkit/chaos"
 )
 
 const (
@@ -78,11 +78,13 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.DurationVar(&options.Duration, "duration", 0, "how long to keep injecting faults; every kind of fault runs at least once (default: set by the scenario)")
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", findSiblingPeerlog(), "peerlog executable for operator commands; if empty, it is built from the module in the current directory")
+	flags.StringVar(&options.ReleasedPeerlog, "released-peerlog", "",
+		"peerlog executable of the first release; if empty, it is built from the repository")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")
 	size.addTo(root)
 	external.addTo(root)
 	root.MarkFlagsMutuallyExclusive("scenario", "inventory")
-	root.AddCommand(newInitCommand(&exitCode), newNodeCommand(&exitCode))
+	root.AddCommand(newInitCommand(&exitCode), newNodeCommand(&exitCode), newHeavyUserCommand())
 	root.SetArgs(arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
@@ -109,6 +111,16 @@ func newNodeCommand(exitCode *int) *cobra.Command {
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the node's config file")
 	return command
+}
+
+func newHeavyUserCommand() *cobra.Command {
+	return &cobra.Command{
+		Use: chaos.HeavyUserCommand, Short: "Run one case of the scenario heavy-use", Hidden: true, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			debug.SetGCPercent(gcPercent)
+			return chaos.RunHeavyUser(command.Context(), command.InOrStdin(), command.OutOrStdout())
+		},
+	}
 }
 
 func printScenarios(output io.Writer) error {

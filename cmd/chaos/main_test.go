@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/chaos"
+	"github.com/delvane/peerlog/internal/testkit/chaos"
 )
 
 // TestMain lets the test binary serve as the nodes of a scenario.

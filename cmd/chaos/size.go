@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/chaos"
+	"github.com/delvane/peerlog/internal/testkit/chaos"
 )
 
 // sizeFlags select a named size and override some of its fields.

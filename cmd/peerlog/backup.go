@@ -14,17 +14,19 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/backup"
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/rpc"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 type backupOptions struct {
 	configPath, nodeName          string
 	isLocal, isVerifyOnly, isJSON bool
+	omitsEvents                   bool
 }
 
 func newBackupCommand() *cobra.Command {
@@ -34,8 +36,8 @@ func newBackupCommand() *cobra.Command {
 		Short: "Save the whole store to a new file, and verify it",
 		Long: `Save the whole store to a new file, and verify it.
 
-The backup includes every write that was acknowledged before the command began.
-The client needs the admin grant.`,
+The backup includes every write that was acknowledged before the command began,
+and every appended event that the log retains. The client needs the admin grant.`,
 		Example: "  peerlog backup monday.backup\n  peerlog backup --verify monday.backup",
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -48,17 +50,31 @@ The client needs the admin grant.`,
 			if err != nil {
 				return err
 			}
-			return printSummary(command.OutOrStdout(), options.isJSON, summary, "%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n",
-				path, summary.ClusterID, summary.LogIndex, summary.Bytes, summary.CreationTime.Format(time.RFC3339))
+			return printSummary(command.OutOrStdout(), options.isJSON, summary,
+				"%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n%s\n",
+				path, summary.ClusterID, summary.LogIndex, summary.Bytes, summary.CreationTime.Format(time.RFC3339),
+				formatEventSummary(summary.Events))
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.configPath, "config", "", "client configuration `file` (default $PEERLOG_CONFIG)")
 	flags.StringVar(&options.nodeName, "node", "", "`name` of the voter or follower to copy from (default any voter)")
 	flags.BoolVar(&options.isLocal, "local", false, "copy the node's own state, which may lag; works without a quorum")
+	flags.BoolVar(&options.omitsEvents, "no-events", false, "omit the appended events, which take a scan of the log")
 	flags.BoolVar(&options.isVerifyOnly, "verify", false, "only verify an existing FILE")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return command
+}
+
+func formatEventSummary(events *backup.EventSummary) string {
+	if events == nil {
+		return "appended events: not included"
+	}
+	text := fmt.Sprint("appended events: ", events.Count)
+	for _, held := range events.Ranges {
+		text += fmt.Sprintf(", log indexes %d to %d", held.First, held.Last)
+	}
+	return text
 }
 
 func runBackup(ctx context.Context, options *backupOptions, path string, progress *progressReporter) (backup.Summary, error) {
@@ -107,6 +123,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 		return err
 	}
 	request := backup.Request{ClusterID: config.ClusterID, OnProgress: progress.setBytes}
+	request.OnEventsStart = func() { progress.setStage("receiving the appended events") }
 	if !options.isLocal {
 		request.MinLogIndex = response.LogIndex
 	}
@@ -114,9 +131,21 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	for _, source := range sources {
 		request.Node = source.Key
 		progress.setStage("receiving from %s", source.Name)
-		err := downloadBackup(ctx, keyed, request, path)
+		if !options.omitsEvents {
+			request.EventSources = listEventSources(response.Members, source)
+		}
+		if !options.isLocal {
+			// A node of protocol version 1 waits only for MinLogIndex. This read makes it apply everything acknowledged.
+			_, err = requester.OnNode(source.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers})
+		}
+		if err == nil || options.isLocal {
+			err = downloadBackup(ctx, keyed, request, path)
+		}
 		if err == nil {
 			return nil
+		}
+		if errors.Is(err, backup.ErrNoEventSource) {
+			return fmt.Errorf("%w\nTry again later, or pass --no-events", err)
 		}
 		failures = errors.Join(failures, fmt.Errorf("backup from %s: %w", source.Name, err))
 		if _, isLocalFailure := errors.AsType[*os.PathError](err); isLocalFailure || ctx.Err() != nil || protocol.GetCode(err) == protocol.CodePermissionDenied {
@@ -138,6 +167,17 @@ func selectBackupSources(members *membership.List, nodeName string) ([]*membersh
 		return nil, fmt.Errorf("--node %q is not the name of a voter or a follower", nodeName)
 	}
 	return []*membership.Member{member}, nil
+}
+
+// listEventSources returns source, and then the other voters, in case source lacks some of the log.
+func listEventSources(members *membership.List, source *membership.Member) []identity.Key {
+	keys := []identity.Key{source.Key}
+	for _, voter := range members.FilterByRole(membership.RoleVoter) {
+		if voter.Key != source.Key {
+			keys = append(keys, voter.Key)
+		}
+	}
+	return keys
 }
 
 // downloadBackup gives the file its name only once it is complete and durable.

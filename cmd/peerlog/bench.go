@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/bench"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/tools/bench"
 )
 
 const (
@@ -29,6 +29,7 @@ type benchFlags struct {
 	configPath                  string
 	rate                        int
 	duration                    time.Duration
+	warmUp                      time.Duration
 	isJSON, preloads, keepsKeys bool
 }
 
@@ -57,6 +58,7 @@ linearizable read per five writes. It uses keys of its own and deletes them afte
 	set.StringVar(&flags.configPath, "config", "", "client config `FILE` (default $PEERLOG_CONFIG)")
 	set.IntVar(&flags.rate, "rate", 30_000, "writes per second; 0 finds the maximum with p99 at most 100 ms")
 	set.DurationVar(&flags.duration, "duration", 10*time.Second, "length of the measured run")
+	set.DurationVar(&flags.warmUp, "warm-up", 0, "time at the same rate before the measured run, without --rate 0")
 	set.BoolVar(&flags.isJSON, "json", false, "print the result as one line of JSON")
 	set.StringVar(&flags.Prefix, "prefix", "bench/", "keys start with PREFIX, a number from 1 to 240 and a slash")
 	set.IntVar(&flags.KeyCount, "keys", 1_000_000, "number of keys")
@@ -101,7 +103,12 @@ func runBench(ctx context.Context, flags *benchFlags, output, progress io.Writer
 	if flags.rate == 0 {
 		result = generator.FindMaximum(ctx, flags.duration, func(probe bench.Result) { printBenchResult(progress, &probe) })
 	} else {
+		var warmUp bench.Result
+		if flags.warmUp > 0 {
+			warmUp = generator.Run(ctx, flags.rate, flags.warmUp)
+		}
 		result = generator.Run(ctx, flags.rate, flags.duration)
+		result.ViolationCount += warmUp.ViolationCount
 	}
 	if ctx.Err() != nil { // the rate would be averaged over time that did not run
 		return fmt.Errorf("the run has no result: %w", ctx.Err())

@@ -9,13 +9,14 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/inventory"
-	"github.com/delvane/peerlog/internal/sitebench"
+	"github.com/delvane/peerlog/internal/tools/inventory"
+	"github.com/delvane/peerlog/internal/tools/sitebench"
 )
 
 func newBenchHostCommand() *cobra.Command {
 	var options sitebench.Options
 	var inventoryPath, planPath, hostName string
+	var divisor int
 	command := &cobra.Command{
 		Use:   "host",
 		Short: "Run one machine's part of a benchmark that spans machines",
@@ -34,11 +35,13 @@ made for the purpose. See docs/inventory.md.`,
 			if options.Host = options.Inventory.FindHost(hostName); options.Host == nil {
 				return newUsageError("%s has no host named %q", inventoryPath, hostName)
 			}
-			if options.Plan, err = sitebench.LoadPlan(planPath, options.Inventory); err != nil {
+			if options.Plan, err = sitebench.LoadPlan(planPath, options.Inventory, divisor); err != nil {
 				return err
 			}
-			if options.Executable, err = os.Executable(); err != nil {
-				return err
+			if options.Executable == "" {
+				if options.Executable, err = os.Executable(); err != nil {
+					return err
+				}
 			}
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			options.CompareReplicas = func(ctx context.Context, clientConfigPath string) error {
@@ -59,6 +62,8 @@ made for the purpose. See docs/inventory.md.`,
 	set.StringVar(&hostName, "host", "", "this machine's `NAME` in the inventory")
 	set.Uint64Var(&options.Seed, "seed", 0, "seed of the load and the churn: the same on all hosts, and new for each run")
 	set.StringVar(&options.OutputDirectory, "output", "", "`DIR` for the records")
+	set.StringVar(&options.Executable, "executable", "", "run the nodes from `FILE`, whose init wrote --dir")
+	set.IntVar(&divisor, "divide-by", 1, "divide the plan's write rates and link rates by `N`")
 	for _, name := range []string{"inventory", "plan", "dir", "host", "seed", "output"} {
 		_ = command.MarkFlagRequired(name) // fails only for an unknown name
 	}

@@ -15,8 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
-	"github.com/delvane/peerlog/internal/sitebench"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/sitebench"
 )
 
 const (
@@ -31,6 +31,7 @@ hosts = [
 keys = 2000
 preload = true
 warm_up = "0s"
+throughput_test = "100ms"
 leaf_link = { mbit_per_second = 10, round_trip = "10ms" }
 [[phases]]
 name = "short"
@@ -70,6 +71,7 @@ func TestBenchOnTwoHostsMergesAndVerifies(t *testing.T) {
 	require.Equal(t, "voter-1", report.Leader)
 	require.Len(t, report.Nodes, 5)
 	require.Len(t, report.Sites, 2)
+	require.Positive(t, report.Throughputs["b"].MbitPerSecond)
 	for _, site := range report.Sites {
 		require.EqualValues(t, 200, site.Writes.Count)
 	}

@@ -7,11 +7,12 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/sitebench"
+	"github.com/delvane/peerlog/internal/tools/sitebench"
 )
 
 func newBenchReportCommand() *cobra.Command {
@@ -55,23 +56,27 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 	fmt.Fprintf(table, "== %s (seed %d): %.0f of %d writes/s for %s on %d hosts, leader %s, %d elections, %d errors, %d violations\n",
 		report.Name, report.Seed, report.WritesPerSecond, report.Rate, report.Duration, report.HostCount, report.Leader,
 		report.ElectionCount, report.ErrorCount, report.ViolationCount)
-	fmt.Fprintln(table, "\nSITE (ms)\tFLOOR\tP50\tP99\tP99.9\tLONGEST GAP\tREAD P99\tECHO P50\tECHO P99\tECHO P99.9\tECHO MAX")
+	fmt.Fprintln(table, "\nSITE (ms)\tFLOOR\tP50\tP99\tP99.9\tLONGEST GAP\tREAD P50\tREAD P99"+
+		"\tECHO P50\tECHO P99\tECHO P99.9\tECHO MAX")
 	for _, site := range report.Sites {
-		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\n", site.Site, site.FloorMillis,
-			site.Writes.P50Millis, site.Writes.P99Millis, site.Writes.P999Millis, site.LongestGapMillis, site.ReadP99Millis,
+		fmt.Fprintf(table, "%s\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\t%.1f\t%.1f\t%.1f\t%.1f\t%.1f\t%.0f\n",
+			site.Site, site.FloorMillis, site.Writes.P50Millis, site.Writes.P99Millis, site.Writes.P999Millis,
+			site.LongestGapMillis, site.ReadP50Millis, site.ReadP99Millis,
 			site.Network.P50Millis, site.Network.P99Millis, site.Network.P999Millis, site.Network.MaxMillis)
 	}
-	fmt.Fprintln(table, "\nROLE\tNODES\tCORES (MAX)\tMB (MAX)\tMBIT/S OUT (MAX)\tLAG P99 MS (WORST)\tCONNECTED\tSATURATED")
+	fmt.Fprintln(table, "\nROLE\tNODES\tCORES (MAX)\tMB (MAX)\tMBIT/S OUT (MAX)")
 	for _, role := range report.Roles {
 		mean, peak := role.MeanUsage, role.MaxUsage
-		fmt.Fprintf(table, "%s\t%d\t%.3f (%.3f)\t%.0f (%.0f)\t%.1f (%.1f)\t", role.Role, role.NodeCount,
+		fmt.Fprintf(table, "%s\t%d\t%.3f (%.3f)\t%.0f (%.0f)\t%.1f (%.1f)\n", role.Role, role.NodeCount,
 			mean.Cores, peak.Cores, mean.ResidentMB, peak.ResidentMB, mean.EgressMbitPerSecond, peak.EgressMbitPerSecond)
-		if role.WorstNode == "" {
-			fmt.Fprintf(table, "-\t-\t%d\n", role.SaturatedCount)
-			continue
-		}
-		fmt.Fprintf(table, "%.0f (%.0f, %s)\t%.0f%%\t%d\n", role.MedianLagMillis, role.WorstLagMillis, role.WorstNode, role.ConnectedPercent, role.SaturatedCount)
 	}
+	fmt.Fprintln(table)
+	for _, role := range report.Roles {
+		if role.Lag != nil {
+			fmt.Fprintf(table, "Lag of each %s while online: %s\n", role.Role, role.Lag)
+		}
+	}
+	printThroughputs(table, report)
 	if report.SeenResume.Count+report.SilentResume.Count > 0 {
 		fmt.Fprintln(table, "\nADDRESS CHANGE\tCOUNT\tRESUME P50 MS\tP99\tMAX")
 		printResume := func(kind string, delays sitebench.Summary) {
@@ -79,6 +84,8 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 		}
 		printResume("seen", report.SeenResume)
 		printResume("silent", report.SilentResume)
+		printResume("seen, relay-only", report.RelayedSeenResume)
+		printResume("silent, relay-only", report.RelayedSilentResume)
 	}
 	if len(report.Events) > 0 {
 		fmt.Fprintln(table, "\nFAULT\tAT\tGAP MS\tENDED AFTER S")
@@ -88,4 +95,19 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 	}
 	fmt.Fprintln(table)
 	return table.Flush()
+}
+
+func printThroughputs(output io.Writer, report *sitebench.Report) {
+	var rates []float64
+	for _, throughput := range report.Throughputs {
+		rates = append(rates, throughput.MbitPerSecond)
+	}
+	slices.Sort(rates)
+	if len(rates) > 0 {
+		fmt.Fprintf(output, "Plain TCP to %d hosts, in Mbit/s: lowest %.0f, median %.0f, highest %.0f\n",
+			len(rates), rates[0], rates[len(rates)/2], rates[len(rates)-1])
+	}
+	if report.Divisor > 1 {
+		fmt.Fprintf(output, "The plan's links and write rate were divided by %d\n", report.Divisor)
+	}
 }

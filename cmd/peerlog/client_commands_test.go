@@ -19,10 +19,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 // commandLine runs the real binary against a cluster of real processes.
@@ -66,8 +66,12 @@ func (c commandLine) run(expectedCode int, arguments ...string) (stdout, stderr 
 func (c commandLine) requireOutput(expected string, arguments ...string) {
 	c.t.Helper()
 	stdout, _ := c.run(0, arguments...)
-	require.Equal(c.t, expected, stdout)
+	require.Equal(c.t, maskTimes(expected), maskTimes(stdout))
 }
+
+var eventTimePattern = regexp.MustCompile(`\d{4}-\d\d-\d\dT\d\d:\d\d:\d\d\.\d{3}Z`)
+
+func maskTimes(text string) string { return eventTimePattern.ReplaceAllString(text, "TIME") }
 
 func (c commandLine) requireFailure(expectedCode int, expectedMessage string, arguments ...string) {
 	c.t.Helper()
@@ -100,7 +104,9 @@ func TestKeyCommands(t *testing.T) {
 	c.requireOutput("committed at log index 2\n", "put", "truck/1/a", "north")
 	c.withStdin("\xff\x00\n").requireOutput(`{"log_index":3,"request_id":"binary"}`+"\n", "put", "truck/1/b", "--json", "--request-id", "binary")
 	c.withStdin("\xff\x00\n").requireOutput("committed at log index 3\n", "put", "truck/1/b", "-", "--request-id", "binary")
-	c.requireFailure(4, "different request", "put", "truck/1/b", "other", "--request-id", "binary")
+	c.withStdin("\xff\x00\n").requireOutput(`{"log_index":3,"request_id":"binary","is_replay":true}`+"\n",
+		"put", "truck/1/b", "--json", "--request-id", "binary")
+	c.requireFailure(6, "different request", "put", "truck/1/b", "other", "--request-id", "binary")
 	c.requireOutput("\xff\x00\n", "get", "truck/1/b", "--raw")
 	c.requireOutput("north\n", "get", "truck/1/a", "--node", "leaf-1", "--local", "--min-index", "3")
 	c.requireOutput("truck/1/a\tnorth\ntruck/1/b\t\"\\xff\\x00\\n\"\n", "get", "--prefix", "truck/")
@@ -119,15 +125,17 @@ func TestKeyCommands(t *testing.T) {
 	require.Equal(t, "ran \"else\" at log index 5\nowner\t7\n", stdout)
 
 	watch, readEvent := c.start("watch", "--prefix", "truck/1/", "--from-index", "4", "--node", "leaf-1")
-	require.Equal(t, "4\tput\ttruck/1/a\tsouth", readEvent())
+	require.Equal(t, "4\tput\ttruck/1/a\tsouth\tTIME\tclient-a", maskTimes(readEvent()))
 	c.requireOutput("committed at log index 6\n", "log", "append", "truck/1/done", "42")
 	c.requireOutput("deleted 2 at log index 7\n", "del", "--prefix", "truck/")
-	require.Equal(t, "7\tdelete\ttruck/1/a", readEvent())
+	require.Equal(t, "7\tdelete\ttruck/1/a\t\tTIME\tclient-a", maskTimes(readEvent()))
 	require.NoError(t, watch.Process.Signal(os.Interrupt))
 	require.NoError(t, watch.Wait())
 	c.requireFailure(3, "key not found", "del", "truck/1/a")
-	c.requireOutput("5\tput\towner\t7\n", "log", "read", "owner")
-	c.requireOutput(`{"log_index":6,"type":"append","key":"truck/1/done","value":"42","mod_index":6}`+"\n", "log", "follow", "--from-index", "6", "--limit", "1", "--json")
+	c.requireOutput("5\tput\towner\t7\tTIME\tclient-a\n", "log", "read", "owner")
+	c.requireOutput(`{"log_index":6,"cursor":"7","type":"append","key":"truck/1/done","value":"42","mod_index":6,`+
+		`"time":"TIME","writer":"client-a"}`+"\n",
+		"log", "follow", "--from-index", "6", "--limit", "1", "--json")
 
 	c.requireFailure(2, "--all", "del", "--prefix", "")
 	c.requireFailure(2, "expected KEY=TOKEN", "put", "k", "v", "--guard", "")
@@ -195,7 +203,6 @@ func TestMemberCommands(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "trucks.toml")
 	require.NoError(t, os.WriteFile(path, []byte(file.String()), 0o600))
 	c.requireOutput("added 300; the member list is at version 2\n", "member", "add", "--file", path)
-	c.requireFailure(4, "same key", "member", "add", "--file", path)
 	replacement := newKey()
 	c.run(0, "member", "update", "truck-7", "--key", replacement.String(), "--clear", "write")
 	require.Equal(t, client.Member{Name: "truck-7", Key: replacement, Role: client.RoleLeaf, Read: client.Prefixes{"truck/7/"}}, getMember("truck-7"))
@@ -211,6 +218,7 @@ func TestMemberCommands(t *testing.T) {
 	for deadline := time.Now().Add(time.Minute); getMember("voter-2").Learner; {
 		require.True(t, time.Now().Before(deadline), "the learner was not promoted")
 	}
+	c.run(0, "wait", "voter-2") // for its backfill, without which the removal is refused
 	c.run(0, "member", "move-leader", "voter-2")
 	c.run(0, "member", "remove", "voter-1")
 	removed := c.cluster.FindByName("voter-1")

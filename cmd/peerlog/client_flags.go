@@ -9,11 +9,10 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/google/uuid"
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // clientGCPercent lets a short command end before the first collection, which costs it 2 ms.
@@ -29,6 +28,9 @@ type invocation struct {
 	minIndex     uint64
 	maxStaleness time.Duration
 
+	// isReplay, if not nil, receives whether a write returned the result of an earlier command.
+	isReplay *bool
+
 	command *cobra.Command
 	config  client.Config
 	client  *client.Client
@@ -41,7 +43,8 @@ type flagSet int
 const (
 	readFlags flagSet = 1 << iota
 	writeFlags
-	nodeIsFilter // --node does not restrict reads
+	nodeIsFilter   // --node does not restrict reads
+	rebuildsConfig // the output may be redirected to the file of --config
 )
 
 // bindClient adds the common flags to command, and makes it call run with an open client.
@@ -53,7 +56,8 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 	flags.StringVar(&in.node, "node", "", "`name` of the only node to read from; writes always go to the leader")
 	flags.DurationVar(&in.retryTimeout, "retry-timeout", 0, "how long to retry while no node can serve the request (default 5s; 700ms in a minority partition)")
 	if extra&writeFlags != 0 {
-		flags.StringVar(&in.requestID, "request-id", "", "`ID` under which the write applies at most once (default a new UUID)")
+		flags.StringVar(&in.requestID, "request-id", "", "`ID` under which the write applies at most once: any string, "+
+			"a UUIDv7, peerlog:sequence:NUMBER:PRODUCER or peerlog:window:DURATION:NAME (default a new UUIDv7)")
 	}
 	if extra&readFlags != 0 {
 		flags.BoolVar(&in.isLocal, "local", false, "read one node's own state, which may lag")
@@ -83,6 +87,10 @@ func (in *invocation) open(extra flagSet) error {
 	}
 	debug.SetGCPercent(clientGCPercent)
 	config, err := loadClientConfig(in.configPath)
+	path, _ := getConfigPath(in.configPath, "client") // err covers its failure
+	if extra&rebuildsConfig != 0 && isTruncatedByRedirection(path, in.command.OutOrStdout()) {
+		config, err = rebuildClientConfig(path, in.command.ErrOrStderr())
+	}
 	if err != nil {
 		return err
 	}
@@ -115,20 +123,34 @@ func getConsistency[T any](in *invocation) []T {
 func (in *invocation) runWrite(write func(client.RequestID) error) error {
 	isGenerated := in.requestID == ""
 	if isGenerated {
-		in.requestID = uuid.Must(uuid.NewV7()).String()
+		in.requestID = string(client.NewTimedID())
+	} else {
+		in.isReplay = new(bool)
 	}
 	err := write(client.RequestID(in.requestID))
+	if !isGenerated && errors.Is(err, client.ErrUnsupported) { // a leader of version 1 reports no replay
+		in.isReplay = nil
+		err = write(client.RequestID(in.requestID))
+	}
+	if in.hasReplayed() {
+		in.command.PrintErrf("peerlog: nothing changed; this is the result of an earlier command with --request-id %s\n",
+			in.requestID)
+	}
 	// A session works when the cluster is at its limit of named IDs, and when it
 	// refuses the UUID's time because this machine's clock is slow or fast.
 	if isGenerated && (errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, client.ErrRequestIDExpired) || errors.Is(err, client.ErrInvalidArgument)) {
 		in.requestID = ""
 		err = write("")
 	}
-	if errors.Is(err, client.ErrUnknownOutcome) && in.requestID != "" {
+	isResolvable := in.requestID != "" && !errors.Is(err, client.ErrRequestIDExpired)
+	if errors.Is(err, client.ErrUnknownOutcome) && isResolvable {
 		return fmt.Errorf("%w\nTo learn the outcome, repeat the command with --request-id %s", err, in.requestID)
 	}
 	return err
 }
+
+// hasReplayed reports whether the last write returned the result of an earlier command.
+func (in *invocation) hasReplayed() bool { return in.isReplay != nil && *in.isReplay }
 
 // readValue returns the optional last argument, or standard input if that is missing or "-".
 func (in *invocation) readValue(arguments []string) ([]byte, error) {

@@ -4,9 +4,9 @@ import (
 	"errors"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // startClientTransport serves the commands that open streams which package client does
@@ -17,6 +17,7 @@ func startClientTransport(config client.Config) (*transport.Transport, []identit
 		return nil, nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
+	transportConfig.PeerCache = transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
 	if config.DialProxy != "" {
 		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
 	}

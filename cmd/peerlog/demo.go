@@ -13,9 +13,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/bench"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/tools/bench"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 const scriptTimeout = 4 * time.Minute
@@ -139,6 +139,7 @@ func TestDeploymentAndRunbook(t *testing.T) {
 			before: `kill -KILL $(cat "$HOSTS"/{voter-{1,3,8},relay-1}.pid); peerlog put site/A lost`,
 			after:  truckHasRoute + listVoters("voter-{4..7} voter-{9..11}"),
 		},
+		"Undo a write": {after: `test "$(peerlog get dock/3/owner)" = truck-7`},
 		"Back up and restore": {
 			before: `grep cluster_id "$PEERLOG_CONFIG" > old-id`,
 			after:  truckHasRoute + `test "$(grep cluster_id "$PEERLOG_CONFIG")" != "$(cat old-id)"; peerlog put --config cluster/dispatch/client.toml truck/7/route Bern`,

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 func newDevCommand() *cobra.Command {

@@ -5,16 +5,19 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/node"
 )
 
 // Exit codes. Scripts depend on them.
 const (
-	exitFailure        = 1
-	exitUsage          = 2
-	exitNoMatch        = 3 // key not found or compare failed
-	exitNotApplied     = 4
-	exitUnknownOutcome = 5
-	exitSignalBase     = 128 // plus the signal that ended the command of a lock, as in a shell
+	exitFailure           = 1
+	exitUsage             = 2
+	exitNoMatch           = 3 // key not found or compare failed
+	exitNotApplied        = 4
+	exitUnknownOutcome    = 5
+	exitRequestIDConflict = 6
+	exitFinal             = 7   // a node was removed or has diverged, so the systemd unit does not restart it
+	exitSignalBase        = 128 // plus the signal that ended the command of a lock, as in a shell
 )
 
 // exitError is an error with an explicit exit code. An empty message prints nothing.
@@ -38,8 +41,12 @@ func getExitCode(err error) int {
 		return explicit.code
 	}
 	switch {
+	case errors.As(err, new(*node.FinalError)):
+		return exitFinal
 	case errors.Is(err, client.ErrUnknownOutcome):
 		return exitUnknownOutcome
+	case errors.Is(err, client.ErrRequestIDConflict):
+		return exitRequestIDConflict
 	case errors.Is(err, client.ErrKeyNotFound) || errors.Is(err, client.ErrCompareFailed):
 		return exitNoMatch
 	case errors.Is(err, client.ErrNotApplied):

@@ -77,6 +77,8 @@ func printKey(ctx context.Context, in *invocation, key string, options []client.
 		fmt.Fprintln(in, quoteIfNeeded(key))
 	case isRaw:
 		fmt.Fprintf(in, "%s", result.Value)
+	case isCharacterDevice(in.command.OutOrStdout()):
+		fmt.Fprintln(in, escapeUnprintable(string(result.Value), "\n\t"))
 	default:
 		fmt.Fprintf(in, "%s\n", result.Value)
 	}

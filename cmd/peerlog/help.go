@@ -10,7 +10,7 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"Data commands:", []string{"put", "get", "del", "txn", "watch", "log", "lease", "lock"}},
+	{"Data commands:", []string{"put", "get", "del", "txn", "watch", "log", "lease", "lock", "claim"}},
 	{"Deployment commands:", []string{"init", "keygen", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "verify", "backup", "restore"}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},

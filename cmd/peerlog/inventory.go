@@ -4,11 +4,12 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/delvane/peerlog/internal/inventory"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/tools/inventory"
 )
 
 // initFromInventory creates the cluster that the inventory file at path describes.
-func initFromInventory(path, directory string, output io.Writer) error {
+func initFromInventory(path, directory string, output, warnings io.Writer) error {
 	hosts, err := inventory.Load(path)
 	if err != nil {
 		return err
@@ -19,8 +20,13 @@ func initFromInventory(path, directory string, output io.Writer) error {
 		return err
 	}
 	fmt.Fprintln(output, "cluster", clusterID)
+	founderCount := 0
 	for _, placement := range placements {
 		fmt.Fprintf(output, "%-8s %s\n", placement.Member.Role, placement.GetConfigPath(directory))
+		if placement.Member.Role == membership.RoleVoter {
+			founderCount++
+		}
 	}
+	warnAboutFewFounders(warnings, founderCount)
 	return nil
 }

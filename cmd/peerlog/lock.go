@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"sync"
 	"syscall"
 	"time"
 
@@ -14,8 +15,20 @@ import (
 	"github.com/delvane/peerlog/client"
 )
 
-// commandKillDelay is the time between SIGTERM and SIGKILL for a command that must stop.
-const commandKillDelay = 5 * time.Second
+const (
+	// commandKillDelay is the time between SIGTERM and SIGKILL for a command that must stop.
+	commandKillDelay = 5 * time.Second
+	// holderReadInterval is how often a waiter reads the holder that its progress lines name.
+	holderReadInterval = maxProgressInterval
+	holderReadTimeout  = time.Second
+)
+
+// lockFlags are the flags of "peerlog lock".
+type lockFlags struct {
+	ttl, wait time.Duration
+	value     string
+	isTry     bool
+}
 
 func newLockCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -26,7 +39,7 @@ func newLockCommand() *cobra.Command {
 Without COMMAND it prints the lock's guard, KEY=TOKEN, for the --guard flag of a write.
 COMMAND gets it in PEERLOG_LOCK_GUARD, and the fencing token in PEERLOG_LOCK_TOKEN.
 The exit code is that of COMMAND, or 128 plus the signal that ended it.
-If the lock is lost, COMMAND gets SIGTERM and the exit code is 1.`,
+If the lock is lost, the process group of COMMAND gets SIGTERM and the exit code is 1.`,
 		Example: `  peerlog lock dock/3 -- sh -c 'peerlog put dock-state/3 loading --guard "$PEERLOG_LOCK_GUARD"'
   peerlog lock dock/3 --wait 10s --ttl 30s`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -36,34 +49,53 @@ If the lock is lost, COMMAND gets SIGTERM and the exit code is 1.`,
 			return nil
 		},
 	}
-	ttl := command.Flags().Duration("ttl", 10*time.Second, "how long the lock outlives this process")
-	wait := command.Flags().Duration("wait", 0, "give up after this long, with exit code 4 (default no limit)")
+	var flags lockFlags
+	command.Flags().DurationVar(&flags.ttl, "ttl", 10*time.Second, "how long the lock outlives this process")
+	command.Flags().DurationVar(&flags.wait, "wait", 0, "give up after this long, with exit code 4 (default no limit)")
+	command.Flags().BoolVar(&flags.isTry, "try", false, "exit with code 4 at once if the lock is held")
+	command.Flags().StringVar(&flags.value, "value", "", "store this `value` in the key of the lock")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		if *ttl <= 0 {
-			return newUsageError("--ttl is %v, expected a positive duration", *ttl)
-		}
-		if in.hasFlag("wait") && *wait <= 0 {
-			return newUsageError("--wait is %v, expected a positive duration", *wait)
+		switch {
+		case flags.ttl <= 0:
+			return newUsageError("--ttl is %v, expected a positive duration", flags.ttl)
+		case in.hasFlag("wait") && flags.wait <= 0:
+			return newUsageError("--wait is %v, expected a positive duration", flags.wait)
+		case in.hasFlag("wait") && flags.isTry:
+			return newUsageError("--try and --wait exclude each other")
 		}
 		if len(arguments) > 1 { // before the wait, which may be long
 			if _, err := exec.LookPath(arguments[1]); err != nil {
 				return err
 			}
 		}
-		lease, err := startLease(ctx, in, *ttl)
+		lease, err := startNamedLease(ctx, in, flags.ttl)
 		if err != nil {
 			return err
 		}
-		err = holdLock(ctx, in, lease, arguments[0], *wait, arguments[1:])
-		if revokeError := lease.Revoke(context.WithoutCancel(ctx)); revokeError != nil {
+		lock, err := waitForLock(ctx, in, lease, arguments[0], flags)
+		if err == nil {
+			lease = lock.GetLease()
+			err = holdLock(ctx, in, lease, lock, arguments[0], arguments[1:])
+		}
+		if lease == nil {
+			return err
+		}
+		if in.hasFlag("request-id") && errors.Is(err, client.ErrLockLost) {
+			return err // another command with this request ID may have taken over the lease
+		}
+		if revokeError := lease.Revoke(ctx); revokeError != nil {
 			fmt.Fprintf(in.command.ErrOrStderr(), "peerlog: the lock will be released when its lease expires: %v\n", revokeError)
 		}
 		return err
 	})
 }
 
-// startLease grants the lease under the request ID, so a repeated command resumes its position in the queue.
-func startLease(ctx context.Context, in *invocation, ttl time.Duration) (*client.Lease, error) {
+// startNamedLease grants the lease under --request-id, so a repeated command replaces the first one's key instead of
+// waiting for it to expire. Without that flag it returns nil, and the write of the lock grants the lease.
+func startNamedLease(ctx context.Context, in *invocation, ttl time.Duration) (*client.Lease, error) {
+	if !in.hasFlag("request-id") {
+		return nil, nil
+	}
 	var info client.LeaseInfo
 	err := in.runWrite(func(id client.RequestID) (err error) {
 		info, err = in.client.GrantLease(ctx, ttl, id)
@@ -75,22 +107,84 @@ func startLease(ctx context.Context, in *invocation, ttl time.Duration) (*client
 	return in.client.ResumeLease(ctx, info.ID)
 }
 
-func holdLock(ctx context.Context, in *invocation, lease *client.Lease, name string, wait time.Duration, commandLine []string) error {
+func waitForLock(
+	ctx context.Context, in *invocation, lease *client.Lease, name string, flags lockFlags,
+) (*client.Lock, error) {
+	if flags.isTry {
+		return acquireLock(ctx, in.client, lease, name, flags)
+	}
 	waitCtx, cancelWait := context.WithCancel(ctx)
 	defer cancelWait()
-	if wait > 0 {
-		defer time.AfterFunc(wait, cancelWait).Stop()
+	if flags.wait > 0 {
+		// Unlike a deadline, a cancellation leaves time to confirm the withdrawal.
+		defer time.AfterFunc(flags.wait, cancelWait).Stop()
 	}
 	progress := startProgress(in.command.ErrOrStderr())
 	progress.setStage("waiting for the lock %q", name)
-	lock, err := lease.Lock(waitCtx, name)
+	var reporter sync.WaitGroup
+	reporter.Go(func() { reportHolder(waitCtx, in.client, name, progress) })
+	lock, err := acquireLock(waitCtx, in.client, lease, name, flags)
+	hasTimedOut := errors.Is(err, context.Canceled) && ctx.Err() == nil
+	cancelWait()
+	reporter.Wait()
 	progress.stop()
-	if err != nil {
-		if waitCtx.Err() != nil && ctx.Err() == nil {
-			return &exitError{exitNotApplied, fmt.Errorf("lock %q was not acquired within %v", name, wait)}
-		}
-		return err
+	if !hasTimedOut {
+		return lock, err
 	}
+	if errors.Is(err, client.ErrUnknownOutcome) {
+		return nil, fmt.Errorf("lock %q was not acquired within %v: %w", name, flags.wait, err)
+	}
+	holder := describeHolder(ctx, in.client, name)
+	return nil, &exitError{exitNotApplied, fmt.Errorf("lock %q was not acquired within %v%s", name, flags.wait, holder)}
+}
+
+// acquireLock uses a new lease if lease is nil.
+func acquireLock(
+	ctx context.Context, cluster *client.Client, lease *client.Lease, name string, flags lockFlags,
+) (*client.Lock, error) {
+	value := client.WithValue([]byte(flags.value))
+	switch {
+	case lease == nil && flags.isTry:
+		return cluster.TryLock(ctx, name, flags.ttl, value)
+	case lease == nil:
+		return cluster.LockWith(ctx, name, flags.ttl, value)
+	case flags.isTry:
+		return lease.TryLock(ctx, name, value)
+	default:
+		return lease.LockWith(ctx, name, value)
+	}
+}
+
+// reportHolder names the holder of the lock in the stage of progress, until ctx ends.
+func reportHolder(ctx context.Context, cluster *client.Client, name string, progress *progressReporter) {
+	for delay := firstProgressInterval / 2; ; delay = holderReadInterval {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(delay):
+			progress.setStage("waiting for the lock %q%s", name, describeHolder(ctx, cluster, name))
+		}
+	}
+}
+
+// describeHolder returns a clause that names the key that blocks the lock name, or "" if that is not known.
+func describeHolder(ctx context.Context, cluster *client.Client, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, holderReadTimeout)
+	defer cancel()
+	holder, err := cluster.GetLockHolder(ctx, name)
+	if err != nil {
+		return ""
+	}
+	description := fmt.Sprintf("; it is blocked by key %q of lease %v", holder.Key, holder.Lease)
+	if holder.Key != fmt.Sprint(name, "/", holder.Lease) {
+		description += fmt.Sprintf(", which is not a key of this lock; keep other keys out of %q", name+"/")
+	}
+	return description
+}
+
+func holdLock(
+	ctx context.Context, in *invocation, lease *client.Lease, lock *client.Lock, name string, commandLine []string,
+) (err error) {
 	guard := fmt.Sprintf("%s=%d", lock.Key(), lock.Token())
 	heldCtx, cancel := context.WithCancel(lock.Context())
 	defer cancel()
@@ -110,12 +204,14 @@ func holdLock(ctx context.Context, in *invocation, lease *client.Lease, name str
 }
 
 func runChild(ctx context.Context, parent *cobra.Command, commandLine []string, environment ...string) error {
-	child := exec.CommandContext(ctx, commandLine[0], commandLine[1:]...)
+	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = parent.InOrStdin(), parent.OutOrStdout(), parent.ErrOrStderr()
 	child.Env = append(os.Environ(), environment...)
-	child.Cancel = func() error { return child.Process.Signal(syscall.SIGTERM) }
 	child.WaitDelay = commandKillDelay
-	err := child.Run()
+	if err := ctx.Err(); err != nil {
+		return err
+	}
+	err := runUntilCancelled(ctx, child)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
 			return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("%s: %w", commandLine[0], err)}

@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 
 	"github.com/spf13/cobra"
 
@@ -31,7 +30,7 @@ func newLogAppendCommand() *cobra.Command {
 	conditions := addGuardFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		return runValueWrite(in, "TOPIC", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
-			return in.client.Append(ctx, arguments[0], value, condition, id)
+			return in.client.Append(ctx, arguments[0], value, condition, id, client.ReportReplay(in.isReplay))
 		})
 	})
 }
@@ -45,12 +44,15 @@ func getOptionalPrefix(arguments []string) client.Range {
 
 func newLogReadCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:     "read [PREFIX]",
-		Short:   "Print the puts, deletes and appended events up to the current index",
-		Example: `  peerlog log read truck/7/ --from-index 18`,
-		Args:    requireArguments("[PREFIX]"),
+		Use:   "read [PREFIX]",
+		Short: "Print the puts, deletes and appended events up to the current index",
+		Example: `  peerlog log read truck/7/ --from-index 18
+  peerlog log read truck/7/ --since 10m
+  peerlog log read --members`,
+		Args: requireArguments("[PREFIX]"),
 	}
-	events := addEventFlags(command, "the oldest available")
+	events, kinds := addEventFlags(command, "the oldest available"), addKindFlag(command)
+	addMembersFlag(command, events, kinds)
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		keys := getOptionalPrefix(arguments)
 		currentIndex, err := in.client.GetLogIndex(ctx, getConsistency[client.ConsistencyOption](in)...)
@@ -60,21 +62,29 @@ func newLogReadCommand() *cobra.Command {
 		if events.throughIndex == 0 || events.throughIndex > currentIndex {
 			events.throughIndex = currentIndex
 		}
-		if !in.hasFlag("from-index") {
-			events.fromIndex = findOldestIndex(ctx, in.client, keys)
+		events.endsWithinLog = true
+		if in.hasFlag("from-index") || in.hasFlag("cursor") || in.hasFlag("since") {
+			return events.print(ctx, in, keys, kinds.getOption())
 		}
-		return events.print(ctx, in, keys, client.WithAppended())
+		printer := eventPrinter{flags: *events, in: in, keys: keys}
+		return printer.printRetained(ctx, kinds.isEventsOnly)
 	})
 }
 
-// findOldestIndex leaves every other error to the read that follows.
-func findOldestIndex(ctx context.Context, cluster *client.Client, keys client.Range) (oldestIndex uint64) {
-	for _, err := range cluster.WatchBatches(ctx, keys, client.FromIndex(1), client.ThroughIndex(1)) {
-		if typed, ok := errors.AsType[*client.Error](err); ok {
-			oldestIndex = typed.OldestIndex
-		}
+// kindFlag selects the types of event that a log command prints.
+type kindFlag struct{ isEventsOnly bool }
+
+func addKindFlag(command *cobra.Command) *kindFlag {
+	kinds := &kindFlag{}
+	command.Flags().BoolVar(&kinds.isEventsOnly, "events-only", false, "print appended events, and no puts or deletes")
+	return kinds
+}
+
+func (k *kindFlag) getOption() client.WatchOption {
+	if k.isEventsOnly {
+		return client.OnlyAppended()
 	}
-	return oldestIndex
+	return client.WithAppended()
 }
 
 func newLogFollowCommand() *cobra.Command {
@@ -84,8 +94,9 @@ func newLogFollowCommand() *cobra.Command {
 		Example: `  peerlog log follow truck/7/ --from-index 18 --json`,
 		Args:    requireArguments("[PREFIX]"),
 	}
-	events := addEventFlags(command, "the next one")
+	events, kinds := addEventFlags(command, "the next one"), addKindFlag(command)
+	addMembersFlag(command, events, kinds)
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		return events.follow(ctx, in, getOptionalPrefix(arguments), client.WithAppended())
+		return events.follow(ctx, in, getOptionalPrefix(arguments), kinds.getOption())
 	})
 }

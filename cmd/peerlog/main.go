@@ -13,7 +13,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/version"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/node"
 )
 
 func main() {
@@ -30,7 +31,8 @@ func newRootCommand() *cobra.Command {
 		Long: `A replicated log and key-value store whose nodes are addressed by public key.
 
 Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed,
-4 write not applied, 5 outcome of the write unknown.`,
+4 write not applied, 5 outcome of the write unknown, 6 request ID used by another write,
+7 node removed or diverged.`,
 		Example: `  peerlog demo
   peerlog dev --dir /tmp/cluster
   peerlog put --config /tmp/cluster/client-a/client.toml truck/7/route Lyon`,
@@ -46,6 +48,13 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
 	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand(), newStatusCommand(), newPingCommand(), newVerifyCommand())
+	root.AddCommand(newClaimCommand(), newUndoCommand())
+	root.AddCommand(&cobra.Command{
+		Use: "version", Short: "Print the version", Example: "  peerlog version", Args: cobra.NoArgs,
+		Run: func(command *cobra.Command, _ []string) {
+			fmt.Fprintln(command.OutOrStdout(), "peerlog version", root.Version)
+		},
+	})
 	return root
 }
 
@@ -61,6 +70,10 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	hasStarted := false
 	wrapCommands(root, func() { hasStarted = true })
 	command, err := root.ExecuteContextC(ctx)
+	if queue, isQueued := command.ErrOrStderr().(*node.LogQueue); isQueued {
+		stderr = queue
+		defer queue.Flush()
+	}
 	if err == nil {
 		return 0
 	}
@@ -71,7 +84,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 		if cause := context.Cause(ctx); cause != nil { // names the signal
 			message = strings.ReplaceAll(message, context.Canceled.Error(), cause.Error())
 		}
-		fmt.Fprintln(stderr, "peerlog:", message)
+		fmt.Fprintln(stderr, "peerlog:", escapeUnprintable(message, "\n\t"))
 	}
 	code := getExitCode(err)
 	if code == exitUsage && err.Error() != "" {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -32,7 +32,7 @@ func newMemberCommand() *cobra.Command {
   peerlog member add truck-7 --role leaf --read truck/7/ --dir cluster`,
 	}
 	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand())
-	command.AddCommand(newMemberConfigCommand(), newMoveLeaderCommand())
+	command.AddCommand(newMemberConfigCommand(), newMemberUpdateSeedsCommand(), newMoveLeaderCommand())
 	return command
 }
 
@@ -116,9 +116,13 @@ func changeMembers(ctx context.Context, in *invocation, verb string, change clie
 		return err
 	})
 	if err == nil {
-		in.printResult(list, "%s %d; the member list is at version %d", verb, len(change.Add)+len(change.Update)+len(change.Remove), list.Version)
+		printChangeSummary(in, verb, len(change.Add)+len(change.Update)+len(change.Remove), list)
 	}
 	return list, err
+}
+
+func printChangeSummary(in *invocation, verb string, changeCount int, list client.MemberList) {
+	in.printResult(list, "%s %d; the member list is at version %d", verb, changeCount, list.Version)
 }
 
 func newMemberUpdateCommand() *cobra.Command {
@@ -128,6 +132,7 @@ func newMemberUpdateCommand() *cobra.Command {
 		Long: `Change the key, site, addresses or grants of members.
 
 Each flag replaces its field and leaves the others. An entry of --file replaces the whole member.
+It prints what changes, and does nothing if the members already are as given.
 To change a role, or the key of a voter, add a new member and remove the old one.`,
 		Example: `  peerlog member update truck-7 --key $NEW_KEY
   peerlog member update truck-7 --read truck/7/ --read depot/north/
@@ -138,34 +143,52 @@ To change a role, or the key of a voter, add a new member and remove the old one
 	changes, path := addMemberFlags(command)
 	cleared := command.Flags().StringSlice("clear", nil, "`fields` to empty: address, read or write")
 	command.MarkFlagsMutuallyExclusive("file", "clear")
+	isForced := command.Flags().Bool("force", false, "take the admin grant from the last admin")
+	isDryRun := addDryRunFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		members, err := loadMembers(*path, arguments, membership.ValidateMembers)
+		change := client.MemberChange{Update: members}
 		if err == nil && members == nil {
-			members = make([]client.Member, 1)
-			members[0], err = mergeMember(ctx, in, arguments[0], changes, *cleared)
+			change, err = mergeMember(ctx, in, arguments[0], changes, *cleared)
 		}
 		if err != nil {
 			return err
 		}
-		_, err = changeMembers(ctx, in, "updated", client.MemberChange{Update: members})
+		change.Force = *isForced
+		current, err := listMembersBeforeChange(ctx, in)
+		if err != nil {
+			return err
+		}
+		diffs, err := listUpdateDiffs(current, change.Update)
+		if err != nil {
+			return err
+		}
+		if reportPlan(in, "updated", current, diffs, *isDryRun) {
+			_, err = changeMembers(ctx, in, "updated", change)
+		}
 		return err
 	})
 }
 
-// mergeMember returns the current member name, with the fields of changes that a flag set or cleared.
-func mergeMember(ctx context.Context, in *invocation, name string, changes *client.Member, cleared []string) (member client.Member, err error) {
+// mergeMember returns the update that gives the member name the fields of changes that a flag set or cleared.
+func mergeMember(
+	ctx context.Context, in *invocation, name string, changes *client.Member, cleared []string,
+) (change client.MemberChange, err error) {
 	for _, field := range cleared {
 		if !slices.Contains([]string{"address", "read", "write"}, field) || in.hasFlag(field) {
-			return member, newUsageError("--clear has %q, expected address, read or write, and not also as a flag", field)
+			return change, newUsageError(
+				"--clear has %q, expected address, read or write, and not also as a flag", field)
 		}
 	}
+	var member client.Member
 	list, err := in.client.ListMembers(ctx)
 	if err == nil {
 		member, err = findMemberByName(list.Members, name)
 	}
 	if err != nil {
-		return member, &exitError{exitNotApplied, err}
+		return change, &exitError{exitNotApplied, err}
 	}
+	change.Expected = []client.Member{member}
 	hasChange := false
 	for field, replace := range map[string]func(){
 		"key":     func() { member.Key = changes.Key },
@@ -181,9 +204,10 @@ func mergeMember(ctx context.Context, in *invocation, name string, changes *clie
 		}
 	}
 	if !hasChange {
-		return member, newUsageError("no flag names a field to change")
+		return change, newUsageError("no flag names a field to change")
 	}
-	return member, nil
+	change.Update = []client.Member{member}
+	return change, nil
 }
 
 func findMemberByName(members []client.Member, name string) (client.Member, error) {
@@ -196,12 +220,18 @@ func findMemberByName(members []client.Member, name string) (client.Member, erro
 
 func newMemberRemoveCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "remove NAME... | --file FILE",
-		Short:             "Remove members, and close their connections",
+		Use:   "remove NAME... | --file FILE",
+		Short: "Remove members, and close their connections",
+		Long: `Remove members, and close their connections.
+
+The removal of a voter is refused until a majority of the remaining voters has copied the
+older log entries, which peerlog wait waits for. That of the last admin or relay is refused too.`,
 		Example:           `  peerlog member remove truck-7 truck-8`,
 		ValidArgsFunction: completeMembers(),
 	}
 	path := command.Flags().String("file", "", "TOML `file` of [[members]], instead of NAME")
+	isForced := command.Flags().Bool("force", false,
+		"remove the last admin or relay, or a voter whose older events are then lost")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
 		members, err := loadMembers(*path, names, func([]client.Member) error { return nil }) // only the names matter
 		if err != nil {
@@ -210,7 +240,7 @@ func newMemberRemoveCommand() *cobra.Command {
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
-		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names})
+		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names, Force: *isForced})
 		return err
 	})
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -23,7 +23,8 @@ func newMemberAddCommand() *cobra.Command {
 		Short: "Add members",
 		Long: `Add members.
 
-With --dir, it writes a directory for each, as init does, and generates a key for each that has none.`,
+With --dir, it writes a directory for each, as init does, and generates a key for each that has none.
+An entry of --file that is a member already is skipped, so the command can be repeated.`,
 		Example: `  peerlog member add truck-7 --role leaf --read truck/7/ --dir cluster
   peerlog member add voter-8 --role voter --site B --address 10.0.2.8:7100 --dir cluster
   peerlog member add dispatch --role client --key $KEY --read '' --write ''
@@ -34,6 +35,7 @@ With --dir, it writes a directory for each, as init does, and generates a key fo
 	command.Flags().Func("role", "one of `voter|follower|leaf|client|relay`", func(text string) error { return member.Role.UnmarshalText([]byte(text)) })
 	directory := command.Flags().String("dir", "", "parent `directory` for each new member's config file and key")
 	command.MarkFlagsMutuallyExclusive("file", "role")
+	isDryRun := addDryRunFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		validate := membership.ValidateMembers
 		if *directory != "" {
@@ -53,8 +55,47 @@ With --dir, it writes a directory for each, as init does, and generates a key fo
 				return newUsageError("%w", err)
 			}
 		}
-		return addMembers(ctx, in, members, *directory)
+		if *path == "" && !*isDryRun {
+			return addMembers(ctx, in, members, *directory)
+		}
+		return addMissingMembers(ctx, in, members, *directory, *isDryRun)
 	})
+}
+
+func addMissingMembers(
+	ctx context.Context, in *invocation, members []client.Member, directory string, isDryRun bool,
+) error {
+	current, err := listMembersBeforeChange(ctx, in)
+	if err != nil {
+		return err
+	}
+	missing, existing, err := splitMissingMembers(current, members)
+	if err != nil {
+		return err
+	}
+	var diffs []membership.Diff
+	for index := range missing {
+		diffs = append(diffs, membership.Diff{After: &missing[index]})
+	}
+	for _, member := range existing {
+		if directory != "" && !isDryRun && isAwaitingConfig(directory, member) {
+			if err := writeMemberConfig(in, directory, member, current.Members); err != nil {
+				return err
+			}
+		}
+	}
+	if !reportPlan(in, "added", current, diffs, isDryRun) {
+		return nil
+	}
+	return addMembers(ctx, in, missing, directory)
+}
+
+// isAwaitingConfig reports whether an earlier call has prepared the directory of member, and then was interrupted.
+func isAwaitingConfig(directory string, member client.Member) bool {
+	path := node.GetConfigPath(directory, &member)
+	_, directoryErr := os.Stat(filepath.Dir(path))
+	_, fileErr := os.Lstat(path)
+	return directoryErr == nil && errors.Is(fileErr, os.ErrNotExist)
 }
 
 func addMembers(ctx context.Context, in *invocation, members []client.Member, directory string) error {
@@ -121,13 +162,17 @@ func writeMemberConfig(in *invocation, directory string, member client.Member, m
 
 func newMemberConfigCommand() *cobra.Command {
 	command := &cobra.Command{
-		Use:               "config NAME",
-		Short:             "Print a config file for a member, with the current voters and relays as seeds",
+		Use:   "config NAME",
+		Short: "Print a config file for a member, with the current voters and relays as seeds",
+		Long: `Print a config file for a member, with the current voters and relays as seeds.
+
+To change the seeds of an existing file and keep its other settings, use update-seeds.`,
 		Example:           "  peerlog member config truck-7 > node.toml",
 		Args:              requireArguments("NAME"),
 		ValidArgsFunction: completeMembers(),
 	}
-	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+	flags := readFlags | rebuildsConfig
+	return bindClient(command, flags, func(ctx context.Context, in *invocation, arguments []string) error {
 		list, err := in.client.ListMembers(ctx, getConsistency[client.ConsistencyOption](in)...)
 		if err != nil {
 			return err

@@ -6,7 +6,7 @@ import (
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -46,6 +46,11 @@ SIGTERM stops the node, after a handover if it leads. SIGHUP reloads advertise_a
 		path, err := getConfigPath(*configFlag, "node")
 		if err != nil {
 			return err
+		}
+		if !*printsConfig {
+			// Nothing that a node prints may wait for standard error, not even its last error.
+			options.LogQueue = node.NewLogQueue(command.ErrOrStderr())
+			command.SetErr(options.LogQueue)
 		}
 		warnOfUnknownVariables(command.ErrOrStderr())
 		switch config, err := node.LoadConfigWith(path, options.Overrides); {

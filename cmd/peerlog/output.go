@@ -6,6 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"text/tabwriter"
@@ -33,6 +35,8 @@ func (o output) printResult(value any, format string, arguments ...any) {
 
 func (o output) printJSON(value any) { fmt.Fprintf(o, "%s\n", encodeJSON(value)) }
 
+var upperControlCodes = regexp.MustCompile(`[\x7f-\x9f]`)
+
 func encodeJSON(value any) []byte {
 	var encoded bytes.Buffer
 	encoder := json.NewEncoder(&encoded)
@@ -40,14 +44,25 @@ func encodeJSON(value any) []byte {
 	if err := encoder.Encode(value); err != nil {
 		panic(err) // every printed type is encodable
 	}
-	return bytes.TrimSuffix(encoded.Bytes(), []byte("\n"))
+	line := bytes.TrimSuffix(encoded.Bytes(), []byte("\n"))
+	// The encoder escapes only the control codes below U+0020. In UTF-8, the others start with one of two bytes.
+	if bytes.IndexByte(line, 0x7f) < 0 && bytes.IndexByte(line, 0xc2) < 0 {
+		return line
+	}
+	return upperControlCodes.ReplaceAllFunc(line, func(code []byte) []byte {
+		return fmt.Appendf(nil, `\u%04x`, code[len(code)-1])
+	})
 }
 
 func (o output) printTable(rows [][]string) {
 	var text strings.Builder
 	table := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
 	for _, row := range rows {
-		fmt.Fprintln(table, strings.Join(row, "\t"))
+		cells := make([]string, len(row))
+		for index, cell := range row {
+			cells[index] = escapeUnprintable(cell, "")
+		}
+		fmt.Fprintln(table, strings.Join(cells, "\t"))
 	}
 	table.Flush()
 	for line := range strings.Lines(text.String()) {
@@ -62,6 +77,32 @@ func quoteIfNeeded(text string) string {
 		return text
 	}
 	return strconv.Quote(text)
+}
+
+// escapeUnprintable replaces each unprintable character of text, except those in kept, with its Go escape sequence.
+func escapeUnprintable(text, kept string) string {
+	var escaped strings.Builder
+	for len(text) > 0 {
+		character, size := utf8.DecodeRuneInString(text)
+		isInvalid := character == utf8.RuneError && size == 1
+		if strings.ContainsRune(kept, character) || strconv.IsGraphic(character) && !isInvalid {
+			escaped.WriteString(text[:size])
+		} else {
+			escaped.WriteString(strings.Trim(strconv.Quote(text[:size]), `"`))
+		}
+		text = text[size:]
+	}
+	return escaped.String()
+}
+
+// isCharacterDevice reports whether writer may be a terminal.
+func isCharacterDevice(writer io.Writer) bool {
+	file, ok := writer.(*os.File)
+	if !ok {
+		return false
+	}
+	info, err := file.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
 // keyJSON and valueJSON hold text if the bytes are valid UTF-8, and otherwise base64.
@@ -112,11 +153,12 @@ type writeJSON struct {
 	LogIndex  uint64  `json:"log_index"`
 	Deleted   *uint64 `json:"deleted,omitempty"`
 	RequestID string  `json:"request_id,omitempty"`
+	IsReplay  bool    `json:"is_replay,omitempty"`
 }
 
 func printSummary(output io.Writer, isJSON bool, summary any, format string, arguments ...any) error {
 	if isJSON {
-		return json.NewEncoder(output).Encode(summary)
+		format, arguments = "%s\n", []any{encodeJSON(summary)}
 	}
 	_, err := fmt.Fprintf(output, format, arguments...)
 	return err

@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/units"
+	"github.com/delvane/peerlog/internal/base/units"
 )
 
 // The interval between lines doubles, so a short command prints nothing and a long one does not flood a log.

@@ -2,11 +2,12 @@ package main
 
 import (
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -43,6 +44,8 @@ func newInitCommand() *cobra.Command {
 
 A member with no key in FILE gets a new key.pem. A node with addresses listens on
 the port of the first. Copy each directory to its machine and run "peerlog node".
+Each voter's directory has a permit.toml, which its first start deletes. Keep no
+copy of that file. The cluster starts once all of these voters run.
 
 An inventory lists machines and their node counts instead of members, and gives
 DIR one directory for each machine. See docs/inventory.md.`,
@@ -66,7 +69,7 @@ DIR one directory for each machine. See docs/inventory.md.`,
 				return newUsageError("--dir and either --members or --inventory are required")
 			}
 			if inventoryPath != "" {
-				return initFromInventory(inventoryPath, directory, command.OutOrStdout())
+				return initFromInventory(inventoryPath, directory, command.OutOrStdout(), command.ErrOrStderr())
 			}
 			specs, err := loadMemberSpecs(membersPath)
 			if err != nil {
@@ -76,6 +79,7 @@ DIR one directory for each machine. See docs/inventory.md.`,
 			if err != nil {
 				return err
 			}
+			warnAboutFewFounders(command.ErrOrStderr(), len(members.FilterByRole(membership.RoleVoter)))
 			output := command.OutOrStdout()
 			fmt.Fprintln(output, "cluster", clusterID)
 			for index, member := range members.Members() {
@@ -92,6 +96,16 @@ DIR one directory for each machine. See docs/inventory.md.`,
 	command.Flags().StringVar(&inventoryPath, "inventory", "", "TOML `FILE` with the address, site and node counts of each machine")
 	command.Flags().StringVar(&directory, "dir", "", "output `DIR`")
 	return command
+}
+
+// minSafeFounderCount is the shortest voter list whose quorums tolerate one undetected old disk.
+const minSafeFounderCount = 3
+
+func warnAboutFewFounders(output io.Writer, founderCount int) {
+	if founderCount < minSafeFounderCount {
+		fmt.Fprintf(output, "warning: with %d founding voter(s), an old copy of one disk can start a second history, "+
+			"even after more voters are added; found a production cluster with at least %d\n", founderCount, minSafeFounderCount)
+	}
 }
 
 func loadMemberSpecs(path string) ([]node.MemberSpec, error) {

@@ -15,7 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 // writeDocumentedMembers writes the member file of docs/configuration.md, with free ports.

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -69,9 +70,17 @@ func newPutCommand() *cobra.Command {
 	conditions := addConditionFlags(command)
 	command.Flags().BoolVar(&conditions.isMissing, "if-missing", false, "only if KEY does not exist")
 	command.Flags().Func("lease", "delete the key when the lease with this `ID` ends", func(text string) error { return lease.UnmarshalText([]byte(text)) })
+	keepsLease := command.Flags().Bool("keep-lease", false, "leave KEY attached to its lease; KEY must exist")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		leaseOption := client.WithLease(lease)
+		if *keepsLease && in.hasFlag("lease") {
+			return newUsageError("--keep-lease and --lease exclude each other")
+		} else if *keepsLease {
+			leaseOption = client.KeepLease()
+		}
 		return runValueWrite(in, "KEY", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
-			return in.client.Put(ctx, arguments[0], value, condition, client.WithLease(lease), id)
+			return in.client.Put(ctx, arguments[0], value, condition, leaseOption, id,
+				client.ReportReplay(in.isReplay))
 		})
 	})
 }
@@ -92,7 +101,8 @@ func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, a
 	return in.runWrite(func(id client.RequestID) error {
 		logIndex, err := write(value, condition, id)
 		if err == nil {
-			in.printResult(writeJSON{LogIndex: logIndex, RequestID: string(id)}, "committed at log index %d", logIndex)
+			printed := writeJSON{LogIndex: logIndex, RequestID: string(id), IsReplay: in.hasReplayed()}
+			in.printResult(printed, "committed at log index %d", logIndex)
 		}
 		return err
 	})
@@ -102,7 +112,10 @@ func newDelCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "del KEY",
 		Short: "Delete a key or a range of keys",
-		Long:  "Delete a key or a range of keys. The exit code is 3 if a single key does not exist.",
+		Long: `Delete a key or a range of keys. The exit code is 3 if a single key does not exist.
+
+A range that is too large for one write is deleted in steps, which readers can see.
+With --request-id it is refused instead.`,
 		Example: `  peerlog del truck/7/route
   peerlog del --prefix truck/7/`,
 		Args: requireArguments("KEY"),
@@ -123,12 +136,21 @@ func newDelCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		allowsSteps := !selection.isSingleKey() && in.requestID == ""
 		return in.runWrite(func(id client.RequestID) error {
-			result, err := in.client.DeleteRange(ctx, keys, condition, id)
+			result, err := in.client.DeleteRange(ctx, keys, condition, id, client.ReportReplay(in.isReplay))
+			if allowsSteps && errors.Is(err, client.ErrTooLarge) {
+				in.command.PrintErrln("peerlog: the range is too large for one write; deleting it in steps")
+				in.requestID, id = "", "" // that ID stands for the refusal
+				result, err = in.client.DeleteInSteps(ctx, keys)
+			}
 			if err != nil {
 				return err
 			}
-			in.printResult(writeJSON{result.LogIndex, &result.Count, string(id)}, "deleted %d at log index %d", result.Count, result.LogIndex)
+			printed := writeJSON{
+				LogIndex: result.LogIndex, Deleted: &result.Count, RequestID: string(id), IsReplay: in.hasReplayed(),
+			}
+			in.printResult(printed, "deleted %d at log index %d", result.Count, result.LogIndex)
 			if result.Count == 0 && selection.isSingleKey() {
 				return fmt.Errorf("%w: %q", client.ErrKeyNotFound, arguments[0])
 			}

@@ -12,40 +12,64 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
-	"github.com/delvane/peerlog/internal/backup"
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 type restoreOptions struct {
-	backupPath, nodeConfigPath, membersPath, directory string
-	logIndex                                           uint64
-	isJSON                                             bool
+	backupPath, nodeConfigPath, etcdPath string
+	eventsPath, directory                string
+	logIndex                             uint64
+	isJSON                               bool
+
+	// At most one of these chooses the members.
+	membersPath, membersNodeConfigPath, clientConfigPath string
+	keepsBackupMembers                                   bool
 }
 
 type restoreResult struct {
 	ClusterID   identity.ClusterID `json:"cluster_id"`
 	OldLogIndex uint64             `json:"old_log_index"`
 	LogIndex    uint64             `json:"log_index"`
+	// MembersOrigin and OldMembersVersion identify the old cluster's list that the new one has.
+	MembersOrigin     string               `json:"members_origin,omitempty"`
+	OldMembersVersion uint64               `json:"old_members_version,omitempty"`
+	Events            *backup.EventSummary `json:"events"`
+
+	membersReport string
 }
 
 func newRestoreCommand() *cobra.Command {
 	var options restoreOptions
 	command := &cobra.Command{
-		Use:   "restore (--from FILE | --from-node CONFIG) --dir DIR",
-		Short: "Create a new cluster from a backup, or from a surviving node after a lost quorum",
-		Long: `Create a new cluster from a backup, or from a surviving node after a lost quorum.
+		Use:   "restore (--from FILE | --from-node CONFIG | --from-etcd FILE) --dir DIR",
+		Short: "Create a new cluster from a backup, a surviving node or an etcd snapshot",
+		Long: `Create a new cluster from a backup, from a surviving node after a lost quorum,
+or from a snapshot of etcd.
 
 Like init, restore writes one directory for each member, under a new cluster ID.
-Each voter's directory includes its data. Stop the old cluster's voters first.`,
-		Example: "  peerlog restore --from monday.backup --dir restored\n  peerlog restore --from-node voter-3/node.toml --members members.toml --dir restored",
-		Args:    cobra.NoArgs,
+Each voter's directory includes its data. Stop the old cluster's voters
+before the new ones start.
+
+A backup does not know which keys were revoked after it. So restore takes the
+members from the newest old node that --config reaches, or from another flag.`,
+		Example: `  peerlog restore --from monday.backup --config admin/client.toml --dir restored
+  peerlog restore --from-node voter-3/node.toml --members members.toml --dir restored
+  peerlog restore --from-etcd snapshot.db --members members.toml --dir migrated`,
+		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			if options.directory == "" || (options.backupPath == "") == (options.nodeConfigPath == "") {
-				return newUsageError("--dir and exactly one of --from and --from-node are required")
+			if options.directory == "" || cmp.Or(options.backupPath, options.nodeConfigPath, options.etcdPath) == "" {
+				return newUsageError("--dir and exactly one of --from, --from-node and --from-etcd are required")
+			}
+			if options.etcdPath != "" && options.membersPath == "" {
+				return newUsageError("--from-etcd requires --members, because etcd's members have no keys")
+			}
+			if err := options.checkMemberChoice(); err != nil {
+				return err
 			}
 			progress := startProgress(command.ErrOrStderr())
 			result, err := restoreCluster(command.Context(), &options, progress)
@@ -54,14 +78,28 @@ Each voter's directory includes its data. Stop the old cluster's voters first.`,
 				return err
 			}
 			return printSummary(command.OutOrStdout(), options.isJSON, result,
-				"restored log index %d as log index %d of the new cluster %s in %s\nA member that kept its key needs its %s beside its configuration file.\n",
-				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory, node.KeyFileName)
+				"restored log index %d as log index %d of the new cluster %s in %s\n%s\n%s"+
+					"A member that kept its key needs its %s beside its configuration file.\n",
+				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
+				formatEventSummary(result.Events), result.membersReport, node.KeyFileName)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.backupPath, "from", "", "backup `FILE`")
 	flags.StringVar(&options.nodeConfigPath, "from-node", "", "`CONFIG` file of a stopped voter or follower")
-	flags.StringVar(&options.membersPath, "members", "", "TOML `FILE` of the new members, as for init (default the old members and keys)")
+	flags.StringVar(&options.eventsPath, "events-from", "",
+		"with --from-node, a backup `FILE` with the appended events from before that node's log")
+	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
+	command.MarkFlagsMutuallyExclusive("from", "from-node", "from-etcd")
+	command.MarkFlagsMutuallyExclusive("from", "from-etcd", "events-from")
+	flags.StringVar(&options.membersPath, "members", "", "TOML `FILE` of the new members, as for init")
+	flags.StringVar(&options.clientConfigPath, "config", "",
+		"client configuration `file` with which to ask the old cluster for its members (default $PEERLOG_CONFIG)")
+	flags.StringVar(&options.membersNodeConfigPath, "members-from-node", "",
+		"`CONFIG` file of a stopped voter or follower whose members to use")
+	flags.BoolVar(&options.keepsBackupMembers, "keep-backup-members", false,
+		"use the backup's members, even those that were revoked since")
+	command.MarkFlagsMutuallyExclusive("members", "config", "members-from-node", "keep-backup-members")
 	flags.StringVar(&options.directory, "dir", "", "output `DIR`, which must not exist")
 	flags.Uint64Var(&options.logIndex, "log-index", 0, "first log `index` of the new cluster (default the Unix time in microseconds)")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
@@ -94,7 +132,8 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		return result, err
 	}
 	defer source.Close()
-	if err := loadRestoreSource(ctx, options, source, progress); err != nil {
+	oldClusterID, err := loadRestoreSource(ctx, options, source, progress)
+	if err != nil {
 		return result, err
 	}
 	// No cluster sustains a million writes a second, so the time in microseconds
@@ -103,8 +142,19 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if err := source.CheckLogIndex(result.LogIndex); err != nil {
 		return result, fmt.Errorf("%w; correct this machine's clock or pass --log-index", err)
 	}
+	if result.Events, err = source.SummarizeEvents(ctx); err != nil {
+		return result, err
+	}
 	if options.membersPath == "" {
-		oldMembers := source.Store.Members().Members()
+		progress.setStage("looking for the newest member list")
+		restored := memberSource{list: source.Store.Members(), origin: cmp.Or(options.backupPath, options.nodeConfigPath)}
+		newest, err := findNewestMembers(ctx, options, oldClusterID, restored)
+		if err != nil {
+			return result, err
+		}
+		result.MembersOrigin, result.OldMembersVersion = newest.origin, newest.list.Version()
+		result.membersReport = formatMemberSource(newest, restored.list)
+		oldMembers := newest.list.Members()
 		if err := node.ValidateFoundingMembers(oldMembers); err != nil {
 			return result, fmt.Errorf("cannot reuse the old members: %w; pass --members", err)
 		}
@@ -131,35 +181,65 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	return result, disk.SyncDirectory(vfs.Default, filepath.Dir(destination))
 }
 
-func loadRestoreSource(ctx context.Context, options *restoreOptions, destination *backup.Replica, progress *progressReporter) error {
-	if options.backupPath != "" {
-		file, err := os.Open(options.backupPath)
-		if err != nil {
-			return err
+// loadRestoreSource fills destination, and returns the ID of the cluster that the data is from.
+func loadRestoreSource(
+	ctx context.Context, options *restoreOptions, destination *backup.Replica, progress *progressReporter,
+) (identity.ClusterID, error) {
+	if options.etcdPath != "" {
+		progress.setStage("loading %s", options.etcdPath)
+		if err := destination.LoadEtcdSnapshot(ctx, options.etcdPath); err != nil {
+			return identity.ClusterID{}, fmt.Errorf("%s: %w", options.etcdPath, err)
 		}
-		defer file.Close()
-		if _, err := destination.LoadFile(ctx, progress.trackFile("loading", file)); err != nil {
-			return fmt.Errorf("%s: %w", options.backupPath, err)
-		}
-		return nil
+		return identity.ClusterID{}, nil
 	}
-	config, err := node.LoadConfigWith(options.nodeConfigPath, configfile.ReadEnvironment(&node.Config{}))
+	if options.backupPath == "" {
+		progress.setStage("copying from %s", options.nodeConfigPath)
+		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, clusterID identity.ClusterID) error {
+			if options.eventsPath == "" {
+				return destination.CopyFrom(ctx, survivor)
+			}
+			file, err := os.Open(options.eventsPath)
+			if err != nil {
+				return err
+			}
+			defer file.Close()
+			return destination.CopyWithOlderEvents(ctx, survivor, clusterID, file)
+		})
+	}
+	file, err := os.Open(options.backupPath)
 	if err != nil {
-		return err
+		return identity.ClusterID{}, err
+	}
+	defer file.Close()
+	summary, err := destination.LoadFile(ctx, progress.trackFile("loading", file))
+	if err != nil {
+		return identity.ClusterID{}, fmt.Errorf("%s: %w", options.backupPath, err)
+	}
+	return summary.ClusterID, nil
+}
+
+// useStoppedNode calls use with the storage of the voter or follower that configPath describes.
+func useStoppedNode(
+	configPath string, use func(*backup.Replica, identity.ClusterID) error,
+) (identity.ClusterID, error) {
+	config, err := node.LoadConfigWith(configPath, configfile.ReadEnvironment(&node.Config{}))
+	if err != nil {
+		return identity.ClusterID{}, err
 	}
 	if !config.Role.IsFullReplica() {
-		return fmt.Errorf("%s configures a %s; only a voter or a follower holds everything", options.nodeConfigPath, config.Role)
+		return identity.ClusterID{}, fmt.Errorf("%s configures a %s, expected a voter or a follower", configPath, config.Role)
 	}
 	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
 	if err != nil {
-		return err
+		return identity.ClusterID{}, err
 	}
-	progress.setStage("copying from %s", config.DataDirectory)
-	err = useReplica(&config, privateKey.Public(), func(survivor *backup.Replica) error { return destination.CopyFrom(ctx, survivor) })
+	err = useReplica(&config, privateKey.Public(), func(replica *backup.Replica) error {
+		return use(replica, config.ClusterID)
+	})
 	if err != nil {
-		return fmt.Errorf("copy from %s: %w", config.DataDirectory, err)
+		return identity.ClusterID{}, fmt.Errorf("read %s: %w", config.DataDirectory, err)
 	}
-	return nil
+	return config.ClusterID, nil
 }
 
 func writeRestoredVoter(ctx context.Context, configPath string, key identity.Key, source *backup.Replica) error {
@@ -167,16 +247,16 @@ func writeRestoredVoter(ctx context.Context, configPath string, key identity.Key
 	if err != nil {
 		return err
 	}
-	// Without members_file, voters whose data was not copied along cannot found an empty history.
-	if err := os.Remove(config.MembersFile); err != nil {
+	// Without a permit, voters whose data was not copied along cannot found an empty history.
+	if err := os.Remove(config.PermitFile); err != nil {
 		return err
 	}
 	saved := config
-	saved.KeyFile, saved.DataDirectory, saved.MembersFile = node.KeyFileName, node.DataDirectoryName, ""
+	saved.KeyFile, saved.DataDirectory, saved.PermitFile = node.KeyFileName, node.DataDirectoryName, ""
 	if err := saved.Save(configPath); err != nil {
 		return err
 	}
-	return useReplica(&config, key, func(voter *backup.Replica) error { return voter.CopyFrom(ctx, source) })
+	return useReplica(&config, key, func(voter *backup.Replica) error { return voter.CopyRebased(ctx, source) })
 }
 
 // useReplica calls use with the storage of a stopped node, under the lock of its data directory.

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 // checkCommand runs a command line, checks its exit code and returns its output and error text.
@@ -66,9 +66,11 @@ func TestBackupAndRestore(t *testing.T) {
 	directory, oldConfig := t.TempDir(), "--config="+old.GetClientConfigPath("A")
 	file, survivor := filepath.Join(directory, "file.backup"), old.FilterByRole(membership.RoleVoter)[1]
 	checkCommand(t, 0, "put", oldConfig, "before", "1")
+	checkCommand(t, 0, "log", "append", oldConfig, "topic", "kept")
+	appended := checkCommand(t, 0, "log", "read", oldConfig, "topic")
 	checkCommand(t, 0, "backup", oldConfig, "--node=follower-1", file)
 	require.Contains(t, checkCommand(t, 1, "backup", oldConfig, file), "already exists")
-	require.Contains(t, checkCommand(t, 0, "backup", "--verify", file), "log index 2,")
+	require.Contains(t, checkCommand(t, 0, "backup", "--verify", file), "appended events: 1, log indexes 2 to 3")
 	checkCommand(t, 0, "put", oldConfig, "after", "2")
 	checkCommand(t, 0, "get", oldConfig, "--node="+survivor.Name, "after")
 	require.Contains(t, checkCommand(t, 1, "restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(directory, "none")), "in use")
@@ -77,24 +79,31 @@ func TestBackupAndRestore(t *testing.T) {
 	content, err := os.ReadFile(file)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(file+".cut", content[:len(content)-1], 0o600))
-	require.Contains(t, checkCommand(t, 1, "restore", "--from", file+".cut", "--dir", filepath.Join(directory, "none")), "truncated")
+	const keepMembers = "--keep-backup-members"
+	output := checkCommand(t, 1, "restore", "--from", file+".cut", keepMembers, "--dir", filepath.Join(directory, "none"))
+	require.Contains(t, output, "truncated")
 	leftovers, err := filepath.Glob(filepath.Join(directory, "none*"))
 	require.NoError(t, err)
 	require.Empty(t, leftovers)
 
-	highestIndex := uint64(3)
+	highestIndex := uint64(4)
 	for number, test := range []struct {
 		source           string
 		expectedGetAfter int
 	}{{"--from=" + file, exitNoMatch}, {"--from=" + file, exitNoMatch}, {"--from-node=" + survivor.ConfigPath, 0}} {
 		restored := filepath.Join(directory, strconv.Itoa(number))
 		var result restoreResult
-		require.NoError(t, json.Unmarshal([]byte(checkCommand(t, 0, "restore", "--json", test.source, "--dir", restored)), &result))
+		output := checkCommand(t, 0, "restore", "--json", test.source, keepMembers, "--dir", restored)
+		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		require.Greater(t, result.LogIndex, highestIndex)
 
 		configPath, stop := startRestoredCluster(t, restored, old, old.Nodes)
 		config := "--config=" + configPath
 		require.Contains(t, checkCommand(t, 0, "get", config, "--node=follower-1", "before"), "1")
+		require.Contains(t, checkCommand(t, 0, "log", "read", config, "topic"), appended)
+		sinceOutput := checkCommand(t, 1, "log", "read", config, "topic", "--events-only", "--since=1h")
+		require.Contains(t, sinceOutput, appended)
+		require.Contains(t, sinceOutput, strconv.FormatUint(result.LogIndex, 10), "the gap names the next index")
 		checkCommand(t, test.expectedGetAfter, "get", config, "after")
 		checkCommand(t, 0, "put", config, "new", "3")
 		highestIndex = result.LogIndex + 1

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/node"
 )
 

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/configfile"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/node"
 )
 

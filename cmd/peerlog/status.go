@@ -12,9 +12,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/units"
+	"github.com/delvane/peerlog/internal/base/units"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
 // defaultCollectTimeout is the default of --retry-timeout for status and ping.
@@ -28,6 +28,7 @@ func newStatusCommand() *cobra.Command {
 
 LAG counts log indexes behind the leader. A node has every write older than
 STALENESS. PATH and RTT describe the connection to UPSTREAM. CONTACT is the age of the row.
+LOG FROM is the oldest log index that the node holds, with the age of its oldest event.
 
 Without --node, the exit code is 1 if no reachable node is the leader.`,
 		Example: `  peerlog status
@@ -117,11 +118,13 @@ func printFleetTable(in *invocation, nodes []*fleet.Node) {
 	if len(nodes) == 0 {
 		return
 	}
-	rows := [][]string{{}, {"NAME", "ROLE", "SITE", "STATE", "LAG", "STALENESS", "UPSTREAM", "PATH", "RTT", "CONTACT", "NOTE"}}
+	rows := [][]string{{}, {
+		"NAME", "ROLE", "SITE", "STATE", "LAG", "STALENESS", "UPSTREAM", "PATH", "RTT", "CONTACT", "LOG FROM", "NOTE",
+	}}
 	for _, n := range nodes {
 		rows = append(rows, []string{
 			n.Name, n.FormatRole(), cmp.Or(n.Site, "-"), n.FormatState(), n.FormatLag(), n.FormatStaleness(),
-			cmp.Or(n.Upstream, "-"), n.FormatPath(), n.FormatRTT(), n.FormatContactAge(), n.Note,
+			n.FormatUpstream(), n.FormatPath(), n.FormatRTT(), n.FormatContactAge(), n.FormatOldest(), n.Note,
 		})
 	}
 	in.printTable(rows)

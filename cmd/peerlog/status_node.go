@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/units"
 	"github.com/delvane/peerlog/internal/node"
-	"github.com/delvane/peerlog/internal/units"
 )
 
 func printNodeStatus(ctx context.Context, in *invocation) error {
@@ -34,8 +34,17 @@ func printNodeStatus(ctx context.Context, in *invocation) error {
 		{"leader", names.getName(status.Leader)}, {"upstream", names.getName(status.Upstream)},
 		{"term", fmt.Sprint(status.Term)}, {"log index", fmt.Sprint(status.LogIndex)}, {"log size", units.FormatBytes(float64(status.LogBytes))},
 	}
-	if note := status.FormatNote(); note != "" {
+	if status.OldestLogIndex != 0 {
+		rows = append(rows, []string{"oldest log index", fmt.Sprint(status.OldestLogIndex)})
+	}
+	if !status.OldestTime.IsZero() {
+		rows = append(rows, []string{"oldest event", status.OldestTime.Format(time.RFC3339)})
+	}
+	if note := cmp.Or(status.FormatNote(), status.FormatHandover()); note != "" {
 		rows = append(rows, []string{"note", quoteIfNeeded(note)})
+	}
+	for _, warning := range status.LimitWarnings {
+		rows = append(rows, []string{"warning", quoteIfNeeded(warning)})
 	}
 	in.printTable(rows)
 	if len(status.Peers) == 0 { // the client may not view them

@@ -12,9 +12,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/fleet"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 // waitForOutput repeats a command until its output matches pattern.

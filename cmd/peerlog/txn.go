@@ -11,7 +11,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/protocol"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // maxTxnDocumentBytes allows for the largest request with every byte escaped.
@@ -20,6 +20,7 @@ const maxTxnDocumentBytes = 6 * protocol.MaxRequestBytesCeiling
 type txnResultJSON struct {
 	Succeeded bool                  `json:"succeeded"`
 	LogIndex  uint64                `json:"log_index"`
+	IsReplay  bool                  `json:"is_replay,omitempty"`
 	Results   []operationResultJSON `json:"results"`
 }
 
@@ -41,7 +42,8 @@ A compare has "key", an optional "relation" (=, !=, < or >), and one of "value",
 "create_index", "mod_index" and "lease". A missing key has version 0.
 
 An operation has "op" (get, put, del, append or txn) and, as needed, "key", "value",
-"prefix": true, "lease", "previous": true or "txn". "key_base64" and "value_base64" carry binary data.`,
+"prefix": true, "lease", "keep_lease": true, "previous": true or "txn".
+"key_base64" and "value_base64" carry binary data.`,
 		Example: `  peerlog txn <<'END'
   {"if":   [{"key": "job/42/owner", "version": 0}],
    "then": [{"op": "put", "key": "job/42/owner", "value": "truck-7"},
@@ -69,7 +71,8 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
 			return newUsageError("%s: %w", name, err)
 		}
 		return in.runWrite(func(id client.RequestID) error {
-			result, err := in.client.Txn(ctx, txn, append(getConsistency[client.TxnOption](in), id)...)
+			options := append(getConsistency[client.TxnOption](in), id, client.ReportReplay(in.isReplay))
+			result, err := in.client.Txn(ctx, txn, options...)
 			if err != nil {
 				return err
 			}
@@ -109,6 +112,7 @@ func newTxnResultJSON(result *client.TxnResult) *txnResultJSON {
 		return nil
 	}
 	converted := &txnResultJSON{Succeeded: result.Succeeded, LogIndex: result.LogIndex, Results: []operationResultJSON{}}
+	converted.IsReplay = result.IsReplay
 	for _, operation := range result.Results {
 		next := operationResultJSON{Count: operation.Count, Txn: newTxnResultJSON(operation.Txn)}
 		for _, keyValue := range operation.KeyValues {

@@ -33,10 +33,11 @@ type operationJSON struct {
 	Op string `json:"op"`
 	keyJSON
 	valueJSON
-	Prefix   bool           `json:"prefix"`
-	Lease    client.LeaseID `json:"lease"`
-	Previous bool           `json:"previous"`
-	Txn      *txnJSON       `json:"txn"`
+	Prefix    bool           `json:"prefix"`
+	Lease     client.LeaseID `json:"lease"`
+	KeepLease bool           `json:"keep_lease"`
+	Previous  bool           `json:"previous"`
+	Txn       *txnJSON       `json:"txn"`
 }
 
 // parseTxn uses a decoder that refuses duplicate names and unpaired surrogates. encoding/json
@@ -159,14 +160,17 @@ func newCompare[T uint64 | []byte | client.LeaseID](field client.Field[T], relat
 // checkFields refuses a field that the operation would ignore.
 func (o *operationJSON) checkFields() error {
 	allowed, isKnown := map[string][]string{
-		"get": {"key", "prefix"}, "put": {"key", "value", "lease", "previous"}, "del": {"key", "prefix", "previous"},
+		"get": {"key", "prefix"}, "put": {"key", "value", "lease", "keep_lease", "previous"},
+		"del":    {"key", "prefix", "previous"},
 		"append": {"key", "value"}, "txn": {"txn"},
 	}[o.Op]
 	if !isKnown {
 		return fmt.Errorf("unknown op %q, expected get, put, del, append or txn", o.Op)
 	}
 	for name, isSet := range map[string]bool{
-		"key": o.Key != nil || o.KeyBase64 != nil, "value": o.isSet(), "prefix": o.Prefix, "lease": o.Lease != 0, "previous": o.Previous, "txn": o.Txn != nil,
+		"key": o.Key != nil || o.KeyBase64 != nil, "value": o.isSet(), "prefix": o.Prefix,
+		"lease":      o.Lease != 0,
+		"keep_lease": o.KeepLease, "previous": o.Previous, "txn": o.Txn != nil,
 	} {
 		if isSet && !slices.Contains(allowed, name) {
 			return fmt.Errorf("op %q takes no %q", o.Op, name)
@@ -207,6 +211,9 @@ func (o *operationJSON) convert() (op client.Op, err error) {
 		op, err = client.OpPut(key, []byte(value)).WithLease(o.Lease), valueError
 	case "append":
 		op, err = client.OpAppend(key, []byte(value)), valueError
+	}
+	if o.KeepLease {
+		op = op.KeepLease()
 	}
 	if o.Previous {
 		op = op.WithPrevious()

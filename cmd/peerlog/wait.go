@@ -13,8 +13,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/fleet"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
 const waitPollInterval = 200 * time.Millisecond
@@ -23,8 +23,9 @@ func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "wait [NAME...]",
 		Short: "Wait until nodes are ready and have caught up; by default all voters",
-		Long: `Wait until the cluster has a quorum, and each named node is ready and has applied every
-earlier write. A new voter must also have been promoted. The default is all voters.`,
+		Long: `Wait until the cluster has a quorum, and each named node is ready, has applied every
+earlier write, and has copied the older log entries that it lacks. A new voter must also
+have been promoted. The default is all voters.`,
 		Example: `  peerlog wait
   peerlog wait depot-1 truck-7 --timeout 10m`,
 		ValidArgsFunction: completeMembers(replicaRoles...),
@@ -135,6 +136,9 @@ func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, lo
 	}
 	if !status.IsReady || status.LogIndex < logIndex {
 		return errors.New(cmp.Or(status.FormatNote(), fmt.Sprintf("it is at log index %d of %d", status.LogIndex, logIndex)))
+	}
+	if status.Backfill != nil && !status.Backfill.IsComplete { // a node of protocol version 1 has no backfill
+		return errors.New(cmp.Or(status.FormatNote(), "it is checking its log for gaps"))
 	}
 	if !member.Learner {
 		return nil

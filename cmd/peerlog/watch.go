@@ -2,6 +2,8 @@ package main
 
 import (
 	"context"
+	"fmt"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -11,25 +13,39 @@ import (
 // eventFlags select the part of the log that a command prints.
 type eventFlags struct {
 	fromIndex    uint64
+	cursor       client.Cursor
 	throughIndex uint64
 	limit        uint64
+	since        sinceFlag
+	isForMembers bool
 	hasPrevious  bool
+	// endsWithinLog is set if throughIndex is already written, so a watch that makes no progress is at a gap.
+	endsWithinLog bool
 }
 
 func addEventFlags(command *cobra.Command, defaultStart string) *eventFlags {
 	events, flags := &eventFlags{}, command.Flags()
 	flags.Uint64Var(&events.fromIndex, "from-index", 0, "first log `index` to print (default "+defaultStart+")")
+	flags.Func("cursor", "continue after the event that had this `cursor` in its JSON", func(text string) error {
+		return events.cursor.UnmarshalText([]byte(text))
+	})
+	flags.Var(&events.since, "since", "start at this `time`, such as 2027-01-08T09:30:00Z, or this long ago, such as 10m")
+	command.MarkFlagsMutuallyExclusive("from-index", "cursor", "since")
 	flags.Uint64Var(&events.throughIndex, "through-index", 0, "exit after this log `index`")
 	flags.Uint64Var(&events.limit, "limit", 0, "exit after this `number` of events")
-	flags.BoolVar(&events.hasPrevious, "previous", false, "with --json, add the version that each event replaced")
+	flags.BoolVar(&events.hasPrevious, "previous", false, "add the version that each event replaced, or mark it as gone")
 	return events
 }
 
 type eventJSON struct {
-	LogIndex uint64 `json:"log_index"`
-	Type     string `json:"type"`
+	LogIndex uint64        `json:"log_index"`
+	Cursor   client.Cursor `json:"cursor"`
+	Type     string        `json:"type"`
 	keyValueJSON
+	stampJSON
 	Previous *keyValueJSON `json:"previous,omitempty"`
+	// PreviousUnavailable distinguishes a replaced version that is gone from an event that replaced nothing.
+	PreviousUnavailable bool `json:"previous_unavailable,omitempty"`
 }
 
 // follow prints events until the end that the flags set, or until a signal.
@@ -38,7 +54,7 @@ func (f eventFlags) follow(ctx context.Context, in *invocation, keys client.Rang
 	if err != nil {
 		return err
 	}
-	if !in.hasFlag("from-index") {
+	if !in.hasFlag("from-index") && !in.hasFlag("since") {
 		f.fromIndex = currentIndex + 1
 	}
 	if err := f.print(ctx, in, keys, options...); ctx.Err() == nil {
@@ -48,38 +64,129 @@ func (f eventFlags) follow(ctx context.Context, in *invocation, keys client.Rang
 }
 
 func (f eventFlags) print(ctx context.Context, in *invocation, keys client.Range, options ...client.WatchOption) error {
-	if f.fromIndex = max(f.fromIndex, 1); f.throughIndex != 0 && f.throughIndex < f.fromIndex {
+	startIndex := max(f.fromIndex, 1)
+	if in.hasFlag("cursor") {
+		startIndex, options = f.cursor.LogIndex(), append(options, client.FromCursor(f.cursor))
+	}
+	printer := eventPrinter{flags: f, in: in, keys: keys}
+	return printer.printRange(ctx, startIndex, f.throughIndex, options...)
+}
+
+// eventPrinter prints the events of one command, which may take several watches.
+type eventPrinter struct {
+	flags eventFlags
+	in    *invocation
+	keys  client.Range
+	// onStart, if set, runs when a watch has passed its start index for the first time.
+	onStart func()
+
+	nextIndex           uint64 // the first log index that the last watch has not covered
+	printedCount        uint64
+	hasWarnedOfPrevious bool
+	stalledCount        int // consecutive batches with no event and no progress
+}
+
+func (p *eventPrinter) hasReachedLimit() bool {
+	return p.flags.limit != 0 && p.printedCount >= p.flags.limit
+}
+
+func (p *eventPrinter) printNote(format string, arguments ...any) {
+	fmt.Fprintf(p.in.command.ErrOrStderr(), "peerlog: "+format+"\n", arguments...)
+}
+
+// printRange prints the events from startIndex through endIndex, or with no end if that is 0.
+func (p *eventPrinter) printRange(ctx context.Context, startIndex, endIndex uint64, extra ...client.WatchOption) error {
+	p.nextIndex = startIndex
+	if p.hasReachedLimit() || (endIndex != 0 && endIndex < startIndex) {
 		return nil
 	}
-	options = append(options, client.FromIndex(f.fromIndex), client.ThroughIndex(f.throughIndex))
-	if f.hasPrevious {
+	options := []client.WatchOption{client.FromIndex(startIndex), client.WithPartialBatches(), client.WithMemberChanges()}
+	if p.in.hasFlag("since") {
+		options[0] = client.Since(p.flags.since.Time)
+	}
+	if p.flags.isForMembers {
+		options = append(options, client.OnlyMemberChanges())
+	}
+	if endIndex != 0 {
+		options = append(options, client.ThroughIndex(endIndex))
+	}
+	if p.flags.endsWithinLog {
+		options = append(options, client.WithProgress(time.Second))
+	}
+	if p.flags.hasPrevious {
 		options = append(options, client.WithPrevious())
 	}
-	var count uint64
-	for batch, err := range in.client.WatchBatches(ctx, keys, options...) {
+	for batch, err := range p.in.client.WatchBatches(ctx, p.keys, append(options, extra...)...) {
 		if err != nil {
 			return err
 		}
-		for _, event := range batch.Events {
-			printEvent(in, event)
-			if count++; count == f.limit {
-				return nil
-			}
+		p.noteStall(batch)
+		// The first batch only confirms the start, which is log index 2 at the earliest.
+		if hasStarted := len(batch.Events) > 0 || batch.LogIndex >= max(startIndex, 2); hasStarted {
+			p.reportStart()
+			p.nextIndex = batch.LogIndex + 1
 		}
-		if err := in.Flush(); err != nil {
+		if err := p.printBatch(batch); err != nil || p.hasReachedLimit() {
 			return err
 		}
 	}
+	p.reportStart() // a watch that matches nothing ends with no further batch
 	return nil
 }
 
+func (p *eventPrinter) reportStart() {
+	if p.onStart != nil {
+		p.onStart()
+		p.onStart = nil
+	}
+}
+
+// noteStall explains a wait of some seconds at one log index. It must precede the update of nextIndex.
+func (p *eventPrinter) noteStall(batch client.Batch) {
+	const notedCount = 4
+	if len(batch.Events) > 0 || batch.LogIndex >= max(p.nextIndex, 2) {
+		p.stalledCount = 0
+		return
+	}
+	if p.stalledCount++; p.stalledCount == notedCount && p.flags.endsWithinLog {
+		p.printNote("waiting for log index %d, which the node has yet to copy from a peer", batch.LogIndex+1)
+	}
+}
+
+func (p *eventPrinter) printBatch(batch client.Batch) error {
+	for _, event := range batch.Events {
+		if p.hasReachedLimit() {
+			break
+		}
+		if event.IsPreviousUnavailable && !p.hasWarnedOfPrevious {
+			p.hasWarnedOfPrevious = true
+			p.printNote("the version that log index %d replaced is no longer available; such events are marked",
+				event.ModIndex)
+		}
+		printEvent(p.in, event)
+		p.printedCount++
+	}
+	return p.in.Flush()
+}
+
 func printEvent(in *invocation, event client.Event) {
+	if event.Type == client.EventMemberChange {
+		printMemberChange(in, event)
+		return
+	}
 	hasValue := event.Type != client.EventDelete
 	printed := eventJSON{LogIndex: event.ModIndex, Type: event.Type.String(), keyValueJSON: newKeyValueJSON(event.KeyValue, hasValue)}
+	printed.Cursor = event.Cursor
+	printed.PreviousUnavailable = event.IsPreviousUnavailable
+	printed.stampJSON = newStampJSON(event)
+	text := formatKeyValue(event.KeyValue, true) + "\t" + formatStamp(event)
 	if event.Previous != nil {
 		printed.Previous = new(newKeyValueJSON(*event.Previous, true))
+		text += "\tprevious\t" + formatKeyValue(*event.Previous, true)
+	} else if event.IsPreviousUnavailable {
+		text += "\tprevious unavailable"
 	}
-	in.printResult(printed, "%d\t%s\t%s", event.ModIndex, event.Type, formatKeyValue(event.KeyValue, hasValue))
+	in.printResult(printed, "%d\t%s\t%s", event.ModIndex, event.Type, text)
 }
 
 func newWatchCommand() *cobra.Command {

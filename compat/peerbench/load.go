@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/compat/internal/cluster"
-	"github.com/delvane/peerlog/internal/bench"
+	"github.com/delvane/peerlog/internal/tools/bench"
 )
 
 const (

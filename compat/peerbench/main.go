@@ -30,6 +30,7 @@ var (
 	fixedRate        = flag.Int("rate", 30000, "puts per second of the open-loop step")
 	isIncompressible = flag.Bool("incompressible", false, "use random values instead of JSON-like ones")
 	duration         = flag.Duration("duration", 4*time.Second, "measured time of each step, after a warm-up of a quarter of it")
+	holdDuration     = flag.Duration("hold", 0, "if positive, the maximum is measured again for this long")
 	roundCount       = flag.Int("rounds", 3, "runs of each system")
 	peerCoreCount    = flag.Int("peer-cores", 8, "GOMAXPROCS of each etcd and Dragonboat process")
 	systemNames      = flag.String("systems", allSystems, "systems to run")
@@ -96,6 +97,8 @@ func runRounds(ctx context.Context, output io.Writer) error {
 	return printSummaries(output, summaries)
 }
 
+func (r result) isAcceptable() bool { return r.ErrorCount == 0 && r.P99Millis <= maxP99Millis }
+
 // trial is one run of one system.
 type trial struct {
 	*summary
@@ -105,11 +108,12 @@ type trial struct {
 }
 
 // measure runs the fixed rate, and then doubles the window of a closed loop until
-// two windows in a row have an error or a p99 above maxP99Millis.
+// two windows in a row have an error or a p99 above maxP99Millis. With -hold, the best
+// window runs again, and the trial has a maximum only if that run is acceptable too.
 func (t trial) measure(leaderPID int, serverPIDs []int, run func(step) (result, error)) error {
-	runAndPrint := func(rate, window int) (result, error) {
+	runAndPrint := func(rate, window int, measuredTime time.Duration) (result, error) {
 		r, err := run(step{
-			Rate: rate, Window: window, WarmUp: *duration / 4, Duration: *duration,
+			Rate: rate, Window: window, WarmUp: *duration / 4, Duration: measuredTime,
 			IsIncompressible: *isIncompressible, LeaderPID: leaderPID, ServerPIDs: serverPIDs,
 		})
 		if err == nil {
@@ -118,21 +122,28 @@ func (t trial) measure(leaderPID int, serverPIDs []int, run func(step) (result, 
 		}
 		return r, err
 	}
-	fixed, err := runAndPrint(*fixedRate, maxWindow/8)
+	fixed, err := runAndPrint(*fixedRate, maxWindow/8, *duration)
 	if err != nil {
 		return err
 	}
 	t.fixed = append(t.fixed, fixed)
 	var best result
+	bestWindow := 0
 	for window, missCount := minWindow, 0; window <= maxWindow && missCount < 2; window *= 2 {
-		measured, err := runAndPrint(0, window)
+		measured, err := runAndPrint(0, window, *duration)
 		if err != nil {
 			return err
 		}
-		if measured.ErrorCount > 0 || measured.P99Millis > maxP99Millis {
+		if !measured.isAcceptable() {
 			missCount++
 		} else if missCount = 0; measured.Rate > best.Rate {
-			best = measured
+			best, bestWindow = measured, window
+		}
+	}
+	if *holdDuration > 0 && bestWindow > 0 {
+		best, err = runAndPrint(0, bestWindow, *holdDuration)
+		if err != nil || !best.isAcceptable() {
+			return err
 		}
 	}
 	if best.Rate > 0 {

@@ -16,7 +16,7 @@ import (
 	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/protoadapt"
 
-	"github.com/delvane/peerlog/internal/syncutil"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
 // A stream's data is a sequence of messages:

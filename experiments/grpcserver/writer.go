@@ -14,7 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/delvane/peerlog/internal/syncutil"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
 const (

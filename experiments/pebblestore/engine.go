@@ -17,11 +17,11 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/store/datafile"
-	"github.com/delvane/peerlog/internal/store/engine"
-	"github.com/delvane/peerlog/internal/wire"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
 // The manifest holds the generation number of the current database, which each install raises.

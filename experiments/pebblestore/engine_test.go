@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	"github.com/delvane/peerlog/experiments/pebblestore"
-	"github.com/delvane/peerlog/internal/store/indexstore"
-	"github.com/delvane/peerlog/internal/store/storetest"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
+	"github.com/delvane/peerlog/internal/storage/store/storetest"
 )
 
 func TestBothEnginesMatchTheModelAndEachOther(t *testing.T) {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/store/datafile"
-	"github.com/delvane/peerlog/internal/store/engine"
-	"github.com/delvane/peerlog/internal/wire"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
 // decodeValue returns a version whose Value aliases encoded.

@@ -13,11 +13,11 @@ import (
 	"github.com/quic-go/quic-go"
 
 	"github.com/delvane/peerlog/experiments/quic/keyconn"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/relay"
-	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/wire"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/relay"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // stream is what the feed needs from a carrier.

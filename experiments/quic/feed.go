@@ -12,8 +12,8 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // The traffic of a leaf that holds 1/240 of 30,000 writes/s of 1 KB, with the feed's timers.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 func TestMain(m *testing.M) {

@@ -12,8 +12,8 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/experiments/packetnet"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const relayRTT = 10 * time.Millisecond

@@ -18,10 +18,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/experiments/packetnet"
-	"github.com/delvane/peerlog/internal/devcluster"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 const (
@@ -75,6 +76,9 @@ func (c *cluster) start() error {
 	if _, _, err := node.WriteCluster(c.directory, specs); err != nil {
 		return err
 	}
+	if err := c.setLossRemedy(); err != nil {
+		return err
+	}
 	nodes := c.members[:len(c.members)-1]
 	for _, m := range nodes {
 		if err := c.startNode(m); err != nil {
@@ -93,18 +97,44 @@ func (c *cluster) start() error {
 	return nil
 }
 
-// connectSites gives each ordered pair of sites one link, which its hosts share.
-func (c *cluster) connectSites() {
+func (c *cluster) setLossRemedy() error {
+	config, err := client.LoadConfig(c.getClient().configPath)
+	if err != nil {
+		return err
+	}
+	config.LossRemedy = client.LossRemedy(c.options.LossRemedy)
+	return config.Save(c.getClient().configPath)
+}
+
+// addWideAreaLinks returns one link for each ordered pair of sites.
+func (c *cluster) addWideAreaLinks(lossPercent float64) map[[2]string]*packetnet.Link {
 	links := map[[2]string]*packetnet.Link{}
 	for index, pair := range [][2]string{{"A", "B"}, {"B", "A"}, {"A", "C"}, {"C", "A"}, {"B", "C"}, {"C", "B"}} {
 		links[pair] = c.network.AddLink(packetnet.LinkConfig{
-			Delay: devcluster.ReferenceSiteRTT[index/2] / 2, LossPercent: c.options.LossPercent,
+			Delay: devcluster.ReferenceSiteRTT[index/2] / 2, LossPercent: lossPercent,
 			MegabitsPerSecond: c.options.MegabitsPerSecond, MaxQueueDelay: maxQueueDelay,
 		})
 		c.wideAreaLinks = append(c.wideAreaLinks, links[pair])
 	}
+	return links
+}
+
+// connectSites lets the hosts of two sites share their links.
+func (c *cluster) connectSites() {
+	clientLinks := c.addWideAreaLinks(c.options.LossPercent)
+	nodeLinks := clientLinks
+	if c.options.IsClientLossOnly {
+		nodeLinks = c.addWideAreaLinks(0)
+	}
+	if c.options.IsClientLossless {
+		clientLinks = c.addWideAreaLinks(0)
+	}
 	for _, source := range c.members {
 		for _, destination := range c.members {
+			links := nodeLinks
+			if source == c.getClient() || destination == c.getClient() {
+				links = clientLinks
+			}
 			link := links[[2]string{source.Site, destination.Site}]
 			if link == nil && source != destination {
 				link = c.network.AddLink(packetnet.LinkConfig{})
@@ -159,8 +189,9 @@ func (c *cluster) fetchPath(m *member, path string) (string, error) {
 		})
 		return conn, err
 	}
-	client := http.Client{Timeout: 10 * time.Second, Transport: &http.Transport{DialContext: dialHost, DisableKeepAlives: true}}
-	response, err := client.Get(fmt.Sprint("http://", m.host.GetAddress(httpPort), path))
+	httpTransport := &http.Transport{DialContext: dialHost, DisableKeepAlives: true}
+	httpClient := http.Client{Timeout: 10 * time.Second, Transport: httpTransport}
+	response, err := httpClient.Get(fmt.Sprint("http://", m.host.GetAddress(httpPort), path))
 	if err != nil {
 		return "", err
 	}

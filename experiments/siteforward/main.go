@@ -18,13 +18,16 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/experiments/packetnet"
-	"github.com/delvane/peerlog/internal/bench"
-	"github.com/delvane/peerlog/internal/devcluster"
+	"github.com/delvane/peerlog/internal/tools/bench"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 type options struct {
 	ForwardAppends    bool    `json:"forward_appends"`
 	LossPercent       float64 `json:"loss_percent"`
+	IsClientLossOnly  bool    `json:"client_loss_only"`
+	IsClientLossless  bool    `json:"lossless_client"`
+	LossRemedy        string  `json:"loss_remedy"`
 	MegabitsPerSecond float64 `json:"link_megabits"`
 	ClientSite        string  `json:"client_site"`
 	RelayCount        uint    `json:"relays"`
@@ -48,6 +51,7 @@ type result struct {
 	TimeoutCount        float64 `json:"connection_timeouts"`
 	FailoverCount       float64 `json:"path_failovers"`
 	ForwardFailureCount float64 `json:"forward_failures"`
+	CongestionCount     float64 `json:"congestions"`
 }
 
 func main() {
@@ -55,6 +59,9 @@ func main() {
 	flag.StringVar(&o.executable, "peerlog", "peerlog", "the peerlog executable")
 	flag.BoolVar(&o.ForwardAppends, "forward", false, "set forward_appends")
 	flag.Float64Var(&o.LossPercent, "loss", 0, "percent of packets lost between sites, each way")
+	flag.BoolVar(&o.IsClientLossless, "lossless-client", false, "lose packets only between nodes")
+	flag.BoolVar(&o.IsClientLossOnly, "client-loss-only", false, "lose no packets between nodes")
+	flag.StringVar(&o.LossRemedy, "loss-remedy", "", "the client's loss_remedy")
 	flag.Float64Var(&o.MegabitsPerSecond, "megabits", 1000, "rate from each site to each other site")
 	flag.StringVar(&o.ClientSite, "client-site", "A", "A, B or C; the leader is at A")
 	flag.UintVar(&o.RelayCount, "relays", 0, "number of relays, placed from site B on")
@@ -118,5 +125,6 @@ func measureCluster(o *options) (*result, error) {
 	measured.LeaderMicrosPerWrite = math.Round(1e6 * getIncrease("process_cpu_seconds_total") / writeCount)
 	measured.TermChangeCount, measured.ForwardFailureCount = getIncrease("peerlog_raft_term"), getIncrease("peerlog_raft_forward_failures_total")
 	measured.TimeoutCount, measured.FailoverCount = getIncrease("peerlog_transport_timeouts_total"), getIncrease("peerlog_transport_failovers_total")
+	measured.CongestionCount = getIncrease("peerlog_raft_congestions_total")
 	return measured, benchErr
 }

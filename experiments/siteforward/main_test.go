@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/experiments/packetnet"
-	"github.com/delvane/peerlog/internal/devcluster/clustertest"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 func TestForwardingClusterCommitsOnALossyNetwork(t *testing.T) {

@@ -1,5 +1,5 @@
 // Package yamux measures libp2p's yamux with the loads of the benchmarks in
-// internal/transport, whose own multiplexer replaced it. See journal/carrier.md.
+// internal/network/transport, whose own multiplexer replaced it. See journal/carrier.md.
 package yamux
 
 import (
@@ -13,8 +13,8 @@ import (
 	"github.com/libp2p/go-yamux/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/wire"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
 )
 
 // openStream returns both ends of a yamux stream over TLS on loopback.

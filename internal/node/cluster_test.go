@@ -19,13 +19,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/race"
-	"github.com/delvane/peerlog/internal/rpc/rpctest"
-	"github.com/delvane/peerlog/internal/simnet"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc/rpctest"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/testkit/race"
+	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
 func TestMain(m *testing.M) {
@@ -40,6 +40,9 @@ type testCluster struct {
 	network *simnet.Network
 	voters  []*testVoter
 	client  *transport.Transport
+	// directory has the config of each member.
+	directory string
+	members   *membership.List
 }
 
 type testVoter struct {
@@ -67,7 +70,8 @@ func (v *testVoter) readLog() string {
 	return v.log.String()
 }
 
-func runCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
+// runCluster starts the voters. The members of otherSpecs are only in the member list.
+func runCluster(t *testing.T, test func(t *testing.T, c *testCluster), otherSpecs ...MemberSpec) {
 	directory, clientKey := t.TempDir(), identity.GeneratePrivateKey()
 	specs := []MemberSpec{{Member: membership.Member{
 		Name: "admin", Key: clientKey.Public(), Role: membership.RoleClient, Read: membership.AllPrefixes, Write: membership.AllPrefixes, Admin: true,
@@ -79,10 +83,10 @@ func runCluster(t *testing.T, test func(t *testing.T, c *testCluster)) {
 			Config: Config{ListenAddress: addresses[0], AdvertiseAddresses: addresses, MarkerFile: filepath.Join(directory, "marker")},
 		})
 	}
-	clusterID, members, err := WriteCluster(directory, specs)
+	clusterID, members, err := WriteCluster(directory, append(specs, otherSpecs...))
 	require.NoError(t, err)
 	synctest.Test(t, func(t *testing.T) {
-		c := &testCluster{t: t, network: simnet.New()}
+		c := &testCluster{t: t, network: simnet.New(), directory: directory, members: members}
 		c.network.SetDefaultDelay(5 * time.Millisecond)
 		for _, member := range members.FilterByRole(membership.RoleVoter) {
 			v := &testVoter{name: member.Name, key: member.Key, dataFS: vfs.NewMem(), markerFS: vfs.NewMem()}

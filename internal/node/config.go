@@ -11,12 +11,13 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // Config is a node's TOML file, and defines its flags and variables (see configfile.Setting).
@@ -27,7 +28,9 @@ type Config struct {
 	KeyFile       string             `toml:"key_file" type:"file" help:"the node's private key"`
 	DataDirectory string             `toml:"data_dir" type:"directory" help:"location of the log and the store"`
 	MarkerFile    string             `toml:"marker_file,omitempty" type:"file" help:"proves after a process restart that the data is current (default in /dev/shm on Linux)"`
-	MembersFile   string             `toml:"members_file,omitempty" type:"file" help:"the first member list; founding voters only"`
+	MembersFile   string             `toml:"members_file,omitempty" type:"file" help:"ignored"`
+	// PermitFile is described at Permit. MembersFile remains so that the config files of version 1 load.
+	PermitFile string `toml:"permit_file,omitempty" type:"file" help:"founds the cluster; deleted at the first start"`
 
 	ListenAddress      string   `toml:"listen_address,omitempty" type:"host:port" help:"listener for peers and clients (default none: the node only dials)"`
 	AdvertiseAddresses []string `toml:"advertise_addresses,omitempty" type:"host:port,..." help:"what peers are told to dial (default the listener's addresses)"`
@@ -38,6 +41,8 @@ type Config struct {
 	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty" type:"file" help:"TLS certificate of the etcd listener"`
 	EtcdKeyFile        string   `toml:"etcd_key_file,omitempty" type:"file" help:"TLS private key of the etcd listener"`
 
+	MaxChangedKeys int `toml:"max_changed_keys,omitempty" type:"N" help:"limit on the keys that one request deletes"`
+
 	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty" type:"duration" help:"the same on all voters (default 300ms)"`
 	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty" type:"N" help:"limit on the keys and values of one request"`
 	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty" type:"N" help:"limit on the named request IDs remembered at once"`
@@ -45,6 +50,7 @@ type Config struct {
 	RetentionBytes               int64               `toml:"retention_bytes,omitempty" type:"N" help:"size of the retained log"`
 	HistoryChanges               int                 `toml:"history_changes,omitempty" type:"N" help:"changes kept for reads at a past index"`
 	MaxChildren                  int                 `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
+	Upstream                     string              `toml:"upstream,omitempty" type:"name" help:"a leaf's follower"`
 	RelayMaxCircuitsPerKey       int                 `toml:"relay_max_circuits_per_key,omitempty" type:"N" help:"limit on one member's circuits through this relay"`
 	RelayMaxBytesPerSecondPerKey int                 `toml:"relay_max_bytes_per_second_per_key,omitempty" type:"N" help:"limit on one member's traffic through this relay"`
 	// TrustDiskOffline lets a follower or leaf serve local reads after a reboot
@@ -55,8 +61,20 @@ type Config struct {
 	LogLevel         slog.Level `toml:"log_level,omitempty" type:"debug|info|warn|error" help:"lowest level to log (default info)"`
 	LogFormat        string     `toml:"log_format,omitempty" type:"text|json" help:"format of the log on standard error (default text)"`
 
+	HTTPHosts []string `toml:"http_hosts,omitempty" type:"name,..." help:"further DNS names of the HTTP listener"`
+	// HTTPProfiles serves /debug/pprof/. It is off because a profile costs CPU and any local process
+	// could request one; turn it on to study a node's speed or memory. See journal/http-host.md.
+	HTTPProfiles bool `toml:"http_profiles,omitempty" help:"serve Go profiles, if http_address is on loopback"`
+
+	MemoryBytes int64 `toml:"memory_bytes,omitempty" type:"N" help:"memory to plan with (default 4 GB; leaf 100 MB)"`
+
+	// LeaderSite is described at consensus.Config.LeaderSite.
+	LeaderSite string `toml:"leader_site,omitempty" type:"site" help:"the site whose voters should lead"`
 	// ForwardAppends is described at consensus.Config.ForwardAppends.
 	ForwardAppends bool `toml:"forward_appends,omitempty" help:"send appends once to each remote site, whose voters pass them on"`
+	// HoldClusterVersion is off because version 1 has neither links nor exact recovery rules. Turn it on
+	// for the days in which an upgrade may have to be rolled back. See journal/upgrades.md.
+	HoldClusterVersion bool `toml:"hold_cluster_version,omitempty" help:"keep a rollback of the voters possible"`
 
 	// EtcdEndpoints maps member names to the etcd addresses that MemberList reports.
 	EtcdEndpoints map[string]string `toml:"etcd_endpoints,omitempty"`
@@ -89,6 +107,8 @@ func (c *Config) validate() error {
 	switch {
 	case c.ClusterID == identity.ClusterID{}:
 		return errors.New("cluster_id is missing")
+	case c.Role == 0:
+		return errors.New("role is missing; a client's config file cannot run a node")
 	case !c.Role.IsFullReplica() && c.Role != membership.RoleLeaf && c.Role != membership.RoleRelay:
 		return configfile.Errorf("role", "must be voter, follower, leaf or relay; a client's config file cannot run a node")
 	case c.KeyFile == "":
@@ -99,9 +119,11 @@ func (c *Config) validate() error {
 		return configfile.Errorf("key_file", "%s must be outside data_dir, so that the key survives a replaced disk", c.KeyFile)
 	case c.MarkerFile != "" && isInside(c.MarkerFile, c.DataDirectory):
 		return configfile.Errorf("marker_file", "%s must be outside data_dir, or it cannot reveal an old copy of data_dir", c.MarkerFile)
-	case c.MembersFile != "" && c.Role != membership.RoleVoter:
-		return configfile.Errorf("members_file", "is for founding voters, and role is %s", c.Role)
-	case c.MembersFile == "" && len(c.Seeds) == 0:
+	case c.PermitFile != "" && c.Role != membership.RoleVoter:
+		return configfile.Errorf("permit_file", "is for founding voters, and role is %s", c.Role)
+	case c.Upstream != "" && c.Role != membership.RoleLeaf:
+		return configfile.Errorf("upstream", "is for leaves, and role is %s", c.Role)
+	case c.PermitFile == "" && c.MembersFile == "" && len(c.Seeds) == 0:
 		return configfile.Errorf("seeds", "is empty: list at least one relay or voter")
 	case c.Role == membership.RoleRelay && (c.ListenAddress == "" || c.RelayOnly || c.EtcdAddress != ""):
 		return configfile.Errorf("role", "is relay, which needs listen_address and takes neither relay_only nor etcd_address")
@@ -109,10 +131,19 @@ func (c *Config) validate() error {
 		return configfile.Errorf("election_timeout", "is %s, below the minimum of %s", c.ElectionTimeout, minElectionTimeout)
 	case c.MaxRequestBytes > protocol.MaxRequestBytesCeiling:
 		return configfile.Errorf("max_request_bytes", "is %d, above the maximum of %d", c.MaxRequestBytes, protocol.MaxRequestBytesCeiling)
+	case c.HistoryChanges > store.MaxHistoryChanges:
+		return configfile.Errorf("history_changes", "is %d, above the maximum of %d",
+			c.HistoryChanges, store.MaxHistoryChanges)
+	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
+		return configfile.Errorf("memory_bytes", "is %d, below the minimum of %d", c.MemoryBytes, minMemoryBytes)
+	case len(c.AdvertiseAddresses) > transport.MaxAddresses:
+		return configfile.Errorf("advertise_addresses", "has %d addresses, above the maximum of %d",
+			len(c.AdvertiseAddresses), transport.MaxAddresses)
 	case !slices.Contains([]string{"", "text", "json"}, c.LogFormat):
 		return configfile.Errorf("log_format", "is %q, expected text or json", c.LogFormat)
 	}
 	for name, value := range map[string]int64{
+		"max_changed_keys":  int64(c.MaxChangedKeys),
 		"max_request_bytes": int64(c.MaxRequestBytes), "max_named_requests": int64(c.MaxNamedRequests),
 		"retention_bytes": c.RetentionBytes, "history_changes": int64(c.HistoryChanges), "max_children": int64(c.MaxChildren),
 		"relay_max_circuits_per_key": int64(c.RelayMaxCircuitsPerKey), "relay_max_bytes_per_second_per_key": int64(c.RelayMaxBytesPerSecondPerKey),

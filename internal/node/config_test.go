@@ -10,8 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 func writeSingleVoter(t *testing.T) (configPath string) {
@@ -28,16 +28,19 @@ func TestLoadConfigNamesTheProblem(t *testing.T) {
 	valid, err := os.ReadFile(path)
 	require.NoError(t, err)
 	for expected, content := range map[string]string{
-		"listen_host":                       "listen_host = 'x'\n" + string(valid),
-		"line 1: listen_address is invalid": "listen_address = '7100'\n" + string(valid),
-		"below the minimum of 100ms":        "election_timeout = '5ms'\n" + string(valid),
-		`line 1: log_format is "xml"`:       "log_format = 'xml'\n" + string(valid),
-		"seed 1: key is missing":            strings.Replace(string(valid), "\nkey =", "\n#", 1),
-		"line 2: retention_bytes is -1":     "\nretention_bytes = -1\n" + string(valid),
-		"must be outside data_dir":          strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
-		"line 1: log_level is the number 7": "log_level = 7\n" + string(valid),
-		"unknown role":                      strings.Replace(string(valid), "'voter'", "'leader'", 1),
-		"cluster_id is missing":             "",
+		"listen_host":                        "listen_host = 'x'\n" + string(valid),
+		"line 1: listen_address is invalid":  "listen_address = '7100'\n" + string(valid),
+		"below the minimum of 100ms":         "election_timeout = '5ms'\n" + string(valid),
+		`line 1: log_format is "xml"`:        "log_format = 'xml'\n" + string(valid),
+		"seed 1: key is missing":             strings.Replace(string(valid), "\nkey =", "\n#", 1),
+		"line 2: retention_bytes is -1":      "\nretention_bytes = -1\n" + string(valid),
+		"must be outside data_dir":           strings.Replace(string(valid), KeyFileName, "data/key.pem", 1),
+		`1: key "log_level" is the number 7`: "log_level = 7\n" + string(valid),
+		"history_changes is 1000000000":      "history_changes = 1000000000\n" + string(valid),
+		"has 9 addresses":                    "advertise_addresses = [" + strings.Repeat("'a:1',", 9) + "]\n" + string(valid),
+		"invalid host":                       "advertise_addresses = [' 127.0.0.1:1']\n" + string(valid),
+		"unknown role":                       strings.Replace(string(valid), "'voter'", "'leader'", 1),
+		"cluster_id is missing":              "",
 	} {
 		require.NoError(t, os.WriteFile(path, []byte(content), 0o600))
 		_, err := LoadConfig(path)
@@ -50,7 +53,7 @@ func TestRunRefusesAKeyThatIsNotAFoundingVoter(t *testing.T) {
 	require.NoError(t, err)
 	config.KeyFile += ".other"
 	require.NoError(t, identity.GeneratePrivateKey().Save(config.KeyFile))
-	require.ErrorContains(t, Run(context.Background(), config, Options{}), "is not a voter in")
+	require.ErrorContains(t, Run(context.Background(), config, Options{}), "permit.toml is for the key")
 }
 
 func TestDataDirectoryHasOneOwnerAndOneUser(t *testing.T) {
@@ -71,9 +74,10 @@ func TestDataDirectoryHasOneOwnerAndOneUser(t *testing.T) {
 	_, err = OpenDataDirectory(vfs.Default, &otherRole, key)
 	require.ErrorContains(t, err, "belongs to a voter")
 
-	require.NoError(t, os.WriteFile(filepath.Join(config.DataDirectory, ownerFileName), []byte(`{"format_version": 2}`), 0o600))
+	ownerPath := filepath.Join(config.DataDirectory, ownerFileName)
+	require.NoError(t, os.WriteFile(ownerPath, []byte(`{"format_version": 3}`), 0o600))
 	_, err = OpenDataDirectory(vfs.Default, &config, key)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestRepairKeepsTheFirstDamagedReplica(t *testing.T) {

@@ -9,29 +9,34 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // A data directory holds:
 //
 //	LOCK        held by the running process
 //	owner.json  the format version and whose data this is
-//	replica/    log/ and state/; moved or deleted as a whole
+//	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
+//	founding/   a replica that is being made from a permit
 //	damaged/    a replica that failed a checksum, kept until its replacement is readable
 //	discarded/  a replica that is being deleted
 const (
-	dataFormatVersion = 1
-	lockFileName      = "LOCK"
-	ownerFileName     = "owner.json"
-	replicaName       = "replica"
-	damagedName       = "damaged"
-	discardedName     = "discarded"
+	lockFileName  = "LOCK"
+	ownerFileName = "owner.json"
+	replicaName   = "replica"
+	logName       = "log"
+	stateName     = "state"
+	foundingName  = "founding"
+	damagedName   = "damaged"
+	discardedName = "discarded"
 )
 
 type owner struct {
-	FormatVersion int                `json:"format_version"`
+	FormatVersion version.Protocol   `json:"format_version"`
 	ClusterID     identity.ClusterID `json:"cluster_id"`
 	Key           identity.Key       `json:"key"`
 	Role          membership.Role    `json:"role"`
@@ -42,6 +47,9 @@ type DataDirectory struct {
 	fs   vfs.FS
 	path string
 	lock io.Closer
+
+	ownerMutex syncutil.Mutex // guards owner and its file
+	owner      owner
 }
 
 // OpenDataDirectory creates or opens the data directory of config, locks it, and
@@ -55,7 +63,8 @@ func OpenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirect
 	if d.lock, err = fs.Lock(d.join(lockFileName)); err != nil {
 		return nil, fmt.Errorf("data_dir %s is in use by another process, or cannot be locked: %w", d.path, err)
 	}
-	if err := d.checkOwner(owner{dataFormatVersion, config.ClusterID, key, config.Role}); err != nil {
+	expected := owner{FormatVersion: version.V1, ClusterID: config.ClusterID, Key: key, Role: config.Role}
+	if err := d.checkOwner(expected); err != nil {
 		return nil, errors.Join(err, d.Close())
 	}
 	if err := fs.RemoveAll(d.join(discardedName)); err != nil {
@@ -68,10 +77,10 @@ func OpenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirect
 func (d *DataDirectory) Close() error { return d.lock.Close() }
 
 // GetLogPath returns the directory of the log.
-func (d *DataDirectory) GetLogPath() string { return d.join(replicaName, "log") }
+func (d *DataDirectory) GetLogPath() string { return d.join(replicaName, logName) }
 
 // GetStatePath returns the directory of the store.
-func (d *DataDirectory) GetStatePath() string { return d.join(replicaName, "state") }
+func (d *DataDirectory) GetStatePath() string { return d.join(replicaName, stateName) }
 
 func (d *DataDirectory) join(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
@@ -89,10 +98,7 @@ func (d *DataDirectory) checkOwner(expected owner) error {
 		if d.exists(replicaName) {
 			return fmt.Errorf("data_dir %s has data but no %s; empty it to copy the data from the cluster", d.path, ownerFileName)
 		}
-		if content, err = json.MarshalIndent(expected, "", "  "); err != nil {
-			return err
-		}
-		return disk.ReplaceFile(d.fs, path, append(content, '\n'))
+		return d.writeOwner(expected)
 	}
 	var actual owner
 	if err == nil {
@@ -101,8 +107,9 @@ func (d *DataDirectory) checkOwner(expected owner) error {
 	switch {
 	case err != nil:
 		return fmt.Errorf("read %s: %w", path, err)
-	case actual.FormatVersion != expected.FormatVersion:
-		return fmt.Errorf("data_dir %s has format version %d; this release reads version %d", d.path, actual.FormatVersion, expected.FormatVersion)
+	case actual.FormatVersion < version.V1 || actual.FormatVersion > version.Current:
+		return fmt.Errorf("data_dir %s has format version %d; this release reads versions 1 to %d",
+			d.path, actual.FormatVersion, version.Current)
 	case actual.ClusterID != expected.ClusterID:
 		return fmt.Errorf("data_dir %s belongs to cluster %s, but cluster_id is %s", d.path, actual.ClusterID, expected.ClusterID)
 	case actual.Key != expected.Key:
@@ -110,7 +117,33 @@ func (d *DataDirectory) checkOwner(expected owner) error {
 	case actual.Role != expected.Role:
 		return fmt.Errorf("data_dir %s belongs to a %s, but role is %s", d.path, actual.Role, expected.Role)
 	}
+	d.owner = actual
 	return nil
+}
+
+func (d *DataDirectory) writeOwner(next owner) error {
+	content, err := json.MarshalIndent(next, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := disk.ReplaceFile(d.fs, d.join(ownerFileName), append(content, '\n')); err != nil {
+		return err
+	}
+	d.owner = next
+	return nil
+}
+
+// RaiseFormatVersion durably makes older releases refuse the directory. A voter calls it before it
+// stores anything that they would misread, such as a loss record, which they would ignore and vote.
+func (d *DataDirectory) RaiseFormatVersion() error {
+	d.ownerMutex.Lock()
+	defer d.ownerMutex.Unlock()
+	if d.owner.FormatVersion == version.Current {
+		return nil
+	}
+	raised := d.owner
+	raised.FormatVersion = version.Current
+	return d.writeOwner(raised)
 }
 
 // isRepairing reports whether the replica replaces a damaged one and is not yet complete.
@@ -122,7 +155,11 @@ func (d *DataDirectory) quarantineReplica() error {
 	if d.isRepairing() {
 		return d.discard(replicaName)
 	}
-	if err := d.fs.Rename(d.join(replicaName), d.join(damagedName)); err != nil {
+	return d.renameSubdirectory(replicaName, damagedName)
+}
+
+func (d *DataDirectory) renameSubdirectory(oldName, newName string) error {
+	if err := d.fs.Rename(d.join(oldName), d.join(newName)); err != nil {
 		return err
 	}
 	return disk.SyncDirectory(d.fs, d.path)
@@ -133,10 +170,7 @@ func (d *DataDirectory) discard(name string) error {
 	if err := d.fs.RemoveAll(d.join(discardedName)); err != nil {
 		return err
 	}
-	if err := d.fs.Rename(d.join(name), d.join(discardedName)); err != nil {
-		return err
-	}
-	if err := disk.SyncDirectory(d.fs, d.path); err != nil {
+	if err := d.renameSubdirectory(name, discardedName); err != nil {
 		return err
 	}
 	return d.fs.RemoveAll(d.join(discardedName))

@@ -1,12 +1,15 @@
 package node
 
 import (
+	"cmp"
+	"strings"
 	"time"
 
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
 // startFleet makes the node's state available to peerlog status and to the status page.
@@ -17,6 +20,7 @@ func (i *instance) startFleet() {
 		sampler := fleet.StartWriteSampler(i.isLeader, getLogIndex, i.service.GetCommitHistogram())
 		i.onStop(sampler.Close)
 		config.GetVoterReport = func() fleet.VoterReport { return i.getVoterReport(sampler) }
+		config.EstimateReplicaBytes = i.estimateReplicaBytes
 	}
 	i.fleet = fleet.Start(config)
 	i.onStop(i.fleet.Close)
@@ -27,14 +31,19 @@ func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.Ge
 func (i *instance) getReport() fleet.Report {
 	status := i.getReplicaStatus()
 	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote()}
+	report.Note = cmp.Or(report.Note, strings.Join(status.LimitWarnings, "; "), status.FormatHandover())
 	if status.Role != membership.RoleRelay { // its index moves only with the member list
 		report.LogIndex = status.LogIndex
 	}
+	report.OldestLogIndex, report.OldestTime = status.OldestLogIndex, status.OldestTime
 	if leader, _ := i.getLeader(); leader != status.Key {
 		report.Upstream = leader
 	}
 	if status.Feed != nil {
 		report.Upstream, report.IsCatchingUp = status.Feed.Upstream, status.Feed.CatchUp != nil
+		if status.Feed.State == feed.StateDiskFull { // without an upstream, the report would reach nobody
+			report.Upstream, report.HasFailed, report.Note = status.Feed.LastUpstream, true, status.Feed.Error
+		}
 	}
 	if i.hasStaleness() {
 		report.Staleness = time.Duration(status.Feed.StalenessSeconds * float64(time.Second))
@@ -53,6 +62,7 @@ func (i *instance) getVoterReport(sampler *fleet.WriteSampler) fleet.VoterReport
 	report := fleet.VoterReport{
 		RaftState: status.State, Term: status.Term, IsLeader: status.IsLeader,
 		ContactAges: map[identity.Key]time.Duration{}, Writes: sampler.ListSamples(),
+		DiskHeadroomBytes: i.store.GetDiskSpace().GetHeadroomBytes(),
 	}
 	for _, voter := range i.transport.Members().FilterByRole(membership.RoleVoter) {
 		if peer, _ := i.transport.GetPeer(voter.Key); !peer.LastContact.IsZero() {

@@ -3,6 +3,7 @@ package node
 import (
 	"encoding/json"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -11,11 +12,17 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/statuspage"
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/server/statuspage"
 )
 
-const httpHeaderTimeout = 10 * time.Second
+const (
+	httpHeaderTimeout = 10 * time.Second
+	// httpIdleTimeout is above the usual intervals between scrapes.
+	httpIdleTimeout    = 90 * time.Second
+	httpMaxHeaderBytes = 32 << 10
+)
 
 // startHTTP serves health, status and metrics. It outlives the instances, so it
 // can say why the storage does not open.
@@ -27,6 +34,23 @@ func (p *process) startHTTP() (stop func(), err error) {
 	if err != nil {
 		return nil, fmt.Errorf("http_address: %w", err)
 	}
+	handler := p.newHTTPHandler(listener.Addr().(*net.TCPAddr).IP)
+	connections := &httpConnections{limit: share.Limit{Name: "http_connections", Capacity: p.sockets.http}}
+	p.limits.Add(connections.limit.Name, connections.getUsage)
+	server := &http.Server{
+		Handler: handler, ConnState: connections.updateState, MaxHeaderBytes: httpMaxHeaderBytes,
+		ReadHeaderTimeout: httpHeaderTimeout, IdleTimeout: httpIdleTimeout,
+		ErrorLog: slog.NewLogLogger(p.logger.Handler(), slog.LevelWarn),
+	}
+	var serving sync.WaitGroup
+	serving.Go(func() { _ = server.Serve(listener) }) // returns ErrServerClosed
+	return func() {
+		server.Close()
+		serving.Wait()
+	}, nil
+}
+
+func (p *process) newHTTPHandler(listenerIP net.IP) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /livez", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	mux.HandleFunc("GET /readyz", p.serveReadiness)
@@ -37,18 +61,16 @@ func (p *process) startHTTP() (stop func(), err error) {
 		promhttp.HandlerFor(view.NewGatherer(), promhttp.HandlerOpts{}).ServeHTTP(writer, request)
 	}))
 	statuspage.Register(mux, p.privateKey.Public(), p.getFleetView)
-	if listener.Addr().(*net.TCPAddr).IP.IsLoopback() { // profiles cost CPU and have no authentication
-		mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-		mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-		mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+	if p.config.HTTPProfiles && listenerIP.IsLoopback() {
+		mux.HandleFunc("GET /debug/pprof/", refuseCrossSite(pprof.Index))
+		mux.HandleFunc("GET /debug/pprof/profile", refuseCrossSite(pprof.Profile))
+		mux.HandleFunc("GET /debug/pprof/trace", refuseCrossSite(pprof.Trace))
+	} else {
+		mux.HandleFunc("GET /debug/pprof/", func(writer http.ResponseWriter, _ *http.Request) {
+			http.Error(writer, "profiles need http_profiles = true and an http_address on loopback", http.StatusForbidden)
+		})
 	}
-	server := &http.Server{Handler: mux, ReadHeaderTimeout: httpHeaderTimeout}
-	var serving sync.WaitGroup
-	serving.Go(func() { _ = server.Serve(listener) }) // returns ErrServerClosed
-	return func() {
-		server.Close()
-		serving.Wait()
-	}, nil
+	return requireKnownHost(p.config.listHTTPHosts(), mux)
 }
 
 func serveJSON(writer http.ResponseWriter, document any) {

@@ -6,25 +6,29 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/delvane/peerlog/internal/backup"
-	"github.com/delvane/peerlog/internal/consensus"
-	"github.com/delvane/peerlog/internal/etcdapi"
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/nativeapi"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/relay"
-	"github.com/delvane/peerlog/internal/rpc"
-	"github.com/delvane/peerlog/internal/service"
-	"github.com/delvane/peerlog/internal/store"
-	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/relay"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/backfill"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/replication/consensus"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/server/etcdapi"
+	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/server/nativeapi"
+	"github.com/delvane/peerlog/internal/server/service"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 const (
@@ -66,8 +70,14 @@ type instance struct {
 	consensus  *consensus.Node  // voters
 	catchUp    *feed.CatchUp    // voters
 	subscriber *feed.Subscriber // all but voters
+	filler     *backfill.Filler // all but relays
 	feedServer *feed.Server     // voters and followers
 	service    *service.Service // all but relays
+
+	clusterVersion    version.Protocol // the latest that applyClusterVersion has seen
+	lag               lagState
+	pinnedDirectories []pinnedDirectory
+	detachment        atomic.Pointer[error] // set on a voter whose data directory is gone
 
 	closers []func() error // run in reverse
 	// reportFailure, if not nil, runs just before the transport closes, so that it delays no failover.
@@ -78,9 +88,9 @@ func (i *instance) onStop(close func()) {
 	i.closers = append(i.closers, func() error { close(); return nil })
 }
 
-func (i *instance) start() error {
+func (i *instance) start(ctx context.Context) error {
 	i.registry = prometheus.NewRegistry()
-	if err := i.openStorage(); err != nil {
+	if err := i.openStorageAndFreeSpace(ctx); err != nil {
 		return storageError{err}
 	}
 	if err := i.createTransport(); err != nil {
@@ -92,6 +102,8 @@ func (i *instance) start() error {
 	if i.config.Role.IsFullReplica() {
 		i.startUpstream()
 	}
+	i.startBackfill()
+	i.startLagMonitor()
 	start := i.startFrontEnds
 	if i.config.Role == membership.RoleRelay {
 		start = i.startRelay
@@ -101,6 +113,7 @@ func (i *instance) start() error {
 	}
 	i.registerMetrics()
 	i.startFleet()
+	i.startAcceptWatch()
 	return i.transport.Start()
 }
 
@@ -140,15 +153,11 @@ func (i *instance) openStorage() (err error) {
 		FS: i.directory.fs, Directory: i.directory.GetStatePath(), Log: i.log,
 		RetentionBytes: retentionBytes, HistoryChanges: historyChanges, Logger: i.logger, Registerer: i.registry,
 	}
-	// Voters that lost their data must never found a new, empty history.
-	if !i.directory.isRepairing() {
-		options.InitialMembers = i.initialMembers
-	}
 	if i.store, err = store.Open(options); err != nil {
 		return err
 	}
 	i.closers = append(i.closers, i.store.Close)
-	return nil
+	return i.pinDirectories()
 }
 
 func (i *instance) createTransport() (err error) {
@@ -159,7 +168,11 @@ func (i *instance) createTransport() (err error) {
 	i.transport, err = transport.New(transport.Config{
 		PrivateKey: i.privateKey, ClusterID: config.ClusterID, BootID: identity.NewBootID(), Role: config.Role,
 		ListenAddress: config.ListenAddress, AdvertiseAddresses: config.AdvertiseAddresses, RelayOnly: config.RelayOnly,
-		Seeds: config.Seeds, Network: network, Logger: i.logger, Registerer: i.registry,
+		MaxClusterVersion: i.getMaxClusterVersion(), PeerCache: peerCache{i.directory},
+		MaxSockets: i.sockets.peer, Limits: &i.limits,
+		MaxClientStreams: 2 * service.GetMaxWatchCount(config.getMemoryBytes()),
+		MaxUnreadBytes:   config.getMaxUnreadBytes(),
+		Seeds:            config.Seeds, Network: network, Logger: i.logger, Registerer: i.registry,
 	})
 	if err != nil {
 		return err
@@ -171,9 +184,11 @@ func (i *instance) createTransport() (err error) {
 		}
 	})
 	if members := i.store.Members(); members != nil {
-		i.transport.SetMembers(members)
+		if err := i.publishMembers(members); err != nil {
+			return err
+		}
 	}
-	return nil
+	return i.applyClusterVersion()
 }
 
 // listReplicaSeeds returns the seeds that can feed this node.
@@ -193,6 +208,7 @@ func (i *instance) startReplica() (err error) {
 		i.subscriber = feed.StartSubscriber(feed.SubscriberConfig{
 			Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, Role: config.Role,
 			Seeds: i.listReplicaSeeds(), TrustDiskOffline: config.TrustDiskOffline, Logger: i.logger, Registerer: i.registry,
+			PinnedUpstream: config.Upstream, HasFilledDisk: disk.IsFull(*i.problem.Load()), CheckFullDisk: i.checkReplacement,
 		})
 		i.replica = i.subscriber
 		i.onStop(i.subscriber.Close)
@@ -202,12 +218,13 @@ func (i *instance) startReplica() (err error) {
 		Transport: i.transport, Log: i.log, Store: i.store, Seeds: i.listReplicaSeeds(), Logger: i.logger,
 	})
 	i.consensus, err = consensus.Start(consensus.Config{
-		Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, CatchUp: i.catchUp.Run,
+		Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID,
+		CatchUp: i.catchUp, TrustRecord: i.directory.getTrustRecord(), IsNewerVoter: i.isNewerVoter,
 		TailBytes:       i.options.TailBytes,
 		ElectionTimeout: config.ElectionTimeout.Duration, ForceRecovery: i.options.ForceRecovery, Logger: i.logger, Registerer: i.registry,
-		ForwardAppends: config.ForwardAppends,
+		ForwardAppends: config.ForwardAppends, LeaderSite: config.LeaderSite,
 	})
-	i.replica = i.consensus
+	i.replica = &detachableReplica{replica: i.consensus, detachment: &i.detachment}
 	return err
 }
 
@@ -215,17 +232,17 @@ func (i *instance) startReplica() (err error) {
 func (i *instance) startUpstream() {
 	config := feed.ServerConfig{
 		Transport: i.transport, Log: i.log, Store: i.store, Subscriber: i.subscriber, MaxChildren: i.config.MaxChildren,
-		IsServing: func() bool { return i.replica.CheckReadable() == nil }, Logger: i.logger, Registerer: i.registry,
+		IsServing: i.isVerified, Logger: i.logger, Registerer: i.registry,
 	}
 	if i.consensus != nil {
-		// A verified voter must feed a lagging one even before there is a leader.
-		config.IsServing = func() bool { return i.consensus.GetStatus().IsVerified }
 		config.GetLeader = func() identity.Key { return i.consensus.GetStatus().Leader }
 		config.ReadIndex = i.consensus.ReadIndex
 	}
 	i.feedServer = feed.NewServer(config)
 	i.onStop(i.feedServer.Close)
-	i.onStop(backup.Register(i.transport, i.store, i.replica.CheckReadable).Close)
+	source := backup.Source{Log: i.log, Store: i.store, CheckReadable: i.replica.CheckReadable}
+	source.ReadIndex = i.replica.ReadIndex
+	i.onStop(backup.Register(i.transport, source).Close)
 }
 
 func (i *instance) startRelay() error {
@@ -243,6 +260,7 @@ func (i *instance) startForwarder(local *service.Service) service.Forwarder {
 	self := service.Caller{Key: i.privateKey.Public()}
 	forwarder := rpc.New(rpc.Config{
 		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members, GetLocalView: local.GetView, Logger: i.logger,
+		GetAppliedEntry: local.GetAppliedEntry,
 		Local: func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
 			local.Submit(ctx, self, request, done)
 		},
@@ -255,8 +273,13 @@ func (i *instance) startFrontEnds() error {
 	config, self := &i.config, i.privateKey.Public()
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,
-		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority,
+		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority, IsLagging: i.isLagging,
+		MaxChangedKeys:  config.MaxChangedKeys,
 		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests, BatchCompression: config.BatchCompression,
+		QueryDiskHeadroom:    i.queryDiskHeadroom,
+		RemovalGuard:         backfill.NewGuard(i.transport, i.store),
+		GetMaxClusterVersion: i.transport.GetMaxClusterVersion, FindVoterLink: i.transport.FindVoterLink,
+		MemoryBytes: config.getMemoryBytes(), Limits: &i.limits,
 		GetStatus: i.encodeStatusFor, Logger: i.logger, Registerer: i.registry,
 	})
 	native := nativeapi.Register(i.transport, i.service)
@@ -274,6 +297,7 @@ func (i *instance) startFrontEnds() error {
 	etcdConfig := etcdapi.Config{
 		Address: config.EtcdAddress, CertFile: config.EtcdCertFile, KeyFile: config.EtcdKeyFile, Endpoints: config.EtcdEndpoints,
 		ClusterID: config.ClusterID, MaxRequestBytes: config.MaxRequestBytes, Logger: i.logger,
+		MaxConnections: i.sockets.etcd, Limits: &i.limits,
 	}
 	if network := i.options.Network; network != nil {
 		etcdConfig.Listen = network.Listen
@@ -358,8 +382,16 @@ func (i *instance) supervise(ctx context.Context) error {
 			i.transport.NotifyNetworkChange(addresses)
 		case <-ticker.C:
 		case <-storeChanged:
+		case <-i.transport.Removed():
+			return i.transport.CheckRemoval()
 		}
 		readiness.update(time.Now())
+		if err := i.checkAttached(); err != nil {
+			return storageError{err}
+		}
+		if err := i.applyClusterVersion(); err != nil {
+			return err
+		}
 		if latest := i.store.Members(); latest != members {
 			members = latest
 			if err := i.applyMembers(members); err != nil {
@@ -382,7 +414,9 @@ func (i *instance) applyMembers(members *membership.List) error {
 	if self := members.FindByKey(i.privateKey.Public()); self != nil && self.Role != i.config.Role {
 		return fmt.Errorf("role is %s, but the member list has this key as the %s %q", i.config.Role, self.Role, self.Name)
 	}
-	i.transport.SetMembers(members)
+	if err := i.publishMembers(members); err != nil {
+		return err
+	}
 	if i.service != nil {
 		i.service.NotifyMembersChanged()
 	}

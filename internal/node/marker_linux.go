@@ -11,15 +11,23 @@ import (
 // a service restart, but no copy or rollback of a disk includes them.
 func createMarkerDirectory() (string, error) {
 	path := fmt.Sprintf("/dev/shm/peerlog-%d", os.Geteuid())
+	return path, createPrivateDirectory(path, os.Geteuid())
+}
+
+// createPrivateDirectory returns errForeignMarkerDirectory if another user than userID created path first.
+func createPrivateDirectory(path string, userID int) error {
 	if err := os.Mkdir(path, 0o700); err != nil && !errors.Is(err, os.ErrExist) {
-		return "", err
+		return err
 	}
 	info, err := os.Lstat(path)
 	if err != nil {
-		return "", err
+		return err
 	}
-	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 || int(info.Sys().(*syscall.Stat_t).Uid) != os.Geteuid() {
-		return "", fmt.Errorf("%s is not a private directory of user %d", path, os.Geteuid())
+	if ownerID := int(info.Sys().(*syscall.Stat_t).Uid); ownerID != userID {
+		return fmt.Errorf("%w: %s has the owner %d", errForeignMarkerDirectory, path, ownerID)
 	}
-	return path, nil
+	if !info.IsDir() || info.Mode().Perm()&0o077 != 0 {
+		return fmt.Errorf("%s is not a directory with the mode 0700; remove it or set marker_file", path)
+	}
+	return nil
 }

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // MembersFile is the TOML form of a member list.
@@ -33,15 +33,6 @@ func LoadMembersFile(path string, validate func([]membership.Member) error) ([]m
 		return nil, err
 	}
 	return file.Members, nil
-}
-
-// LoadMembers reads a whole member list.
-func LoadMembers(path string) (list *membership.List, err error) {
-	_, err = LoadMembersFile(path, func(members []membership.Member) (err error) {
-		list, err = membership.NewList(members)
-		return err
-	})
-	return list, err
 }
 
 // ValidateNewMembers verifies members whose directories are to be written. They need no keys yet.

@@ -11,14 +11,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/version"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/replication/feed"
 )
 
 // newMetricsHandler serves the metrics of the process, and those of the instance while there is one.
 func (p *process) newMetricsHandler() http.Handler {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(&p.limits)
 	promauto.With(registry).NewGauge(prometheus.GaugeOpts{
 		Name: "peerlog_info", Help: "Always 1; the labels describe the node.",
 		ConstLabels: prometheus.Labels{"role": p.config.Role.String(), "version": version.Get()},

@@ -10,10 +10,10 @@ import (
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // The names within one member's directory.
@@ -22,7 +22,7 @@ const (
 	ClientConfigName  = "client.toml"
 	KeyFileName       = "key.pem"
 	DataDirectoryName = "data"
-	membersFileName   = "members.toml"
+	PermitFileName    = "permit.toml"
 )
 
 // MemberSpec describes one member for WriteCluster.
@@ -121,8 +121,9 @@ func writeMember(directory string, member *membership.Member, config Config, mem
 		return err
 	}
 	if member.Role == membership.RoleVoter {
-		config.MembersFile = membersFileName
-		if err := configfile.Save(filepath.Join(directory, member.Name, membersFileName), MembersFile{members}); err != nil {
+		config.PermitFile = PermitFileName
+		permit := Permit{ClusterID: config.ClusterID, Founder: member.Key, Members: members}
+		if err := configfile.Save(filepath.Join(directory, member.Name, PermitFileName), permit); err != nil {
 			return err
 		}
 	}

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/membership"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/feed"
 )
 
 const (
@@ -58,27 +58,46 @@ func (i *instance) hasStaleness() bool {
 	return i.config.Role == membership.RoleFollower || i.config.Role == membership.RoleLeaf
 }
 
-// checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, has no leader.
+// checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, lags or has no leader.
 func (i *instance) checkReady() error {
+	if problem := i.detachment.Load(); problem != nil {
+		return *problem
+	}
 	if duration := i.disk.GetBusyDuration(); duration > hungDiskThreshold {
 		return fmt.Errorf("the disk has not completed a write or sync for %s", duration.Round(time.Second))
+	}
+	if i.store.IsInstalling() {
+		return errors.New("the node is installing a snapshot")
 	}
 	err := i.replica.CheckReadable()
 	if i.consensus == nil {
 		return err
 	}
-	switch status := i.consensus.GetStatus(); {
+	switch status, membershipErr := i.consensus.GetStatus(), i.checkMembership(); {
+	case membershipErr != nil && (err != nil || status.Leader.IsZero()):
+		err = membershipErr
 	case status.Problem != "":
 		err = errors.New(status.Problem)
+	case err == nil && status.Leader.IsZero() && i.lag.hadLeaderRecently() && !i.isInMinority():
+		return nil // its callers wait for the election
 	case err == nil && status.Leader.IsZero():
 		err = fmt.Errorf("voter is in the state %q and knows no leader", status.State)
 	case err == nil:
-		return nil
+		return i.checkLag(status.IsLeader)
 	}
 	if names := i.listUnreachableVoters(); len(names) > 0 {
 		return fmt.Errorf("%w; it cannot reach %s", err, strings.Join(names, ", "))
 	}
 	return err
+}
+
+func (i *instance) checkLag(isLeader bool) error {
+	duration, _ := i.lag.getLag()
+	if isLeader || duration < readinessGrace {
+		return nil
+	}
+	return fmt.Errorf("the voter has been more than %v behind the quorum for %v",
+		lagThreshold, duration.Round(time.Second))
 }
 
 // listUnreachableVoters returns the names of the other voters that have no responsive connection to this one.

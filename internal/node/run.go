@@ -13,16 +13,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/delvane/peerlog/internal/configfile"
-	"github.com/delvane/peerlog/internal/consensus"
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/store"
-	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 const (
@@ -40,7 +38,7 @@ type Options struct {
 	MarkerFS vfs.FS
 	// Network defaults to TCP, through dial_proxy if that is set.
 	Network transport.Network
-	// Logger defaults to slog.Default; RunFile logs to standard error at log_level.
+	// Logger defaults to slog.Default; RunFile logs to LogQueue at log_level.
 	Logger *slog.Logger
 	// NetworkChanges delivers new advertise_addresses when the local network changes.
 	NetworkChanges <-chan []string
@@ -50,6 +48,8 @@ type Options struct {
 	// consensus.Config.TailBytes, so that a test reaches compaction with little data.
 	SegmentBytes int64
 	TailBytes    int
+	// LogQueue is the destination of the logger that RunFile creates. The default queues for standard error.
+	LogQueue *LogQueue
 	// Overrides are the flags and variables that RunFile applies to the file.
 	Overrides configfile.Overrides
 
@@ -59,19 +59,24 @@ type Options struct {
 
 // process is what outlives the instances of one node.
 type process struct {
-	config         Config
-	options        Options
-	logger         *slog.Logger
-	privateKey     identity.PrivateKey
-	initialMembers *membership.List
-	disk           *disk.Monitor
-	directory      *DataDirectory
+	config     Config
+	options    Options
+	logger     *slog.Logger
+	privateKey identity.PrivateKey
+	disk       *disk.Monitor
+	directory  *DataDirectory
+	limits     share.Registry
+	sockets    socketLimits
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
 	problem  atomic.Pointer[error]    // why instance is nil
 
 	storageFailureCount atomic.Uint64
+	// replacementBytes is the estimate with which checkReplacement last discarded the replica, or 0.
+	replacementBytes int64
 }
+
+var errForeignMarkerDirectory = errors.New("the default directory of marker_file belongs to another user")
 
 // storageError marks a failure that reopening the storage may heal.
 type storageError struct{ error }
@@ -105,6 +110,14 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	if err := p.loadIdentity(); err != nil {
 		return err
 	}
+	descriptorCount, err := getDescriptorLimit()
+	if err != nil {
+		return fmt.Errorf("read the limit on open files: %w", err)
+	}
+	p.sockets = computeSocketLimits(descriptorCount, config.getMemoryBytes())
+	if queue := options.LogQueue; queue != nil {
+		p.limits.Add(queue.getUsage().Name, queue.getUsage)
+	}
 	// A second process reports the locked directory, not the first one's ports.
 	if err := p.openDirectory(); err != nil && !isStorageError(err) {
 		return err
@@ -115,7 +128,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		}
 	}()
 	// Opened here as well as by each instance, so that a wrong path is fatal instead of retried.
-	marker, err := wal.OpenMarker(options.MarkerFS, p.config.MarkerFile)
+	marker, err := wal.OpenMarker(p.options.MarkerFS, p.config.MarkerFile)
 	if err == nil {
 		err = marker.Close()
 	}
@@ -157,17 +170,14 @@ func (p *process) loadIdentity() (err error) {
 	if p.privateKey, err = identity.LoadPrivateKey(config.KeyFile); err != nil {
 		return err
 	}
-	if config.MembersFile != "" {
-		if p.initialMembers, err = LoadMembers(config.MembersFile); err != nil {
-			return err
-		}
-		if self := p.initialMembers.FindByKey(p.privateKey.Public()); self == nil || self.Role != membership.RoleVoter {
-			return fmt.Errorf("key_file holds the key %s, which is not a voter in %s", p.privateKey.Public(), config.MembersFile)
-		}
-	}
 	if config.MarkerFile == "" {
 		directory, err := createMarkerDirectory()
-		if err != nil {
+		if errors.Is(err, errForeignMarkerDirectory) {
+			// No marker of this node can be in that directory, so none becomes outdated.
+			p.logger.Warn("keeping no marker, so each restart is treated as a reboot; "+
+				"remove the directory as root or set marker_file", "error", err)
+			p.options.MarkerFS = vfs.NewMem()
+		} else if err != nil {
 			return fmt.Errorf("create the default directory of marker_file: %w", err)
 		}
 		config.MarkerFile = filepath.Join(directory, fmt.Sprintf("%s-%s.marker", config.ClusterID, p.privateKey.Public()))
@@ -179,10 +189,14 @@ func (p *process) loadIdentity() (err error) {
 func (p *process) handleStorageError(err, previous error) {
 	p.storageFailureCount.Add(1)
 	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
-	if isDamaged {
+	switch {
+	case isDamaged:
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
 		err = errors.Join(err, p.directory.quarantineReplica())
-	} else if previous.Error() != err.Error() {
+	case errors.Is(err, errReplacementFits):
+		p.logger.Warn("discarding the data to copy it from peers", "reason", err)
+		err = errors.Join(err, p.directory.discard(replicaName))
+	case previous.Error() != err.Error():
 		p.logger.Error("storage failed; reopening it until it works", "error", err)
 	}
 	p.setProblem(err)
@@ -192,7 +206,7 @@ func (p *process) openDirectory() (err error) {
 	if p.directory == nil {
 		p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public())
 	}
-	if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EIO) {
+	if disk.IsFull(err) || errors.Is(err, syscall.EIO) {
 		return storageError{err}
 	}
 	return err
@@ -202,12 +216,20 @@ func (p *process) runInstance(ctx context.Context) error {
 	if err := p.openDirectory(); err != nil {
 		return err
 	}
+	if err := p.convertPermit(); err != nil {
+		return err
+	}
 	running := &instance{process: p}
-	err := running.start()
+	var detachment error
+	err := running.start(ctx)
 	if err == nil {
 		p.instance.Store(running)
 		if err = running.supervise(ctx); err != nil {
 			p.options.ForceRecovery = false // the operator's consent covers one start
+		}
+		if detachment = running.findDetachment(err); detachment != nil && running.consensus != nil {
+			running.serveDetached(ctx, detachment)
+			err = nil
 		}
 		if isStorageError(err) && cmp.Or(running.log.Err(), running.store.Err()) != nil {
 			last := running.getReport()
@@ -217,8 +239,17 @@ func (p *process) runInstance(ctx context.Context) error {
 		p.instance.Store(nil)
 	}
 	closeErr := running.stop()
-	if errors.Is(err, consensus.ErrRemoved) || errors.Is(err, consensus.ErrDiverged) || errors.Is(err, feed.ErrDiverged) {
-		return errors.New(err.Error()) // drops the storageError mark: a restart cannot help
+	if detachment != nil {
+		// The lock belongs to the old directory, and its missing files are no damage to the new one.
+		_ = p.directory.Close()
+		p.directory = nil
+		if ctx.Err() != nil {
+			return nil
+		}
+		return storageError{detachment}
+	}
+	if final := convertFinalError(err); final != nil {
+		return final
 	}
 	return cmp.Or(err, closeErr)
 }

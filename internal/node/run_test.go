@@ -9,11 +9,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/disk"
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/protocol"
-	"github.com/delvane/peerlog/internal/transport"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 func TestWatcherThatDoesNotReadCannotBlockShutdown(t *testing.T) {
@@ -23,7 +23,8 @@ func TestWatcherThatDoesNotReadCannotBlockShutdown(t *testing.T) {
 		require.NoError(t, err)
 		defer stream.Close()
 		request := &protocol.WatchRequest{KeyRange: protocol.NewPrefixRange(nil), StartIndex: 2}
-		require.NoError(t, stream.WriteFrame(protocol.FrameWatchRequest, protocol.AppendWatchRequest(nil, request)))
+		encoded := protocol.AppendWatchRequest(nil, stream.Version(), request)
+		require.NoError(t, stream.WriteFrame(protocol.FrameWatchRequest, encoded))
 		require.NoError(t, stream.Flush())
 		put := makePut("key")
 		put.Value = make([]byte, 1<<20)

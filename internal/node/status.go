@@ -7,14 +7,15 @@ import (
 	"strings"
 	"time"
 
-	"github.com/delvane/peerlog/internal/consensus"
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/fleet"
-	"github.com/delvane/peerlog/internal/identity"
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/transport"
-	"github.com/delvane/peerlog/internal/units"
-	"github.com/delvane/peerlog/internal/version"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/units"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/backfill"
+	"github.com/delvane/peerlog/internal/replication/consensus"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
 // Status is the document at /status. Scripts depend on its JSON names.
@@ -25,7 +26,9 @@ type Status struct {
 	Site      string             `json:"site"`
 	ClusterID identity.ClusterID `json:"cluster_id"`
 	Version   string             `json:"version"`
-	IsReady   bool               `json:"ready"`
+	// ClusterVersion is the applied cluster version, on a voter or follower.
+	ClusterVersion version.Protocol `json:"cluster_version,omitempty"`
+	IsReady        bool             `json:"ready"`
 	// Problem says why the node is not ready.
 	Problem string `json:"problem,omitempty"`
 	// State is a voter's Raft state, or the feed state of any other node.
@@ -33,6 +36,9 @@ type Status struct {
 	IsLeader bool   `json:"is_leader"`
 	// Leader is the leader's key, on a voter that knows it.
 	Leader string `json:"leader"`
+	// HandoverCause says why the voter named Predecessor has handed over to this leader, if it did so by itself.
+	HandoverCause string `json:"handover_cause,omitempty"`
+	Predecessor   string `json:"predecessor,omitempty"`
 	// Term is a voter's current term, or the term of any other node's last entry.
 	Term uint64 `json:"term"`
 	// LogIndex is applied and readable. It is 0 until the node is first ready,
@@ -44,8 +50,15 @@ type Status struct {
 	RaftIndex      uint64 `json:"raft_index"`
 	LogBytes       int64  `json:"log_bytes"`
 	MembersVersion uint64 `json:"members_version"`
+	// OldestLogIndex and OldestTime say how far back the log reaches. Each is omitted if unknown.
+	OldestLogIndex uint64    `json:"oldest_log_index,omitempty"`
+	OldestTime     time.Time `json:"oldest_time,omitzero"`
+
+	// LimitWarnings has a line for each limit that is nearly or fully used.
+	LimitWarnings []string `json:"limit_warnings,omitempty"`
 
 	Feed     *feed.Status           `json:"feed,omitempty"`
+	Backfill *backfill.Status       `json:"backfill,omitempty"`
 	Children *feed.ServerStatus     `json:"children,omitempty"`
 	Voters   []VoterStatus          `json:"voters,omitempty"`
 	Peers    []transport.PeerStatus `json:"peers"`
@@ -87,9 +100,13 @@ func (i *instance) getReplicaStatus() Status {
 	status := i.getIdentityStatus()
 	isReadable := i.replica.CheckReadable() == nil
 	position := i.store.Position()
-	status.Term, status.RaftIndex, status.LogBytes = position.Term, position.RaftIndex, i.log.Size()
+	status.Term, status.RaftIndex = position.Term, position.RaftIndex
+	status.LogBytes = i.log.Size() + i.log.GetHistoryBytes()
 	if isReadable {
 		status.LogIndex = position.LogIndex
+	}
+	if i.config.Role.IsFullReplica() {
+		status.ClusterVersion = i.store.ClusterVersion()
 	}
 	if err := i.checkReady(); err != nil {
 		status.Problem = err.Error()
@@ -107,6 +124,8 @@ func (i *instance) getReplicaStatus() Status {
 		status.Feed = new(i.subscriber.GetStatus())
 		status.State = string(status.Feed.State)
 	}
+	i.addBackfillStatus(&status)
+	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)
 	}
@@ -116,6 +135,7 @@ func (i *instance) getReplicaStatus() Status {
 func (i *instance) addConsensusStatus(status *Status) {
 	raft := i.consensus.GetStatus()
 	status.State, status.IsLeader, status.Term, status.Leader = raft.State, raft.IsLeader, raft.Term, formatOptionalKey(raft.Leader)
+	status.HandoverCause, status.Predecessor = raft.HandoverCause.String(), raft.Predecessor
 	for _, peer := range raft.Peers {
 		status.Voters = append(status.Voters, VoterStatus{
 			Key: peer.Key, LagBatches: raft.CommitIndex - min(peer.MatchIndex, raft.CommitIndex), IsActive: peer.IsActive, IsLearner: peer.IsLearner,
@@ -124,6 +144,17 @@ func (i *instance) addConsensusStatus(status *Status) {
 	if raft.State == consensus.StateCatchingUp || raft.State == consensus.StateUnverified {
 		status.Feed = new(i.catchUp.GetStatus())
 	}
+}
+
+// getOwnerName names the holder of a share.
+func (i *instance) getOwnerName(key identity.Key) string {
+	if key.IsZero() {
+		return "the group of callers without a key"
+	}
+	if members := i.store.Members(); members != nil && members.FindByKey(key) != nil {
+		return members.FindByKey(key).Name
+	}
+	return key.ShortString()
 }
 
 func formatOptionalKey(key identity.Key) string {
@@ -135,8 +166,13 @@ func formatOptionalKey(key identity.Key) string {
 
 // encodeStatusFor returns the status document, without the node's connections unless caller may view the fleet.
 func (i *instance) encodeStatusFor(caller identity.Key) []byte {
-	status := i.getStatus()
-	if caller != status.Key && !fleet.MayViewFleet(i.transport.Members().FindByKey(caller)) {
+	status, members := i.getStatus(), i.transport.Members()
+	switch {
+	case caller == status.Key:
+	case !members.MayLocate(caller, status.Key):
+		status = i.getIdentityStatus()
+		status.State, status.Problem = "hidden", "this key has no grant to see the state of this leaf"
+	case !fleet.MayViewFleet(members.FindByKey(caller)):
 		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
 	}
 	document, _ := json.Marshal(status) // Status has no field that can fail
@@ -150,9 +186,19 @@ func (s *Status) FormatNote() string {
 		return formatCatchUp(s.Feed)
 	case s.Feed != nil && s.Feed.Error != "" && s.Role != membership.RoleVoter:
 		return s.Feed.Error
+	case s.Problem == "" && s.Backfill != nil && s.Backfill.GapCount > 0:
+		return formatBackfill(s.Backfill)
 	default:
 		return s.Problem
 	}
+}
+
+// FormatHandover says why the leadership has moved to this node, or returns an empty string.
+func (s *Status) FormatHandover() string {
+	if s.HandoverCause == "" {
+		return ""
+	}
+	return fmt.Sprintf("took over from %s (%s)", s.Predecessor, s.HandoverCause)
 }
 
 func formatCatchUp(status *feed.Status) string {

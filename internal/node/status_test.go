@@ -7,8 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/feed"
-	"github.com/delvane/peerlog/internal/snapshot"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 )
 
 func TestFormatNote(t *testing.T) {

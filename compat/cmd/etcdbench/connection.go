@@ -21,6 +21,8 @@ type connection interface {
 	put(ctx context.Context, key string, value []byte) (revision int64, err error)
 	putAll(ctx context.Context, batch []keyValue) error
 	get(ctx context.Context, key string, isLocal bool) (value []byte, revision int64, err error)
+	// getInTransaction reads key in an optimistic transaction without writes, whose commit checks that key is unchanged.
+	getInTransaction(ctx context.Context, key string) (value []byte, err error)
 	// getRange reads [start, end). A limit of 0 is no limit.
 	getRange(ctx context.Context, start, end string, limit int) ([]keyValue, error)
 	// compareAndSwap returns errWrongAnswer if the key's last change is not expectedRevision.

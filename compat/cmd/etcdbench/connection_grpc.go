@@ -8,6 +8,7 @@ import (
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/client/v3/concurrency"
 	lockpb "go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 
 	"github.com/delvane/peerlog/compat/internal/cluster"
@@ -55,6 +56,14 @@ func (c grpcConnection) get(ctx context.Context, key string, isLocal bool) ([]by
 		return nil, 0, checkAnswer(false, response)
 	}
 	return response.Kvs[0].Value, response.Header.Revision, nil
+}
+
+func (c grpcConnection) getInTransaction(ctx context.Context, key string) (value []byte, err error) {
+	_, err = concurrency.NewSTM(c.Client, func(transaction concurrency.STM) error {
+		value = []byte(transaction.Get(key))
+		return nil
+	}, concurrency.WithAbortContext(ctx))
+	return value, err
 }
 
 func (c grpcConnection) getRange(ctx context.Context, start, end string, limit int) ([]keyValue, error) {

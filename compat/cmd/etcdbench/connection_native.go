@@ -45,6 +45,10 @@ func (c nativeConnection) get(ctx context.Context, key string, isLocal bool) ([]
 	return result.Value, int64(result.LogIndex), err
 }
 
+func (nativeConnection) getInTransaction(context.Context, string) ([]byte, error) {
+	return nil, errors.ErrUnsupported
+}
+
 func (c nativeConnection) getRange(ctx context.Context, start, end string, limit int) ([]keyValue, error) {
 	page, err := c.List(ctx, client.Between(start, end), client.Limit(uint64(limit)))
 	items := make([]keyValue, len(page.KeyValues))

@@ -18,7 +18,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/compat/internal/cluster"
-	"github.com/delvane/peerlog/internal/bench"
+	"github.com/delvane/peerlog/internal/tools/bench"
 )
 
 var (

@@ -40,6 +40,7 @@ var workloads = map[string]workload{
 	"get-uniform": {run: func(w *worker, ctx context.Context) error {
 		return w.runGet(ctx, formatKey(rand.IntN(*keyCount)), false)
 	}},
+	"stm-get": {run: (*worker).runTransactionalGet},
 	"range":   {func(w *worker, ctx context.Context) error { return w.runRange(ctx, false) }, rangeWorkerCount},
 	"page":    {func(w *worker, ctx context.Context) error { return w.runRange(ctx, true) }, rangeWorkerCount},
 	"cas":     {run: (*worker).runCompareAndSwap},
@@ -137,6 +138,15 @@ func (w *worker) runGet(ctx context.Context, key string, isLocal bool) error {
 		return err
 	}
 	return cmp.Or(checkValue(key, value), w.checkRevision(revision, 0))
+}
+
+func (w *worker) runTransactionalGet(ctx context.Context) error {
+	key := w.pickKey()
+	value, err := w.connection.getInTransaction(ctx, key)
+	if err != nil {
+		return err
+	}
+	return checkValue(key, value)
 }
 
 // runRange reads rangeKeyCount keys: a whole range, or with isPage the first keys

@@ -22,10 +22,10 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/delvane/peerlog/experiments/pebblestore"
-	"github.com/delvane/peerlog/internal/store"
-	"github.com/delvane/peerlog/internal/store/engine"
-	"github.com/delvane/peerlog/internal/store/indexstore"
-	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 var (

@@ -15,10 +15,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/delvane/peerlog/internal/membership"
-	"github.com/delvane/peerlog/internal/record"
-	"github.com/delvane/peerlog/internal/store"
-	"github.com/delvane/peerlog/internal/wal"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 const valueBytes = 1024

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/identity"
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 // captureProbe returns a relay that has read nothing, and a probe that a member sent to it.

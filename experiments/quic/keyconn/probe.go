@@ -6,7 +6,7 @@ import (
 	"net/netip"
 	"time"
 
-	"github.com/delvane/peerlog/internal/wire"
+	"github.com/delvane/peerlog/internal/base/wire"
 )
 
 // The body of a probe, whose signature also covers the header:

@@ -1,0 +1,56 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// deleteStepKeys keeps one step to about 10 ms of the leader's time.
+const deleteStepKeys = 4000
+
+// DeleteInSteps deletes any number of keys, from the first to the last, in several writes. Unlike
+// [Client.DeleteRange] it is not atomic: readers see the steps, and a key that is created behind them stays. It needs
+// the grants to read and to write keys. An error after the first step has [ErrUnknownOutcome] in its chain, and the
+// result counts the confirmed steps. A repeated call continues.
+func (c *Client) DeleteInSteps(ctx context.Context, keys Range) (DeleteResult, error) {
+	var total DeleteResult
+	for stepKeys, remaining := uint64(deleteStepKeys), keys.keyRange; ; {
+		step, isLast, err := c.findDeleteStep(ctx, remaining, stepKeys)
+		var deleted DeleteResult
+		if err == nil {
+			deleted, err = c.DeleteRange(ctx, Range{keyRange: step})
+		}
+		switch {
+		case errors.Is(err, ErrTooLarge) && stepKeys > 1:
+			stepKeys /= 2
+			continue
+		case err != nil && total.Count > 0:
+			// err is not wrapped: its outcome is that of one step, and the call as a whole has changed something.
+			detail := fmt.Errorf("stopped after %d deleted keys: %s", total.Count, err.Error())
+			return total, &Error{outcome: ErrUnknownOutcome, detail: detail}
+		case err != nil:
+			return total, err
+		}
+		total = DeleteResult{Count: total.Count + deleted.Count, LogIndex: deleted.LogIndex}
+		if isLast {
+			return total, nil
+		}
+		remaining.Key = step.End
+	}
+}
+
+// findDeleteStep returns the start of remaining that holds keyCount keys, or all of it.
+func (c *Client) findDeleteStep(
+	ctx context.Context, remaining protocol.KeyRange, keyCount uint64,
+) (step protocol.KeyRange, isLast bool, err error) {
+	page := protocol.RangeOptions{Limit: keyCount, KeysOnly: true, SkipCount: true, PageBytes: scanPageBytes}
+	listed, _, err := c.readRange(ctx, remaining, options{rangeOptions: page})
+	if err != nil || !listed.More {
+		return remaining, true, err
+	}
+	lastKey := listed.KeyValues[len(listed.KeyValues)-1].Key
+	return protocol.KeyRange{Key: remaining.Key, End: append([]byte(lastKey), 0)}, false, nil
+}

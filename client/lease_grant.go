@@ -1,0 +1,82 @@
+package client
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/lock"
+)
+
+// grantState is what a grantingBackend knows about its lease.
+type grantState uint8
+
+const (
+	grantAbsent  grantState = iota // the next write asks for the lease
+	grantUnknown                   // that write had an unknown outcome
+	grantDone
+	grantRevoked // by the withdrawal of the lock
+)
+
+// grantingBackend grants its lease with the first write that changes a key, which saves a commit. One goroutine at a
+// time may execute writes.
+type grantingBackend struct {
+	lock.Backend
+	lease *Lease
+	state grantState
+}
+
+// newGrantingBackend chooses the ID of the lease here, because the key of a lock contains it.
+func (c *Client) newGrantingBackend(backend lock.Backend, ttl time.Duration) *grantingBackend {
+	id := LeaseID(rand.Int64() | protocol.MinRandomLeaseID)
+	return &grantingBackend{Backend: backend, lease: c.newLease(id, max(ttl, protocol.MinLeaseTTL))}
+}
+
+func (b *grantingBackend) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	if request.Kind == protocol.KindRevokeLease {
+		b.state = grantRevoked
+	}
+	if b.state != grantAbsent || !request.IsWrite() {
+		return b.Backend.Execute(ctx, request)
+	}
+	combined := *request
+	combined.Lease, combined.TTL = int64(b.lease.id), b.lease.ttl
+	response, err := b.executeGrant(ctx, &combined)
+	if protocol.GetCode(err) != protocol.CodeUnsupported {
+		return response, err
+	}
+	// A cluster of version 1 needs a write of its own for the grant.
+	grant := &protocol.Request{Kind: protocol.KindGrantLease, Lease: combined.Lease, TTL: combined.TTL}
+	if _, err := b.executeGrant(ctx, grant); err != nil {
+		return nil, err
+	}
+	return b.Backend.Execute(ctx, request)
+}
+
+func (b *grantingBackend) executeGrant(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	sentAt := time.Now()
+	response, err := b.Backend.Execute(ctx, request)
+	if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+		b.state = grantUnknown
+	}
+	if err != nil || response.Lease == nil {
+		return response, err
+	}
+	b.state = grantDone
+	if isGrantStale(sentAt, b.lease.ttl) {
+		renewalSentAt := time.Now()
+		if _, err := b.lease.client.RenewLease(b.lease.ctx, b.lease.id); err == nil {
+			sentAt = renewalSentAt
+		}
+	}
+	b.lease.startRenewals(sentAt)
+	return response, nil
+}
+
+// revokeIfGranted follows the last write of a failed attempt, which leaves the lease if it had no key to withdraw.
+func (b *grantingBackend) revokeIfGranted() {
+	if b.state == grantDone {
+		b.lease.startRevocation()
+	}
+}

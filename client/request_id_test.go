@@ -1,0 +1,69 @@
+package client_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+)
+
+func TestRequestIDConflictIsItsOwnOutcome(t *testing.T) {
+	c, ctx, key := openClient(t), t.Context(), newPrefix()
+	claim := client.Txn{If: []client.Compare{client.Missing(key)}, Then: []client.Op{client.OpPut(key, nil)}}
+	require.False(t, must(c.Txn(ctx, claim, client.RequestID(key))).IsReplay)
+	require.True(t, must(c.Txn(ctx, claim, client.RequestID(key))).IsReplay)
+
+	for _, expected := range []bool{false, true} {
+		isReplay := !expected
+		_, err := c.CompareAndSwap(ctx, key, 0, nil, client.RequestID(key+"lost"), client.ReportReplay(&isReplay))
+		require.ErrorIs(t, err, client.ErrCompareFailed)
+		require.Equal(t, expected, isReplay)
+		require.Equal(t, expected, must(c.GrantLease(ctx, time.Minute, client.RequestID(key+"lease"))).IsReplay)
+	}
+
+	_, err := c.Put(ctx, key, []byte("other"), client.RequestID(key))
+	require.ErrorIs(t, err, client.ErrRequestIDConflict)
+	require.NotErrorIs(t, err, client.ErrNotApplied)
+	require.NotErrorIs(t, err, client.ErrUnknownOutcome)
+}
+
+func TestOrderOfAnotherClientIsRefused(t *testing.T) {
+	_, err := openClient(t).Put(t.Context(), newPrefix(), nil, client.InOrder(openClient(t).NewOrder()))
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+	require.ErrorIs(t, err, client.ErrNotApplied)
+}
+
+func TestOrderClosesAfterItsClient(t *testing.T) {
+	c := openClient(t)
+	order := c.NewOrder()
+	must(c.Put(t.Context(), newPrefix(), nil, client.InOrder(order)))
+	require.NoError(t, c.Close())
+	require.ErrorIs(t, order.Close(t.Context()), client.ErrClosed)
+}
+
+func TestEachKindOfRequestIDAppliesOnce(t *testing.T) {
+	c, ctx, key := openClient(t), t.Context(), newPrefix()
+	for _, id := range []client.RequestID{
+		client.NewTimedID(), client.SequenceID(key, 9), client.SequenceID(key, 1),
+		client.RequestID(key).WithWindow(time.Minute),
+	} {
+		first := must(c.Append(ctx, key, nil, id))
+		require.Equal(t, first, must(openClient(t).Append(ctx, key, nil, id)), id)
+	}
+	_, err := c.Put(ctx, key, nil, client.SequenceID(key, 0))
+	require.ErrorIs(t, err, client.ErrInvalidArgument)
+}
+
+func TestRequestIDTooOldToCheckIsAnUnknownOutcome(t *testing.T) {
+	c, ctx, key := openClient(t), t.Context(), newPrefix()
+	const old = client.RequestID("01000000-0000-7000-8000-000000000000")
+	order := c.NewOrder()
+	for _, options := range [][]client.PutOption{{old}, {old, client.InOrder(order)}} {
+		_, err := c.Put(ctx, key, nil, options...)
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		require.ErrorIs(t, err, client.ErrRequestIDExpired)
+	}
+	must(c.Put(ctx, key, nil, client.InOrder(order)))
+}

@@ -1,0 +1,94 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+// timeLayout is RFC 3339 with milliseconds, so that the times of a column have one width.
+const timeLayout = "2006-01-02T15:04:05.000Z07:00"
+
+// sinceFlag is a time, given as such or as a duration before now.
+type sinceFlag struct{ time.Time }
+
+func (f *sinceFlag) String() string { return "" }
+func (f *sinceFlag) Type() string   { return "time" }
+
+// Set needs a time zone, because the machines of a fleet differ in theirs.
+func (f *sinceFlag) Set(text string) error {
+	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
+		f.Time = time.Now().Add(-age)
+		return nil
+	}
+	if err := f.UnmarshalText([]byte(text)); err != nil {
+		return fmt.Errorf("expected a duration such as 10m or 48h, or a time with its zone such as %s",
+			time.Now().UTC().Format(time.RFC3339))
+	}
+	return nil
+}
+
+func addMembersFlag(command *cobra.Command, events *eventFlags, kinds *kindFlag) {
+	command.Flags().BoolVar(&events.isForMembers, "members", false,
+		"print the changes of members and grants instead; needs the admin grant")
+	checkArguments := command.Args
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if events.isForMembers && len(arguments) > 0 {
+			return newUsageError("--members takes no PREFIX")
+		}
+		kinds.isEventsOnly = kinds.isEventsOnly || events.isForMembers
+		return checkArguments(command, arguments)
+	}
+}
+
+// stampJSON has null for an unknown time or writer.
+type stampJSON struct {
+	Time   *string `json:"time"`
+	Writer *string `json:"writer"`
+}
+
+func newStampJSON(event client.Event) stampJSON {
+	if event.Time.IsZero() {
+		return stampJSON{}
+	}
+	return stampJSON{Time: new(event.Time.Format(timeLayout)), Writer: &event.Writer}
+}
+
+func formatStamp(event client.Event) string {
+	const unknown = "(unknown)" // no member can have this name
+	timeText := unknown
+	if !event.Time.IsZero() {
+		timeText = event.Time.Format(timeLayout)
+	}
+	return timeText + "\t" + quoteIfNeeded(cmp.Or(event.Writer, unknown))
+}
+
+type memberChangeJSON struct {
+	LogIndex uint64        `json:"log_index"`
+	Cursor   client.Cursor `json:"cursor"`
+	Type     string        `json:"type"`
+	Action   string        `json:"action"`
+	Name     string        `json:"name"`
+	*client.MemberDiff
+	stampJSON
+}
+
+func printMemberChange(in *invocation, event client.Event) {
+	action, name, details := describeMemberDiff(membership.Diff(*event.Member))
+	printed := memberChangeJSON{
+		LogIndex:   event.ModIndex,
+		Cursor:     event.Cursor,
+		Type:       event.Type.String(),
+		Action:     action,
+		Name:       name,
+		MemberDiff: event.Member,
+		stampJSON:  newStampJSON(event),
+	}
+	in.printResult(printed, "%d\t%s\t%s\t%s: %s\t%s",
+		event.ModIndex, event.Type, quoteIfNeeded(name), action, escapeUnprintable(details, ""), formatStamp(event))
+}

@@ -1,0 +1,82 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+func addDryRunFlag(command *cobra.Command) *bool {
+	return command.Flags().Bool("dry-run", false, "print the changes without making them")
+}
+
+func listMembersBeforeChange(ctx context.Context, in *invocation) (client.MemberList, error) {
+	list, err := in.client.ListMembers(ctx)
+	if err != nil {
+		return list, &exitError{exitNotApplied, err}
+	}
+	return list, nil
+}
+
+// diffMember compares the fields that an admin sets.
+func diffMember(before, after client.Member) (diff membership.Diff, isChanged bool) {
+	after.Learner = before.Learner
+	isChanged = !slices.Equal(listMemberFields(before), listMemberFields(after))
+	return membership.Diff{Before: &before, After: &after}, isChanged
+}
+
+func listUpdateDiffs(current client.MemberList, updates []client.Member) (diffs []membership.Diff, err error) {
+	for _, updated := range updates {
+		before, err := findMemberByName(current.Members, updated.Name)
+		if err != nil {
+			return nil, &exitError{exitNotApplied, err}
+		}
+		if diff, isChanged := diffMember(before, updated); isChanged {
+			diffs = append(diffs, diff)
+		}
+	}
+	return diffs, nil
+}
+
+// splitMissingMembers fails if one of members exists with other fields. One with no key matches any key.
+func splitMissingMembers(
+	current client.MemberList, members []client.Member,
+) (missing, existing []client.Member, err error) {
+	for _, member := range members {
+		before, err := findMemberByName(current.Members, member.Name)
+		if err != nil {
+			missing = append(missing, member)
+			continue
+		}
+		member.Key = cmp.Or(member.Key, before.Key)
+		if diff, isChanged := diffMember(before, member); isChanged {
+			_, _, details := describeMemberDiff(diff)
+			err := fmt.Errorf("%s is a member already, and differs: %s; use `peerlog member update`", member.Name, details)
+			return nil, nil, &exitError{exitNotApplied, err}
+		}
+		existing = append(existing, before)
+	}
+	return missing, existing, nil
+}
+
+// reportPlan prints diffs, and reports whether the command must go on to apply them.
+func reportPlan(in *invocation, verb string, current client.MemberList, diffs []membership.Diff, isDryRun bool) bool {
+	for _, diff := range diffs {
+		action, name, details := describeMemberDiff(diff)
+		if isDryRun {
+			in.printResult(client.MemberDiff(diff), "%s %s: %s", action, name, details)
+		} else {
+			fmt.Fprintf(in.command.ErrOrStderr(), "%s %s: %s\n", action, name, details)
+		}
+	}
+	if len(diffs) == 0 && !isDryRun {
+		printChangeSummary(in, verb, 0, current)
+	}
+	return len(diffs) > 0 && !isDryRun
+}

@@ -1,0 +1,197 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/backup"
+)
+
+// memberQueryTimeout is how long a restore waits for the nodes of the old cluster, most of which may be down.
+const memberQueryTimeout = 5 * time.Second
+
+const memberChoices = `A key that was revoked after the backup would be a member again. Choose the members:
+  --config FILE               ask the old cluster's running voters and followers, as this client
+  --members-from-node CONFIG  read them from the data of a stopped voter or follower
+  --members FILE              list them, as for init
+  --keep-backup-members       use the backup's, after checking for revocations yourself`
+
+// memberSource is a member list and where it came from.
+type memberSource struct {
+	list   *membership.List
+	origin string
+}
+
+// checkMemberChoice fails before any work if nothing can tell which keys are still members.
+func (o *restoreOptions) checkMemberChoice() error {
+	hasChoice := o.membersPath != "" || o.membersNodeConfigPath != "" || o.keepsBackupMembers
+	if hasChoice || o.backupPath == "" || o.clientConfigPath != "" || os.Getenv(configVariable) != "" {
+		return nil
+	}
+	return newUsageError("%s", memberChoices)
+}
+
+// findNewestMembers returns the newest list among restored and those that options lead to.
+func findNewestMembers(
+	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID, restored memberSource,
+) (memberSource, error) {
+	var found memberSource
+	var err error
+	switch {
+	case options.membersNodeConfigPath != "":
+		found, err = readStoppedMembers(options.membersNodeConfigPath, clusterID)
+	case options.keepsBackupMembers || options.backupPath == "" && options.clientConfigPath == "":
+		return restored, nil
+	default:
+		found, err = queryOldMembers(ctx, options.clientConfigPath, clusterID, restored.list)
+	}
+	switch {
+	case err != nil:
+		return memberSource{}, err
+	case found.list != nil && found.list.Version() >= restored.list.Version():
+		return found, nil
+	case options.backupPath == "": // the survivor is then the newest node
+		return restored, nil
+	case found.list == nil:
+		return memberSource{}, newUsageError("no voter or follower of the old cluster answered.\n%s", memberChoices)
+	default:
+		return memberSource{}, newUsageError("%s has version %d of the member list, which is older than the backup's %d.\n%s",
+			found.origin, found.list.Version(), restored.list.Version(), memberChoices)
+	}
+}
+
+// checkSameCluster refuses another cluster's members, who were never granted this data.
+func checkSameCluster(actual, expected identity.ClusterID) error {
+	if actual != expected {
+		return newUsageError("the members would come from cluster %s, but the data is from cluster %s.\n%s",
+			actual, expected, memberChoices)
+	}
+	return nil
+}
+
+func readStoppedMembers(configPath string, clusterID identity.ClusterID) (memberSource, error) {
+	found := memberSource{origin: configPath}
+	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ identity.ClusterID) error {
+		found.list = replica.Store.Members()
+		return nil
+	})
+	if err != nil {
+		return memberSource{}, err
+	}
+	if found.list == nil {
+		return memberSource{}, fmt.Errorf("the node of %s holds no member list", configPath)
+	}
+	return found, checkSameCluster(stoppedID, clusterID)
+}
+
+// queryOldMembers asks the voters, or else the followers, for their lists, and then the
+// nodes of each newer list. It never asks a leaf, because a stolen one could invent a list.
+func queryOldMembers(
+	ctx context.Context, configPath string, clusterID identity.ClusterID, known *membership.List,
+) (memberSource, error) {
+	config, err := loadClientConfig(configPath)
+	if err != nil {
+		return memberSource{}, err
+	}
+	if err := checkSameCluster(config.ClusterID, clusterID); err != nil {
+		return memberSource{}, err
+	}
+	var newest memberSource
+	for {
+		found, err := queryMembersOnce(ctx, config, known)
+		switch {
+		case err != nil:
+			return memberSource{}, err
+		case found.list == nil || newest.list != nil && found.list.Version() <= newest.list.Version():
+			return newest, ctx.Err()
+		case !hasNewReplica(found.list, known):
+			return found, nil
+		}
+		newest, known = found, found.list
+	}
+}
+
+// hasNewReplica reports whether list is newer than known, and leads to a node that known does not.
+func hasNewReplica(list, known *membership.List) bool {
+	isNew := func(diff membership.Diff) bool { return diff.After != nil && diff.After.Role.IsFullReplica() }
+	return list.Version() > known.Version() && slices.ContainsFunc(membership.ListDiffs(known, list), isNew)
+}
+
+func queryMembersOnce(ctx context.Context, config client.Config, known *membership.List) (memberSource, error) {
+	// As seeds, the known nodes can be dialed beside those of config, which known may not have yet.
+	config.Seeds = slices.Clone(config.Seeds)
+	for _, member := range known.Members() {
+		isSeed := slices.ContainsFunc(config.Seeds, func(seed client.Seed) bool { return seed.Key == member.Key })
+		if !isSeed && (member.Role.IsFullReplica() || member.Role == membership.RoleRelay) {
+			config.Seeds = append(config.Seeds, client.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
+		}
+	}
+	keyed, _, err := startClientTransport(config)
+	if err != nil {
+		return memberSource{}, err
+	}
+	defer keyed.Close()
+	var newest memberSource
+	for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
+		var mutex sync.Mutex
+		var queries sync.WaitGroup
+		for _, seed := range config.Seeds {
+			if seed.Role != role {
+				continue
+			}
+			queries.Go(func() {
+				found := queryNodeMembers(ctx, keyed, seed.Key)
+				mutex.Lock()
+				defer mutex.Unlock()
+				if found.list != nil && (newest.list == nil || found.list.Version() > newest.list.Version()) {
+					newest = found
+				}
+			})
+		}
+		queries.Wait()
+		if newest.list != nil {
+			break
+		}
+	}
+	return newest, nil
+}
+
+// queryNodeMembers returns no list if the node does not answer.
+func queryNodeMembers(ctx context.Context, keyed *transport.Transport, key identity.Key) memberSource {
+	ctx, cancel := context.WithTimeout(ctx, memberQueryTimeout)
+	defer cancel()
+	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
+	defer requester.Close()
+	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
+	response, err := requester.OnNode(key).Execute(ctx, request)
+	if err != nil {
+		return memberSource{}
+	}
+	origin := key.ShortString()
+	if member := response.Members.FindByKey(key); member != nil {
+		origin = member.Name
+	}
+	return memberSource{list: response.Members, origin: origin}
+}
+
+// formatMemberSource says which list a restore uses, and how it differs from the restored one.
+func formatMemberSource(used memberSource, restored *membership.List) string {
+	var text strings.Builder
+	fmt.Fprintf(&text, "The members are version %d of the old list, from %s.\n", used.list.Version(), used.origin)
+	for _, diff := range membership.ListDiffs(restored, used.list) {
+		action, name, details := describeMemberDiff(diff)
+		fmt.Fprintf(&text, "  %s %s: %s\n", action, name, details)
+	}
+	return text.String()
+}

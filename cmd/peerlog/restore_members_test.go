@@ -1,0 +1,56 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
+)
+
+func TestRestoreDoesNotReadmitARevokedKey(t *testing.T) {
+	t.Setenv(configVariable, "")
+	old := clustertest.Start(t, devcluster.Options{Voters: 1, Followers: 1})
+	directory, config := t.TempDir(), "--config="+old.GetClientConfigPath("A")
+	file, follower := filepath.Join(directory, "file.backup"), old.FilterByRole(membership.RoleFollower)[0]
+	stolenKey := identity.GeneratePrivateKey().Public().String()
+	checkCommand(t, 0, "member", "add", config, "stolen", "--role=client", "--read=", "--key", stolenKey)
+	checkCommand(t, 0, "backup", config, file)
+	checkCommand(t, 0, "member", "remove", config, "stolen")
+	checkCommand(t, 0, "wait", config, follower.Name)
+
+	restore := func(expectedCode int, arguments ...string) (output string, hasStolen bool) {
+		restored := filepath.Join(t.TempDir(), "restored")
+		output = checkCommand(t, expectedCode, append(arguments, "restore", "--from", file, "--dir", restored)...)
+		_, err := os.Stat(filepath.Join(restored, "stolen"))
+		return output, err == nil
+	}
+	output, _ := restore(exitUsage)
+	require.Contains(t, output, "Choose the members")
+
+	output, hasStolen := restore(0, config)
+	require.Contains(t, output, "remove stolen: role client, key "+stolenKey)
+	require.False(t, hasStolen)
+
+	other, err := client.LoadConfig(old.GetClientConfigPath("A"))
+	require.NoError(t, err)
+	other.ClusterID = identity.NewClusterID()
+	require.NoError(t, other.Save(filepath.Join(directory, "other.toml")))
+	output, _ = restore(exitUsage, "--config="+filepath.Join(directory, "other.toml"))
+	require.Contains(t, output, "the data is from cluster")
+
+	require.NoError(t, old.Stop())
+	output, _ = restore(exitUsage, config)
+	require.Contains(t, output, "no voter or follower of the old cluster answered")
+
+	_, hasStolen = restore(0, "--members-from-node="+follower.ConfigPath)
+	require.False(t, hasStolen)
+	_, hasStolen = restore(0, "--keep-backup-members=true")
+	require.True(t, hasStolen)
+}

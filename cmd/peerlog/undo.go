@@ -1,0 +1,168 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/spf13/cobra"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/tools/undo"
+)
+
+type undoOptions struct {
+	index                  uint64
+	since                  sinceFlag
+	selection              undo.Selection
+	backupPath             string
+	isDryRun, skipsChanged bool
+}
+
+func newUndoCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "undo KEY (--index INDEX | --from-index INDEX | --since TIME)",
+		Short: "Revert the puts and deletes of a key or a range of keys",
+		Long: `Revert the puts and deletes of a key or a range of keys, by new writes.
+
+Each key that the selected writes changed gets the value that it had before them, from the log or from --backup.
+Nothing is written if such a value is missing, or if a later write has changed one of those keys.`,
+		Example: `  peerlog undo --prefix truck/8/ --index 775 --dry-run
+  peerlog undo truck/7/route --since 10m
+  peerlog undo --prefix job/ --from-index 775 --through-index 790 --backup noon.backup`,
+		Args: requireArguments("KEY"),
+	}
+	options, keyFlags, flags := &undoOptions{}, addRangeFlags(command), command.Flags()
+	flags.Uint64Var(&options.index, "index", 0, "revert the one write with this log `index`")
+	flags.Uint64Var(&options.selection.FirstIndex, "from-index", 0, "revert the writes from this log `index` on")
+	flags.Var(&options.since, "since", "revert the writes from this `time` on, or from this long ago")
+	flags.Uint64Var(&options.selection.LastIndex, "through-index", 0, "revert no write after this log `index`")
+	flags.StringVar(&options.backupPath, "backup", "", "backup `FILE` for the values that are older than the log")
+	flags.BoolVar(&options.skipsChanged, "skip-changed", false, "leave the keys that a later write has changed")
+	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
+	command.MarkFlagsOneRequired("index", "from-index", "since")
+	command.MarkFlagsMutuallyExclusive("index", "from-index", "since")
+	command.MarkFlagsMutuallyExclusive("index", "through-index")
+	return bindClient(command, 0, func(ctx context.Context, in *invocation, arguments []string) (err error) {
+		selection := &options.selection
+		if selection.Keys, err = keyFlags.getRange(arguments[0]); err != nil {
+			return err
+		}
+		if in.hasFlag("index") {
+			selection.FirstIndex, selection.LastIndex = options.index, options.index
+		}
+		selection.Since = options.since.Time
+		hasNoStart := selection.FirstIndex == 0 && !in.hasFlag("since")
+		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
+			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
+		}
+		return runUndo(ctx, in, options)
+	})
+}
+
+func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
+	plan, err := undo.NewPlan(ctx, in.client, options.selection)
+	if err == nil && options.backupPath != "" && plan.CountUnresolved() > 0 {
+		err = resolveFromBackup(ctx, in, plan, options.backupPath)
+	}
+	if err == nil {
+		err = plan.CheckLeases(ctx, in.client)
+	}
+	if err != nil {
+		return &exitError{exitNotApplied, err}
+	}
+	steps := plan.ListSteps()
+	if options.isDryRun {
+		for _, step := range steps {
+			action := describeUndoStep(step)
+			in.printResult(map[string]string{"action": action, "key": step.Key}, "%s\t%s", action, quoteIfNeeded(step.Key))
+		}
+	}
+	keyCount := len(steps)
+	if options.skipsChanged {
+		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool { return step.IsChangedLater })
+	}
+	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
+		return err
+	}
+	appliedCount, err := undo.Apply(ctx, in.client, steps)
+	if err != nil {
+		code := getExitCode(err)
+		if appliedCount > 0 {
+			code = exitUnknownOutcome
+		}
+		return &exitError{code, fmt.Errorf("%w\n%d of %d keys are reverted. To continue, pass --from-index %d "+
+			"--through-index %d --skip-changed", err, appliedCount, len(steps), plan.FirstIndex, plan.LastIndex)}
+	}
+	skippedCount := keyCount - appliedCount
+	in.printResult(map[string]int{"reverted": appliedCount, "skipped": skippedCount},
+		"reverted %d, skipped %d", appliedCount, skippedCount)
+	return nil
+}
+
+func describeUndoStep(step *undo.Step) string {
+	switch {
+	case step.IsChangedLater:
+		return "changed-later"
+	case step.IsUnresolved:
+		return "value-missing"
+	case step.HasLostLease:
+		return "lease-ended"
+	case step.Earlier == nil:
+		return "delete"
+	default:
+		return "put"
+	}
+}
+
+func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
+	for _, step := range steps {
+		switch {
+		case step.IsChangedLater:
+			return &exitError{exitNotApplied, fmt.Errorf("a later write has changed key %q; --dry-run lists "+
+				"all such keys, and --skip-changed reverts the others", step.Key)}
+		case step.IsUnresolved:
+			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
+				"with a backup whose log index is from %d to %d", step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}
+		}
+	}
+	return nil
+}
+
+// resolveFromBackup unpacks the backup beside its file, where there is more likely room for it than in /tmp.
+func resolveFromBackup(ctx context.Context, in *invocation, plan *undo.Plan, path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	directory, err := os.MkdirTemp(filepath.Dir(path), filepath.Base(path)+".*.tmp")
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	replica, err := backup.OpenReplica(vfs.Default, filepath.Join(directory, "log"), filepath.Join(directory, "state"))
+	if err != nil {
+		return err
+	}
+	defer replica.Close()
+	summary, err := replica.LoadFile(ctx, file)
+	if err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	if summary.ClusterID != in.config.ClusterID {
+		return fmt.Errorf("%s is from the cluster %s, not %s", path, summary.ClusterID, in.config.ClusterID)
+	}
+	return plan.ResolveFromBackup(replica.Store.Position().LogIndex, func(key string) (*client.KeyValue, error) {
+		stored, exists, err := replica.Store.Get([]byte(key), store.Query{})
+		if !exists {
+			return nil, err
+		}
+		return &client.KeyValue{Key: key, Value: slices.Clone(stored.Value), Lease: client.LeaseID(stored.Lease)}, nil
+	})
+}

@@ -1,0 +1,113 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+)
+
+// startWithShortHistory returns a cluster whose past reads cannot serve an undo.
+func startWithShortHistory(t *testing.T) (commandLine, *client.Client) {
+	configure := func(_ *membership.Member, config *node.Config) {
+		config.HistoryChanges, config.RetentionBytes = 2, 16<<20
+	}
+	c := startCommandLine(t, devcluster.Options{Voters: 1, ConfigureNode: configure})
+	opened, err := client.Open(c.configPath)
+	require.NoError(t, err)
+	t.Cleanup(func() { opened.Close() })
+	return c, opened
+}
+
+func commitOperations(t *testing.T, opened *client.Client, operations ...client.Op) (logIndex string) {
+	t.Helper()
+	result, err := opened.Txn(t.Context(), client.Txn{Then: operations})
+	require.NoError(t, err)
+	for range 4 { // moves the write out of the history window
+		_, err := opened.Put(t.Context(), "other", nil)
+		require.NoError(t, err)
+	}
+	return fmt.Sprint(result.LogIndex)
+}
+
+func listValues(t *testing.T, opened *client.Client) map[string]string {
+	page, err := opened.List(t.Context(), client.Prefix("job/"))
+	require.NoError(t, err)
+	values := map[string]string{}
+	for _, keyValue := range page.KeyValues {
+		values[keyValue.Key] = fmt.Sprint(string(keyValue.Value), " ", keyValue.Lease)
+	}
+	return values
+}
+
+func TestUndoRevertsOnlyTheSelectedWrites(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	live, err := opened.GrantLease(t.Context(), time.Hour)
+	require.NoError(t, err)
+	ended, err := opened.GrantLease(t.Context(), time.Hour)
+	require.NoError(t, err)
+	for _, value := range []string{"replaced", "expected"} {
+		var puts []client.Op
+		for number := range 700 {
+			puts = append(puts, client.OpPut(fmt.Sprint("job/", number), []byte(fmt.Sprint(value, number))))
+		}
+		commitOperations(t, opened, append(puts, client.OpPut("job/live", nil).WithLease(live.ID))...)
+	}
+	expected := listValues(t, opened)
+	commitOperations(t, opened, client.OpPut("job/ended", nil).WithLease(ended.ID))
+	mistake := commitOperations(t, opened, client.OpDeleteRange(client.Prefix("job/")))
+	require.NoError(t, opened.RevokeLease(t.Context(), ended.ID))
+	commitOperations(t, opened, client.OpPut("job/7", []byte("later")), client.OpPut("job/new", []byte("later")))
+	afterMistake := listValues(t, opened)
+
+	undo := []string{"undo", "--prefix", "job/", "--index", mistake}
+	c.requireFailure(exitNotApplied, `a later write has changed key "job/7"`, undo...)
+	stdout, _ := c.run(0, append(undo, "--dry-run", "--skip-changed")...)
+	for _, line := range []string{"put\tjob/0\n", "changed-later\tjob/7\n", "lease-ended\tjob/ended\n"} {
+		require.Contains(t, stdout, line)
+	}
+	require.Equal(t, afterMistake, listValues(t, opened))
+	c.requireOutput("reverted 701, skipped 1\n", append(undo, "--skip-changed")...)
+	expected["job/7"], expected["job/new"] = afterMistake["job/7"], afterMistake["job/new"]
+	require.Equal(t, expected, listValues(t, opened))
+
+	time.Sleep(2 * time.Millisecond) // the resolution of the log's times
+	start := time.Now()
+	commitOperations(t, opened, client.OpPut("job/1", nil), client.OpPut("job/added", nil), client.OpPut("job/brief", nil))
+	commitOperations(t, opened, client.OpDelete("job/1"), client.OpDelete("job/brief"))
+	c.requireOutput("reverted 2, skipped 0\n", "undo", "--prefix", "job/", "--since", start.Format(time.RFC3339Nano))
+	require.Equal(t, expected, listValues(t, opened))
+	c.requireFailure(exitNotApplied, "above the current index", "undo", "job/1", "--index", "99999")
+	c.requireFailure(exitUsage, "log indexes start at 1", "undo", "job/1", "--index", "0")
+}
+
+func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	commitOperations(t, opened, client.OpPut("job/1", []byte("old")))
+	expected := listValues(t, opened)
+	values, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
+	for isCompacted := false; !isCompacted; {
+		_, _ = values.Read(value)
+		logIndex, err := opened.Put(t.Context(), "other", value)
+		require.NoError(t, err)
+		require.Less(t, logIndex, uint64(1000), "the log is not compacted")
+		for _, err := range opened.Watch(t.Context(), client.Key("job/1"), client.FromIndex(2), client.ThroughIndex(2)) {
+			isCompacted = errors.Is(err, client.ErrCompacted)
+		}
+	}
+	path := filepath.Join(t.TempDir(), "before.backup")
+	c.run(0, "backup", path)
+	undo := []string{"undo", "job/1", "--index", commitOperations(t, opened, client.OpDelete("job/1"))}
+	c.requireFailure(exitNotApplied, `the earlier value of key "job/1" is older than the log`, undo...)
+	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
+	require.Equal(t, expected, listValues(t, opened))
+}

@@ -1,0 +1,85 @@
+package identity
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/x509"
+	"encoding/pem"
+	"errors"
+	"fmt"
+	"os"
+	"runtime"
+
+	"github.com/delvane/peerlog/internal/base/configfile"
+)
+
+const pemBlockType = "PRIVATE KEY"
+
+// PrivateKey is an Ed25519 private key. Its file form is PKCS #8 in PEM.
+type PrivateKey struct{ signer ed25519.PrivateKey }
+
+// NewPrivateKey returns the key with the seed of signer.
+func NewPrivateKey(signer ed25519.PrivateKey) PrivateKey {
+	return PrivateKey{signer: ed25519.NewKeyFromSeed(signer.Seed())}
+}
+
+// GeneratePrivateKey returns a random key.
+func GeneratePrivateKey() PrivateKey {
+	seed := make([]byte, ed25519.SeedSize)
+	rand.Read(seed)
+	return PrivateKey{ed25519.NewKeyFromSeed(seed)}
+}
+
+// Public returns the key that names the holder of k.
+func (k PrivateKey) Public() Key { return Key(k.signer.Public().(ed25519.PublicKey)) }
+
+// Sign signs message.
+func (k PrivateKey) Sign(message []byte) []byte { return ed25519.Sign(k.signer, message) }
+
+// Save writes k to a new file that only its owner can read. It never overwrites a file.
+func (k PrivateKey) Save(path string) error {
+	encoded, err := x509.MarshalPKCS8PrivateKey(k.signer)
+	if err != nil {
+		return fmt.Errorf("encode private key: %w", err)
+	}
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return fmt.Errorf("create key file: %w", err)
+	}
+	return errors.Join(pem.Encode(file, &pem.Block{Type: pemBlockType, Bytes: encoded}), file.Sync(), file.Close())
+}
+
+// LoadPrivateKey reads a key file, which only its owner and its group may be able to read.
+func LoadPrivateKey(path string) (PrivateKey, error) {
+	content, err := configfile.ReadFile(path)
+	if err != nil {
+		return PrivateKey{}, fmt.Errorf("read key file: %w", err)
+	}
+	block, _ := pem.Decode(bytes.TrimPrefix(content, []byte("\ufeff")))
+	if block == nil || block.Type != pemBlockType {
+		return PrivateKey{}, fmt.Errorf("key file %s has no PEM block of type %q", path, pemBlockType)
+	}
+	parsed, err := x509.ParsePKCS8PrivateKey(block.Bytes)
+	if err != nil {
+		return PrivateKey{}, fmt.Errorf("key file %s: %w", path, err)
+	}
+	signer, ok := parsed.(ed25519.PrivateKey)
+	if !ok {
+		return PrivateKey{}, fmt.Errorf("key file %s holds a %T, expected an Ed25519 key", path, parsed)
+	}
+	if err := checkPermissions(path); err != nil {
+		return PrivateKey{}, err
+	}
+	return PrivateKey{signer}, nil
+}
+
+// checkPermissions permits group read access, which mounted container secrets need.
+func checkPermissions(path string) error {
+	const forbiddenBits = 0o027
+	info, err := os.Stat(path)
+	if err == nil && info.Mode().Perm()&forbiddenBits != 0 && runtime.GOOS != "windows" { // Windows has ACLs instead
+		return fmt.Errorf("key file %s has mode %04o, which gives other users access; run chmod 600 on it", path, info.Mode().Perm())
+	}
+	return err
+}

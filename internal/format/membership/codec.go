@@ -1,0 +1,94 @@
+package membership
+
+import (
+	"fmt"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+)
+
+// The enclosing format carries the format version.
+//
+//	list:    version | last Raft ID | count | member...
+//	member:  name | key (32 bytes) | role (1 byte) | site | addresses | read | write | admin | Raft ID | learner
+//	strings: count | string...
+const minMemberBytes = 41
+
+// Append appends the encoding of l.
+func (l *List) Append(buffer []byte) []byte {
+	buffer = wire.AppendUint(buffer, l.version)
+	buffer = wire.AppendUint(buffer, l.lastRaftID)
+	return AppendMembers(buffer, l.members)
+}
+
+// DecodeList decodes and validates the output of List.Append.
+func DecodeList(encoded []byte) (*List, error) {
+	decoder := wire.NewDecoder(encoded)
+	list := &List{version: decoder.ReadUint(), lastRaftID: decoder.ReadUint(), members: ReadMembers(decoder)}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode member list: %w", err)
+	}
+	if err := list.buildIndexes(); err != nil {
+		return nil, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
+	}
+	return list, nil
+}
+
+// AppendMembers appends a count and each member.
+func AppendMembers(buffer []byte, members []Member) []byte {
+	buffer = wire.AppendUint(buffer, uint64(len(members)))
+	for index := range members {
+		member := &members[index]
+		buffer = wire.AppendBytes(buffer, member.Name)
+		buffer = append(buffer, member.Key[:]...)
+		buffer = append(buffer, byte(member.Role))
+		buffer = wire.AppendBytes(buffer, member.Site)
+		buffer = wire.AppendStrings(buffer, member.Addresses)
+		buffer = wire.AppendStrings(buffer, member.Read)
+		buffer = wire.AppendStrings(buffer, member.Write)
+		buffer = wire.AppendBool(buffer, member.Admin)
+		buffer = wire.AppendUint(buffer, member.RaftID)
+		buffer = wire.AppendBool(buffer, member.Learner)
+	}
+	return buffer
+}
+
+// ReadMembers reads the output of AppendMembers without validating the members.
+func ReadMembers(decoder *wire.Decoder) []Member {
+	var members []Member
+	for range decoder.ReadCount(minMemberBytes) {
+		member := Member{Name: decoder.ReadString()}
+		decoder.ReadFixed(member.Key[:])
+		member.Role = Role(decoder.ReadUint8())
+		member.Site = decoder.ReadString()
+		member.Addresses = decoder.ReadStrings()
+		member.Read = decoder.ReadStrings()
+		member.Write = decoder.ReadStrings()
+		member.Admin = decoder.ReadBool()
+		member.RaftID = decoder.ReadUint()
+		member.Learner = decoder.ReadBool()
+		members = append(members, member)
+	}
+	return members
+}
+
+// AppendOptionalList appends the length and the encoding of list, which is empty for nil.
+func AppendOptionalList(buffer []byte, list *List) []byte {
+	var encoded []byte
+	if list != nil {
+		encoded = list.Append(nil)
+	}
+	return wire.AppendBytes(buffer, encoded)
+}
+
+// ReadOptionalList reads and validates the output of AppendOptionalList.
+func ReadOptionalList(decoder *wire.Decoder) *List {
+	encoded := decoder.ReadBytes()
+	if len(encoded) == 0 {
+		return nil
+	}
+	list, err := DecodeList(encoded)
+	if err != nil {
+		decoder.Failf("%v", err)
+	}
+	return list
+}

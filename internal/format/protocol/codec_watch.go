@@ -1,0 +1,145 @@
+package protocol
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// watch request:  version | fields | key | end | start index | end index | progress interval | [since]
+// watch response: version | log index | count | event...
+// event:          kind | [time | writer] | key value | has previous | [key value]
+//
+// From protocol version 2, eventHasStamp is set in kind if the stamp differs from the previous event's.
+const (
+	watchIncludeEvents = 1 << iota
+	watchOmitPuts
+	watchOmitDeletes
+	watchPreviousValue
+	watchSince
+	watchAllowsPartial // from protocol version 2
+	watchMemberChanges
+	watchFieldsEnd
+)
+
+const (
+	minWatchEventBytes = minKeyValueBytes + 2
+	eventHasStamp      = 0x80
+)
+
+// AppendWatchRequest appends the encoding of request for a reader of readerVersion.
+func AppendWatchRequest(buffer []byte, readerVersion version.Protocol, request *WatchRequest) []byte {
+	buffer = append(buffer, FormatVersion)
+	buffer = wire.AppendUint(buffer, bitIf(request.IncludeEvents, watchIncludeEvents)|bitIf(request.OmitPuts, watchOmitPuts)|
+		bitIf(request.OmitDeletes, watchOmitDeletes)|bitIf(request.PreviousValue, watchPreviousValue)|
+		bitIf(request.SinceUnixMillis != 0, watchSince)|
+		bitIf(request.IncludeMemberChanges && readerVersion >= version.V2, watchMemberChanges)|
+		bitIf(request.AllowsPartial && readerVersion >= version.V2, watchAllowsPartial))
+	buffer = wire.AppendBytes(buffer, request.Key)
+	buffer = wire.AppendBytes(buffer, request.End)
+	buffer = wire.AppendUint(buffer, request.StartIndex)
+	buffer = wire.AppendUint(buffer, request.EndIndex)
+	buffer = wire.AppendInt(buffer, int64(request.ProgressInterval))
+	if request.SinceUnixMillis != 0 {
+		buffer = wire.AppendInt(buffer, request.SinceUnixMillis)
+	}
+	return buffer
+}
+
+// DecodeWatchRequest decodes the output of AppendWatchRequest. The result aliases encoded.
+func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
+	decoder := wire.NewDecoder(encoded)
+	readVersion(decoder)
+	fields := readFields(decoder, watchFieldsEnd)
+	request := &WatchRequest{
+		IncludeEvents:    fields.has(watchIncludeEvents),
+		OmitPuts:         fields.has(watchOmitPuts),
+		OmitDeletes:      fields.has(watchOmitDeletes),
+		PreviousValue:    fields.has(watchPreviousValue),
+		AllowsPartial:    fields.has(watchAllowsPartial),
+		KeyRange:         KeyRange{Key: decoder.ReadBytes(), End: decoder.ReadBytes()},
+		StartIndex:       decoder.ReadUint(),
+		EndIndex:         decoder.ReadUint(),
+		ProgressInterval: time.Duration(decoder.ReadInt()),
+	}
+	request.IncludeMemberChanges = fields.has(watchMemberChanges)
+	if fields.has(watchSince) {
+		request.SinceUnixMillis = decoder.ReadInt()
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, Errorf(CodeInvalidArgument, "decode watch request: %v", err)
+	}
+	return request, nil
+}
+
+// AppendWatchResponse appends the encoding of response for a reader of readerVersion.
+func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response *WatchResponse) []byte {
+	buffer = slices.Grow(buffer, estimateEventBytes(response.Events)) // append alone would allocate five times that
+	buffer = append(buffer, FormatVersion)
+	buffer = wire.AppendUint(buffer, response.LogIndex)
+	buffer = wire.AppendUint(buffer, uint64(len(response.Events)))
+	var stamp record.Stamp
+	for index := range response.Events {
+		event := &response.Events[index]
+		if event.Stamp == stamp || readerVersion < version.V2 {
+			buffer = append(buffer, byte(event.Kind))
+		} else {
+			stamp = event.Stamp
+			buffer = append(buffer, byte(event.Kind)|eventHasStamp)
+			buffer = wire.AppendBytes(wire.AppendInt(buffer, stamp.UnixMillis), stamp.Writer)
+		}
+		buffer = appendKeyValue(buffer, &event.KeyValue)
+		buffer = wire.AppendBool(buffer, event.Previous != nil)
+		if event.Previous != nil {
+			buffer = appendKeyValue(buffer, event.Previous)
+		}
+	}
+	return buffer
+}
+
+// estimateEventBytes is usually a little above the size of the encoding of events.
+func estimateEventBytes(events []WatchEvent) (byteCount int) {
+	const overheadBytes = 32
+	for index := range events {
+		event := &events[index]
+		byteCount += overheadBytes + len(event.Key) + len(event.Value) + len(event.Stamp.Writer)
+		if event.Previous != nil {
+			byteCount += overheadBytes + len(event.Previous.Key) + len(event.Previous.Value)
+		}
+	}
+	return byteCount
+}
+
+// DecodeWatchResponse decodes the output of AppendWatchResponse. The result aliases encoded.
+func DecodeWatchResponse(encoded []byte) (*WatchResponse, error) {
+	decoder := wire.NewDecoder(encoded)
+	readVersion(decoder)
+	response := &WatchResponse{LogIndex: decoder.ReadUint()}
+	if count := decoder.ReadCount(minWatchEventBytes); count > 0 {
+		response.Events = make([]WatchEvent, count)
+	}
+	var stamp record.Stamp
+	for index := range response.Events {
+		event := &response.Events[index]
+		kind := decoder.ReadUint8()
+		if kind&eventHasStamp != 0 {
+			stamp = record.Stamp{UnixMillis: decoder.ReadInt(), Writer: decoder.ReadString()}
+		}
+		event.Kind, event.Stamp = record.Kind(kind&^eventHasStamp), stamp
+		if event.Kind < record.KindPut || event.Kind > record.KindEvent {
+			decoder.Failf("unknown event kind %d", event.Kind)
+		}
+		event.KeyValue = readKeyValue(decoder)
+		if decoder.ReadBool() {
+			event.Previous = new(readKeyValue(decoder))
+		}
+	}
+	if err := decoder.Finish(); err != nil {
+		return nil, fmt.Errorf("decode watch response: %w", err)
+	}
+	return response, nil
+}

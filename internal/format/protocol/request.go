@@ -1,0 +1,206 @@
+// Package protocol defines the requests, responses and errors that clients and
+// nodes exchange. Both front ends translate to these types.
+package protocol
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+// Limits of a request.
+const (
+	MaxKeyBytes            = 4 << 10
+	DefaultMaxRequestBytes = 3 << 19  // 1.5 MiB
+	MaxRequestBytesCeiling = 8 << 20  // the highest configurable request limit
+	MaxResponseBytes       = 64 << 20 // larger ranges are read in pages
+	MaxRequestNameBytes    = 256
+	MaxTxnOperations       = 1024 // compares and operations, nested ones included
+	MaxTxnDepth            = 16
+)
+
+// MinLeaseTTL outlasts a leader change. A shorter TTL is raised to it.
+const MinLeaseTTL = time.Second
+
+// MinRandomLeaseID is the lowest of the lease IDs that are chosen at random.
+const MinRandomLeaseID = 1 << 62
+
+// RequestKind selects what a Request does. The values are part of the wire format.
+type RequestKind uint8
+
+// The kinds of request, with the fields of Request and Response that each uses.
+const (
+	KindTxn            RequestKind = iota + 1 // Txn, Read -> Txn
+	KindOpenSession                           // -> Session
+	KindCloseSession                          // ID.Session
+	KindGrantLease                            // Lease (0 lets the leader choose), TTL -> Lease
+	KindRenewLease                            // Lease -> Lease
+	KindRevokeLease                           // Lease
+	KindGetLease                              // Lease, IncludeKeys, Read -> Lease
+	KindListLeases                            // Read -> Leases (IDs only)
+	KindLock                                  // Name, Lease -> Lock; blocks until acquired
+	KindCompact                               // Index
+	KindListMembers                           // Read -> Members
+	KindChangeMembers                         // MemberChange, Index (0 or the expected HashMembers) -> Members
+	KindTransferLeader                        // Name (empty lets the leader choose)
+	KindGetStatus                             // -> Status
+	KindGetStateHash                          // Index, Prefixes -> StateHash
+	// KindClaim, of version 2, moves the first key of Prefixes[0] to Prefixes[1], under Lease. Txn has one result
+	// with the new key, or no result if the queue is empty.
+	KindClaim
+)
+
+// IsUrgent reports whether requests of kind k pass a backlog: leases, new clients and operators depend on them.
+func (k RequestKind) IsUrgent() bool {
+	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers
+}
+
+// Request is any request with a single response.
+type Request struct {
+	Kind RequestKind
+	ID   RequestID
+	// Origin is set only by a node that forwards a write of its etcd listener.
+	Origin Origin
+	Read   ReadOptions
+
+	Txn   *Txn
+	Lease int64
+	// TTL, from version 2 on, makes a KindTxn with a write or a KindClaim grant Lease first. The lease remains, and
+	// Response.Lease is set, only if a key changes.
+	TTL          time.Duration
+	IncludeKeys  bool
+	Name         string
+	Index        uint64
+	Prefixes     membership.Prefixes
+	MemberChange *MemberChange
+}
+
+// NewTxnRequest returns a request with an empty Txn that has room for one operation in Then, in one allocation.
+func NewTxnRequest() *Request {
+	storage := &struct {
+		request Request
+		txn     Txn
+		then    [1]Operation
+	}{}
+	storage.txn.Then = storage.then[:0]
+	storage.request.Kind, storage.request.Txn = KindTxn, &storage.txn
+	return &storage.request
+}
+
+// IsWrite reports whether the request goes through the log.
+func (r *Request) IsWrite() bool {
+	switch r.Kind {
+	case KindTxn:
+		return r.Txn.HasWrite()
+	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
+		return true
+	case KindClaim:
+		return true
+	default:
+		return false
+	}
+}
+
+// NeedsLeader reports whether only the leader can execute the request.
+func (r *Request) NeedsLeader() bool {
+	return r.IsWrite() || r.Kind == KindLock || r.Kind == KindTransferLeader
+}
+
+// RequestID makes a write apply at most once. It is either a position in a
+// session or a name of the caller's choosing. The zero value deduplicates nothing.
+type RequestID struct {
+	// Session comes from KindOpenSession. The cluster refuses a session that it no
+	// longer knows, so no retry is ever late enough to apply twice.
+	Session uint64
+	// Sequence numbers the session's requests from 1.
+	Sequence uint64
+	// FirstPending is the lowest sequence that the client may still retry. The
+	// cluster discards the outcomes below it and refuses those sequences.
+	FirstPending uint64
+	// Name is remembered for 24 hours.
+	Name string
+
+	// The fields below are of version 2.
+
+	// Call is a random number that the attempts of one call with a Name share. The
+	// outcome is a replay, in the sense of Response.IsReplay, for any other call.
+	Call uint64
+	// IsOrdered refuses Sequence once a higher one has an outcome, and until Predecessor has one.
+	IsOrdered   bool
+	Predecessor uint64
+	// SessionTime lets the write open Session, which the client chose at that Unix time in milliseconds.
+	SessionTime uint64
+}
+
+// LeaderSessionBit is set in the session IDs that the leader chooses, and in no others.
+const LeaderSessionBit = 1 << 63
+
+// Origin identifies the caller behind a forwarded write.
+type Origin struct {
+	Forwarded bool
+	// Key is the caller's certificate key, or zero for a loopback caller.
+	Key identity.Key
+}
+
+// ReadOptions selects the consistency of a read. The zero value is linearizable.
+type ReadOptions struct {
+	// Local reads the node's own state, which may lag.
+	Local bool
+	// MinIndex waits until the node has applied this log index.
+	MinIndex uint64
+	// MaxStaleness, if positive, makes a local read reflect every write that was
+	// acknowledged at least that long before the read began.
+	MaxStaleness time.Duration
+
+	// The fields below are of version 2.
+
+	// MinRaftIndex is like MinIndex for leases and members, whose changes have no log index.
+	MinRaftIndex uint64
+	// MaxWait, if positive, shortens the time for which a node that lags holds the read. For a write it is
+	// the time until the caller's deadline, after which the leader drops the write from its queue.
+	MaxWait time.Duration
+}
+
+// FallbackWait is the MaxWait after which a client tries another node.
+const FallbackWait = 250 * time.Millisecond
+
+// MemberChange is applied atomically. It may change at most one voter.
+type MemberChange struct {
+	Add    []membership.Member
+	Update []membership.Member // matched by name; replaces every other field
+	Remove []string            // names
+	// Force removes the last admin or relay, or a voter whose log the others have not copied. It needs version 2.
+	Force bool
+}
+
+func (r *Request) isForced() bool { return r.MemberChange != nil && r.MemberChange.Force }
+
+// WatchRequest follows the log from an index.
+type WatchRequest struct {
+	KeyRange
+	// StartIndex is the first log index to deliver; 0 starts after the node's current index.
+	StartIndex uint64
+	// SinceUnixMillis, if not 0, omits the changes with an earlier time. With no StartIndex, the
+	// node searches its log for the start.
+	SinceUnixMillis int64
+	// EndIndex, if not 0, ends the watch after that log index.
+	EndIndex uint64
+	// IncludeEvents delivers appended events besides puts and deletes.
+	IncludeEvents bool
+	OmitPuts      bool
+	OmitDeletes   bool
+	// IncludeMemberChanges adds them to a watch of the whole log, if its caller may read them.
+	IncludeMemberChanges bool
+	// PreviousValue adds the version that each change replaced, while it is in the history window.
+	PreviousValue bool
+	// AllowsPartial lets the node split one log index over several responses. A node of version 1 never does.
+	AllowsPartial bool
+	// ProgressInterval, if positive, sends an empty response when idle for that long.
+	ProgressInterval time.Duration
+}
+
+// IsForMemberChanges reports whether the watch selects the events with an empty topic, and nothing else.
+func (r *WatchRequest) IsForMemberChanges() bool {
+	return len(r.Key) == 0 && r.IsSingleKey() && r.IncludeEvents && r.OmitPuts && r.OmitDeletes
+}

@@ -1,0 +1,265 @@
+// Package rpc sends requests to a cluster over the keyed transport. It promises:
+//
+//   - Requests are pipelined and batched, with no goroutine or timer per request,
+//     and are bounded in bytes. Concurrent requests have no order, unless they share an Order.
+//   - Writes follow the leader. Every attempt carries the same request ID, which
+//     comes from a session unless the caller set one.
+//   - If the path to the leader fails, they reach it through another voter. See tunnel.go.
+//   - Every error has a *protocol.Error in its chain. Its code is
+//     CodeUnknownOutcome if any attempt of a write may have applied.
+//   - A request that no node can serve fails after Config.RetryTimeout, and by
+//     default within a second on the minority side of a partition.
+//   - A local read reflects every earlier result and watch event. With a configured leaf, local
+//     reads and watches stay on it, and reflect only the earlier results from it.
+//
+// Each connected node pushes its view of the leader, so a new leader is used as
+// soon as one voter knows it, even if the old one is silent.
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// Defaults of Config.
+const (
+	// DefaultRetryTimeout covers an election and the detection of a silent address change.
+	DefaultRetryTimeout = 5 * time.Second
+	// DefaultMinorityTimeout applies instead, from the start of a request that needs
+	// a quorum, while every responsive voter says that it is in a minority, and
+	// to any request of a new client that every seed refuses.
+	DefaultMinorityTimeout = 700 * time.Millisecond
+	// DefaultMaxPendingBytes holds over 5 s of 1 KB writes at 30,000 per second.
+	DefaultMaxPendingBytes = 256 << 20
+)
+
+// ErrClosed is in the chain of the errors that Close causes.
+var ErrClosed = errors.New("client is closed")
+
+// Config configures a Client.
+type Config struct {
+	Transport *transport.Transport
+	// Seeds are the replicas to contact until the member list is known. They are trusted.
+	Seeds []identity.Key
+	// Node or NodeName selects the node that serves reads and watches, instead of the nearest voter.
+	Node     identity.Key
+	NodeName string
+	// OfflineNode is the configured key of that node, which Transport must know. It is
+	// not trusted, and is used only while no seed can supply a member list.
+	OfflineNode identity.Key
+	// IsNodeLeaf gives the role of that node until the member list does.
+	IsNodeLeaf bool
+	// NodeOnly forbids reads and watches on any other node.
+	NodeOnly bool
+	// GetMembers, if set, supplies the member list instead of the peers. It may return nil.
+	GetMembers func() *membership.List
+	// Local, GetLocalView and GetAppliedEntry, on a node, replace the stream to Transport.Self().
+	// Local must not block, and may keep the request.
+	Local           func(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
+	GetLocalView    func() protocol.View
+	GetAppliedEntry func() (entry protocol.EntryID, changed <-chan struct{})
+	// OnMembers receives each newer member list from a peer, in order.
+	OnMembers func(*membership.List)
+	// RetryTimeout, if set, replaces both DefaultRetryTimeout and DefaultMinorityTimeout.
+	RetryTimeout    time.Duration
+	MaxPendingBytes int64
+	LossRemedy      LossRemedy
+	Logger          *slog.Logger
+}
+
+// Client is safe for concurrent use.
+type Client struct {
+	config          Config
+	minorityTimeout time.Duration
+	ctx             context.Context // ends in Close
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	closeOnce       sync.Once
+	pendingBytes    *semaphore.Weighted
+	errOverloaded   error // formatted once, so that a refusal costs less than a request
+	wakeTicker      chan struct{}
+	intake          intake
+	// membersMutex orders the calls of OnMembers. It is taken before mutex.
+	membersMutex sync.Mutex
+
+	// mutex guards the fields below, and every call, link, session and order. Code
+	// that can finish a call releases it with unlockAndDeliver.
+	mutex    sync.Mutex
+	isClosed bool
+	clock    clock
+
+	pending        callList
+	waiting        []*call // the calls in callWaiting, and possibly finished ones
+	finished       []*call // calls whose done function is due
+	lastCallNumber uint64
+	lastAttemptID  uint64
+
+	directory     directory
+	links         map[identity.Key]*link
+	local         *link // nil without Config.Local
+	leader        *link
+	hasDiscovered bool // since the last tick
+	ranking       ranking
+	paths         leaderPaths
+	loss          lossState
+	surveyDueAt   time.Duration
+	// confirmer, which may be nil, was asked to report the commit of awaitedEntry.
+	confirmer    *link
+	awaitedEntry protocol.EntryID
+	committed    protocol.EntryID // the last that a voter has reported
+	// minorityDuration is how long every responsive voter has been in a minority, or 0.
+	minorityDuration time.Duration
+
+	overload overloadState
+	sessions sessionSlot
+	floor    readFloor
+	monitor  watchMonitor
+	// voterMonitor serves the watches of OnNearestVoter.
+	voterMonitor watchMonitor
+}
+
+// New returns a client, which connects on its first request.
+func New(config Config) *Client {
+	minorityTimeout := cmp.Or(config.RetryTimeout, DefaultMinorityTimeout)
+	config.RetryTimeout = cmp.Or(config.RetryTimeout, DefaultRetryTimeout)
+	config.MaxPendingBytes = cmp.Or(config.MaxPendingBytes, DefaultMaxPendingBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	c := &Client{
+		config:          config,
+		minorityTimeout: minorityTimeout,
+		pendingBytes:    semaphore.NewWeighted(config.MaxPendingBytes),
+		errOverloaded:   protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", config.MaxPendingBytes),
+		wakeTicker:      make(chan struct{}, 1),
+		directory:       directory{seeds: config.Seeds},
+		links:           map[identity.Key]*link{},
+	}
+	c.ctx, c.cancel = context.WithCancel(context.Background())
+	if config.Local != nil {
+		c.startLocalLink()
+	}
+	c.goroutines.Go(c.runTicker)
+	return c
+}
+
+// Submit starts request and does not block. It copies what it needs of request.
+// done is called exactly once, possibly before Submit returns, and must not block.
+// Beyond MaxPendingBytes the error is CodeOverloaded.
+func (c *Client) Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
+	Target{client: c}.Submit(ctx, request, done)
+}
+
+// Execute is the blocking form of Submit. Beyond MaxPendingBytes it waits.
+func (c *Client) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	return Target{client: c}.Execute(ctx, request)
+}
+
+// Watch calls send with the responses of request, in order and with no gap or
+// duplicate, until ctx ends, send fails or the end index is passed. After the
+// first response it reconnects without a time limit.
+func (c *Client) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+	return Target{client: c}.Watch(ctx, request, send)
+}
+
+func (c *Client) execute(call *call) (*protocol.Response, error) {
+	if call.chargedBytes > 0 { // the semaphore would queue even a request for 0
+		if err := c.pendingBytes.Acquire(call.ctx, call.chargedBytes); err != nil {
+			return nil, newLocalError(err)
+		}
+	}
+	delivered := make(chan struct{})
+	call.done = func(*protocol.Response, error) { close(delivered) }
+	c.start(call)
+	select {
+	case <-delivered:
+	case <-call.ctx.Done():
+		c.mutex.Lock()
+		c.abandonLocked(call, call.ctx.Err())
+		c.unlockAndDeliver()
+		<-delivered
+	}
+	return call.response, call.err
+}
+
+func (c *Client) start(call *call) {
+	c.mutex.Lock()
+	if call.order != nil {
+		c.drainIntakeLocked() // it may hold an earlier call of this goroutine
+	}
+	c.startLocked(call)
+	c.unlockAndDeliver()
+}
+
+func (c *Client) startLocked(call *call) {
+	invariants.Assert(call.state == callNew, "a call starts twice")
+	call.setState(callWaiting, nil)
+	c.lastCallNumber++
+	call.number = c.lastCallNumber
+	c.pending.add(&call.pendingEntry, call)
+	if call.order != nil {
+		call.order.pending.add(&call.orderEntry, call)
+	}
+	if c.isClosed && call.purpose != purposeShutdown {
+		c.abandonLocked(call, ErrClosed)
+		return
+	}
+	if !c.clock.isTicking {
+		c.startTickingLocked()
+	}
+	call.startedAt = c.clock.now
+	c.dispatchLocked(call)
+}
+
+// unlockAndDeliver releases the mutex and then calls the done functions that are due.
+func (c *Client) unlockAndDeliver() {
+	finished := c.finished
+	c.finished = nil
+	c.mutex.Unlock()
+	if len(finished) == 0 {
+		return
+	}
+	var releasedBytes int64
+	for _, call := range finished {
+		releasedBytes += call.chargedBytes
+	}
+	c.pendingBytes.Release(releasedBytes)
+	for _, call := range finished {
+		call.done(call.response, call.err)
+	}
+}
+
+// Close fails the pending requests, ends the watches and joins the goroutines.
+// It does not close the transport, and must not be called from a done function.
+func (c *Client) Close() {
+	c.closeOnce.Do(func() {
+		c.mutex.Lock()
+		c.isClosed = true
+		c.drainIntakeLocked()
+		for call := range c.pending.all {
+			c.abandonLocked(call, ErrClosed)
+		}
+		session, path := c.sessions.current, c.getLeaderPathLocked()
+		hasLeader := path != nil && path.isUsable()
+		c.unlockAndDeliver()
+		if session != nil && hasLeader {
+			ctx, cancel := context.WithTimeout(c.ctx, closeSessionTimeout)
+			defer cancel()
+			if err := c.closeSession(ctx, session, purposeShutdown); err != nil {
+				c.config.Logger.Debug("session left to expire", "error", err)
+			}
+		}
+		c.cancel()
+		c.goroutines.Wait()
+	})
+}

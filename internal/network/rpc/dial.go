@@ -1,0 +1,105 @@
+package rpc
+
+import (
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+const (
+	minRedialBackoff = 10 * time.Millisecond
+	maxRedialBackoff = 250 * time.Millisecond
+	// firstDialGrace is how long the first dial to a node runs before news of its election restarts it.
+	firstDialGrace = 300 * time.Millisecond
+	// A new client dials eagerSeedCount seeds at once, and each other one at a random time
+	// within seedDialSpread, or when it is needed. A fleet that starts together would
+	// otherwise send every voter one handshake per client in the same instant.
+	eagerSeedCount = 2
+	seedDialSpread = 500 * time.Millisecond
+)
+
+// dialState paces the dials of one link.
+type dialState struct {
+	dueAt     time.Duration
+	backoff   time.Duration
+	lastError error         // nil before the first failure, and while connected
+	wake      chan struct{} // ends the delay of the first dial
+}
+
+func (d *dialState) recordFailure(err error, now time.Duration) {
+	d.lastError = err
+	d.dueAt = now + d.backoff
+	d.backoff = min(max(2*d.backoff, minRedialBackoff), maxRedialBackoff)
+}
+
+func (d *dialState) getError() error {
+	if d.lastError == nil {
+		return errors.New("no response")
+	}
+	return d.lastError
+}
+
+// connectLocked returns the link to key, and dials it if it is down and its backoff has passed.
+func (c *Client) connectLocked(key identity.Key) *link {
+	target := c.connectStandbyLocked(key)
+	if !target.isConnected() {
+		syncutil.Notify(target.dial.wake)
+	}
+	return target
+}
+
+// connectStandbyLocked is connectLocked for a node that no call needs yet. Its first dial may be delayed.
+func (c *Client) connectStandbyLocked(key identity.Key) *link {
+	var delay time.Duration
+	target := c.links[key]
+	if target == nil {
+		if c.directory.members == nil && len(c.links) >= eagerSeedCount {
+			delay = rand.N(seedDialSpread)
+		}
+		target = c.addLinkLocked(key)
+	}
+	if target.state != linkDown || c.clock.now < target.dial.dueAt || c.isClosed {
+		return target
+	}
+	c.startDialLocked(target, delay)
+	return target
+}
+
+func (c *Client) startDialLocked(target *link, delay time.Duration) {
+	target.setState(linkDialing)
+	c.goroutines.Go(func() {
+		select {
+		case <-time.After(delay):
+		case <-target.dial.wake:
+		case <-c.ctx.Done():
+		}
+		c.handleStreamEnd(target, c.serveStream(c.ctx, target))
+	})
+}
+
+// handleStreamEnd retries the calls of a link whose dial or stream has failed.
+func (c *Client) handleStreamEnd(link *link, err error) {
+	c.config.Logger.Debug("request stream ended", "node", link.key, "error", err)
+	c.mutex.Lock()
+	defer c.unlockAndDeliver()
+	link.dial.recordFailure(err, c.clock.now)
+	cause := protocol.Errorf(protocol.CodeUnavailable, "node %s: %v", c.directory.getName(link.key), err)
+	c.recallLocked(link, cause, func(*call) bool { return true })
+	link.setState(linkDown)
+	link.stream, link.view, link.cancelledIDs, link.probe = nil, protocol.View{}, nil, probeState{}
+	link.early, link.awaitedEntry = nil, protocol.EntryID{}
+	c.forgetCommitsLocked()
+	if link.isTunnel() {
+		c.removeTunnelLocked(link)
+	} else {
+		for _, other := range c.links {
+			syncutil.Notify(other.dial.wake)
+		}
+	}
+	c.updateLeaderLocked()
+	c.updatePathsLocked()
+}

@@ -1,0 +1,117 @@
+package rpc_test
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/server/service"
+)
+
+var earlyEntry = protocol.EntryID{Term: 3, Index: 10}
+
+// earlyWrite is a write whose leader has sent only its early outcome.
+type earlyWrite struct {
+	cluster   *fakeCluster
+	client    *rpc.Client
+	nearVoter *fakeNode
+	finish    doneFunc // the leader's final result
+	result    chan error
+}
+
+func runWithEarlyOutcome(t *testing.T, outcome error, test func(*testing.T, *earlyWrite)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		w := &earlyWrite{cluster: cluster, nearVoter: cluster.voters[1], result: make(chan error, 1)}
+		for _, name := range []string{w.nearVoter.name, cluster.leaf.name} {
+			cluster.network.SetDelay("client", name, time.Millisecond)
+			cluster.network.SetDelay(name, "client", time.Millisecond)
+		}
+		w.client = cluster.newClient(rpc.Config{NodeName: "leaf"})
+		for _, request := range []*protocol.Request{newPut("key"), {Kind: protocol.KindTxn, Txn: &protocol.Txn{}}} {
+			_, err := w.client.Execute(t.Context(), request)
+			require.NoError(t, err)
+		}
+		time.Sleep(2 * time.Second)
+		w.start(t, cluster.voters[0], earlyEntry, outcome)
+		test(t, w)
+	})
+}
+
+func (w *earlyWrite) start(t *testing.T, leader *fakeNode, entry protocol.EntryID, outcome error) {
+	leader.setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+		leader.intercept, w.finish = nil, done
+		leader.lastEarly.ReceiveEarly(entry, &protocol.Response{LogIndex: 7}, outcome)
+		return true
+	})
+	w.client.Submit(t.Context(), newPut("key"), func(_ *protocol.Response, err error) { w.result <- err })
+	w.requirePending(t)
+}
+
+func (w *earlyWrite) requirePending(t *testing.T) {
+	t.Helper()
+	time.Sleep(100 * time.Millisecond)
+	require.Empty(t, w.result)
+}
+
+func (w *earlyWrite) finishAtLeader(err error) {
+	var finish doneFunc
+	w.cluster.update(func() { finish = w.finish })
+	finish(nil, err)
+}
+
+func TestNearestVoterConfirmsEarlyOutcome(t *testing.T) {
+	refusal := protocol.Errorf(protocol.CodeLeaseNotFound, "no lease")
+	for _, outcome := range []error{nil, refusal} {
+		runWithEarlyOutcome(t, outcome, func(t *testing.T, w *earlyWrite) {
+			w.nearVoter.setAppliedEntry(protocol.EntryID{Term: earlyEntry.Term, Index: earlyEntry.Index - 1})
+			w.requirePending(t)
+			w.nearVoter.setAppliedEntry(earlyEntry)
+			require.Equal(t, outcome, <-w.result)
+		})
+	}
+}
+
+func TestOnlyVoterInSameTermConfirmsEarlyOutcome(t *testing.T) {
+	runWithEarlyOutcome(t, nil, func(t *testing.T, w *earlyWrite) {
+		w.cluster.leaf.setAppliedEntry(earlyEntry)
+		w.nearVoter.setAppliedEntry(protocol.EntryID{Term: earlyEntry.Term - 1, Index: earlyEntry.Index + 1})
+		w.requirePending(t)
+		w.nearVoter.setAppliedEntry(protocol.EntryID{Term: earlyEntry.Term + 1, Index: earlyEntry.Index + 2})
+		w.requirePending(t)
+	})
+}
+
+// After a forced recovery with old disks, another leader can have the same term.
+func TestCommitUnderEarlierLeaderConfirmsNothing(t *testing.T) {
+	runWithEarlyOutcome(t, nil, func(t *testing.T, w *earlyWrite) {
+		w.nearVoter.setAppliedEntry(earlyEntry)
+		require.NoError(t, <-w.result)
+		w.nearVoter.setAppliedEntry(protocol.EntryID{})
+		successor := w.cluster.voters[2]
+		w.cluster.elect(successor, w.cluster.voters...)
+		time.Sleep(time.Second)
+		w.start(t, successor, protocol.EntryID{Term: earlyEntry.Term, Index: earlyEntry.Index - 1}, nil)
+	})
+}
+
+func TestLeaderConfirmsEarlyOutcomeIfNearestVoterLags(t *testing.T) {
+	runWithEarlyOutcome(t, nil, func(t *testing.T, w *earlyWrite) {
+		w.finishAtLeader(service.ErrConfirmed)
+		require.NoError(t, <-w.result)
+		require.Len(t, w.cluster.listAppliedKeys(), 1, "the write was not repeated")
+	})
+}
+
+func TestUnconfirmedEarlyOutcomeIsDiscarded(t *testing.T) {
+	refusal := protocol.Errorf(protocol.CodeLeaseNotFound, "no lease")
+	runWithEarlyOutcome(t, refusal, func(t *testing.T, w *earlyWrite) {
+		w.finishAtLeader(protocol.Errorf(protocol.CodeUnknownOutcome, "leadership ended"))
+		require.NoError(t, <-w.result)
+		require.Len(t, w.cluster.listAppliedKeys(), 2, "the write was repeated")
+	})
+}

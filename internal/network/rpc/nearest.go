@@ -1,0 +1,108 @@
+package rpc
+
+import (
+	"slices"
+	"time"
+)
+
+const (
+	// One voter is nearer than another if its round trip is shorter by at least minRoundTripGain.
+	minRoundTripGain = 2 * time.Millisecond
+	// The round trips to the voters of one site differ by less than maxSiteSpread.
+	maxSiteSpread   = 10 * time.Millisecond
+	rankingInterval = 100 * time.Millisecond
+)
+
+// ranking lists the voters that are nearer than the leader.
+type ranking struct {
+	voters []*link // nearest first
+	dueAt  time.Duration
+}
+
+// listNearVotersLocked returns the voters that are nearer than the leader, or all that are connected if
+// it is not. Equally near ones keep their order, so that reads and watches do not move between them.
+func (c *Client) listNearVotersLocked() []*link {
+	ranking := &c.ranking
+	if c.clock.now < ranking.dueAt {
+		return ranking.voters
+	}
+	ranking.dueAt = c.clock.now + rankingInterval
+	candidates := slices.Clone(ranking.voters)
+	for _, link := range c.links { // in random order, which spreads the clients of a site over its voters
+		link.roundTrip = 0
+		if link != c.local && link.isConnected() && c.directory.isVoter(link.key) {
+			status, _ := c.config.Transport.GetPeer(link.key)
+			link.roundTrip = status.BaseRTT
+		}
+		if !slices.Contains(candidates, link) {
+			candidates = append(candidates, link)
+		}
+	}
+	ranking.voters = nil
+	for _, link := range candidates {
+		hasMeasuredLeader := c.leader != nil && c.leader.roundTrip > 0
+		if link.roundTrip == 0 || hasMeasuredLeader && !link.isNearerThan(c.leader) {
+			continue
+		}
+		rank := slices.IndexFunc(ranking.voters, link.isNearerThan)
+		if rank < 0 {
+			rank = len(ranking.voters)
+		}
+		ranking.voters = slices.Insert(ranking.voters, rank, link)
+	}
+	return ranking.voters
+}
+
+func (l *link) isNearerThan(other *link) bool { return l.roundTrip+minRoundTripGain <= other.roundTrip }
+
+// isCurrentLocked reports whether nothing shows that voter is cut off or behind.
+func (c *Client) isCurrentLocked(voter *link) bool {
+	hasLeader := !voter.view.Leader.IsZero() && !c.isOutdatedLocked(voter)
+	isBehind := voter.isImpaired() || c.clock.now < voter.behindUntil
+	return voter.isUsable() && hasLeader && !isBehind && !voter.isStalled()
+}
+
+// selectNearestLocked returns a voter that is nearer than the leader and fit for read, or nil.
+func (c *Client) selectNearestLocked(read *call) *link {
+	if read.scope == scopeNone {
+		return nil // a status or a hash describes its node, which by default is the leader
+	}
+	for _, voter := range c.listNearVotersLocked() {
+		if !c.isCurrentLocked(voter) || voter.mayHoldAgain(read) {
+			continue
+		}
+		if voter.isFitFor(read, c.clock.now) {
+			return voter
+		}
+		c.probeLocked(voter, read)
+	}
+	return nil
+}
+
+func (call *call) isLateRead(now time.Duration) bool {
+	isRead := call.purpose == purposeRequest && call.scope != scopeNone && !call.isWrite()
+	return isRead && call.state == callSent && now-call.sentAt >= lateReadAge
+}
+
+// mayHoldAgain reports whether the voter is as near as the node that has held read. It is then probably
+// in the same site and lags for the same reason, and a second such wait would double the delay.
+func (l *link) mayHoldAgain(read *call) bool {
+	held := read.retry.heldBy
+	return held != nil && (l.probe.roundTrip-held.probe.roundTrip).Abs() < maxSiteSpread
+}
+
+// selectFartherLocked returns the nearest of all voters that are current and fit for read, or nil.
+func (c *Client) selectFartherLocked(read *call) (best *link) {
+	for _, voter := range c.links {
+		isCandidate := c.directory.isVoter(voter.key) && c.isCurrentLocked(voter) && voter.isFitFor(read, c.clock.now)
+		if isCandidate && !voter.mayHoldAgain(read) && (best == nil || voter.probe.roundTrip < best.probe.roundTrip) {
+			best = voter
+		}
+	}
+	return best
+}
+
+// isNearLocked reports whether node is a voter that is nearer than the leader.
+func (c *Client) isNearLocked(node *link) bool {
+	return node != c.leader && slices.Contains(c.ranking.voters, node)
+}

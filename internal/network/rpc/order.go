@@ -1,0 +1,82 @@
+package rpc
+
+import (
+	"context"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// Order makes writes apply in the order of their submission. A write that ends
+// with an error applies before every later one, or never.
+//
+// An order has its own session, whose sequence numbers follow the submissions. Each attempt names
+// the pending write before it, and the leader refuses it until that one has an outcome. The leader
+// never evaluates a sequence below one that has an outcome, so an abandoned write cannot overtake.
+type Order struct {
+	client   *Client
+	sessions sessionSlot
+	pending  callList
+}
+
+// NewOrder returns an order, which opens its session with its first write.
+func (c *Client) NewOrder() *Order { return &Order{client: c, sessions: sessionSlot{isOrdered: true}} }
+
+// Close ends the session of the order, after which no earlier write can apply. A later write opens another.
+func (o *Order) Close(ctx context.Context) error {
+	c := o.client
+	c.mutex.Lock()
+	closed := o.sessions.current
+	c.mutex.Unlock()
+	if closed == nil {
+		return nil
+	}
+	err := c.closeSession(ctx, closed, purposeRequest)
+	if err != nil && protocol.GetCode(err) != protocol.CodeRequestIDExpired {
+		return err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	o.sessions.discard(closed)
+	return nil
+}
+
+// getPredecessor returns the pending call before call in its order, or nil.
+func (call *call) getPredecessor() *call {
+	if call.orderEntry.previous == nil {
+		return nil
+	}
+	return call.orderEntry.previous.call
+}
+
+// mustAwaitPredecessor reports whether an attempt on target would be ahead of its predecessor:
+// in the stream, where the leader would refuse it, or in the sequence numbers of a new session.
+func (call *call) mustAwaitPredecessor(target *link) bool {
+	predecessor := call.getPredecessor()
+	if predecessor == nil {
+		return false
+	}
+	return predecessor.link != target || predecessor.isBlocked || predecessor.session != call.sessions.current
+}
+
+// holdSuccessorsLocked stops the writes of an order behind refused. Each would be refused for its predecessor, and
+// so would every write that is sent before that refusal returns, without end.
+func (c *Client) holdSuccessorsLocked(refused *call, link *link, cause *protocol.Error) {
+	if refused.order == nil || refused.isBlocked {
+		return
+	}
+	for entry := refused.orderEntry.next; entry != nil; entry = entry.next {
+		entry.call.isBlocked = entry.call.state == callSent
+	}
+	c.recallLocked(link, cause, func(other *call) bool {
+		return other.order == refused.order && other.state == callQueued && other.number > refused.number
+	})
+}
+
+// getPredecessorSequence returns the sequence that must have an outcome before that of call, or 0.
+func (call *call) getPredecessorSequence() uint64 {
+	predecessor := call.getPredecessor()
+	if predecessor == nil || predecessor.session != call.session {
+		return 0 // an order changes its session only when the old one can apply nothing more
+	}
+	return predecessor.id.Sequence
+}

@@ -1,0 +1,181 @@
+package rpc
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+const (
+	minRetryBackoff = 5 * time.Millisecond
+	maxRetryBackoff = 60 * time.Millisecond
+)
+
+// retryState is what the failed attempts of a call leave behind. Its times are on the client's clock.
+type retryState struct {
+	isUnknown    bool  // an earlier attempt may have applied
+	isFailing    bool  // the retry timeout is running
+	heldBy       *link // the last node that held an attempt of this read for lateReadAge, or nil
+	failingSince time.Duration
+	dueAt        time.Duration // of the next attempt
+	backoff      time.Duration
+	lastError    *protocol.Error
+}
+
+// markFailing starts the retry timeout unless it is running.
+func (r *retryState) markFailing(since time.Duration) {
+	if !r.isFailing {
+		r.isFailing, r.failingSince = true, since
+	}
+}
+
+func (r *retryState) hasFailedFor(timeout, now time.Duration) bool {
+	return r.isFailing && now-r.failingSince >= timeout
+}
+
+func (r *retryState) scheduleAttempt(now time.Duration) {
+	r.backoff = min(max(2*r.backoff, minRetryBackoff), maxRetryBackoff)
+	r.dueAt = now + r.backoff
+}
+
+// handleResponseLocked ends the attempt of call, which its link has answered with response or refusal.
+func (c *Client) handleResponseLocked(call *call, response *protocol.Response, refusal *protocol.Error) {
+	link := call.link
+	switch {
+	case refusal == nil:
+		c.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
+		link.recordSuccess(call)
+		if call.session != nil {
+			call.session.openingTime = 0
+		}
+		if call.effect == effectOnce {
+			c.overload.recordSuccess(c.clock.now)
+		}
+		call.node = link.key
+		c.finishLocked(call, response, nil)
+	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
+		c.replaceSessionLocked(call, refusal)
+	case !refusal.Code.IsRetryable():
+		if refusal.Code.ReportsAbsence() {
+			c.observeResultLocked(call, position{logIndex: refusal.LogIndex, raftIndex: refusal.RaftIndex})
+		}
+		c.refuseLocked(call, refusal)
+	default:
+		if call.isWrite() && refusal.Code == protocol.CodeUnknownOutcome {
+			call.retry.isUnknown = true
+		}
+		if call.isWrite() && refusal.Code == protocol.CodeOverloaded {
+			c.overload.recordRefusal(call, c.clock.now)
+		}
+		link.recordRefusal(call, refusal.Code, c.clock.now)
+		if refusal.Code == protocol.CodeOverloaded || refusal.Code == protocol.CodeUnavailable {
+			c.holdSuccessorsLocked(call, link, refusal)
+		}
+		c.retryLocked(call, refusal)
+	}
+}
+
+// retryLocked schedules another attempt of call, which is queued or sent, or finishes
+// it if its retry timeout has passed. The caller removes call from any queue.
+func (c *Client) retryLocked(call *call, cause *protocol.Error) {
+	link, retry, now := call.link, &call.retry, c.clock.now
+	wasHeld := call.kind.IsBlocking() && link.heardAt-call.sentAt >= c.config.RetryTimeout
+	if wasHeld {
+		retry.isFailing = false // a live node held the attempt, so earlier failures are over
+	}
+	if link.state == linkSilent {
+		retry.markFailing(max(link.heardAt, call.sentAt))
+	}
+	retry.markFailing(now)
+	retry.lastError = cause
+	if call.isLateRead(now) {
+		retry.heldBy = link
+	}
+	call.withdrawAttempt()
+	call.setState(callWaiting, nil)
+	switch {
+	case call.purpose == purposeProbe:
+		c.finishLocked(call, nil, cause)
+	case cause.Code == protocol.CodeOverloaded && c.shouldShedLocked(call):
+		c.shedLocked(call)
+	case retry.hasFailedFor(c.config.RetryTimeout, now):
+		c.expireLocked(call, c.config.RetryTimeout)
+	default:
+		retry.scheduleAttempt(now)
+		c.waiting = append(c.waiting, call)
+	}
+}
+
+// refuseLocked finishes call with an error that no retry can change.
+func (c *Client) refuseLocked(call *call, refusal *protocol.Error) {
+	// A request ID that belongs to another payload has refused every earlier attempt too.
+	coversEveryAttempt := call.effect == effectRepeatable || refusal.Code == protocol.CodeRequestIDConflict
+	// An absence comes from the evaluation, whose outcome the session keeps for every other attempt.
+	coversEveryAttempt = coversEveryAttempt || call.session != nil && refusal.Code.ReportsAbsence()
+	if call.retry.isUnknown && !coversEveryAttempt {
+		refusal = protocol.Errorf(protocol.CodeUnknownOutcome,
+			"an earlier attempt got no result, and the last was refused: %v", refusal)
+	}
+	c.finishLocked(call, nil, refusal)
+}
+
+// expireLocked finishes a call whose timeout has passed.
+func (c *Client) expireLocked(call *call, timeout time.Duration) {
+	err := protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %s", timeout, c.describeFailureLocked(call))
+	call.withdrawAttempt()
+	switch last := call.retry.lastError; {
+	case call.retry.isUnknown:
+		err.Code = protocol.CodeUnknownOutcome
+	case c.isRejectedLocked():
+		err.Code = protocol.CodePermissionDenied
+	case last != nil && last.Code == protocol.CodeOverloaded:
+		err.Code = protocol.CodeOverloaded
+	case last != nil && last.Code == protocol.CodeBehind:
+		behind := *last
+		behind.Message = fmt.Sprintf("gave up after %v, and no other node is usable: %v", timeout, last)
+		err = &behind
+	}
+	c.finishLocked(call, nil, err)
+}
+
+// abandonLocked finishes call, unless it is finished, because of a context or Close.
+func (c *Client) abandonLocked(call *call, cause error) {
+	if call.state == callFinished {
+		return
+	}
+	isOnSilentLink := call.link != nil && call.link.state == linkSilent
+	if call.retry.isFailing || isOnSilentLink {
+		cause = fmt.Errorf("%w (%s)", cause, c.describeFailureLocked(call))
+	}
+	call.withdrawAttempt()
+	err := newLocalError(cause)
+	if call.retry.isUnknown {
+		err.typed.Code = protocol.CodeUnknownOutcome
+	}
+	c.finishLocked(call, nil, err)
+}
+
+func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
+	call.setState(callFinished, nil)
+	call.response, call.err, call.body = response, err, nil
+	call.leaveSession()
+	if call.order != nil {
+		call.order.pending.remove(&call.orderEntry)
+	}
+	c.pending.remove(&call.pendingEntry)
+	c.finished = append(c.finished, call)
+}
+
+// localError gives a protocol code to an error that arose in this process.
+type localError struct {
+	typed *protocol.Error
+	cause error
+}
+
+func newLocalError(cause error) *localError {
+	return &localError{typed: &protocol.Error{Code: protocol.CodeUnavailable, Message: cause.Error()}, cause: cause}
+}
+
+func (e *localError) Error() string   { return e.typed.Message }
+func (e *localError) Unwrap() []error { return []error{e.typed, e.cause} }

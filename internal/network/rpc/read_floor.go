@@ -1,0 +1,123 @@
+package rpc
+
+import (
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// scope is the state that the result of a call reveals.
+type scope uint8
+
+const (
+	scopeNone   scope = iota // none whose order a caller can observe
+	scopeKeys                // keys, whose changes the log index counts
+	scopeSystem              // leases and members too, whose changes only the Raft index counts
+)
+
+func getScope(kind protocol.RequestKind) scope {
+	switch kind {
+	case protocol.KindTxn, protocol.KindLock, protocol.KindClaim:
+		return scopeKeys
+	case protocol.KindGrantLease, protocol.KindRenewLease, protocol.KindRevokeLease, protocol.KindGetLease,
+		protocol.KindListLeases, protocol.KindListMembers, protocol.KindChangeMembers:
+		return scopeSystem
+	default:
+		return scopeNone
+	}
+}
+
+// position bounds the state that a result reflects. A node of version 1 reports no raftIndex.
+type position struct {
+	logIndex  uint64
+	raftIndex uint64
+}
+
+func (p *position) raise(other position) {
+	p.logIndex = max(p.logIndex, other.logIndex)
+	p.raftIndex = max(p.raftIndex, other.raftIndex)
+}
+
+// readFloor is the newest state that a caller has seen. No local read may reflect less.
+type readFloor struct {
+	position
+	// unindexedAttemptID, if not 0, was the last attempt ID when a node of version 1 last revealed
+	// system state. No raftIndex covers that state until a later attempt has reached a quorum.
+	unindexedAttemptID uint64
+}
+
+// observeResultLocked raises the floors to a result that the caller of call is about to see.
+func (c *Client) observeResultLocked(call *call, observed position) {
+	if call.purpose != purposeRequest || call.scope == scopeNone {
+		return
+	}
+	if call.kind == protocol.KindRenewLease {
+		observed.logIndex = 0 // a renewal runs in the background, and reveals no key
+	}
+	c.floor.raise(observed)
+	call.link.floor.raise(observed)
+	if call.scope != scopeSystem {
+		return
+	}
+	_, isPinned := c.getPreferredNodeLocked(call.route)
+	isOnOnlyNode := isPinned && !call.route.isLeader // which never goes backwards by itself
+	switch {
+	case observed.raftIndex == 0 && !isOnOnlyNode:
+		c.floor.unindexedAttemptID = c.lastAttemptID
+	case observed.raftIndex != 0 && call.hasReachedQuorum() && call.attemptID > c.floor.unindexedAttemptID:
+		c.floor.unindexedAttemptID = 0
+	}
+}
+
+// hasReachedQuorum reports whether the attempt that answered call was a write or a linearizable read.
+func (call *call) hasReachedQuorum() bool { return call.needsQuorum() || call.isEscalated }
+
+// observeEvent raises the floors to an event from node that a watcher is about to see.
+func (c *Client) observeEvent(node identity.Key, logIndex uint64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.floor.raise(position{logIndex: logIndex})
+	c.links[node].floor.raise(position{logIndex: logIndex})
+}
+
+// prepareReadLocked returns the options for the next attempt of call, a read, on its link.
+func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
+	options, link := call.read, call.link
+	call.isEscalated = false
+	if call.scope == scopeNone {
+		return options
+	}
+	if call.purpose == purposeRequest && c.limitsWaitLocked(call) {
+		options.MaxWait = protocol.FallbackWait
+	}
+	if !options.Local {
+		return options
+	}
+	floor := c.floor
+	if c.isConfiguredLeafLocked(link.key) {
+		// Results from other nodes would make the leaf unreadable while it is offline.
+		floor = readFloor{position: link.floor}
+	}
+	options.MinIndex = max(options.MinIndex, floor.logIndex)
+	if call.scope == scopeSystem {
+		options.MinRaftIndex = floor.raftIndex
+		ignoresRaftIndex := link.version < version.V2 && floor.raftIndex != 0
+		if ignoresRaftIndex || floor.unindexedAttemptID != 0 {
+			options.Local, options.MaxStaleness = false, 0 // a linearizable read covers every floor
+			call.isEscalated = true
+		}
+	}
+	return options
+}
+
+// limitsWaitLocked reports whether the node of call, a read, should soon refuse it if it lags.
+func (c *Client) limitsWaitLocked(call *call) bool {
+	if getReadClass(call) == classLocal {
+		return true // the node catches up meanwhile, so a retry on it loses nothing
+	}
+	// A confirmation starts anew with each attempt, so only an attempt with an alternative may be short.
+	preferred, isPinned := c.getPreferredNodeLocked(call.route)
+	isPreferred := call.link.key == preferred || c.isNearLocked(call.link)
+	isFirstChoice := isPreferred && !call.link.getHealth(call).isLagging
+	return isFirstChoice && !isPinned
+}

@@ -1,0 +1,89 @@
+package rpc_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+)
+
+func requireReadFrom(t *testing.T, client *rpc.Client, isLocal bool, expectedNode string, expectedIndex uint64) {
+	t.Helper()
+	response := requireSuccess(t, client, newRead(isLocal))
+	require.Equal(t, expectedNode, string(response.Status))
+	require.Equal(t, expectedIndex, response.LogIndex)
+}
+
+func TestLocalReadsSkipALaggingNodeUntilAProbeSucceeds(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "v2"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		requireReadFrom(t, client, true, "v2", 2)
+		cluster.update(func() { cluster.voters[2].stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by v2"))
+		requireReadFrom(t, client, true, "v0", 3)
+		for range 5 {
+			time.Sleep(2 * time.Second)
+			start := time.Now()
+			requireReadFrom(t, client, true, "v0", 3)
+			require.Equal(t, 2*oneWayDelay, time.Since(start), "the read waited for v2")
+		}
+		cluster.update(func() { cluster.voters[2].stalledAt = 0 })
+		time.Sleep(2 * time.Second)
+		requireReadFrom(t, client, true, "v0", 3)
+		time.Sleep(oneWayDelay)
+		requireReadFrom(t, client, true, "v2", 3)
+	})
+}
+
+func TestLocalReadFailsWithBothIndexesIfNoNodeIsUsable(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "v2"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.update(func() { cluster.voters[2].stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by v2"))
+		cluster.network.Partition([]string{"client", "v2"}, []string{"v0", "v1"})
+		_, err := client.Execute(t.Context(), newRead(true))
+		behind, _ := errors.AsType[*protocol.Error](err)
+		require.Equal(t, protocol.CodeBehind, behind.Code, "%v", err)
+		require.Equal(t, []uint64{3, 2}, []uint64{behind.Index, behind.LogIndex})
+	})
+}
+
+func TestLocalReadsStayOnTheLeafAndFollowOnlyItsResults(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.update(func() { cluster.leaf.stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by the leaf"))
+		requireReadFrom(t, client, false, "v0", 3)
+		requireReadFrom(t, client, true, "leaf", 2)
+		cluster.update(func() { cluster.leaf.stalledAt = 0 })
+		requireReadFrom(t, client, true, "leaf", 3)
+
+		cluster.update(func() { cluster.leaf.stalledAt = 2 }) // as after the loss of its disk
+		_, err := client.Execute(t.Context(), newRead(true))
+		require.Equal(t, protocol.CodeBehind, protocol.GetCode(err))
+		response, err := client.OnNode(identity.Key{}).WithAnyNode().Execute(t.Context(), newRead(true))
+		require.NoError(t, err)
+		require.Equal(t, "v0", string(response.Status))
+	})
+}
+
+func TestLeaseReadIsLinearizableUntilARaftIndexCoversEarlierResults(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "v2"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		options := make(chan protocol.ReadOptions, 1)
+		cluster.voters[2].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+			options <- request.Read
+			done(&protocol.Response{RaftIndex: 7}, nil)
+			return true
+		})
+		listLocally := &protocol.Request{Kind: protocol.KindListLeases, Read: protocol.ReadOptions{Local: true}}
+		// Like one of version 1, this leader reports no Raft index.
+		requireSuccess(t, client, &protocol.Request{Kind: protocol.KindRenewLease, Lease: 1})
+		requireSuccess(t, client, listLocally)
+		require.False(t, (<-options).Local)
+		requireSuccess(t, client, listLocally)
+		expected := protocol.ReadOptions{Local: true, MinIndex: 2, MinRaftIndex: 7, MaxWait: protocol.FallbackWait}
+		require.Equal(t, expected, <-options)
+	})
+}

@@ -1,0 +1,341 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+const (
+	// openTimeout bounds a dial, and then the wait for the first frame.
+	openTimeout = 5 * time.Second
+	// A batch is what the writer or the reader handles per acquisition of the mutex.
+	maxBatchBytes = 256 << 10
+	maxBatchCalls = 512
+)
+
+var errDraining = errors.New("the connection is being replaced")
+
+func (c *Client) openStream(
+	ctx context.Context, key identity.Key, streamType transport.StreamType,
+) (*transport.Stream, error) {
+	ctx, cancel := context.WithTimeout(ctx, openTimeout)
+	defer cancel()
+	return c.config.Transport.OpenStream(ctx, key, streamType)
+}
+
+// serveStream dials link and serves the stream until it fails.
+func (c *Client) serveStream(ctx context.Context, link *link) error {
+	peer, streamType := link.key, transport.StreamRequest
+	if link.isTunnel() {
+		peer, streamType = link.tunnel.via.key, transport.StreamTunnel
+	}
+	stream, err := c.openStream(ctx, peer, streamType)
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return c.readResponses(link, stream) })
+	group.Go(func() error { return c.writeRequests(ctx, link, stream) })
+	<-ctx.Done()
+	stream.Close()
+	return group.Wait()
+}
+
+// attempt is what the writer needs of a call, copied under the mutex.
+type attempt struct {
+	ctx       context.Context
+	attemptID uint64 // the call ID of the wire format
+	message
+}
+
+func (c *Client) writeRequests(ctx context.Context, link *link, stream *transport.Stream) error {
+	writer := protocol.MessageWriter{Stream: stream}
+	var attempts []attempt
+	var head []byte
+	if link.isTunnel() {
+		if err := writer.Write(protocol.FrameTunnel, link.key[:], nil); err != nil {
+			return err
+		}
+	}
+	if stream.Version() >= version.V2 {
+		if err := writer.Write(protocol.FrameAllowEarly, nil, nil); err != nil {
+			return err
+		}
+	}
+	for {
+		c.mutex.Lock()
+		attempts = c.takeAttemptsLocked(link, attempts[:0])
+		cancelledIDs, needsMembers := link.cancelledIDs, link.needsMembers
+		awaitedEntry, needsPing := link.awaitedEntry, link.probe.needsPing
+		link.probe.needsPing = false
+		link.cancelledIDs, link.needsMembers, link.awaitedEntry = nil, false, protocol.EntryID{}
+		c.mutex.Unlock()
+
+		var err error
+		if needsPing {
+			err = writer.Write(protocol.FramePing, nil, nil)
+		}
+		if needsMembers && err == nil {
+			err = writer.Write(protocol.FrameGetMembers, nil, nil)
+		}
+		if awaitedEntry != (protocol.EntryID{}) && err == nil {
+			head = protocol.AppendEntryID(head[:0], awaitedEntry)
+			err = writer.Write(protocol.FrameAwaitEntry, head, nil)
+		}
+		for index := 0; index < len(cancelledIDs) && err == nil; index++ {
+			err = writer.Write(protocol.FrameCancel, wire.AppendUint(nil, cancelledIDs[index]), nil)
+		}
+		for index := 0; index < len(attempts) && err == nil; index++ {
+			next := &attempts[index]
+			if next.minVersion > stream.Version() {
+				refusal := protocol.NewVersionError(next.minVersion, stream.Version())
+				c.handleResults(link, []result{{attemptID: next.attemptID, refusal: refusal}})
+				continue
+			}
+			head = wire.AppendUint(head[:0], next.attemptID)
+			head = protocol.AppendRequestHeader(head, stream.Version(), next.id, next.origin, next.read)
+			err = writer.Write(protocol.FrameRequest, head, next.body)
+		}
+		clear(attempts)
+		if err != nil {
+			return err
+		}
+		if len(attempts) > 0 {
+			continue // flush only when the queue is empty
+		}
+		if err := stream.Flush(); err != nil {
+			return err
+		}
+		select {
+		case <-link.wakeWriter:
+		case <-stream.Draining():
+			return errDraining // the calls in flight are retried with their IDs
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// takeAttemptsLocked moves one batch of calls from the queues of link to link.sent.
+func (c *Client) takeAttemptsLocked(link *link, attempts []attempt) []attempt {
+	for batchBytes := 0; batchBytes < maxBatchBytes && len(attempts) < maxBatchCalls; {
+		call := link.dequeue()
+		if call == nil {
+			break
+		}
+		c.lastAttemptID++
+		call.setState(callSent, link)
+		call.attemptID, call.sentAt = c.lastAttemptID, c.clock.now
+		link.sent[call.attemptID] = call
+		next := c.newAttemptLocked(cmp.Or(call.original, call))
+		next.attemptID = call.attemptID
+		attempts = append(attempts, next)
+		batchBytes += len(next.body)
+		if len(c.loss.paths) > 0 {
+			c.sendCopyLocked(call)
+		}
+	}
+	return attempts
+}
+
+func (c *Client) newAttemptLocked(call *call) attempt {
+	next := attempt{ctx: call.ctx, message: call.message}
+	if call.session != nil {
+		next.id.FirstPending = call.session.firstPending
+		next.id.Predecessor = call.getPredecessorSequence()
+		next.id.SessionTime = call.session.openingTime
+	}
+	if call.isWrite() {
+		next.read.MaxWait = c.getRemainingTime(call)
+	} else {
+		next.read = c.prepareReadLocked(call)
+	}
+	return next
+}
+
+// result is a decoded response or error frame.
+type result struct {
+	attemptID uint64
+	response  *protocol.Response
+	refusal   *protocol.Error
+	// entry, unless it is zero, must commit for the result to hold. With isCommit there is no result, and it has.
+	entry    protocol.EntryID
+	isCommit bool
+}
+
+func isResultFrame(frameType uint8) bool {
+	return frameType == protocol.FrameResponse || frameType == protocol.FrameError || hasEntryID(frameType)
+}
+
+func hasEntryID(frameType uint8) bool {
+	return frameType == protocol.FrameEarlyResponse || frameType == protocol.FrameEarlyError ||
+		frameType == protocol.FrameCommitted
+}
+
+func (c *Client) readResponses(link *link, stream *transport.Stream) error {
+	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
+	var results []result
+	// Results that arrived before a failure are still valid.
+	defer func() { c.handleResults(link, results) }()
+	_ = stream.SetReadDeadline(time.Now().Add(openTimeout))
+	for isFirst := true; ; isFirst = false {
+		frameType, payload, err := stream.ReadFrame()
+		if err != nil {
+			return err
+		}
+		if isFirst {
+			_ = stream.SetReadDeadline(time.Time{})
+		}
+		message, err := assembler.Add(frameType, payload)
+		if err != nil {
+			return err
+		}
+		isResult := isResultFrame(frameType)
+		if isResult {
+			decoded, err := decodeResult(frameType, message)
+			if err != nil {
+				return err
+			}
+			results = append(results, decoded)
+			if stream.Buffered() > 0 && len(results) < maxBatchCalls {
+				continue
+			}
+		}
+		c.handleResults(link, results)
+		clear(results)
+		results = results[:0]
+		if !isResult {
+			if err := c.handleControlMessage(link, stream, frameType, message); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func decodeResult(frameType uint8, message []byte) (decoded result, err error) {
+	if hasEntryID(frameType) {
+		decoded.entry, message, err = protocol.SplitEntryID(message)
+		decoded.isCommit = frameType == protocol.FrameCommitted
+		if err != nil || decoded.isCommit {
+			return decoded, err
+		}
+	}
+	if decoded.attemptID, message, err = protocol.SplitCallID(message); err != nil {
+		return decoded, err
+	}
+	if frameType == protocol.FrameError || frameType == protocol.FrameEarlyError {
+		decoded.refusal, err = protocol.DecodeError(message)
+	} else {
+		decoded.response, err = protocol.DecodeResponse(message)
+	}
+	return decoded, err
+}
+
+// handleResults records that link is alive, and ends the attempts that results answer.
+func (c *Client) handleResults(link *link, results []result) {
+	c.mutex.Lock()
+	defer c.unlockAndDeliver()
+	link.heardAt = c.clock.now
+	link.probe.recordFrame(c.clock.now)
+	if link.state == linkSilent {
+		link.setState(linkLive)
+	}
+	for _, result := range results {
+		if c.loss.isObserved {
+			c.loss.recordReply(link.sent[result.attemptID], c.clock.now)
+		}
+		switch {
+		case result.isCommit:
+			c.handleCommitLocked(link, result.entry)
+		case result.entry != protocol.EntryID{}:
+			c.holdEarlyLocked(link, result)
+		case link.sent[result.attemptID] != nil:
+			c.endAttemptLocked(link.sent[result.attemptID], result)
+		}
+	}
+	c.confirmLocked(link, c.committed) // a report can overtake the outcomes that it confirms
+	if len(link.queue) > 0 {
+		syncutil.Notify(link.wakeWriter)
+	}
+}
+
+func (c *Client) endAttemptLocked(call *call, final result) {
+	delete(call.link.sent, final.attemptID)
+	call.link.dial.backoff = 0
+	if call.copy != nil || call.original != nil {
+		call = c.settleCopiesLocked(call, final.refusal)
+	}
+	if call != nil {
+		c.handleResponseLocked(call, final.response, final.refusal)
+	}
+}
+
+func (c *Client) handleControlMessage(link *link, stream *transport.Stream, frameType uint8, message []byte) error {
+	switch frameType {
+	case protocol.FramePart:
+	case protocol.FramePong:
+		c.mutex.Lock()
+		link.probe.recordPong()
+		c.mutex.Unlock()
+	case protocol.FrameView:
+		view, err := protocol.DecodeView(message)
+		if err != nil {
+			return err
+		}
+		c.handleView(link, stream, *view)
+	case protocol.FrameMembers:
+		members, err := membership.DecodeList(message)
+		if err != nil {
+			return err
+		}
+		c.handleMembers(link, members)
+	default:
+		return fmt.Errorf("unexpected frame type %d on a request stream", frameType)
+	}
+	return nil
+}
+
+func (c *Client) handleView(link *link, stream *transport.Stream, view protocol.View) {
+	c.mutex.Lock()
+	defer c.unlockAndDeliver()
+	if link.stream != nil && view == link.view {
+		return // a heartbeat
+	}
+	if link.stream == nil {
+		link.recordFirstView(stream)
+	}
+	link.view, c.ranking.dueAt = view, 0
+	hasNewerMembers := c.directory.isNewerVersion(view.MembersVersion) && c.directory.isTrusted(link.key)
+	if hasNewerMembers && c.config.GetMembers == nil {
+		link.needsMembers = true
+		syncutil.Notify(link.wakeWriter)
+	}
+	c.updateLeaderLocked()
+	c.updatePathsLocked()
+	c.leaveImpairedNodesLocked()
+	c.dispatchWaitingLocked(true)
+}
+
+func (l *link) recordFirstView(stream *transport.Stream) {
+	if l.state == linkDialing { // the tunnel of a new client is live from its start
+		l.setState(linkLive)
+	}
+	l.stream, l.version, l.dial.lastError = stream, stream.Version(), nil
+	l.connectedAt, l.probe.roundTrip = time.Now(), stream.GetRTT()
+	if l.isTunnel() {
+		l.probe.roundTrip = time.Since(l.tunnel.openTime)
+	}
+}

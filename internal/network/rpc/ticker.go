@@ -1,0 +1,173 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+const (
+	tickInterval = 10 * time.Millisecond
+	// sweepInterval spaces the passes over every pending call.
+	sweepInterval = 50 * time.Millisecond
+	// sweepIntervalPerCall lengthens it for a large backlog, whose passes would otherwise keep the mutex from the writer.
+	sweepIntervalPerCall = 2 * time.Microsecond
+	// maxTickStep is the most that one tick adds to the clock. After a pause of
+	// this process, the responses are probably in its socket buffers.
+	maxTickStep = 250 * time.Millisecond
+	// maxIdleStep is the most that an idle period adds. It outlasts every backoff.
+	maxIdleStep = time.Hour
+	// minorityConfirmation lets the dials to the other voters finish after a reconnection.
+	minorityConfirmation = 100 * time.Millisecond
+	// silenceTimeout is how long a node with pending calls may send nothing.
+	silenceTimeout = 5 * protocol.HeartbeatInterval
+)
+
+// clock is the time of every timeout and backoff. It ticks only while a call is pending.
+type clock struct {
+	// now advances by at most maxTickStep in a tick, so a pause of this process expires nothing.
+	now        time.Duration
+	advancedAt time.Time
+	isTicking  bool
+	sweepAt    time.Duration
+}
+
+func (c *clock) advance(maxStep time.Duration) (step time.Duration) {
+	current := time.Now()
+	step = min(current.Sub(c.advancedAt), maxStep)
+	c.now += step
+	c.advancedAt = current
+	return step
+}
+
+func (c *Client) runTicker() {
+	ticker := time.NewTicker(tickInterval)
+	ticker.Stop() // until the first call: a node may not have finished starting
+	defer ticker.Stop()
+	for {
+		select {
+		case <-c.ctx.Done():
+			return
+		case <-c.wakeTicker:
+			ticker.Reset(tickInterval)
+			continue
+		case <-ticker.C:
+		}
+		c.mutex.Lock()
+		c.tickLocked()
+		if c.pending.isEmpty() {
+			c.clock.isTicking = false
+			ticker.Stop()
+		}
+		c.unlockAndDeliver()
+	}
+}
+
+func (c *Client) tickLocked() {
+	step := c.clock.advance(maxTickStep)
+	c.hasDiscovered = false
+	c.pollLocalNodeLocked()
+	for link := range c.allLinksLocked {
+		link.growWindow()
+		c.checkSilenceLocked(link)
+		c.checkResponsivenessLocked(link)
+	}
+	c.updatePathsLocked()
+	c.leaveImpairedNodesLocked()
+	if c.isInMinorityLocked() {
+		c.minorityDuration += step
+	} else {
+		c.minorityDuration = 0
+	}
+	if c.clock.now >= c.clock.sweepAt {
+		visitedCount := c.sweepCallsLocked()
+		c.overload.sampleBacklog(visitedCount, c.clock.now)
+		c.clock.sweepAt = c.clock.now + max(sweepInterval, time.Duration(visitedCount)*sweepIntervalPerCall)
+	}
+	c.dispatchWaitingLocked(false)
+}
+
+// startTickingLocked ends an idle period, which counts toward backoffs but not as silence.
+func (c *Client) startTickingLocked() {
+	c.clock.isTicking = true
+	c.clock.advance(maxIdleStep)
+	c.hasDiscovered, c.minorityDuration = false, 0
+	for link := range c.allLinksLocked {
+		link.heardAt = c.clock.now
+	}
+	syncutil.Notify(c.wakeTicker)
+	c.pollLocalNodeLocked()
+}
+
+// checkSilenceLocked moves calls away from link once its node has stopped responding.
+func (c *Client) checkSilenceLocked(link *link) {
+	if link == c.local || !link.hasCalls() {
+		link.heardAt = c.clock.now
+		return
+	}
+	hasTimedOut := c.clock.now-link.heardAt >= silenceTimeout
+	isStalled := link.state == linkLive && len(link.sent) > 0 && link.isStalled()
+	if link.state != linkLive || (!hasTimedOut && !isStalled) {
+		return
+	}
+	link.setState(linkSilent)
+	cause := protocol.Errorf(protocol.CodeUnavailable, "node %s does not respond", c.directory.getName(link.key))
+	// A write stays until another path responds: only the leader can serve it, and it may yet respond.
+	isToLeader := c.leader != nil && link.key == c.leader.key
+	c.recallLocked(link, cause, func(call *call) bool { return !call.isWrite() || !isToLeader })
+}
+
+// sweepCallsLocked ends the calls whose context or retry timeout has ended.
+func (c *Client) sweepCallsLocked() (visitedCount int) {
+	isNeverAdmitted := c.isNeverAdmittedLocked()
+	for call := range c.pending.all {
+		visitedCount++
+		if call.isLateRead(c.clock.now) {
+			c.surveyLocked() // so that its next attempt avoids the links that have failed too
+		}
+		hasPassedMinorityTimeout := c.clock.now-call.startedAt >= c.minorityTimeout
+		switch err := call.ctx.Err(); {
+		case err != nil:
+			c.abandonLocked(call, err)
+		case call.state != callSent && c.shouldShedLocked(call):
+			c.shedLocked(call)
+		case c.isOverdueLocked(call):
+			c.expireLocked(call, c.config.RetryTimeout)
+		case hasPassedMinorityTimeout && (isNeverAdmitted || c.isCutOffFromQuorumLocked(call)):
+			c.expireLocked(call, c.minorityTimeout)
+		}
+	}
+	return visitedCount
+}
+
+// isCutOffFromQuorumLocked reports whether call needs a quorum that no reachable node has.
+func (c *Client) isCutOffFromQuorumLocked(call *call) bool {
+	if c.minorityDuration < minorityConfirmation || !call.needsQuorum() {
+		return false
+	}
+	link := call.link
+	if link == nil || !link.isResponsive() || link.view.IsInMinority {
+		return true
+	}
+	// A tunnel takes calls before its first view, and then has the one that its voter had before.
+	return link.isTunnel() && link.tunnel.via.view.IsInMinority
+}
+
+// isOverdueLocked reports whether the retry timeout of call has passed.
+func (c *Client) isOverdueLocked(call *call) bool {
+	hasFailedTooLong := call.retry.hasFailedFor(c.config.RetryTimeout, c.clock.now)
+	if call.state == callWaiting {
+		return hasFailedTooLong
+	}
+	silence := c.clock.now - call.link.heardAt
+	switch {
+	case call.link.state != linkSilent:
+		return false // a slow node may take until the context ends
+	case silence >= c.config.RetryTimeout:
+		return true
+	default:
+		// The earlier failures of a blocking call may be long past.
+		return hasFailedTooLong && !call.kind.IsBlocking() && silence >= silenceTimeout
+	}
+}

@@ -1,0 +1,235 @@
+package rpc
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+const (
+	// watchProgressInterval keeps the resume index fresh and reveals a silent node.
+	watchProgressInterval = time.Second
+	watchSilenceTimeout   = 5 * watchProgressInterval / 2
+)
+
+// watch is one watch across all of its streams.
+type watch struct {
+	client *Client
+	route  route
+	// request.StartIndex is the first index that send has not seen.
+	request          protocol.WatchRequest
+	send             func(*protocol.WatchResponse) error
+	progressInterval time.Duration // the caller's
+	sentAt           time.Time     // zero before the first call of send
+	isAccepted       bool          // a node has answered with a response
+	// partialCount is the number of events at request.StartIndex that send has seen, and repeatCount is
+	// how many of them the current stream has yet to repeat. Every node sends them in the same order.
+	partialCount, repeatCount int
+}
+
+// interruption is a failure of one stream, after which the watch resumes.
+type interruption struct{ error }
+
+var errBetterNode = errors.New("another node is preferred or more current")
+
+// Watch is like Client.Watch.
+func (t Target) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+	c := t.client
+	if size := max(len(request.Key), len(request.End)); size > protocol.MaxKeyBytes+1 {
+		return protocol.Errorf(protocol.CodeTooLarge, "watch key has %d bytes, above the limit of %d", size, protocol.MaxKeyBytes)
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
+	if t.route == (route{}) && !c.config.NodeOnly || t.route.isOnVoter {
+		c.addWatchCount(t.route, 1)
+		defer c.addWatchCount(t.route, -1)
+	}
+	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
+	w.route.isLocal = true
+	w.request.ProgressInterval = min(cmp.Or(request.ProgressInterval, watchProgressInterval), watchProgressInterval)
+	err := w.run(ctx)
+	if err != nil && ctx.Err() != nil {
+		if errors.Is(context.Cause(ctx), ErrClosed) {
+			return newLocalError(ErrClosed)
+		}
+		return newLocalError(ctx.Err())
+	}
+	return err
+}
+
+func (w *watch) run(ctx context.Context) error {
+	c, startedAt := w.client, time.Now()
+	route := w.route
+	var compacted error    // a leaf's log is short, so the leader gets one try after it
+	var returnIndex uint64 // if not 0, the configured leaf has the log from there on
+	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRedialBackoff), maxRedialBackoff) {
+		select {
+		case <-time.After(backoff):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		node, err := c.selectNode(ctx, route)
+		if err != nil {
+			isTemporary := protocol.GetCode(err) == protocol.CodeUnavailable && !errors.Is(err, ErrClosed)
+			if !w.isAccepted || compacted != nil || !isTemporary {
+				return cmp.Or(compacted, err)
+			}
+			continue
+		}
+		startIndex := w.request.StartIndex
+		err = w.follow(ctx, route, node, returnIndex)
+		if w.request.StartIndex != startIndex {
+			backoff, route, compacted, returnIndex = 0, w.route, nil, 0
+		}
+		cause, isInterrupted := errors.AsType[interruption](err)
+		switch {
+		case !isInterrupted || ctx.Err() != nil: // a watch that its caller ends says nothing about its node
+			return err
+		case protocol.GetCode(cause.error) == protocol.CodeCompacted:
+			if route.isLeader || !route.node.IsZero() || c.config.NodeOnly && !route.isOnVoter {
+				return selectLowerCompaction(cause.error, compacted)
+			}
+			route.isLeader, compacted = true, cause.error
+			if c.isConfiguredLeaf(node) {
+				// Events beyond the leaf's own would be newer than the client's local reads.
+				returnIndex = max(protocol.ConvertError(compacted, 0).Index, w.request.StartIndex+1)
+			}
+		case !w.isAccepted && time.Since(startedAt) >= c.config.RetryTimeout:
+			return protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %v", c.config.RetryTimeout, cause)
+		case !errors.Is(cause.error, errBetterNode) && !errors.Is(cause.error, errDraining):
+			c.avoidNode(node)
+		}
+	}
+}
+
+// selectLowerCompaction returns the error that names the lower available index. earlier may be nil.
+func selectLowerCompaction(latest, earlier error) error {
+	latestError, _ := errors.AsType[*protocol.Error](latest)
+	if earlierError, ok := errors.AsType[*protocol.Error](earlier); ok && earlierError.Index < latestError.Index {
+		return earlier
+	}
+	return latest
+}
+
+// follow runs the watch on one stream to node, and if returnIndex is not 0, only below that log index.
+func (w *watch) follow(ctx context.Context, route route, node identity.Key, returnIndex uint64) error {
+	if w.request.EndIndex != 0 && w.request.StartIndex > w.request.EndIndex && !w.sentAt.IsZero() {
+		return nil
+	}
+	stream, err := w.client.openStream(ctx, node, transport.StreamWatch)
+	if err != nil {
+		return interruption{err}
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	defer context.AfterFunc(w.client.getWatchContext(route, node), func() { stream.Close() })()
+	if minVersion := w.request.GetMinVersion(); minVersion > stream.Version() {
+		return protocol.NewVersionError(minVersion, stream.Version())
+	}
+	request := w.request
+	endsEarly := returnIndex != 0 && (request.EndIndex == 0 || returnIndex <= request.EndIndex)
+	if endsEarly {
+		request.EndIndex = returnIndex - 1
+	}
+	encoded := protocol.AppendWatchRequest(nil, stream.Version(), &request)
+	if err := errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush()); err != nil {
+		return interruption{err}
+	}
+	w.repeatCount = w.partialCount
+	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
+	for checkedAt := time.Now(); ; {
+		_ = stream.SetReadDeadline(time.Now().Add(watchSilenceTimeout))
+		frameType, message, err := stream.ReadFrame()
+		if err != nil {
+			return interruption{err}
+		}
+		startIndex := w.request.StartIndex
+		if message, err = assembler.Add(frameType, message); err != nil {
+			// Only a node of version 1 sends so much, and every other one would do the same.
+			return protocol.Errorf(protocol.CodeTooLarge, "the events from log index %d on: %v", startIndex, err)
+		}
+		switch frameType {
+		case protocol.FramePart:
+			continue
+		case protocol.FrameWatchEnd:
+			if endsEarly {
+				return interruption{errBetterNode}
+			}
+			return nil
+		case protocol.FrameWatchResponse:
+			err = w.deliver(node, message)
+		case protocol.FrameError:
+			err = decodeWatchError(message)
+		default:
+			err = fmt.Errorf("unexpected frame type %d on a watch stream", frameType)
+		}
+		if err != nil {
+			return err
+		}
+		select {
+		case <-stream.Draining():
+			return interruption{errDraining}
+		default:
+		}
+		// Another node would have to repeat the first parts of a log index.
+		if w.partialCount == 0 && time.Since(checkedAt) >= watchCheckInterval {
+			checkedAt = time.Now()
+			if w.client.hasBetterNode(w.route, node, w.request.StartIndex == startIndex) {
+				return interruption{errBetterNode}
+			}
+		}
+	}
+}
+
+func decodeWatchError(message []byte) error {
+	decoded, err := decodeResult(protocol.FrameError, message)
+	switch {
+	case err != nil:
+		return err
+	case decoded.refusal.Code.IsRetryable() || decoded.refusal.Code == protocol.CodeCompacted:
+		return interruption{decoded.refusal}
+	default:
+		return decoded.refusal
+	}
+}
+
+// deliver passes one response to send, unless it only repeats progress that the caller did not ask for.
+func (w *watch) deliver(node identity.Key, message []byte) error {
+	response, err := protocol.DecodeWatchResponse(message)
+	if err != nil {
+		return err
+	}
+	if len(response.Events) > 0 && response.Events[0].ModIndex < w.request.StartIndex {
+		return fmt.Errorf("the node sent an event at log index %d to a watch that resumes at %d", response.Events[0].ModIndex, w.request.StartIndex)
+	}
+	w.isAccepted = true
+	if w.sentAt.IsZero() && response.LogIndex+1 < w.request.StartIndex {
+		return nil // the start may be in the future, so no index is known to be reached
+	}
+	repeatedCount := min(w.repeatCount, len(response.Events))
+	response.Events, w.repeatCount = response.Events[repeatedCount:], w.repeatCount-repeatedCount
+	// A node that lags behind the previous one reports a lower index.
+	if response.LogIndex >= w.request.StartIndex {
+		w.request.StartIndex, w.partialCount = response.LogIndex+1, 0
+	}
+	for index := len(response.Events) - 1; index >= 0 && response.Events[index].ModIndex > response.LogIndex; index-- {
+		w.partialCount++
+	}
+	response.LogIndex = w.request.StartIndex - 1
+	isProgressDue := w.progressInterval > 0 && time.Since(w.sentAt) >= w.progressInterval-w.request.ProgressInterval/2
+	if len(response.Events) == 0 && !w.sentAt.IsZero() && !isProgressDue {
+		return nil
+	}
+	if count := len(response.Events); count > 0 {
+		w.client.observeEvent(node, response.Events[count-1].ModIndex)
+	}
+	w.sentAt = time.Now()
+	return w.send(response)
+}

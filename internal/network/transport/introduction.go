@@ -1,0 +1,199 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/voterchain"
+)
+
+// Two processes exchange links in the handshake only if one does not know the other's key:
+//
+//	a voter is unknown to the acceptor      hello ->  <- link request;  links ->  <- hello or refusal
+//	the dialer is a removed voter           hello ->  <- links, refusal
+//	the acceptor is unknown to the dialer   link query ->  <- links, empty acceptance or refusal
+//
+// A link query takes the place of the hello, and opens no connection.
+const (
+	frameLinks         = frameRefuse + 1 + iota // links | count (varint) | address records (length-prefixed)
+	frameLinkRequest                            // empty
+	frameLinkQuery                              // a memberState
+	frameRemovalNotice                          // a removalNotice
+
+	maxLinkFrameBytes = voterchain.MaxSharedLinks*voterchain.MaxLinkBytes + 128<<10
+	// maxHandshakeReplies allows a link request, links, a removal notice and the reply itself.
+	maxHandshakeReplies = 4
+)
+
+// memberState is what a process knows of the members. It ends a hello of version 2.
+//
+//	listed version (varint) | count (varint) | link fingerprints (8 each)
+type memberState struct {
+	// listedVersion is the newest version of the member list that the sender knows to have its key, or 0.
+	listedVersion uint64
+	summary       voterchain.Summary
+}
+
+func appendMemberState(buffer []byte, state memberState) []byte {
+	return state.summary.Append(wire.AppendUint(buffer, state.listedVersion))
+}
+
+func readMemberState(decoder *wire.Decoder) memberState {
+	return memberState{listedVersion: decoder.ReadUint(), summary: voterchain.ReadSummary(decoder)}
+}
+
+func (t *Transport) getMemberStateLocked() memberState {
+	return memberState{listedVersion: t.listedVersion, summary: t.getChain().summary}
+}
+
+func writeLinks(link *link, links []voterchain.Link, records []string) error {
+	return writeFrame(link, frameLinks, wire.AppendStrings(voterchain.AppendLinks(nil, links), records))
+}
+
+func (t *Transport) handleLinkFrame(link *link, payload []byte) error {
+	decoder := wire.NewDecoder(payload)
+	links, records := voterchain.ReadLinks(decoder), decoder.ReadStrings()
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode voter links: %w", err)
+	}
+	if err := t.learnLinks(links, link.peerKey); err != nil {
+		return err
+	}
+	for _, record := range records {
+		if _, err := t.learnRecord([]byte(record), nil); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readHandshakeReply runs on the dialer, and serves the frames that precede the reply.
+func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
+	for range maxHandshakeReplies {
+		frameType, payload, err := wire.NewFrameReader(link, maxLinkFrameBytes).ReadFrame()
+		switch {
+		case err != nil:
+		case frameType == frameLinks:
+			err = t.handleLinkFrame(link, payload)
+		case frameType == frameRemovalNotice:
+			err = t.handleRemovalNotice(payload)
+		case frameType == frameLinkRequest && t.IsTrusted(link.peerKey):
+			err = writeLinks(link, t.getChain().GetLinks(), nil)
+		default:
+			reply, err := decodeReply(frameType, payload, nil)
+			t.recordAdmission(link.peerKey, err)
+			return reply, err
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("%w: no reply among %d handshake frames", wire.ErrMalformed, maxHandshakeReplies)
+}
+
+// requestLinks runs on the acceptor. It lets a voter prove that it belongs to a list that this node has missed.
+func (t *Transport) requestLinks(link *link, received *hello) error {
+	if received.role != membership.RoleVoter || received.clusterID != t.config.ClusterID || t.IsTrusted(link.peerKey) {
+		return nil
+	}
+	ownSummary := t.getChain().summary
+	isUnknown := func(fingerprint uint64) bool { return !slices.Contains(ownSummary, fingerprint) }
+	if !slices.ContainsFunc(received.summary, isUnknown) {
+		return nil
+	}
+	if err := writeFrame(link, frameLinkRequest, nil); err != nil {
+		return err
+	}
+	frameType, payload, err := wire.NewFrameReader(link, maxLinkFrameBytes).ReadFrame()
+	if err != nil {
+		return err
+	}
+	if frameType != frameLinks {
+		return fmt.Errorf("%w: the reply to a link request has frame type %d", wire.ErrMalformed, frameType)
+	}
+	return t.handleLinkFrame(link, payload)
+}
+
+// writeRefusal ends a handshake with refusal. A key that is not a member learns only whether it was
+// removed, and if it was a voter, the links that prove it. The dialer sees a close if a write fails.
+func (t *Transport) writeRefusal(link *link, dialer memberState, refusal error) {
+	_ = link.SetWriteDeadline(time.Now().Add(handshakeTimeout))
+	if errors.Is(refusal, ErrNotMember) && link.getVersion() >= version.V2 {
+		if proof := dialer.summary.ListMissing(t.getChain().ListRemovalProof(link.peerKey)); len(proof) > 0 {
+			_ = writeLinks(link, proof, nil)
+		}
+		if t.isRemovedSince(link.peerKey, dialer.listedVersion) {
+			refusal = newRemovalRefusal(link.peerKey)
+			if t.hasRole(membership.RoleRelay) {
+				t.forwardRemovalNotice(link)
+			}
+		}
+	}
+	_ = writeReply(link, nil, refusal)
+}
+
+// serveLinkQuery gives a member the links that it lacks, and the addresses of the voters and relays.
+func (t *Transport) serveLinkQuery(link *link, payload []byte) error {
+	decoder := wire.NewDecoder(payload)
+	dialer := readMemberState(decoder)
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode link query: %w", err)
+	}
+	if !t.IsTrusted(link.peerKey) {
+		refusal := newNotMemberRefusal(link.peerKey)
+		t.writeRefusal(link, dialer, refusal)
+		return refusal
+	}
+	var records []string
+	t.mutex.Lock()
+	if t.isCoreLocked(t.self) {
+		records = append(records, string(t.ownRecord.encoded))
+	}
+	for _, record := range t.listCoreRecordsLocked() {
+		records = append(records, string(record.encoded))
+	}
+	t.mutex.Unlock()
+	if err := writeLinks(link, dialer.summary.ListMissing(t.getChain().GetLinks()), records); err != nil {
+		return err
+	}
+	return writeReply(link, nil, nil)
+}
+
+// queryLinks asks the process with key at address, which need not be trusted, for newer voters.
+func (t *Transport) queryLinks(key identity.Key, address string) error {
+	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+	defer cancel()
+	raw, err := t.config.Network.Dial(ctx, address)
+	if err != nil {
+		return err
+	}
+	link, err := t.authenticate(ctx, raw, nil, key)
+	if err != nil {
+		return err
+	}
+	defer link.Close()
+	defer context.AfterFunc(ctx, func() { link.Close() })()
+	if link.getVersion() < version.V2 {
+		return fmt.Errorf("%w: a link query needs version %d", ErrVersion, version.V2)
+	}
+	t.mutex.Lock()
+	state := t.getMemberStateLocked()
+	t.mutex.Unlock()
+	if err := writeFrame(link, frameLinkQuery, appendMemberState(nil, state)); err != nil {
+		return err
+	}
+	if _, err := t.readHandshakeReply(link); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rememberWorkingAddressLocked(key, address)
+	return nil
+}

@@ -1,0 +1,260 @@
+package transport
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/voterchain"
+)
+
+// PeerCache keeps the newest voters and relays, and their addresses, from one start to the next.
+// The content decides whom the process trusts, so the process signs it.
+type PeerCache interface {
+	// Load returns an error that wraps fs.ErrNotExist before the first Save.
+	Load() ([]byte, error)
+	// Save replaces the content atomically.
+	Save(content []byte) error
+}
+
+const (
+	peerCacheMagic   = "PLPC"
+	peerCacheVersion = 1
+	// minCachedPeerBytes is a key, an empty address and an empty list.
+	minCachedPeerBytes = len(identity.Key{}) + 2
+)
+
+// knownAddresses is where a voter or relay was last found.
+type knownAddresses struct {
+	working    string   // of the last direct dial that succeeded
+	advertised []string // of the newest address record
+}
+
+// list returns the addresses, most likely first.
+func (a knownAddresses) list() []string {
+	if a.working == "" {
+		return a.advertised
+	}
+	others := slices.DeleteFunc(slices.Clone(a.advertised), func(address string) bool { return address == a.working })
+	return slices.Insert(others, 0, a.working)[:min(len(others)+1, MaxAddresses)]
+}
+
+// cacheState is the part of the cache that neither the chain nor the member list holds.
+type cacheState struct {
+	knownRelays    voterchain.Keys // of the same member list as the chain's base
+	knownAddresses map[identity.Key]knownAddresses
+	cacheChanged   chan struct{}
+}
+
+type cachedPeer struct {
+	key identity.Key
+	knownAddresses
+}
+
+// cacheContent is the content of a PeerCache:
+//
+//	"PLPC" | version (1) | cluster ID (16) | listed version (varint) |
+//	member list version (varint) | voter keys | relay keys | removed seed keys | links |
+//	count (varint) | peer... | signature (64)
+//	peer: key (32) | working address | advertised addresses
+type cacheContent struct {
+	clusterID     identity.ClusterID
+	listedVersion uint64
+	voters        voterchain.VoterList
+	relays        voterchain.Keys
+	removedSeeds  voterchain.Keys
+	links         []voterchain.Link
+	peers         []cachedPeer
+}
+
+func (c *cacheContent) encode() []byte {
+	encoded := slices.Concat([]byte(peerCacheMagic), []byte{peerCacheVersion}, c.clusterID[:])
+	encoded = wire.AppendUint(encoded, c.listedVersion)
+	encoded = wire.AppendUint(encoded, c.voters.Version)
+	encoded = c.voters.Keys.Append(encoded)
+	encoded = c.relays.Append(encoded)
+	encoded = c.removedSeeds.Append(encoded)
+	encoded = voterchain.AppendLinks(encoded, c.links)
+	encoded = wire.AppendUint(encoded, uint64(len(c.peers)))
+	for _, peer := range c.peers {
+		encoded = append(encoded, peer.key[:]...)
+		encoded = wire.AppendBytes(encoded, peer.working)
+		encoded = wire.AppendStrings(encoded, peer.advertised)
+	}
+	return encoded
+}
+
+// openCacheContent verifies the signature of owner, and decodes the rest. The magic is the signature's context.
+func openCacheContent(data []byte, owner identity.Key) (*cacheContent, error) {
+	bodyBytes := max(len(data)-ed25519.SignatureSize, 0)
+	if !owner.Verify(data[:bodyBytes], data[bodyBytes:]) {
+		return nil, fmt.Errorf("%w: the peer cache lacks the signature of key %s", wire.ErrMalformed, owner.ShortString())
+	}
+	return decodeCacheContent(data[:bodyBytes])
+}
+
+func decodeCacheContent(body []byte) (*cacheContent, error) {
+	content, decoder := &cacheContent{}, wire.NewDecoder(body)
+	magic, formatVersion := decoder.ReadRaw(uint64(len(peerCacheMagic))), decoder.ReadUint8()
+	if string(magic) != peerCacheMagic || formatVersion != peerCacheVersion {
+		decoder.Failf("the header is %q version %d, expected %q version %d",
+			magic, formatVersion, peerCacheMagic, peerCacheVersion)
+	}
+	decoder.ReadFixed(content.clusterID[:])
+	content.listedVersion = decoder.ReadUint()
+	content.voters = voterchain.VoterList{Version: decoder.ReadUint(), Keys: voterchain.ReadKeys(decoder)}
+	content.relays = voterchain.ReadKeys(decoder)
+	content.removedSeeds = voterchain.ReadKeys(decoder)
+	content.links = voterchain.ReadLinks(decoder)
+	for range decoder.ReadCount(minCachedPeerBytes) {
+		var peer cachedPeer
+		decoder.ReadFixed(peer.key[:])
+		peer.working = decoder.ReadString()
+		peer.advertised = decoder.ReadStrings()
+		content.peers = append(content.peers, peer)
+	}
+	return content, decoder.Finish()
+}
+
+func (c *cacheContent) buildChain() voterchain.Chain {
+	return voterchain.New(c.clusterID).WithBase(c.voters).WithApplied(c.links...)
+}
+
+// ReadCachedSeeds returns the cluster, and its voters and relays, from the content of the PeerCache of owner.
+func ReadCachedSeeds(data []byte, owner identity.Key) (clusterID identity.ClusterID, seeds []Seed, err error) {
+	content, err := openCacheContent(data, owner)
+	if err != nil {
+		return clusterID, nil, err
+	}
+	for _, key := range slices.Concat(content.buildChain().GetHead().Keys, content.relays) {
+		seed := Seed{Key: key, Role: membership.RoleVoter}
+		if content.relays.Contains(key) {
+			seed.Role = membership.RoleRelay
+		}
+		for _, peer := range content.peers {
+			if peer.key == key {
+				seed.Addresses = peer.list()
+			}
+		}
+		seeds = append(seeds, seed)
+	}
+	return content.clusterID, seeds, nil
+}
+
+// loadCache returns nil if the cache is absent, or belongs to another cluster, as after a restore.
+func (t *Transport) loadCache() (*cacheContent, error) {
+	data, err := t.config.PeerCache.Load()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	content, err := openCacheContent(data, t.self)
+	if err != nil || content.clusterID != t.config.ClusterID {
+		return nil, err
+	}
+	return content, nil
+}
+
+// restoreCache runs in New. Without a cache the seeds and the links still lead to the voters.
+func (t *Transport) restoreCache() {
+	content, err := t.loadCache()
+	if err != nil {
+		t.logger.Warn("ignoring the peer cache", "error", err)
+	}
+	if content == nil {
+		return
+	}
+	t.chain.Store(newChainState(content.buildChain()))
+	t.knownRelays, t.removedSeeds = content.relays, content.removedSeeds
+	t.listedVersion = content.listedVersion
+	for _, peer := range content.peers {
+		t.knownAddresses[peer.key] = peer.knownAddresses
+	}
+}
+
+func (t *Transport) getCacheContent() *cacheContent {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	chain := t.getChain()
+	content := &cacheContent{
+		clusterID: t.config.ClusterID, listedVersion: t.listedVersion,
+		voters: chain.GetBase(), relays: t.knownRelays, removedSeeds: t.removedSeeds, links: chain.GetLinks(),
+	}
+	for _, key := range slices.Concat(t.voters, t.relays) {
+		if addresses, isKnown := t.knownAddresses[key]; isKnown {
+			content.peers = append(content.peers, cachedPeer{key: key, knownAddresses: addresses})
+		}
+	}
+	return content
+}
+
+// runCacheWriter saves each change, and the last one during Close.
+func (t *Transport) runCacheWriter() {
+	var saved []byte
+	hasWarned := false
+	for isClosing := false; !isClosing; {
+		select {
+		case <-t.cacheChanged:
+		case <-t.ctx.Done():
+			isClosing = true
+		}
+		content := t.getCacheContent()
+		encoded := content.encode()
+		if bytes.Equal(encoded, saved) {
+			continue
+		}
+		err := t.saveCache(content)
+		if err == nil {
+			saved = encoded
+		} else if !hasWarned {
+			hasWarned = true
+			t.logger.Warn("cannot save the peer cache, so the next start depends on the seeds", "error", err)
+		}
+	}
+}
+
+func (t *Transport) saveCache(content *cacheContent) error {
+	version := content.buildChain().GetHead().Version
+	if version == 0 {
+		return nil
+	}
+	// Clients that share a key share its cache, and another may have saved a newer list. A damaged cache is replaced.
+	if stored, _ := t.loadCache(); stored != nil {
+		if stored.buildChain().GetHead().Version > version || bytes.Equal(stored.encode(), content.encode()) {
+			return nil
+		}
+	}
+	encoded := content.encode()
+	return t.config.PeerCache.Save(append(encoded, t.config.PrivateKey.Sign(encoded)...))
+}
+
+func (t *Transport) rememberWorkingAddressLocked(key identity.Key, address string) {
+	if addresses := t.knownAddresses[key]; t.isCoreLocked(key) && addresses.working != address {
+		addresses.working = address
+		t.knownAddresses[key] = addresses
+		syncutil.Notify(t.cacheChanged)
+	}
+}
+
+func (t *Transport) rememberRecordLocked(record *addressRecord) {
+	addresses, isKnown := t.knownAddresses[record.key]
+	if !t.isCoreLocked(record.key) || isKnown && slices.Equal(addresses.advertised, record.addresses) {
+		return
+	}
+	hasMoved := len(addresses.advertised) > 0 && !slices.Contains(record.addresses, addresses.working)
+	if hasMoved {
+		addresses.working = ""
+	}
+	addresses.advertised = record.addresses
+	t.knownAddresses[record.key] = addresses
+	syncutil.Notify(t.cacheChanged)
+}

@@ -1,0 +1,152 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+type routeKind uint8
+
+const (
+	routeDirect   routeKind = iota
+	routeRelayed            // a circuit; it also asks the peer to dial back
+	routeLookup             // yields no connection, but may add direct routes
+	routeDialBack           // asks, on the other lane, to be dialed
+)
+
+type route struct {
+	kind    routeKind
+	address string
+	relay   identity.Key
+}
+
+func (r route) String() string {
+	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back"}[r.kind]
+}
+
+// listRoutesLocked returns the ways to reach peer, most promising first.
+func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []route {
+	key := peer.id.key
+	isRelay := t.getRoleLocked(key) == membership.RoleRelay
+	allowsDirect := goal != goalStandby && (isRelay || !t.config.RelayOnly)
+	var direct, relayed []route
+	if allowsDirect {
+		for _, address := range t.listAddressesLocked(peer) {
+			direct = append(direct, route{kind: routeDirect, address: address})
+		}
+	}
+	if goal == goalDirect {
+		return direct
+	}
+	if !isRelay {
+		for _, relay := range t.listRelaysLocked(key) {
+			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
+				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
+			}
+		}
+		// The peer is registered at the first two. Voters keep the order, so that both use the same relay.
+		// A relay in the peer's site adds no detour, however near the other is.
+		isOrderFixed := len(relayed) < 2 || t.isVoterPairLocked(peer.id) || t.isSameSiteLocked(relayed[0].relay, key)
+		if !isOrderFixed && t.isRelayNearerLocked(relayed[1].relay, relayed[0].relay) {
+			relayed[0], relayed[1] = relayed[1], relayed[0]
+		}
+		// A relay that is known to be down would hold up the race for a whole stagger.
+		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
+	}
+	if !allowsDirect {
+		return relayed
+	}
+
+	fallback := []route{{kind: routeLookup}}
+	if t.listener != nil && peer.selectAnyConnection() != nil {
+		fallback = append(fallback, route{kind: routeDialBack})
+	}
+	if len(direct) == 0 && t.records[key] == nil {
+		return slices.Concat(fallback, relayed)
+	}
+	// A relay comes second, so that a long list of dead addresses does not delay it.
+	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
+	return slices.Concat(direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
+}
+
+// isRelayNearerLocked ignores a small difference, so that equally near relays share the load.
+func (t *Transport) isRelayNearerLocked(relay, other identity.Key) bool {
+	const minDifference = 5 * time.Millisecond
+	getRTT := func(key identity.Key) time.Duration {
+		if peer := t.peers[peerID{key: key}]; peer != nil {
+			if conn := peer.selectAnyConnection(); conn != nil {
+				return conn.session.GetStats().RTT
+			}
+		}
+		return 0
+	}
+	rtt := getRTT(relay)
+	return rtt > 0 && rtt+minDifference < getRTT(other)
+}
+
+func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
+	if !t.hasWorkingConnectionLocked() { // the fault is probably on this side
+		return 0
+	}
+	if peer := t.peers[peerID{key: relay}]; peer != nil {
+		if conn := peer.lanes[laneControl].selectConnection(); conn == nil && peer.lastErr != nil || conn != nil && conn.isStalled.Load() {
+			return 1
+		}
+	}
+	return 0
+}
+
+// dialError holds the latest failure of each route.
+type dialError struct{ failures []attemptResult }
+
+func (e *dialError) record(failed route, err error) {
+	if failed.kind != routeDirect && failed.kind != routeRelayed {
+		return
+	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errNoReply // a caller must not take it for the end of its own context
+	}
+	index := slices.IndexFunc(e.failures, func(failure attemptResult) bool { return failure.route == failed })
+	if index < 0 {
+		e.failures = append(e.failures, attemptResult{route: failed, err: err})
+	} else if !errors.Is(err, errNoReply) {
+		e.failures[index].err = err
+	}
+}
+
+var errNoReply = errors.New("no reply")
+
+func (e *dialError) Error() string {
+	if len(e.failures) == 0 {
+		return fmt.Sprintf("%v: no address or relay is known", ErrUnreachable)
+	}
+	var texts []string
+	for _, failure := range e.failures {
+		texts = append(texts, fmt.Sprintf("%v: %v", failure.route, failure.err))
+	}
+	return fmt.Sprintf("%v: %s", ErrUnreachable, strings.Join(texts, "; "))
+}
+
+// Unwrap exposes what relays said only if there was no direct route, and their rejection of
+// this process only if it is unanimous. A relay with an old member list or another
+// cluster ID must not make a peer that is down look like a refusal.
+func (e *dialError) Unwrap() []error {
+	hasDirect := slices.ContainsFunc(e.failures, func(failure attemptResult) bool { return failure.route.kind == routeDirect })
+	isDisputed := func(err, rejection error) bool {
+		return errors.Is(err, rejection) && slices.ContainsFunc(e.failures, func(other attemptResult) bool { return !errors.Is(other.err, rejection) })
+	}
+	causes := []error{ErrUnreachable}
+	for _, failure := range e.failures {
+		if failure.route.kind == routeDirect || !hasDirect && !isDisputed(failure.err, ErrWrongCluster) && !isDisputed(failure.err, ErrNotMember) {
+			causes = append(causes, failure.err)
+		}
+	}
+	return causes
+}

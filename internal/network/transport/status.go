@@ -1,0 +1,119 @@
+package transport
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+)
+
+// The values of PeerStatus.Path and ConnectionStatus.Path.
+const (
+	PathNone    = "none"
+	PathDirect  = "direct"
+	PathRelayed = "relayed"
+)
+
+// The values of ConnectionStatus.State.
+const (
+	StateActive   = "active"   // new streams of its lane use it
+	StateStandby  = "standby"  // a second path between voters, or a duplicate that is about to drain
+	StateDraining = "draining" // closes when its streams end
+)
+
+// PeerStatus describes the connections to one key.
+type PeerStatus struct {
+	Key identity.Key `json:"key"`
+	// Path and RTT are those of the active data connection, or else of the active control connection.
+	Path        string        `json:"path"`
+	RTT         time.Duration `json:"rtt_ns"`
+	LastContact time.Time     `json:"last_contact,omitzero"`
+	// BaseRTT is the lowest round trip of the open connections, which excludes queueing. It is 0 if unknown.
+	BaseRTT time.Duration `json:"base_rtt_ns"`
+	// IsResponsive is false if there is no connection or if all of them are stalled.
+	IsResponsive bool `json:"is_responsive"`
+	// HasDuplicate is set for a minute after two live processes presented this key.
+	HasDuplicate bool `json:"has_duplicate,omitempty"`
+	// LastError is the error of the last dial, unless a connection has come up since.
+	LastError   string             `json:"last_error,omitempty"`
+	Connections []ConnectionStatus `json:"connections,omitempty"`
+}
+
+// ConnectionStatus describes one connection.
+type ConnectionStatus struct {
+	// ID is the same at both ends: the dialer's boot ID and dial sequence.
+	ID    string       `json:"id"`
+	Lane  string       `json:"lane"` // "control" or "data"
+	Path  string       `json:"path"`
+	Relay identity.Key `json:"relay,omitzero"`
+	State string       `json:"state"`
+	// IsStalled is set while replies are overdue.
+	IsStalled     bool          `json:"is_stalled,omitempty"`
+	IsOutbound    bool          `json:"is_outbound"`
+	RTT           time.Duration `json:"rtt_ns"`
+	StreamCount   int           `json:"stream_count"`
+	SentBytes     uint64        `json:"sent_bytes"`
+	ReceivedBytes uint64        `json:"received_bytes"`
+}
+
+// GetPeers returns the status of every key that is connected or was used recently, in key order.
+func (t *Transport) GetPeers() []PeerStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	byKey := map[identity.Key]PeerStatus{}
+	for id, peer := range t.peers {
+		byKey[id.key] = t.addStatusLocked(byKey[id.key], peer)
+	}
+	return slices.SortedFunc(maps.Values(byKey), func(a, b PeerStatus) int { return a.Key.Compare(b.Key) })
+}
+
+// GetPeer returns the status of the node with key, and whether it is connected.
+func (t *Transport) GetPeer(key identity.Key) (PeerStatus, bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	status := PeerStatus{Key: key, Path: PathNone}
+	if peer := t.peers[peerID{key: key}]; peer != nil {
+		status = t.addStatusLocked(status, peer)
+	}
+	return status, status.Path != PathNone
+}
+
+// addStatusLocked adds one process to the status of its key.
+func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
+	status.Key, status.Path = peer.id.key, cmp.Or(status.Path, PathNone)
+	status.HasDuplicate = status.HasDuplicate || peer.hasDuplicate()
+	if peer.lastContactTime.After(status.LastContact) {
+		status.LastContact = peer.lastContactTime
+	}
+	if peer.lastErr != nil {
+		status.LastError = peer.lastErr.Error()
+	}
+	for conn := range peer.allConnections {
+		stats := conn.session.GetStats()
+		if stats.IsClosed {
+			continue
+		}
+		state, dialerBootID := StateStandby, conn.peerBootID
+		if stats.IsDraining {
+			state = StateDraining
+		} else if conn == peer.lanes[conn.lane].selectConnection() {
+			state, status.Path, status.RTT = StateActive, conn.getPathName(), stats.RTT
+		}
+		if conn.isOutbound {
+			dialerBootID = t.config.BootID
+		}
+		if stats.MinRTT > 0 {
+			status.BaseRTT = min(cmp.Or(status.BaseRTT, stats.MinRTT), stats.MinRTT)
+		}
+		status.IsResponsive = status.IsResponsive || !conn.isStalled.Load()
+		status.Connections = append(status.Connections, ConnectionStatus{
+			ID: fmt.Sprintf("%x-%d", dialerBootID[:4], conn.dialSequence), Lane: conn.lane.String(), Path: conn.getPathName(),
+			Relay: conn.relay, State: state, IsStalled: conn.isStalled.Load(), IsOutbound: conn.isOutbound, RTT: stats.RTT,
+			StreamCount: stats.StreamCount, SentBytes: stats.SentBytes, ReceivedBytes: conn.socket.receivedBytes.Load(),
+		})
+	}
+	return status
+}

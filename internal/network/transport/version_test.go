@@ -1,0 +1,47 @@
+package transport_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+func TestConnectionHasTheLowerVersionOfItsEnds(t *testing.T) {
+	runCluster(t, "voter1 voter2 voter3", func(t *testing.T, c *cluster) {
+		first, second, released := c.nodes["voter1"], c.nodes["voter2"], c.nodes["voter3"]
+		second.config.MaxClusterVersion = version.V1
+		released.config.MaxVersion = version.V1
+		c.startAll()
+		require.Equal(t, version.Current, first.connect(t, second, transport.StreamFeed).Version())
+		require.Equal(t, version.V1, first.connect(t, released, transport.StreamFeed).Version())
+		require.Equal(t, version.V1, released.connect(t, first, transport.StreamFeed).Version())
+
+		require.Equal(t, version.V1, first.GetMaxClusterVersion(second.key), "voter2 holds the cluster version")
+		require.Equal(t, version.V1, first.GetMaxClusterVersion(released.key))
+		require.Equal(t, version.Current, second.GetMaxClusterVersion(first.key))
+		c.crash("voter1")
+		time.Sleep(10 * time.Second)
+		require.Zero(t, second.GetMaxClusterVersion(first.key), "an absent voter may have been rolled back")
+	})
+}
+
+func TestClusterVersionRefusesOnlyOlderVoters(t *testing.T) {
+	runCluster(t, "voter1 voter2 leaf1", func(t *testing.T, c *cluster) {
+		upgraded, voter, leaf := c.nodes["voter1"], c.nodes["voter2"], c.nodes["leaf1"]
+		voter.config.MaxVersion, leaf.config.MaxVersion = version.V1, version.V1
+		c.startAll()
+		stream := voter.connect(t, upgraded, transport.StreamFeed)
+		upgraded.SetClusterVersion(version.Current)
+		time.Sleep(time.Second)
+		require.Error(t, exchangeFrame(stream))
+		_, err := voter.tryConnect(upgraded, transport.StreamFeed)
+		require.Error(t, err)
+		_, err = upgraded.tryConnect(voter, transport.StreamFeed)
+		require.ErrorIs(t, err, transport.ErrVersion)
+		leaf.connect(t, upgraded, transport.StreamFeed)
+	})
+}

@@ -1,0 +1,75 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+const sizeQueryTimeout = 10 * time.Second
+
+var errReplacementFits = errors.New("the disk is full, but a new copy of the leaf's keys fits in place of the old one")
+
+// openStorageAndFreeSpace frees the log's space first if a full disk has ended the previous instance.
+func (i *instance) openStorageAndFreeSpace(ctx context.Context) error {
+	previous := *i.problem.Load()
+	if !disk.IsFull(previous) {
+		return i.openStorage()
+	}
+	if err := store.ReleaseReserve(i.directory.fs, i.directory.GetStatePath()); err != nil {
+		return err
+	}
+	if err := i.openStorage(); err != nil {
+		return err
+	}
+	// If nothing can be freed, the node still serves what needs no space.
+	if err := i.store.RecoverFromFullDisk(ctx, previous); !disk.IsFull(err) && ctx.Err() == nil {
+		return err
+	}
+	return nil
+}
+
+func (i *instance) queryDiskHeadroom(ctx context.Context, voter identity.Key) (int64, error) {
+	return fleet.QueryDiskHeadroom(ctx, i.transport, voter)
+}
+
+func (i *instance) estimateReplicaBytes(member *membership.Member) int64 {
+	return i.store.EstimateSnapshotBytes(0, snapshot.GetGrantedFilter(member))
+}
+
+// checkReplacement returns errReplacementFits if a leaf with a full disk should discard its data. The deletes that
+// would free it follow puts that it cannot store, and a snapshot needs space beside the old state. Until the new
+// copy fits, the old one stays readable. A follower never discards: it may be the last full copy.
+func (i *instance) checkReplacement(ctx context.Context) error {
+	members := i.transport.Members()
+	if i.config.Role != membership.RoleLeaf || members == nil {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sizeQueryTimeout)
+	defer cancel()
+	voters := members.FilterByRole(membership.RoleVoter)
+	size, err := fleet.QueryReplicaSize(ctx, i.transport, voters[rand.IntN(len(voters))].Key)
+	if err != nil {
+		i.logger.Debug("cannot query the size of the leaf's keys", "error", err)
+		return nil
+	}
+	position, space := i.store.Position(), i.store.GetDiskSpace()
+	paddedBytes := size.Bytes + size.Bytes/4 // the estimate is from a sample
+	// The working space is that of the old keys, which may be many more.
+	fits := paddedBytes+min(space.WorkingBytes, space.CapacityBytes/2) <= space.CapacityBytes
+	// After an estimate that was too low, the same download must not start again and again.
+	repeatsFailure := position.RaftIndex == 0 && i.replacementBytes != 0 && paddedBytes >= i.replacementBytes
+	if !fits || repeatsFailure || size.LogIndex < position.LogIndex {
+		return nil
+	}
+	i.replacementBytes = size.Bytes
+	return errReplacementFits
+}

@@ -1,0 +1,86 @@
+package node
+
+import (
+	"errors"
+	"log/slog"
+	"os"
+	"sync"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// convertPermitOn runs the steps of a start through the conversion of the permit.
+func convertPermitOn(t *testing.T, fileSystem vfs.FS, config Config) error {
+	p := &process{disk: &disk.Monitor{FS: fileSystem}, config: config, logger: slog.New(slog.DiscardHandler)}
+	require.NoError(t, p.loadIdentity())
+	if err := p.openDirectory(); err != nil {
+		return err
+	}
+	defer p.directory.Close()
+	return p.convertPermit()
+}
+
+// hasFoundingReplica reports whether the data directory holds a member list and the current cluster version.
+func hasFoundingReplica(t *testing.T, fileSystem vfs.FS, config Config) bool {
+	directory := &DataDirectory{fs: fileSystem, path: config.DataDirectory}
+	replica, err := backup.OpenReplica(fileSystem, directory.GetLogPath(), directory.GetStatePath())
+	require.NoError(t, err)
+	defer replica.Close()
+	return replica.Store.Members() != nil && replica.Store.ClusterVersion() == version.Current
+}
+
+func TestPermitFoundsOnlyOnce(t *testing.T) {
+	config, err := LoadConfig(writeSingleVoter(t))
+	require.NoError(t, err)
+	permit, err := os.ReadFile(config.PermitFile)
+	require.NoError(t, err)
+	firstDisk, erasedDisk := vfs.NewMem(), vfs.NewMem()
+	require.NoError(t, convertPermitOn(t, firstDisk, config))
+	require.True(t, hasFoundingReplica(t, firstDisk, config))
+	require.NoFileExists(t, config.PermitFile)
+
+	require.NoError(t, convertPermitOn(t, erasedDisk, config))
+	require.False(t, hasFoundingReplica(t, erasedDisk, config))
+
+	// A second copy must not wait beside a voter that has run, until its disk is erased.
+	require.NoError(t, os.WriteFile(config.PermitFile, permit, 0o600))
+	require.NoError(t, convertPermitOn(t, erasedDisk, config))
+	require.False(t, hasFoundingReplica(t, erasedDisk, config))
+	require.NoFileExists(t, config.PermitFile)
+}
+
+func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
+	errPowerLoss := errors.New("power loss")
+	for crashIndex := 0; ; crashIndex++ {
+		config, err := LoadConfig(writeSingleVoter(t))
+		require.NoError(t, err)
+		config.DataDirectory = "/data"
+		fileSystem, operationCount := vfs.NewCrashableMem(), 0
+		var counter sync.Mutex
+		failing := errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(errorfs.Op) error {
+			counter.Lock()
+			defer counter.Unlock()
+			operationCount++
+			if operationCount > crashIndex {
+				return errPowerLoss
+			}
+			return nil
+		}))
+		crashErr := convertPermitOn(t, failing, config)
+		rebooted := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		require.NoError(t, convertPermitOn(t, rebooted, config), "operation %d", crashIndex)
+		require.True(t, hasFoundingReplica(t, rebooted, config), "operation %d", crashIndex)
+		require.NoFileExists(t, config.PermitFile)
+		if crashErr == nil && operationCount <= crashIndex {
+			require.Greater(t, crashIndex, 20)
+			return
+		}
+	}
+}

@@ -1,0 +1,109 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/fragment"
+	"github.com/delvane/peerlog/internal/replication/leaffilter"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/storage/background"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+const (
+	maxReadBytes = 1 << 20
+	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
+	progressInterval = time.Second
+)
+
+// sender serves one fetch.
+type sender struct {
+	server    *Server
+	conn      *fragment.Conn
+	requester *membership.Member
+	request   fetch
+	cancel    context.CancelCauseFunc
+
+	pending      *leaffilter.Batch // what a leaf lacks through scannedIndex; nil for a full replica
+	scannedIndex uint64
+	sendTime     time.Time
+}
+
+func (s *sender) run(ctx context.Context) error {
+	if !s.requester.Role.IsFullReplica() {
+		if s.request.isEventsOnly {
+			// Coalescing would hide the log indexes that such entries skip.
+			return errors.New("a leaf cannot copy a range that holds only events")
+		}
+		s.pending = &leaffilter.Batch{Prefixes: s.request.filter.Prefixes}
+	}
+	afterTerm := s.server.getTerm(s.request.afterIndex)
+	if err := s.sendChecked(messageStart, wire.AppendUint(nil, afterTerm)); err != nil {
+		return err
+	}
+	s.scannedIndex = s.request.afterIndex
+	wasLeader := s.server.config.IsLeader()
+	for isLast := false; !isLast; {
+		var entries []wal.Entry
+		err := s.server.config.Store.GetBudget().RunStep(ctx, background.Awaited, func() (err error) {
+			entries, err = s.scanLog()
+			return err
+		})
+		if err != nil {
+			return fmt.Errorf("read the log after Raft index %d: %w", s.scannedIndex, err)
+		}
+		// A new leader stops early, so that the requester chooses another source.
+		isLast = s.scannedIndex >= s.request.throughIndex || (s.server.config.IsLeader() && !wasLeader)
+		hasUnsent := len(entries) == 0 || entries[len(entries)-1].Index < s.scannedIndex
+		if hasUnsent && (isLast || time.Since(s.sendTime) >= progressInterval) {
+			entries = append(entries, s.pending.TakeEntry())
+		}
+		if len(entries) == 0 {
+			continue
+		}
+		if err := s.sendChecked(messageEntries, wal.EncodeEntries(entries)...); err != nil {
+			return err
+		}
+	}
+	return s.conn.WriteMessage(messageEnd)
+}
+
+// scanLog reads the next entries, and returns those that are due. A leaf's may stay in s.pending.
+func (s *sender) scanLog() ([]wal.Entry, error) {
+	local := s.server.config.Store
+	entries, isEventsOnly, err := local.ReadHistory(s.scannedIndex+1, s.request.throughIndex, maxReadBytes)
+	if err != nil {
+		return nil, err
+	}
+	if len(entries) == 0 || isEventsOnly != s.request.isEventsOnly {
+		return nil, fmt.Errorf("the source no longer holds the span %v as requested", s.request.span)
+	}
+	s.scannedIndex = entries[len(entries)-1].Index
+	if s.pending == nil {
+		return entries, nil
+	}
+	var filtered []wal.Entry
+	err = s.pending.AddEntries(&leaffilter.Cache{}, entries, func(full ...wal.Entry) error {
+		filtered = append(filtered, full...)
+		return nil
+	})
+	return filtered, err
+}
+
+// sendChecked sends nothing once the requester's grant has changed.
+func (s *sender) sendChecked(messageType uint8, parts ...[]byte) error {
+	members := s.server.config.Store.Members()
+	if err := snapshot.CheckGrant(members, s.requester.Key, s.requester.Role, s.request.filter); err != nil {
+		return err
+	}
+	for _, part := range parts {
+		s.server.sentBytes.Add(float64(len(part)))
+	}
+	s.sendTime = time.Now()
+	return s.conn.WriteMessage(messageType, parts...)
+}

@@ -1,0 +1,176 @@
+package backfill
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/fragment"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+const (
+	requestTimeout = 5 * time.Second
+	// applyTimeout covers a source that trails the requester by the ordinary lag.
+	applyTimeout = 500 * time.Millisecond
+)
+
+var errSuperseded = errors.New("the requester has started another fetch")
+
+// ServerConfig configures a Server.
+type ServerConfig struct {
+	Transport *transport.Transport
+	Store     *store.Store
+	// IsServing reports whether the node is verified, and so safe to copy from.
+	IsServing  func() bool
+	IsLeader   func() bool
+	Registerer prometheus.Registerer
+}
+
+// Server lets other replicas copy from the log of a voter or a follower.
+type Server struct {
+	config    ServerConfig
+	handlers  *transport.HandlerGroup
+	sentBytes prometheus.Counter
+
+	mutex sync.Mutex // guards senders
+	// senders has at most one for each member, which bounds their memory.
+	senders map[identity.Key]*sender
+}
+
+// NewServer starts to accept backfill streams on config.Transport.
+func NewServer(config ServerConfig) *Server {
+	s := &Server{
+		config:   config,
+		handlers: config.Transport.NewHandlerGroup(),
+		senders:  map[identity.Key]*sender{},
+		sentBytes: promauto.With(config.Registerer).NewCounter(prometheus.CounterOpts{
+			Name: "peerlog_backfill_sent_bytes_total", Help: "Bytes of past entries sent to other nodes.",
+		}),
+	}
+	s.handlers.Handle(transport.StreamBackfill, s.handleStream)
+	return s
+}
+
+// Close returns once the Server no longer uses the store.
+func (s *Server) Close() { s.handlers.Close() }
+
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	conn := fragment.NewConn(stream)
+	if err := s.serveRequest(ctx, cancel, conn, stream.Peer()); err != nil {
+		_ = conn.WriteMessage(messageError, []byte(err.Error())) // the requester also notices a closed stream
+	}
+}
+
+func (s *Server) serveRequest(
+	ctx context.Context, cancel context.CancelCauseFunc, conn *fragment.Conn, key identity.Key,
+) error {
+	members := s.config.Store.Members()
+	if members == nil || !s.config.IsServing() {
+		return errors.New("the source has not caught up since its start")
+	}
+	requester := members.FindByKey(key)
+	if requester == nil || (!requester.Role.IsFullReplica() && requester.Role != membership.RoleLeaf) {
+		return fmt.Errorf("key %s is not a voter, follower or leaf in member list version %d",
+			key.ShortString(), members.Version())
+	}
+	messageType, payload, err := conn.ReadMessage(maxRequestBytes, requestTimeout)
+	if err != nil {
+		return err
+	}
+	switch messageType {
+	case messageSurvey:
+		request, err := wire.Decode(payload, readSurvey)
+		if err != nil {
+			return err
+		}
+		reply, err := s.buildInventory(ctx, request)
+		if err != nil {
+			return err
+		}
+		return conn.WriteMessage(messageInventory, reply.encode())
+	case messageFetch:
+		request, err := wire.Decode(payload, readFetch)
+		if err != nil {
+			return err
+		}
+		started := &sender{server: s, conn: conn, requester: requester, request: request, cancel: cancel}
+		defer s.registerSender(started)()
+		return started.run(ctx)
+	default:
+		return newUnexpectedMessageError(messageType)
+	}
+}
+
+func (s *Server) registerSender(started *sender) (unregister func()) {
+	key := started.requester.Key
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if previous := s.senders[key]; previous != nil {
+		previous.cancel(errSuperseded)
+	}
+	s.senders[key] = started
+	return func() {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		if s.senders[key] == started {
+			delete(s.senders, key)
+		}
+	}
+}
+
+func (s *Server) buildInventory(ctx context.Context, request survey) (inventory, error) {
+	local := s.config.Store
+	// A source that is behind may still receive the span, so its denial would mean nothing.
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	if err := local.WaitForRaftIndex(ctx, request.throughIndex); err != nil {
+		return inventory{}, fmt.Errorf("the source has not applied Raft index %d: %w", request.throughIndex, err)
+	}
+	// The gaps are listed first, so that a complete source reports every range that it has copied.
+	gaps, err := local.ListGaps()
+	if err != nil {
+		return inventory{}, err
+	}
+	reply := inventory{
+		isComplete:  len(gaps) == 0,
+		isLeader:    s.config.IsLeader(),
+		afterTerm:   s.getTerm(request.afterIndex),
+		throughTerm: s.getTerm(request.throughIndex),
+	}
+	if request.startLogIndex != 0 {
+		raftIndex, err := local.FindRaftIndex(request.startLogIndex)
+		if err != nil { // the source lacks that log index
+			return reply, local.Err()
+		}
+		request.afterIndex = max(request.afterIndex, raftIndex-1)
+	}
+	for _, held := range local.ListRanges() {
+		shared := request.intersect(span{afterIndex: held.AfterIndex, throughIndex: held.ThroughIndex})
+		if !shared.isEmpty() {
+			reply.pieces = append(reply.pieces, piece{span: shared, isEventsOnly: held.IsEventsOnly})
+		}
+	}
+	return reply, nil
+}
+
+// getTerm returns 0 if the source does not know the term at raftIndex.
+func (s *Server) getTerm(raftIndex uint64) uint64 {
+	term, err := s.config.Store.GetHistoryTerm(raftIndex)
+	if err != nil {
+		return 0
+	}
+	return term
+}

@@ -1,0 +1,210 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/replication/leaffilter"
+	"github.com/delvane/peerlog/internal/storage/background"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// eventFlushInterval keeps a transfer from timing out while a long part of the log has no event.
+const eventFlushInterval = frameTimeout / 6
+
+// eventExport turns a log into coalesced entries that hold only its appended events.
+type eventExport struct {
+	send   func(wal.Entry) error
+	filter leaffilter.Batch
+	// addedIndex and sentIndex are the Raft indexes of the last entry given to filter, and to send.
+	addedIndex, sentIndex uint64
+	logIndex              uint64 // after the last batch that was added
+	sentAt                time.Time
+}
+
+// exportEvents passes the events that source holds after the Raft index afterIndex and through
+// position to send. The last entry has the Raft index of position. A part of the log that
+// source lacks becomes a skip of log indexes between two entries.
+func exportEvents(
+	ctx context.Context, source *store.Store, afterIndex uint64, position store.Position, send func(wal.Entry) error,
+) error {
+	export := &eventExport{
+		send:       send,
+		filter:     leaffilter.Batch{Prefixes: membership.AllPrefixes, IsEventsOnly: true},
+		addedIndex: afterIndex,
+		sentIndex:  afterIndex,
+		sentAt:     time.Now(),
+	}
+	for from := afterIndex + 1; ; {
+		var through uint64
+		if from, through = findNextRange(source, from, position.RaftIndex); from > through {
+			break
+		}
+		var entries []wal.Entry
+		err := source.GetBudget().RunStep(ctx, background.Awaited, func() (err error) {
+			entries, _, err = source.ReadHistory(from, through, logReadBytes)
+			return err
+		})
+		switch {
+		case ctx.Err() != nil:
+			return ctx.Err()
+		case store.IsMissingFromLog(err): // retention has just removed the range
+			continue
+		case err != nil:
+			return err
+		case len(entries) == 0:
+			from = through + 1
+			continue
+		}
+		if err := export.addEntries(entries); err != nil {
+			return err
+		}
+		from = export.addedIndex + 1
+	}
+	if err := export.flush(); err != nil || export.sentIndex == position.RaftIndex {
+		return err
+	}
+	return send(wal.Entry{Index: position.RaftIndex, Term: position.Term})
+}
+
+// findNextRange returns the first Raft indexes within [from, through] that source holds, or an empty range.
+func findNextRange(source *store.Store, from, through uint64) (first, last uint64) {
+	for _, held := range source.ListRanges() {
+		if held.ThroughIndex >= from && held.ThroughIndex > held.AfterIndex {
+			return max(from, held.AfterIndex+1), min(through, held.ThroughIndex)
+		}
+	}
+	return through + 1, through
+}
+
+func (e *eventExport) addEntries(entries []wal.Entry) error {
+	var cache leaffilter.Cache
+	for index, entry := range entries {
+		if len(entry.Data) > 0 {
+			header, err := record.DecodeHeader(entry.Data)
+			if err != nil {
+				return fmt.Errorf("decode entry %d: %w", entry.Index, err)
+			}
+			if header.BaseLogIndex != e.logIndex { // one batch must not span a gap
+				if err := e.flush(); err != nil {
+					return err
+				}
+			}
+			e.logIndex = header.LastLogIndex
+		}
+		e.addedIndex = entry.Index
+		if err := e.filter.AddEntries(&cache, entries[index:index+1], e.sendEntries); err != nil {
+			return err
+		}
+	}
+	if time.Since(e.sentAt) >= eventFlushInterval {
+		return e.flush()
+	}
+	return nil
+}
+
+func (e *eventExport) flush() error {
+	if e.addedIndex == e.sentIndex {
+		return nil
+	}
+	return e.sendEntries(e.filter.TakeEntry())
+}
+
+func (e *eventExport) sendEntries(entries ...wal.Entry) error {
+	for _, entry := range entries {
+		if err := e.send(entry); err != nil {
+			return err
+		}
+		e.sentIndex, e.sentAt = entry.Index, time.Now()
+	}
+	return nil
+}
+
+func encodeEventEntry(entry wal.Entry) []byte {
+	return append(wire.AppendUint(wire.AppendUint(nil, entry.Index), entry.Term), entry.Data...)
+}
+
+// IndexRange holds the log indexes from First through Last.
+type IndexRange struct {
+	First uint64 `json:"first"`
+	Last  uint64 `json:"last"`
+}
+
+// EventSummary describes the appended events of a backup.
+type EventSummary struct {
+	Count uint64 `json:"count"`
+	// Ranges are the log indexes whose events the backup holds. Retention or a restore removed the others.
+	Ranges []IndexRange `json:"ranges"`
+}
+
+// eventSequence checks that encoded entries are the events that belong to a snapshot.
+type eventSequence struct {
+	snapshot  store.Position
+	raftIndex uint64 // of the last entry
+	summary   EventSummary
+}
+
+func newEventSequence(snapshot store.Position) *eventSequence {
+	return &eventSequence{snapshot: snapshot, summary: EventSummary{Ranges: []IndexRange{}}}
+}
+
+func (s *eventSequence) add(encoded []byte) (wal.Entry, error) {
+	decoder := wire.NewDecoder(encoded)
+	entry := wal.Entry{Index: decoder.ReadUint(), Term: decoder.ReadUint()}
+	entry.Data = decoder.ReadRaw(uint64(decoder.Len()))
+	err := decoder.Err()
+	if err == nil {
+		err = s.addEntry(entry)
+	}
+	if err != nil {
+		return wal.Entry{}, fmt.Errorf("%w: the events at or after entry %d: %w", ErrInvalid, s.raftIndex, err)
+	}
+	return entry, nil
+}
+
+func (s *eventSequence) addEntry(entry wal.Entry) error {
+	if entry.Index <= s.raftIndex || entry.Index > s.snapshot.RaftIndex {
+		return fmt.Errorf("entry %d is out of order, or after the snapshot at %d", entry.Index, s.snapshot.RaftIndex)
+	}
+	if entry.Index == s.snapshot.RaftIndex && entry.Term != s.snapshot.Term {
+		return fmt.Errorf("entry %d has term %d, and the snapshot has term %d", entry.Index, entry.Term, s.snapshot.Term)
+	}
+	s.raftIndex = entry.Index
+	if len(entry.Data) == 0 {
+		return nil
+	}
+	batch, err := record.Decode(entry.Data)
+	if err != nil {
+		return err
+	}
+	if batch.LastLogIndex > s.snapshot.LogIndex {
+		return fmt.Errorf("log index %d is after the snapshot at %d", batch.LastLogIndex, s.snapshot.LogIndex)
+	}
+	for index := range batch.Changes {
+		if change := &batch.Changes[index]; change.Kind == record.KindEvent && !change.IsMemberChange() {
+			s.summary.Count++
+		}
+	}
+	ranges := s.summary.Ranges
+	switch {
+	case batch.LastLogIndex == batch.BaseLogIndex:
+	case len(ranges) > 0 && ranges[len(ranges)-1].Last >= batch.BaseLogIndex:
+		ranges[len(ranges)-1].Last = batch.LastLogIndex
+	default:
+		s.summary.Ranges = append(s.summary.Ranges, IndexRange{First: batch.BaseLogIndex + 1, Last: batch.LastLogIndex})
+	}
+	return nil
+}
+
+func (s *eventSequence) finish() (*EventSummary, error) {
+	if s.raftIndex != s.snapshot.RaftIndex {
+		return nil, fmt.Errorf("%w: the events end at entry %d, and the snapshot is at %d",
+			ErrInvalid, s.raftIndex, s.snapshot.RaftIndex)
+	}
+	return &s.summary, nil
+}

@@ -1,0 +1,242 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/state/kv"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+const (
+	// MaxLogIndex leaves room below the largest etcd revision.
+	MaxLogIndex = math.MaxInt64 / 2
+
+	logReadBytes = 8 << 20
+)
+
+// Replica is the storage of one stopped voter or follower.
+type Replica struct {
+	Log   *wal.Log
+	Store *store.Store
+
+	rebase *rebase // nil before Rebase
+	// keepsLeases is set for the data of etcd, whose clients expect their leases and locks to continue.
+	keepsLeases bool
+}
+
+// rebase is the step from an old history to a new one.
+type rebase struct {
+	oldPosition store.Position
+	// historyEntry is the entry of that step, with a batch that covers only the new log index.
+	historyEntry wal.Entry
+}
+
+// OpenReplica opens or creates a log and a store.
+func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Replica, error) {
+	log, err := wal.Open(wal.Options{FS: fileSystem, Directory: logDirectory})
+	if err != nil {
+		return nil, err
+	}
+	state, err := store.Open(store.Options{
+		FS: fileSystem, Directory: stateDirectory, Log: log,
+		RetentionBytes: math.MaxInt64 / 2, // the node's own setting applies once it runs
+	})
+	if err != nil {
+		return nil, errors.Join(err, log.Close())
+	}
+	return &Replica{Log: log, Store: state}, nil
+}
+
+// Close closes the store and the log.
+func (r *Replica) Close() error { return errors.Join(r.Store.Close(), r.Log.Close()) }
+
+// LoadFile fills the empty replica from a backup file. After an error the caller must discard the replica.
+func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error) {
+	file := newFileReader(input)
+	err := r.installSnapshot(func(addChunk func([]byte) error) error {
+		return file.readChunks(func(chunk []byte) error {
+			if err := ctx.Err(); err != nil {
+				return err
+			}
+			return addChunk(chunk)
+		})
+	})
+	if err == nil && file.hasEvents {
+		err = r.writeHistory(ctx, 0, true, file.readEvents)
+	}
+	if errors.Is(err, store.ErrHistoryMismatch) {
+		err = fmt.Errorf("%w: %w", ErrInvalid, err)
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	return file.summary, nil
+}
+
+// CopyFrom fills the empty replica with the state and the events of source, and with
+// the rest of source's log. Those entries may have been acknowledged to a client before
+// source learned that they were committed.
+func (r *Replica) CopyFrom(ctx context.Context, source *Replica) error {
+	if err := r.copySnapshotAndEvents(ctx, source, source.bindEventExport(ctx, source.Store.Position())); err != nil {
+		return err
+	}
+	return r.copyLogTail(source)
+}
+
+func (r *Replica) copyLogTail(source *Replica) (err error) {
+	for lastIndex, _ := source.Log.Last(); err == nil && r.Store.Position().RaftIndex < lastIndex; {
+		var entries []wal.Entry
+		if entries, err = source.Log.Read(r.Store.Position().RaftIndex+1, lastIndex, logReadBytes); err == nil {
+			err = r.commitEntries(entries...)
+		}
+	}
+	return err
+}
+
+// CopyRebased fills the empty replica of a new voter from source, whose last step was Rebase.
+// The log indexes between the old history and the new one are a permanent gap. Otherwise
+// a watcher could resume across the lost writes with no error.
+func (r *Replica) CopyRebased(ctx context.Context, source *Replica) error {
+	invariants.Assert(source.rebase != nil, "CopyRebased needs a rebased source")
+	if err := r.copySnapshotAndEvents(ctx, source, source.bindEventExport(ctx, source.rebase.oldPosition)); err != nil {
+		return err
+	}
+	return r.writeHistory(ctx, source.rebase.oldPosition.RaftIndex, false, func(add func(wal.Entry) error) error {
+		return add(source.rebase.historyEntry)
+	})
+}
+
+// entryProducer passes consecutive entries to add.
+type entryProducer func(add func(wal.Entry) error) error
+
+// bindEventExport returns the producer of the replica's events through end.
+func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entryProducer {
+	return func(add func(wal.Entry) error) error { return exportEvents(ctx, r.Store, 0, end, add) }
+}
+
+// copySnapshotAndEvents installs the current state of source, with events as its history.
+func (r *Replica) copySnapshotAndEvents(ctx context.Context, source *Replica, events entryProducer) error {
+	if source.Store.Position().RaftIndex == 0 {
+		return errors.New("the source holds no data")
+	}
+	err := r.installSnapshot(func(addChunk func([]byte) error) error { return exportChunks(ctx, source.Store, addChunk) })
+	if err != nil {
+		return err
+	}
+	return r.writeHistory(ctx, 0, true, events)
+}
+
+func (r *Replica) writeHistory(ctx context.Context, afterIndex uint64, isEventsOnly bool, produce entryProducer) error {
+	writer, err := r.Store.NewHistoryWriter(afterIndex, 0, isEventsOnly)
+	if err != nil {
+		return err
+	}
+	defer writer.Close()
+	err = produce(func(entry wal.Entry) error {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		return writer.Append([]wal.Entry{entry})
+	})
+	if err != nil {
+		return err
+	}
+	return writer.Commit()
+}
+
+func (r *Replica) installSnapshot(produce func(addChunk func([]byte) error) error) error {
+	if lastIndex, _ := r.Log.Last(); lastIndex > 0 {
+		return fmt.Errorf("the destination already holds data through raft index %d", lastIndex)
+	}
+	staged, err := r.Store.OpenImport(snapshot.Everything)
+	if err != nil {
+		return err
+	}
+	defer staged.Close()
+	if err := produce(staged.Add); err != nil {
+		return err
+	}
+	position, err := staged.Install()
+	if err != nil {
+		return err
+	}
+	return r.appendEntries(nil, position.RaftIndex, position.Term)
+}
+
+func (r *Replica) appendEntries(entries []wal.Entry, lastIndex, lastTerm uint64) error {
+	if err := r.Log.Append(entries, wal.HardState{Term: lastTerm, Commit: lastIndex}); err != nil {
+		return err
+	}
+	return r.Log.Sync()
+}
+
+func (r *Replica) commitEntries(entries ...wal.Entry) error {
+	last := entries[len(entries)-1]
+	if err := r.appendEntries(entries, last.Index, last.Term); err != nil {
+		return err
+	}
+	return r.Store.Apply(entries)
+}
+
+// CheckLogIndex reports whether Rebase would accept logIndex.
+func (r *Replica) CheckLogIndex(logIndex uint64) error {
+	if oldIndex := r.Store.Position().LogIndex; logIndex <= oldIndex || logIndex > MaxLogIndex {
+		return fmt.Errorf("the new log index %d must be above the old one, %d, and at most %d",
+			logIndex, oldIndex, uint64(MaxLogIndex))
+	}
+	return nil
+}
+
+// Rebase starts a new history at logIndex with new members, and releases every lock
+// of a backup: the old history may have given it to someone else since. The voters of
+// the new cluster then call CopyRebased.
+func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
+	if err := r.CheckLogIndex(logIndex); err != nil {
+		return err
+	}
+	var releases []record.Change
+	if !r.keepsLeases {
+		var err error
+		if releases, err = kv.ListRestoreChanges(r.Store, members, logIndex); err != nil {
+			return err
+		}
+	}
+	old := r.Store.Position()
+	releases = append(releases, store.NewClusterVersionChange(version.Current, old.RaftIndex+1))
+	batch := record.Batch{
+		BaseLogIndex: old.LogIndex,
+		LastLogIndex: logIndex,
+		ClusterTime:  old.ClusterTime,
+		Members:      members,
+		Changes:      releases,
+	}
+	entry := wal.Entry{Index: old.RaftIndex + 1, Term: old.Term + 1, Data: batch.Encode()}
+	historyEntry := entry
+	historyEntry.Data = encodeRebaseForHistory(batch, r.Store.Members())
+	r.rebase = &rebase{oldPosition: old, historyEntry: historyEntry}
+	return r.commitEntries(entry)
+}
+
+// encodeRebaseForHistory returns batch as readers of the log see it: one log index, with the member changes.
+func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List) []byte {
+	batch.BaseLogIndex = batch.LastLogIndex - 1
+	batch.Changes = slices.Concat(batch.Changes, record.ListMemberChanges(oldMembers, batch.Members, batch.LastLogIndex))
+	stamp := record.Stamp{Writer: record.ClusterWriter, UnixMillis: time.Now().UnixMilli()}
+	span := record.Span{Stamp: stamp, LastIndex: batch.LastLogIndex, ClockRunBase: batch.BaseLogIndex}
+	batch.AddAttribution(record.Attribution{span})
+	return batch.Encode()
+}

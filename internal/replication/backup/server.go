@@ -1,0 +1,233 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/fragment"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// The conversation on one backup stream. Numbers are varints.
+//
+//	client: request = 1 | minimum log index, or
+//	        events request = 1 | Raft index | term | accepts gaps (from protocol version 2)
+//	node:   record..., and then end (empty) or error = code (1 byte) | text
+const (
+	protocolVersion = 1
+
+	messageRequest       = 1
+	messageRecord        = 2
+	messageEnd           = 3
+	messageError         = 4
+	messageEventsRequest = 5
+
+	maxRequestBytes  = 64
+	maxTransferCount = 2
+	frameTimeout     = 30 * time.Second
+	catchUpTimeout   = 10 * time.Second
+)
+
+// Source is the running full replica that a Server copies from.
+type Source struct {
+	Log   *wal.Log
+	Store *store.Store
+	// CheckReadable reports why Store must not be read, or nil.
+	CheckReadable func() error
+	// ReadIndex returns a Raft index that covers everything acknowledged before the call.
+	ReadIndex func(context.Context) (uint64, error)
+}
+
+// Server sends backups to administrators.
+type Server struct {
+	source    Source
+	self      identity.Key
+	handlers  *transport.HandlerGroup
+	transfers *semaphore.Weighted
+}
+
+// Register serves backups of source.
+func Register(t *transport.Transport, source Source) *Server {
+	s := &Server{
+		source:    source,
+		self:      t.Self(),
+		handlers:  t.NewHandlerGroup(),
+		transfers: semaphore.NewWeighted(maxTransferCount),
+	}
+	s.handlers.Handle(transport.StreamBackup, s.handleStream)
+	return s
+}
+
+// Close ends the transfers, and returns once none uses the store.
+func (s *Server) Close() { s.handlers.Close() }
+
+func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	conn := fragment.NewConn(stream)
+	// A failure to send either message shows at the client as a truncated stream.
+	if err := s.serveRequest(ctx, conn, stream.Peer()); err == nil {
+		_ = conn.WriteMessage(messageEnd)
+	} else {
+		code := protocol.GetCode(err)
+		if code == 0 {
+			code = protocol.CodeUnavailable
+		}
+		_ = conn.WriteMessage(messageError, []byte{byte(code)}, []byte(err.Error()))
+	}
+}
+
+// transferRequest is a decoded request or events request.
+type transferRequest struct {
+	isForEvents bool
+	minLogIndex uint64
+	snapshot    store.Position // without the log index
+	acceptsGaps bool
+}
+
+func readRequest(conn *fragment.Conn) (transferRequest, error) {
+	messageType, payload, err := conn.ReadMessage(maxRequestBytes, frameTimeout)
+	if err != nil {
+		return transferRequest{}, err
+	}
+	request := transferRequest{isForEvents: messageType == messageEventsRequest}
+	decoder := wire.NewDecoder(payload)
+	switch version := decoder.ReadUint(); {
+	case version != protocolVersion:
+		decoder.Failf("version is %d, expected %d", version, protocolVersion)
+	case messageType == messageRequest:
+		request.minLogIndex = decoder.ReadUint()
+	case messageType == messageEventsRequest:
+		request.snapshot = store.Position{RaftIndex: decoder.ReadUint(), Term: decoder.ReadUint()}
+		request.acceptsGaps = decoder.ReadBool()
+	default:
+		decoder.Failf("unknown message type %d", messageType)
+	}
+	if err := decoder.Finish(); err != nil {
+		return transferRequest{}, protocol.Errorf(protocol.CodeInvalidArgument, "decode backup request: %v", err)
+	}
+	return request, nil
+}
+
+func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer identity.Key) error {
+	request, err := readRequest(conn)
+	if err != nil {
+		return err
+	}
+	if err := s.source.CheckReadable(); err != nil {
+		return err
+	}
+	if err := s.checkGrant(peer); err != nil {
+		return err
+	}
+	if !s.transfers.TryAcquire(1) {
+		return protocol.Errorf(protocol.CodeOverloaded, "the node is already sending %d backups", maxTransferCount)
+	}
+	defer s.transfers.Release(1)
+	sendRecord := func(content []byte) error {
+		if err := s.checkGrant(peer); err != nil {
+			return err
+		}
+		return conn.WriteMessage(messageRecord, content)
+	}
+	if request.isForEvents {
+		return s.sendEvents(ctx, request, sendRecord)
+	}
+	if request.minLogIndex != 0 {
+		if err := s.waitUntilCurrent(ctx, request.minLogIndex); err != nil {
+			return err
+		}
+	}
+	return exportChunks(ctx, s.source.Store, sendRecord)
+}
+
+// waitUntilCurrent waits for everything acknowledged so far. minLogIndex alone would
+// not cover it, because a lease's grant or revocation need not raise the log index.
+func (s *Server) waitUntilCurrent(ctx context.Context, minLogIndex uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	state := s.source.Store
+	if err := state.WaitForLogIndex(ctx, minLogIndex); err != nil {
+		return fmt.Errorf("the node is at log index %d and did not reach %d: %w", state.Position().LogIndex, minLogIndex, err)
+	}
+	raftIndex, err := s.source.ReadIndex(ctx)
+	if err == nil {
+		err = state.WaitForRaftIndex(ctx, raftIndex)
+	}
+	if err != nil {
+		return fmt.Errorf("the node cannot confirm that it is current: %w", err)
+	}
+	return nil
+}
+
+func (s *Server) sendEvents(ctx context.Context, request transferRequest, sendRecord func([]byte) error) error {
+	state := s.source.Store
+	waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	if err := state.WaitForRaftIndex(waitCtx, request.snapshot.RaftIndex); err != nil {
+		return fmt.Errorf("the node did not reach Raft index %d: %w", request.snapshot.RaftIndex, err)
+	}
+	checkComplete := s.checkLogComplete
+	if request.acceptsGaps {
+		checkComplete = func() error { return nil }
+	}
+	if err := checkComplete(); err != nil {
+		return err
+	}
+	send := func(entry wal.Entry) error { return sendRecord(encodeEventEntry(entry)) }
+	if err := exportEvents(ctx, state, 0, request.snapshot, send); err != nil {
+		return err
+	}
+	return checkComplete() // damage may have made a gap meanwhile
+}
+
+// checkLogComplete fails if another node may hold events that this one lacks and would retain.
+func (s *Server) checkLogComplete() error {
+	state := s.source.Store
+	gaps, err := state.ListGaps()
+	if err != nil {
+		return err
+	}
+	if len(gaps) > 0 {
+		return fmt.Errorf("it is still copying the log through index %d from its peers", gaps[len(gaps)-1].Through.LogIndex)
+	}
+	if self := state.Members().FindByKey(s.self); self != nil && self.RaftID != 0 {
+		return nil
+	}
+	// A follower does not copy the log from before it joined. A log that retention
+	// has shortened has no room for more than a few of its 32 or more segments.
+	oldestIndex, err := state.GetOldestLogIndex()
+	hasRoom := state.GetHistoryBudget() > (s.source.Log.Size()+s.source.Log.GetHistoryBytes())/8
+	if err == nil && oldestIndex > record.InitialLogIndex+1 && hasRoom {
+		return fmt.Errorf("it joined late, and has the log only from index %d", oldestIndex)
+	}
+	return err
+}
+
+func (s *Server) checkGrant(peer identity.Key) error {
+	if member := s.source.Store.Members().FindByKey(peer); member == nil || !member.IsAdmin() {
+		return protocol.Errorf(protocol.CodePermissionDenied,
+			"a backup needs the admin grant, which key %s does not have", peer)
+	}
+	return nil
+}
+
+// exportChunks passes each chunk of a snapshot of everything in source to visit.
+func exportChunks(ctx context.Context, source *store.Store, visit func(chunk []byte) error) error {
+	export, err := source.OpenExport(nil, snapshot.Everything)
+	if err != nil {
+		return err
+	}
+	defer export.Close()
+	export.RunInBackground()
+	return snapshot.SendChunks(ctx, export, nil, func(chunk snapshot.Chunk) error { return visit(chunk.Data) })
+}

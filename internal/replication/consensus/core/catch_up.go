@@ -1,0 +1,34 @@
+package core
+
+import "go.etcd.io/raft/v3/tracker"
+
+// A voter that lacks more than 1/copyThresholdDivisor of Config.TailBytes copies, if the others are a quorum.
+const copyThresholdDivisor = 8
+
+// hasQuorumWithout reports whether a majority can commit the next entry while excluded is behind.
+// It compares the match indexes of the last tick, so it must run on a tick.
+func (m *Machine) hasQuorumWithout(excluded *peer) bool {
+	currentCount := m.countOtherVoters(func(p *peer) bool {
+		hasCommitted := p.route.progress.Match >= m.replica.state.Commit
+		return p != excluded && hasCommitted && !p.isUnhealthy && m.isResponding(p)
+	})
+	return 1+currentCount >= m.getMajority()
+}
+
+// redirectProbe returns nil, or a message in place of probe that makes recipient copy (R8) if it is far behind. The
+// feed prefers a source that does not lead, and one in the same site, so the backlog stays off the leader's uplink.
+func (m *Machine) redirectProbe(recipient *peer, probe *Message) *Message {
+	r := m.replica
+	hasOtherSource := recipient.route.canYield && len(m.voters) > 1
+	if !hasOtherSource || r.raft.getProgress(recipient.id).State != tracker.StateProbe {
+		return nil
+	}
+	// A copy ends at the resume index. The margin before it lets the leader advance until the next probe.
+	required := r.tail.findEntryBefore(m.leader.resumeIndexes[0], m.config.TailBytes/copyThresholdDivisor)
+	if probe.Index >= required.Index {
+		return nil
+	}
+	behind := *probe
+	behind.Kind, behind.Index, behind.LogTerm, behind.Entries = KindBehind, required.Index, required.Term, nil
+	return &behind
+}

@@ -1,0 +1,104 @@
+package core
+
+// The leader decides here which sites count as congested, and for how long. See journal/false-congestion.md.
+const (
+	// settleTicks is the time for a queue to form, or to drain, after a change of route.
+	settleTicks = 3 * ElectionTicks
+
+	// Only direct appends show whether they fit again. They resume after a hold of holdFactor times the age of the
+	// episode, so noise costs a short hold, and attempts on a full link become too rare to delay 1% of the writes.
+	holdFactor   = 3
+	minHoldTicks = settleTicks
+	maxHoldTicks = 60 * settleTicks
+	// An episode ends once direct appends have had no congestion for episodeEndTicks.
+	episodeEndTicks = 2 * settleTicks
+
+	// It also ends once the bytes appended in loadWindowTicks fall below reducedLoadPercent of its peak.
+	loadWindowTicks    = settleTicks
+	reducedLoadPercent = 70
+)
+
+// congestionEpisode spans congestion that returns with each attempt at direct appends. The zero value is no episode.
+type congestionEpisode struct {
+	isActive           bool
+	startTick, endTick int64
+	lastCongestionTick int64
+
+	windowStartTick   int64
+	windowStartOffset int // the tail's end offset at windowStartTick
+	peakWindowBytes   int
+}
+
+// updateCongestion runs on each tick of a leader.
+func (m *Machine) updateCongestion() {
+	if m.congestion.isActive {
+		m.updateEpisode()
+	}
+	isUplinkFull := m.isUplinkFull()
+	for position, p := range m.peers {
+		if !isUplinkFull && !p.route.link.IsCongested {
+			p.route.congestedTicks = 0
+			continue
+		}
+		p.route.congestedTicks++
+		// A brief queue on one connection is usual for TCP, and the quorum hides it. The nearest quorum has
+		// the leader's whole site, so that depends on a forwarder only as a last resort.
+		isUrgent := isUplinkFull && !isSameSite(p, m.self)
+		if isUrgent || p.route.congestedTicks > ElectionTicks {
+			// Holds end one after another, so that an attempt exceeds the link by one copy at most.
+			m.recordCongestion(p, int64(position)*ElectionTicks)
+		}
+	}
+}
+
+func (m *Machine) updateEpisode() {
+	episode := &m.congestion
+	if m.now >= episode.endTick {
+		m.endEpisode()
+		return
+	}
+	if m.now-episode.windowStartTick < loadWindowTicks {
+		return
+	}
+	offset := m.replica.tail.getEndOffset()
+	windowBytes := offset - episode.windowStartOffset
+	episode.windowStartTick, episode.windowStartOffset = m.now, offset
+	episode.peakWindowBytes = max(episode.peakWindowBytes, windowBytes)
+	// Congestion reduces the appended bytes by itself.
+	wasCongested := m.now-episode.lastCongestionTick <= loadWindowTicks
+	if !wasCongested && 100*windowBytes < reducedLoadPercent*episode.peakWindowBytes {
+		m.endEpisode()
+	}
+}
+
+func (m *Machine) endEpisode() {
+	m.congestion = congestionEpisode{}
+	for _, p := range m.peers {
+		p.route.congestionEndTick = 0
+	}
+}
+
+func (m *Machine) recordCongestion(p *peer, staggerTicks int64) {
+	episode := &m.congestion
+	if !episode.isActive {
+		*episode = congestionEpisode{
+			isActive: true, startTick: m.now,
+			windowStartTick: m.now, windowStartOffset: m.replica.tail.getEndOffset(),
+		}
+	}
+	if m.now >= p.route.congestionEndTick {
+		m.host.CountEvent(EventCongestion)
+		m.config.Logger.Info("appends wait for bandwidth", "peer", p.key.ShortString())
+	}
+	episode.lastCongestionTick = m.now
+	holdTicks := min(max(holdFactor*(m.now-episode.startTick), minHoldTicks), maxHoldTicks)
+	p.route.congestionEndTick = m.now + holdTicks + staggerTicks
+	episode.endTick = max(episode.endTick, p.route.congestionEndTick+episodeEndTicks)
+}
+
+// isUplinkFull reports whether every link within the leader's site is congested. These show it soonest.
+func (m *Machine) isUplinkFull() bool {
+	isLocal := func(p *peer) bool { return isSameSite(p, m.self) && m.isResponding(p) }
+	congestedCount := m.countOtherVoters(func(p *peer) bool { return isLocal(p) && p.route.link.IsCongested })
+	return congestedCount > 0 && congestedCount == m.countOtherVoters(isLocal)
+}

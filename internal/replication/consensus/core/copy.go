@@ -1,0 +1,151 @@
+package core
+
+// A copy with no leader ends after copyStallTicks without progress, and the next one waits
+// as long. So a source with a hung disk cannot keep this voter out of the elections.
+const copyStallTicks = 5 * ElectionTicks
+
+// copyState is a period in which the feed, not Raft, writes the log and the store (R8).
+// The leader reads no disk for it and sends no unpaced backlog, and the library
+// never sees a log that is shorter than what the voter once acknowledged.
+type copyState struct {
+	// term and last are the Raft state when the copy began.
+	term uint64
+	last EntryID
+	// targetIndex is an index that the leader's tail is known to start at or after.
+	targetIndex uint64
+	startTick   int64
+
+	applied       Applied
+	snapshotBytes int64
+	progressTick  int64
+	// followTick is when a leader last sent a message that this voter could follow.
+	followTick int64
+}
+
+func (c *copyState) getTerm() uint64 { return max(c.term, c.applied.Term) }
+
+func (c *copyState) getLast() EntryID {
+	if c.last.isAfter(c.applied.EntryID) {
+		return c.last
+	}
+	return c.applied.EntryID
+}
+
+// copySource is what a voter knows of sources, beyond its peers' reports.
+type copySource struct {
+	// unlistedTick is when a voter that only a newer member list has last showed that it is ahead.
+	unlistedTick int64
+	retryTick    int64 // no copy without a leader starts before it
+}
+
+// leaveRaft replaces the replica by a copy.
+func (m *Machine) leaveRaft(targetIndex uint64) {
+	m.abandonProposals()
+	m.syncCommitIndex()
+	m.election.deferredTimeoutNow = nil
+	m.enterCopyMode(m.replica.state.Term, m.replica.tail.getLast(), targetIndex)
+	m.publishStatus()
+}
+
+func (m *Machine) enterCopyMode(term uint64, last EntryID, targetIndex uint64) {
+	c := &copyState{
+		term: term, last: last, targetIndex: targetIndex,
+		startTick: m.now, progressTick: m.now, followTick: expiredTick,
+	}
+	m.mode, m.replica, m.copy = modeCopy, nil, c
+	m.config.Logger.Info("catching up", "raft_index", last.Index, "disk", m.trust.String())
+	m.host.StartCopy()
+	c.applied, c.snapshotBytes = m.host.GetCopyProgress()
+}
+
+// FinishCopy reports that the copy has ended, and that Storage.Load then returned loaded.
+func (m *Machine) FinishCopy(loaded *Loaded) {
+	m.config.Logger.Info("caught up", "raft_index", loaded.applied.Index)
+	m.resume(loaded)
+}
+
+// handleUnlistedSender takes a message from a voter that the applied list lacks as a reason to copy.
+func (m *Machine) handleUnlistedSender(message *Message) {
+	m.host.CountEvent(DropWrongPeer)
+	applied := m.getApplied()
+	hasAppliedMore := message.Kind == KindPoll && message.Index > applied.Index
+	isNewerLeader := message.Kind.isFromLeader() && message.Term > applied.Term
+	if hasAppliedMore || isNewerLeader {
+		m.source.unlistedTick = m.now
+	}
+}
+
+func (m *Machine) hasUnlistedSource() bool { return m.now-m.source.unlistedTick <= reportTicks }
+
+// hasSource reports whether a reachable voter has applied more than index.
+func (m *Machine) hasSource(index uint64) bool {
+	return m.hasUnlistedSource() || m.findReport(func(r report) bool { return r.appliedIndex > index }) != nil
+}
+
+// tickSource starts a copy if no leader reaches this voter and another voter has applied more.
+// It may lack a voter change without which no election can succeed.
+func (m *Machine) tickSource() {
+	if m.mode != modeRaft || m.self.id == 0 || m.hasLiveLeader() || m.isVerifying() || m.now < m.source.retryTick {
+		return
+	}
+	// An ordinary election comes first, because a voter does not vote while it copies.
+	isElectionOverdue := m.now-m.election.leaderlessSince > contentionTicks
+	isListOutdated := m.hasUnlistedSource() && !m.isVerified()
+	if (isElectionOverdue || isListOutdated) && m.hasSource(m.replica.state.Commit) {
+		m.leaveRaft(0)
+	}
+}
+
+func (m *Machine) handleMessageWhileCopying(message *Message) {
+	// A leader of an older term must learn of the newer one, which only Raft tells it.
+	isDeposed := message.Term < m.copy.term
+	if message.Kind.isFromLeader() && (m.canFollow(message) || isDeposed && m.isVerified()) {
+		m.copy.followTick = m.now
+	}
+}
+
+// isNearHead reports whether a leader could replicate from the applied index with a short backlog.
+func (m *Machine) isNearHead() bool {
+	leader := m.findReportedLeader()
+	return leader != nil && m.copy.applied.Index >= max(leader.report.resumeIndex, m.copy.targetIndex, 1)
+}
+
+func (m *Machine) tickCopy() {
+	c := m.copy
+	applied, snapshotBytes := m.host.GetCopyProgress()
+	if applied.Index != c.applied.Index || snapshotBytes != c.snapshotBytes {
+		c.progressTick = m.now
+	}
+	c.applied, c.snapshotBytes = applied, snapshotBytes
+	m.setMembers(applied.Members)
+	if m.findReportedLeader() != nil {
+		m.isForced = false
+	}
+	// Only Storage.RecordCopy ends the copy of a lost voter.
+	if m.self.id != 0 && m.trust != TrustLost && m.checkCopyEnd() {
+		m.host.StopCopy()
+	}
+}
+
+func (m *Machine) checkCopyEnd() bool {
+	c := m.copy
+	if m.findReportedLeader() != nil {
+		return m.isNearHead() && m.now-c.followTick <= leaseTicks
+	}
+	// With no leader the others may need this voter's vote.
+	isSoleVoter := len(m.voters) == 1 && m.isVoter()
+	hasContact := isSoleVoter || m.findReport(func(report) bool { return true }) != nil
+	switch {
+	case !hasContact || m.now-c.startTick <= ElectionTicks:
+		return false
+	case m.isLeaderReported():
+		return false // the others have a leader that this voter cannot reach
+	case !m.hasSource(c.applied.Index):
+		return true
+	case m.now-c.progressTick > copyStallTicks:
+		m.source.retryTick = m.now + copyStallTicks
+		return true
+	default:
+		return false
+	}
+}

@@ -1,0 +1,180 @@
+package core
+
+import (
+	"slices"
+	"time"
+)
+
+// The leader probes each voter at the interval of its heartbeats, and each response carries the sender's slowness.
+// The other voters probe their own paths only during a survey, which the leader asks for while it may hand over.
+const (
+	probeRoundCount = 16
+	// A response is timely up to maxTimelyDelay above its path's recent round trip, and late from minLateDelay on.
+	// It was retransmitted if it is late while half of its round is timely: a stall or a queue delays a whole round.
+	maxTimelyDelay = 8 * time.Millisecond
+	minLateDelay   = 20 * time.Millisecond
+	// Loss is the prober's own once minLossyPathCount paths, or all, have had it within lossySampleCount samples.
+	// Fewer paths can all lead to one other site.
+	minLossyPathCount = 3
+	lossySampleCount  = 8
+	// lossyPathLatency is the slowness for each path with a retransmission in a period. Loss adds little to the
+	// mean latency and hundreds of milliseconds to the tail, so 5% of it must weigh as much as a slow disk.
+	lossyPathLatency = 100 * time.Millisecond
+)
+
+// probeRound is one probe to each voter.
+type probeRound struct {
+	sendTime                time.Duration
+	probeCount, timelyCount int
+}
+
+type probeState struct {
+	rounds    [probeRoundCount]probeRound
+	nextRound int
+	// surveySampleCount is for how many more samples the leader asks the others to probe.
+	surveySampleCount int
+}
+
+// pathSample is what the probes to one peer have shown.
+type pathSample struct {
+	// The lowest round trips of the period in progress and of the one before, or 0.
+	minRoundTrip, previousRoundTrip time.Duration
+	// lossyCount is for how many more samples the path counts as lossy. A loss sets it to lossySampleCount.
+	lossyCount int
+}
+
+// condition is what a voter last said about itself, in a probe response or with its round trips. A probe response
+// takes one path, and the transport drops it if a later message overtakes it on another. Round trips take every path.
+type condition struct {
+	slowness, storageStall time.Duration
+	tick                   int64 // 0 before the first such message
+}
+
+// addCondition writes this voter's condition to the Hint and Index of message, and returns message.
+func (m *Machine) addCondition(message *Message) *Message {
+	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.monitor.storageStall)
+	return message
+}
+
+func (m *Machine) recordCondition(sender *peer, message *Message) {
+	sender.condition = condition{
+		slowness: decodeDuration(message.Hint), storageStall: decodeDuration(message.Index), tick: m.now,
+	}
+}
+
+func (m *Machine) hasCondition(p *peer, maxAgeTicks int64) bool {
+	return p.condition.tick != 0 && m.now-p.condition.tick <= maxAgeTicks
+}
+
+// startSurvey makes the others measure their paths for as long as the newest sample counts.
+func (m *Machine) startSurvey() { m.monitor.probes.surveySampleCount = sampleCount }
+
+func (m *Machine) tickProbes() {
+	if m.isLeader() && m.now%heartbeatTicks == 0 {
+		m.sendProbes(selectFlag(FlagSurvey, m.monitor.probes.surveySampleCount > 0))
+	}
+}
+
+// sendProbes starts a round. Voters of version 1 are never located, and so get no probe.
+func (m *Machine) sendProbes(flags Flags) {
+	state := &m.monitor.probes
+	round := probeRound{sendTime: m.config.Clock.Now()}
+	for _, p := range m.peers {
+		if m.isLocated(p) {
+			m.send(&Message{Kind: KindProbe, To: p.id, Sequence: uint64(round.sendTime), Flags: flags})
+			round.probeCount++
+		}
+	}
+	state.rounds[state.nextRound] = round
+	state.nextRound = (state.nextRound + 1) % probeRoundCount
+}
+
+func (m *Machine) handleProbe(sender *peer, probe *Message) {
+	if m.config.Clock == nil {
+		return
+	}
+	m.send(m.addCondition(&Message{
+		Kind: KindProbeResponse, To: sender.id, Sequence: probe.Sequence,
+		Flags: selectFlag(FlagStalled, m.hasStalledSince(m.config.Clock.Now()-minLateDelay)),
+	}))
+	if probe.Flags.Has(FlagSurvey) {
+		m.sendProbes(0)
+	}
+}
+
+func (m *Machine) handleProbeResponse(sender *peer, response *Message) {
+	if m.config.Clock == nil {
+		return
+	}
+	m.recordCondition(sender, response)
+	rounds := m.monitor.probes.rounds[:]
+	sendTime := time.Duration(response.Sequence)
+	index := slices.IndexFunc(rounds, func(round probeRound) bool { return round.sendTime == sendTime })
+	if index < 0 || response.Flags.Has(FlagStalled) || m.hasStalledSince(sendTime) {
+		return // the round trip says nothing about the path
+	}
+	round, path := &rounds[index], &sender.path
+	roundTrip := max(m.config.Clock.Now()-sendTime, 1)
+	if path.minRoundTrip == 0 || roundTrip < path.minRoundTrip {
+		path.minRoundTrip = roundTrip
+	}
+	delay := roundTrip - path.minRoundTrip
+	if path.previousRoundTrip != 0 {
+		delay = max(delay, roundTrip-path.previousRoundTrip)
+	}
+	switch {
+	case delay <= maxTimelyDelay:
+		round.timelyCount++
+	case delay >= minLateDelay && round.timelyCount > 0 && 2*round.timelyCount >= round.probeCount:
+		path.lossyCount = lossySampleCount
+	}
+}
+
+// decodeDuration limits a peer's figure, so that sums of a few do not overflow.
+func decodeDuration(nanoseconds uint64) time.Duration {
+	return time.Duration(min(nanoseconds, uint64(unreachable)))
+}
+
+// finishPathSamples ends the period of each path, and returns the slowness that is common to this voter's paths.
+func (m *Machine) finishPathSamples() (delay, loss time.Duration) {
+	var delays []time.Duration
+	lossyPathCount := 0
+	for _, p := range m.peers {
+		path := p.path
+		p.path = pathSample{previousRoundTrip: path.minRoundTrip, lossyCount: max(0, path.lossyCount-1)}
+		if path.minRoundTrip == 0 {
+			continue
+		}
+		delays = append(delays, max(0, path.minRoundTrip-2*m.getDelay(m.self, p)))
+		if path.lossyCount > 0 {
+			lossyPathCount++
+		}
+		if path.lossyCount == lossySampleCount {
+			loss += lossyPathLatency
+		}
+	}
+	if lossyPathCount < min(minLossyPathCount, len(delays)) {
+		loss = 0
+	}
+	return findLowerMedian(delays), loss
+}
+
+// findLowerMedian sorts values, and returns the highest that more than half of them reach, or 0 if there is none.
+func findLowerMedian(values []time.Duration) time.Duration {
+	if len(values) == 0 {
+		return 0
+	}
+	slices.Sort(values)
+	return values[(len(values)-1)/2]
+}
+
+// estimateCommonStallTicks returns for how long the storage of most other voters has recently stalled.
+func (m *Machine) estimateCommonStallTicks() int64 {
+	var stalls []time.Duration
+	for _, p := range m.peers {
+		if m.hasCondition(p, storageStallTicks) {
+			stalls = append(stalls, p.condition.storageStall)
+		}
+	}
+	return int64(findLowerMedian(stalls) / m.config.TickInterval)
+}

@@ -1,0 +1,110 @@
+package core
+
+import (
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+)
+
+// report is a peer's answer to a poll. No rule of safety depends on one: reports
+// decide when to copy, when a voter change is complete, and what the status says.
+type report struct {
+	tick           int64
+	trust          Trust
+	flags          Flags
+	term           uint64
+	appliedIndex   uint64 // Message.Commit
+	resumeIndex    uint64 // Message.Hint: a leader replicates from this index on
+	membersVersion uint64 // Message.Sequence
+}
+
+func (m *Machine) handleReport(sender *peer, message *Message) {
+	sender.report = report{
+		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term,
+		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
+	}
+	m.checkCompletion()
+}
+
+func (m *Machine) buildReport() *Message {
+	message := &Message{Kind: KindReport, Trust: m.trust, Sequence: m.getMembersVersion()}
+	applied := m.getApplied()
+	message.Commit = applied.Index
+	var last EntryID
+	if m.mode == modeRaft {
+		r := m.replica
+		message.Term, last = r.state.Term, r.tail.getLast()
+		message.Hint = max(m.leader.resumeIndexes[0], r.tail.base.Index)
+	} else {
+		message.Term, last = m.copy.getTerm(), m.copy.getLast()
+	}
+	message.LogTerm, message.Index = last.Term, last.Index
+	// A voter of version 1 would wait for the vote of a healthy one in a joint recovery.
+	refusesJointRecovery := applied.ClusterVersion < version.V2 && !m.isLeader()
+	message.Flags = selectFlag(FlagIsLeader, m.isLeader()) |
+		selectFlag(FlagHasLeader, m.hasLiveLeader()) |
+		selectFlag(FlagUnhealthy, !m.isHealthy() || refusesJointRecovery) |
+		selectFlag(FlagCopying, m.mode == modeCopy) |
+		selectFlag(FlagForced, m.isForced)
+	return message
+}
+
+func (m *Machine) getApplied() Applied {
+	if m.mode == modeRaft {
+		return m.replica.applied
+	}
+	return m.copy.applied
+}
+
+func (m *Machine) hasReport(p *peer) bool { return m.now-p.report.tick <= reportTicks }
+
+// findReport returns the first peer with a recent report that satisfies predicate, or nil.
+func (m *Machine) findReport(predicate func(report) bool) *peer {
+	for _, p := range m.peers {
+		if m.hasReport(p) && predicate(p.report) {
+			return p
+		}
+	}
+	return nil
+}
+
+// findReportedLeader returns the peer that claims to lead the highest term, or nil.
+func (m *Machine) findReportedLeader() (leader *peer) {
+	for _, p := range m.peers {
+		if m.hasReport(p) && p.report.flags.Has(FlagIsLeader) && (leader == nil || p.report.term > leader.report.term) {
+			leader = p
+		}
+	}
+	return leader
+}
+
+func (m *Machine) isLeaderReported() bool {
+	return m.findReport(func(r report) bool { return r.flags.Has(FlagHasLeader) }) != nil
+}
+
+func (m *Machine) tickPolls() {
+	hasRecentLeader := m.mode == modeRaft && m.now-m.election.leaderlessSince <= ElectionTicks
+	isSettled := hasRecentLeader && m.isVerified() && m.change.pendingVersion == 0
+	if !isSettled && m.now%PollTicks == 1 {
+		m.Poll()
+	}
+}
+
+// Poll asks every peer for a report, and the leader for a start if one is needed. Tick calls it when it is due.
+func (m *Machine) Poll() {
+	// A boot entry that is logged any earlier could arrive inside a snapshot, where it is invisible.
+	isCurrent := m.mode == modeRaft && m.hasLiveLeader() || m.mode == modeCopy && m.isNearHead()
+	flags := selectFlag(FlagNeedsStart, !m.proof.isSet && isCurrent)
+	for _, p := range m.peers {
+		m.send(&Message{Kind: KindPoll, To: p.id, Index: m.getApplied().Index, Flags: flags})
+	}
+}
+
+func (m *Machine) handlePoll(sender *peer, bootID identity.BootID, poll *Message) {
+	sender.pollTick, sender.pollIndex = m.now, poll.Index
+	if poll.Flags.Has(FlagNeedsStart) {
+		m.handleStartRequest(sender, bootID)
+	}
+	response := m.buildReport()
+	response.To = sender.id
+	m.send(response)
+}

@@ -1,0 +1,250 @@
+package core
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// A leader sends appends directly, with three exceptions. See journal/full-uplink.md and journal/two-routes.md.
+//
+//   - While a link to a site is congested, or with Config.ForwardAppends, the site gets one copy through a forwarder.
+//   - While a link loses packets, its appends also take the link to another voter of the site, the duplicator.
+//   - A backlog of committed entries is paced, unless the quorum needs its recipient.
+const (
+	// A route fails once its voter is forwardTicks behind the forwarder, or after maxForwardTicks
+	// without progress. Both are below stallTicks, so it causes no election.
+	forwardTicks    = 10
+	maxForwardTicks = 3 * ElectionTicks / 2
+	// A voter then gets direct appends for forwardBackoffTicks, doubled for each failure in a row.
+	forwardBackoffTicks    = 10 * ElectionTicks
+	maxForwardBackoffShift = 4
+)
+
+// route is the leader's path for the appends to one peer.
+type route struct {
+	forwarder  *peer // nil if the path is direct
+	duplicator *peer // nil unless the path is direct
+	// The entries through switchIndex were sent before forwarder last changed.
+	switchIndex uint64
+	// slowForwarderTicks is for how long the link to forwarder has been congested, and the direct one has not.
+	slowForwarderTicks int64
+	// The forwarder had acknowledged targetIndex at targetTick, and the peer had not.
+	targetIndex uint64
+	targetTick  int64
+
+	// These are as of the last tick.
+	link     LinkState
+	progress tracker.Progress
+	canYield bool // the others are a quorum
+
+	progressTick      int64 // when the peer last advanced, or had the whole log
+	congestedTicks    int64 // in a row
+	congestionEndTick int64
+	// congestionReportTick is when the peer last sent FlagCongested.
+	congestionReportTick int64
+	retryTick            int64
+	failureCount         int
+}
+
+// isRerouted reports whether an append may depend on a forwarder, or overtake one on the previous route.
+func (r *route) isRerouted() bool { return r.forwarder != nil || r.progress.Match < r.switchIndex }
+
+func (r *route) isReplicating() bool { return r.progress.State == tracker.StateReplicate }
+
+func (r *route) compareWithForwarder(now int64) {
+	other := &r.forwarder.route
+	isOnPreviousRoute := r.progress.Match < r.switchIndex
+	if isOnPreviousRoute || r.progress.Match >= r.targetIndex {
+		r.targetIndex, r.targetTick = other.progress.Match, now
+	}
+	if other.link.IsCongested && !r.link.IsCongested {
+		r.slowForwarderTicks++
+	} else {
+		r.slowForwarderTicks = 0
+	}
+}
+
+// hasSlowForwarder reports whether the link to the forwarder, or the one from it, is slower than the peer's own.
+func (r *route) hasSlowForwarder(now int64) bool {
+	other := &r.forwarder.route
+	// A forwarder with a full uplink also delays its answers to the leader.
+	hasFullUplink := r.slowForwarderTicks > 0 && now-other.congestionReportTick <= forwardTicks
+	return r.slowForwarderTicks > settleTicks || hasFullUplink || other.hasLaterCongestionReport(r)
+}
+
+// hasLaterCongestionReport ignores a small difference. Both ends of a link see a queue in either direction, so their
+// reports end at about the same time.
+func (r *route) hasLaterCongestionReport(other *route) bool {
+	return r.congestionReportTick > other.congestionReportTick+forwardTicks
+}
+
+// updateRoutes runs on each tick.
+func (m *Machine) updateRoutes() {
+	if !m.isLeader() {
+		m.congestion = congestionEpisode{}
+		for _, p := range m.peers {
+			p.route = route{}
+			p.link.AllowPacing(false)
+		}
+		return
+	}
+	m.observeRoutes()
+	m.updateCongestion()
+	for _, p := range m.peers {
+		m.updateForwarder(p)
+	}
+	for _, p := range m.peers {
+		p.route.duplicator = m.chooseDuplicator(p)
+		p.route.canYield = m.hasQuorumWithout(p)
+		p.link.AllowPacing(p.route.canYield)
+	}
+}
+
+func (m *Machine) observeRoutes() {
+	r := m.replica
+	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := m.findPeer(id); p != nil {
+			if progress.Match != p.route.progress.Match || progress.Match == r.tail.getLast().Index {
+				p.route.progressTick = m.now
+			}
+			p.route.progress = progress
+		}
+	})
+	for _, p := range m.peers {
+		p.route.link = p.link.GetState()
+	}
+}
+
+func isSameSite(p, other *peer) bool { return p != other && p.site != "" && p.site == other.site }
+
+func (m *Machine) isResponding(p *peer) bool {
+	return m.now-p.lastReceiveTick <= forwardTicks && p.route.link.IsResponsive
+}
+
+func (m *Machine) updateForwarder(p *peer) {
+	route := &p.route
+	if route.forwarder != nil {
+		route.compareWithForwarder(m.now)
+	}
+	switch {
+	case !route.isReplicating():
+		route.forwarder, route.switchIndex = nil, 0 // a probe needs its rejection
+	case route.isRerouted() && m.hasRouteFailed(p):
+		m.abandonRoute(p)
+	case route.forwarder == nil:
+		m.setForwarder(p, m.chooseForwarder(p))
+	case !m.needsForwarder(p) || !isSameSite(p, route.forwarder):
+		m.setForwarder(p, nil)
+	case route.hasSlowForwarder(m.now) && m.canForward(p, route.forwarder):
+		m.setForwarder(p, nil) // the two then exchange their roles
+	}
+}
+
+func (m *Machine) setForwarder(p, forwarder *peer) {
+	route := &p.route
+	if forwarder != route.forwarder {
+		route.forwarder, route.switchIndex = forwarder, route.progress.Next-1
+		route.targetIndex, route.slowForwarderTicks = 0, 0
+	}
+}
+
+func (m *Machine) hasRouteFailed(p *peer) bool {
+	route, forwarder := &p.route, p.route.forwarder
+	switch {
+	case m.now-route.progressTick > maxForwardTicks:
+		return true
+	case forwarder == nil:
+		return false
+	case !m.isResponding(forwarder) || !forwarder.route.isReplicating():
+		return true
+	default:
+		return m.now-route.targetTick > forwardTicks
+	}
+}
+
+func (m *Machine) abandonRoute(p *peer) {
+	route := &p.route
+	if m.now-route.retryTick > forwardBackoffTicks {
+		route.failureCount = 0
+	}
+	route.forwarder, route.switchIndex = nil, 0
+	route.retryTick = m.now + forwardBackoffTicks<<min(route.failureCount, maxForwardBackoffShift)
+	route.failureCount++
+	m.host.CountEvent(EventForwardFailure)
+	m.replica.raft.ReportUnreachable(p.id) // resends what the forwarder may not have delivered
+}
+
+// needsForwarder reports whether p's site should get fewer copies than it has voters.
+func (m *Machine) needsForwarder(p *peer) bool {
+	if m.config.ForwardAppends && p.site != m.self.site {
+		return true
+	}
+	// A voter of version 1 rejects an append that overtakes the direct ones, and these wait in the queue.
+	return m.replica.hasEarlyCommits() && slices.ContainsFunc(m.peers, func(other *peer) bool {
+		return other.site == p.site && m.now < other.route.congestionEndTick
+	})
+}
+
+// canShareAppends reports whether the two are in one site, and both get the same entries directly.
+func (m *Machine) canShareAppends(p, other *peer) bool {
+	isDirect := func(p *peer) bool {
+		route := &p.route
+		isAdvancing := route.isReplicating() && m.now-route.progressTick <= forwardTicks
+		return route.forwarder == nil && isAdvancing && m.isResponding(p)
+	}
+	return isSameSite(p, other) && other.route.progress.Next == p.route.progress.Next && isDirect(p) && isDirect(other)
+}
+
+// chooseForwarder returns another voter of p's site, or nil. A route never has two forwarders.
+func (m *Machine) chooseForwarder(p *peer) (chosen *peer) {
+	if m.now < p.route.retryTick || !m.needsForwarder(p) || m.isForwarder(p) {
+		return nil
+	}
+	for _, other := range m.peers {
+		if m.canShareAppends(p, other) && m.canForward(other, p) && (chosen == nil || m.isForwarder(other)) {
+			chosen = other
+		}
+	}
+	return chosen
+}
+
+// canForward reports whether forwarder is at least as fit for that role as recipient.
+func (m *Machine) canForward(forwarder, recipient *peer) bool {
+	own, other := &forwarder.route, &recipient.route
+	switch {
+	case m.now < own.retryTick:
+		return false
+	case m.isForwarder(forwarder) && isSameSite(forwarder, m.self):
+		return false // the leader's site may be the only one, and more recipients would only move the full uplink
+	case own.link.IsCongested != other.link.IsCongested:
+		return other.link.IsCongested
+	case own.hasLaterCongestionReport(other):
+		return false
+	case other.hasLaterCongestionReport(own):
+		return true
+	case m.isForwarder(forwarder):
+		return true
+	default:
+		return own.progress.Match >= other.progress.Match
+	}
+}
+
+func (m *Machine) isForwarder(p *peer) bool {
+	return slices.ContainsFunc(m.peers, func(other *peer) bool { return other.route.forwarder == p })
+}
+
+// chooseDuplicator returns another voter of p's site, or nil. Its link carries the same entries anyway, and
+// loses other packets. A voter of version 1 would reject a duplicate that overtakes its predecessor.
+func (m *Machine) chooseDuplicator(p *peer) *peer {
+	if !p.route.link.HasStalls || !m.replica.hasEarlyCommits() {
+		return nil
+	}
+	for _, other := range m.peers {
+		if m.canShareAppends(p, other) {
+			return other
+		}
+	}
+	return nil
+}

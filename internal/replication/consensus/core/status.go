@@ -1,0 +1,195 @@
+package core
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// The values of Status.State.
+const (
+	StateLeader     = "leader"
+	StateFollower   = "follower"
+	StateCandidate  = "candidate"
+	StateCatchingUp = "catching-up"
+	StateUnverified = "unverified"
+)
+
+// A problem is reported after problemTicks without a leader; any sooner, the other
+// voters may just not be connected yet. It is logged once in problemLogTicks.
+const (
+	problemTicks    = 10 * ElectionTicks
+	problemLogTicks = 10 * problemTicks
+)
+
+// Status is a recent view of a voter. Indexes are at most one tick old.
+type Status struct {
+	Term uint64
+	// Leader is zero if no leader is known.
+	Leader               identity.Key
+	IsLeader, IsVerified bool
+	Trust                Trust
+	State                string
+	CommitIndex          uint64
+	// ReadableIndex is the result of the first read round of this process, or 0.
+	ReadableIndex uint64
+	// CompletedMembersVersion is the last member list version whose voter changes are complete (R10).
+	// Only the voter that led a change, or that it removed, waits for that.
+	CompletedMembersVersion uint64
+	// Peers lists the other voters, on the leader only. Callers must not modify it.
+	Peers []PeerProgress
+	// HandoverCause is set on a leader to which the voter named Predecessor has handed over by itself.
+	HandoverCause HandoverCause
+	Predecessor   string
+	// Slowness is the latency that this voter's disk, processors and paths have recently added, or would as the leader.
+	Slowness time.Duration
+	// Problem says why the reachable voters are no quorum, or is empty.
+	Problem string
+}
+
+// PeerProgress is the leader's view of another voter.
+type PeerProgress struct {
+	Key        identity.Key
+	MatchIndex uint64
+	// IsActive is set if the voter counts as verified, and took part in Raft within the last election timeout.
+	IsActive  bool
+	IsLearner bool
+}
+
+// ExplainUnavailable returns the most specific reason for refusing a read.
+func (s *Status) ExplainUnavailable(fallback string) error {
+	switch {
+	case s.Problem != "":
+		fallback = s.Problem
+	case s.State == StateCatchingUp:
+		fallback = "this voter is catching up"
+	case !s.IsVerified:
+		fallback = "this voter has not verified its disk against the other voters since it started"
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "%s", fallback)
+}
+
+func (m *Machine) publishStatus() {
+	status := &Status{
+		IsVerified: m.isVerified(), Trust: m.trust, ReadableIndex: m.reads.firstIndex,
+		CompletedMembersVersion: m.getCompletedVersion(), Slowness: m.monitor.meanSlowness,
+	}
+	if m.mode == modeRaft {
+		m.describeReplica(status)
+	} else {
+		status.State, status.Term, status.CommitIndex = StateCatchingUp, m.copy.getTerm(), m.copy.applied.Index
+		if leader := m.findReportedLeader(); leader != nil {
+			status.Leader, status.Term = leader.key, leader.report.term
+		}
+	}
+	if m.now-max(m.election.lastLeaderTick, 0) > problemTicks {
+		status.Problem = m.findProblem()
+	}
+	if status.Problem != "" && (m.status.Problem == "" || m.now%problemLogTicks == 0) {
+		m.config.Logger.Warn(status.Problem)
+	}
+	m.status = status
+	m.host.PublishStatus(status)
+}
+
+func (m *Machine) describeReplica(status *Status) {
+	r := m.replica
+	status.Term, status.CommitIndex = r.state.Term, r.state.Commit
+	if leader := m.findPeer(r.leader); leader != nil {
+		status.Leader = leader.key
+	}
+	switch {
+	case r.role == raft.StateLeader:
+		status.State, status.IsLeader, status.Leader = StateLeader, true, m.self.key
+		if previous := m.getPredecessor(); previous.cause != CauseNone {
+			status.HandoverCause, status.Predecessor = previous.cause, previous.name
+		}
+		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			if p := m.findPeer(id); p != nil {
+				isActive := m.isActive(p) && p.responseTrust == TrustVerified
+				status.Peers = append(status.Peers,
+					PeerProgress{Key: p.key, MatchIndex: progress.Match, IsActive: isActive, IsLearner: p.isLearner})
+			}
+		})
+	case !status.IsVerified:
+		status.State = StateUnverified
+	case r.role == raft.StateFollower:
+		status.State = StateFollower
+	default:
+		status.State = StateCandidate
+	}
+}
+
+// findProblem says why the reachable voters are no quorum, unless all that is missing is connectivity.
+func (m *Machine) findProblem() string {
+	if m.members == nil {
+		return m.describeMissingList()
+	}
+	if m.self.id == 0 || m.isLeaderReported() || m.hasUnlistedSource() {
+		return ""
+	}
+	reachableCount := 0
+	reachable := m.tallyVoters(func(voter *peer) Trust {
+		switch {
+		case voter == m.self:
+			reachableCount++
+			return m.trust
+		case m.hasReport(voter):
+			reachableCount++
+			return voter.report.trust
+		default:
+			return trustAbsent
+		}
+	})
+	switch {
+	case reachable.hasVerifiedMajority() || reachable.byTrust[TrustVerified] == reachableCount:
+		return ""
+	case reachable.isQuorum(m.isRecoveryForced()):
+		return m.describeMixedVersions()
+	case reachable.byTrust[TrustFounding] == reachableCount:
+		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
+			"and all are required", reachableCount, reachable.voterCount)
+	default:
+		return m.describeMissingDisks(reachable, reachableCount)
+	}
+}
+
+func (m *Machine) describeMissingList() string {
+	if m.now-m.copy.progressTick <= problemTicks {
+		return ""
+	}
+	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
+		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
+}
+
+func (m *Machine) describeMixedVersions() string {
+	hasWaited := m.now-max(m.election.lastLeaderTick, 0) > problemTicks+2*RecoveryWaitTicks
+	if m.getApplied().ClusterVersion >= version.V2 || !hasWaited {
+		return ""
+	}
+	return "too few voters are verified, and voters of the previous release cannot recover " +
+		"together with newer ones: upgrade the remaining voters"
+}
+
+func (m *Machine) describeMissingDisks(reachable tally, reachableCount int) string {
+	withDataCount := reachable.countAtLeast(TrustUnverified)
+	lostCount := reachableCount - withDataCount
+	remedy := "start the missing voters"
+	switch {
+	case withDataCount >= m.getMajority():
+		remedy += ", or restart one voter with `peerlog node --force-recovery`, " +
+			"which loses acknowledged writes if one of these disks is an old copy"
+	case withDataCount > 0 && reachable.voterCount-lostCount < m.getMajority():
+		// Even with every absent voter, no majority has data.
+		remedy = "create a new cluster with `peerlog restore --from-node` or from a backup"
+	}
+	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, "+
+		"%d of those have data, and recovery requires %d with data; %s",
+		reachableCount, reachable.voterCount, withDataCount, countRecoveryQuorum(reachable.voterCount), remedy)
+}

@@ -1,0 +1,102 @@
+package consensus
+
+import (
+	"fmt"
+	"strings"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/replication/consensus/core"
+)
+
+const dropInboxFull core.Event = "inbox_full"
+
+type metrics struct {
+	registerer prometheus.Registerer
+	registered []prometheus.Collector
+
+	droppedMessages *prometheus.CounterVec
+	handovers       *prometheus.CounterVec
+	leaderChanges   prometheus.Counter
+	stalls          prometheus.Counter
+	catchUps        prometheus.Counter
+	recoveryRounds  prometheus.Counter
+	forwardFailures prometheus.Counter
+	congestions     prometheus.Counter
+}
+
+func newMetrics(n *Node) (*metrics, error) {
+	newCounter := func(name, help string) prometheus.Counter {
+		return prometheus.NewCounter(prometheus.CounterOpts{Name: "peerlog_raft_" + name, Help: help})
+	}
+	newGauge := func(name, help string, getValue func(Status) uint64) prometheus.Collector {
+		return prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "peerlog_raft_" + name, Help: help},
+			func() float64 { return float64(getValue(n.GetStatus())) })
+	}
+	m := &metrics{
+		registerer: n.config.Registerer,
+		droppedMessages: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "peerlog_raft_dropped_messages_total", Help: "Raft messages dropped, by reason."}, []string{"reason"}),
+		handovers: prometheus.NewCounterVec(prometheus.CounterOpts{
+			Name: "peerlog_raft_automatic_handovers_total", Help: "Times this leader handed over by itself, by cause.",
+		}, []string{"cause"}),
+		leaderChanges:  newCounter("leader_changes_total", "Terms in which this voter saw a leader."),
+		stalls:         newCounter("stalls_total", "Times this leader could not commit, and abandoned its writes."),
+		catchUps:       newCounter("catch_ups_total", "Times this voter left Raft to catch up through the feed."),
+		recoveryRounds: newCounter("recovery_rounds_total", "Elections that this voter won with unverified votes."),
+
+		forwardFailures: newCounter("forward_failures_total", "Times this leader went back from forwarded to direct appends."),
+		congestions:     newCounter("congestions_total", "Times this leader found its link to a voter newly congested."),
+	}
+	for cause := core.CausePlacement; cause <= core.CausePacketLoss; cause++ {
+		m.handovers.WithLabelValues(cause.String()) // a series must exist before its first increase
+	}
+	if m.registerer == nil {
+		return m, nil
+	}
+	for _, collector := range []prometheus.Collector{
+		m.droppedMessages, m.leaderChanges, m.stalls, m.catchUps, m.recoveryRounds, m.forwardFailures,
+		m.congestions, m.handovers,
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "peerlog_raft_slowness_seconds",
+			Help: "The latency that this voter's disk, processors and paths add to a write while it leads.",
+		}, func() float64 { return n.GetStatus().Slowness.Seconds() }),
+		newGauge("term", "The current Raft term.", func(status Status) uint64 { return status.Term }),
+		newGauge("commit_index", "The highest raft index known to be committed.", func(status Status) uint64 { return status.CommitIndex }),
+	} {
+		if err := m.registerer.Register(collector); err != nil {
+			m.unregister()
+			return nil, fmt.Errorf("register Raft metrics: %w", err)
+		}
+		m.registered = append(m.registered, collector)
+	}
+	return m, nil
+}
+
+// unregister lets another Node use the same Registerer.
+func (m *metrics) unregister() {
+	for _, collector := range m.registered {
+		m.registerer.Unregister(collector)
+	}
+}
+
+func (m *metrics) countEvent(event core.Event) {
+	if cause, isHandover := strings.CutPrefix(string(event), string(core.HandoverEvent)); isHandover {
+		m.handovers.WithLabelValues(cause).Inc()
+		return
+	}
+	switch event {
+	case core.EventLeaderChange:
+		m.leaderChanges.Inc()
+	case core.EventStall:
+		m.stalls.Inc()
+	case core.EventRecoveryElection:
+		m.recoveryRounds.Inc()
+	case core.EventForwardFailure:
+		m.forwardFailures.Inc()
+	case core.EventCongestion:
+		m.congestions.Inc()
+	default:
+		m.droppedMessages.WithLabelValues(string(event)).Inc()
+	}
+}

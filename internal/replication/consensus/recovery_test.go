@@ -1,0 +1,189 @@
+package consensus
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestFirstStartWaitsForEveryVoter(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		startVoters(c.voters[1:])
+		c.requireNoLeader(c.voters, 5*time.Second)
+		require.ErrorContains(c.t, c.voters[1].node.CheckReadable(), "2 of its 3 voters")
+		c.voters[0].start()
+		c.verify()
+	})
+}
+
+func TestInterruptedFirstStartCompletes(t *testing.T) {
+	t.Parallel()
+	for delay := time.Duration(0); delay < 20*time.Millisecond; delay += 4 * time.Millisecond {
+		runCluster(t, 3, 1, func(c *testCluster) {
+			startVoters(c.voters)
+			c.waitUntil("an election starts", func() bool { return c.voters[0].node.GetStatus().Term > 0 })
+			time.Sleep(delay)
+			c.network.Isolate(c.voters[0].name)
+			for _, v := range c.voters {
+				v.cutPower()
+			}
+			c.network.Heal()
+			startVoters(c.voters)
+			c.verify()
+		})
+	}
+}
+
+func TestQuorumResumesAfterEveryProcessIsKilled(t *testing.T) {
+	runStartedCluster(t, 7, func(c *testCluster, _ *testVoter) {
+		c.history.isLoaded.Store(true)
+		time.Sleep(300 * time.Millisecond)
+		for _, v := range c.voters {
+			v.kill()
+		}
+		startVoters(c.voters[3:])
+		c.verify()
+	})
+}
+
+func TestLaggingVoterCatchesUpThroughTheFeed(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		others[0].kill()
+		leader.commitWrites(300)
+		c.history.isLoaded.Store(true)
+		time.Sleep(4 * time.Second) // until the leader stops keeping entries for it
+		others[0].start()
+		c.waitUntil("it catches up", func() bool { return others[0].node.GetStatus().State == StateCatchingUp })
+		others[1].kill() // the quorum now needs it
+		c.verify()
+	})
+}
+
+// runDiskLoss commits a write on exactly a quorum of five voters, then takes it
+// from one of them. That voter and the two that never had it are a quorum too.
+func runDiskLoss(t *testing.T, isEmpty, isRebooted bool, test func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter)) {
+	runStartedCluster(t, 5, func(c *testCluster, leader *testVoter) {
+		others := exclude(c.voters, leader)
+		damaged, lagging, holders := others[0], others[1:3], []*testVoter{leader, others[3]}
+		leader.commitWrites(3)
+		time.Sleep(time.Second)
+		oldDisk := damaged.copyDisk()
+		for _, v := range lagging {
+			v.kill()
+		}
+		leader.commitWrites(3)
+		time.Sleep(DefaultElectionTimeout + 50*time.Millisecond) // syncs the commit index
+		for _, v := range append(holders, damaged) {
+			v.kill()
+		}
+		if damaged.dataFS = oldDisk; isEmpty {
+			damaged.dataFS = vfs.NewCrashableMem()
+		}
+		if isRebooted {
+			damaged.markerFS = vfs.NewCrashableMem()
+		}
+		test(c, damaged, lagging, holders)
+	})
+}
+
+func TestLostDiskDoesNotCompleteQuorum(t *testing.T) {
+	for name, fault := range map[string]struct{ isEmpty, isRebooted bool }{
+		"old": {}, "old and rebooted": {isRebooted: true}, "empty": {isEmpty: true}, "empty and rebooted": {true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runDiskLoss(t, fault.isEmpty, fault.isRebooted, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
+				startVoters(append(slices.Clone(lagging), damaged))
+				c.requireNoLeader(c.voters, 5*time.Second)
+				require.False(c.t, damaged.node.GetStatus().IsVerified)
+				remedy := "start the missing voters"
+				if fault.isRebooted && !fault.isEmpty { // nothing reveals the loss
+					remedy = "peerlog node --force-recovery"
+				}
+				require.ErrorContains(c.t, damaged.node.CheckReadable(), remedy)
+				require.NotContains(c.t, damaged.node.GetStatus().Problem, "restore")
+				holders[0].start()
+				c.verify()
+			})
+		})
+	}
+}
+
+func TestRecoveryQuorumElectsTheBestLog(t *testing.T) {
+	runDiskLoss(t, false, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
+		for _, v := range c.voters {
+			v.markerFS = vfs.NewCrashableMem()
+		}
+		startVoters(append(slices.Clone(lagging), damaged, holders[1]))
+		require.Equal(c.t, holders[1].name, c.waitForLeader(c.voters).name)
+		holders[0].start()
+		c.verify()
+	})
+}
+
+func TestForcedRecoveryDoesNotCountEmptyDisks(t *testing.T) {
+	runDiskLoss(t, true, true, func(c *testCluster, damaged *testVoter, lagging, _ []*testVoter) {
+		damaged.isForced = true
+		startVoters(append(slices.Clone(lagging), damaged))
+		c.requireNoLeader(c.voters, 4*time.Second)
+	})
+}
+
+func TestForcedRecoveryLosesWritesAndStopsTheirHolder(t *testing.T) {
+	runDiskLoss(t, false, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
+		lostLogIndex := c.history.getAcknowledgedLogIndex()
+		damaged.isForced = true
+		startVoters(append(slices.Clone(lagging), damaged))
+		leader := c.waitForLeader(c.voters)
+		require.Less(c.t, leader.store.Position().LogIndex, lostLogIndex)
+		leader.commitWrites(5)
+		// This holder synced the commit index of the lost writes.
+		holder := holders[0]
+		holder.start()
+		require.Equal(c.t, lostLogIndex, holder.store.Position().LogIndex)
+		c.waitUntil("the holder stops", func() bool { return holder.node.Err() != nil })
+		require.ErrorIs(c.t, holder.node.Err(), ErrDiverged)
+		leader.commitWrites(1)
+	})
+}
+
+func TestPowerLossOnEveryVoter(t *testing.T) {
+	runStartedCluster(t, 7, func(c *testCluster, _ *testVoter) {
+		c.history.isLoaded.Store(true)
+		time.Sleep(300 * time.Millisecond)
+		for _, v := range c.voters {
+			v.cutPower()
+		}
+		startVoters(c.voters[:4])
+		c.requireNoLeader(c.voters, 4*time.Second)
+		require.Contains(c.t, c.voters[0].node.GetStatus().Problem, "recovery requires 5 with data")
+		c.voters[4].start()
+		c.waitForLeader(c.voters)
+		startVoters(c.voters[5:])
+		c.verify()
+	})
+}
+
+// The library panics, or loops on rejections, when a voter has less log than it acknowledged.
+func TestShortenedLogUnderTheSameLeader(t *testing.T) {
+	runStartedCluster(t, 3, func(c *testCluster, leader *testVoter) {
+		leadership, others := leader.getLeadership(), exclude(c.voters, leader)
+		c.history.isLoaded.Store(true)
+		for _, disk := range []*vfs.MemFS{others[0].copyDisk(), vfs.NewCrashableMem()} {
+			time.Sleep(300 * time.Millisecond)
+			others[0].kill()
+			others[0].dataFS = disk
+			others[0].start()
+			require.False(c.t, others[0].node.GetStatus().IsVerified)
+			c.waitUntilReadable(c.voters)
+		}
+		time.Sleep(200 * time.Millisecond)
+		others[1].kill()
+		c.verify()
+		leader.requireLeadership(leadership)
+	})
+}

@@ -1,0 +1,97 @@
+package feed
+
+import (
+	"errors"
+	"fmt"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
+)
+
+// importer stages and installs the snapshots of one subscription. Only the applier calls it.
+type importer struct {
+	link     *link
+	progress *progressTracker
+
+	staged      *store.Import // nil outside a snapshot
+	resumeIndex atomic.Uint64 // see ping
+}
+
+func (i *importer) isActive() bool { return i.staged != nil }
+
+func (i *importer) applyMessage(m message) error {
+	switch {
+	case m.messageType == messageSnapshotOffer && !i.isActive():
+		return i.acceptOffer(m.payload)
+	case m.messageType == messageChunk && i.isActive():
+		return i.addChunk(m.payload)
+	case m.messageType == messageSnapshotEnd && i.isActive() && i.staged.IsComplete():
+		return i.installSnapshot()
+	}
+	return newUnexpectedMessageError(m.messageType)
+}
+
+func (i *importer) acceptOffer(payload []byte) error {
+	r := i.link.receiver
+	filter, err := wire.Decode(payload, engine.ReadFilter)
+	if err != nil {
+		return err
+	}
+	i.link.suspendFlow()
+	r.sources.setInSnapshot(true, time.Now())
+	if i.staged, err = r.replica.openImport(filter); err != nil {
+		return i.reportError(err)
+	}
+	i.progress.setPhase(phaseSnapshot)
+	return i.link.conn.WriteMessage(messageCursor, i.staged.Cursor())
+}
+
+func (i *importer) addChunk(payload []byte) error {
+	if err := i.staged.Add(payload); err != nil {
+		return i.reportError(err)
+	}
+	resumeIndex, _ := i.link.receiver.replica.store.GetStagedProgress()
+	i.resumeIndex.Store(resumeIndex)
+	i.progress.observeChunk(i.staged.Progress())
+	return nil
+}
+
+func (i *importer) installSnapshot() error {
+	r := i.link.receiver
+	i.progress.setPhase(phaseInstall)
+	if err := r.replica.installSnapshot(i.staged); err != nil {
+		return i.reportError(err)
+	}
+	i.close()
+	r.logger.Info("installed a snapshot",
+		"upstream", i.link.getKey().ShortString(), "log_index", r.replica.store.Position().LogIndex)
+	r.updateStatus(func(status *Status) { status.SnapshotCount++ })
+	i.progress.setPhase(phaseEntries)
+	r.sources.setInSnapshot(false, time.Now())
+	return i.link.sendStart()
+}
+
+// close keeps what was staged for a later subscription.
+func (i *importer) close() {
+	if i.isActive() {
+		i.link.receiver.replica.closeImport(i.staged)
+		i.staged = nil
+	}
+}
+
+func (i *importer) reportError(err error) error {
+	i.link.receiver.logger.Warn("cannot store a snapshot", "upstream", i.link.getKey().ShortString(), "error", err)
+	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
+		return fmt.Errorf("store snapshot: %w", err)
+	}
+	full := diskFullError{neededBytes: minNeededBytes, cause: err}
+	if i.isActive() {
+		doneBytes, totalBytes := i.staged.Progress()
+		full.neededBytes = max(totalBytes-doneBytes, minNeededBytes)
+	}
+	return full
+}

@@ -1,0 +1,142 @@
+package feed
+
+import (
+	"context"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/fragment"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// flowState is what the child has last asked of a stream.
+type flowState uint8
+
+const (
+	flowSuspended flowState = iota // before the first start and during a snapshot; the stream cannot be paused
+	flowStarted
+	flowPaused
+)
+
+// link is the child's end of one stream, to its upstream or to a neighbor.
+type link struct {
+	receiver *receiver
+	stream   *transport.Stream
+	conn     *fragment.Conn
+	// source is the selector's view of the stream.
+	source *source
+
+	mutex syncutil.Mutex // guards flow, and is held while a change of it is written
+	flow  flowState
+}
+
+func newLink(r *receiver, stream *transport.Stream) *link {
+	conn := fragment.NewConn(stream)
+	view := newSource(stream.Peer(), canPauseStream(r.role, stream), conn.GetReceivedBytes)
+	return &link{receiver: r, stream: stream, conn: conn, source: view}
+}
+
+// canPauseStream reports whether both ends of the stream of a child with role know pauses and announcements.
+func canPauseStream(role membership.Role, stream *transport.Stream) bool {
+	return (role == membership.RoleFollower || role == membership.RoleLeaf) && stream.Version() >= version.V2
+}
+
+func (l *link) getKey() identity.Key { return l.stream.Peer() }
+
+// sendStart asks for the entries after the store's position.
+func (l *link) sendStart() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	syncutil.Notify(l.source.selectionChanged) // a pause may have been deferred
+	return l.sendStartLocked()
+}
+
+func (l *link) sendStartLocked() error {
+	local := l.receiver.replica.store
+	start := startRequest{position: local.Position(), membersVersion: getVersion(local.Members()), filter: local.Filter()}
+	l.flow = flowStarted
+	return l.conn.WriteMessage(messageStart, start.encode())
+}
+
+// suspendFlow stops pauses and starts until the next sendStart.
+func (l *link) suspendFlow() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.flow = flowSuspended
+}
+
+// updateFlow starts the stream if it is the selected source, and pauses it otherwise.
+func (l *link) updateFlow() error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	isSelected := l.receiver.sources.isSelected(l.source)
+	switch {
+	case l.flow == flowPaused && isSelected:
+		return l.sendStartLocked()
+	case l.flow == flowStarted && !isSelected && l.source.canPause:
+		l.flow = flowPaused
+		return l.conn.WriteMessage(messagePause)
+	}
+	return nil
+}
+
+// writeMessages sends pings and changes of the flow, and the requests of reads unless that is nil.
+func (l *link) writeMessages(ctx context.Context, reads *readQueue, createPing func() ping) error {
+	var readSendable <-chan struct{}
+	if reads != nil {
+		readSendable = reads.sendable
+	}
+	ticker := time.NewTicker(pingInterval)
+	defer ticker.Stop()
+	wasBusy := false
+	sendPing := func() error {
+		if isBusy := l.receiver.isBusy.Load(); isBusy != wasBusy && l.source.canPause {
+			wasBusy = isBusy
+			if err := l.conn.WriteMessage(messageBusy, wire.AppendBool(nil, isBusy)); err != nil {
+				return err
+			}
+		}
+		return l.conn.WriteMessage(messagePing, createPing().encode())
+	}
+	err := sendPing()
+	for err == nil {
+		select {
+		case <-readSendable:
+			if id, ok := reads.takeRequest(); ok {
+				err = l.conn.WriteMessage(messageReadRequest, wire.AppendUint(nil, id))
+			}
+		case <-l.source.selectionChanged:
+			err = l.updateFlow()
+		case <-ticker.C:
+			err = sendPing()
+		case <-l.stream.Draining():
+			err = errDraining
+		case <-ctx.Done():
+			err = ctx.Err()
+		}
+	}
+	return err
+}
+
+// handleAnnouncement decodes an announcement, and reports it to the selector.
+func (l *link) handleAnnouncement(payload []byte) (announcement, error) {
+	announced, err := wire.Decode(payload, readAnnouncement)
+	if err == nil {
+		l.receiver.sources.observeAnnouncement(l.source, announced, time.Now())
+	}
+	return announced, err
+}
+
+// handleEntries decodes an entries message, and reports it to the selector.
+func (l *link) handleEntries(payload []byte) ([]wal.Entry, error) {
+	entries, err := wire.Decode(payload, wal.ReadEntries)
+	if err == nil && len(entries) > 0 {
+		l.receiver.sources.observeEntries(l.source, entries[len(entries)-1].Index, time.Now())
+	}
+	return entries, err
+}

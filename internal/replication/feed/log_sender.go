@@ -1,0 +1,249 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/leaffilter"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// Each message costs the child a sync, so under sustained load a sender waits
+// between messages. The first few after an idle period leave at once, and so
+// does anything that a ReadIndex waits for.
+const (
+	replicaSendInterval = 20 * time.Millisecond
+	// A follower's input is already coalesced. At the same interval, each hop would add up to one more.
+	forwardInterval = replicaSendInterval / 2
+	// The log is scanned for a leaf every leafScanInterval. A log index without
+	// changes is sent only every leafIndexInterval, unless the leaf is busy.
+	leafScanInterval  = 25 * time.Millisecond
+	leafIndexInterval = 100 * time.Millisecond
+	sendBurst         = 3
+	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
+	progressInterval = 2 * time.Second
+
+	// The size of a full replica's messages adapts so that one takes about targetWriteDuration.
+	// A message cannot be interrupted, and the child applies none of it before its end.
+	minReadBytes        = 16 << 10
+	maxReadBytes        = 1 << 20
+	targetWriteDuration = 20 * time.Millisecond
+	// A sender is paced if it starts with a backlog above maxUnpacedBytes, or with one of minBacklogTime,
+	// or if it trails its store for behindAfter.
+	maxUnpacedBytes = 16 << 20
+	behindAfter     = 500 * time.Millisecond
+)
+
+// logSender sends the log after some index, and then each entry that the store applies.
+type logSender struct {
+	*sender
+	scannedIndex     uint64            // the last entry read from the log
+	pending          *leaffilter.Batch // what a leaf lacks through scannedIndex; nil for a full replica
+	readBytes        int
+	sendTime         time.Time // of the last entries message
+	hasSentEntries   bool
+	announcementTime time.Time
+	scanLimiter      *rate.Limiter
+}
+
+func newLogSender(base *sender, start store.Position) *logSender {
+	s := &logSender{
+		sender: base, scannedIndex: start.RaftIndex, readBytes: minReadBytes,
+		sendTime: time.Now().Add(-leafIndexInterval), // the first message is due at once
+	}
+	interval := forwardInterval
+	if s.role == membership.RoleLeaf {
+		s.pending, interval = &leaffilter.Batch{Prefixes: s.filter.Prefixes}, leafScanInterval
+	} else if s.server.origin.isVoter() {
+		interval = replicaSendInterval
+	}
+	if s.pending != nil {
+		s.readBytes = maxReadBytes
+	}
+	s.scanLimiter = rate.NewLimiter(rate.Every(interval), sendBurst)
+	s.sentIndex.Store(start.RaftIndex)
+	isLong := hasBacklog(start, s.store.Position())
+	s.setBehind(s.isRecovering || isLong || s.log.EstimateBytesAfter(start.RaftIndex) > maxUnpacedBytes)
+	return s
+}
+
+// sendUntilPause returns nil when the child pauses the stream.
+func (s *logSender) sendUntilPause(ctx context.Context) error {
+	for {
+		// The fresh time is read first, so the position is at least that fresh.
+		freshTime, isFresh, freshnessChanged := s.server.freshness.getFreshTime()
+		storeChanged := s.store.Changed()
+		targetIndex := s.store.Position().RaftIndex
+		hasEntries := s.scannedIndex < targetIndex
+		if err := s.sendThrough(ctx, targetIndex); err != nil {
+			return err
+		}
+		if isFresh && s.scannedIndex >= targetIndex {
+			if err := s.publishFreshTime(freshTime); err != nil {
+				return err
+			}
+		}
+		var due <-chan time.Time
+		if s.scannedIndex > s.sentIndex.Load() {
+			due = time.After(s.getPendingDelay())
+		} else if s.isBehind.Load() {
+			due = time.After(pingInterval)
+		}
+		if hasEntries && !s.isDemanded() {
+			s.scanLimiter.Allow()
+			if delay := getTokenDelay(s.scanLimiter); delay > 0 {
+				storeChanged, freshnessChanged, due = nil, nil, time.After(delay+1)
+			}
+		}
+		select {
+		case <-storeChanged:
+		case <-freshnessChanged:
+		case <-due:
+		case <-s.demandChanged:
+		case request := <-s.requests:
+			if request.messageType != messagePause {
+				return newUnexpectedMessageError(request.messageType)
+			}
+			return nil
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func getTokenDelay(limiter *rate.Limiter) time.Duration {
+	return time.Duration((1 - limiter.Tokens()) / float64(limiter.Limit()) * float64(time.Second))
+}
+
+// getPendingDelay returns how much longer s.pending may stay unsent.
+func (s *logSender) getPendingDelay() time.Duration {
+	switch {
+	case s.pending.HasChanges() || s.isDemanded() || s.isBusy.Load():
+		return 0
+	case s.pending.IsEmpty():
+		return progressInterval - time.Since(s.sendTime)
+	default:
+		return leafIndexInterval - time.Since(s.sendTime)
+	}
+}
+
+// isDemanded reports whether a ReadIndex on the child waits for unsent entries.
+func (s *logSender) isDemanded() bool { return s.demandedIndex.Load() > s.sentIndex.Load() }
+
+// sendThrough sends every change through targetIndex that the child holds, unless a request interrupts it.
+func (s *logSender) sendThrough(ctx context.Context, targetIndex uint64) error {
+	startTime := time.Now()
+	isSlow := func() bool { return s.isLagging.Load() || time.Since(startTime) >= behindAfter }
+	for {
+		s.advanceHold(min(s.appliedIndex.Load(), s.scannedIndex))
+		if s.scannedIndex >= targetIndex {
+			break
+		}
+		if len(s.requests) > 0 {
+			return nil
+		}
+		if isSlow() {
+			s.setBehind(true)
+		}
+		if err := s.scanLog(ctx, targetIndex); err != nil {
+			return err
+		}
+	}
+	if s.scannedIndex > s.sentIndex.Load() && s.getPendingDelay() <= 0 {
+		if err := s.sendCoalesced(s.pending.TakeEntry()); err != nil {
+			return err
+		}
+	}
+	s.setBehind(isSlow())
+	s.isRecovering = s.isRecovering && isSlow()
+	return nil
+}
+
+// scanLog reads the next entries, and sends them or adds them to s.pending.
+func (s *logSender) scanLog(ctx context.Context, targetIndex uint64) error {
+	entries, err := s.readLog(ctx, targetIndex)
+	if err != nil {
+		return fmt.Errorf("read the log after raft index %d: %w", s.scannedIndex, err)
+	}
+	s.scannedIndex = entries[len(entries)-1].Index
+	hasMore := s.scannedIndex < targetIndex
+	if s.pending == nil {
+		return s.sendWholeEntries(entries, hasMore)
+	}
+	if s.isBehind.Load() && time.Since(s.announcementTime) >= announcementInterval {
+		if err := s.announceBacklog(); err != nil {
+			return err
+		}
+	}
+	if err := s.pending.AddEntries(&s.server.batches, entries, s.sendCoalesced); err != nil {
+		return err
+	}
+	// A long replay shows progress, and keeps it across a cut, however few keys match.
+	// The first message leaves after one read, so the time to resume does not grow with the backlog.
+	isProgressDue := !s.hasSentEntries || time.Since(s.sendTime) >= progressInterval
+	if s.scannedIndex > s.sentIndex.Load() && hasMore && isProgressDue {
+		return s.sendCoalesced(s.pending.TakeEntry())
+	}
+	return ctx.Err()
+}
+
+// sendCoalesced sends one entry to a leaf.
+func (s *logSender) sendCoalesced(entries ...wal.Entry) error {
+	if len(entries[0].Data) >= minReadBytes { // it may take longer than switchDelay on a slow link
+		if err := s.announceBacklog(); err != nil {
+			return err
+		}
+	}
+	return s.sendEntries(entries...)
+}
+
+// announceBacklog keeps the child from taking the last entry that it received for all that this node has.
+func (s *logSender) announceBacklog() error {
+	if !s.canPause() {
+		return nil
+	}
+	s.announcementTime = time.Now()
+	return s.sendAnnouncement()
+}
+
+// sendWholeEntries sends one message to a full replica.
+func (s *logSender) sendWholeEntries(entries []wal.Entry, hasMore bool) error {
+	if hasMore || s.isBehind.Load() {
+		if err := s.announceBacklog(); err != nil {
+			return err
+		}
+	}
+	err := s.sendEntries(entries...)
+	if time.Since(s.sendTime) > targetWriteDuration {
+		s.readBytes = max(s.readBytes/2, minReadBytes)
+	} else if hasMore {
+		s.readBytes = min(2*s.readBytes, maxReadBytes)
+	}
+	return err
+}
+
+// readLog limits the concurrency of the senders that are behind, as they read from the disk.
+func (s *logSender) readLog(ctx context.Context, targetIndex uint64) ([]wal.Entry, error) {
+	if s.isBehind.Load() {
+		if err := s.server.diskReaders.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer s.server.diskReaders.Release(1)
+	}
+	entries, isEventsOnly, err := s.log.ReadHistory(s.scannedIndex+1, targetIndex, s.readBytes)
+	if isEventsOnly {
+		return nil, errors.New("the entries hold only events")
+	}
+	return entries, err
+}
+
+func (s *logSender) sendEntries(entries ...wal.Entry) error {
+	s.sendTime, s.hasSentEntries = time.Now(), true
+	return s.sender.sendEntries(entries...)
+}

@@ -1,0 +1,177 @@
+package feed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+const (
+	// An upstream of costRelayed or more is a last resort: it is tried after
+	// lastResortDelay, or up to maxLastResortDelay while better ones are merely full.
+	lastResortDelay    = 2 * time.Second
+	maxLastResortDelay = 8 * time.Second
+
+	// A child looks for an upstream that can resume its snapshot for minResumeDelay,
+	// plus the time to receive the staged bytes again at resumeBytesPerSecond.
+	minResumeDelay       = 5 * time.Second
+	maxResumeDelay       = time.Minute
+	resumeBytesPerSecond = 10e6
+
+	wrongClusterDelay = 3 * time.Second
+
+	maxImprovementJoins = 5
+)
+
+// previousUpstream describes the subscription that a node has lost.
+// Returning to that upstream keeps the tree's shape through a reconnection.
+type previousUpstream struct {
+	key      identity.Key
+	cost     int
+	isSilent bool
+	// isFailing means that several subscriptions in a row ended at once, so the others are asked first.
+	isFailing bool
+}
+
+// findUpstream searches until it succeeds or ctx ends. previous may be nil.
+func (r *receiver) findUpstream(ctx context.Context, previous *previousUpstream) (*attachment, error) {
+	candidates, now := newCandidateSet(r, identity.Key{}), time.Now()
+	policy := &attachPolicy{candidateSet: candidates, startTime: now, lastResortTime: now.Add(lastResortDelay)}
+	if previous != nil {
+		first := &candidate{key: previous.key, cost: previous.cost, isPrevious: true, isSuspect: previous.isSilent}
+		if previous.isFailing {
+			first.isPrevious, first.round = false, 1
+		} else {
+			policy.previous = first
+		}
+		candidates.insertCandidate(first)
+	}
+	return runSearch(ctx, candidates, policy)
+}
+
+// attachPolicy is the searchPolicy of a node that has no upstream.
+type attachPolicy struct {
+	*candidateSet
+	previous          *candidate // nil unless the node should return to it
+	startTime         time.Time
+	lastResortTime    time.Time // when the limit rises to maxCost
+	networkChangeTime time.Time
+	resumeDeadline    time.Time // when the staged snapshot is given up; zero before the first refusedResume
+}
+
+func (*attachPolicy) isImprovement() bool             { return false }
+func (*attachPolicy) isEligible(*candidate, int) bool { return true }
+
+func (p *attachPolicy) getLimit(now time.Time) int {
+	// The quorum may depend on a voter.
+	if p.receiver.role == membership.RoleVoter || !now.Before(p.lastResortTime) {
+		return maxCost
+	}
+	return costRelayed - 1
+}
+
+// getResumeIndex returns 0 once the staged snapshot may be given up. With a short
+// retention only its sender has the log for it, and that node may be restarting.
+func (p *attachPolicy) getResumeIndex() uint64 {
+	if !p.resumeDeadline.IsZero() && !time.Now().Before(p.resumeDeadline) {
+		return 0
+	}
+	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()
+	return raftIndex
+}
+
+func (p *attachPolicy) handleFailure(c *candidate) error {
+	var reason refusalReason
+	if refused, isRefusal := errors.AsType[*refusal](c.err); isRefusal {
+		reason = refused.reason
+	}
+	if reason != refusedCost {
+		p.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), c.err))
+	}
+	now := time.Now()
+	canPostponeLastResort := now.Before(p.lastResortTime) && now.Sub(p.startTime) < maxLastResortDelay-lastResortDelay
+	if c == p.previous && reason == 0 {
+		// If this node is the one that is offline, a pending dial is the quickest way back.
+		c.isPrevious, c.isSuspect = true, true
+	}
+	switch {
+	case errors.Is(c.err, transport.ErrNotMember) && !p.isFollower(c.key):
+		// A removed follower never receives its removal, so its children must get it elsewhere.
+		p.receiver.suspendChildren()
+	case reason == refusedFull && canPostponeLastResort:
+		p.lastResortTime = now.Add(lastResortDelay)
+	case reason == refusedResume:
+		p.deferUntilResumeDeadline(c)
+	}
+	return p.checkCluster()
+}
+
+// handleNetworkChange postpones the last resort, unless changes keep coming.
+func (p *attachPolicy) handleNetworkChange() {
+	if now := time.Now(); now.Sub(p.networkChangeTime) > maxLastResortDelay {
+		p.networkChangeTime, p.lastResortTime = now, now.Add(lastResortDelay)
+	}
+}
+
+// deferUntilResumeDeadline leaves the attempts to the candidates that may still have the log, which c never regains.
+func (p *attachPolicy) deferUntilResumeDeadline(c *candidate) {
+	if p.resumeDeadline.IsZero() {
+		_, stagedBytes := p.receiver.replica.store.GetStagedProgress()
+		transferTime := time.Duration(float64(stagedBytes) / resumeBytesPerSecond * float64(time.Second))
+		p.resumeDeadline = time.Now().Add(min(minResumeDelay+transferTime, maxResumeDelay))
+	}
+	c.retryTime = p.resumeDeadline
+}
+
+// checkCluster fails once most voters say that they belong to another cluster,
+// as after a restore. Otherwise this node's watches would wait forever.
+func (p *attachPolicy) checkCluster() error {
+	if p.receiver.role == membership.RoleVoter || p.roster.members == nil || time.Since(p.startTime) < wrongClusterDelay {
+		return nil
+	}
+	count := 0
+	for _, c := range p.candidates {
+		if !errors.Is(c.err, transport.ErrWrongCluster) || p.isFollower(c.key) {
+			continue
+		}
+		count++
+		if 2*count > p.roster.total.voterCount {
+			return fmt.Errorf("most voters, or all relays, have another cluster_id (%w); "+
+				"if the cluster was restored, set the new one: %w", c.err, ErrDiverged)
+		}
+	}
+	return nil
+}
+
+// findBetterUpstream makes a few attempts to join an upstream that costs at most limit.
+func (r *receiver) findBetterUpstream(ctx context.Context, current identity.Key, limit int) (*attachment, error) {
+	return runSearch(ctx, newCandidateSet(r, current), improvementPolicy{receiver: r, limit: limit})
+}
+
+// improvementPolicy is the searchPolicy of a node whose subscription is running.
+type improvementPolicy struct {
+	receiver *receiver
+	limit    int
+}
+
+func (improvementPolicy) isImprovement() bool            { return true }
+func (p improvementPolicy) getLimit(time.Time) int       { return p.limit }
+func (improvementPolicy) handleNetworkChange()           {}
+func (improvementPolicy) handleFailure(*candidate) error { return nil }
+
+func (p improvementPolicy) getResumeIndex() uint64 {
+	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()
+	return raftIndex
+}
+
+// isEligible exempts a voter from maxImprovementJoins. A quorum may depend on its
+// catch-up, and unreachable or equally lagging voters must not use up the attempts.
+func (p improvementPolicy) isEligible(c *candidate, joinCount int) bool {
+	hasAttemptsLeft := joinCount < maxImprovementJoins || p.receiver.role == membership.RoleVoter
+	return hasAttemptsLeft && c.round == 0 && c.cost <= p.limit
+}

@@ -1,0 +1,76 @@
+package feed
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+// A leaf is busy for busyDuration after each busyWindow in which it committed changes minBusyCommits times.
+// Only a busy leaf has a standby, which is a neighbor stream to a second voter, and only it gets its index
+// after every scan. Together those cost about 70 short messages a second.
+const (
+	busyWindow     = 2 * time.Second
+	minBusyCommits = 10
+	// busyDuration outlasts most outages, after which the leaf should need no new window.
+	busyDuration = 30 * time.Second
+)
+
+// runStandby keeps a standby whenever the leaf is busy.
+func (n *neighborSet) runStandby(ctx context.Context) {
+	for ctx.Err() == nil {
+		if n.receiver.observeBusyWindow(ctx) {
+			n.keepStandbyWhileBusy(ctx)
+		}
+	}
+}
+
+func (n *neighborSet) keepStandbyWhileBusy(ctx context.Context) {
+	r := n.receiver
+	r.isBusy.Store(true)
+	defer r.isBusy.Store(false)
+	var goroutines sync.WaitGroup
+	defer goroutines.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	goroutines.Go(func() {
+		// Until a ping has reported isBusy, the upstream's index can trail the standby's by more than switchDelay.
+		if syncutil.Sleep(ctx, 2*pingInterval) == nil {
+			n.maintainNeighbor(ctx)
+		}
+	})
+	for busyTime := time.Now(); time.Since(busyTime) < busyDuration && ctx.Err() == nil; {
+		if r.observeBusyWindow(ctx) {
+			busyTime = time.Now()
+		}
+	}
+}
+
+// observeBusyWindow waits for busyWindow, and reports whether the leaf was busy in it.
+func (r *receiver) observeBusyWindow(ctx context.Context) bool {
+	startCount := r.replica.changeCommitCount.Load()
+	if syncutil.Sleep(ctx, busyWindow) != nil {
+		return false
+	}
+	return r.replica.changeCommitCount.Load()-startCount >= minBusyCommits
+}
+
+// canOpenStandby reports whether a voter of version 2 feeds the leaf. A leaf on a follower must not add to the
+// voters' load, and after a mass redial the voters' handshakes go to the subscriptions first.
+func (r *receiver) canOpenStandby() bool {
+	status := r.getStatus()
+	upstream := r.getMembers().FindByKey(status.Upstream)
+	if status.State != StateLive || upstream == nil || upstream.Role != membership.RoleVoter {
+		return false
+	}
+	return r.transport.GetPeerVersion(upstream.Key) >= version.V2
+}
+
+func (r *receiver) isFedByFollower() bool {
+	upstream := r.getMembers().FindByKey(r.getStatus().Upstream)
+	return upstream != nil && upstream.Role == membership.RoleFollower
+}

@@ -1,0 +1,183 @@
+package etcdapi_test
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/net/http2"
+	"golang.org/x/net/http2/hpack"
+	"golang.org/x/sync/errgroup"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
+)
+
+// frameClient is a client that can stop in the middle of a request, and that never accepts the data of a response.
+type frameClient struct {
+	t            *testing.T
+	socket       net.Conn
+	framer       *http2.Framer
+	nextStreamID uint32
+}
+
+func dialFrames(t *testing.T, address string) *frameClient {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	_, err = socket.Write([]byte(http2.ClientPreface))
+	require.NoError(t, err)
+	c := &frameClient{t: t, socket: socket, framer: http2.NewFramer(socket, socket), nextStreamID: 1}
+	c.framer.ReadMetaHeaders = hpack.NewDecoder(4096, nil)
+	require.NoError(t, c.framer.WriteSettings(http2.Setting{ID: http2.SettingInitialWindowSize, Val: 0}))
+	return c
+}
+
+// call sends request without its last missingBytes.
+func (c *frameClient) call(method string, request proto.Message, missingBytes int) {
+	require.NoError(c.t, c.tryCall(method, request, missingBytes))
+}
+
+// tryCall is call for a connection that the node may close.
+func (c *frameClient) tryCall(method string, request proto.Message, missingBytes int) error {
+	const maxFrameBytes = 16 << 10
+	var headers bytes.Buffer
+	encoder := hpack.NewEncoder(&headers)
+	for _, field := range [][2]string{
+		{":method", "POST"}, {":scheme", "http"}, {":path", method}, {":authority", "node"},
+		{"content-type", "application/grpc"},
+	} {
+		require.NoError(c.t, encoder.WriteField(hpack.HeaderField{Name: field[0], Value: field[1], Sensitive: true}))
+	}
+	id := c.nextStreamID
+	c.nextStreamID += 2
+	err := c.framer.WriteHeaders(http2.HeadersFrameParam{StreamID: id, BlockFragment: headers.Bytes(), EndHeaders: true})
+	if err != nil {
+		return err
+	}
+	encoded, err := proto.Marshal(request)
+	require.NoError(c.t, err)
+	data := append(binary.BigEndian.AppendUint32([]byte{0}, uint32(len(encoded))), encoded[:len(encoded)-missingBytes]...)
+	for len(data) > 0 && err == nil {
+		length := min(len(data), maxFrameBytes)
+		err = c.framer.WriteData(id, length == len(data) && missingBytes == 0, data[:length])
+		data = data[length:]
+	}
+	return err
+}
+
+// readHeaders returns the error message in the next headers, which is empty at the start of a response.
+func (c *frameClient) readHeaders() string {
+	for {
+		frame, err := c.framer.ReadFrame()
+		require.NoError(c.t, err)
+		headers, ok := frame.(*http2.MetaHeadersFrame)
+		if !ok {
+			continue
+		}
+		for _, field := range headers.Fields {
+			if field.Name == "grpc-message" {
+				return field.Value
+			}
+		}
+		return ""
+	}
+}
+
+func TestConnectionMemory(t *testing.T) {
+	const shareBytes = 8_000_000
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters:        1,
+		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
+	})
+	voter, ctx := cluster.Nodes[0], newContext(t)
+	client, overloaded := dial(t, voter), rpctypes.ErrTooManyRequests.Error()
+	require.NoError(t, client.put(ctx, "key", 1000))
+
+	t.Run("incomplete requests are refused beyond the share", func(t *testing.T) {
+		stalled := dialFrames(t, voter.EtcdAddress)
+		for range 100 {
+			stalled.call(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, 500_000)}, 1)
+		}
+		require.Equal(t, overloaded, stalled.readHeaders())
+		waitForUse(t, voter, "receive_bytes", func(used float64) bool { return used > 0 && used <= shareBytes })
+		require.NoError(t, client.put(ctx, "key", 1000))
+		stalled.socket.Close()
+		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("incomplete messages of streaming calls end the connection beyond the share", func(t *testing.T) {
+		const keyBytes, fittingCount = 500_000, 12
+		create := &pb.WatchCreateRequest{Key: make([]byte, keyBytes)}
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+		stalled := dialFrames(t, voter.EtcdAddress)
+		for range fittingCount {
+			stalled.call(pb.Watch_Watch_FullMethodName, request, 1)
+		}
+		// What arrives before the handler of the first call starts is not counted.
+		waitForUse(t, voter, "receive_bytes", func(used float64) bool { return used > 0 })
+		require.NoError(t, client.put(ctx, "key", 1000))
+		var err error
+		for count := 0; err == nil && count < 10*shareBytes/keyBytes; count++ {
+			err = stalled.tryCall(pb.Watch_Watch_FullMethodName, request, 1)
+		}
+		require.Error(t, err)
+		require.NotErrorIs(t, err, os.ErrDeadlineExceeded)
+		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("decoded messages of streaming calls do not count", func(t *testing.T) {
+		stream, err := client.Watch(newContext(t))
+		require.NoError(t, err)
+		create := &pb.WatchCreateRequest{Key: make([]byte, 100_000), StartRevision: -1}
+		request := &pb.WatchRequest{RequestUnion: &pb.WatchRequest_CreateRequest{CreateRequest: create}}
+		for range 20 {
+			require.NoError(t, stream.Send(request))
+			_, err := stream.Recv()
+			require.NoError(t, err)
+		}
+		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("concurrent large requests complete on one connection", func(t *testing.T) {
+		var writers errgroup.Group
+		for index := range 40 {
+			writers.Go(func() error {
+				for {
+					err := client.put(ctx, fmt.Sprint("large/", index), 1_400_000)
+					if rpctypes.Error(err) != rpctypes.ErrTooManyRequests { //nolint:errorlint // it is never wrapped
+						return err
+					}
+					time.Sleep(pollInterval)
+				}
+			})
+		}
+		require.NoError(t, writers.Wait())
+		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("unread small responses refuse further calls", func(t *testing.T) {
+		stalled := dialFrames(t, voter.EtcdAddress)
+		refusal := ""
+		for count := 0; refusal == "" && count < shareBytes/1000; count++ {
+			stalled.call(pb.KV_Range_FullMethodName, &pb.RangeRequest{Key: []byte("key"), Serializable: true}, 0)
+			refusal = stalled.readHeaders()
+		}
+		require.Equal(t, overloaded, refusal)
+		waitForUse(t, voter, "stream_bytes", func(used float64) bool { return used > shareBytes/2 && used <= shareBytes })
+		require.NoError(t, client.put(ctx, "key", 1000))
+		stalled.socket.Close()
+		waitForUse(t, voter, "stream_bytes", isZero)
+	})
+}

@@ -1,0 +1,127 @@
+package etcdapi
+
+import (
+	"context"
+	"sync"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/server/service"
+)
+
+const (
+	// requestIDKey is the metadata key that carries a write's request ID.
+	requestIDKey = "request-id"
+	// replayKey is the header that marks the result of an earlier call with that ID.
+	replayKey = "request-id-replay"
+)
+
+// execute runs the request of a call with one response. Its errors are status errors.
+func (s *Server) execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	response, hold, err := s.executeAndHold(ctx, request)
+	hold.release()
+	return response, err
+}
+
+// executeUnary is execute for a response that may be large. Its memory stays counted until gRPC has sent it.
+func executeUnary[Message proto.Message](
+	ctx context.Context, s *Server, request *protocol.Request, convert func(*protocol.Response) Message,
+) (message Message, err error) {
+	response, hold, err := s.executeAndHold(ctx, request)
+	if err != nil {
+		return message, err
+	}
+	message = convert(response)
+	s.codec.attachHold(message, hold)
+	return message, nil
+}
+
+// submitAndHold takes the hold within the done function, while the service still counts the result.
+func (s *Server) submitAndHold(
+	ctx context.Context, caller service.Caller, request *protocol.Request,
+) (*protocol.Response, *outgoingHold, error) {
+	conn := getConnection(ctx)
+	holdResponse := func(response *protocol.Response) *outgoingHold {
+		return newOutgoingHold(conn, s.service.GetMemory().HoldResponse(caller.Key, response, conn.disconnect))
+	}
+	if request.IsWrite() { // only Execute can abandon a write
+		response, err := s.service.Execute(ctx, caller, request)
+		return response, holdResponse(response), err
+	}
+	var outcome struct {
+		response *protocol.Response
+		hold     *outgoingHold
+		err      error
+		finished sync.WaitGroup
+	}
+	outcome.finished.Add(1)
+	s.service.Submit(ctx, caller, request, func(response *protocol.Response, err error) {
+		outcome.response, outcome.hold, outcome.err = response, holdResponse(response), err
+		outcome.finished.Done()
+	})
+	outcome.finished.Wait()
+	return outcome.response, outcome.hold, outcome.err
+}
+
+// executeAndHold is execute that leaves the release of the hold, which may be nil, to its caller.
+func (s *Server) executeAndHold(
+	ctx context.Context, request *protocol.Request,
+) (*protocol.Response, *outgoingHold, error) {
+	caller, err := s.prepare(ctx, request)
+	if err != nil {
+		return nil, nil, err
+	}
+	response, hold, err := s.submitAndHold(ctx, caller, request)
+	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.service.HasLeader() {
+		return nil, nil, rpctypes.ErrGRPCNoLeader
+	}
+	if err != nil {
+		return nil, nil, convertError(err)
+	}
+	if response.IsReplay {
+		_ = grpc.SetHeader(ctx, metadata.Pairs(replayKey, "true")) // it fails only once the call has ended
+	}
+	s.makeVisible(ctx, response.LogIndex)
+	return response, hold, nil
+}
+
+// prepare admits the call and copies its request ID to request.
+func (s *Server) prepare(ctx context.Context, request *protocol.Request) (service.Caller, error) {
+	if request.Txn.GetSize() > s.config.MaxRequestBytes { // the other size limits are not etcd's and keep their messages
+		return service.Caller{}, rpctypes.ErrGRPCRequestTooLarge
+	}
+	caller, err := s.admit(ctx)
+	if err != nil || !request.IsWrite() {
+		return caller, err
+	}
+	switch ids := metadata.ValueFromIncomingContext(ctx, requestIDKey); {
+	case len(ids) == 0:
+	case len(ids) > 1 || ids[0] == "":
+		err = status.Errorf(codes.InvalidArgument,
+			"peerlog: metadata %q has the values %q, expected one that is not empty", requestIDKey, ids)
+	default:
+		request.ID.Name = ids[0]
+	}
+	return caller, err
+}
+
+// makeVisible makes a forwarded write visible on this voter before its
+// caller learns of it. etcd does so, and clients rely on it when a serializable
+// read or a watch follows. Other roles are allowed to lag.
+func (s *Server) makeVisible(ctx context.Context, logIndex uint64) {
+	if s.service.GetLogIndex() < logIndex && s.isVoter() {
+		s.service.MakeVisible(ctx, logIndex)
+	}
+}
+
+func (s *Server) isVoter() bool {
+	self := s.service.Members().FindByKey(s.service.Self())
+	return self != nil && self.Role == membership.RoleVoter && !self.Learner
+}

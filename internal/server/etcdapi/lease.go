@@ -1,0 +1,137 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+const (
+	// maxLeaseSeconds is etcd's limit. It also keeps the conversion to time.Duration from overflowing.
+	maxLeaseSeconds = 9_000_000_000
+	// maxPendingRenewals bounds the renewals in flight on one stream. Each is a
+	// logged write, and one stream carries all of a client's leases.
+	maxPendingRenewals = 1024
+)
+
+type leaseServer struct {
+	pb.UnimplementedLeaseServer
+	*Server
+}
+
+func convertToSeconds(duration time.Duration) int64 { return int64(duration / time.Second) }
+
+func (s leaseServer) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest) (*pb.LeaseGrantResponse, error) {
+	if request.TTL > maxLeaseSeconds {
+		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
+	}
+	ttl := time.Duration(max(request.TTL, 1)) * time.Second
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindGrantLease, Lease: request.ID, TTL: ttl})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseGrantResponse{Header: s.newHeader(response.LogIndex), ID: response.Lease.ID, TTL: convertToSeconds(response.Lease.TTL)}, nil
+}
+
+func (s leaseServer) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: request.ID})
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseRevokeResponse{Header: s.newHeader(response.LogIndex)}, nil
+}
+
+func (s leaseServer) LeaseTimeToLive(ctx context.Context, request *pb.LeaseTimeToLiveRequest) (*pb.LeaseTimeToLiveResponse, error) {
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindGetLease, Lease: request.ID, IncludeKeys: request.Keys})
+	if errors.Is(err, rpctypes.ErrGRPCLeaseNotFound) {
+		return &pb.LeaseTimeToLiveResponse{Header: s.newHeader(s.service.GetLogIndex()), ID: request.ID, TTL: -1}, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return &pb.LeaseTimeToLiveResponse{
+		Header:     s.newHeader(response.LogIndex),
+		ID:         request.ID,
+		TTL:        convertToSeconds(max(response.Lease.Remaining, 0)),
+		GrantedTTL: convertToSeconds(response.Lease.TTL),
+		Keys:       response.Lease.Keys,
+	}, nil
+}
+
+func (s leaseServer) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindListLeases})
+	if err != nil {
+		return nil, err
+	}
+	leases := make([]*pb.LeaseStatus, len(response.Leases))
+	for index, id := range response.Leases {
+		leases[index] = &pb.LeaseStatus{ID: id}
+	}
+	return &pb.LeaseLeasesResponse{Header: s.newHeader(response.LogIndex), Leases: leases}, nil
+}
+
+// renewal is one request of a keep-alive stream. The outcome is set before done is closed.
+type renewal struct {
+	id       int64
+	done     chan struct{}
+	response *protocol.Response
+	err      error
+}
+
+// LeaseKeepAlive pipelines renewals and answers them in order.
+func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	return s.serveStream(stream, func(call streamCall) error {
+		pending := make(chan *renewal, maxPendingRenewals)
+		s.workers.Go(func() {
+			defer close(pending)
+			if err := s.submitRenewals(call, stream, pending); !errors.Is(err, io.EOF) {
+				call.cancel(err)
+			}
+		})
+		for renewal := range pending {
+			select {
+			case <-renewal.done:
+			case <-call.ctx.Done():
+				return call.ctx.Err()
+			}
+			response := &pb.LeaseKeepAliveResponse{ID: renewal.id}
+			switch {
+			case renewal.err == nil:
+				response.Header, response.TTL = s.newHeader(renewal.response.LogIndex), convertToSeconds(renewal.response.Lease.TTL)
+			case protocol.GetCode(renewal.err) == protocol.CodeLeaseNotFound: // reported as TTL 0
+				response.Header = s.newHeader(s.service.GetLogIndex())
+			default:
+				return renewal.err
+			}
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+func (s leaseServer) submitRenewals(call streamCall, stream pb.Lease_LeaseKeepAliveServer, pending chan<- *renewal) error {
+	for {
+		request, err := stream.Recv()
+		if err != nil {
+			return err
+		}
+		next := &renewal{id: request.ID, done: make(chan struct{})}
+		select {
+		case pending <- next:
+		case <-call.ctx.Done():
+			return call.ctx.Err()
+		}
+		s.service.Submit(call.ctx, call.caller, &protocol.Request{Kind: protocol.KindRenewLease, Lease: request.ID}, func(response *protocol.Response, err error) {
+			next.response, next.err = response, err
+			close(next.done)
+		})
+	}
+}

@@ -1,0 +1,152 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/state/lock"
+)
+
+const (
+	// defaultLockTTL is the TTL of the lease that etcd grants to a request without one.
+	defaultLockTTL = time.Minute
+	// revokeTimeout bounds the revocation of that lease after a failure. Nobody renews it, so it also expires.
+	revokeTimeout = time.Second
+)
+
+// etcd's errors of the Election service.
+var (
+	errNotElected       = status.Error(codes.Unknown, "election: not leader")
+	errNoElectionLeader = status.Error(codes.Unknown, "election: no leader")
+	errMissingLeaderKey = status.Error(codes.Unknown, `"leader" field must be provided`)
+)
+
+func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*campaignResponse, error) {
+	caller, err := s.admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	lease := request.Lease
+	if lease == 0 {
+		response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindGrantLease, TTL: defaultLockTTL})
+		if err != nil {
+			return nil, err
+		}
+		lease = response.Lease.ID
+	}
+	backend := s.service.Bind(caller)
+	waitCtx, cancel := s.newWaitContext(ctx)
+	defer cancel(nil)
+	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go},
+		lock.Request{Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume})
+	if err == nil {
+		leader := &leaderKey{Name: request.Name, Key: grant.Key, Revision: int64(grant.Token), Lease: lease}
+		return &campaignResponse{Header: s.newHeader(grant.LogIndex), Leader: leader}, nil
+	}
+	// Without a request ID, no retry can find the lease that this call granted, or resume its wait.
+	if request.Lease == 0 && len(metadata.ValueFromIncomingContext(ctx, requestIDKey)) == 0 {
+		revokeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), revokeTimeout)
+		defer cancel()
+		_, _ = backend.Execute(revokeCtx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: lease})
+	}
+	return nil, s.convertAcquireError(waitCtx, err)
+}
+
+// convertAcquireError returns one of etcd's errors for an unknown outcome if the key may remain in the queue.
+func (s *Server) convertAcquireError(ctx context.Context, err error) error {
+	_, isPending := errors.AsType[*lock.PendingError](err)
+	switch {
+	case isPending && s.ctx.Err() != nil:
+		return rpctypes.ErrGRPCStopped
+	case errors.Is(err, context.DeadlineExceeded): // the caller's own, which also means an unknown outcome
+		return convertError(context.DeadlineExceeded)
+	case isPending:
+		return rpctypes.ErrGRPCTimeout
+	case ctx.Err() != nil:
+		return convertError(context.Cause(ctx))
+	default:
+		return convertError(err)
+	}
+}
+
+func (s *Server) serveLock(ctx context.Context, request *acquireRequest) (*lockResponse, error) {
+	response, err := s.serveCampaign(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return &lockResponse{Header: response.Header, Key: response.Leader.Key}, nil
+}
+
+func (s *Server) serveUnlock(ctx context.Context, request *unlockRequest) (*lockResponse, error) {
+	release := protocol.Operation{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: request.Key}}
+	response, err := s.execute(ctx, newOperationRequest(release, protocol.ReadOptions{}))
+	if err != nil {
+		return nil, err
+	}
+	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
+}
+
+func (s *Server) serveProclaim(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
+	response, err := s.executeAsLeader(ctx, request.Leader, protocol.Operation{Kind: protocol.OperationPut, Value: request.Value, KeepLease: true})
+	if err != nil {
+		return nil, err
+	}
+	if !response.Txn.Succeeded {
+		return nil, errNotElected
+	}
+	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
+}
+
+func (s *Server) serveResign(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
+	response, err := s.executeAsLeader(ctx, request.Leader, protocol.Operation{Kind: protocol.OperationDelete})
+	if err != nil {
+		return nil, err
+	}
+	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
+}
+
+// executeAsLeader applies operation to the key of an election's leader, if it still leads.
+func (s *Server) executeAsLeader(ctx context.Context, leader *leaderKey, operation protocol.Operation) (*protocol.Response, error) {
+	if leader == nil {
+		return nil, errMissingLeaderKey
+	}
+	operation.Key = leader.Key
+	txn := lock.NewGuardedTxn(&protocol.Lock{Key: leader.Key, Token: clampToUnsigned(leader.Revision)}, operation)
+	return s.execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
+}
+
+func (s *Server) serveLeader(ctx context.Context, request *nameRequest) (*leaderResponse, error) {
+	caller, err := s.admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	holder, logIndex, err := lock.GetHolder(ctx, s.service.Bind(caller), request.Name)
+	if err != nil {
+		return nil, convertError(err)
+	}
+	if holder == nil {
+		return nil, errNoElectionLeader
+	}
+	return &leaderResponse{Header: s.newHeader(logIndex), KeyValue: convertKeyValue(holder)}, nil
+}
+
+func (s *Server) serveObserve(_ any, stream grpc.ServerStream) error {
+	return s.serveStream(stream, func(call streamCall) error {
+		var request nameRequest
+		if err := stream.RecvMsg(&request); err != nil {
+			return err
+		}
+		return lock.Observe(call.ctx, s.service.Bind(call.caller), request.Name, func(holder *record.KeyValue, logIndex uint64) error {
+			return stream.SendMsg(&leaderResponse{Header: s.newHeader(logIndex), KeyValue: convertKeyValue(holder)})
+		})
+	})
+}

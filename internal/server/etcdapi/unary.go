@@ -1,0 +1,79 @@
+package etcdapi
+
+import (
+	"context"
+	"slices"
+
+	"google.golang.org/grpc"
+)
+
+// meteredRegistrar registers services whose calls count against the memory of their connection.
+type meteredRegistrar struct{ server *grpc.Server }
+
+func (r meteredRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
+	metered := *description
+	metered.Methods = slices.Clone(description.Methods)
+	for index, method := range metered.Methods {
+		metered.Methods[index].Handler = meterHandler(method.Handler)
+	}
+	metered.Streams = slices.Clone(description.Streams)
+	for index, stream := range metered.Streams {
+		metered.Streams[index].Handler = meterStreamHandler(stream.Handler)
+	}
+	r.server.RegisterService(&metered, implementation)
+}
+
+// meteredMessage passes a message to responseCodec, which sets encodedBytes or encodes into queue.
+type meteredMessage struct {
+	message      any
+	encodedBytes int
+	queue        *responseQueue
+}
+
+// meterHandler is no interceptor, because gRPC calls those only once it has received the request.
+func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
+	return func(server any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+		conn := getConnection(ctx)
+		isStalled, err := conn.responses.admitCall()
+		if isStalled {
+			conn.disconnect()
+		}
+		if err != nil {
+			return nil, err
+		}
+		metered := &meteredMessage{queue: &conn.responses}
+		receiveMetered := func(request any) error {
+			if err := conn.requests.begin(); err != nil {
+				return err
+			}
+			metered.message = request
+			err := receive(metered)
+			conn.requests.finish(metered.encodedBytes)
+			return err
+		}
+		metered.message, err = handler(server, ctx, receiveMetered, nil)
+		return metered, err
+	}
+}
+
+func meterStreamHandler(handler grpc.StreamHandler) grpc.StreamHandler {
+	return func(server any, stream grpc.ServerStream) error {
+		requests := &getConnection(stream.Context()).requests
+		requests.changeStreamCount(1)
+		defer requests.changeStreamCount(-1)
+		return handler(server, meteredStream{ServerStream: stream, requests: requests})
+	}
+}
+
+// meteredStream reports each decoded message of a streaming call.
+type meteredStream struct {
+	grpc.ServerStream
+	requests *requestReceiver
+}
+
+func (s meteredStream) RecvMsg(message any) error {
+	metered := &meteredMessage{message: message}
+	err := s.ServerStream.RecvMsg(metered)
+	s.requests.subtract(metered.encodedBytes)
+	return err
+}

@@ -1,0 +1,59 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// unreportedHeadroomBytes stands for the room of a voter of version 1, which reports none.
+const unreportedHeadroomBytes = 1 << 60
+
+// QueryDiskHeadroom asks voter for its VoterReport.DiskHeadroomBytes.
+func QueryDiskHeadroom(ctx context.Context, t *transport.Transport, voter identity.Key) (int64, error) {
+	result := queryNode(ctx, t, voter, query{})
+	if result.err != nil {
+		return 0, result.err
+	}
+	if t.GetPeerVersion(voter) < version.V2 {
+		return unreportedHeadroomBytes, nil
+	}
+	return result.reply.voter.DiskHeadroomBytes, nil
+}
+
+// ReplicaSize is a voter's estimate of what a leaf holds at LogIndex.
+type ReplicaSize struct {
+	LogIndex uint64
+	Bytes    int64
+}
+
+// QueryReplicaSize asks voter for the size of this leaf's keys. A voter of version 1 answers with an error.
+func QueryReplicaSize(ctx context.Context, t *transport.Transport, voter identity.Key) (size ReplicaSize, err error) {
+	stream, err := t.OpenStream(ctx, voter, transport.StreamFleet)
+	if err != nil {
+		return size, err
+	}
+	err = sendRequest(ctx, stream, messageSize, nil, func(d *wire.Decoder) {
+		size = ReplicaSize{LogIndex: d.ReadUint(), Bytes: d.ReadInt()}
+	})
+	return size, err
+}
+
+func (s *Server) serveSize(decoder *wire.Decoder, requester *membership.Member) ([]byte, error) {
+	switch err := decoder.Finish(); {
+	case err != nil:
+		return nil, err
+	case requester.Role != membership.RoleLeaf:
+		return nil, fmt.Errorf("%s %q is not a leaf, and may not query its size", requester.Role, requester.Name)
+	case s.config.EstimateReplicaBytes == nil || !s.config.GetReport().IsReady:
+		return nil, errors.New("only a voter that is ready estimates the size of a leaf's keys")
+	}
+	reply := wire.AppendUint(nil, s.config.GetLogIndex())
+	return wire.AppendInt(reply, s.config.EstimateReplicaBytes(requester)), nil
+}

@@ -1,0 +1,12 @@
+package nativeapi
+
+import (
+	"testing"
+
+	"github.com/delvane/peerlog/internal/testkit/race"
+)
+
+func TestMain(m *testing.M) {
+	race.SerializeGoroutines()
+	m.Run()
+}

@@ -1,0 +1,87 @@
+package service
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// An etcd client cannot be told to leave a voter that lags. So that voter answers writes without waiting for its own
+// apply, and passes point reads to another voter. Its other reads wait for what it has answered.
+
+// applyTimeout is how long a reply waits for the apply on a voter that is not known to lag.
+const applyTimeout = 50 * time.Millisecond
+
+// MakeVisible ensures that the reads and watches which a forwarding caller starts next reflect logIndex.
+func (s *Service) MakeVisible(ctx context.Context, logIndex uint64) {
+	if !s.isLagging() {
+		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+		defer cancel()
+		if s.config.Store.WaitForLogIndex(ctx, logIndex) == nil {
+			return
+		}
+	}
+	raiseIndex(&s.answeredIndex, logIndex)
+}
+
+func raiseIndex(index *atomic.Uint64, minimum uint64) {
+	for current := index.Load(); current < minimum; current = index.Load() {
+		index.CompareAndSwap(current, minimum)
+	}
+}
+
+// getMinLocalIndex returns the log index that a local read of caller must reflect. The reads of a node never go
+// backwards, so that covers each read that it has forwarded, in a minority too.
+func (s *Service) getMinLocalIndex(caller Caller) (minIndex uint64) {
+	if index := s.forwardedReadIndex.Load(); index != 0 && index > s.GetLogIndex() {
+		minIndex = index
+	}
+	if caller.Forward {
+		minIndex = max(minIndex, s.getUnappliedIndex())
+	}
+	return minIndex
+}
+
+func (s *Service) isLagging() bool { return s.config.IsLagging != nil && s.config.IsLagging() }
+
+// getUnappliedIndex returns the log index that MakeVisible has promised, or 0 if the store has reached it.
+// A voter in a minority cannot reach it, and serves local reads all the same.
+func (s *Service) getUnappliedIndex() uint64 {
+	index := s.answeredIndex.Load()
+	if index == 0 || index <= s.GetLogIndex() || s.GetView().IsInMinority {
+		return 0
+	}
+	return index
+}
+
+// shouldForwardRead reports whether another voter should serve request, a read of a forwarding caller.
+func (s *Service) shouldForwardRead(request *protocol.Request) bool {
+	// Only the response to a point read is small enough to need no reservation of memory.
+	if request.Kind != protocol.KindTxn || !isPointRead(request.Txn) {
+		return false
+	}
+	mustWait := !request.Read.Local || request.Read.MinIndex > s.GetLogIndex()
+	return mustWait && s.isLagging() && !s.GetView().IsInMinority
+}
+
+func (s *Service) forwardRead(
+	ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error),
+) {
+	s.forward(ctx, caller, request, func(response *protocol.Response, err error) {
+		if err == nil {
+			raiseIndex(&s.forwardedReadIndex, response.LogIndex)
+		}
+		done(response, err)
+	})
+}
+
+// forward sends request to the node that can serve it, which checks the grants of caller again.
+func (s *Service) forward(
+	ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error),
+) {
+	forwarded := *request
+	forwarded.Origin = protocol.Origin{Forwarded: true, Key: caller.Key}
+	s.forwarder.Submit(ctx, &forwarded, done)
+}

@@ -1,0 +1,79 @@
+package service
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math"
+
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/state/kv"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+const (
+	// A read is large once it has visited maxSmallScanBytes. Each key counts scannedKeyOverhead besides its content.
+	maxSmallScanBytes  = 256 << 10
+	scannedKeyOverhead = 64
+)
+
+var errScanBudgetSpent = errors.New("read exceeds the byte budget of a small scan")
+
+// readManyKeys starts txn as a small read and restarts it if it is large, so large reads never delay small ones.
+func (s *Service) readManyKeys(ctx context.Context, txn *protocol.Txn, memory *readMemory) (*protocol.Response, error) {
+	runScan := func(slots *share.Pool, maxBytes int64) (*protocol.Response, error) {
+		if err := slots.Acquire(ctx, memory.owner, 1); err != nil {
+			return nil, err
+		}
+		defer slots.Release(memory.owner, 1)
+		state := s.config.Store.WithContext(ctx)
+		return kv.ReadTxn(&boundedState{State: state, ctx: ctx, remainingBytes: maxBytes, memory: memory}, txn)
+	}
+	response, err := runScan(s.limits.smallScans, maxSmallScanBytes)
+	if errors.Is(err, errScanBudgetSpent) {
+		return runScan(s.limits.largeScans, math.MaxInt64)
+	}
+	return response, err
+}
+
+// boundedState ends a read after remainingBytes or when ctx ends, so that an
+// abandoned read frees its slot and does not delay shutdown.
+type boundedState struct {
+	kv.State
+	ctx            context.Context
+	remainingBytes int64
+	memory         *readMemory
+	retainedBytes  int64
+}
+
+// AddRetained implements kv.MemoryMeter.
+func (b *boundedState) AddRetained(keyCount, contentBytes int) error {
+	b.retainedBytes += getResultMemory(keyCount, contentBytes)
+	return b.memory.reservePartial(b.retainedBytes)
+}
+
+func (b *boundedState) chargeBytes(byteCount int) error {
+	if b.remainingBytes -= int64(byteCount); b.remainingBytes < 0 {
+		return errScanBudgetSpent
+	}
+	return b.ctx.Err()
+}
+
+func (b *boundedState) Get(key []byte, query store.Query) (record.KeyValue, bool, error) {
+	keyValue, isFound, err := b.State.Get(key, query)
+	if err = cmp.Or(err, b.chargeBytes(len(keyValue.Value))); err != nil {
+		return record.KeyValue{}, false, err
+	}
+	return keyValue, isFound, nil
+}
+
+func (b *boundedState) Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
+	var boundErr error
+	err := b.State.Scan(start, end, query, func(keyValue record.KeyValue) bool {
+		boundErr = b.chargeBytes(len(keyValue.Key) + len(keyValue.Value) + scannedKeyOverhead)
+		return boundErr == nil && visit(keyValue)
+	})
+	return cmp.Or(err, boundErr)
+}

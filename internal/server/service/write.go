@@ -1,0 +1,72 @@
+package service
+
+import (
+	"context"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
+)
+
+func (s *Service) isLeader() bool {
+	return s.proposer != nil && s.config.Consensus.GetStatus().IsLeader
+}
+
+func (s *Service) newNotLeaderError() error { return newNotLeaderError(&s.config) }
+
+func newNotLeaderError(config *Config) error {
+	err := protocol.Errorf(protocol.CodeNotLeader, "node is not the leader")
+	if config.Consensus != nil {
+		err.Leader = config.Consensus.GetStatus().Leader
+	}
+	if err.Leader.IsZero() {
+		err.Message = "node is not the leader and knows no leader; it may be cut off from the majority of voters"
+	}
+	return err
+}
+
+func (s *Service) submitWrite(ctx context.Context, caller Caller, request *protocol.Request, access kv.Access, done func(*protocol.Response, error)) {
+	if caller.Forward {
+		// The leader's own callers go through the forwarder too, so that their writes
+		// have a request ID when leadership moves.
+		s.forward(ctx, caller, request, done)
+		return
+	}
+	if request.Kind == protocol.KindChangeMembers {
+		done = s.deferUntilVoterChange(ctx, done)
+	}
+	write := queuedWrite{Write: kv.Write{Request: request, Access: access}, ctx: ctx, done: done}
+	write.connection = caller.Connection
+	if request.ID.Name != "" {
+		write.PayloadHash = kv.HashPayload(request)
+	}
+	if request.Kind == protocol.KindChangeMembers {
+		s.enqueueMemberChange(write)
+		return
+	}
+	// A member change has no early outcome: its caller relies on the leader's having applied it.
+	write.early = caller.Early
+	s.proposer.enqueue(write)
+}
+
+func (s *Service) transferLeadership(ctx context.Context, name string) error {
+	var target identity.Key
+	if name != "" {
+		member := s.Members().FindByName(name)
+		if member == nil || member.RaftID == 0 || member.Learner {
+			return protocol.Errorf(protocol.CodeInvalidArgument, "%q is not a voter that has caught up", name)
+		}
+		target = member.Key
+	}
+	if target == s.config.Self && s.isLeader() {
+		return nil
+	}
+	if !s.isLeader() {
+		return s.newNotLeaderError()
+	}
+	if err := s.config.Consensus.TransferLeadership(ctx, target); err != nil {
+		// Not retryable: each attempt pauses writes.
+		return protocol.Errorf(protocol.CodeMembershipRefused, "transfer leadership: %v", err)
+	}
+	return nil
+}

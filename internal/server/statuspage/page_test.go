@@ -1,0 +1,58 @@
+package statuspage
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/server/fleet"
+)
+
+func fetchPage(view *fleet.View, err error, filter string) *httptest.ResponseRecorder {
+	mux, response := http.NewServeMux(), httptest.NewRecorder()
+	Register(mux, identity.Key{}, func() (*fleet.View, error) { return view, err })
+	mux.ServeHTTP(response, httptest.NewRequest(http.MethodGet, "/?filter="+url.QueryEscape(filter), nil))
+	return response
+}
+
+func TestMarkupStaysText(t *testing.T) {
+	const markup = `"><img src=x>`
+	view := &fleet.View{Leader: markup, Nodes: []*fleet.Node{{
+		Name: markup, Role: membership.RoleFollower, Site: markup, Health: fleet.HealthNotReady, Note: markup, Version: markup, Relay: markup,
+	}}}
+	for _, response := range []*httptest.ResponseRecorder{fetchPage(view, nil, markup), fetchPage(nil, errors.New(markup), "")} {
+		require.Equal(t, http.StatusOK, response.Code, response.Body.String())
+		require.Contains(t, response.Body.String(), "&lt;img src=x&gt;")
+		require.NotContains(t, response.Body.String(), "<img")
+	}
+}
+
+func TestFilter(t *testing.T) {
+	nodes := []*fleet.Node{
+		{Name: "leaf-1", Role: membership.RoleLeaf, Site: "A", Health: fleet.HealthOK},
+		{Name: "leaf-10", Role: membership.RoleLeaf, Site: "B", Health: fleet.HealthOffline},
+	}
+	for filter, expected := range map[string][]*fleet.Node{
+		"": nodes, "leaf-": nodes, "leaf-1": nodes[:1], "a": nodes[:1], " LEAF  off ": nodes[1:], "problems": nodes[1:], "A offline": {},
+	} {
+		require.Equal(t, expected, filterNodes(nodes, filter), filter)
+	}
+	require.Equal(t, http.StatusBadRequest, fetchPage(&fleet.View{}, nil, strings.Repeat("a", maxFilterBytes+1)).Code)
+}
+
+func TestTreeShowsEachFollowerOfACycleOnce(t *testing.T) {
+	nodes := []*fleet.Node{
+		{Name: "voter", Role: membership.RoleVoter},
+		{Name: "first", Role: membership.RoleFollower, Upstream: "second"},
+		{Name: "second", Role: membership.RoleFollower, Upstream: "first"},
+		{Name: "leaf", Role: membership.RoleLeaf, Upstream: "second"},
+	}
+	require.Equal(t, []*branch{{Node: nodes[0]}, {Node: nodes[1], Children: []*branch{{Node: nodes[2], Leaves: nodes[3:]}}}}, buildTree(nodes))
+}

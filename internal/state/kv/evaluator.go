@@ -1,0 +1,259 @@
+package kv
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+const (
+	// maxEffectBytes and maxOutcomeBytes bound what one request adds to a batch.
+	maxEffectBytes  = 16 << 20
+	maxOutcomeBytes = 6 << 20
+	// BatchBytes is the size at which a batch is full.
+	BatchBytes = 1 << 20
+	// ClockInterval is how often an idle leader logs the cluster time while leases
+	// exist. A leader change extends a lease by at most this plus the leaderless time.
+	ClockInterval = 250 * time.Millisecond
+)
+
+// Write is a validated, authorized write request.
+type Write struct {
+	Request *protocol.Request
+	Access  Access
+	// PayloadHash is HashPayload(Request), for a named request.
+	PayloadHash uint64
+}
+
+// Evaluator turns writes into batches. It is valid for one leadership: its
+// batches must be proposed in order, and if one is not applied, the evaluator and
+// every later batch must be discarded. It is not safe for concurrent use.
+type Evaluator struct {
+	state       State
+	overlay     *overlay
+	health      VoterHealth
+	quotas      quotaState
+	getWallTime func() time.Time
+
+	now             time.Duration
+	logIndex        uint64
+	members         *membership.List
+	sessions        map[uint64]*session
+	proposedVersion version.Protocol // the cluster version after the unapplied batches
+	restoreTime     *time.Duration   // nil until getRestoreTime has read it
+
+	// The batch under construction.
+	baseLogIndex  uint64
+	entries       []*overlayEntry
+	superseded    []*overlayEntry // parallel to entries, for rollback
+	size          int
+	requestStart  int // size before the current request
+	resultBytes   int // of the keys and values that the current request returns
+	newMembers    *membership.List
+	dirtySessions []*session
+	attributor    attributor
+	// expiredChangeCount counts the changes of the leases that have expired in this batch.
+	expiredChangeCount int
+
+	outcome []byte // the encoding buffer of evaluateInSession
+}
+
+// Batch is a finished batch whose changes stay in the overlay until Release.
+type Batch struct {
+	header  record.Batch
+	entries []*overlayEntry
+	spans   record.Attribution
+	// Size approximates the uncompressed size in bytes.
+	Size int
+}
+
+// NewEvaluator returns an evaluator for a state in which every logged entry is applied.
+func NewEvaluator(state State, health VoterHealth, maxNamedRequests int) *Evaluator {
+	position := state.Position()
+	return &Evaluator{
+		state: state, overlay: newOverlay(state), quotas: newQuotaState(maxNamedRequests),
+		now: position.ClusterTime, logIndex: position.LogIndex, baseLogIndex: position.LogIndex,
+		members: state.Members(), health: health, sessions: map[uint64]*session{},
+		proposedVersion: state.ClusterVersion(),
+		getWallTime:     time.Now,
+		attributor:      newAttributor(state),
+	}
+}
+
+// SetClusterTime advances the clock. It must be read after the arrival of the
+// writes that are evaluated next, or their leases could end early.
+func (e *Evaluator) SetClusterTime(now time.Duration) { e.now = max(e.now, now) }
+
+// IsBatchFull reports whether FinishBatch must be called before the next write.
+func (e *Evaluator) IsBatchFull() bool {
+	return e.size >= BatchBytes || e.newMembers != nil || e.expiredChangeCount >= maxExpiredChanges
+}
+
+// IsBatchEmpty reports whether the batch under construction has no effect.
+func (e *Evaluator) IsBatchEmpty() bool { return e.size == 0 && e.newMembers == nil }
+
+// Evaluate adds the effects of write to the current batch. The outcome, error or
+// not, may depend on unapplied batches, so it holds only once this batch is applied.
+func (e *Evaluator) Evaluate(write *Write) (*protocol.Response, error) {
+	// A member change that precedes write in the log governs it, although write was admitted earlier.
+	if err := write.Access.reauthorize(e.members, write.Request); err != nil {
+		return nil, err
+	}
+	switch request := write.Request; {
+	case request.GetMinClusterVersion() > version.V1 && request.GetMinClusterVersion() > e.ClusterVersion():
+		return nil, protocol.NewVersionError(request.GetMinClusterVersion(), e.ClusterVersion())
+	case request.ID.IsOrdered:
+		return e.evaluateInSession(write)
+	case request.ID.Name != "":
+		return e.evaluateNamed(write)
+	case request.ID.Session != 0 && request.Kind != protocol.KindCloseSession:
+		return e.evaluateInSession(write)
+	default:
+		response, err := e.execute(write)
+		if err == nil {
+			e.size += e.resultBytes // not logged, but held until the batch is applied
+		}
+		return response, err
+	}
+}
+
+// replayOutcome returns a stored outcome. It counts toward the batch size, which bounds the held replies.
+func (e *Evaluator) replayOutcome(outcome []byte) (*protocol.Response, error) {
+	e.size += len(outcome)
+	return decodeOutcome(outcome)
+}
+
+// execute runs write atomically: after an error the batch is unchanged.
+func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
+	e.attribute(record.ClusterWriter)
+	if write.Request.Kind == protocol.KindRenewLease { // the one error that has an effect
+		if err := e.endRestoredLease(write.Request.Lease, &write.Access); err != nil {
+			return nil, err
+		}
+	}
+	start := e.createSavepoint()
+	e.requestStart, e.resultBytes = e.size, 0
+	request, access := write.Request, &write.Access
+	var response *protocol.Response
+	var err error
+	if request.Kind == protocol.KindTxn || request.Kind == protocol.KindClaim {
+		execution := txnExecution{
+			source: e.overlay, baseIndex: e.logIndex, logIndex: e.logIndex, remainingBytes: maxOutcomeBytes, evaluator: e, access: access,
+		}
+		response, err = execution.runRequest(request)
+		e.logIndex, e.resultBytes = execution.logIndex, maxOutcomeBytes-execution.remainingBytes
+	} else {
+		response, err = e.executeCommand(request, access)
+	}
+	if err == nil && request.Kind != protocol.KindRevokeLease { // whose puts only return claimed jobs
+		err = e.checkGrowth(start, request)
+	}
+	if err != nil {
+		e.rollBack(start)
+		return nil, err
+	}
+	e.attribute(access.Principal.Name)
+	response.LogIndex = e.logIndex
+	return response, nil
+}
+
+func (e *Evaluator) executeCommand(request *protocol.Request, access *Access) (response *protocol.Response, err error) {
+	response = &protocol.Response{}
+	switch request.Kind {
+	case protocol.KindOpenSession:
+		response.Session, err = e.openSession(access)
+	case protocol.KindCloseSession:
+		err = e.closeSession(request.ID.Session, access)
+	case protocol.KindGrantLease:
+		response.Lease, err = e.grantLease(request.Lease, request.TTL, access)
+	case protocol.KindRenewLease:
+		response.Lease, err = e.renewLease(request.Lease, access)
+	case protocol.KindRevokeLease:
+		err = e.revokeLease(request.Lease, access)
+	case protocol.KindCompact:
+		err = e.compact(request.Index)
+	case protocol.KindChangeMembers:
+		err = e.checkMembersUnchanged(request)
+		if err == nil {
+			response.Members, err = e.changeMembersAndEndLeases(request.MemberChange)
+		}
+	default:
+		panic("kv: Evaluate got a request that is not a write")
+	}
+	return response, err
+}
+
+func (e *Evaluator) addChange(kind record.Kind, keyValue record.KeyValue) {
+	entry := &overlayEntry{Change: record.Change{Kind: kind, KeyValue: keyValue}}
+	e.entries = append(e.entries, entry)
+	e.superseded = append(e.superseded, e.overlay.insert(entry))
+	e.size += getSize(&keyValue)
+}
+
+func (e *Evaluator) checkEffectSize(plannedBytes int) error {
+	if e.size-e.requestStart+plannedBytes > maxEffectBytes {
+		return protocol.Errorf(protocol.CodeTooLarge,
+			"request changes more than the limit of %d bytes of keys and values; split it into smaller ranges", maxEffectBytes)
+	}
+	return nil
+}
+
+type savepoint struct {
+	entryCount, size int
+	logIndex         uint64
+}
+
+func (e *Evaluator) createSavepoint() savepoint { return savepoint{len(e.entries), e.size, e.logIndex} }
+
+func (e *Evaluator) rollBack(to savepoint) {
+	for index := len(e.entries) - 1; index >= to.entryCount; index-- {
+		e.overlay.getSpace(false).creationOrder.Revert(&e.entries[index].Change)
+		e.overlay.remove(e.entries[index], e.superseded[index])
+	}
+	e.entries, e.superseded = e.entries[:to.entryCount], e.superseded[:to.entryCount]
+	e.size, e.logIndex = to.size, to.logIndex
+}
+
+// FinishBatch returns the current batch, which may be empty, and starts the next.
+func (e *Evaluator) FinishBatch() *Batch {
+	e.flushSessions()
+	spans := e.finishAttribution()
+	batch := &Batch{
+		header:  record.Batch{BaseLogIndex: e.baseLogIndex, LastLogIndex: e.logIndex, ClusterTime: e.now, Members: e.newMembers},
+		entries: e.entries,
+		spans:   spans,
+		Size:    e.size,
+	}
+	clear(e.superseded)
+	e.entries, e.superseded = make([]*overlayEntry, 0, min(len(e.entries), 1024)), e.superseded[:0]
+	e.baseLogIndex, e.size, e.newMembers = e.logIndex, 0, nil
+	e.expiredChangeCount = 0
+	return batch
+}
+
+// Release drops an applied batch from the overlay. Batches are released in order.
+func (e *Evaluator) Release(batch *Batch) {
+	for _, entry := range batch.entries {
+		e.overlay.release(entry)
+	}
+}
+
+// GetLastLogIndex returns the log index after the batch.
+func (b *Batch) GetLastLogIndex() uint64 { return b.header.LastLogIndex }
+
+// Members returns the member list that the batch introduces, or nil.
+func (b *Batch) Members() *membership.List { return b.header.Members }
+
+// Encode returns the batch as the payload of a log entry. Any goroutine may call it.
+func (b *Batch) Encode(compression record.Compression) []byte {
+	encoded := b.header
+	encoded.Changes = make([]record.Change, len(b.entries), len(b.entries)+1)
+	for index, entry := range b.entries {
+		encoded.Changes[index] = entry.Change
+	}
+	encoded.AddAttribution(b.spans)
+	return encoded.EncodeWith(compression)
+}

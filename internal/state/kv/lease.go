@@ -1,0 +1,210 @@
+package kv
+
+import (
+	"bytes"
+	"cmp"
+	"math/rand/v2"
+	"strconv"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+const (
+	// MaxLeaseTTL keeps deadlines far from overflow.
+	MaxLeaseTTL = 100 * 365 * 24 * time.Hour
+	maxLeases   = 1_000_000
+	// maxAttachedBytes guarantees that one batch can hold a lease's revocation.
+	maxAttachedBytes = maxEffectBytes - 1<<20
+)
+
+type lease struct {
+	id            int64
+	owner         identity.Key
+	ttl, deadline time.Duration
+	attachedBytes uint64
+}
+
+func makeLeaseKey(id int64) []byte { return makeSystemKey(tagLease, uint64(id), nil) }
+
+func makeAttachmentKey(id int64, key []byte) []byte {
+	return makeSystemKey(tagAttachment, uint64(id), key)
+}
+
+// isContenderKey reports whether key is NAME/LEASE, the key with which the lease id holds or awaits a lock.
+func isContenderKey(key []byte, id int64) bool {
+	var buffer [18]byte
+	return bytes.HasSuffix(key, strconv.AppendInt(append(buffer[:0], '/'), id, 16))
+}
+
+// keepsLeaseByDefault reports whether a put with no lease leaves key attached to the lease id. Without its lease, the
+// key of a lock would block that lock forever. A small ID that the caller chose may end a key by coincidence.
+func keepsLeaseByDefault(key []byte, id int64) bool {
+	return id >= protocol.MinRandomLeaseID && isContenderKey(key, id)
+}
+
+func newLeaseNotFoundError(id int64) error {
+	return protocol.Errorf(protocol.CodeLeaseNotFound, "lease %x has expired or does not exist", id)
+}
+
+func (l *lease) decode(decoder *wire.Decoder) {
+	decoder.ReadFixed(l.owner[:])
+	l.ttl, l.deadline = time.Duration(decoder.ReadUint()), time.Duration(decoder.ReadUint())
+	l.attachedBytes = decoder.ReadUint()
+}
+
+func (e *Evaluator) putLease(l *lease) {
+	value := append(make([]byte, 0, 64), l.owner[:]...)
+	value = wire.AppendUint(wire.AppendUint(value, uint64(l.ttl)), uint64(l.deadline))
+	e.putSystem(makeLeaseKey(l.id), wire.AppendUint(value, l.attachedBytes))
+}
+
+// loadLease reads a lease that access may use. A nil access is the leader itself.
+func loadLease(source view, id int64, access *Access) (*lease, error) {
+	loaded := &lease{id: id}
+	found, err := readSystemValue(source, makeLeaseKey(id), loaded.decode)
+	switch {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, newLeaseNotFoundError(id)
+	case access == nil:
+		return loaded, nil
+	case loaded.owner == importedOwner:
+		// Another member's key on the lease would keep its holder from renewing it.
+		return loaded, access.checkLeaseKeys(source, loaded)
+	default:
+		return loaded, access.checkLeaseOwner(loaded)
+	}
+}
+
+// loadLeaseToControl is loadLease for a renewal or revocation, which affect every key of the lease.
+func (e *Evaluator) loadLeaseToControl(id int64, access *Access) (*lease, error) {
+	loaded, err := loadLease(e.overlay, id, access)
+	if err != nil || access == nil {
+		return loaded, err
+	}
+	return loaded, access.checkLeaseKeys(e.overlay, loaded)
+}
+
+func (e *Evaluator) grantLease(id int64, ttl time.Duration, access *Access) (*protocol.Lease, error) {
+	// A random ID cannot collide with one that an earlier leader or history handed out.
+	id = cmp.Or(id, rand.Int64()|protocol.MinRandomLeaseID)
+	granted := &lease{id: id, owner: access.Principal.Key, ttl: max(ttl, protocol.MinLeaseTTL)}
+	_, exists, err := e.overlay.Get(makeLeaseKey(granted.id), systemKeysQuery)
+	if exists {
+		err = protocol.Errorf(protocol.CodeLeaseExists, "lease %x already exists", granted.id)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := e.acquire(leaseQuota, makeLeaseKey(granted.id), granted.owner, access); err != nil {
+		return nil, err
+	}
+	restoreTime, err := e.getRestoreTime()
+	if err != nil {
+		return nil, err
+	}
+	// restoreTime is at most 1 ns later. The lease must not appear to be a restored one.
+	e.extendLease(granted, max(e.now+LeaseSlack, restoreTime))
+	return granted.describeRenewal(), nil
+}
+
+func (e *Evaluator) renewLease(id int64, access *Access) (*protocol.Lease, error) {
+	renewed, err := e.loadLeaseToControl(id, access)
+	if err != nil {
+		return nil, err
+	}
+	if !e.isCovered(renewed) {
+		e.cancelExpiry(makeLeaseKey(id), renewed.deadline)
+		e.extendLease(renewed, e.now+LeaseSlack)
+	}
+	return renewed.describeRenewal(), nil
+}
+
+func (e *Evaluator) extendLease(l *lease, start time.Duration) {
+	l.deadline = start + l.ttl
+	e.putLease(l)
+	e.scheduleExpiry(makeLeaseKey(l.id), l.deadline)
+}
+
+// revokeLease deletes a lease and, at one log index, its keys. Its claimed jobs return to their queues.
+func (e *Evaluator) revokeLease(id int64, access *Access) error {
+	revoked, err := e.loadLeaseToControl(id, access)
+	if err != nil {
+		return err
+	}
+	keys, err := listAttachedKeys(e.overlay, id)
+	if err != nil {
+		return err
+	}
+	if len(keys) > 0 {
+		e.logIndex++
+		if err := e.returnJobs(id); err != nil {
+			return err
+		}
+	}
+	for _, key := range keys {
+		e.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: e.logIndex})
+		e.deleteSystem(makeAttachmentKey(id, key))
+	}
+	e.deleteSystem(makeLeaseKey(id))
+	e.cancelExpiry(makeLeaseKey(id), revoked.deadline)
+	return e.release(makeLeaseKey(id), revoked.owner)
+}
+
+func listAttachedKeys(source view, id int64) (keys [][]byte, err error) {
+	err = scanSystemPrefix(source, makeAttachmentKey(id, nil), systemKeysQuery, func(keyValue record.KeyValue) bool {
+		keys = append(keys, keyValue.Key[taggedKeyBytes:])
+		return true
+	})
+	return keys, err
+}
+
+// reserveBytes adds to the size of the lease's revocation.
+func (l *lease) reserveBytes(byteCount uint64) error {
+	l.attachedBytes += byteCount
+	if l.attachedBytes > maxAttachedBytes {
+		return protocol.Errorf(protocol.CodeTooLarge,
+			"the keys of lease %x are at the limit of %d bytes; use another lease", l.id, maxAttachedBytes)
+	}
+	return nil
+}
+
+// moveAttachment detaches key from the lease from and attaches it to the lease to. 0 is no lease.
+func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) error {
+	if from == to {
+		return nil
+	}
+	revocationBytes := uint64(2*(len(key)+keyValueOverhead) + taggedKeyBytes)
+	if to != 0 {
+		target, err := loadLease(e.overlay, to, access)
+		if err != nil {
+			return err
+		}
+		if err := e.checkLeaseKeyCount(target); err != nil {
+			return err
+		}
+		if err := target.reserveBytes(revocationBytes); err != nil {
+			return err
+		}
+		e.putLease(target)
+		e.putSystem(makeAttachmentKey(to, key), nil)
+	}
+	if from != 0 {
+		source, err := loadLease(e.overlay, from, nil)
+		if err != nil {
+			return err
+		}
+		source.attachedBytes -= revocationBytes
+		if err := e.forgetClaim(source, key); err != nil {
+			return err
+		}
+		e.putLease(source)
+		e.deleteSystem(makeAttachmentKey(from, key))
+	}
+	return nil
+}

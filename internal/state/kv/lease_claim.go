@@ -1,0 +1,169 @@
+package kv
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// A claim moves a job from its queue to a key of a lease. The end of that lease deletes the key, which would lose the
+// job of a worker that crashed. So the claim also stores the job in a system key, from which it returns to the queue.
+
+// maxSkippedJobs bounds the keys at the front of a queue that a claim skips because their names are claimed.
+const maxSkippedJobs = 1024
+
+var userKeysQuery = store.Query{KeysOnly: true}
+
+func makeClaimKey(id int64, key []byte) []byte { return makeSystemKey(tagClaim, uint64(id), key) }
+
+// getReturnBytes returns what the return of the job in the claim record value adds to a revocation of key.
+func getReturnBytes(key, value []byte) uint64 {
+	return uint64(len(value) + len(key) + taggedKeyBytes + 2*keyValueOverhead)
+}
+
+func validateClaim(request *protocol.Request) error {
+	if len(request.Prefixes) != 2 || (request.Lease == 0 && request.TTL <= 0) {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "a claim needs two prefixes, and a lease or a positive TTL")
+	}
+	queue, claims := request.Prefixes[0], request.Prefixes[1]
+	if strings.HasPrefix(queue, claims) || strings.HasPrefix(claims, queue) {
+		return protocol.Errorf(protocol.CodeInvalidArgument,
+			"the queue prefix %q and the claim prefix %q overlap", queue, claims)
+	}
+	return cmp.Or(
+		ValidateRange(protocol.KeyRange{Key: []byte(queue)}),
+		ValidateRange(protocol.KeyRange{Key: []byte(claims)}))
+}
+
+func (a *Access) authorizeClaim(request *protocol.Request) error {
+	for _, prefix := range request.Prefixes {
+		keys := protocol.NewPrefixRange([]byte(prefix))
+		if err := cmp.Or(a.CheckRead(keys), a.checkWrite(keys)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// claim moves the first job of the queue of request to the lease id. The result has its new key, or none.
+func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Response, error) {
+	if _, err := loadLease(t.source, id, t.access); err != nil {
+		return nil, err
+	}
+	jobKey, claimedKey, err := t.findFirstJob([]byte(request.Prefixes[0]), []byte(request.Prefixes[1]))
+	if err != nil {
+		return nil, err
+	}
+	if jobKey == nil {
+		return t.run(&protocol.Txn{})
+	}
+	claimed := protocol.KeyRange{Key: claimedKey}
+	if err := ValidateRange(claimed); err != nil {
+		return nil, err
+	}
+	job, _, err := t.source.Get(jobKey, store.Query{})
+	if err != nil {
+		return nil, err
+	}
+	response, err := t.run(&protocol.Txn{Then: []protocol.Operation{
+		{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: jobKey}},
+		{Kind: protocol.OperationPut, KeyRange: claimed, Value: job.Value, Lease: id},
+		{Kind: protocol.OperationRange, KeyRange: claimed},
+	}})
+	if err != nil {
+		return nil, err
+	}
+	response.Txn.Results = response.Txn.Results[2:]
+	return response, t.evaluator.recordClaim(id, claimedKey, job)
+}
+
+// findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
+func (t *txnExecution) findFirstJob(queue, claims []byte) (jobKey, claimedKey []byte, err error) {
+	var visitErr error
+	skippedCount := 0
+	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(job record.KeyValue) bool {
+		candidate := slices.Concat(claims, job.Key[len(queue):])
+		var isClaimed bool
+		isClaimed, visitErr = keyExists(t.source, candidate)
+		if !isClaimed {
+			jobKey, claimedKey = job.Key, candidate
+			return false
+		}
+		if skippedCount++; skippedCount == maxSkippedJobs {
+			visitErr = protocol.Errorf(protocol.CodeTooLarge,
+				"the first %d keys of the queue %q also exist under %q; a claim skips no more", skippedCount, queue, claims)
+		}
+		return visitErr == nil
+	})
+	return jobKey, claimedKey, cmp.Or(err, visitErr)
+}
+
+func keyExists(source view, key []byte) (bool, error) {
+	_, exists, err := source.Get(key, userKeysQuery)
+	return exists, err
+}
+
+func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue) error {
+	value := append(wire.AppendBytes(nil, job.Key), job.Value...)
+	holder, err := loadLease(e.overlay, id, nil)
+	if err != nil {
+		return err
+	}
+	if err := holder.reserveBytes(getReturnBytes(claimedKey, value)); err != nil {
+		return err
+	}
+	e.putLease(holder)
+	e.putSystem(makeClaimKey(id, claimedKey), value)
+	return nil
+}
+
+// forgetClaim deletes the claim record of key, if it has one, when key leaves holder. The caller stores holder.
+func (e *Evaluator) forgetClaim(holder *lease, key []byte) error {
+	if holder.attachedBytes == 0 { // a record counts toward it
+		return nil
+	}
+	stored, isFound, err := e.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
+	if isFound {
+		holder.attachedBytes -= getReturnBytes(key, stored.Value)
+		e.deleteSystem(makeClaimKey(holder.id, key))
+	}
+	return err
+}
+
+// returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
+// A key that was enqueued again since keeps its newer value.
+func (e *Evaluator) returnJobs(id int64) error {
+	var records []record.KeyValue
+	err := scanSystemPrefix(e.overlay, makeClaimKey(id, nil), systemQuery, func(stored record.KeyValue) bool {
+		records = append(records, stored)
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	for _, stored := range records {
+		job := record.KeyValue{CreateIndex: e.logIndex, ModIndex: e.logIndex, Version: 1}
+		err := decodeSystemValue(stored, func(decoder *wire.Decoder) {
+			job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
+		})
+		if err != nil {
+			return err
+		}
+		exists, err := keyExists(e.overlay, job.Key)
+		if err != nil {
+			return err
+		}
+		// A restore ends several leases at one log index, which holds at most one change of a key.
+		latest := e.overlay.getSpace(false).latest[string(job.Key)]
+		if !exists && (latest == nil || latest.ModIndex != e.logIndex) {
+			e.addChange(record.KindPut, job)
+		}
+		e.deleteSystem(stored.Key)
+	}
+	return nil
+}

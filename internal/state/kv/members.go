@@ -1,0 +1,155 @@
+package kv
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/voterchain"
+)
+
+// VoterHealth is the leader's view of the Raft group.
+type VoterHealth interface {
+	// IsActive reports whether the voter is the leader or has answered it recently.
+	IsActive(identity.Key) bool
+	// IsCaughtUp reports whether the voter is active and near the end of the log.
+	IsCaughtUp(identity.Key) bool
+	// IsBackfillComplete reports whether the voter has just confirmed that it has no older log left to copy.
+	IsBackfillComplete(identity.Key) bool
+	// GetMaxClusterVersion returns the highest cluster version that the voter accepts, or 0 if that is unknown.
+	GetMaxClusterVersion(identity.Key) version.Protocol
+	// FindVoterLink returns the link of the voter change that made a version of the member list, once it is complete.
+	FindVoterLink(membersVersion uint64) (voterchain.Link, bool)
+}
+
+func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.List, error) {
+	if e.hasUnappliedMembers() {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "another membership change is in progress")
+	}
+	next, err := applyMemberChange(e.members, change)
+	if err == nil {
+		err = e.checkVoterChangeDuringUpgrade(next)
+	}
+	if err == nil {
+		err = checkVoterChange(e.members, next, e.health)
+	}
+	if err == nil {
+		err = e.checkBackfill(change)
+	}
+	if err == nil && !change.Force {
+		err = checkLastHolders(e.members, next)
+	}
+	if err != nil {
+		return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%v", err)
+	}
+	if err := e.logVoterChange(next); err != nil {
+		return nil, err
+	}
+	e.members, e.newMembers = next, next
+	return next, nil
+}
+
+// hasUnappliedMembers serializes membership changes, as Raft requires for voters.
+func (e *Evaluator) hasUnappliedMembers() bool {
+	return e.state.Members().Version() != e.members.Version()
+}
+
+// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch.
+func (e *Evaluator) PromoteLearner() {
+	if e.hasUnappliedMembers() || e.ClusterVersion() < version.Current {
+		return
+	}
+	index := slices.IndexFunc(e.members.Members(), func(member membership.Member) bool {
+		return member.Learner && e.health.IsCaughtUp(member.Key)
+	})
+	if index < 0 {
+		return
+	}
+	members := slices.Clone(e.members.Members())
+	members[index].Learner = false
+	next, err := e.members.Replace(members)
+	if err == nil {
+		err = checkVoterChange(e.members, next, e.health)
+	}
+	if err == nil {
+		err = e.logVoterChange(next)
+	}
+	if err == nil { // otherwise the next call tries again
+		e.members, e.newMembers = next, next
+	}
+}
+
+func applyMemberChange(current *membership.List, change *protocol.MemberChange) (*membership.List, error) {
+	updates := map[string]*membership.Member{} // nil removes
+	for _, name := range change.Remove {
+		updates[name] = nil
+	}
+	for index, updated := range change.Update {
+		updates[updated.Name] = &change.Update[index]
+	}
+	if len(updates) != len(change.Remove)+len(change.Update) {
+		return nil, errors.New("the change removes or updates one name twice")
+	}
+	for name := range updates {
+		if current.FindByName(name) == nil {
+			return nil, fmt.Errorf("no member has the name %q", name)
+		}
+	}
+	var members []membership.Member
+	for _, member := range current.Members() {
+		updated, isChanged := updates[member.Name]
+		switch {
+		case !isChanged:
+			members = append(members, member)
+		case updated == nil:
+		case updated.Role != member.Role:
+			return nil, fmt.Errorf("member %q is a %s and cannot become a %s; remove it and add it again", member.Name, member.Role, updated.Role)
+		case member.Role == membership.RoleVoter && updated.Key != member.Key:
+			// Until every voter applied the change, two processes could act as one Raft ID.
+			return nil, fmt.Errorf("voter %q cannot change its key in one step; add a voter with the new key, then remove this one", member.Name)
+		default:
+			replacement := *updated
+			replacement.RaftID, replacement.Learner = member.RaftID, member.Learner
+			members = append(members, replacement)
+		}
+	}
+	for _, added := range change.Add {
+		if existing := current.FindByKey(added.Key); existing != nil && (added.Role == membership.RoleVoter || existing.Role == membership.RoleVoter) {
+			return nil, fmt.Errorf("key %s already belongs to %s %q", added.Key, existing.Role, existing.Name)
+		}
+		added.RaftID, added.Learner = 0, added.Role == membership.RoleVoter
+		members = append(members, added)
+	}
+	return current.Replace(members)
+}
+
+func checkVoterChange(current, next *membership.List, health VoterHealth) error {
+	changeCount, voterCount, activeCount := 0, 0, 0
+	for _, voter := range current.FilterByRole(membership.RoleVoter) {
+		if after := next.FindByKey(voter.Key); after == nil || after.Role != membership.RoleVoter {
+			changeCount++
+		}
+	}
+	for _, voter := range next.FilterByRole(membership.RoleVoter) {
+		if before := current.FindByKey(voter.Key); before == nil || before.Learner != voter.Learner {
+			changeCount++
+		}
+		if !voter.Learner {
+			voterCount++
+			if health.IsActive(voter.Key) {
+				activeCount++
+			}
+		}
+	}
+	if changeCount > 1 {
+		return fmt.Errorf("the change adds or removes %d voters; change one voter at a time", changeCount)
+	}
+	if changeCount == 1 && activeCount <= voterCount/2 {
+		return fmt.Errorf("the change would lose the quorum: only %d of the resulting %d voters are reachable", activeCount, voterCount)
+	}
+	return nil
+}

@@ -1,0 +1,204 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// A producer keeps the outcomes of its highest sequence numbers. Its floor is the highest number that it has evicted.
+// A number above the floor with no outcome has never applied, in whatever order the numbers arrive.
+const (
+	// producerDigestBytes makes the key of an outcome fill an index slot of 80 bytes.
+	producerDigestBytes = 15
+	// maxProducerOutcomes is more than 8 s of one producer at 30,000 writes/s.
+	maxProducerOutcomes = 1 << 18
+	// minProducerOutcomes is what remains after producerIdleTimeout, or when the owner nears its share.
+	minProducerOutcomes = 1024
+	producerIdleTimeout = 10 * time.Minute
+	// producerRetention after that, no outcome remains. A producer that a UUIDv7 names then ends, and its time
+	// refuses it. Any other name could not be told from a new one, so its floor stays.
+	producerRetention = 30 * 24 * time.Hour
+)
+
+type producer struct {
+	key          []byte
+	owner        identity.Key
+	floor        uint64
+	outcomeCount int64
+	uuidMillis   uint64 // 0 unless its name is a UUIDv7
+	// deadline is that of its expiry key, or 0 if it has none.
+	deadline time.Duration
+	// isIdle means that deadline is the end of producerRetention.
+	isIdle bool
+}
+
+func (p *producer) decode(decoder *wire.Decoder) {
+	decoder.ReadFixed(p.owner[:])
+	p.floor, p.outcomeCount, p.uuidMillis = decoder.ReadUint(), int64(decoder.ReadUint()), decoder.ReadUint()
+	p.deadline, p.isIdle = time.Duration(decoder.ReadUint()), decoder.ReadBool()
+}
+
+func (e *Evaluator) putProducer(p *producer) {
+	value := append(make([]byte, 0, 64), p.owner[:]...)
+	value = wire.AppendUint(wire.AppendUint(wire.AppendUint(value, p.floor), uint64(p.outcomeCount)), p.uuidMillis)
+	e.putSystem(p.key, wire.AppendBool(wire.AppendUint(value, uint64(p.deadline)), p.isIdle))
+}
+
+func (p *producer) makeOutcomePrefix() []byte {
+	return append(append(make([]byte, 0, len(p.key)+8), tagSequenced), p.key[1:]...)
+}
+
+func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (*protocol.Response, error) {
+	if e.ClusterVersion() < version.V2 {
+		return nil, protocol.NewVersionError(version.V2, e.ClusterVersion())
+	}
+	current := &producer{key: makeDigestKey(tagProducer, write.Access.Scope, name.Producer, producerDigestBytes)}
+	key := binary.BigEndian.AppendUint64(current.makeOutcomePrefix(), name.Sequence)
+	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+		return response, err
+	}
+	exists, err := readSystemValue(e.overlay, current.key, current.decode)
+	switch {
+	case err != nil:
+	case !exists:
+		err = e.admitProducer(current, write, name.Producer)
+	case name.Sequence <= current.floor:
+		err = newTooOldError(write, fmt.Sprintf("is not above %d, which its producer has evicted", current.floor))
+	default:
+		err = e.shrinkProducerIfFull(current, key)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if err := e.checkShareOfRequest(e.quotas.sequenced, current.owner, write); err != nil {
+		return nil, err
+	}
+	return e.executeNamed(key, write, 0, func() error {
+		if !exists {
+			if err := e.addHeld(tagProducer, current.owner, 1); err != nil {
+				return err
+			}
+		}
+		if current.isIdle || current.deadline < e.now+producerIdleTimeout {
+			current.isIdle = false
+			e.rescheduleProducer(current, e.now+producerIdleTimeout+sessionSlack)
+		}
+		current.outcomeCount++
+		e.putProducer(current)
+		return e.addHeld(tagSequenced, current.owner, 1)
+	})
+}
+
+// admitProducer initializes a producer that has no record, unless it has expired or its owner has too many.
+func (e *Evaluator) admitProducer(created *producer, write *Write, name string) error {
+	created.owner = write.Access.Principal.Key
+	_, created.uuidMillis = parseTimedID(name)
+	if created.uuidMillis != 0 {
+		hasExpired, err := e.isForgotten(created.uuidMillis, []byte{tagForgottenProducers})
+		if err != nil {
+			return err
+		}
+		if hasExpired {
+			return newTooOldError(write, "is of a producer that has expired")
+		}
+		if err := e.checkNotAhead(write.Request.ID.Name, time.UnixMilli(int64(created.uuidMillis)), maxUUIDSkew); err != nil {
+			return err
+		}
+	}
+	return e.checkShareOfRequest(producerQuota, created.owner, write)
+}
+
+// rescheduleProducer moves the expiry key of p to deadline. 0 removes it.
+func (e *Evaluator) rescheduleProducer(p *producer, deadline time.Duration) {
+	if p.deadline != 0 {
+		e.cancelExpiry(p.key, p.deadline)
+	}
+	p.deadline = deadline
+	if deadline != 0 {
+		e.scheduleExpiry(p.key, deadline)
+	}
+}
+
+// shrinkProducerIfFull evicts from 3/4 of the owner's share on, so that its busy producers leave room for its others.
+// It stops below addedKey, so that no outcome is ever at or below the floor.
+func (e *Evaluator) shrinkProducerIfFull(p *producer, addedKey []byte) error {
+	if p.outcomeCount <= minProducerOutcomes {
+		return nil
+	}
+	held, used, _, err := e.getShare(tagSequenced, p.owner)
+	if err != nil {
+		return err
+	}
+	isNearShare := held >= share.GetShare(e.quotas.sequenced.Capacity, used-held)*3/4
+	if !isNearShare && p.outcomeCount < maxProducerOutcomes {
+		return nil
+	}
+	return e.evictSequenced(p, minProducerOutcomes, addedKey)
+}
+
+// evictSequenced takes one step toward keptCount outcomes, among those below the key end, and stores p.
+// An error changes no key.
+func (e *Evaluator) evictSequenced(p *producer, keptCount int64, end []byte) error {
+	if p.outcomeCount <= keptCount {
+		return nil
+	}
+	// From the prefix, the scan would pass every eviction that is not applied yet.
+	start := binary.BigEndian.AppendUint64(p.makeOutcomePrefix(), p.floor+1)
+	keys, err := e.listSystemKeys(start, end, int(min(p.outcomeCount-keptCount, maxEvictionsPerStep)))
+	if len(keys) == 0 || err != nil {
+		return err
+	}
+	before := e.createSavepoint()
+	if err := e.addHeld(tagSequenced, p.owner, -int64(len(keys))); err != nil {
+		e.rollBack(before)
+		return err
+	}
+	for _, key := range keys {
+		e.deleteSystem(key)
+	}
+	p.floor = binary.BigEndian.Uint64(keys[len(keys)-1][len(p.key):])
+	p.outcomeCount -= int64(len(keys))
+	e.putProducer(p)
+	return nil
+}
+
+// expireProducer takes one step for a producer whose deadline has passed. It stays due until the last step.
+func (e *Evaluator) expireProducer(key []byte) error {
+	expired := &producer{key: slices.Clone(key)}
+	if _, err := readSystemValue(e.overlay, key, expired.decode); err != nil {
+		return err
+	}
+	keptCount := int64(minProducerOutcomes)
+	if expired.isIdle {
+		keptCount = 0
+	}
+	end := membership.GetPrefixEnd(expired.makeOutcomePrefix())
+	if err := e.evictSequenced(expired, keptCount, end); err != nil || expired.outcomeCount > keptCount {
+		return err
+	}
+	if !expired.isIdle {
+		expired.isIdle = true
+		e.rescheduleProducer(expired, e.now+producerRetention)
+		e.putProducer(expired)
+		return nil
+	}
+	e.rescheduleProducer(expired, 0)
+	if expired.uuidMillis == 0 {
+		e.putProducer(expired)
+		return nil
+	}
+	e.deleteSystem(expired.key)
+	if err := e.forgetTimes([]byte{tagForgottenProducers}, expired.uuidMillis); err != nil {
+		return err
+	}
+	return e.addHeld(tagProducer, expired.owner, -1)
+}

@@ -1,0 +1,202 @@
+package kv
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/google/uuid"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// The timed IDs of a scope are ordered by their time, so they need no expiry key each. An evicted ID leaves its time
+// in the scope's forgottenTimes, which refuses every ID of that time that has no outcome. So eviction is safe at any
+// age, and a full quota refuses nobody: it evicts from the scope that holds the most.
+const (
+	// scopeBytes of a public key identify it in the key of a timed ID, which then fills an index slot of 80 bytes.
+	scopeBytes = 7
+	// maxUUIDSkew limits how far the time of an accepted ID can be ahead.
+	maxUUIDSkew = time.Hour
+	// maxBusyUUIDSkew is that limit for a scope that holds more than 1/busyScopeDivisor of the capacity. IDs from the
+	// future would otherwise displace all others, and the forgotten times would reach the present.
+	maxBusyUUIDSkew  = 10 * time.Second
+	busyScopeDivisor = 16
+	// maxEvictionsPerStep spreads the cost of a scan and of the counts, and takes about 0.2 ms.
+	maxEvictionsPerStep = 256
+	// timedExpiryInterval is the least time between two searches of a scope for IDs older than namedRetention.
+	timedExpiryInterval = time.Minute
+)
+
+// parseTimedID returns the UUIDv7 in name, and its time in Unix milliseconds, which is 0 for any other name.
+func parseTimedID(name string) (uuid.UUID, uint64) {
+	const minUUIDBytes, maxUUIDBytes = 32, 45
+	if len(name) < minUUIDBytes || len(name) > maxUUIDBytes { // uuid.Parse would allocate an error
+		return uuid.UUID{}, 0
+	}
+	id, err := uuid.Parse(name)
+	if err != nil || id.Version() != 7 || id.Variant() != uuid.RFC4122 {
+		return uuid.UUID{}, 0
+	}
+	return id, max(getUUIDMillis(id[:]), 1)
+}
+
+func getUUIDMillis(id []byte) uint64 { return binary.BigEndian.Uint64(id) >> 16 }
+
+func makeTimedKey(scope identity.Key, suffix []byte) []byte {
+	return slices.Concat([]byte{tagTimed}, scope[:scopeBytes], suffix)
+}
+
+// makeTimedBound returns a key between the IDs of scope from before bound and the others.
+func makeTimedBound(scope identity.Key, bound time.Time) []byte {
+	return makeTimedKey(scope, binary.BigEndian.AppendUint64(nil, uint64(max(bound.UnixMilli(), 0))<<16))
+}
+
+func makeScopeKey(scope identity.Key) []byte { return append([]byte{tagTimedScope}, scope[:]...) }
+
+func (e *Evaluator) evaluateTimed(write *Write, id uuid.UUID, millis uint64) (*protocol.Response, error) {
+	scope := write.Access.Scope
+	key := makeTimedKey(scope, id[:])
+	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+		return response, err
+	}
+	held, err := readCount(e.overlay, makeHeldKey(tagTimed, scope)...)
+	if err != nil {
+		return nil, err
+	}
+	maxSkew := maxUUIDSkew
+	if held > e.quotas.timed.Capacity/busyScopeDivisor {
+		maxSkew = maxBusyUUIDSkew
+	}
+	if err := e.checkUUIDTime(write, millis, maxSkew); err != nil {
+		return nil, err
+	}
+	if err := e.evictTimedIfFull(); err != nil {
+		return nil, err
+	}
+	return e.executeNamed(key, write, 0, func() error {
+		if held == 0 {
+			e.scheduleExpiry(makeScopeKey(scope), e.now+timedExpiryInterval)
+		}
+		return e.addHeld(tagTimed, scope, 1)
+	})
+}
+
+// checkUUIDTime refuses a timed ID with no outcome unless it is certainly new. The record of
+// forgotten times, not the wall clock, is what keeps a forgotten ID from applying again.
+func (e *Evaluator) checkUUIDTime(write *Write, millis uint64, maxSkew time.Duration) error {
+	isForgotten, err := e.isForgotten(millis, []byte{tagHorizon}, []byte{tagForgotten}, makeScopeKey(write.Access.Scope))
+	if err != nil {
+		return err
+	}
+	created := time.UnixMilli(int64(millis))
+	if isForgotten || e.getWallTime().Sub(created) > namedRetention {
+		return newTooOldError(write, "is a UUIDv7 from "+created.UTC().Format(time.RFC3339))
+	}
+	return e.checkNotAhead(write.Request.ID.Name, created, maxSkew)
+}
+
+func (e *Evaluator) checkNotAhead(name string, created time.Time, maxSkew time.Duration) error {
+	if created.Sub(e.getWallTime()) <= maxSkew {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeInvalidArgument,
+		"request ID %s has a UUIDv7 from %s, more than %s ahead of the leader's clock",
+		name, created.UTC().Format(time.RFC3339), maxSkew)
+}
+
+// evictTimedIfFull makes room for one more timed ID.
+func (e *Evaluator) evictTimedIfFull() error {
+	total, err := readCount(e.overlay, tagCount, tagTimed)
+	if err != nil || total < e.quotas.timed.Capacity {
+		return err
+	}
+	listed, err := e.getHoldings(tagTimed)
+	if err != nil {
+		return err
+	}
+	victim := e.selectTimedVictim(listed.owners)
+	if victim == nil {
+		delete(e.quotas.holdings, tagTimed) // the list is outdated, and the next write reads it again
+		return nil
+	}
+	limit := int(min(maxEvictionsPerStep, victim.count/busyScopeDivisor+1))
+	start := makeTimedKey(victim.owner, nil)
+	end := membership.GetPrefixEnd(start)
+	// Only a leader's clock that was once ahead has admitted IDs from beyond the skew. They would never be the oldest.
+	future := makeTimedBound(victim.owner, e.getWallTime().Add(2*maxUUIDSkew))
+	evictedCount, err := e.evictTimed(victim.owner, future, end, limit)
+	if evictedCount == 0 && err == nil {
+		evictedCount, err = e.evictTimed(victim.owner, start, end, limit)
+	}
+	victim.count -= int64(limit)
+	if evictedCount < limit {
+		delete(e.quotas.holdings, tagTimed)
+	}
+	return err
+}
+
+// selectTimedVictim returns a removed member, or else the scope that holds the most, or nil.
+func (e *Evaluator) selectTimedVictim(owners []holding) (victim *holding) {
+	for index := range owners {
+		switch candidate := &owners[index]; {
+		case candidate.count <= 0:
+		case !e.isMemberOrLoopback(candidate.owner):
+			return candidate
+		case victim == nil || candidate.count > victim.count:
+			victim = candidate
+		}
+	}
+	return victim
+}
+
+// listSystemKeys returns the first keys in [start, end), at most limit of them.
+func (e *Evaluator) listSystemKeys(start, end []byte, limit int) (keys [][]byte, err error) {
+	err = e.overlay.Scan(start, end, systemKeysQuery, func(keyValue record.KeyValue) bool {
+		keys = append(keys, keyValue.Key)
+		return len(keys) < limit
+	})
+	return keys, err
+}
+
+// evictTimed forgets the first IDs of scope in [start, end), at most limit of them. An error changes nothing.
+func (e *Evaluator) evictTimed(scope identity.Key, start, end []byte, limit int) (evictedCount int, err error) {
+	keys, err := e.listSystemKeys(start, end, limit)
+	if len(keys) == 0 || err != nil {
+		return 0, err
+	}
+	before := e.createSavepoint()
+	times := make([]uint64, len(keys))
+	for index, key := range keys {
+		times[index] = max(getUUIDMillis(key[1+scopeBytes:]), 1)
+		e.deleteSystem(key)
+	}
+	if err = e.forgetTimes(makeScopeKey(scope), times...); err == nil {
+		err = e.addHeld(tagTimed, scope, -int64(len(keys)))
+	}
+	if err != nil {
+		e.rollBack(before)
+		return 0, err
+	}
+	return len(keys), nil
+}
+
+// expireTimed evicts the IDs of a scope that are older than namedRetention, and schedules its next call.
+func (e *Evaluator) expireTimed(scopeKey []byte, deadline time.Duration) error {
+	scope := identity.Key(scopeKey[1:])
+	start, oldestKept := makeTimedKey(scope, nil), e.getWallTime().Add(-namedRetention)
+	evictedCount, err := e.evictTimed(scope, start, makeTimedBound(scope, oldestKept), maxEvictionsPerStep)
+	if evictedCount == maxEvictionsPerStep || err != nil {
+		return err // the scope stays due
+	}
+	e.cancelExpiry(scopeKey, deadline)
+	oldest, err := e.listSystemKeys(start, membership.GetPrefixEnd(start), 1)
+	if len(oldest) > 0 {
+		remaining := time.UnixMilli(int64(getUUIDMillis(oldest[0][1+scopeBytes:]))).Sub(oldestKept)
+		e.scheduleExpiry(scopeKey, e.now+min(max(remaining, timedExpiryInterval), namedRetention))
+	}
+	return err
+}

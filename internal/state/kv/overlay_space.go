@@ -1,0 +1,113 @@
+package kv
+
+import (
+	"unsafe"
+
+	"github.com/tidwall/btree"
+
+	"github.com/delvane/peerlog/internal/storage/store/creationindex"
+)
+
+// overlaySpace holds the unapplied changes of one key space. Most writes need no
+// key order, so a key enters the tree only when a scan runs before its release.
+type overlaySpace struct {
+	latest map[string]*overlayEntry
+	order  btree.Set[string]
+	// unordered has the entries since the last scan that lack isOrdered, oldest first.
+	unordered []*overlayEntry
+	// creationOrder covers the applied keys too. Only the user space has queues in it.
+	creationOrder creationindex.Index
+}
+
+// getKeyString does not copy the key, which is immutable.
+func (e *overlayEntry) getKeyString() string {
+	return unsafe.String(unsafe.SliceData(e.Key), len(e.Key))
+}
+
+func (s *overlaySpace) insert(entry *overlayEntry) (previous *overlayEntry) {
+	s.creationOrder.Apply(&entry.Change)
+	key := entry.getKeyString()
+	if previous = s.latest[key]; previous != nil {
+		previous.superseded, entry.isOrdered = true, previous.isOrdered
+	}
+	s.latest[key] = entry
+	if !entry.isOrdered {
+		s.unordered = append(s.unordered, entry)
+	}
+	return previous
+}
+
+func (s *overlaySpace) remove(entry, previous *overlayEntry) {
+	switch last := len(s.unordered) - 1; {
+	case last < 0:
+	case s.unordered[last] == entry:
+		s.unordered[last], s.unordered = nil, s.unordered[:last]
+	case s.unordered[0] == entry:
+		s.unordered[0], s.unordered = nil, s.unordered[1:]
+	}
+	switch key := entry.getKeyString(); {
+	case entry.superseded:
+	case previous != nil:
+		previous.superseded, previous.isOrdered = false, entry.isOrdered
+		s.latest[key] = previous
+	default:
+		delete(s.latest, key)
+		if entry.isOrdered {
+			s.order.Delete(key)
+		}
+	}
+}
+
+// overlayCursor visits the current entries of a range in order. The space must not change meanwhile.
+type overlayCursor struct {
+	space        *overlaySpace
+	iterator     btree.SetIter[string]
+	start, end   []byte
+	isDescending bool
+	entry        *overlayEntry // nil after the last one
+}
+
+// seek returns a cursor at the first entry of [start, end), or the last if isDescending. A nil end is unbounded.
+func (s *overlaySpace) seek(start, end []byte, isDescending bool) overlayCursor {
+	s.orderEntries()
+	cursor := overlayCursor{space: s, iterator: s.order.Iter(), start: start, end: end, isDescending: isDescending}
+	switch {
+	case !isDescending:
+		cursor.load(cursor.iterator.Seek(string(start)))
+	case end != nil && cursor.iterator.Seek(string(end)):
+		cursor.load(cursor.iterator.Prev())
+	default:
+		cursor.load(cursor.iterator.Last())
+	}
+	return cursor
+}
+
+func (s *overlaySpace) orderEntries() {
+	for _, entry := range s.unordered {
+		if !entry.superseded {
+			entry.isOrdered = true
+			s.order.Insert(string(entry.Key)) // a copy, because a hot key outlives the request that holds it
+		}
+	}
+	clear(s.unordered)
+	s.unordered = s.unordered[:0]
+}
+
+func (c *overlayCursor) advance() {
+	if c.isDescending {
+		c.load(c.iterator.Prev())
+	} else {
+		c.load(c.iterator.Next())
+	}
+}
+
+func (c *overlayCursor) load(hasKey bool) {
+	c.entry = nil
+	if !hasKey {
+		return
+	}
+	key := c.iterator.Key()
+	if key >= string(c.start) && (c.end == nil || key < string(c.end)) {
+		c.entry = c.space.latest[key]
+	}
+}

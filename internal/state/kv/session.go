@@ -1,0 +1,266 @@
+package kv
+
+import (
+	"cmp"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+const (
+	sessionIdleTimeout = 10 * time.Minute
+	// sessionSlack is added to each deadline, so that a busy session rewrites it rarely.
+	sessionSlack       = time.Minute
+	maxSessions        = 100_000
+	maxSessionOutcomes = 1 << 18
+	maxSessionBytes    = 256 << 20
+)
+
+// session caches one session's system keys. All its outcomes in one batch share
+// one key, so a busy client adds two changes per batch and none per write.
+type session struct {
+	id           uint64
+	owner        identity.Key
+	deadline     time.Duration
+	firstPending uint64
+	lastSequence uint64 // the highest that has an outcome
+	// outcomes indexes the groups by sequence. Only a request at or below
+	// lastSequence updates it, so a client that sends in order never does.
+	outcomes     map[uint64][]byte
+	outcomeBytes int
+	groups       []outcomeGroup // logged, oldest first
+	unlogged     outcomeGroup   // evaluated in the current batch
+
+	reservation   *share.Reservation // for outcomeBytes
+	isBeyondShare bool
+}
+
+// outcomeGroup is one 'o' key.
+type outcomeGroup struct {
+	number       uint64
+	encoded      []byte // (sequence | outcome)...
+	indexedBytes int    // the prefix of encoded that session.outcomes covers
+	lastSequence uint64
+}
+
+// readOutcomes passes the rest of an 'o' value to visit.
+func readOutcomes(decoder *wire.Decoder, visit func(sequence uint64, outcome []byte)) {
+	for decoder.Len() > 0 {
+		visit(decoder.ReadUint(), decoder.ReadBytes())
+	}
+}
+
+func (s *session) findOutcome(sequence uint64) (outcome []byte, isFound bool) {
+	if sequence > s.lastSequence {
+		return nil, false
+	}
+	s.indexGroup(&s.unlogged)
+	for index := len(s.groups) - 1; index >= 0 && s.groups[index].indexedBytes < len(s.groups[index].encoded); index-- {
+		s.indexGroup(&s.groups[index])
+	}
+	outcome, isFound = s.outcomes[sequence]
+	return outcome, isFound
+}
+
+func (s *session) indexGroup(group *outcomeGroup) {
+	readOutcomes(wire.NewDecoder(group.encoded[group.indexedBytes:]), func(sequence uint64, outcome []byte) { s.outcomes[sequence] = outcome })
+	group.indexedBytes = len(group.encoded)
+}
+
+func makeSessionKey(id uint64) []byte { return makeSystemKey(tagSession, id, nil) }
+
+func makeOutcomesKey(id, number uint64) []byte {
+	return makeSystemKey(tagOutcomes, id, binary.BigEndian.AppendUint64(nil, number))
+}
+
+// openSession picks the ID itself, so a delayed duplicate of this request cannot
+// revive an expired session.
+func (e *Evaluator) openSession(access *Access) (uint64, error) {
+	id := rand.Uint64() | protocol.LeaderSessionBit
+	return id, e.addSession(id, access)
+}
+
+func (e *Evaluator) addSession(id uint64, access *Access) error {
+	if err := e.acquire(sessionQuota, makeSessionKey(id), access.Sender.Key, access); err != nil {
+		return err
+	}
+	e.extendSession(&session{id: id, owner: access.Sender.Key})
+	return nil
+}
+
+func (e *Evaluator) extendSession(s *session) {
+	s.deadline = e.now + sessionIdleTimeout + sessionSlack
+	e.putSystem(makeSessionKey(s.id), wire.AppendUint(append([]byte(nil), s.owner[:]...), uint64(s.deadline)))
+	e.scheduleExpiry(makeSessionKey(s.id), s.deadline)
+}
+
+// loadSession returns a session of access. A nil access is the leader itself.
+func (e *Evaluator) loadSession(id uint64, access *Access) (*session, error) {
+	loaded := e.sessions[id]
+	if loaded == nil {
+		loaded = &session{id: id, outcomes: map[uint64][]byte{}}
+		found, err := e.readSession(loaded)
+		if err != nil {
+			return nil, err
+		}
+		if !found {
+			return nil, protocol.Errorf(protocol.CodeRequestIDExpired, "session %x has expired, so its requests cannot be checked against earlier attempts", id)
+		}
+		e.sessions[id] = loaded
+		loaded.reservation = e.quotas.sessionOutcomes.NewReservation(loaded.owner)
+		e.reserveOutcomes(loaded)
+	}
+	if access != nil && loaded.owner != access.Sender.Key {
+		return nil, protocol.Errorf(protocol.CodePermissionDenied, "session %x belongs to another key", id)
+	}
+	return loaded, nil
+}
+
+func (e *Evaluator) readSession(s *session) (bool, error) {
+	found, err := readSystemValue(e.overlay, makeSessionKey(s.id), func(decoder *wire.Decoder) {
+		decoder.ReadFixed(s.owner[:])
+		s.deadline = time.Duration(decoder.ReadUint())
+	})
+	if !found || err != nil {
+		return false, err
+	}
+	var decodeErr error
+	err = scanSystemPrefix(e.overlay, makeSystemKey(tagOutcomes, s.id, nil), systemQuery, func(keyValue record.KeyValue) bool {
+		group := outcomeGroup{number: binary.BigEndian.Uint64(keyValue.Key[taggedKeyBytes:])}
+		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) {
+			s.firstPending = decoder.ReadUint()
+			group.encoded = keyValue.Value[len(keyValue.Value)-decoder.Len():]
+			readOutcomes(decoder, func(sequence uint64, _ []byte) { group.lastSequence = max(group.lastSequence, sequence) })
+		})
+		s.groups, s.lastSequence = append(s.groups, group), max(s.lastSequence, group.lastSequence)
+		s.outcomeBytes += len(group.encoded)
+		return decodeErr == nil
+	})
+	return true, cmp.Or(err, decodeErr)
+}
+
+func (e *Evaluator) closeSession(id uint64, access *Access) error {
+	closed, err := e.loadSession(id, access)
+	if err != nil {
+		return err
+	}
+	if err := e.release(makeSessionKey(id), closed.owner); err != nil {
+		return err
+	}
+	for _, group := range closed.groups {
+		e.deleteSystem(makeOutcomesKey(id, group.number))
+	}
+	e.deleteSystem(makeSessionKey(id))
+	e.cancelExpiry(makeSessionKey(id), closed.deadline)
+	closed.unlogged = outcomeGroup{}
+	e.evictSession(closed)
+	return nil
+}
+
+func (e *Evaluator) evaluateInSession(write *Write) (*protocol.Response, error) {
+	id := write.Request.ID
+	current, err := e.loadOrOpenSession(write)
+	if err != nil {
+		return nil, err
+	}
+	if id.Sequence < current.firstPending {
+		return nil, protocol.Errorf(protocol.CodeRequestIDExpired,
+			"sequence %d of session %x is below %d, the first that the client declared pending", id.Sequence, id.Session, current.firstPending)
+	}
+	if outcome, ok := current.findOutcome(id.Sequence); ok {
+		e.evictIfBeyondShare(current)
+		return e.replayOutcome(outcome)
+	}
+	if err := e.checkOrder(current, id); err != nil {
+		return nil, err
+	}
+	firstPending := max(current.firstPending, id.FirstPending)
+	if err := e.checkOutcomeShare(current, id.Sequence, firstPending); err != nil {
+		return nil, err
+	}
+	response, err := e.executeInSession(write)
+	if !isFinal(err) {
+		return nil, err
+	}
+	group := &current.unlogged
+	previousBytes := len(group.encoded)
+	if previousBytes == 0 {
+		e.dirtySessions = append(e.dirtySessions, current)
+	}
+	e.outcome = e.appendOutcome(e.outcome[:0], response, err)
+	group.encoded = wire.AppendBytes(wire.AppendUint(group.encoded, id.Sequence), e.outcome)
+	group.lastSequence = max(group.lastSequence, id.Sequence)
+	current.firstPending, current.lastSequence = firstPending, max(current.lastSequence, id.Sequence)
+	current.outcomeBytes += len(group.encoded) - previousBytes
+	e.size += len(e.outcome)
+	return response, err
+}
+
+// checkOrder refuses an ordered request, which has no outcome yet, unless it is the next of its session.
+func (e *Evaluator) checkOrder(s *session, id protocol.RequestID) error {
+	switch {
+	case !id.IsOrdered:
+		return nil
+	case e.ClusterVersion() < version.V2:
+		// A next leader of version 1 could not report the outcome, and could let an earlier write overtake.
+		return protocol.NewVersionError(version.V2, e.ClusterVersion())
+	case id.Sequence <= s.lastSequence:
+		return protocol.Errorf(protocol.CodeRequestIDExpired,
+			"sequence %d of ordered session %x arrived after sequence %d", id.Sequence, s.id, s.lastSequence)
+	case id.Predecessor > s.lastSequence:
+		return protocol.Errorf(protocol.CodeUnavailable,
+			"sequence %d of ordered session %x must wait for sequence %d", id.Sequence, s.id, id.Predecessor)
+	default:
+		return nil
+	}
+}
+
+// executeInSession also checks the name that an ordered request may have.
+func (e *Evaluator) executeInSession(write *Write) (*protocol.Response, error) {
+	if write.Request.ID.Name == "" {
+		return e.execute(write)
+	}
+	return e.evaluateNamed(write)
+}
+
+// flushSessions logs the outcomes of the current batch and deletes those that no client can ask for.
+func (e *Evaluator) flushSessions() {
+	for _, current := range e.dirtySessions {
+		group := current.unlogged
+		if len(group.encoded) == 0 { // closed within this batch
+			continue
+		}
+		if count := len(current.groups); count > 0 {
+			group.number = current.groups[count-1].number + 1
+		}
+		value := append(wire.AppendUint(make([]byte, 0, binary.MaxVarintLen64+len(group.encoded)), current.firstPending), group.encoded...)
+		e.putSystem(makeOutcomesKey(current.id, group.number), value)
+		e.deleteCompletedGroups(current)
+		current.groups, current.unlogged = append(current.groups, group), outcomeGroup{}
+		if current.deadline < e.now+sessionIdleTimeout {
+			e.cancelExpiry(makeSessionKey(current.id), current.deadline)
+			e.extendSession(current)
+		}
+		e.reserveOutcomes(current)
+		e.evictIfBeyondShare(current)
+	}
+	clear(e.dirtySessions)
+	e.dirtySessions = e.dirtySessions[:0]
+}
+
+func (e *Evaluator) deleteCompletedGroups(s *session) {
+	for len(s.groups) > 0 && s.groups[0].lastSequence < s.firstPending {
+		completed := s.groups[0]
+		readOutcomes(wire.NewDecoder(completed.encoded[:completed.indexedBytes]), func(sequence uint64, _ []byte) { delete(s.outcomes, sequence) })
+		s.outcomeBytes -= len(completed.encoded)
+		e.deleteSystem(makeOutcomesKey(s.id, completed.number))
+		s.groups[0], s.groups = outcomeGroup{}, s.groups[1:]
+	}
+}

@@ -1,0 +1,177 @@
+package kv
+
+import (
+	"encoding/binary"
+	"fmt"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// The system key space, as of batch format version 1. Numbers in keys are 8
+// bytes, big-endian; numbers in values are varints; times are cluster time.
+//
+//	key                        value
+//	'l' lease ID               owner key | TTL | deadline | attached bytes
+//	'a' lease ID | user key    (empty): the key is attached to the lease
+//	'j' lease ID | user key    key | value of the job that the user key claims
+//	'u' session ID             the client's time of a session that a write has opened recently
+//	'U'                        the latest time among the 'u' keys that have expired
+//	's' session ID             owner key | deadline
+//	'o' session ID | number    first pending sequence | (sequence | outcome)...
+//	'r' digest of scope, name  payload hash | UUIDv7 time in ms or 0 | outcome
+//	't' scope prefix | UUIDv7  payload hash | 0 | outcome
+//	'T' scope                  ranges that cover the times of the scope's evicted 't' keys
+//	'P' digest of scope, name  owner key | floor | outcome count | UUIDv7 time in ms or 0 | deadline | is idle
+//	'p' that digest | number   payload hash | 0 | outcome
+//	'F'                        ranges that cover the UUIDv7 times of the 'P' keys that have expired
+//	'x' deadline | system key  the 'l', 's', 'u', 'r', 'T' or 'P' key is due then; for 'r', its owner key or nothing
+//	'n' tag                    the number of keys with that tag
+//	'N' tag | owner key        the number of those that the owner holds
+//	'M' 'l' or 's'             the first such key of cluster version 1 that no 'N' key counts yet
+//	'h'                        the latest UUIDv7 time among the 'r' keys that expired at cluster version 1
+//	'f'                        ranges that cover the UUIDv7 times of those that expired later
+//	'w' spans                  (only ever deleted): the writers of a batch, as package record encodes them
+//	'c'                        the log index of the latest compaction request
+//	'e'                        next lease ID | count | key of a removed member...
+//	'b'                        a time after every lease renewal of the restored history
+//	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
+//	'S' Raft ID                the voter's last start, which only package consensus reads and writes
+//	'V'                        the cluster version, as package store encodes it
+const (
+	tagLease       = 'l'
+	tagAttachment  = 'a'
+	tagSession     = 's'
+	tagOutcomes    = 'o'
+	tagNamed       = 'r'
+	tagExpiry      = 'x'
+	tagCount       = 'n'
+	tagHorizon     = 'h'
+	tagForgotten   = 'f'
+	tagLeaseSweep  = 'e'
+	tagRestoreTime = 'b'
+	tagCompaction  = 'c'
+	tagVoterLink   = 'k'
+
+	tagClaim          = 'j'
+	tagOpening        = 'u'
+	tagOpeningHorizon = 'U'
+
+	tagTimed              = 't'
+	tagTimedScope         = 'T'
+	tagProducer           = 'P'
+	tagSequenced          = 'p'
+	tagForgottenProducers = 'F'
+	tagHeld               = 'N'
+	tagMigration          = 'M'
+
+	// taggedKeyBytes is the length of a tag and one number.
+	taggedKeyBytes = 9
+)
+
+var (
+	systemQuery     = store.Query{Space: store.SpaceSystem}
+	systemKeysQuery = store.Query{Space: store.SpaceSystem, KeysOnly: true}
+)
+
+func makeSystemKey(tag byte, number uint64, suffix []byte) []byte {
+	key := make([]byte, 1, taggedKeyBytes+len(suffix))
+	key[0] = tag
+	return append(binary.BigEndian.AppendUint64(key, number), suffix...)
+}
+
+func getKeyNumber(systemKey []byte) uint64 { return binary.BigEndian.Uint64(systemKey[1:]) }
+
+func scanSystemPrefix(source view, prefix []byte, query store.Query, visit func(record.KeyValue) bool) error {
+	return source.Scan(prefix, membership.GetPrefixEnd(prefix), query, visit)
+}
+
+// readSystemValue passes the value of key to decode, and reports whether key exists.
+func readSystemValue(source view, key []byte, decode func(*wire.Decoder)) (bool, error) {
+	keyValue, found, err := source.Get(key, systemQuery)
+	if !found {
+		return false, err
+	}
+	return true, decodeSystemValue(keyValue, decode)
+}
+
+func decodeSystemValue(keyValue record.KeyValue, decode func(*wire.Decoder)) error {
+	decoder := wire.NewDecoder(keyValue.Value)
+	decode(decoder)
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("system key %q: %w", keyValue.Key, err)
+	}
+	return nil
+}
+
+func readSystemNumber(source view, key ...byte) (number uint64, err error) {
+	_, err = readSystemValue(source, key, func(decoder *wire.Decoder) { number = decoder.ReadUint() })
+	return number, err
+}
+
+func (e *Evaluator) putSystem(key, value []byte) {
+	e.addChange(record.KindSystemPut, record.KeyValue{Key: key, Value: value})
+}
+
+func (e *Evaluator) deleteSystem(key []byte) {
+	e.addChange(record.KindSystemDelete, record.KeyValue{Key: key})
+}
+
+func (e *Evaluator) putSystemNumber(number uint64, key ...byte) {
+	e.putSystem(key, wire.AppendUint(nil, number))
+}
+
+// scheduleExpiry and cancelExpiry maintain the one queue of deadlines. Because
+// the queue is replicated, a new leader has nothing to rebuild.
+func (e *Evaluator) scheduleExpiry(key []byte, deadline time.Duration) {
+	e.putSystem(makeSystemKey(tagExpiry, uint64(deadline), key), nil)
+}
+
+func (e *Evaluator) cancelExpiry(key []byte, deadline time.Duration) {
+	e.deleteSystem(makeSystemKey(tagExpiry, uint64(deadline), key))
+}
+
+// incrementCount reserves one more key with tag, unless limit of them exist. It has no shares; see acquire.
+func (e *Evaluator) incrementCount(tag byte, limit uint64, noun string) error {
+	count, err := readSystemNumber(e.overlay, tagCount, tag)
+	if err != nil {
+		return err
+	}
+	if count >= limit {
+		return protocol.Errorf(protocol.CodeQuotaExceeded, "the cluster holds its limit of %d %s; retry when some have expired", limit, noun)
+	}
+	e.putSystemNumber(count+1, tagCount, tag)
+	return nil
+}
+
+// CheckNotCompacted refuses an index below the latest compaction request.
+func CheckNotCompacted(state State, index uint64) error { return checkNotCompacted(state, index) }
+
+func checkNotCompacted(source view, index uint64) error {
+	compacted, err := readSystemNumber(source, tagCompaction)
+	if err == nil && index < compacted {
+		return protocol.NewCompactedError(index, compacted)
+	}
+	return err
+}
+
+// compact only hides history, as etcd clients expect. Retention frees the space.
+func (e *Evaluator) compact(index uint64) error {
+	if index > e.logIndex {
+		return newFutureIndexError(index, e.logIndex)
+	}
+	var compacted uint64
+	found, err := readSystemValue(e.overlay, []byte{tagCompaction}, func(decoder *wire.Decoder) { compacted = decoder.ReadUint() })
+	if err != nil {
+		return err
+	}
+	if found && index <= compacted {
+		return protocol.NewCompactedError(index, compacted)
+	}
+	e.putSystemNumber(index, tagCompaction)
+	return nil
+}

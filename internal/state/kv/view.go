@@ -1,0 +1,35 @@
+// Package kv evaluates requests. Reads run against one log index of the store.
+// Writes run on the leader, against the applied state plus an overlay of its own
+// unapplied batches, and produce the effects that the log carries.
+//
+// Leases and request IDs are ordinary keys in the store's system space, so they
+// replicate, snapshot and recover like any other key.
+package kv
+
+import (
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/creationindex"
+)
+
+// view is a readable state: the store itself, or the store under an overlay.
+type view interface {
+	Get(key []byte, query store.Query) (record.KeyValue, bool, error)
+	Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error
+	// CountKeys needs an atIndex other than 0.
+	CountKeys(start, end []byte, atIndex uint64) (uint64, error)
+	// FindByCreation reports false for a prefix that IndexByCreation has not loaded.
+	FindByCreation(query creationindex.Query, atIndex uint64) (creationindex.Result, bool, error)
+	IndexByCreation(prefix []byte, keyCount uint64)
+}
+
+// State is the applied state of a replica.
+type State interface {
+	view
+	Position() store.Position
+	Members() *membership.List
+	ClusterVersion() version.Protocol
+	FoundingIndex() uint64
+}

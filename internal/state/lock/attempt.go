@@ -1,0 +1,217 @@
+package lock
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// keyState is what an attempt knows about its key.
+type keyState uint8
+
+const (
+	keyAbsent  keyState = iota // never put, or seen to be deleted
+	keyQueued                  // put; attempt.own describes it
+	keyUnknown                 // the put had an unknown outcome
+)
+
+var errKeyDeleted = errors.New("the key of the waiter was deleted")
+
+// attempt is one call of Acquire. Only the goroutine of the Runner uses it, apart from the atomic fields.
+type attempt struct {
+	Request
+	backend Backend
+	// writeCtx outlives the call, because a withdrawal needs the outcome of the put.
+	writeCtx context.Context
+	queue    protocol.KeyRange
+	key      []byte
+
+	state keyState
+	own   record.KeyValue
+
+	blockerKey atomic.Pointer[[]byte]
+	failure    atomic.Pointer[error]
+}
+
+func newAttempt(backend Backend, writeCtx context.Context, request Request) *attempt {
+	queue := newQueueRange(request.Name)
+	key := makeContenderKey(queue, request.Lease)
+	return &attempt{Request: request, backend: backend, writeCtx: writeCtx, queue: queue, key: key}
+}
+
+// run joins the queue and waits for its front.
+func (a *attempt) run(ctx context.Context) (Grant, error) {
+	if a.Lease == 0 {
+		return Grant{}, protocol.Errorf(protocol.CodeInvalidArgument, "lock %q needs a lease, but the lease ID is 0", a.Name)
+	}
+	for ctx.Err() == nil {
+		reached, err := a.join(ctx)
+		if err != nil {
+			return Grant{}, err
+		}
+		lock := protocol.Lock{Key: a.key, Token: a.own.CreateIndex}
+		if !reached.isHolder {
+			reached, err = a.waitForPredecessors(ctx, &lock, reached)
+		}
+		switch {
+		case ctx.Err() != nil:
+		case !errors.Is(err, errKeyDeleted):
+			return Grant{Lock: lock, LogIndex: reached.logIndex}, err
+		case a.Mode == ModeResume:
+			// A delayed earlier try of this caller may have withdrawn the key. The next put verifies the lease.
+		default:
+			return Grant{}, a.explainDeletion(ctx)
+		}
+	}
+	return Grant{}, a.describeEnd(ctx)
+}
+
+// describeEnd returns the cause of ctx, with the key that the attempt waited for.
+func (a *attempt) describeEnd(ctx context.Context) error {
+	if blockerKey := a.blockerKey.Load(); blockerKey != nil {
+		return fmt.Errorf("%w while waiting for key %q", context.Cause(ctx), *blockerKey)
+	}
+	return context.Cause(ctx)
+}
+
+// explainDeletion tells an ended lease from a key that was deleted alone.
+func (a *attempt) explainDeletion(ctx context.Context) error {
+	_, err := a.backend.Execute(ctx, &protocol.Request{Kind: protocol.KindGetLease, Lease: a.Lease})
+	if protocol.GetCode(err) == protocol.CodeLeaseNotFound {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeKeyNotFound,
+		"key %q was deleted, or replaced by another user of its lease, before the lock was granted", a.key)
+}
+
+// newJoinTxn reads the newest key of the queue, and then puts the key. That verifies the lease, and in ModeResume the
+// new mod index disables the withdrawal of any earlier attempt. The Else branch only reads, so a delayed join cannot
+// harm the key of a later attempt.
+func (a *attempt) newJoinTxn() *protocol.Txn {
+	key := protocol.KeyRange{Key: a.key}
+	put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: key, Value: a.Value, Lease: a.Lease}
+	readNewest := newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true, Descending: true})
+	switch a.Mode {
+	case ModeResume:
+		return &protocol.Txn{Then: []protocol.Operation{readNewest, put, newMetadataOperation(a.key)}}
+	case ModeReplace:
+		return &protocol.Txn{
+			Compares: []protocol.Compare{newEmptyCompare(key)},
+			Then:     []protocol.Operation{readNewest, put},
+			Else:     []protocol.Operation{newMetadataOperation(a.key)},
+		}
+	default:
+		return &protocol.Txn{
+			Compares: []protocol.Compare{newEmptyCompare(a.queue)},
+			Then:     []protocol.Operation{put},
+			Else:     []protocol.Operation{newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true})},
+		}
+	}
+}
+
+func (a *attempt) join(ctx context.Context) (position, error) {
+	for ctx.Err() == nil {
+		response, err := executeTxn(a.writeCtx, a.backend, a.newJoinTxn())
+		if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+			a.state = keyUnknown
+		}
+		if err != nil {
+			return position{}, err
+		}
+		if response.Txn.Succeeded {
+			return a.recordJoin(response), nil
+		}
+		existing := response.Txn.Results[0].KeyValues[0]
+		if a.Mode == ModeTry {
+			return position{}, &BusyError{HolderKey: existing.Key}
+		}
+		// One transaction cannot both delete and put a key.
+		replaced := &protocol.Lock{Key: a.key, Token: existing.CreateIndex}
+		if _, err := executeTxn(ctx, a.backend, NewGuardedTxn(replaced, newDeleteOperation(a.key))); err != nil {
+			return position{}, err
+		}
+	}
+	return position{}, context.Cause(ctx)
+}
+
+// recordJoin takes the response of a join that has put the key.
+func (a *attempt) recordJoin(response *protocol.Response) position {
+	results, logIndex := response.Txn.Results, response.LogIndex
+	a.state, a.own = keyQueued, record.KeyValue{CreateIndex: logIndex, ModIndex: logIndex, Version: 1}
+	if a.Mode == ModeResume {
+		a.own = results[2].KeyValues[0]
+	}
+	if a.own.Version > 1 { // the key kept an earlier position
+		return position{logIndex: logIndex}
+	}
+	return newPosition(logIndex, results[0].KeyValues)
+}
+
+// withdraw deletes the key of a failed attempt, and reports whether it is certainly gone.
+func (a *attempt) withdraw() (isGone bool) {
+	switch {
+	case a.state == keyAbsent:
+		return true
+	case a.writeCtx.Err() != nil:
+		return false
+	case a.OwnsLease:
+		err := Retry(a.writeCtx, func() error {
+			_, err := a.backend.Execute(a.writeCtx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: a.Lease})
+			return err
+		})
+		// A put that is still in flight may also grant the lease.
+		return a.state == keyQueued && (err == nil || protocol.GetCode(err) == protocol.CodeLeaseNotFound)
+	case a.Mode == ModeResume && a.state == keyUnknown:
+		// The key, if any, cannot be told from that of another try, which may have returned the lock.
+		return false
+	case a.Mode == ModeResume:
+		return a.withdrawSharedKey()
+	case a.state == keyUnknown:
+		// The token is unknown. If the key is another user's of the lease, that user notices the loss.
+		deletion := &protocol.Txn{Then: []protocol.Operation{newDeleteOperation(a.key)}}
+		_, _ = a.executeWithRetries(deletion) // the put may still be in flight, whatever the result
+		return false
+	default:
+		_, err := Release(a.writeCtx, a.backend, &protocol.Lock{Key: a.key, Token: a.own.CreateIndex})
+		return err == nil
+	}
+}
+
+// withdrawSharedKey deletes the key unless a later attempt has put it, or an earlier one may have returned the lock.
+func (a *attempt) withdrawSharedKey() (isGone bool) {
+	deletion := newDeleteOperation(a.key)
+	if a.own.Version > 1 {
+		isHolder := protocol.Compare{
+			KeyRange: a.queue, Field: protocol.FieldCreateIndex,
+			Relation: protocol.RelationGreater, Number: int64(a.own.CreateIndex - 1),
+		}
+		unlessHolder := &protocol.Txn{Compares: []protocol.Compare{isHolder}, Else: []protocol.Operation{deletion}}
+		deletion = protocol.Operation{Kind: protocol.OperationTxn, Txn: unlessHolder}
+	}
+	isUnchanged := protocol.Compare{
+		KeyRange: protocol.KeyRange{Key: a.key}, Field: protocol.FieldModIndex, Number: int64(a.own.ModIndex),
+	}
+	readKey := newMetadataOperation(a.key)
+	response, err := a.executeWithRetries(&protocol.Txn{
+		Compares: []protocol.Compare{isUnchanged},
+		Then:     []protocol.Operation{deletion, readKey},
+		Else:     []protocol.Operation{readKey},
+	})
+	if err != nil {
+		return false
+	}
+	results := response.Txn.Results
+	return len(results[len(results)-1].KeyValues) == 0
+}
+
+func (a *attempt) executeWithRetries(txn *protocol.Txn) (response *protocol.Response, err error) {
+	err = Retry(a.writeCtx, func() (err error) {
+		response, err = executeTxn(a.writeCtx, a.backend, txn)
+		return err
+	})
+	return response, err
+}

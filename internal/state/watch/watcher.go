@@ -1,0 +1,138 @@
+package watch
+
+import (
+	"context"
+	"errors"
+	"math"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+type progressKey struct{}
+
+// WithProgressRequests returns a context for Watch. Each receive from requests
+// makes the watch send one empty response, once it has delivered everything
+// that the store held at the time of the request.
+func WithProgressRequests(ctx context.Context, requests <-chan struct{}) context.Context {
+	return context.WithValue(ctx, progressKey{}, requests)
+}
+
+type gapKey struct{}
+
+// WithoutBackfillWait returns a context for Watch that makes every gap end the watch with CodeCompacted.
+// It suits a caller that can read the current state instead.
+func WithoutBackfillWait(ctx context.Context) context.Context {
+	return context.WithValue(ctx, gapKey{}, true)
+}
+
+// watcher is the state of one call of Watch, used by the caller's goroutine only.
+type watcher struct {
+	hub     *Hub
+	request *protocol.WatchRequest
+	send    func(*protocol.WatchResponse) error
+
+	cursor    uint64 // every matching event through this log index has been sent
+	sentIndex uint64 // the LogIndex of the last response
+	endIndex  uint64
+
+	memory *share.Reservation // held from the conversion of events until send returns
+	// pinnedBytes is what the events being delivered count, and neededBytes is described at errMemoryShort.
+	pinnedBytes, neededBytes int64
+	isWithinIndex            bool // the last response was partial
+
+	idleTimer        *time.Timer
+	idle             <-chan time.Time // nil without a progress interval
+	progressRequests <-chan struct{}
+	progressIndex    uint64 // if not 0, an empty response is due when cursor reaches it
+}
+
+// Watch calls send with the responses to request, on the caller's goroutine,
+// until request.EndIndex is delivered (nil), ctx ends (its cause), send fails
+// (its error), the log no longer has the next change (CodeCompacted), the
+// backfill takes too long to supply it (CodeUnavailable), or one log index is
+// too large for a receiver that takes no partial response (CodeTooLarge). The
+// receiver may keep a response but must not modify its keys and values.
+func (h *Hub) Watch(
+	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
+	if request.EndIndex != 0 && request.EndIndex < request.StartIndex {
+		return protocol.Errorf(protocol.CodeInvalidArgument,
+			"watch has end index %d below its start index %d", request.EndIndex, request.StartIndex)
+	}
+	if h.ctx.Err() != nil {
+		return errClosed
+	}
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	defer context.AfterFunc(h.ctx, func() { cancel(errClosed) })()
+
+	w := &watcher{hub: h, request: request, send: send, cursor: h.store.Position().LogIndex, endIndex: math.MaxUint64}
+	w.memory = h.memory.NewReservation(getOwner(ctx))
+	defer w.memory.Release()
+	w.progressRequests, _ = ctx.Value(progressKey{}).(<-chan struct{})
+	if request.EndIndex != 0 {
+		w.endIndex = request.EndIndex
+	}
+	if request.ProgressInterval > 0 {
+		w.idleTimer = time.NewTimer(request.ProgressInterval)
+		w.idle = w.idleTimer.C
+		defer w.idleTimer.Stop()
+	}
+	if request.StartIndex != 0 {
+		currentIndex := w.cursor
+		w.cursor = max(request.StartIndex-1, record.InitialLogIndex)
+		if w.cursor < currentIndex { // a watch that cannot start is not confirmed
+			if _, err := w.findRaftIndex(ctx); err != nil && !errors.Is(err, store.ErrBackfillPending) {
+				return err
+			}
+		}
+	}
+	err := w.sendProgress()
+	for err == nil && w.cursor < w.endIndex {
+		err = w.runSubscription(ctx)
+		if errors.Is(err, errMemoryShort) {
+			err = w.waitForMemory(ctx)
+		}
+	}
+	if err == nil && w.sentIndex < w.cursor {
+		return w.sendProgress()
+	}
+	return err
+}
+
+// runSubscription delivers events until the end index or until the subscription is dropped.
+func (w *watcher) runSubscription(ctx context.Context) error {
+	subscription := w.hub.subscribe(w.request)
+	defer w.hub.unsubscribe(subscription)
+	if err := w.replay(ctx, min(subscription.baseIndex, w.endIndex)); err != nil {
+		return err
+	}
+	w.memory.Release() // in case the replay after a wait had no event
+	for isIdle := false; w.cursor < w.endIndex; {
+		// Only a watcher that waits for an index wakes for batches without a match.
+		var advanced <-chan struct{}
+		if w.progressIndex != 0 || w.request.EndIndex != 0 {
+			advanced = w.hub.getAdvanced()
+		}
+		events, throughIndex, isDropped := subscription.dequeue(w.hub.logIndex.Load())
+		if err := w.deliver(ctx, events, throughIndex, isIdle); err != nil || isDropped || w.cursor >= w.endIndex {
+			return err
+		}
+		isIdle = false
+		select {
+		case <-subscription.ready:
+		case <-advanced:
+		case <-w.idle:
+			isIdle = true
+		case <-w.progressRequests:
+			w.progressIndex = w.hub.store.Position().LogIndex
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,28 @@
+package disk
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// IsFull reports whether err says that the file system, or the user's quota on it, has no space.
+func IsFull(err error) bool { return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) }
+
+// MaxFileBytes returns the size for new files where usableBytes are available in all. A file is freed only whole,
+// after its live values were copied, so it must be small against the space that stays free.
+func MaxFileBytes(usableBytes int64) int64 {
+	const minFileCount, minFileBytes = 128, 256 << 10
+	return max(usableBytes/minFileCount, minFileBytes)
+}
+
+// Allocate reserves the first sizeBytes of file, and extends it to that size.
+func Allocate(file vfs.File, sizeBytes int64) error {
+	if err := file.Preallocate(0, sizeBytes); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return fmt.Errorf("allocate %d bytes: %w", sizeBytes, err)
+	}
+	_, err := file.WriteAt([]byte{0}, sizeBytes-1)
+	return err
+}

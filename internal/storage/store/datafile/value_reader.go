@@ -1,0 +1,133 @@
+package datafile
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+const (
+	cacheSlotBits       = 7
+	maxCachedBlockBytes = 64 << 10
+)
+
+// ValueReader reads values from the log and from value files, and verifies the
+// block of each. Read is safe for concurrent use, but not with Add, Drop or Close.
+type ValueReader struct {
+	directory  *Directory
+	log        *wal.Log
+	handles    map[uint64]vfs.File
+	cache      [1 << cacheSlotBits]cacheSlot
+	spareSlots sync.Pool
+}
+
+// cacheSlot is one slot of a direct-mapped cache of decoded blocks. It reuses
+// its buffers, so a miss allocates nothing.
+type cacheSlot struct {
+	mutex           sync.Mutex
+	source          Source
+	blockOffset     uint32
+	content         []byte // nil if the slot is empty
+	stored, scratch []byte
+}
+
+// NewValueReader returns a reader that knows no value file yet.
+func (d *Directory) NewValueReader(log *wal.Log) *ValueReader {
+	return &ValueReader{directory: d, log: log, handles: map[uint64]vfs.File{}, spareSlots: sync.Pool{New: func() any { return new(cacheSlot) }}}
+}
+
+// Add opens files for reading.
+func (r *ValueReader) Add(files []File) error {
+	for _, file := range files {
+		handle, err := r.directory.Open(file)
+		if err != nil {
+			return err
+		}
+		r.handles[file.Number] = handle
+	}
+	return nil
+}
+
+// Drop closes files that Add opened.
+func (r *ValueReader) Drop(files []File) {
+	for _, file := range files {
+		_ = r.handles[file.Number].Close() // read-only
+		delete(r.handles, file.Number)
+	}
+}
+
+// Close closes every file.
+func (r *ValueReader) Close() {
+	for _, handle := range r.handles {
+		_ = handle.Close() // read-only
+	}
+	clear(r.handles)
+}
+
+// Read returns the value at location in a new slice, or nil if it is empty.
+func (r *ValueReader) Read(location Location) ([]byte, error) {
+	if location.Length == 0 {
+		return nil, nil
+	}
+	if max(location.BlockLength, location.Offset+location.Length) > maxCachedBlockBytes {
+		content, err := r.readBlock(location, make([]byte, location.BlockLength), nil)
+		if err != nil {
+			return nil, err
+		}
+		return location.Slice(content)
+	}
+	const goldenRatio = 0x9e3779b97f4a7c15 // Fibonacci hashing
+	slot := &r.cache[(uint64(location.Source)<<24+uint64(location.BlockOffset))*goldenRatio>>(64-cacheSlotBits)]
+	if slot.mutex.TryLock() {
+		defer slot.mutex.Unlock()
+	} else { // its holder may be waiting for the disk
+		slot = r.spareSlots.Get().(*cacheSlot)
+		defer r.spareSlots.Put(slot)
+	}
+	if slot.content == nil || slot.source != location.Source || slot.blockOffset != location.BlockOffset {
+		slot.stored = slices.Grow(slot.stored[:0], int(location.BlockLength))[:location.BlockLength]
+		slot.source, slot.blockOffset = location.Source, location.BlockOffset
+		var err error
+		if slot.content, err = r.readBlock(location, slot.stored, slot.scratch); err != nil {
+			return nil, err
+		}
+		// Only an uncompressed block aliases stored, and that is longer than its content.
+		if len(slot.content) > len(slot.stored) && cap(slot.content) <= maxCachedBlockBytes {
+			slot.scratch = slot.content
+		}
+	}
+	value, err := location.Slice(slot.content)
+	return bytes.Clone(value), err
+}
+
+func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (content []byte, err error) {
+	if !location.Source.IsFile() {
+		err = r.log.ReadData(location.Source.Number(), location.BlockOffset, stored)
+	} else if handle := r.handles[location.Source.Number()]; handle == nil {
+		err = fmt.Errorf("%w: no manifest lists the file", ErrCorrupt)
+	} else if count, readErr := handle.ReadAt(stored, int64(location.BlockOffset)); count < len(stored) {
+		err = readErr
+	}
+	if err == nil {
+		content, err = record.DecodeBlock(scratch, stored)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", len(stored), location.BlockOffset, location.Source, MarkCorruption(err))
+	}
+	return content, nil
+}
+
+// MarkCorruption wraps ErrCorrupt around an error that reports a damaged log entry or batch.
+func MarkCorruption(err error) error {
+	if !errors.Is(err, ErrCorrupt) && (errors.Is(err, record.ErrCorrupt) || errors.Is(err, wal.ErrCorrupt)) {
+		return fmt.Errorf("%w: %w", ErrCorrupt, err)
+	}
+	return err
+}

@@ -1,0 +1,212 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// Three amounts of free space matter, from large to small; see journal/disk-space.md.
+//
+//   - Retention removes old log to keep the free reserve, a tenth of the disk.
+//   - The working space is what deletes, checkpoints and cleaning need. Growing writes must leave it free.
+//   - The reserve file is released when the disk is full all the same, because freeing space needs space.
+const (
+	capacityToWorkingSpaceRatio = 32
+	minWorkingBytes             = 8 << 20
+	maxWorkingBytes             = 8 << 30
+
+	reserveFileName = "RESERVE"
+	// reserveSlackBytes is for manifests and the next segment.
+	reserveSlackBytes = 1 << 20
+	// minLogBytesForReserve is the size below which a log has nothing worth freeing.
+	minLogBytesForReserve = 2 << 20
+
+	// minReclaimPause and reclaimPauseRatio bound the share of time that reclaimSpace takes, as each call checkpoints.
+	minReclaimPause   = time.Second
+	reclaimPauseRatio = 3
+	// quotaLifetime is how long the store assumes that a quota which it exceeded still applies.
+	quotaLifetime = time.Hour
+
+	// UnlimitedBytes stands for the space of a file system that does not report its usage.
+	UnlimitedBytes = math.MaxInt64 / 4
+)
+
+// DiskSpace is the state of a store's disk.
+type DiskSpace struct {
+	// CapacityBytes is the store's files plus the free space, so it leaves out what other programs use.
+	CapacityBytes int64
+	// FreeBytes includes the files whose removal is under way.
+	FreeBytes int64
+	// WorkingBytes must stay free for deletes, checkpoints and cleaning.
+	WorkingBytes int64
+
+	totalBytes, checkpointBytes int64
+}
+
+// GetHeadroomBytes returns how much the store may still grow. It may be negative.
+func (d DiskSpace) GetHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
+
+// isLow starts above the working space, so that garbage is collected before it causes a refusal.
+func (d DiskSpace) isLow() bool { return d.GetHeadroomBytes() < d.WorkingBytes/2 }
+
+type diskSpaceState struct {
+	// quotaBytes, if not 0, is the size at which the store exceeded a quota that the file system does not report.
+	quotaBytes   atomic.Int64
+	reserveBytes atomic.Int64 // of the reserve file
+	userKeyBytes atomic.Int64 // see estimateKeyBytes
+
+	// The fields below need maintenanceMutex.
+	quotaExpiry, nextReclaimTime time.Time
+	estimatedLogIndex            uint64 // at the last estimateKeyBytes
+	reclaimedLogIndex            uint64 // at the start of the last reclaimSpace
+	hasReclaimFreedSpace         bool
+}
+
+// GetDiskSpace measures the disk.
+func (s *Store) GetDiskSpace() DiskSpace {
+	space := DiskSpace{CapacityBytes: UnlimitedBytes, FreeBytes: UnlimitedBytes}
+	s.engineMutex.RLock()
+	defer s.engineMutex.RUnlock()
+	if s.checkOpen() != nil {
+		return space
+	}
+	statistics := s.engine.GetStatistics()
+	usage, err := s.directory.FS.GetDiskUsage(s.directory.Path)
+	if err != nil { // not every file system reports its usage
+		return space
+	}
+	usedBytes := s.log.Size() + s.log.GetHistoryBytes() + statistics.FileBytes + s.diskSpace.reserveBytes.Load()
+	space.totalBytes, space.FreeBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)+s.log.GetObsoleteBytes()
+	if quotaBytes := s.diskSpace.quotaBytes.Load(); quotaBytes != 0 {
+		space.totalBytes, space.FreeBytes = quotaBytes, min(space.FreeBytes, max(quotaBytes-usedBytes, 0))
+	}
+	space.CapacityBytes = usedBytes + space.FreeBytes
+	// A checkpoint is written beside the previous one. The estimate has the user keys; the rest is for
+	// the location of each value, and for the system keys, which are short.
+	const extraBytesPerKey = 32
+	space.checkpointBytes = s.diskSpace.userKeyBytes.Load() + statistics.KeyCount*extraBytesPerKey
+	cleaningBytes := max(space.CapacityBytes/capacityToWorkingSpaceRatio, min(minWorkingBytes, space.CapacityBytes/8))
+	space.WorkingBytes = min(cleaningBytes, maxWorkingBytes) + space.checkpointBytes
+	return space
+}
+
+// estimateKeyBytes samples the index, which is too slow for every GetDiskSpace. It needs maintenanceMutex.
+func (s *Store) estimateKeyBytes() {
+	if logIndex := s.Position().LogIndex; logIndex != s.diskSpace.estimatedLogIndex {
+		s.diskSpace.estimatedLogIndex = logIndex
+		s.diskSpace.userKeyBytes.Store(s.engine.EstimateBytes(SpaceUser, nil, nil, math.MaxUint64))
+	}
+}
+
+// reclaimSpace frees what deletes and overwrites have left in any file, if space is low. The
+// usual cleaning reaches them only when the log grows, which it does not while writes are refused.
+func (s *Store) reclaimSpace(ctx context.Context) error {
+	state, position, before := &s.diskSpace, s.Position(), s.GetDiskSpace()
+	hasNewGarbage := before.isLow() && position.LogIndex != state.reclaimedLogIndex
+	if !hasNewGarbage && !state.hasReclaimFreedSpace || time.Now().Before(state.nextReclaimTime) {
+		return nil
+	}
+	start := time.Now()
+	err := s.releaseLog(ctx, position.RaftIndex)
+	fileBytes := s.engine.GetStatistics().FileBytes
+	if err == nil {
+		s.directory.NeedsSpace.Store(true)
+		err = s.engine.Maintain(ctx, 0)
+		s.directory.NeedsSpace.Store(false)
+	}
+	if err != nil {
+		return err
+	}
+	const minFreedBytes = 64 << 10 // more than the size of a checkpoint varies on an idle store
+	state.hasReclaimFreedSpace = fileBytes-s.engine.GetStatistics().FileBytes > minFreedBytes
+	state.reclaimedLogIndex = position.LogIndex
+	state.nextReclaimTime = time.Now().Add(reclaimPauseRatio * time.Since(start))
+	if !state.hasReclaimFreedSpace {
+		state.nextReclaimTime = state.nextReclaimTime.Add(minReclaimPause)
+	}
+	return nil
+}
+
+func (s *Store) allocateReserve(sizeBytes int64) error {
+	fileSystem := s.directory.FS
+	path := fileSystem.PathJoin(s.directory.Path, reserveFileName)
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(disk.Allocate(file, sizeBytes), file.Close())
+}
+
+// growReserve makes the reserve file large enough for one pass of cleaning and its checkpoint, if there is room.
+func (s *Store) growReserve() error {
+	space, currentBytes := s.GetDiskSpace(), s.diskSpace.reserveBytes.Load()
+	if space.CapacityBytes == UnlimitedBytes || s.log.Size() < minLogBytesForReserve {
+		return nil
+	}
+	neededBytes := s.log.Segments()[0].Bytes + space.checkpointBytes + reserveSlackBytes
+	grownBytes := neededBytes + neededBytes/4 // so that it grows rarely
+	if neededBytes <= currentBytes || space.GetHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
+		return nil
+	}
+	if err := s.allocateReserve(grownBytes); err != nil {
+		return fmt.Errorf("allocate the reserve file: %w", err)
+	}
+	s.diskSpace.reserveBytes.Store(grownBytes)
+	return nil
+}
+
+// ReleaseReserve removes the reserve file of the store in directory, so that its log can open on a full disk.
+func ReleaseReserve(fileSystem vfs.FS, directory string) error {
+	return disk.RemoveInSteps(context.Background(), fileSystem, fileSystem.PathJoin(directory, reserveFileName))
+}
+
+// handleFullDisk responds to cause, for which disk.IsFull holds. It needs maintenanceMutex.
+func (s *Store) handleFullDisk(cause error) error {
+	if errors.Is(cause, syscall.EDQUOT) {
+		space := s.GetDiskSpace()
+		s.diskSpace.quotaBytes.Store(max(space.CapacityBytes-space.FreeBytes, 1))
+		s.diskSpace.quotaExpiry = time.Now().Add(quotaLifetime)
+	}
+	return s.releaseReserve()
+}
+
+func (s *Store) releaseReserve() error {
+	s.diskSpace.reserveBytes.Store(0)
+	return ReleaseReserve(s.directory.FS, s.directory.Path)
+}
+
+// releaseReserveIfFull does not wait for a failure, because that of a manifest would stop the log.
+func (s *Store) releaseReserveIfFull(space DiskSpace) error {
+	if s.diskSpace.reserveBytes.Load() == 0 || space.FreeBytes >= reserveSlackBytes {
+		return nil
+	}
+	return s.releaseReserve()
+}
+
+// RecoverFromFullDisk frees what it can after cause, for which disk.IsFull holds, has closed the previous
+// store. Call it before the log gets new entries, which would take the space of the reserve file.
+func (s *Store) RecoverFromFullDisk(ctx context.Context, cause error) error {
+	s.maintenanceMutex.Lock()
+	err := s.handleFullDisk(cause)
+	s.maintenanceMutex.Unlock()
+	if err != nil {
+		return err
+	}
+	return s.Maintain(ctx)
+}
+
+// forgetOldQuota lets the store grow again some time after it exceeded a quota, which may have been raised.
+func (s *Store) forgetOldQuota() {
+	if time.Now().After(s.diskSpace.quotaExpiry) {
+		s.diskSpace.quotaBytes.Store(0)
+	}
+}

@@ -1,0 +1,198 @@
+package store
+
+import (
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// minBudgetShare is the inverse of the share of the retention limit that must be free for older history to be
+// copied. Retention would drop it again at once otherwise.
+const minBudgetShare = 16
+
+// HistoryBound identifies an entry and the log index after it. A Term or LogIndex of 0 is unknown.
+type HistoryBound struct{ RaftIndex, Term, LogIndex uint64 }
+
+// Gap is the entries in (After, Through], which the node lacks and should copy from a peer.
+type Gap struct {
+	After, Through HistoryBound
+	// IsOldest marks the range before everything that the node holds. If its After.LogIndex is set, the node
+	// needs only the entries from the one with the next log index on.
+	IsOldest bool
+}
+
+// backfillState says which gaps readers wait for. It is in memory only, so a restart asks the peers again.
+type backfillState struct {
+	mutex        sync.Mutex // guards the fields below
+	isEnabled    bool
+	copiesOldest bool
+	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
+	hasReachedLimit bool
+	unavailable     []Gap
+}
+
+// EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
+// With copiesOldest the node also copies the log from before it joined. Without, it copies only the
+// changes of its snapshot's log index, at which a watch may start.
+func (s *Store) EnableBackfill(copiesOldest bool) {
+	s.backfill.mutex.Lock()
+	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
+	s.backfill.mutex.Unlock()
+	s.log.NotifyHistoryChanged()
+}
+
+// MarkUnavailable declares that no peer holds the Raft indexes in (afterIndex, throughIndex].
+func (s *Store) MarkUnavailable(afterIndex, throughIndex uint64) {
+	marked := Gap{After: HistoryBound{RaftIndex: afterIndex}, Through: HistoryBound{RaftIndex: throughIndex}}
+	s.backfill.mutex.Lock()
+	s.backfill.unavailable = append(subtractGap(s.backfill.unavailable, marked), marked)
+	s.backfill.mutex.Unlock()
+	s.log.NotifyHistoryChanged()
+}
+
+// ClearUnavailable undoes every MarkUnavailable.
+func (s *Store) ClearUnavailable() {
+	s.backfill.mutex.Lock()
+	s.backfill.unavailable = nil
+	s.backfill.mutex.Unlock()
+	s.log.NotifyHistoryChanged()
+}
+
+// HistoryChanged returns a channel that is closed at the next change of the history or its gaps.
+func (s *Store) HistoryChanged() <-chan struct{} { return s.log.HistoryChanged() }
+
+// DropHistory turns the history through throughRaftIndex, and the rest of that segment, into a gap.
+func (s *Store) DropHistory(throughRaftIndex uint64) error {
+	return s.log.DropHistory(throughRaftIndex)
+}
+
+// GetHistoryBudget returns how many more bytes of history retention allows.
+func (s *Store) GetHistoryBudget() int64 {
+	limit, _ := s.getRetentionLimits()
+	return s.getBudget(limit)
+}
+
+func (s *Store) getBudget(limit int64) int64 {
+	return max(0, limit-s.log.Size()-s.log.GetHistoryBytes())
+}
+
+// trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left.
+func (s *Store) trimHistory(limit int64) error {
+	maxBytes := limit - s.log.Size()
+	if s.log.GetHistoryBytes() <= maxBytes {
+		return nil
+	}
+	s.backfill.mutex.Lock()
+	isFirstTrim := !s.backfill.hasReachedLimit
+	s.backfill.hasReachedLimit = true
+	s.backfill.mutex.Unlock()
+	if isFirstTrim {
+		s.log.NotifyHistoryChanged()
+	}
+	return s.log.TrimHistory(maxBytes)
+}
+
+// ListGaps returns the gaps that are still to be filled, oldest first. It returns none before EnableBackfill.
+func (s *Store) ListGaps() (gaps []Gap, err error) {
+	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
+		var isLimited bool
+		gaps, isLimited = s.listPendingGaps(ranges)
+		for index := range gaps {
+			if err := s.findLogIndexes(&gaps[index], ranges, position); err != nil {
+				return err
+			}
+		}
+		if isLimited && len(gaps) > 0 && gaps[0].IsOldest {
+			if gaps[0].Through.LogIndex <= record.InitialLogIndex {
+				gaps = gaps[1:]
+			} else {
+				gaps[0].After.LogIndex = gaps[0].Through.LogIndex - 1
+			}
+		}
+		return nil
+	})
+	return gaps, err
+}
+
+// listPendingGaps returns the gaps without their log indexes. If isLimited is set, the node needs only the last
+// log index of the oldest gap.
+func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
+	limit, _ := s.getRetentionLimits()
+	hasBudget := s.getBudget(limit) > limit/minBudgetShare
+	state := &s.backfill
+	state.mutex.Lock()
+	defer state.mutex.Unlock()
+	if !state.isEnabled {
+		return nil, false
+	}
+	needsOldest := hasBudget && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
+	var after HistoryBound
+	for position, held := range ranges {
+		if held.AfterIndex > after.RaftIndex && (position > 0 || needsOldest) {
+			through := HistoryBound{RaftIndex: held.AfterIndex, Term: held.AfterTerm}
+			gaps = append(gaps, Gap{After: after, Through: through, IsOldest: position == 0})
+		}
+		after = HistoryBound{RaftIndex: held.ThroughIndex, Term: held.ThroughTerm}
+	}
+	for _, marked := range state.unavailable {
+		gaps = subtractGap(gaps, marked)
+	}
+	return gaps, !state.copiesOldest
+}
+
+// subtractGap returns the parts of gaps that are outside removed.
+func subtractGap(gaps []Gap, removed Gap) (rest []Gap) {
+	for _, gap := range gaps {
+		if !gap.overlaps(removed.After.RaftIndex, removed.Through.RaftIndex) {
+			rest = append(rest, gap)
+			continue
+		}
+		if gap.After.RaftIndex < removed.After.RaftIndex {
+			rest = append(rest, Gap{After: gap.After, Through: removed.After, IsOldest: gap.IsOldest})
+		}
+		if removed.Through.RaftIndex < gap.Through.RaftIndex {
+			rest = append(rest, Gap{After: removed.Through, Through: gap.Through, IsOldest: gap.IsOldest})
+		}
+	}
+	return rest
+}
+
+func (g Gap) overlaps(afterIndex, throughIndex uint64) bool {
+	return max(g.After.RaftIndex, afterIndex) < min(g.Through.RaftIndex, throughIndex)
+}
+
+// findLogIndexes sets the log index at each end of gap that touches a range with a batch.
+func (s *Store) findLogIndexes(gap *Gap, ranges []wal.Range, position Position) error {
+	for _, held := range ranges {
+		switch {
+		case held.ThroughIndex == gap.After.RaftIndex && held.AfterIndex < held.ThroughIndex:
+			found, err := s.searchRange(held, math.MaxUint64)
+			if err != nil {
+				return err
+			}
+			gap.After.LogIndex = found.before.LastLogIndex
+		case held.AfterIndex == gap.Through.RaftIndex:
+			first, isFound, err := s.findBatch(held.AfterIndex+1, held.ThroughIndex)
+			if err != nil {
+				return err
+			}
+			gap.Through.LogIndex = first.BaseLogIndex
+			if !isFound && held.ThroughIndex == position.RaftIndex {
+				gap.Through.LogIndex = position.LogIndex
+			}
+		}
+	}
+	return nil
+}
+
+// isBackfillPending reports whether a gap within (afterIndex, next.RaftIndex] may still yield logIndex.
+func (s *Store) isBackfillPending(ranges []wal.Range, afterIndex uint64, next HistoryBound, logIndex uint64) bool {
+	gaps, isLimited := s.listPendingGaps(ranges)
+	return slices.ContainsFunc(gaps, func(gap Gap) bool {
+		isNeeded := !gap.IsOldest || !isLimited || logIndex == next.LogIndex
+		return isNeeded && gap.overlaps(afterIndex, next.RaftIndex)
+	})
+}

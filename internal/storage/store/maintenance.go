@@ -1,0 +1,288 @@
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/storage/background"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+const (
+	maintenanceInterval = 250 * time.Millisecond
+	fullDiskRetryDelay  = 5 * time.Second
+	// cleaningMonitorInterval rarely coincides with the other timers; see race.SerializeGoroutines.
+	cleaningMonitorInterval = 199 * time.Millisecond
+	// restartHoldTimeout is how long the log stays held after a restart, which forgets every hold.
+	restartHoldTimeout = 2 * time.Minute
+	// maxFreeReserveBytes caps the tenth of the disk that retention leaves free.
+	maxFreeReserveBytes = 32 << 30
+)
+
+type maintenanceState struct {
+	isBehind atomic.Bool
+	urgency  atomic.Pointer[background.Urgency] // nil until it is first measured
+
+	mutex     sync.Mutex // guards the fields below; never held across I/O
+	interrupt context.CancelFunc
+	garbage   []datafile.File
+}
+
+func (s *Store) startMaintenance() {
+	capacityBytes := s.GetDiskSpace().CapacityBytes
+	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(capacityBytes))
+	s.log.SetDiskCapacity(capacityBytes)
+	if s.log.Size() > s.retentionBytes { // it was held before the restart
+		baseIndex, _ := s.log.Base()
+		hold := s.log.Hold(baseIndex)
+		s.goroutines.Go(func() {
+			_ = syncutil.Sleep(s.lifetime, restartHoldTimeout) // Close ends it early
+			hold.Release()
+		})
+	}
+	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(s.monitorCleaning)
+	s.goroutines.Go(func() {
+		for delay := maintenanceInterval; syncutil.Sleep(s.lifetime, delay) == nil; {
+			delay = maintenanceInterval
+			if err := s.Maintain(s.lifetime); disk.IsFull(err) {
+				s.logger.Error("the disk is full; retrying the checkpoint later", "error", err)
+				delay = fullDiskRetryDelay
+			}
+		}
+	})
+}
+
+// Maintain runs one round of checkpointing, cleaning and retention, which also
+// run in the background. An error is fatal unless ctx ended, the disk is full or the directory is gone.
+func (s *Store) Maintain(ctx context.Context) error {
+	s.discardObsoleteStaged()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	s.maintenanceMutex.Lock()
+	defer s.maintenanceMutex.Unlock()
+	s.maintenance.mutex.Lock()
+	s.maintenance.interrupt = cancel
+	s.maintenance.mutex.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	if err := s.findDetachment(); err != nil {
+		return err
+	}
+	s.forgetOldQuota()
+	s.estimateKeyBytes()
+	err := s.runRound(ctx)
+	if disk.IsFull(err) && s.checkOpen() == nil {
+		if err = s.handleFullDisk(err); err == nil {
+			err = s.runRound(ctx)
+		}
+	} else if err == nil {
+		err = s.growReserve()
+	}
+	if err == nil || errors.Is(err, ctx.Err()) || disk.IsFull(err) {
+		return err
+	}
+	return s.failUnlessDetached(fmt.Errorf("maintain store: %w", err))
+}
+
+// findDetachment returns an error that wraps disk.ErrDetached if the store's directory was deleted or replaced.
+func (s *Store) findDetachment() error {
+	if err := disk.CheckAttached(s.directory.FS, s.directory.Path, s.directoryInfo); errors.Is(err, disk.ErrDetached) {
+		return err
+	}
+	return nil
+}
+
+// failUnlessDetached latches an error of background work, unless the directory was deleted or replaced.
+// The files that the store holds open may then be the last copy of the data, so reads must continue.
+func (s *Store) failUnlessDetached(err error) error {
+	if detachment := s.findDetachment(); detachment != nil {
+		return detachment
+	}
+	return s.fail(err)
+}
+
+func (s *Store) runRound(ctx context.Context) error {
+	space := s.GetDiskSpace()
+	s.log.SetDiskCapacity(space.CapacityBytes)
+	if err := s.releaseReserveIfFull(space); err != nil {
+		return err
+	}
+	// Freeing space comes first as well, because the checkpoint may need it.
+	if err := s.freeSpace(ctx); err != nil {
+		return err
+	}
+	if err := s.releaseLog(ctx, s.getReleaseTarget()); err != nil {
+		return err
+	}
+	return s.reclaimSpace(ctx)
+}
+
+// interruptMaintenance asks a round in progress to return early.
+func (s *Store) interruptMaintenance() {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	if s.maintenance.interrupt != nil {
+		s.maintenance.interrupt()
+	}
+}
+
+func (s *Store) discardObsoleteStaged() {
+	if !s.importMutex.TryLock() {
+		return
+	}
+	defer s.importMutex.Unlock()
+	if !s.isImporting && s.checkOpen() == nil && s.isStagedObsolete() {
+		_ = s.discardStaged() // an error is latched
+	}
+}
+
+// discardFiles schedules the removal of files that no manifest lists.
+func (s *Store) discardFiles(files []datafile.File) {
+	s.maintenance.mutex.Lock()
+	defer s.maintenance.mutex.Unlock()
+	s.maintenance.garbage = append(s.maintenance.garbage, files...)
+}
+
+// freeSpace removes garbage files, the history that is beyond retention, and then
+// the log segments that are both beyond retention and released by the engine.
+func (s *Store) freeSpace(ctx context.Context) error {
+	s.maintenance.mutex.Lock()
+	garbage := s.maintenance.garbage
+	s.maintenance.garbage = nil
+	s.maintenance.mutex.Unlock()
+	for index, file := range garbage {
+		if err := errors.Join(ctx.Err(), s.directory.Remove(ctx, file)); err != nil {
+			s.discardFiles(garbage[index:])
+			return err
+		}
+	}
+	limit, heldLimit := s.getRetentionLimits()
+	if err := s.trimHistory(limit); err != nil {
+		return err
+	}
+	if s.log.Size() <= limit {
+		return nil
+	}
+	segments := s.log.Segments()
+	through := findCut(segments, limit)
+	if heldIndex, isHeld := s.log.GetOldestHold(); isHeld && heldIndex < through {
+		// A snapshot's log tail can approach the size of the state on a slow link.
+		allowance := max(s.retentionBytes, 2*s.EstimateSnapshotBytes(0, s.Filter()))
+		through = max(heldIndex, findCut(segments, min(heldLimit, limit+allowance)))
+	}
+	if through = min(through, s.engine.GetStatistics().ReleasedIndex); through < segments[0].LastIndex {
+		return nil
+	}
+	return s.log.Compact(through)
+}
+
+// getReleaseTarget returns the Raft index through which the engine must release
+// the log, or 0. Each release costs a checkpoint, so it covers more than is due.
+func (s *Store) getReleaseTarget() uint64 {
+	limit, _ := s.getRetentionLimits()
+	if s.log.Size() <= limit {
+		return 0
+	}
+	segments, statistics := s.log.Segments(), s.engine.GetStatistics()
+	if findCut(segments, limit) <= statistics.ReleasedIndex {
+		return 0
+	}
+	const stepBytesPerKey = 512 // about 8 times the size of a key in a checkpoint
+	step := min(max(statistics.KeyCount*stepBytesPerKey, limit/8), limit/2)
+	return min(findCut(segments, limit-step), s.Position().RaftIndex)
+}
+
+// releaseLog maintains the engine and makes it release the log through target. One pass frees nothing
+// until it ends, and all of its values may be live, so it covers only a share of the free space.
+func (s *Store) releaseLog(ctx context.Context, target uint64) error {
+	const freeToPassRatio = 4
+	for {
+		freeBytes := s.GetDiskSpace().FreeBytes
+		affordable := findPassEnd(s.log.Segments(), s.engine.GetStatistics().ReleasedIndex, freeBytes/freeToPassRatio)
+		through := min(target, cmp.Or(affordable, target))
+		if err := s.engine.Maintain(ctx, through); err != nil {
+			return err
+		}
+		if err := s.freeSpace(ctx); err != nil || through == target {
+			return err
+		}
+	}
+}
+
+// findPassEnd returns the last index of the oldest segments after releasedIndex that fit in maxBytes, and at least of one.
+func findPassEnd(segments []wal.Segment, releasedIndex uint64, maxBytes int64) (through uint64) {
+	for _, segment := range segments {
+		if segment.LastIndex <= releasedIndex {
+			continue
+		}
+		if maxBytes -= segment.Bytes; maxBytes < 0 && through != 0 {
+			break
+		}
+		through = segment.LastIndex
+	}
+	return through
+}
+
+// IsCleaningBehind reports whether the log has taken half of the free reserve while it
+// waits for cleaning. Writers should slow down, because cleaning cannot run on a full disk.
+func (s *Store) IsCleaningBehind() bool { return s.maintenance.isBehind.Load() }
+
+// monitorCleaning has its own goroutine because a round can take minutes.
+func (s *Store) monitorCleaning() {
+	for syncutil.Sleep(s.lifetime, cleaningMonitorInterval) == nil {
+		limit, heldLimit := s.getRetentionLimits()
+		s.maintenance.urgency.Store(new(s.measureCleaningUrgency(limit, heldLimit)))
+		isBehind := s.log.Size() > heldLimit && !s.isReleased(findCut(s.log.Segments(), heldLimit))
+		if wasBehind := s.maintenance.isBehind.Swap(isBehind); isBehind && !wasBehind {
+			s.logger.Warn("cleaning is behind and the disk is nearly full; a leader slows writes", "log_bytes", s.log.Size(), "free_bytes", s.directory.GetFreeBytes())
+		}
+	}
+}
+
+// getCleaningUrgency assumes the worst before the first measurement, since the disk may be full.
+func (s *Store) getCleaningUrgency() background.Urgency {
+	if urgency := s.maintenance.urgency.Load(); urgency != nil {
+		return *urgency
+	}
+	return background.Overdue
+}
+
+func (s *Store) isReleased(raftIndex uint64) bool {
+	s.engineMutex.RLock()
+	defer s.engineMutex.RUnlock()
+	return s.checkOpen() != nil || raftIndex <= s.engine.GetStatistics().ReleasedIndex
+}
+
+// getRetentionLimits returns the log's size limit, and the most that free space
+// allows it to reach while it is held.
+func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
+	space := s.GetDiskSpace()
+	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
+	// With half of the reserve free, as under a hold, space must not count as low.
+	reserve := max(min(space.totalBytes/10, maxFreeReserveBytes), 3*space.WorkingBytes)
+	// On a disk that others have filled, the log still gets a share of the rest.
+	return min(s.retentionBytes, max(usable-reserve, usable/4)), max(usable-reserve/2, usable/2)
+}
+
+// findCut returns the last index of the oldest segments that must go for the
+// rest to fit in limit bytes, or 0. The newest segment always stays.
+func findCut(segments []wal.Segment, limit int64) uint64 {
+	var size int64
+	for index, segment := range slices.Backward(segments) {
+		if size += segment.Bytes; size > limit && index < len(segments)-1 {
+			return segment.LastIndex
+		}
+	}
+	return 0
+}

@@ -1,0 +1,356 @@
+// Package store holds a node's applied state: an ordered user key space with
+// recent history, a system key space, the member list and the position. It
+// knows nothing of leases or request IDs.
+//
+// Promises:
+//   - Each batch becomes visible atomically, and the position never decreases.
+//   - The log makes entries durable. Open recovers every entry that the log
+//     records as committed, and the store compacts the log only where it can.
+//   - A snapshot is installed atomically, across crashes too. The old log stays
+//     readable as history, and a reader is told of every range that is missing.
+//   - Damaged data is never returned. It fails Open, or latches Err.
+//
+// The caller syncs an entry in the log before applying it, and closes the store
+// before the log.
+package store
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/background"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// Values for Options. The defaults suit a full replica.
+const (
+	DefaultRetentionBytes = 400e9
+	DefaultHistoryChanges = 1 << 20
+	LeafRetentionBytes    = 256 << 20
+	LeafHistoryChanges    = 1 << 16
+
+	// MaxHistoryChanges is the highest Options.HistoryChanges.
+	MaxHistoryChanges = 1 << 28
+)
+
+var (
+	// ErrCorrupt is wrapped by every error that reports damaged or missing data.
+	ErrCorrupt = datafile.ErrCorrupt
+	// ErrClosed is returned after Close.
+	ErrClosed = errors.New("store is closed")
+)
+
+// These types are documented in package engine.
+type (
+	Position = engine.Position
+	Space    = engine.Space
+	Query    = engine.Query
+	Filter   = engine.Filter
+)
+
+// The key spaces.
+const (
+	SpaceUser   = engine.SpaceUser
+	SpaceSystem = engine.SpaceSystem
+)
+
+// Options configures a Store. Directory and Log are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	Log       *wal.Log
+	// InitialMembers is the member list at Raft index 0, on founding voters only.
+	InitialMembers *membership.List
+	// InitialVersion is the cluster version that goes with InitialMembers. The default is version.Current.
+	InitialVersion version.Protocol
+	// RetentionBytes is the size above which the oldest log segments are removed.
+	RetentionBytes int64
+	// HistoryChanges is how many puts and deletes back a read at a past index can go.
+	HistoryChanges int
+	// OpenEngine replaces the default engine, for comparisons.
+	OpenEngine engine.OpenFunc
+	Logger     *slog.Logger
+	Registerer prometheus.Registerer
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	log            *wal.Log
+	logger         *slog.Logger
+	directory      *datafile.Directory
+	directoryInfo  vfs.FileInfo // at Open
+	retentionBytes int64
+	budget         *background.Budget
+
+	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
+	importMutex      syncutil.Mutex   // guards staged and isImporting
+	maintenanceMutex syncutil.Mutex   // held while files are written, verified or removed
+	applyMutex       syncutil.Mutex   // held while the engine is ahead of the published state
+	engineMutex      syncutil.RWMutex // shared by reads; exclusive for Install and Close
+
+	engine      engine.Engine
+	published   atomic.Pointer[publishedState]
+	pins        pinSet
+	staged      stagedSnapshot
+	isImporting bool
+	maintenance maintenanceState
+	diskSpace   diskSpaceState
+	backfill    backfillState
+	install     atomic.Pointer[runningInstall] // nil unless a snapshot is being installed
+
+	clusterVersion atomic.Pointer[clusterVersionRecord]
+	creationOrder  creationOrder
+
+	failure atomic.Pointer[error]
+	failed  chan struct{}
+	// lifetime ends at Close or at a failure, which is its cause.
+	lifetime   context.Context
+	stop       context.CancelCauseFunc
+	goroutines sync.WaitGroup
+	closeOnce  sync.Once
+}
+
+type publishedState struct {
+	engine.State
+	installCount uint64
+	prefixIndex  membership.PrefixIndex // of the filter, which only an install changes
+	publishedAt  time.Time
+	changed      chan struct{}
+}
+
+// Open opens or creates the store and replays the committed part of the log.
+// The position may then be above the log's commit index, which is synced lazily.
+func Open(options Options) (*Store, error) {
+	switch {
+	case options.Directory == "" || options.Log == nil:
+		return nil, errors.New("open store: Directory and Log are required")
+	case options.RetentionBytes < 0:
+		return nil, fmt.Errorf("open store: RetentionBytes is %d, expected 0 or more", options.RetentionBytes)
+	case options.HistoryChanges < 0 || options.HistoryChanges > MaxHistoryChanges:
+		return nil, fmt.Errorf("open store: HistoryChanges is %d, expected 0 to %d",
+			options.HistoryChanges, MaxHistoryChanges)
+	}
+	if options.OpenEngine == nil {
+		options.OpenEngine = indexstore.Open
+	}
+	s := &Store{
+		log:            options.Log,
+		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		retentionBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
+		failed:         make(chan struct{}),
+	}
+	s.budget = background.NewBudget(s.isIdle)
+	var err error
+	if s.directory, err = datafile.OpenDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err == nil {
+		s.directoryInfo, err = s.directory.FS.Stat(options.Directory)
+	}
+	if err == nil {
+		s.engine, err = options.OpenEngine(engine.Options{
+			Directory: s.directory, Log: s.log, HistoryChanges: cmp.Or(options.HistoryChanges, DefaultHistoryChanges),
+			Budget: s.budget, GetCleaningUrgency: s.getCleaningUrgency,
+		})
+	}
+	if err == nil {
+		s.lifetime, s.stop = context.WithCancelCause(context.Background())
+		if err = s.recoverState(options.InitialMembers, cmp.Or(options.InitialVersion, version.Current)); err == nil {
+			err = s.registerMetrics(options.Registerer)
+		}
+		if err != nil {
+			err = errors.Join(err, s.Close())
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open store in %s: %w", options.Directory, datafile.MarkCorruption(err))
+	}
+	s.startMaintenance()
+	return s, nil
+}
+
+// Apply applies committed entries that are synced in the log, and skips those
+// already applied. An error is fatal.
+func (s *Store) Apply(entries []wal.Entry) error {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	if err := s.checkOpen(); err != nil {
+		return err
+	}
+	for index := range entries {
+		if err := s.applyEntry(&entries[index]); err != nil {
+			return s.fail(fmt.Errorf("apply entry %d: %w", entries[index].Index, err))
+		}
+	}
+	return nil
+}
+
+func (s *Store) applyEntry(entry *wal.Entry) error {
+	current := s.published.Load()
+	if entry.Index <= current.RaftIndex {
+		return nil
+	}
+	if entry.Index != current.RaftIndex+1 && current.Filter.IsFull() {
+		return fmt.Errorf("the last applied entry is %d, and a full replica cannot skip entries", current.RaftIndex)
+	}
+	update := engine.Update{Data: entry.Data, State: current.State, PinnedIndex: s.pins.lowest.Load()}
+	update.State.RaftIndex, update.State.Term = entry.Index, entry.Term
+	if len(entry.Data) > 0 {
+		batch, locations, err := record.DecodeMetadata(entry.Data)
+		if err != nil {
+			return err
+		}
+		if batch.BaseLogIndex != current.LogIndex || batch.LastLogIndex < batch.BaseLogIndex {
+			return fmt.Errorf("batch goes from log index %d to %d, but the store is at %d", batch.BaseLogIndex, batch.LastLogIndex, current.LogIndex)
+		}
+		update.Changes, update.Locations = batch.Changes, locations
+		update.State.LogIndex, update.State.ClusterTime = batch.LastLogIndex, max(batch.ClusterTime, current.ClusterTime)
+		update.State.Members = cmp.Or(batch.Members, current.Members)
+	}
+	if err := s.engine.Apply(update); err != nil {
+		return err
+	}
+	if err := s.updateClusterVersion(update.Changes); err != nil {
+		return err
+	}
+	s.creationOrder.apply(update.Changes)
+	s.publish(update.State, current.installCount)
+	return nil
+}
+
+func (s *Store) publish(state engine.State, installCount uint64) {
+	next := &publishedState{State: state, installCount: installCount, changed: make(chan struct{})}
+	next.publishedAt = time.Now()
+	if current := s.published.Load(); current != nil && current.installCount == installCount {
+		next.prefixIndex = current.prefixIndex
+	} else {
+		next.prefixIndex = state.Filter.Prefixes.BuildIndex()
+	}
+	if previous := s.published.Swap(next); previous != nil {
+		close(previous.changed)
+	}
+}
+
+// getSettledState returns a state that is at least as new as any earlier read.
+func (s *Store) getSettledState() *publishedState {
+	s.applyMutex.Lock()
+	defer s.applyMutex.Unlock()
+	return s.published.Load()
+}
+
+// Position returns the position of the last applied entry.
+func (s *Store) Position() Position { return s.published.Load().Position }
+
+// GetPositionAge returns the time since the last applied entry, snapshot install or Open.
+func (s *Store) GetPositionAge() time.Duration { return time.Since(s.published.Load().publishedAt) }
+
+// Members returns the applied member list, or nil if none is known yet.
+func (s *Store) Members() *membership.List { return s.published.Load().Members }
+
+// Filter returns what the store holds: everything, until a snapshot is installed.
+func (s *Store) Filter() Filter { return s.published.Load().Filter }
+
+// Prefixes returns the prefixes of Filter.
+func (s *Store) Prefixes() membership.Prefixes { return s.Filter().Prefixes }
+
+// GetPrefixIndex returns the index of Prefixes.
+func (s *Store) GetPrefixIndex() membership.PrefixIndex { return s.published.Load().prefixIndex }
+
+// Changed returns a channel that is closed at the next applied entry or installed snapshot.
+func (s *Store) Changed() <-chan struct{} { return s.published.Load().changed }
+
+// WaitForRaftIndex returns once the position's Raft index is at least index.
+func (s *Store) WaitForRaftIndex(ctx context.Context, index uint64) error {
+	return s.waitUntil(ctx, func(position Position) bool { return position.RaftIndex >= index })
+}
+
+// WaitForLogIndex returns once the position's log index is at least index.
+func (s *Store) WaitForLogIndex(ctx context.Context, index uint64) error {
+	return s.waitUntil(ctx, func(position Position) bool { return position.LogIndex >= index })
+}
+
+func (s *Store) waitUntil(ctx context.Context, isReached func(Position) bool) error {
+	for {
+		current := s.published.Load()
+		if isReached(current.Position) {
+			return nil
+		}
+		select {
+		case <-current.changed:
+		case <-s.lifetime.Done():
+			return context.Cause(s.lifetime)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+// Failed returns a channel that is closed after an I/O failure or corruption.
+func (s *Store) Failed() <-chan struct{} { return s.failed }
+
+// Err returns the error that closed Failed, or nil.
+func (s *Store) Err() error {
+	if err := s.failure.Load(); err != nil {
+		return *err
+	}
+	return nil
+}
+
+// fail latches err unless the store has already failed, and returns err.
+func (s *Store) fail(err error) error {
+	err = datafile.MarkCorruption(err)
+	if s.failure.CompareAndSwap(nil, &err) {
+		s.stop(err)
+		close(s.failed)
+	}
+	return err
+}
+
+// checkOpen returns nil unless the store is closed or has failed. The engine
+// stays open for as long as the caller then holds any of the store's mutexes
+// except importMutex.
+func (s *Store) checkOpen() error {
+	select {
+	case <-s.lifetime.Done():
+		return context.Cause(s.lifetime)
+	default:
+		return nil
+	}
+}
+
+// lockExclusively excludes maintenance, Apply and reads until unlock is called.
+func (s *Store) lockExclusively() (unlock func()) {
+	s.interruptMaintenance()
+	s.maintenanceMutex.Lock()
+	s.applyMutex.Lock()
+	s.engineMutex.Lock()
+	return func() {
+		s.engineMutex.Unlock()
+		s.applyMutex.Unlock()
+		s.maintenanceMutex.Unlock()
+	}
+}
+
+// Close stops the background work and releases the engine. It writes nothing.
+func (s *Store) Close() (err error) {
+	s.closeOnce.Do(func() {
+		s.stop(ErrClosed)
+		s.goroutines.Wait()
+		defer s.lockExclusively()()
+		err = s.engine.Close()
+	})
+	return err
+}

@@ -1,0 +1,173 @@
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// The history manifest lists the history segments. Replacing it is the commit point of each change of the
+// history, and a segment below the live log that it does not list is garbage. Integers are varints.
+//
+//	manifest: magic (8 bytes) | version | log ID | filter | has start (1 byte) | start index | start term
+//	          | count | segment... | checksum of all before it (4 bytes)
+//	segment:  sequence | base index | base term | last index | is events only (1 byte)
+const (
+	historyManifestName  = "history"
+	historyMagic         = "PLOGHIST"
+	historyFormatVersion = 1
+	minListedBytes       = 5
+)
+
+func (l *Log) getHistoryManifestPath() string {
+	return l.options.FS.PathJoin(l.options.Directory, historyManifestName)
+}
+
+func (l *Log) writeHistoryManifest(written history) error {
+	buffer := wire.AppendUint([]byte(historyMagic), historyFormatVersion)
+	buffer = wire.AppendUint(buffer, l.id)
+	buffer = wire.AppendBytes(buffer, written.filter)
+	buffer = wire.AppendBool(buffer, written.hasStart)
+	buffer = wire.AppendUint(buffer, written.start.index)
+	buffer = wire.AppendUint(buffer, written.start.term)
+	buffer = wire.AppendUint(buffer, uint64(len(written.segments)))
+	for _, listed := range written.segments {
+		for _, field := range [...]uint64{listed.sequence, listed.base.index, listed.base.term, listed.last.index} {
+			buffer = wire.AppendUint(buffer, field)
+		}
+		buffer = wire.AppendBool(buffer, listed.isEventsOnly)
+	}
+	return disk.ReplaceFile(l.options.FS, l.getHistoryManifestPath(), wire.AppendChecksum(buffer, 0))
+}
+
+// decodeHistoryManifest returns a history whose views have only their segment and last index.
+func (l *Log) decodeHistoryManifest(data []byte) (history, error) {
+	path := l.getHistoryManifestPath()
+	content, hasChecksum := wire.StripChecksum(data)
+	content, hasMagic := bytes.CutPrefix(content, []byte(historyMagic))
+	if !hasChecksum || !hasMagic {
+		return history{}, newCorruptionError(path, "invalid checksum or magic")
+	}
+	decoder := wire.NewDecoder(content)
+	if version := decoder.ReadUint(); version != historyFormatVersion {
+		return history{}, fmt.Errorf("%s has format version %d, and this program reads version %d",
+			path, version, historyFormatVersion)
+	}
+	if logID := decoder.ReadUint(); logID != l.id {
+		decoder.Failf("log ID is %x, expected %x", logID, l.id)
+	}
+	decoded := history{filter: decoder.ReadBytes(), hasStart: decoder.ReadBool()}
+	decoded.start = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
+	previousIndex := decoded.start.index
+	for range decoder.ReadCount(minListedBytes) {
+		listed := historySegment{view: view{segment: l.newSegment(decoder.ReadUint(), 0)}}
+		listed.base = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
+		listed.last.index = decoder.ReadUint()
+		listed.isEventsOnly = decoder.ReadBool()
+		if !decoded.hasStart || listed.base.index < previousIndex || listed.last.index <= listed.base.index {
+			decoder.Failf("indexes after %d through %d cannot follow %d", listed.base.index, listed.last.index, previousIndex)
+		}
+		decoded.segments, previousIndex = append(decoded.segments, listed), listed.last.index
+	}
+	if err := decoder.Finish(); err != nil {
+		return history{}, newCorruptionError(path, "%v", err)
+	}
+	return decoded, nil
+}
+
+// loadHistory sets l.history, without the segments that are damaged, missing or still live.
+func (l *Log) loadHistory() error {
+	data, err := disk.ReadFile(l.options.FS, l.getHistoryManifestPath())
+	var loaded history
+	if err == nil {
+		loaded, err = l.decodeHistoryManifest(data)
+	}
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case isDamage(err):
+		l.options.Logger.Warn("dropping the history because its manifest is damaged", "error", err)
+		return nil
+	case err != nil:
+		return err
+	}
+	for _, listed := range loaded.segments {
+		l.reserveSequence(listed.sequence) // a new file must not take the name of a missing one
+	}
+	// A reset lists the live segments before it moves the base, and may have stopped in between.
+	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool {
+		return listed.last.index > l.base.index
+	})
+	var group errgroup.Group
+	group.SetLimit(summaryReadConcurrency)
+	for position := range loaded.segments {
+		group.Go(func() error {
+			listed := &loaded.segments[position]
+			err := l.loadHistorySegment(listed)
+			if isDamage(err) {
+				l.options.Logger.Warn("dropping a damaged or missing history segment", "file", listed.path, "error", err)
+				l.metrics.damagedSegments.Inc()
+				listed.segment = nil
+				return nil
+			}
+			return err
+		})
+	}
+	err = group.Wait()
+	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool { return listed.segment == nil })
+	l.history = loaded.removeEmptyStart(l.base)
+	return err
+}
+
+// loadHistorySegment completes the view of listed from its file, which may go on with uncommitted entries.
+func (l *Log) loadHistorySegment(listed *historySegment) error {
+	sealed, err := l.loadSealed(listed.segment)
+	if err != nil {
+		return err
+	}
+	views := []view{sealed}
+	err = l.truncateViews(views, listed.base, listed.last.index+1)
+	l.files.closeSegment(listed.segment)
+	if err != nil {
+		return err
+	}
+	if views[0].count == 0 || views[0].firstIndex <= listed.base.index || views[0].last.index != listed.last.index {
+		return newCorruptionError(listed.path, "file has indexes %d to %d, but is listed after %d through %d",
+			views[0].firstIndex, views[0].last.index, listed.base.index, listed.last.index)
+	}
+	listed.view = views[0]
+	return nil
+}
+
+// discardUnlisted schedules the removal of the files with these sequences that the history does not list.
+func (l *Log) discardUnlisted(sequences []uint64) {
+	isListed := make(map[uint64]bool, len(l.history.segments))
+	for _, listed := range l.history.segments {
+		isListed[listed.sequence] = true
+	}
+	for _, sequence := range sequences {
+		if isListed[sequence] {
+			continue
+		}
+		l.reserveSequence(sequence)
+		obsolete := l.newSegment(sequence, 0)
+		if info, err := l.options.FS.Stat(obsolete.path); err == nil {
+			obsolete.capacity = info.Size()
+		}
+		l.obsolete = append(l.obsolete, obsolete)
+	}
+}
+
+// reserveSequence keeps new copied segments from taking sequence. Only Open calls it.
+func (l *Log) reserveSequence(sequence uint64) {
+	if sequence&copiedSequenceBit != 0 {
+		l.copiedCount.Store(max(l.copiedCount.Load(), sequence&^copiedSequenceBit))
+	}
+}

@@ -1,0 +1,248 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// summaryReadConcurrency hides the latency of thousands of cold reads.
+const summaryReadConcurrency = 16
+
+// load recovers the log. It reads two sectors of each sealed segment and scans
+// at most the last two files. It writes nothing until all of that has verified.
+func (l *Log) load() error {
+	fileSystem, directory := l.options.FS, l.options.Directory
+	if err := disk.CreateDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	// The previous process may have died between a rename and this sync.
+	if err := disk.SyncDirectory(fileSystem, directory); err != nil {
+		return err
+	}
+	sequences, temporaryNames, err := l.listFiles()
+	if err != nil {
+		return err
+	}
+	firstCopied, _ := slices.BinarySearch(sequences, copiedSequenceBit)
+	sequences, copiedSequences := sequences[:firstCopied], sequences[firstCopied:]
+	start, err := l.readManifest()
+	if errors.Is(err, fs.ErrNotExist) {
+		start, err = l.initialize(sequences)
+		sequences = []uint64{start.FirstSequence}
+	}
+	if err != nil {
+		return err
+	}
+	l.id, l.base, l.state = start.LogID, entryID{start.BaseIndex, start.BaseTerm}, start.State
+	obsoleteCount, _ := slices.BinarySearch(sequences, start.FirstSequence)
+	if err := l.loadHistory(); err != nil {
+		return err
+	}
+	l.discardUnlisted(slices.Concat(sequences[:obsoleteCount], copiedSequences))
+	// A gap in the sequences shows as a missing file.
+	if err := l.loadSegments(start.FirstSequence, max(len(sequences)-obsoleteCount, 1)); err != nil {
+		return err
+	}
+	for _, name := range temporaryNames {
+		if err := disk.RemoveInSteps(l.ctx, fileSystem, fileSystem.PathJoin(directory, name)); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *Log) listFiles() (sequences []uint64, temporaryNames []string, err error) {
+	names, err := l.options.FS.List(l.options.Directory)
+	for _, name := range names {
+		name, isTemporary := strings.CutSuffix(name, disk.TemporarySuffix)
+		sequence, isSegment := parseSegmentName(name)
+		if isTemporary && (isSegment || name == manifestName || name == historyManifestName) {
+			temporaryNames = append(temporaryNames, name+disk.TemporarySuffix)
+		} else if isSegment {
+			sequences = append(sequences, sequence)
+		}
+	}
+	slices.Sort(sequences)
+	return sequences, temporaryNames, err
+}
+
+func (l *Log) readManifest() (start manifest, err error) {
+	data, err := disk.ReadFile(l.options.FS, l.getManifestPath())
+	if err == nil {
+		err = decodeBlock(l.getManifestPath(), manifestMagic, data, &start)
+	}
+	return start, err
+}
+
+// initialize creates the first segment and then the manifest. An interrupted
+// attempt leaves at most that segment, with no record.
+func (l *Log) initialize(sequences []uint64) (manifest, error) {
+	l.id = rand.Uint64()
+	first := l.newSegment(1, min(initialSegmentBytes, l.options.SegmentBytes))
+	if len(sequences) > 0 {
+		missingError := newCorruptionError(l.getManifestPath(), "file is missing, but %d segments exist", len(sequences))
+		if !slices.Equal(sequences, []uint64{first.sequence}) {
+			return manifest{}, missingError
+		}
+		if prefix, _, err := l.readPrefix(first); err != nil {
+			return manifest{}, err
+		} else if !isZero(prefix[firstRecordOffset:]) {
+			return manifest{}, missingError
+		}
+	}
+	if err := l.createSegment(first, nil); err != nil {
+		return manifest{}, err
+	}
+	return manifest{LogID: l.id, FirstSequence: first.sequence}, l.writeManifest(first.sequence, entryID{}, HardState{})
+}
+
+// readPrefix reads the header, the summary and the first record's header.
+func (l *Log) readPrefix(s *segment) (prefix []byte, fileBytes int64, err error) {
+	file, err := openSegmentFile(l.options.FS, s)
+	if err != nil {
+		return nil, 0, err
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil, 0, err
+	}
+	prefix = make([]byte, firstRecordOffset+recordHeaderBytes)
+	return prefix, info.Size(), s.readAt(file, prefix, 0)
+}
+
+// verifyHeader sets s.capacity and returns the prefix of the file.
+func (l *Log) verifyHeader(s *segment) ([]byte, error) {
+	prefix, fileBytes, err := l.readPrefix(s)
+	if err != nil {
+		return nil, err
+	}
+	var header segmentHeader
+	if err := decodeBlock(s.path, headerMagic, prefix, &header); err != nil {
+		return nil, err
+	}
+	if actual := (segmentHeader{l.id, s.sequence, fileBytes}); header != actual || fileBytes > maxSegmentBytes {
+		return nil, newCorruptionError(s.path, "header has %+v, but the manifest and the file have %+v", header, actual)
+	}
+	s.capacity = fileBytes
+	return prefix, nil
+}
+
+func (l *Log) loadSealed(s *segment) (view, error) {
+	prefix, err := l.verifyHeader(s)
+	if err != nil {
+		return view{}, err
+	}
+	var summary segmentSummary
+	if err := decodeBlock(s.path, summaryMagic, prefix[summaryOffset:], &summary); err != nil {
+		return view{}, err
+	}
+	if summary.LogID != l.id || summary.Sequence != s.sequence || summary.SlotsOffset < firstRecordOffset ||
+		summary.SlotsOffset > s.capacity || summary.SlotCount < 0 || summary.SlotCount > (s.capacity-summary.SlotsOffset)/slotBytes {
+		return view{}, newCorruptionError(s.path, "invalid summary %+v", summary)
+	}
+	return view{
+		segment: s, count: int(summary.SlotCount), firstIndex: summary.FirstIndex, last: entryID{summary.LastIndex, summary.LastTerm},
+		commonTerm: summary.CommonTerm, slotsOffset: summary.SlotsOffset, sealState: summary.State,
+	}, nil
+}
+
+func (l *Log) loadSegments(firstSequence uint64, fileCount int) error {
+	// A record in the last file proves that every other seal is durable. Without
+	// one, the last file may be a spare, and its predecessor the active segment.
+	lastFile := l.newSegment(firstSequence+uint64(fileCount-1), 0)
+	prefix, err := l.verifyHeader(lastFile)
+	if err != nil {
+		return err
+	}
+	sealedCount := fileCount - 1
+	if isZero(prefix[firstRecordOffset:]) && sealedCount > 0 {
+		sealedCount--
+	}
+	sealed := make([]view, sealedCount)
+	var group errgroup.Group
+	group.SetLimit(summaryReadConcurrency)
+	for position := range sealed {
+		group.Go(func() (err error) {
+			sealed[position], err = l.loadSealed(l.newSegment(firstSequence+uint64(position), 0))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	for _, v := range sealed {
+		if err := l.addRecoveredView(v); err != nil {
+			return err
+		}
+		l.state = v.sealState
+	}
+	var scans []*scan
+	for sequence := firstSequence + uint64(sealedCount); ; sequence++ { // a seal without a successor is a missing file
+		result, err := l.scanSegment(l.newSegment(sequence, 0))
+		if err == nil {
+			err = l.addRecoveredView(result.view)
+		}
+		if err != nil {
+			return err
+		}
+		if scans = append(scans, result); result.slotsOffset == 0 {
+			return l.resume(scans, lastFile)
+		}
+	}
+}
+
+// addRecoveredView appends v, whose first entry may replace a suffix.
+func (l *Log) addRecoveredView(v view) error {
+	last := l.base
+	if len(l.views) > 0 {
+		last = l.getActiveLocked().last
+	}
+	switch {
+	case v.count == 0:
+		v.last = last
+	case v.firstIndex <= l.base.index || v.last.index < v.firstIndex:
+		return newCorruptionError(v.path, "indexes %d to %d cannot follow the base index %d", v.firstIndex, v.last.index, l.base.index)
+	case !l.options.Sparse && (v.firstIndex > last.index+1 || !v.isDense()):
+		// Every checksum is valid, so the data is intact and must not be discarded.
+		return fmt.Errorf("%s skips indexes after %d, but Sparse is not set", v.path, last.index)
+	case v.firstIndex <= last.index:
+		if err := l.truncateViews(l.views, l.base, v.firstIndex); err != nil {
+			return err
+		}
+	}
+	l.views = append(l.views, v)
+	l.sizeBytes += v.capacity
+	return nil
+}
+
+// resume makes the scanned segments durable and starts the writer.
+func (l *Log) resume(scans []*scan, lastFile *segment) error {
+	for _, result := range scans {
+		if err := l.repair(result); err != nil {
+			return fmt.Errorf("recover %s: %w", result.path, err)
+		}
+	}
+	active, w := scans[len(scans)-1], &l.writer
+	if err := l.activate(*l.getActiveLocked(), active.endOffset); err != nil {
+		return err
+	}
+	l.state.Commit = max(l.state.Commit, l.base.index) // Compact may outrun the commit index's sync
+	w.state = l.state
+	if lastFile.sequence > active.sequence {
+		w.spare = &spare{segment: lastFile, stopZeroFill: func() {}, done: make(chan struct{})}
+		close(w.spare.done)
+	}
+	if active.hasUnconfirmedRecords {
+		w.endRecord(w.beginRecord(), kindSync)
+	}
+	return l.writeBuffer()
+}

@@ -1,0 +1,254 @@
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/netproxy"
+)
+
+// Node is one node of the cluster under test.
+type Node = devcluster.Node
+
+// retentionBytes keeps a run at the highest rate within a few gigabytes of disk.
+const retentionBytes = 256 << 20
+
+// ClusterOptions configures StartCluster. The cluster always has the reference
+// delays between sites and a 300 ms election timeout.
+type ClusterOptions struct {
+	// Voters is 7 and Relays is 2 unless set.
+	Voters, Relays, Followers, Leaves int
+	// HasFaultyDisks runs every node on faultfs, which CutPower and SetDiskFaults need.
+	HasFaultyDisks bool
+	// HasFleetLinks gives followers 1 Gbit/s links, and leaves 10 Mbit/s links with an 80 ms round trip.
+	HasFleetLinks bool
+	// Executable replaces Options.Executable, as for a cluster of another release.
+	Executable    string
+	ConfigureNode func(*membership.Member, *node.Config)
+	// BeforeStart runs when r.Cluster and r.Network exist and no node does.
+	BeforeStart func()
+}
+
+// StartCluster starts the run's one cluster and waits until it is ready.
+func (r *Run) StartCluster(options ClusterOptions) {
+	start := r.Now()
+	clusterOptions := devcluster.Options{
+		Directory: filepath.Join(r.directory, "cluster"), SiteRTT: devcluster.ReferenceSiteRTT,
+		Executable: cmp.Or(options.Executable, r.options.Executable),
+		Voters:     cmp.Or(options.Voters, 7), Relays: cmp.Or(options.Relays, 2),
+		Followers: options.Followers, Leaves: options.Leaves,
+		ConfigureNode: func(member *membership.Member, config *node.Config) {
+			config.ElectionTimeout.Duration = electionTimeout
+			if member.Role.IsFullReplica() {
+				config.RetentionBytes = retentionBytes
+			}
+			if options.ConfigureNode != nil {
+				options.ConfigureNode(member, config)
+			}
+		},
+		BeforeStart: func(cluster *devcluster.Cluster) error {
+			r.Cluster, r.Network = cluster, cluster.Network
+			if options.HasFleetLinks {
+				r.addFleetLinks()
+			}
+			if options.BeforeStart != nil && !r.attempt(options.BeforeStart) {
+				return errors.New("the scenario's BeforeStart aborted")
+			}
+			return nil
+		},
+	}
+	if options.HasFaultyDisks {
+		clusterOptions.Environment = []string{faultyDiskVariable + "=1"}
+	}
+	var err error
+	r.Cluster, err = devcluster.Start(r.Context, clusterOptions)
+	r.Must(err)
+	r.Admin, _ = r.NewClient("admin", devcluster.Sites[0])
+	r.WaitForWrites()
+	r.countElections(true)
+	r.startTermMonitor()
+	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves", clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
+	r.Logf("ready after %v in %s", (r.Now() - start).Round(time.Millisecond), r.Cluster.Directory)
+}
+
+// getFleetLink returns the rate and the one-way delay of a follower's or a leaf's link.
+func getFleetLink(role membership.Role) (bitsPerSecond int64, delay time.Duration) {
+	if role == membership.RoleLeaf {
+		return 10e6, 40 * time.Millisecond
+	}
+	return 1e9, 0
+}
+
+func (r *Run) addFleetLinks() {
+	const queueDepth = 200 * time.Millisecond
+	var rules []netproxy.Rule
+	for _, n := range r.GetReadOnlyNodes() {
+		bitsPerSecond, delay := getFleetLink(n.Role)
+		rules = append(rules,
+			netproxy.Rule{From: SelectNodes(n), To: netproxy.AnyHost, Delay: delay, Link: netproxy.NewLink(bitsPerSecond, queueDepth)},
+			netproxy.Rule{From: netproxy.AnyHost, To: SelectNodes(n), Delay: delay, Link: netproxy.NewLink(bitsPerSecond, queueDepth)})
+	}
+	r.Network.AddRules(rules...)
+}
+
+// NewClient returns a Go client with admin grants on a host of its own, which is
+// nil in an ExternalCluster. It is closed at the end.
+func (r *Run) NewClient(name, site string, configure ...func(*client.Config)) (*client.Client, *netproxy.Host) {
+	config, host := r.newClientConfig(name, site)
+	for _, change := range configure {
+		change(&config)
+	}
+	return r.openClient(config), host
+}
+
+func (r *Run) openClient(config client.Config) *client.Client {
+	created, err := client.New(config)
+	r.Must(err)
+	r.CloseAtEnd(func() { _ = created.Close() })
+	return created
+}
+
+func (r *Run) newClientConfig(name, site string) (client.Config, *netproxy.Host) {
+	if r.externalClient != nil {
+		return *r.externalClient, nil
+	}
+	config, host, err := r.Cluster.AddClientHost(name, site)
+	r.Must(err)
+	return config, host
+}
+
+// Retire excludes a node from the final verification, as after its removal from the member list.
+func (r *Run) Retire(n *Node) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.retired = append(r.retired, n)
+}
+
+// GetNodes returns the nodes that have one of roles and are not retired.
+func (r *Run) GetNodes(roles ...membership.Role) []*Node {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return Exclude(r.Cluster.FilterByRole(roles...), r.retired...)
+}
+
+// GetVoters returns the voters.
+func (r *Run) GetVoters() []*Node { return r.GetNodes(membership.RoleVoter) }
+
+// GetReadOnlyNodes returns the followers and leaves.
+func (r *Run) GetReadOnlyNodes() []*Node {
+	return r.GetNodes(membership.RoleFollower, membership.RoleLeaf)
+}
+
+// GetReplicas returns the voters, followers and leaves.
+func (r *Run) GetReplicas() []*Node { return append(r.GetVoters(), r.GetReadOnlyNodes()...) }
+
+// Exclude returns nodes without those in excluded.
+func Exclude(nodes []*Node, excluded ...*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return slices.Contains(excluded, n) })
+}
+
+// SelectNodes selects the hosts of nodes.
+func SelectNodes(nodes ...*Node) netproxy.Selector {
+	hosts := make([]*netproxy.Host, len(nodes))
+	for index, n := range nodes {
+		hosts[index] = n.Host
+	}
+	return netproxy.Hosts(hosts...)
+}
+
+// WaitForLeader returns the voter that leads in the highest term.
+func (r *Run) WaitForLeader() (leader *Node) {
+	r.WaitUntil("a voter leads", func(ctx context.Context) (err error) {
+		leader, err = r.Cluster.WaitForLeader(ctx)
+		return err
+	})
+	return leader
+}
+
+// DrawNonLeaders returns the voters other than the leader, in a seeded order.
+func (r *Run) DrawNonLeaders() []*Node { return Exclude(Shuffle(r, r.GetVoters()), r.WaitForLeader()) }
+
+// WaitForWrites waits until a write that begins after this call is acknowledged, and returns its log index.
+func (r *Run) WaitForWrites() (logIndex uint64) {
+	r.WaitUntil("a write is acknowledged", func(ctx context.Context) (err error) {
+		logIndex, err = r.Admin.Put(ctx, "probe", nil)
+		return err
+	})
+	return logIndex
+}
+
+// WaitForCatchUp waits until nodes are ready and have applied a write that begins after that.
+func (r *Run) WaitForCatchUp(nodes ...*Node) {
+	r.WaitUntil("nodes are ready", func(ctx context.Context) error { return devcluster.WaitUntilReady(ctx, nodes...) })
+	r.WaitForLogIndex(r.WaitForWrites(), slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return n.Role == membership.RoleRelay })...)
+}
+
+// WaitForLogIndex waits until nodes have applied logIndex.
+func (r *Run) WaitForLogIndex(logIndex uint64, nodes ...*Node) {
+	r.WaitUntil("nodes catch up", func(ctx context.Context) error { return devcluster.WaitForLogIndex(ctx, logIndex, nodes...) })
+}
+
+// MeasureResume records, for each node, the time from faultTime until it has
+// applied a write that began after this call, and so after the fault.
+func (r *Run) MeasureResume(limit Limit, faultTime time.Duration, nodes ...*Node) {
+	r.measureLogIndex(limit, faultTime, r.WaitForWrites(), nodes...)
+}
+
+func (r *Run) measureLogIndex(limit Limit, start time.Duration, logIndex uint64, nodes ...*Node) {
+	ForEach(r, nodes, func(n *Node) {
+		r.WaitForLogIndex(logIndex, n)
+		r.Measure(limit, start)
+		if elapsed := r.Now() - start; limit.Max > 0 && elapsed > limit.Max {
+			r.Logf("%s resumed only after %v", n.Name, elapsed.Round(time.Millisecond))
+		}
+	})
+}
+
+// StartNodes starts those of nodes that are not running. It does not wait for them.
+func (r *Run) StartNodes(nodes ...*Node) {
+	for _, n := range nodes {
+		if !n.IsRunning() {
+			r.Must(n.Start())
+		}
+	}
+}
+
+// KillNodes sends SIGKILL to all of nodes at once and waits for them to exit.
+func (r *Run) KillNodes(nodes ...*Node) {
+	ForEach(r, nodes, func(n *Node) {
+		if err := n.CheckNotCrashed(); err != nil {
+			r.Failf("crash", "%v", err)
+		}
+		n.Kill()
+	})
+}
+
+// Pause stops a node's process until resume is called.
+func (r *Run) Pause(n *Node) (resume func()) {
+	r.Must(n.Pause())
+	return r.HealAtEnd(func() { _ = n.Resume() })
+}
+
+// AddRules applies network rules until heal is called.
+func (r *Run) AddRules(rules ...netproxy.Rule) (heal func()) {
+	return r.HealAtEnd(r.Network.AddRules(rules...))
+}
+
+// Partition drops all traffic between two groups of hosts until heal is called.
+func (r *Run) Partition(first, second netproxy.Selector) (heal func()) {
+	return r.HealAtEnd(r.Network.Partition(first, second))
+}
+
+// Isolate drops all traffic between the selected hosts and the others until heal is called.
+func (r *Run) Isolate(hosts netproxy.Selector) (heal func()) {
+	return r.Partition(hosts, netproxy.Except(hosts))
+}

@@ -1,0 +1,243 @@
+package chaos
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/testkit/history"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/netproxy"
+)
+
+const (
+	// recoveryTimeout bounds every wait for something that must eventually happen.
+	recoveryTimeout = time.Minute
+	pollInterval    = 10 * time.Millisecond
+)
+
+// Run is the state of one execution. Like testing.T, its methods abort the
+// scenario when they cannot go on, so use them from the scenario's goroutine or
+// from one started by Go or ForEach. Random is not safe for concurrent use.
+type Run struct {
+	Context  context.Context
+	Size     Size
+	Random   *rand.Rand
+	Recorder *history.Recorder
+	// StartCluster sets the next three. Admin's requests are not recorded.
+	Cluster *devcluster.Cluster
+	Network *netproxy.Network
+	Admin   *client.Client
+
+	// externalClient is the admin's config in an ExternalCluster, and otherwise nil.
+	externalClient *client.Config
+	// insertKeyCount, if positive, makes the load's inserts cycle through that many keys.
+	insertKeyCount uint64
+
+	scenarioName       string
+	options            Options
+	directory          string
+	stalls             *stallMonitor
+	initialCPUPressure time.Duration
+	load               *load
+	elections          []election
+	phaseName          string
+	tasks              sync.WaitGroup
+	taskContext        context.Context
+	cancelTasks        context.CancelFunc
+
+	mutex       sync.Mutex // guards the fields below and options.Progress
+	violations  []history.Violation
+	highestTerm uint64
+	newTerms    []election // not yet assigned to a phase
+	phases      []recordedPhase
+	samples     map[Limit][]history.Interval
+	figures     map[string]any
+	heals       []func()
+	closers     []func()
+	retired     []*devcluster.Node
+}
+
+// abort unwinds a scenario's goroutine to attempt.
+type abort struct{}
+
+func newRun(ctx context.Context, scenarioName string, options Options) *Run {
+	r := &Run{
+		Context: ctx, Size: options.Size, Random: rand.New(rand.NewPCG(options.Seed, 0)), Recorder: history.NewRecorder(),
+		scenarioName: scenarioName, options: options, samples: map[Limit][]history.Interval{}, figures: map[string]any{},
+	}
+	r.taskContext, r.cancelTasks = context.WithCancel(ctx)
+	return r
+}
+
+func (r *Run) prepareHost() {
+	r.Logf("%s: seed %d, size %s, load average %.1f", r.scenarioName, r.options.Seed, r.Size.Name, readLoadAverage())
+	r.initialCPUPressure = readCPUPressure()
+	var err error
+	r.directory, err = os.MkdirTemp(r.options.Directory, "peerlog-chaos-"+r.scenarioName+"-")
+	r.Must(err)
+	r.directory, err = filepath.Abs(r.directory) // config files name paths in it
+	r.Must(err)
+	r.stalls, err = startStallMonitor(r.directory, r.Recorder.Now)
+	r.Must(err)
+}
+
+// attempt reports whether step returned without aborting.
+func (r *Run) attempt(step func()) (isComplete bool) {
+	defer func() {
+		if cause := recover(); cause != nil && cause != (abort{}) {
+			panic(cause)
+		}
+	}()
+	step()
+	return true
+}
+
+// Logf prints a progress line.
+func (r *Run) Logf(format string, arguments ...any) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	fmt.Fprintf(r.options.Progress, "%s %7.3fs %s\n", time.Now().Format("15:04:05.000"), r.Recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// Failf records a violation of the named check and continues. No host stall excuses it.
+func (r *Run) Failf(check, format string, arguments ...any) {
+	violation := history.Violation{Check: check, Message: fmt.Sprintf(format, arguments...)}
+	r.mutex.Lock()
+	r.violations = append(r.violations, violation)
+	isFirst := slices.IndexFunc(r.violations, func(other history.Violation) bool { return other.Check == check }) == len(r.violations)-1
+	r.mutex.Unlock()
+	if isFirst {
+		r.Logf("VIOLATION %v", violation)
+	}
+}
+
+// Must records a violation and aborts the scenario if err is not nil.
+func (r *Run) Must(err error) {
+	if err != nil {
+		r.Failf("aborted", "%v", err)
+		panic(abort{})
+	}
+}
+
+// SetFigure adds a value to the report without judging it.
+func (r *Run) SetFigure(name string, value any) {
+	r.Logf("%s: %v", name, value)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.figures[name] = value
+}
+
+// Now returns the time on the history's clock.
+func (r *Run) Now() time.Duration { return r.Recorder.Now() }
+
+// Sleep waits for duration, and aborts if the run is interrupted.
+func (r *Run) Sleep(duration time.Duration) {
+	sleepUntilDone(r.Context, duration)
+	r.Must(r.Context.Err())
+}
+
+// sleepUntilDone reports false if ctx ends before duration has passed.
+func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
+	return syncutil.Sleep(ctx, duration) == nil
+}
+
+// DrawDuration returns a seeded duration in [low, high).
+func (r *Run) DrawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(r.Random.Int64N(int64(high-low)))
+}
+
+// Shuffle returns the items in a seeded order.
+func Shuffle[T any](r *Run, items []T) []T {
+	items = slices.Clone(items)
+	r.Random.Shuffle(len(items), func(i, j int) { items[i], items[j] = items[j], items[i] })
+	return items
+}
+
+// Rounds yields every variant once, in a seeded order, and then keeps cycling
+// through them until the time budget is spent.
+func Rounds[T any](r *Run, variants ...T) iter.Seq[T] {
+	return func(yield func(T) bool) {
+		deadline := r.Now() + r.options.Duration
+		for isFirstCycle := true; ; isFirstCycle = false {
+			for _, variant := range Shuffle(r, variants) {
+				if !isFirstCycle && r.Now() >= deadline || !yield(variant) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// WaitUntil polls check until it returns nil, and aborts with its last error after recoveryTimeout.
+func (r *Run) WaitUntil(description string, check func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(r.Context, recoveryTimeout)
+	defer cancel()
+	var lastError error
+	for {
+		err := check(ctx)
+		if err == nil {
+			return
+		}
+		if lastError == nil || ctx.Err() == nil {
+			lastError = err
+		}
+		if r.Cluster != nil {
+			for _, node := range r.Cluster.Nodes {
+				r.Must(node.CheckNotCrashed())
+			}
+		}
+		if !sleepUntilDone(ctx, pollInterval) {
+			r.Must(fmt.Errorf("waited %v until %s: %w", recoveryTimeout, description, lastError))
+		}
+	}
+}
+
+// Go runs task in the background. Its context ends when the scenario returns.
+func (r *Run) Go(task func(context.Context)) {
+	r.tasks.Go(func() { r.attempt(func() { task(r.taskContext) }) })
+}
+
+// ForEach calls visit on all items concurrently, and aborts if any call did.
+func ForEach[T any](r *Run, items []T, visit func(T)) {
+	isComplete := make([]bool, len(items))
+	var visits sync.WaitGroup
+	for index, item := range items {
+		visits.Go(func() { isComplete[index] = r.attempt(func() { visit(item) }) })
+	}
+	visits.Wait()
+	if slices.Contains(isComplete, false) {
+		panic(abort{})
+	}
+}
+
+// HealAtEnd returns heal wrapped to run at most once, and runs it before the
+// final verification unless the scenario has done so.
+func (r *Run) HealAtEnd(heal func()) func() {
+	once := sync.OnceFunc(heal)
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.heals = append(r.heals, once)
+	return once
+}
+
+// CloseAtEnd runs closer after the final verification, before the cluster stops.
+func (r *Run) CloseAtEnd(closer func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.closers = append(r.closers, closer)
+}
+
+func (r *Run) runClosers() {
+	for _, closer := range slices.Backward(r.closers) {
+		closer()
+	}
+}

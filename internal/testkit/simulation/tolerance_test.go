@@ -1,0 +1,328 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/assert"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// This file is the oracle for the conditions of docs/consensus.md. It uses only the injected faults and the markers.
+//
+// Safety needs at most one undetected old disk in a quorum, so an episode gives such disks to one voter. It
+// limits no other fault. Liveness needs a quorum of intact voters. While none exists, an operator intervenes.
+
+// operatorDelay leaves time for an election by voters that must not hold one.
+const operatorDelay = 10 * time.Second
+
+// tolerance is the part of the safety condition that an episode has used.
+type tolerance struct {
+	// oldVoter is the one voter that may have an undetected old disk.
+	oldVoter *machine
+	// isForced excludes any such disk.
+	isForced bool
+}
+
+// dataLoss lasts from the loss of a voter's data until that voter writes a marker.
+type dataLoss struct {
+	marker wal.Marker // the one that it had when the loss began, or the zero value
+	// intactDisk is the disk before the loss. It is nil for damage and for a new voter.
+	intactDisk vfs.FS
+	isJoining  bool
+	// pinsMarker keeps the marker through a power loss, so that an old disk is always detected.
+	pinsMarker bool
+}
+
+type voterState struct{ isLost, isJoining, hasMarker bool }
+
+func (c *cluster) readMarker(markerFS vfs.FS) (marker wal.Marker, isPresent bool) {
+	file, err := wal.OpenMarker(markerFS, markerPath)
+	if !assert.NoError(c.t, err) {
+		return marker, false
+	}
+	defer file.Close()
+	return file.Read()
+}
+
+// updateLossLocked must precede each replacement of m.markerFS.
+func (m *machine) updateLossLocked() {
+	if m.loss == nil {
+		return
+	}
+	marker, isPresent := m.cluster.readMarker(m.markerFS)
+	if isPresent && marker != m.loss.marker {
+		m.loss = nil
+	}
+}
+
+// recordLoss keeps the intact disk of an earlier loss that still lasts.
+func (m *machine) recordLoss(intactDisk vfs.FS) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.recordLossLocked(intactDisk)
+}
+
+func (m *machine) recordLossLocked(intactDisk vfs.FS) {
+	m.updateLossLocked()
+	if m.loss == nil {
+		m.loss = &dataLoss{intactDisk: intactDisk}
+	}
+	m.loss.marker, _ = m.cluster.readMarker(m.markerFS)
+}
+
+func (m *machine) markAsJoining() {
+	m.isChanging.Store(true)
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.loss = &dataLoss{isJoining: true}
+}
+
+func (m *machine) getState() voterState {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateLossLocked()
+	if m.loss != nil {
+		return voterState{isLost: true, isJoining: m.loss.isJoining}
+	}
+	_, isPresent := m.cluster.readMarker(m.markerFS)
+	return voterState{hasMarker: isPresent && !m.isPowerLost}
+}
+
+// claimOldDisk reports whether m may have undetected old disks for the rest of the episode. While another voter
+// is damaged it may not: that one can become lost at any time, and the remedy of forcing would be unsafe.
+func (c *cluster) claimOldDisk(m *machine) bool {
+	if m.member.Role != membership.RoleVoter {
+		return true
+	}
+	isOtherDamaged := slices.ContainsFunc(exclude(c.listVoters(), m), func(other *machine) bool {
+		return other.isDamaged.Load()
+	})
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.tolerance.oldVoter == nil && !c.tolerance.isForced && !isOtherDamaged {
+		c.tolerance.oldVoter = m
+	}
+	return c.tolerance.oldVoter == m && !c.tolerance.isForced
+}
+
+// claimForcing reports whether a forced recovery is safe, and keeps it so for the rest of the episode.
+func (c *cluster) claimForcing() bool {
+	oldVoter := c.getOldVoter()
+	if oldVoter != nil && !oldVoter.isBeingRepaired() {
+		return false
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tolerance.isForced = true
+	return true
+}
+
+// isBeingRepaired reports whether m has found damage, and so knows that it is lost.
+func (m *machine) isBeingRepaired() bool {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.updateLossLocked()
+	return m.loss != nil && m.loss.intactDisk == nil
+}
+
+func (c *cluster) getOldVoter() *machine {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.tolerance.oldVoter
+}
+
+// resetTolerance is called once every voter is verified and current.
+func (c *cluster) resetTolerance() {
+	for _, m := range c.listVoters() {
+		m.isForced.Store(false)
+		m.isChanging.Store(false)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.tolerance = tolerance{}
+}
+
+// listVoterLists returns every voter list that may be in effect on some node.
+func (c *cluster) listVoterLists() [][]*machine {
+	voters := slices.DeleteFunc(c.listVoters(), func(m *machine) bool { return m.getState().isJoining })
+	lists := [][]*machine{voters}
+	for _, m := range voters {
+		if m.isChanging.Load() {
+			for _, list := range lists {
+				lists = append(lists, exclude(list, m))
+			}
+		}
+	}
+	return lists
+}
+
+// checkQuorum returns an error unless, in each list, the voters outside absent include a majority
+// that is verified, or margin more than a majority that are not lost.
+func (c *cluster) checkQuorum(margin int, absent ...*machine) error {
+	oldVoter := c.getOldVoter()
+	for _, list := range c.listVoterLists() {
+		var intact, verified []*machine
+		for _, m := range exclude(list, absent...) {
+			state := m.getState()
+			if !state.isLost {
+				intact = append(intact, m)
+			}
+			if state.hasMarker && m != oldVoter { // its marker may be outdated
+				verified = append(verified, m)
+			}
+		}
+		majority := len(list)/2 + 1
+		if len(verified) < majority && len(intact) < min(majority+margin, len(list)) {
+			return fmt.Errorf("of %v, only %v are intact and %v are verified", list, intact, verified)
+		}
+	}
+	return nil
+}
+
+// checkProgressIsPromised returns nil if the voters outside absent must commit a write once they are connected.
+func (c *cluster) checkProgressIsPromised(absent ...*machine) error {
+	return c.checkQuorum(1, absent...)
+}
+
+func (c *cluster) waitForPromisedQuorum() bool {
+	return c.waitUntil("quorum after the operator's remedies", progressTimeout, func(context.Context) error {
+		return c.checkProgressIsPromised()
+	})
+}
+
+// startOperator applies a remedy whenever no progress has been promised for operatorDelay.
+func (c *cluster) startOperator() (stop func()) {
+	ctx, cancel := context.WithCancel(context.Background())
+	random := c.newRandom()
+	var operator sync.WaitGroup
+	operator.Go(func() {
+		deadline := time.Now().Add(operatorDelay)
+		for syncutil.Sleep(ctx, drawDuration(random, electionTimeout)) == nil {
+			err := c.checkProgressIsPromised()
+			if err != nil && time.Now().Before(deadline) {
+				continue
+			}
+			if err != nil {
+				c.logf("  operator: %v", err)
+				c.applyRemedy(random.IntN(2) == 0)
+			}
+			deadline = time.Now().Add(operatorDelay)
+		}
+	})
+	return func() {
+		cancel()
+		operator.Wait()
+	}
+}
+
+// applyRemedy forces a recovery, or gives the lost voters their intact disks back. Either lets the run
+// check that no write was lost or forked while the faults exceeded what the cluster survives by itself.
+func (c *cluster) applyRemedy(prefersForcing bool) {
+	if prefersForcing && c.checkQuorum(0) == nil && c.claimForcing() {
+		c.counters.add("forced recoveries", 1)
+		c.forceRecovery(c.listVoters()...)
+		return
+	}
+	for _, m := range c.listVoters() {
+		if m.getState().isLost {
+			m.kill()
+			time.Sleep(time.Millisecond)
+			m.restoreIntactDisk()
+			m.restart()
+		}
+	}
+}
+
+// restoreIntactDisk is no rollback, because a lost voter has neither voted nor acknowledged.
+func (m *machine) restoreIntactDisk() {
+	m.mutex.Lock()
+	m.updateLossLocked()
+	loss := m.loss
+	canRestore := loss != nil && loss.intactDisk != nil
+	if canRestore {
+		m.loss = nil
+	}
+	m.mutex.Unlock()
+	if canRestore {
+		m.cluster.logf("  operator: %v gets its intact disk back", m)
+		m.cluster.counters.add("restored disks", 1)
+		m.replaceDisk(loss.intactDisk, false)
+	}
+}
+
+// forceRecovery restarts voters with --force-recovery.
+func (c *cluster) forceRecovery(voters ...*machine) {
+	c.logf("forced recovery of %v", voters)
+	for _, m := range voters {
+		m.kill()
+		m.isForced.Store(true)
+		time.Sleep(time.Millisecond)
+		m.restart()
+	}
+}
+
+// outage is a fault that outlasts the others of its episode, so that the remaining voters must recover without absent.
+type outage struct {
+	absent []*machine
+	heal   func()
+	// timer heals the outage if another fault is waiting for an absent voter.
+	timer *time.Timer
+}
+
+// startOutage kills absent, hangs their disks or cuts some of their links. An episode has at most one outage.
+func (f *fault) startOutage(absent []*machine) {
+	const maxDuration = 15 * time.Second
+	started := &outage{absent: absent}
+	f.mutex.Lock()
+	isFirst := f.outage == nil
+	if isFirst {
+		f.outage = started
+	}
+	f.mutex.Unlock()
+	if !isFirst {
+		return
+	}
+	cause := drawItem(f.random, "kill", "hung disk", "partial partition")
+	f.logf("lasting %s of %v", cause, absent)
+	switch cause {
+	case "kill":
+		killMachines(absent...)
+		started.heal = func() { restartMachines(absent...) }
+	case "hung disk":
+		started.heal = stallDisks(absent...)
+	default:
+		others := exclude(f.listVoters(), absent...)
+		started.heal = f.network.partition(getHosts(absent...), getHosts(f.drawMachines(others, len(others))...))
+	}
+	started.timer = time.AfterFunc(maxDuration, started.heal)
+}
+
+// verifyProgressDuringOutage is called when every other fault has healed. It ends the outage.
+func (c *cluster) verifyProgressDuringOutage() {
+	c.mutex.Lock()
+	current := c.outage
+	c.outage = nil
+	c.mutex.Unlock()
+	if current == nil || !current.timer.Stop() {
+		return
+	}
+	defer current.heal()
+	c.waitUntil(fmt.Sprint("write without ", current.absent), recoveryLimit, func(context.Context) error {
+		if c.checkProgressIsPromised(current.absent...) != nil {
+			return nil
+		}
+		err := c.execute(c.admin, c.newInsert(), time.Second).Err
+		if err == nil {
+			c.counters.add("recoveries during an outage", 1)
+		}
+		return err
+	})
+}

@@ -1,0 +1,53 @@
+package undo
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/invariants"
+)
+
+// A transaction has a compare and an operation for each step.
+const (
+	maxStepsPerWrite = 500
+	maxBytesPerWrite = 512 << 10
+)
+
+// Apply writes steps, and returns how many of the first ones it has confirmed. It changes no key that has changed since
+// the plan was made. Up to maxStepsPerWrite small steps are atomic.
+func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount int, err error) {
+	for appliedCount < len(steps) {
+		txn := newTxn(steps[appliedCount:])
+		result, err := c.Txn(ctx, txn)
+		if err != nil {
+			return appliedCount, err
+		}
+		if !result.Succeeded {
+			return appliedCount, fmt.Errorf("%w: a key from %q to %q has just been changed", client.ErrCompareFailed,
+				steps[appliedCount].Key, steps[appliedCount+len(txn.Then)-1].Key)
+		}
+		appliedCount += len(txn.Then)
+	}
+	return appliedCount, nil
+}
+
+// newTxn returns the write of as many of the first steps as fit, and of at least one.
+func newTxn(steps []*Step) (txn client.Txn) {
+	byteCount := 0
+	for _, step := range steps[:min(len(steps), maxStepsPerWrite)] {
+		invariants.Assert(!step.IsUnresolved, "the step of key %q has no value", step.Key)
+		operation := client.OpDelete(step.Key)
+		byteCount += 2 * len(step.Key)
+		if step.Earlier != nil && !step.HasLostLease {
+			operation = client.OpPut(step.Key, step.Earlier.Value).WithLease(step.Earlier.Lease)
+			byteCount += len(step.Earlier.Value)
+		}
+		if byteCount > maxBytesPerWrite && len(txn.Then) > 0 {
+			break
+		}
+		txn.If = append(txn.If, client.ModIndex(step.Key).Equal(step.modIndex))
+		txn.Then = append(txn.Then, operation)
+	}
+	return txn
+}

@@ -1,0 +1,223 @@
+// Package undo reverts writes by new writes. It is a client: it finds the earlier values in the log or in a backup.
+package undo
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/client"
+)
+
+// Selection names the puts and deletes to revert. Appended events cannot be reverted.
+type Selection struct {
+	Keys client.Range
+	// The changes start at FirstIndex, or else at Since. They end with LastIndex, or if that is 0 with the newest.
+	FirstIndex, LastIndex uint64
+	Since                 time.Time
+}
+
+// Step returns one key to its state before the first selected change of it.
+type Step struct {
+	Key string
+	// Earlier is that state, or nil if the key did not exist.
+	Earlier *client.KeyValue
+	// IsUnresolved means that the key existed, and that its value was not found.
+	IsUnresolved bool
+	// IsChangedLater means that a write after the selection has changed the key.
+	IsChangedLater bool
+	// HasLostLease means that the lease of Earlier has ended, which would have deleted the key too.
+	HasLostLease bool
+
+	firstIndex uint64 // of the first selected change
+	// modIndex is the key's after the last selected change, which is 0 after a delete.
+	modIndex uint64
+}
+
+// Plan has one step for each key that the selected changes left different, or may have.
+type Plan struct {
+	steps map[string]*Step
+	// FirstIndex and LastIndex bound the selected changes.
+	FirstIndex, LastIndex uint64
+	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until FirstIndex.
+	SearchedIndex uint64
+}
+
+// NewPlan reads the log, and changes nothing.
+func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan, error) {
+	currentIndex, err := c.GetLogIndex(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if index := max(selection.FirstIndex, selection.LastIndex); index > currentIndex {
+		return nil, fmt.Errorf("%w: %d is above the current index %d", client.ErrFutureIndex, index, currentIndex)
+	}
+	p := &Plan{steps: map[string]*Step{}}
+	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
+		return nil, err
+	}
+	if err := p.searchLog(ctx, c, selection.Keys); err != nil {
+		return nil, err
+	}
+	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
+		return step.Earlier == nil && !step.IsUnresolved && step.modIndex == 0 // created and deleted again
+	})
+	return p, nil
+}
+
+// ListSteps returns the steps in the order of their keys.
+func (p *Plan) ListSteps() (steps []*Step) {
+	for _, key := range slices.Sorted(maps.Keys(p.steps)) {
+		steps = append(steps, p.steps[key])
+	}
+	return steps
+}
+
+func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Selection, currentIndex uint64) error {
+	startIndex := selection.FirstIndex
+	if startIndex == 0 {
+		// A search by time alone would also omit later changes, if the leader's clock has stepped back.
+		events := c.Watch(ctx, selection.Keys, client.Since(selection.Since), client.ThroughIndex(currentIndex))
+		for event, err := range events {
+			if err != nil {
+				return err
+			}
+			startIndex = event.ModIndex
+			break
+		}
+	}
+	if startIndex == 0 {
+		return nil
+	}
+	p.FirstIndex, p.LastIndex = startIndex, cmp.Or(selection.LastIndex, currentIndex)
+	options := []client.WatchOption{client.FromIndex(startIndex), client.ThroughIndex(currentIndex), client.WithPrevious()}
+	for event, err := range c.Watch(ctx, selection.Keys, options...) {
+		if err != nil {
+			return err
+		}
+		p.addChange(&event)
+	}
+	return nil
+}
+
+func (p *Plan) addChange(event *client.Event) {
+	step := p.steps[event.Key]
+	if event.ModIndex > p.LastIndex {
+		if step != nil {
+			step.IsChangedLater = true
+		}
+		return
+	}
+	if step == nil {
+		step = &Step{Key: event.Key, IsUnresolved: event.IsPreviousUnavailable, firstIndex: event.ModIndex}
+		if event.Previous != nil {
+			step.Earlier = cloneKeyValue(event.Previous)
+		}
+		p.steps[event.Key] = step
+	}
+	step.modIndex = 0
+	if event.Type == client.EventPut {
+		step.modIndex = event.ModIndex
+	}
+}
+
+// cloneKeyValue keeps a value from holding the whole response that it came in.
+func cloneKeyValue(source *client.KeyValue) *client.KeyValue {
+	cloned := *source
+	cloned.Value = slices.Clone(source.Value)
+	return &cloned
+}
+
+// CountUnresolved returns the number of keys whose earlier value is missing.
+func (p *Plan) CountUnresolved() (count int) {
+	for _, step := range p.steps {
+		if step.IsUnresolved {
+			count++
+		}
+	}
+	return count
+}
+
+// searchLog reads the log backwards in ranges that double, until it has the last earlier put of each unresolved key,
+// or meets a gap. A put from before a gap may have been replaced within it.
+func (p *Plan) searchLog(ctx context.Context, c *client.Client, keys client.Range) error {
+	const firstRangeLength = 1 << 16
+	p.SearchedIndex = p.FirstIndex
+	oldestIndex := uint64(1)
+	for length := uint64(firstRangeLength); p.SearchedIndex > oldestIndex && p.CountUnresolved() > 0; length *= 2 {
+		startIndex := p.SearchedIndex - min(length, p.SearchedIndex-oldestIndex)
+		puts, err := p.findLastPuts(ctx, c, keys, startIndex, p.SearchedIndex-1)
+		typed, isTyped := errors.AsType[*client.Error](err)
+		if isTyped && errors.Is(err, client.ErrCompacted) && typed.OldestIndex > startIndex {
+			oldestIndex = typed.OldestIndex
+			continue
+		}
+		if err != nil {
+			return err
+		}
+		for key, put := range puts {
+			p.steps[key].Earlier, p.steps[key].IsUnresolved = put, false
+		}
+		p.SearchedIndex = startIndex
+	}
+	return nil
+}
+
+func (p *Plan) findLastPuts(
+	ctx context.Context, c *client.Client, keys client.Range, startIndex, endIndex uint64,
+) (map[string]*client.KeyValue, error) {
+	puts := map[string]*client.KeyValue{}
+	for event, err := range c.Watch(ctx, keys, client.FromIndex(startIndex), client.ThroughIndex(endIndex)) {
+		if err != nil {
+			return nil, err
+		}
+		if step := p.steps[event.Key]; step != nil && step.IsUnresolved && event.Type == client.EventPut {
+			puts[event.Key] = cloneKeyValue(&event.KeyValue)
+		}
+	}
+	return puts, nil
+}
+
+// ResolveFromBackup looks up the unresolved keys in the state at backupIndex, for which getKey returns nil if a key
+// does not exist. That state counts only for a key that the log shows to be unchanged from then until its step.
+func (p *Plan) ResolveFromBackup(backupIndex uint64, getKey func(key string) (*client.KeyValue, error)) error {
+	for _, step := range p.steps {
+		if !step.IsUnresolved {
+			continue
+		}
+		if backupIndex+1 < p.SearchedIndex || backupIndex >= step.firstIndex {
+			return fmt.Errorf("the backup is at log index %d, and key %q needs one from %d to %d",
+				backupIndex, step.Key, p.SearchedIndex-1, step.firstIndex-1)
+		}
+		earlier, err := getKey(step.Key)
+		if err != nil {
+			return err
+		}
+		step.Earlier, step.IsUnresolved = earlier, earlier == nil
+	}
+	return nil
+}
+
+// CheckLeases sets HasLostLease.
+func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
+	isLost := map[client.LeaseID]bool{0: false}
+	for _, step := range p.steps {
+		if step.Earlier == nil {
+			continue
+		}
+		lease := step.Earlier.Lease
+		if _, isKnown := isLost[lease]; !isKnown {
+			_, err := c.GetLease(ctx, lease)
+			isLost[lease] = errors.Is(err, client.ErrLeaseNotFound)
+			if err != nil && !isLost[lease] {
+				return err
+			}
+		}
+		step.HasLostLease = isLost[lease]
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and
+[the manual](../README.md#documentation) describes today's. The last column names the later entries that replaced a part of it.
+
+## Consensus and recovery
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [consensus-library](consensus-library.md) | Why etcd's Raft library, and how it is driven | The driver, by [recovery](recovery.md) |
+| [recovery](recovery.md) | One quorum rule for old, empty and damaged disks | Its last section is the joint recovery that this rule replaced. |
+| [recovery-checks](recovery-checks.md) | Why the first release's checks missed lost writes, and what checks them now | |
+| [explorer](explorer.md) | A search of the real consensus code under combined faults | |
+| [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |
+| [leader-placement](leader-placement.md) | Which voter should lead, and the choice of a successor | The placement rule, by [round-trip](round-trip.md) |
+| [slow-leader](slow-leader.md) | When a slow leader hands over, and when it must not | |
+| [failover](failover.md) | Evidence of a crash, and campaigns in turns | |
+| [site-forwarding](site-forwarding.md) | One copy of a batch for each voter, or for each site | The default on a full link, by [full-uplink](full-uplink.md) |
+| [full-uplink](full-uplink.md) | Detecting a full link, and keeping a backlog off it | The duration of forwarding, by [false-congestion](false-congestion.md) |
+| [false-congestion](false-congestion.md) | Telling a full link and loss from noise, on separate machines | |
+| [two-routes](two-routes.md) | A second route for appends on a lossy link | |
+| [voter-links](voter-links.md) | How a process that missed voter changes trusts the new voters | |
+| [upgrades](upgrades.md) | Protocol versions and the cluster version | |
+
+## The write path
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [logging-effects](logging-effects.md) | The log carries effects, not requests | |
+| [batching](batching.md) | When the leader closes a batch | |
+| [write-path](write-path.md) | The bottlenecks of the write path in order, and what fewer hand-offs gained | |
+| [write-path-review](write-path-review.md) | Defects found by reading the write and read paths | |
+| [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
+| [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
+| [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
+| [attribution](attribution.md) | The writer and time of each event | |
+
+## Clients, watches and locks
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [retries](retries.md) | Retries, and finding the leader | Overload, by [write-queue](write-queue.md); named IDs, by [request-ids-and-quotas](request-ids-and-quotas.md); the first write, by [fewer-round-trips](fewer-round-trips.md) |
+| [client-paths](client-paths.md) | Tunnels to the leader through other voters | |
+| [client-loss](client-loss.md) | Copies of writes under packet loss | |
+| [lagging-voters](lagging-voters.md) | How a voter and its clients learn that it lags | |
+| [client-order](client-order.md) | The order of what one client observes and writes | |
+| [etcd-api](etcd-api.md) | The etcd front end | |
+| [watch-hub](watch-hub.md) | The log as the only history of watches | The bounds on memory, by [read-memory](read-memory.md) |
+| [read-memory](read-memory.md) | Limits on the memory and connections of one member | The light user's figures, by [heavy-use](heavy-use.md) |
+| [heavy-use](heavy-use.md) | Measuring a light user beside heavy ones, and the memory of incomplete requests | |
+| [locks](locks.md) | Locks on etcd's keys, with a safe withdrawal | The scan of the queue, by [fewer-round-trips](fewer-round-trips.md) |
+| [leases](leases.md) | Lease reads, restores and grants | |
+| [fewer-round-trips](fewer-round-trips.md) | One commit for a lock, a claim and a first write | The first write's proxy, by [client-paths](client-paths.md) |
+
+## Storage
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [log](log.md) | The log's segments, and telling a torn tail from damage | |
+| [batch-format](batch-format.md) | Plain metadata and small compressed value blocks | |
+| [state-engine](state-engine.md) | A key index in memory instead of Pebble | |
+| [retention](retention.md) | Checkpoints and cleaning | The handling of a full disk, by [disk-space](disk-space.md) |
+| [background-work](background-work.md) | One budget for cleaning, hashes and backups, and the log's page cache | |
+| [disk-space](disk-space.md) | Disks that do not fill | |
+| [snapshots](snapshots.md) | The format of a resumable snapshot | The reset of the log, by [log-history](log-history.md) |
+| [log-history](log-history.md) | History segments below the live log | |
+| [backup-events](backup-events.md) | What a backup and a restore keep | |
+
+## The feed
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [feed-tree](feed-tree.md) | The tree of read-only nodes, and staleness | The placement of leaves, by [feed-neighbors](feed-neighbors.md) |
+| [feed-neighbors](feed-neighbors.md) | Leaves on voters, and pulls from neighbors | |
+| [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
+| [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
+| [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
+| [backfill](backfill.md) | Copying the log entries that a snapshot skipped | |
+
+## The transport
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [carrier](carrier.md) | TLS over TCP with two lanes, instead of QUIC | |
+| [simultaneous-dial](simultaneous-dial.md) | Crossed dials, restarts and duplicate keys | |
+| [liveness](liveness.md) | The timeouts that detect a dead path | |
+| [roaming](roaming.md) | Resuming after an address change or an outage | |
+| [admission](admission.md) | Handshakes during a mass redial | |
+| [pacing](pacing.md) | Pacing bulk streams by delay | The pause and the treatment of jitter, by [pacing-noise](pacing-noise.md) |
+| [pacing-noise](pacing-noise.md) | Pacing through jitter, loss and a busy CPU | The first baseline, by [catch-up-start](catch-up-start.md) |
+| [pacing-rounds](pacing-rounds.md) | A simpler pacer, which was not adopted | |
+| [catch-up-start](catch-up-start.md) | Why a catch-up was slow in its first seconds | |
+| [packet-loss](packet-loss.md) | The transport on a real TCP path | |
+
+## Operation
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [operation](operation.md) | Deployment and settings | |
+| [fleet-status](fleet-status.md) | Status reports through the feed tree | |
+| [http-host](http-host.md) | Which names the HTTP listener answers to | |
+
+## Tests and measurements
+
+| Entry | Subject | Replaced |
+|---|---|---|
+| [simulation](simulation.md) | A whole cluster in simulated time | |
+| [mechanism-removal](mechanism-removal.md) | Scenarios that fail on builds without a mechanism | |
+| [promise-check](promise-check.md) | Planted defects, the recorded fault runs, and an independent check of version 2 | |
+| [baseline](baseline.md) | The commit that the first release was compared with | |
+| [peers](peers.md) | A fair comparison with etcd and Dragonboat | |
+| [deployment](deployment.md) | Benchmarks on separate machines | The rule for lag, by [lag-rule](lag-rule.md) |
+| [lag-rule](lag-rule.md) | When a node's lag counts | |
+| [fleet-runs](fleet-runs.md) | Runs of the fleet on separate machines | |
+| [first-release-figures](first-release-figures.md) | Every measurement of the first release | [docs/performance.md](../docs/performance.md) has the current figures. |
