@@ -36,7 +36,16 @@ func newUnavailableError(format string, arguments ...any) error {
 
 // StartHandover stops accepting proposals, finishes those in flight, and calls done once another
 // voter leads, or with a *protocol.Error. A zero target selects the nearest voter that is up to date.
+// A request that the handover in progress satisfies shares its result: it may be a retry of the same call.
 func (m *Machine) StartHandover(target identity.Key, done func(error)) {
+	if running := m.handover; running != nil && (target.IsZero() || target == running.target) {
+		earlierDone := running.done
+		running.done = func(err error) {
+			earlierDone(err)
+			done(err)
+		}
+		return
+	}
 	if err := m.checkHandover(target); err != nil || target == m.self.key {
 		done(err)
 		return
