@@ -90,6 +90,7 @@ func (i *instance) onStop(close func()) {
 
 func (i *instance) start(ctx context.Context) error {
 	i.registry = prometheus.NewRegistry()
+	_ = i.disk.TakeSyncError() // the previous instance has ended for it
 	if err := i.openStorageAndFreeSpace(ctx); err != nil {
 		return storageError{err}
 	}
@@ -386,7 +387,7 @@ func (i *instance) supervise(ctx context.Context) error {
 			return i.transport.CheckRemoval()
 		}
 		readiness.update(time.Now())
-		if err := i.checkAttached(); err != nil {
+		if err := cmp.Or(i.checkAttached(), i.disk.TakeSyncError()); err != nil {
 			return storageError{err}
 		}
 		if err := i.applyClusterVersion(); err != nil {

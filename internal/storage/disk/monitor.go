@@ -1,9 +1,11 @@
 package disk
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -16,6 +18,28 @@ type Monitor struct {
 
 	mutex      sync.Mutex
 	startTimes []time.Time // oldest first
+	syncError  error
+}
+
+// TakeSyncError returns the first sync that has failed with EIO since the last call, or nil. The caller of that
+// sync may have gone on without its file, but the device has failed for every other file too.
+func (m *Monitor) TakeSyncError() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	err := m.syncError
+	m.syncError = nil
+	return err
+}
+
+func (m *Monitor) runSync(sync func() error) error {
+	defer m.endOperation(m.beginOperation())
+	err := sync()
+	if errors.Is(err, syscall.EIO) {
+		m.mutex.Lock()
+		m.syncError = cmp.Or(m.syncError, err)
+		m.mutex.Unlock()
+	}
+	return err
 }
 
 // GetBusyDuration returns the age of the oldest write or sync in progress, or 0.
@@ -78,15 +102,9 @@ func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
 	return f.File.WriteAt(data, offset)
 }
 
-func (f *monitoredFile) Sync() error {
-	defer f.monitor.endOperation(f.monitor.beginOperation())
-	return f.File.Sync()
-}
+func (f *monitoredFile) Sync() error { return f.monitor.runSync(f.File.Sync) }
 
-func (f *monitoredFile) SyncData() error {
-	defer f.monitor.endOperation(f.monitor.beginOperation())
-	return f.File.SyncData()
-}
+func (f *monitoredFile) SyncData() error { return f.monitor.runSync(f.File.SyncData) }
 
 // Truncate implements Truncater if the wrapped file does. RemoveInSteps depends on it.
 func (f *monitoredFile) Truncate(size int64) error {
