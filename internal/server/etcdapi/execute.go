@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"sync"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
@@ -21,6 +22,8 @@ const (
 	requestIDKey = "request-id"
 	// replayKey is the header that marks the result of an earlier call with that ID.
 	replayKey = "request-id-replay"
+	// shutdownApplyTimeout leaves a reply time to be sent before the node closes its connections.
+	shutdownApplyTimeout = 500 * time.Millisecond
 )
 
 // execute runs the request of a call with one response. Its errors are status errors.
@@ -88,7 +91,13 @@ func (s *Server) executeAndHold(
 	if response.IsReplay {
 		_ = grpc.SetHeader(ctx, metadata.Pairs(replayKey, "true")) // it fails only once the call has ended
 	}
-	s.makeVisible(ctx, response.LogIndex)
+	if request.Kind == protocol.KindGrantLease { // no local read shows a lease, and a wait would use up its TTL
+		return response, hold, nil
+	}
+	if err := s.makeVisible(ctx, response.LogIndex); err != nil {
+		hold.release()
+		return nil, nil, err
+	}
 	return response, hold, nil
 }
 
@@ -112,13 +121,20 @@ func (s *Server) prepare(ctx context.Context, request *protocol.Request) (servic
 	return caller, err
 }
 
-// makeVisible makes a forwarded write visible on this voter before its
-// caller learns of it. etcd does so, and clients rely on it when a serializable
-// read or a watch follows. Other roles are allowed to lag.
-func (s *Server) makeVisible(ctx context.Context, logIndex uint64) {
-	if s.service.GetLogIndex() < logIndex && s.isVoter() {
-		s.service.MakeVisible(ctx, logIndex)
+// makeVisible makes a forwarded write visible on this node before its caller learns of it. etcd does so, and its
+// libraries rely on it when a serializable read or a watch follows. The error is that of an unknown outcome.
+func (s *Server) makeVisible(ctx context.Context, logIndex uint64) error {
+	if s.service.GetLogIndex() >= logIndex {
+		return nil
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(s.ctx, func() { time.AfterFunc(shutdownApplyTimeout, cancel) })()
+	// A node that stops serves no further read, so it delivers the result that it has.
+	if s.service.MakeVisible(ctx, logIndex) != nil && s.ctx.Err() == nil {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return nil
 }
 
 func (s *Server) isVoter() bool {

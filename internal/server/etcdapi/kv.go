@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -148,6 +149,10 @@ func (s kvServer) Compact(ctx context.Context, request *pb.CompactionRequest) (*
 	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindCompact, Index: clampToUnsigned(request.Revision)})
 	if err != nil {
 		return nil, err
+	}
+	// A compaction takes no log index, so only a linearizable read shows that this node has applied it.
+	if _, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{}}); err != nil {
+		return nil, rpctypes.ErrGRPCTimeout
 	}
 	return &pb.CompactionResponse{Header: s.newHeader(response.LogIndex)}, nil
 }

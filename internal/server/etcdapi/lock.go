@@ -46,8 +46,9 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 	backend := s.service.Bind(caller)
 	waitCtx, cancel := s.newWaitContext(ctx)
 	defer cancel(nil)
-	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go},
-		lock.Request{Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume})
+	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go}, lock.Request{
+		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume, PrepareGrant: s.makeVisible,
+	})
 	if err == nil {
 		leader := &leaderKey{Name: request.Name, Key: grant.Key, Revision: int64(grant.Token), Lease: lease}
 		return &campaignResponse{Header: s.newHeader(grant.LogIndex), Leader: leader}, nil

@@ -80,7 +80,8 @@ type Service interface {
 	HasLeader() bool
 	GetMemory() *service.Memory
 	GetLogIndex() uint64
-	MakeVisible(ctx context.Context, logIndex uint64)
+	MakeVisible(ctx context.Context, logIndex uint64) error
+	GetPromisedIndex() uint64
 	Members() *membership.List
 	Self() identity.Key
 }

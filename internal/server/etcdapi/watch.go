@@ -50,6 +50,7 @@ type streamWatch struct {
 	cancel           context.CancelFunc
 	progressRequests chan struct{}
 	answered         chan struct{} // closed once the create request has its response
+	startIndex       uint64        // 0 for a watch that starts after the applied index
 	// isWithinRevision is set while the watch's goroutine holds watchStream.mutex between two responses.
 	// Clients drop a response of another watch that arrives between the fragments of one revision.
 	isWithinRevision bool
@@ -102,8 +103,14 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	case isDuplicate || request.WatchId == noWatchID:
 		return w.refuseWatch("mvcc: duplicate watch ID provided on the WatchStream")
 	}
+	if promisedIndex := w.server.service.GetPromisedIndex(); promisedIndex != 0 && request.StartRevision == 0 {
+		converted.StartIndex = promisedIndex + 1
+	}
 	ctx, cancel := context.WithCancel(w.ctx)
-	added := &streamWatch{request: request, cancel: cancel, progressRequests: make(chan struct{}, 1), answered: make(chan struct{}), id: noWatchID}
+	added := &streamWatch{
+		request: request, startIndex: converted.StartIndex, cancel: cancel,
+		progressRequests: make(chan struct{}, 1), answered: make(chan struct{}), id: noWatchID,
+	}
 	w.server.workers.Go(func() {
 		defer cancel()
 		err := w.server.service.WatchRevisions(watch.WithProgressRequests(ctx, added.progressRequests), w.caller, converted,
@@ -193,6 +200,8 @@ func (w *watchStream) sendResponseLocked(
 	case source.id == noWatchID:
 		if source.request.StartRevision != 0 {
 			header = w.newCurrentHeader()
+		} else if source.startIndex != 0 {
+			header.Revision = int64(source.startIndex - 1)
 		}
 		return w.confirmWatchLocked(source, header)
 	case w.watches[source.id] != source:
@@ -212,7 +221,7 @@ func (w *watchStream) sendResponseLocked(
 		id = noWatchID
 	}
 	source.isProgressRequested = false
-	start := source.request.StartRevision
+	start := int64(source.startIndex)
 	if header.Revision+1 < start || (header.Revision < start && start > int64(w.server.service.GetLogIndex())) {
 		return nil // the watch starts in the future and has no progress yet
 	}

@@ -10,20 +10,42 @@ import (
 
 // An etcd client cannot be told to leave a voter that lags. So that voter answers writes without waiting for its own
 // apply, and passes point reads to another voter. Its other reads wait for what it has answered.
+// A follower or leaf must stay readable while it is cut off, so it answers only the writes that it has applied.
 
 // applyTimeout is how long a reply waits for the apply on a voter that is not known to lag.
 const applyTimeout = 50 * time.Millisecond
 
-// MakeVisible ensures that the reads and watches which a forwarding caller starts next reflect logIndex.
-func (s *Service) MakeVisible(ctx context.Context, logIndex uint64) {
+// MakeVisible ensures that the reads and watches which a forwarding caller starts next reflect logIndex, or fail.
+// After an error the caller must not learn that its write has committed.
+func (s *Service) MakeVisible(ctx context.Context, logIndex uint64) error {
+	if s.GetLogIndex() >= logIndex {
+		return nil
+	}
+	if s.config.Consensus == nil {
+		return s.waitForFeed(ctx, logIndex)
+	}
 	if !s.isLagging() {
 		ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 		defer cancel()
 		if s.config.Store.WaitForLogIndex(ctx, logIndex) == nil {
-			return
+			return nil
 		}
 	}
 	raiseIndex(&s.answeredIndex, logIndex)
+	return nil
+}
+
+// waitForFeed waits for logIndex until the store has not advanced for catchUpTimeout.
+func (s *Service) waitForFeed(ctx context.Context, logIndex uint64) error {
+	for {
+		startIndex := s.config.Store.Position().RaftIndex
+		waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+		err := s.waitForMinIndexes(waitCtx, protocol.ReadOptions{Local: true, MinIndex: logIndex})
+		cancel()
+		if err == nil || ctx.Err() != nil || s.config.Store.Position().RaftIndex == startIndex {
+			return err
+		}
+	}
 }
 
 func raiseIndex(index *atomic.Uint64, minimum uint64) {
@@ -47,14 +69,17 @@ func (s *Service) getMinLocalIndex(caller Caller) (minIndex uint64) {
 func (s *Service) isLagging() bool { return s.config.IsLagging != nil && s.config.IsLagging() }
 
 // getUnappliedIndex returns the log index that MakeVisible has promised, or 0 if the store has reached it.
-// A voter in a minority cannot reach it, and serves local reads all the same.
 func (s *Service) getUnappliedIndex() uint64 {
 	index := s.answeredIndex.Load()
-	if index == 0 || index <= s.GetLogIndex() || s.GetView().IsInMinority {
+	if index == 0 || index <= s.GetLogIndex() {
 		return 0
 	}
 	return index
 }
+
+// GetPromisedIndex returns the highest log index that this node has shown to a forwarding caller, or 0 if the store
+// has reached it. A watch with no start index must begin after it.
+func (s *Service) GetPromisedIndex() uint64 { return s.getMinLocalIndex(Caller{Forward: true}) }
 
 // shouldForwardRead reports whether another voter should serve request, a read of a forwarding caller.
 func (s *Service) shouldForwardRead(request *protocol.Request) bool {

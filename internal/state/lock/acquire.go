@@ -46,6 +46,8 @@ type Request struct {
 	// GetWaitDeadline, if set, returns the end of the wait for a predecessor. Unlike the deadline of the call, that
 	// leaves time for the withdrawal, and does not affect a lock that is free.
 	GetWaitDeadline func() time.Time
+	// PrepareGrant, if set, runs before the lock is returned, with Grant.LogIndex. Its error fails the attempt.
+	PrepareGrant func(ctx context.Context, logIndex uint64) error
 	// OnWithdrawn, if set, is called once a failed attempt will write no more, unless its Runner has stopped.
 	// That may be after Acquire has returned.
 	OnWithdrawn func()
@@ -81,6 +83,9 @@ func Acquire(ctx context.Context, backend Backend, runner Runner, request Reques
 	defer cancel()
 	runner.Go(func() {
 		grant, err := current.run(waitCtx)
+		if err == nil && request.PrepareGrant != nil {
+			err = request.PrepareGrant(waitCtx, grant.LogIndex)
+		}
 		if err == nil {
 			select {
 			case granted <- grant:

@@ -1,0 +1,131 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+// runWithEtcdWriters runs script on one voter, and a follower and a leaf that may write the prefix "app/".
+func runWithEtcdWriters(t *testing.T, script func(t *testing.T, c *cluster, follower, leaf *machine)) {
+	follower := describeNode("follower-1", membership.RoleFollower, "B")
+	leaf := describeNode("leaf-1", membership.RoleLeaf, "C")
+	follower.Member.Write = []string{"app/"}
+	leaf.Member.Read, leaf.Member.Write = []string{"app/"}, []string{"app/"}
+	runScript(t, settings{VoterCount: 1}, []node.MemberSpec{follower, leaf}, func(t *testing.T, c *cluster) {
+		follower, leaf := c.listMachines(membership.RoleFollower)[0], c.listMachines(membership.RoleLeaf)[0]
+		c.requirePut("app/initial")
+		c.requireKeyOn("app/initial", follower, leaf)
+		script(t, c, follower, leaf)
+	})
+}
+
+func putThroughEtcd(ctx context.Context, connection *grpc.ClientConn, key string) (*pb.PutResponse, error) {
+	return pb.NewKVClient(connection).Put(ctx, &pb.PutRequest{Key: []byte(key)})
+}
+
+func readSerializable(ctx context.Context, connection *grpc.ClientConn, key string) (*pb.RangeResponse, error) {
+	return pb.NewKVClient(connection).Range(ctx, &pb.RangeRequest{Key: []byte(key), Serializable: true})
+}
+
+// createEtcdWatch returns a new stream, and its response to request.
+func createEtcdWatch(
+	t *testing.T, connection *grpc.ClientConn, request *pb.WatchCreateRequest,
+) (pb.Watch_WatchClient, *pb.WatchResponse) {
+	stream, err := pb.NewWatchClient(connection).Watch(t.Context())
+	require.NoError(t, err)
+	union := &pb.WatchRequest_CreateRequest{CreateRequest: request}
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: union}))
+	created, err := stream.Recv()
+	require.NoError(t, err)
+	return stream, created
+}
+
+// requireWatchStartsAfterPut fails if a watch with no revision delivers a put that was acknowledged before it.
+func requireWatchStartsAfterPut(t *testing.T, connection *grpc.ClientConn, key string) {
+	first, err := putThroughEtcd(t.Context(), connection, key)
+	require.NoError(t, err)
+	stream, created := createEtcdWatch(t, connection, &pb.WatchCreateRequest{Key: []byte(key)})
+	require.GreaterOrEqual(t, created.Header.Revision, first.Header.Revision)
+	second, err := putThroughEtcd(t.Context(), connection, key)
+	require.NoError(t, err)
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.Equal(t, second.Header.Revision, response.Events[0].Kv.ModRevision)
+}
+
+// requireLockKeyIsVisible fails if a serializable read misses the key of a lock that was just granted.
+func (c *cluster) requireLockKeyIsVisible(connection *grpc.ClientConn, name string) {
+	granted, err := pb.NewLeaseClient(connection).LeaseGrant(c.t.Context(), &pb.LeaseGrantRequest{TTL: 600})
+	require.NoError(c.t, err)
+	request := &etcdLockRequest{Name: []byte(name), Lease: granted.ID}
+	require.NoError(c.t, connection.Invoke(c.t.Context(), etcdLockMethod, request, &etcdMessage{}))
+	read, err := readSerializable(c.t.Context(), connection, fmt.Sprintf("%s/%x", name, granted.ID))
+	require.NoError(c.t, err)
+	require.Len(c.t, read.Kvs, 1)
+}
+
+func TestFollowerAndLeafReflectTheirEtcdWrites(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, leaf *machine) {
+		for _, m := range []*machine{follower, leaf} {
+			connection, key := c.openEtcdConnection(m), "app/"+m.name
+			for range 5 {
+				put, err := putThroughEtcd(t.Context(), connection, key)
+				require.NoError(t, err)
+				read, err := readSerializable(t.Context(), connection, key)
+				require.NoError(t, err)
+				require.Len(t, read.Kvs, 1)
+				require.Equal(t, put.Header.Revision, read.Kvs[0].ModRevision)
+			}
+			requireWatchStartsAfterPut(t, connection, key)
+			c.requireLockKeyIsVisible(connection, key)
+		}
+	})
+}
+
+func TestFollowerThatCannotApplyAnEtcdWriteFailsItAndStaysReadable(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		connection := c.openEtcdConnection(follower)
+		defer addDiskFault([]*machine{follower}, int64(20*time.Second), getExtraSyncDelay)()
+		_, err := putThroughEtcd(t.Context(), connection, "app/key")
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+		_, err = readSerializable(t.Context(), connection, "app/initial")
+		require.NoError(t, err)
+	})
+}
+
+func TestSlowVoterReflectsItsEtcdWrites(t *testing.T) {
+	runInThreeSites(t, func(t *testing.T, c *cluster) {
+		slow := exclude(c.listVoters(), c.getLeader())[0]
+		connection := c.openEtcdConnection(slow)
+		defer addDiskFault([]*machine{slow}, int64(1200*time.Millisecond), getExtraSyncDelay)()
+		c.requireLockKeyIsVisible(connection, "dock")
+		requireWatchStartsAfterPut(t, connection, "key")
+
+		store := pb.NewKVClient(connection)
+		current, err := readSerializable(t.Context(), connection, "key")
+		require.NoError(t, err)
+		_, err = store.Compact(t.Context(), &pb.CompactionRequest{Revision: current.Header.Revision})
+		require.NoError(t, err)
+		past := &pb.RangeRequest{Key: []byte("key"), Revision: current.Header.Revision - 1, Serializable: true}
+		_, err = store.Range(t.Context(), past)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
+
+		_, err = putThroughEtcd(t.Context(), connection, "unapplied")
+		require.NoError(t, err)
+		defer c.network.isolate(slow.host)()
+		time.Sleep(2 * time.Second)
+		if read, err := readSerializable(t.Context(), connection, "unapplied"); err == nil {
+			require.Len(t, read.Kvs, 1, "a voter in a minority answered without its own write")
+		}
+	})
+}
