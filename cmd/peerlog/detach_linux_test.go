@@ -42,7 +42,11 @@ func TestNodesWithReplacedDataReturn(t *testing.T) {
 
 	require.NoError(t, voter.Stop())
 	require.NoError(t, voter.Start())
-	c.run(0, "wait", voter.Name, follower.Name)
+	c.run(0, "wait", voter.Name)
+	require.NoError(t, follower.Stop())
+	require.NoDirExists(t, follower.DataDirectory, "a running node created storage at what may be a bare mount point")
+	require.NoError(t, follower.Start())
+	c.run(0, "wait", follower.Name)
 	require.DirExists(t, follower.DataDirectory)
 	for _, name := range []string{voter.Name, follower.Name} {
 		c.requireOutput("Turin\n", "get", "route", "--node", name)

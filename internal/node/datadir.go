@@ -42,11 +42,18 @@ type owner struct {
 	Role          membership.Role    `json:"role"`
 }
 
+func newOwner(config *Config, key identity.Key) owner {
+	return owner{FormatVersion: version.V1, ClusterID: config.ClusterID, Key: key, Role: config.Role}
+}
+
+// errNoOwner is the failure to reopen a directory without an owner file, which may be a bare mount point.
+var errNoOwner = errors.New("is missing or has no " + ownerFileName + "; " + vanishedStorageAdvice)
+
 // DataDirectory is a node's locked data directory.
 type DataDirectory struct {
-	fs   vfs.FS
-	path string
-	lock io.Closer
+	fs      vfs.FS // fails with disk.ErrDetached once path leads to another directory
+	path    string
+	closers []io.Closer
 
 	ownerMutex syncutil.Mutex // guards owner and its file
 	owner      owner
@@ -55,26 +62,63 @@ type DataDirectory struct {
 // OpenDataDirectory creates or opens the data directory of config, locks it, and
 // verifies that it belongs to key in config's cluster and role.
 func OpenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirectory, error) {
-	d := &DataDirectory{fs: fs, path: config.DataDirectory}
-	if err := disk.CreateDirectory(fs, d.path); err != nil {
+	if err := disk.CreateDirectory(fs, config.DataDirectory); err != nil {
 		return nil, fmt.Errorf("create data_dir: %w", err)
 	}
-	var err error
-	if d.lock, err = fs.Lock(d.join(lockFileName)); err != nil {
+	return lockDataDirectory(fs, config, key)
+}
+
+// reopenDataDirectory is OpenDataDirectory for a directory that must exist. It writes nothing to any other.
+func reopenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDirectory, error) {
+	if err := verifyOwner(fs, config, key); err != nil {
+		return nil, err
+	}
+	return lockDataDirectory(fs, config, key)
+}
+
+// verifyOwner only reads.
+func verifyOwner(fs vfs.FS, config *Config, key identity.Key) error {
+	unlocked := &DataDirectory{fs: fs, path: config.DataDirectory}
+	_, err := unlocked.readOwner(newOwner(config, key))
+	return err
+}
+
+func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDirectory, err error) {
+	pinned, err := disk.PinDirectory(fs, config.DataDirectory)
+	if err != nil {
+		return nil, fmt.Errorf("open data_dir: %w", err)
+	}
+	d := &DataDirectory{fs: pinned, path: config.DataDirectory, closers: []io.Closer{pinned}}
+	defer func() {
+		if err != nil {
+			err = errors.Join(err, d.Close())
+		}
+	}()
+	// The lock file also excludes version 1, and works where a directory cannot be locked.
+	lock, err := pinned.Lock(d.join(lockFileName))
+	if err == nil {
+		d.closers = append(d.closers, lock)
+		err = pinned.LockDirectory()
+	}
+	if err != nil {
 		return nil, fmt.Errorf("data_dir %s is in use by another process, or cannot be locked: %w", d.path, err)
 	}
-	expected := owner{FormatVersion: version.V1, ClusterID: config.ClusterID, Key: key, Role: config.Role}
-	if err := d.checkOwner(expected); err != nil {
-		return nil, errors.Join(err, d.Close())
+	if err := d.checkOwner(newOwner(config, key)); err != nil {
+		return nil, err
 	}
-	if err := fs.RemoveAll(d.join(discardedName)); err != nil {
-		return nil, errors.Join(fmt.Errorf("finish an interrupted deletion in data_dir: %w", err), d.Close())
+	if err := d.fs.RemoveAll(d.join(discardedName)); err != nil {
+		return nil, fmt.Errorf("finish an interrupted deletion in data_dir: %w", err)
 	}
 	return d, nil
 }
 
-// Close releases the lock.
-func (d *DataDirectory) Close() error { return d.lock.Close() }
+// Close releases the locks.
+func (d *DataDirectory) Close() (err error) {
+	for _, closer := range d.closers {
+		err = errors.Join(err, closer.Close())
+	}
+	return err
+}
 
 // GetLogPath returns the directory of the log.
 func (d *DataDirectory) GetLogPath() string { return d.join(replicaName, logName) }
@@ -91,22 +135,37 @@ func (d *DataDirectory) exists(name string) bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-func (d *DataDirectory) checkOwner(expected owner) error {
+func (d *DataDirectory) checkOwner(expected owner) (err error) {
+	d.owner, err = d.readOwner(expected)
+	switch {
+	case !errors.Is(err, errNoOwner):
+		return err
+	case d.exists(replicaName):
+		return fmt.Errorf("data_dir %s has data but no %s; move the data aside to copy it from the cluster",
+			d.path, ownerFileName)
+	default:
+		return d.writeOwner(expected)
+	}
+}
+
+// readOwner fails unless the owner file names the cluster, key and role of expected.
+func (d *DataDirectory) readOwner(expected owner) (actual owner, err error) {
 	path := d.join(ownerFileName)
 	content, err := disk.ReadFile(d.fs, path)
 	if errors.Is(err, os.ErrNotExist) {
-		if d.exists(replicaName) {
-			return fmt.Errorf("data_dir %s has data but no %s; empty it to copy the data from the cluster", d.path, ownerFileName)
-		}
-		return d.writeOwner(expected)
+		return owner{}, fmt.Errorf("data_dir %s %w", d.path, errNoOwner)
 	}
-	var actual owner
 	if err == nil {
 		err = json.Unmarshal(content, &actual)
 	}
+	if err != nil {
+		return owner{}, fmt.Errorf("read %s: %w", path, err)
+	}
+	return actual, d.compareOwners(actual, expected)
+}
+
+func (d *DataDirectory) compareOwners(actual, expected owner) error {
 	switch {
-	case err != nil:
-		return fmt.Errorf("read %s: %w", path, err)
 	case actual.FormatVersion < version.V1 || actual.FormatVersion > version.Current:
 		return fmt.Errorf("data_dir %s has format version %d; this release reads versions 1 to %d",
 			d.path, actual.FormatVersion, version.Current)
@@ -117,7 +176,6 @@ func (d *DataDirectory) checkOwner(expected owner) error {
 	case actual.Role != expected.Role:
 		return fmt.Errorf("data_dir %s belongs to a %s, but role is %s", d.path, actual.Role, expected.Role)
 	}
-	d.owner = actual
 	return nil
 }
 

@@ -67,6 +67,11 @@ type process struct {
 	directory  *DataDirectory
 	limits     share.Registry
 	sockets    socketLimits
+	// startLocation is data_dir, or its nearest ancestor, as the process found it. It is nil after the first opening.
+	startLocation   *pinnedDirectory
+	hasTriedOpening bool
+	// populatedPaths are the replica's directories that have had files, until the node itself removes the replica.
+	populatedPaths []string
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
 	problem  atomic.Pointer[error]    // why instance is nil
@@ -118,6 +123,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	if queue := options.LogQueue; queue != nil {
 		p.limits.Add(queue.getUsage().Name, queue.getUsage)
 	}
+	p.startLocation = findNearestDirectory(p.disk, config.DataDirectory)
 	// A second process reports the locked directory, not the first one's ports.
 	if err := p.openDirectory(); err != nil && !isStorageError(err) {
 		return err
@@ -157,6 +163,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 			return nil
 		case <-time.After(reopenDelay):
 		}
+		p.closeDirectory() // the path may lead to another disk by now, so each opening verifies and locks it
 	}
 }
 
@@ -192,9 +199,11 @@ func (p *process) handleStorageError(err, previous error) {
 	switch {
 	case isDamaged:
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
+		p.populatedPaths = nil
 		err = errors.Join(err, p.directory.quarantineReplica())
 	case errors.Is(err, errReplacementFits):
 		p.logger.Warn("discarding the data to copy it from peers", "reason", err)
+		p.populatedPaths = nil
 		err = errors.Join(err, p.directory.discard(replicaName))
 	case previous.Error() != err.Error():
 		p.logger.Error("storage failed; reopening it until it works", "error", err)
@@ -203,8 +212,18 @@ func (p *process) handleStorageError(err, previous error) {
 }
 
 func (p *process) openDirectory() (err error) {
-	if p.directory == nil {
-		p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public())
+	if p.directory != nil {
+		return nil
+	}
+	if p.hasTriedOpening && !p.canCreateDirectory() {
+		if p.directory, err = reopenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err != nil {
+			return storageError{err}
+		}
+		return nil
+	}
+	p.hasTriedOpening = true
+	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err == nil {
+		p.startLocation = nil
 	}
 	if disk.IsFull(err) || errors.Is(err, syscall.EIO) {
 		return storageError{err}
@@ -212,9 +231,24 @@ func (p *process) openDirectory() (err error) {
 	return err
 }
 
+// canCreateDirectory reports whether a first opening that failed is repeated on the same disk.
+func (p *process) canCreateDirectory() bool {
+	return p.startLocation != nil && disk.CheckAttached(p.disk, p.startLocation.path, p.startLocation.opened) == nil
+}
+
+func (p *process) closeDirectory() {
+	if p.directory != nil {
+		_ = p.directory.Close() // it wrote nothing that is not synced, and its disk has failed or is gone
+		p.directory = nil
+	}
+}
+
 func (p *process) runInstance(ctx context.Context) error {
 	if err := p.openDirectory(); err != nil {
 		return err
+	}
+	if err := p.checkReplicaPresent(); err != nil {
+		return storageError{err}
 	}
 	if err := p.convertPermit(); err != nil {
 		return err
@@ -240,9 +274,7 @@ func (p *process) runInstance(ctx context.Context) error {
 	}
 	closeErr := running.stop()
 	if detachment != nil {
-		// The lock belongs to the old directory, and its missing files are no damage to the new one.
-		_ = p.directory.Close()
-		p.directory = nil
+		p.closeDirectory() // the files that are missing at its path are no damage
 		if ctx.Err() != nil {
 			return nil
 		}

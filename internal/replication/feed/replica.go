@@ -16,7 +16,7 @@ import (
 // ErrDiverged means that the cluster no longer continues this node's history:
 // it was restored, or a forced recovery lost entries that this node applied.
 var ErrDiverged = errors.New(
-	"the node's history differs from the cluster's; remove its data directory to copy the cluster's")
+	"the node's history differs from the cluster's; move its data directory aside to copy the cluster's")
 
 // fatalError is a failure that no other upstream can cure.
 type fatalError struct{ error }
