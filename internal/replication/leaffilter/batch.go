@@ -152,7 +152,10 @@ func (b *Batch) AddEntries(cache *Cache, entries []wal.Entry, send func(...wal.E
 	if b.prefixIndex == nil {
 		b.prefixIndex = b.Prefixes.BuildIndex()
 	}
-	for _, entry := range cache.lookUpEntries(entries) {
+	decoded := cache.lookUpEntries(entries)
+	for position, entry := range decoded {
+		// entries are bounded by their compressed size only, so their decompressed blocks must not accumulate.
+		decoded[position] = nil
 		if err := b.addEntry(cache, entry); err != nil {
 			return fmt.Errorf("filter raft index %d: %w", entry.Index, err)
 		}

@@ -2,11 +2,13 @@ package leaffilter
 
 import (
 	"fmt"
+	"runtime"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -123,4 +125,33 @@ func BenchmarkPrefixes(b *testing.B) {
 			}
 		})
 	}
+}
+
+func TestReplayKeepsNoDecompressedValuesOfEarlierEntries(t *testing.T) {
+	const entryCount, valueBytes = 200, 1 << 20
+	entries, value := make([]wal.Entry, entryCount), make([]byte, valueBytes)
+	for index := range entries {
+		logIndex := record.InitialLogIndex + uint64(index) + 1
+		put := record.KeyValue{Key: []byte("map"), Value: value, CreateIndex: logIndex, ModIndex: logIndex, Version: 1}
+		batch := record.Batch{
+			BaseLogIndex: logIndex - 1, LastLogIndex: logIndex, Changes: []record.Change{{Kind: record.KindPut, KeyValue: put}},
+		}
+		entries[index] = wal.Entry{Index: uint64(index + 1), Term: 1, Data: batch.Encode()}
+	}
+	measureHeap := func() int64 {
+		var statistics runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&statistics)
+		return int64(statistics.HeapAlloc)
+	}
+	startBytes, grownBytes := measureHeap(), int64(0)
+	filter := Batch{Prefixes: membership.AllPrefixes}
+	require.NoError(t, filter.AddEntries(&Cache{}, entries, func(sent ...wal.Entry) error {
+		if sent[0].Index == entryCount-1 {
+			grownBytes = measureHeap() - startBytes
+		}
+		return nil
+	}))
+	require.Positive(t, grownBytes)
+	require.Less(t, grownBytes, int64(maxCacheBytes+32*valueBytes))
 }
