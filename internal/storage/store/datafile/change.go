@@ -8,8 +8,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// A frame of a key file is one block (see package record) that holds changes. A
-// frame of a value file is a sequence of blocks that hold values. Numbers are varints.
+// A frame of a key file is one block (see package record) that holds changes and then a trailer (see
+// frame_trailer.go). A frame of a value file is a sequence of blocks that hold values. Numbers are varints.
 //
 //	changes: count | change...
 //	change:  kind (1 byte) | key length | key | ModIndex | ModIndex - CreateIndex | version | lease
@@ -47,6 +47,9 @@ func (s Source) String() string {
 type Location struct {
 	Source Source
 	record.ValueLocation
+	// BlockChecksum tells the value's block from any other valid block that a fault has put at its offset.
+	// It is 0 in a location that a program of protocol version 1 has checkpointed.
+	BlockChecksum uint32
 }
 
 // Slice is record.ValueLocation.Slice with an error that names the source and wraps ErrCorrupt.
@@ -145,8 +148,13 @@ func PackValues(blocks []byte, changes []Change) []byte {
 // ReadKeys passes each frame of the key files to visit, in order. visit may keep the changes.
 func (d *Directory) ReadKeys(files []File, visit func([]Change) error) error {
 	for _, file := range files {
+		var frameOffset int64
 		err := d.ReadFrames(file, func(payload []byte) error {
 			changes, err := DecodeChanges(append([]byte(nil), payload...))
+			if err == nil {
+				changes, err = applyTrailer(changes, file.Number, frameOffset)
+			}
+			frameOffset += int64(frameHeaderBytes + len(payload) + wire.ChecksumBytes)
 			if err != nil {
 				return fmt.Errorf("%w: decode %s: %w", ErrCorrupt, d.getPath(file.Number), err)
 			}

@@ -115,6 +115,10 @@ func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (cont
 	} else if count, readErr := handle.ReadAt(stored, int64(location.BlockOffset)); count < len(stored) {
 		err = readErr
 	}
+	if err == nil && location.BlockChecksum != 0 &&
+		location.BlockChecksum != FindBlockChecksum(stored, record.ValueLocation{BlockLength: location.BlockLength}) {
+		err = fmt.Errorf("%w: the block's checksum differs from the one in the index", ErrCorrupt)
+	}
 	if err == nil {
 		content, err = record.DecodeBlock(scratch, stored)
 	}
@@ -122,6 +126,20 @@ func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (cont
 		return nil, fmt.Errorf("read %d bytes at offset %d of %s: %w", len(stored), location.BlockOffset, location.Source, MarkCorruption(err))
 	}
 	return content, nil
+}
+
+// VerifySource reads a whole log entry or value file. That detects a misplaced block whose
+// Location has no BlockChecksum, unless whole frames of a value file were misplaced.
+func (r *ValueReader) VerifySource(source Source, files []File) error {
+	if !source.IsFile() {
+		_, err := r.log.Read(source.Number(), source.Number(), 0)
+		return MarkCorruption(err)
+	}
+	index := slices.IndexFunc(files, func(file File) bool { return file.Number == source.Number() })
+	if index < 0 {
+		return fmt.Errorf("%w: no manifest lists %s", ErrCorrupt, source)
+	}
+	return r.directory.ReadFrames(files[index], func([]byte) error { return nil })
 }
 
 // MarkCorruption wraps ErrCorrupt around an error that reports a damaged log entry or batch.

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -20,6 +21,7 @@ type Writer struct {
 	handle    vfs.File
 	output    *disk.BulkWriter
 	// Buffers of WriteKeys.
+	frame          []Change
 	content, block []byte
 }
 
@@ -29,15 +31,20 @@ func (d *Directory) NewWriter() *Writer { return &Writer{directory: d} }
 // IsFull reports whether the current file has reached the directory's TargetFileBytes.
 func (w *Writer) IsFull() bool { return w.file.Bytes >= w.directory.TargetFileBytes }
 
-// WriteKeys appends changes, without their values, as one frame of a key file.
+// WriteKeys appends changes, without their values, to a key file.
 func (w *Writer) WriteKeys(changes []Change) error {
-	if len(changes) == 0 {
-		return nil
+	for part := range slices.Chunk(changes, maxFrameChanges) {
+		if err := w.createFile(); err != nil {
+			return err
+		}
+		w.frame = append(append(w.frame[:0], part...), newTrailer(part, w.file.Number, w.file.Bytes))
+		w.content = appendChangeList(w.content[:0], w.frame)
+		w.block = record.AppendBlock(w.block[:0], w.content)
+		if _, err := w.writeFrame(w.block); err != nil {
+			return err
+		}
 	}
-	w.content = appendChangeList(w.content[:0], changes)
-	w.block = record.AppendBlock(w.block[:0], w.content)
-	_, err := w.writeFrame(w.block)
-	return err
+	return nil
 }
 
 // WriteValues appends blocks, the output of PackValues for changes, as one
@@ -53,6 +60,7 @@ func (w *Writer) WriteValues(blocks []byte, changes []Change) error {
 	for index := range changes {
 		if location := &changes[index].Location; location.Length > 0 {
 			location.Source = NewFileSource(w.file.Number)
+			location.BlockChecksum = FindBlockChecksum(blocks, location.ValueLocation)
 			location.BlockOffset += uint32(offset)
 			w.file.ValueBytes += int64(location.Length)
 		}
@@ -60,15 +68,24 @@ func (w *Writer) WriteValues(blocks []byte, changes []Change) error {
 	return nil
 }
 
+// createFile starts a file unless one is open.
+func (w *Writer) createFile() error {
+	if w.handle != nil {
+		return nil
+	}
+	number := w.directory.lastNumber.Add(1)
+	handle, err := w.directory.FS.Create(w.directory.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return fmt.Errorf("create data file: %w", err)
+	}
+	w.file, w.handle, w.output = File{Number: number}, handle, disk.NewBulkWriter(handle)
+	return nil
+}
+
 // writeFrame returns the file offset of payload.
 func (w *Writer) writeFrame(payload []byte) (int64, error) {
-	if w.handle == nil {
-		number := w.directory.lastNumber.Add(1)
-		handle, err := w.directory.FS.Create(w.directory.getPath(number), vfs.WriteCategoryUnspecified)
-		if err != nil {
-			return 0, fmt.Errorf("create data file: %w", err)
-		}
-		w.file, w.handle, w.output = File{Number: number}, handle, disk.NewBulkWriter(handle)
+	if err := w.createFile(); err != nil {
+		return 0, err
 	}
 	offset := w.file.Bytes + frameHeaderBytes
 	header := binary.LittleEndian.AppendUint32(nil, uint32(len(payload)))

@@ -97,7 +97,9 @@ func (e *indexEngine) Apply(update engine.Update) error {
 	changes, source := slices.Grow(e.changes[:0], len(update.Changes)), datafile.NewLogSource(update.State.RaftIndex)
 	for index := range update.Changes {
 		if update.Changes[index].Kind != record.KindEvent {
-			changes = append(changes, datafile.Change{Change: update.Changes[index], Location: datafile.Location{Source: source, ValueLocation: update.Locations[index]}})
+			location := datafile.Location{Source: source, ValueLocation: update.Locations[index]}
+			location.BlockChecksum = datafile.FindBlockChecksum(update.Data, location.ValueLocation)
+			changes = append(changes, datafile.Change{Change: update.Changes[index], Location: location})
 		}
 	}
 	const maxKeptChanges = 4096

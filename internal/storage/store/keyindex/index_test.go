@@ -61,7 +61,7 @@ func countKeys(t *testing.T, x *Index, start, end []byte, atIndex uint64) int {
 }
 
 func TestLayoutSizes(t *testing.T) {
-	require.Equal(t, 64, headerBytes)
+	require.Equal(t, 72, headerBytes)
 	require.EqualValues(t, 1024, unsafe.Sizeof(node{}))
 }
 
