@@ -86,6 +86,7 @@ func New(config Config) (*Client, error) {
 			rpcConfig.OfflineNode, transportConfig.Seeds = node.Key, append(transportConfig.Seeds, transport.Seed(node))
 		}
 	}
+	transportConfig.OfflineNode = rpcConfig.OfflineNode
 	rpcConfig.IsNodeLeaf = config.isLeaf(cmp.Or(rpcConfig.OfflineNode, rpcConfig.Node))
 	keyed, err := transport.New(transportConfig)
 	if err != nil {

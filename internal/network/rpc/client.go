@@ -57,7 +57,7 @@ type Config struct {
 	Node     identity.Key
 	NodeName string
 	// OfflineNode is the configured key of that node, which Transport must know. It is
-	// not trusted, and is used only while no seed can supply a member list.
+	// not trusted, and is used only while no member list has it and no leader can say why.
 	OfflineNode identity.Key
 	// IsNodeLeaf gives the role of that node until the member list does.
 	IsNodeLeaf bool
@@ -142,9 +142,10 @@ func New(config Config) *Client {
 		pendingBytes:    semaphore.NewWeighted(config.MaxPendingBytes),
 		errOverloaded:   protocol.Errorf(protocol.CodeOverloaded, "the client's pending requests are at their limit of %d bytes", config.MaxPendingBytes),
 		wakeTicker:      make(chan struct{}, 1),
-		directory:       directory{seeds: config.Seeds},
+		directory:       directory{seeds: config.Seeds, isNodeLeaf: config.IsNodeLeaf},
 		links:           map[identity.Key]*link{},
 	}
+	c.directory.wasNodeListed = config.NodeName != "" && config.Transport.RemembersNodeName(config.NodeName)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
 	if config.Local != nil {
 		c.startLocalLink()

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -14,7 +15,7 @@ func (c *Client) describeFailureLocked(call *call) string {
 	}
 	key, isPinned := c.getPreferredNodeLocked(call.route)
 	isNameUnknown := key.IsZero() && c.config.NodeName != "" && c.directory.members != nil
-	if isNameUnknown && !call.route.isLeader {
+	if isNameUnknown && !call.route.isLeader && (isPinned || !c.isNodeRemovedLocked()) {
 		return c.describeUnknownName()
 	}
 	var needed *link // the link that call is on, or the only one that can serve it
@@ -52,7 +53,7 @@ func (c *Client) surveyLinksLocked() (usableCount int, example *link) {
 	for _, link := range c.links {
 		if link.isUsable() {
 			usableCount++
-		} else if example == nil || example.dial.lastError == nil || isRejection(link.dial.lastError) {
+		} else if example == nil || example.dial.lastError == nil || isRefusal(link.dial.lastError) {
 			example = link
 		}
 	}
@@ -63,10 +64,22 @@ func (c *Client) describeUnknownName() string {
 	return fmt.Sprintf("no voter, follower or leaf has the name %q", c.config.NodeName)
 }
 
-// isRejectedLocked reports whether no node is usable and some refuse this key or cluster ID.
+// isRejectedLocked reports whether no node is usable, and the cluster refuses this key or cluster ID.
+// One refusal proves that only if it reports a removal: its node may lag, or have an empty disk.
 func (c *Client) isRejectedLocked() bool {
-	usableCount, example := c.surveyLinksLocked()
-	return usableCount == 0 && example != nil && isRejection(example.dial.lastError)
+	if usableCount, _ := c.surveyLinksLocked(); usableCount > 0 {
+		return false
+	}
+	voters, rejectionCount := c.directory.listPresumedVoters(), 0
+	for key, link := range c.links {
+		if errors.Is(link.dial.lastError, transport.ErrRemoved) && c.directory.isTrusted(key) {
+			return true
+		}
+		if slices.Contains(voters, key) && isRejection(link.dial.lastError) {
+			rejectionCount++
+		}
+	}
+	return rejectionCount > len(voters)/2
 }
 
 // isNeverAdmittedLocked reports whether no seed has ever admitted this client and all
@@ -80,7 +93,13 @@ func (c *Client) isNeverAdmittedLocked() bool {
 	return c.directory.members == nil && len(c.links) > 0
 }
 
+// isRejection reports whether err is a refusal that is not known to be outdated.
 func isRejection(err error) bool {
+	return isRefusal(err) && !errors.Is(err, transport.ErrPeerOutdated)
+}
+
+// isRefusal reports whether a node has refused this client's key, cluster ID or version.
+func isRefusal(err error) bool {
 	return errors.Is(err, transport.ErrNotMember) ||
 		errors.Is(err, transport.ErrWrongCluster) ||
 		errors.Is(err, transport.ErrVersion)

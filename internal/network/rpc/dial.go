@@ -15,6 +15,8 @@ const (
 	maxRedialBackoff = 250 * time.Millisecond
 	// firstDialGrace is how long the first dial to a node runs before news of its election restarts it.
 	firstDialGrace = 300 * time.Millisecond
+	// dialRoundTrips pass from the start of a dial to the node's first view.
+	dialRoundTrips = 4
 	// A new client dials eagerSeedCount seeds at once, and each other one at a random time
 	// within seedDialSpread, or when it is needed. A fleet that starts together would
 	// otherwise send every voter one handshake per client in the same instant.

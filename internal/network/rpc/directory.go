@@ -12,6 +12,12 @@ type directory struct {
 	seeds   []identity.Key   // the configured ones that are not known to be removed, and the newest known voters
 	members *membership.List // nil until the first list arrives
 	voters  []identity.Key
+
+	// wasNodeListed means that a member list has had Config.NodeName, which is therefore no typing error.
+	wasNodeListed bool
+	isNodeLeaf    bool // as of that list, or else of Config
+	// isOfflineNodeDropped means that the leader's list, or one after a list that had it, lacks Config.OfflineNode.
+	isOfflineNodeDropped bool
 }
 
 func (d *directory) isSeed(key identity.Key) bool { return slices.Contains(d.seeds, key) }
@@ -22,6 +28,14 @@ func (d *directory) isMember(key identity.Key) bool { return d.members.FindByKey
 func (d *directory) isVoter(key identity.Key) bool {
 	member := d.members.FindByKey(key)
 	return member != nil && member.Role == membership.RoleVoter && !member.Learner
+}
+
+// listPresumedVoters returns the voters and learners, or the seeds until the first member list arrives.
+func (d *directory) listPresumedVoters() []identity.Key {
+	if d.members == nil {
+		return d.seeds
+	}
+	return d.voters
 }
 
 // isTrusted reports whether key may name the leader and the members. A leaf may not, unless it is a seed.
@@ -46,12 +60,39 @@ func (c *Client) setMembersLocked(members *membership.List) (isNewer bool) {
 	if members == nil || !c.directory.isNewerVersion(members.Version()) {
 		return false
 	}
+	if c.directory.isMember(c.config.OfflineNode) && members.FindByKey(c.config.OfflineNode) == nil {
+		c.dropOfflineNodeLocked()
+	}
+	if node := members.FindByName(c.config.NodeName); isReadable(node) {
+		c.directory.wasNodeListed, c.directory.isNodeLeaf = true, node.Role == membership.RoleLeaf
+		if node.Role.IsFullReplica() {
+			c.config.Transport.RememberNodeName(node.Name)
+		}
+	}
 	c.directory.members, c.directory.voters = members, nil
 	for _, voter := range members.FilterByRole(membership.RoleVoter) {
 		c.directory.voters = append(c.directory.voters, voter.Key)
 	}
 	c.hasDiscovered, c.ranking.dueAt = false, 0
 	return true
+}
+
+// isReadable reports whether member, which may be nil, is a node that serves reads.
+func isReadable(member *membership.Member) bool {
+	return member != nil && (member.Role.IsFullReplica() || member.Role == membership.RoleLeaf)
+}
+
+// hasCurrentMembersLocked reports whether the member list is the leader's. That of a seed may lag.
+func (c *Client) hasCurrentMembersLocked() bool {
+	hasLeader := c.leader != nil && c.leader.isConnected()
+	return hasLeader && c.directory.members != nil && !c.directory.isNewerVersion(c.leader.view.MembersVersion)
+}
+
+func (c *Client) dropOfflineNodeLocked() {
+	if !c.directory.isOfflineNodeDropped {
+		c.directory.isOfflineNodeDropped = true
+		c.config.Transport.DropOfflineNode()
+	}
 }
 
 // handleMembers adopts a member list from a trusted peer.

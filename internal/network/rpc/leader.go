@@ -2,7 +2,9 @@ package rpc
 
 import (
 	"slices"
+	"time"
 
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -72,15 +74,34 @@ func (c *Client) isInMinorityLocked() (isInMinority bool) {
 	if c.local != nil && c.local.view.IsInMinority {
 		return true // the other links share its connections
 	}
+	isEarly := false // a voter that is a little farther than the minority cannot have answered yet
 	for _, link := range c.links {
 		if link == c.local || !link.isUsable() || link.isStalled() {
 			continue
 		}
+		// A learner does not report a minority, so it shows a majority only by knowing a leader.
+		mayKnowQuorum := c.directory.isVoter(link.key) || !link.view.Leader.IsZero()
 		if link.view.IsInMinority && c.directory.isTrusted(link.key) {
 			isInMinority = true
-		} else if slices.Contains(c.directory.voters, link.key) {
+			isEarly = isEarly || time.Since(link.connectedAt) < dialRoundTrips*link.probe.roundTrip
+		} else if mayKnowQuorum && slices.Contains(c.directory.listPresumedVoters(), link.key) {
 			return false
 		}
 	}
-	return isInMinority
+	return isInMinority && !c.awaitsVoterLocked() && !isEarly
+}
+
+// awaitsVoterLocked reports whether a voter that has not responded is about to. It ends the delay of their first dials.
+func (c *Client) awaitsVoterLocked() (isAwaited bool) {
+	for _, key := range c.directory.listPresumedVoters() {
+		voter := c.links[key]
+		if voter == nil || voter.isUsable() && !voter.isStalled() || isRefusal(voter.dial.lastError) {
+			continue
+		}
+		syncutil.Notify(voter.dial.wake)
+		proofTime := c.config.Transport.GetLastProofTime(key)
+		isConnecting := proofTime.After(voter.connectedAt) && time.Since(proofTime) < silenceTimeout
+		isAwaited = isAwaited || isConnecting
+	}
+	return isAwaited
 }

@@ -96,8 +96,12 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	if call.route.isLeader {
 		return c.selectWriteLinkLocked(call)
 	}
+	if !c.config.OfflineNode.IsZero() && !c.directory.isMember(c.config.OfflineNode) && c.hasCurrentMembersLocked() {
+		c.dropOfflineNodeLocked()
+	}
 	key, isPinned := c.getPreferredNodeLocked(call.route)
-	if key.IsZero() && c.config.NodeName != "" && !call.route.isOnVoter {
+	// The voters take over from a removed node as they do from one that is down.
+	if key.IsZero() && c.config.NodeName != "" && !call.route.isOnVoter && (isPinned || !c.isNodeRemovedLocked()) {
 		c.checkNodeNameLocked(call)
 		return nil
 	}
@@ -120,14 +124,15 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	return fallback
 }
 
+// isNodeRemovedLocked reports whether Config.NodeName, which is not in the member list, has named a node before.
+func (c *Client) isNodeRemovedLocked() bool {
+	return c.directory.members != nil && (c.directory.wasNodeListed || c.directory.isOfflineNodeDropped)
+}
+
 // checkNodeNameLocked refuses call if Config.NodeName, which is not in the member list, is certainly unknown.
 func (c *Client) checkNodeNameLocked(call *call) {
 	c.discoverLocked()
-	if c.directory.members == nil || c.leader == nil || !c.leader.isConnected() {
-		return
-	}
-	// Only the leader's list proves that a name is unknown: a seed may lag.
-	if !c.directory.isNewerVersion(c.leader.view.MembersVersion) {
+	if c.hasCurrentMembersLocked() {
 		c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "%s", c.describeUnknownName()))
 	}
 }
@@ -136,8 +141,11 @@ func (c *Client) checkNodeNameLocked(call *call) {
 func (c *Client) connectPreferredLocked(key identity.Key) *link {
 	if !c.directory.isMember(key) && !c.directory.isSeed(key) {
 		c.discoverLocked()
-		isOfflineNode := key == c.config.OfflineNode && c.needsOfflineNodeLocked()
-		if c.directory.members == nil && !isOfflineNode {
+		mustWait := c.directory.members == nil
+		if key == c.config.OfflineNode && !c.directory.isOfflineNodeDropped {
+			mustWait = !c.needsOfflineNodeLocked()
+		}
+		if mustWait {
 			return nil
 		}
 	}
@@ -207,12 +215,12 @@ func (c *Client) getConfiguredNodeLocked() (key identity.Key, isLeaf bool) {
 		member = c.directory.members.FindByKey(c.config.Node)
 	}
 	switch {
-	case member != nil && (member.Role.IsFullReplica() || member.Role == membership.RoleLeaf):
+	case isReadable(member):
 		return member.Key, member.Role == membership.RoleLeaf
 	case c.needsOfflineNodeLocked():
 		return c.config.OfflineNode, c.config.IsNodeLeaf
 	default:
-		return c.config.Node, c.config.IsNodeLeaf
+		return c.config.Node, c.directory.isNodeLeaf
 	}
 }
 
@@ -227,14 +235,18 @@ func (c *Client) isConfiguredLeafLocked(node identity.Key) bool {
 	return isLeaf && key == node
 }
 
-// needsOfflineNodeLocked gives the seeds priority, because only they know whether OfflineNode was removed.
+// needsOfflineNodeLocked gives the leader priority, because only it knows whether OfflineNode was removed.
+// The list of any other node may be older than the addition of OfflineNode.
 func (c *Client) needsOfflineNodeLocked() bool {
-	if c.directory.members != nil || c.config.OfflineNode.IsZero() {
+	if c.config.OfflineNode.IsZero() || c.directory.isOfflineNodeDropped || c.directory.isMember(c.config.OfflineNode) {
 		return false
 	}
-	for _, key := range c.directory.seeds {
-		seed := c.links[key]
-		if seed == nil || seed.isConnected() || seed.isInFirstDial(c.clock.now) {
+	if c.leader != nil && (c.leader.isConnected() || c.leader.isInFirstDial(c.clock.now)) {
+		return false
+	}
+	for _, key := range c.directory.listPresumedVoters() {
+		source := c.links[key]
+		if source == nil || source.isInFirstDial(c.clock.now) || c.directory.isNewerVersion(source.view.MembersVersion) {
 			return false
 		}
 	}

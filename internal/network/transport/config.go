@@ -37,6 +37,8 @@ type Config struct {
 	// RelayOnly disables the listener and every direct dial except to relays.
 	RelayOnly bool
 	Seeds     []Seed
+	// OfflineNode, on a client, is a seed that stays dialable if a member list lacks it, until DropOfflineNode.
+	OfflineNode identity.Key
 	// PeerCache may be nil.
 	PeerCache PeerCache
 	// MaxVersion replaces version.Current, so that a test can act as an older build.

@@ -97,6 +97,7 @@ func (t *Transport) startDialLocked(peer *peer, lane lane, goal dialGoal) {
 		if err == nil && state.hasMet(goal) { // the peer has dialed, or a suspect has answered
 			link.Close()
 		} else if err == nil {
+			peer.lastProofTime = time.Now()
 			t.mutex.Unlock()
 			err = t.completeDial(link, lane)
 			t.mutex.Lock()

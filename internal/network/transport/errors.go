@@ -19,6 +19,8 @@ var (
 	ErrNotMember = errors.New("not a member")
 	// ErrRemoved is a kind of ErrNotMember: the peer's list is newer than the last one known to have the key.
 	ErrRemoved error = removedError{}
+	// ErrPeerOutdated accompanies ErrNotMember if the peer's list is older than one that has the key.
+	ErrPeerOutdated = errors.New("the peer's member list is outdated")
 
 	ErrWrongKey     = errors.New("wrong key")
 	ErrWrongCluster = errors.New("wrong cluster")

@@ -89,6 +89,9 @@ func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
 		default:
 			reply, err := decodeReply(frameType, payload, nil)
 			t.recordAdmission(link.peerKey, err)
+			if t.isOutdatedRefusal(link, err) {
+				err = fmt.Errorf("%w (%w)", err, ErrPeerOutdated)
+			}
 			return reply, err
 		}
 		if err != nil {
@@ -96,6 +99,16 @@ func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
 		}
 	}
 	return nil, fmt.Errorf("%w: no reply among %d handshake frames", wire.ErrMalformed, maxHandshakeReplies)
+}
+
+// isOutdatedRefusal relies on writeRefusal, which says ErrRemoved if its list is newer than listedVersion.
+func (t *Transport) isOutdatedRefusal(link *link, err error) bool {
+	if !errors.Is(err, ErrNotMember) || errors.Is(err, ErrRemoved) || link.getVersion() < version.V2 {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.listedVersion > 0
 }
 
 // requestLinks runs on the acceptor. It lets a voter prove that it belongs to a list that this node has missed.

@@ -29,6 +29,7 @@ const (
 	peerCacheVersion = 1
 	// minCachedPeerBytes is a key, an empty address and an empty list.
 	minCachedPeerBytes = len(identity.Key{}) + 2
+	maxCachedNames     = 256
 )
 
 // knownAddresses is where a voter or relay was last found.
@@ -50,6 +51,7 @@ func (a knownAddresses) list() []string {
 type cacheState struct {
 	knownRelays    voterchain.Keys // of the same member list as the chain's base
 	knownAddresses map[identity.Key]knownAddresses
+	nodeNames      []string // see RememberNodeName; replaced, never modified
 	cacheChanged   chan struct{}
 }
 
@@ -62,7 +64,7 @@ type cachedPeer struct {
 //
 //	"PLPC" | version (1) | cluster ID (16) | listed version (varint) |
 //	member list version (varint) | voter keys | relay keys | removed seed keys | links |
-//	count (varint) | peer... | signature (64)
+//	count (varint) | peer... | node names | signature (64)
 //	peer: key (32) | working address | advertised addresses
 type cacheContent struct {
 	clusterID     identity.ClusterID
@@ -72,6 +74,7 @@ type cacheContent struct {
 	removedSeeds  voterchain.Keys
 	links         []voterchain.Link
 	peers         []cachedPeer
+	nodeNames     []string
 }
 
 func (c *cacheContent) encode() []byte {
@@ -88,7 +91,7 @@ func (c *cacheContent) encode() []byte {
 		encoded = wire.AppendBytes(encoded, peer.working)
 		encoded = wire.AppendStrings(encoded, peer.advertised)
 	}
-	return encoded
+	return wire.AppendStrings(encoded, c.nodeNames)
 }
 
 // openCacheContent verifies the signature of owner, and decodes the rest. The magic is the signature's context.
@@ -120,6 +123,7 @@ func decodeCacheContent(body []byte) (*cacheContent, error) {
 		peer.advertised = decoder.ReadStrings()
 		content.peers = append(content.peers, peer)
 	}
+	content.nodeNames = decoder.ReadStrings()
 	return content, decoder.Finish()
 }
 
@@ -175,7 +179,7 @@ func (t *Transport) restoreCache() {
 	}
 	t.chain.Store(newChainState(content.buildChain()))
 	t.knownRelays, t.removedSeeds = content.relays, content.removedSeeds
-	t.listedVersion = content.listedVersion
+	t.listedVersion, t.nodeNames = content.listedVersion, content.nodeNames
 	for _, peer := range content.peers {
 		t.knownAddresses[peer.key] = peer.knownAddresses
 	}
@@ -188,6 +192,7 @@ func (t *Transport) getCacheContent() *cacheContent {
 	content := &cacheContent{
 		clusterID: t.config.ClusterID, listedVersion: t.listedVersion,
 		voters: chain.GetBase(), relays: t.knownRelays, removedSeeds: t.removedSeeds, links: chain.GetLinks(),
+		nodeNames: t.nodeNames,
 	}
 	for _, key := range slices.Concat(t.voters, t.relays) {
 		if addresses, isKnown := t.knownAddresses[key]; isKnown {
@@ -229,12 +234,40 @@ func (t *Transport) saveCache(content *cacheContent) error {
 	}
 	// Clients that share a key share its cache, and another may have saved a newer list. A damaged cache is replaced.
 	if stored, _ := t.loadCache(); stored != nil {
+		content.nodeNames = mergeNames(stored.nodeNames, content.nodeNames...)
 		if stored.buildChain().GetHead().Version > version || bytes.Equal(stored.encode(), content.encode()) {
 			return nil
 		}
 	}
 	encoded := content.encode()
 	return t.config.PeerCache.Save(append(encoded, t.config.PrivateKey.Sign(encoded)...))
+}
+
+// RememberNodeName records that name, which a client is configured with, has been that of a voter or follower.
+// A later run can then tell the removal of that node from a typing error.
+func (t *Transport) RememberNodeName(name string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.nodeNames = mergeNames(t.nodeNames, name)
+	syncutil.Notify(t.cacheChanged)
+}
+
+// RemembersNodeName reports whether this run or an earlier one has passed name to RememberNodeName.
+func (t *Transport) RemembersNodeName(name string) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return slices.Contains(t.nodeNames, name)
+}
+
+// mergeNames returns the newest maxCachedNames of both lists, each once.
+func mergeNames(older []string, newer ...string) []string {
+	merged := slices.Clone(older)
+	for _, name := range newer {
+		if !slices.Contains(merged, name) {
+			merged = append(merged, name)
+		}
+	}
+	return merged[max(len(merged)-maxCachedNames, 0):]
 }
 
 func (t *Transport) rememberWorkingAddressLocked(key identity.Key, address string) {

@@ -154,6 +154,7 @@ func (t *Transport) computeRolesLocked(list *membership.List) map[identity.Key]m
 	for _, seed := range t.config.Seeds {
 		_, isRemovedVoter := chain.FindRemoval(seed.Key)
 		isNeeded := listVersion <= 1 || t.isStranded && seed.Role == membership.RoleRelay
+		isNeeded = isNeeded || seed.Key == t.config.OfflineNode && !t.isOfflineNodeDropped
 		if isNeeded && !isRemovedVoter && !t.removedSeeds.Contains(seed.Key) {
 			admit(seed.Key, seed.Role)
 		}

@@ -33,7 +33,8 @@ type seedSearch struct {
 	isStranded bool
 	queries    map[string]*queryBackoff // by address
 	// removedSeeds were in an earlier list, and so are not newer than the current one.
-	removedSeeds voterchain.Keys
+	removedSeeds         voterchain.Keys
+	isOfflineNodeDropped bool
 }
 
 type queryBackoff struct {
@@ -62,6 +63,14 @@ func (t *Transport) ListSeeds(configured []identity.Key) []identity.Key {
 		}
 	}
 	return keys
+}
+
+// DropOfflineNode follows the proof that Config.OfflineNode is not a member.
+func (t *Transport) DropOfflineNode() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.isOfflineNodeDropped = true
+	t.updateRosterLocked(t.members)
 }
 
 // updateRemovedSeedsLocked runs before list replaces the newest known one.

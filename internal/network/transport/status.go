@@ -81,6 +81,17 @@ func (t *Transport) GetPeer(key identity.Key) (PeerStatus, bool) {
 	return status, status.Path != PathNone
 }
 
+// GetLastProofTime returns when key last completed the TLS handshake of a dial, or the zero time.
+// That is two round trips before a stream on the new connection can get a reply.
+func (t *Transport) GetLastProofTime(key identity.Key) time.Time {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.peers[peerID{key: key}]; peer != nil {
+		return peer.lastProofTime
+	}
+	return time.Time{}
+}
+
 // addStatusLocked adds one process to the status of its key.
 func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
 	status.Key, status.Path = peer.id.key, cmp.Or(status.Path, PathNone)

@@ -199,13 +199,21 @@ func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.R
 		done(nil, err)
 		return
 	}
+	if request.Kind == protocol.KindTxn && !request.IsWrite() {
+		s.readCounter.Inc()
+	}
+	s.submitValid(ctx, caller, request, false, done)
+}
+
+// submitValid is Submit after the validation. hasCurrentMembers makes a refusal by the member list final.
+func (s *Service) submitValid(
+	ctx context.Context, caller Caller, request *protocol.Request, hasCurrentMembers bool,
+	done func(*protocol.Response, error),
+) {
 	if request.NeedsLeader() && !caller.Forward && !s.isLeader() {
 		// The leader checks the grants: this node's member list may lag.
 		done(nil, s.newNotLeaderError())
 		return
-	}
-	if request.Kind == protocol.KindTxn && !request.IsWrite() {
-		s.readCounter.Inc()
 	}
 	if request.Read.Local {
 		request.Read.MinIndex = max(request.Read.MinIndex, s.getMinLocalIndex(caller))
@@ -215,6 +223,8 @@ func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.R
 	switch {
 	case err != nil && isChangingMembers && request.IsWrite() && !caller.Forward:
 		done(nil, errMembersChanging)
+	case err != nil && !hasCurrentMembers && needsCurrentMembers(request, err):
+		s.resubmitWhenCurrent(ctx, caller, request, err, done)
 	case err != nil:
 		done(nil, err)
 	case request.IsWrite():

@@ -52,7 +52,7 @@ func (s *Service) watchForLock(
 func (s *Service) watchLog(
 	ctx context.Context, caller Caller, request *protocol.WatchRequest, send sendWatchResponse,
 ) error {
-	if err := s.checkWatch(caller, request); err != nil {
+	if err := s.checkWatch(ctx, caller, request); err != nil {
 		return err
 	}
 	request = s.addMemberChanges(caller, request)
@@ -108,7 +108,7 @@ func (s *Service) verifyStartIndex(ctx context.Context, startIndex uint64) error
 func (s *Service) WatchRevisions(
 	ctx context.Context, caller Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
 ) error {
-	if err := s.checkWatch(caller, request); err != nil {
+	if err := s.checkWatch(ctx, caller, request); err != nil {
 		return err
 	}
 	if err := s.admitWatch(caller); err != nil {
@@ -147,14 +147,18 @@ func (s *Service) hideCompactedValues(events []protocol.WatchEvent) error {
 	return nil
 }
 
-func (s *Service) checkWatch(caller Caller, request *protocol.WatchRequest) error {
+func (s *Service) checkWatch(ctx context.Context, caller Caller, request *protocol.WatchRequest) error {
 	if err := kv.ValidateRange(request.KeyRange); err != nil && !request.IsForMemberChanges() {
 		return err
 	}
 	if err := s.checkReadable(); err != nil {
 		return err
 	}
-	return s.authorizeWatch(caller, request)
+	err := s.authorizeWatch(caller, request)
+	if isDenial(err) {
+		return s.recheckWatchDenial(ctx, caller, request, err)
+	}
+	return err
 }
 
 func (s *Service) runWatch(
@@ -185,9 +189,16 @@ func (s *Service) runWatch(
 		return send(response)
 	})
 	if err != nil && watchCtx.Err() != nil && ctx.Err() == nil {
-		return context.Cause(watchCtx)
+		err = context.Cause(watchCtx)
 	}
-	return err
+	if !isDenial(err) {
+		return err
+	}
+	// A node that catches up can pass through a revocation that was undone before the watch began.
+	if err := s.recheckWatchDenial(ctx, caller, request, err); err != nil {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeUnavailable, "the grant was missing in an earlier member list: %v", err)
 }
 
 func (s *Service) authorizeWatch(caller Caller, request *protocol.WatchRequest) error {
