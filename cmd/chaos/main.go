@@ -161,8 +161,7 @@ func runScenarios(ctx context.Context, scenarios []chaos.Scenario, options chaos
 	for _, scenario := range scenarios {
 		report := scenario.Execute(ctx, options)
 		for _, measurement := range report.Measurements {
-			fmt.Fprintf(options.Progress, "  %s: %d samples, p50 %v ms, p90 %v ms, p99 %v ms, max %v ms\n", measurement.Name,
-				measurement.Count, measurement.P50Millis, measurement.P90Millis, measurement.P99Millis, measurement.MaxMillis)
+			fmt.Fprintln(options.Progress, " ", measurement)
 		}
 		for _, message := range report.Messages {
 			fmt.Fprintln(options.Progress, " ", message)

@@ -61,6 +61,20 @@ type Measurement struct {
 	P90Millis float64 `json:"p90_ms"`
 	P99Millis float64 `json:"p99_ms"`
 	MaxMillis float64 `json:"max_ms"`
+	// LimitMillis has the bound of each checked quantile: "p90", "p99" or "maximum".
+	LimitMillis map[string]float64 `json:"limit_ms,omitempty"`
+}
+
+// String returns the quantiles, each with its limit.
+func (m Measurement) String() string {
+	format := func(name string, millis float64) string {
+		if limit, isChecked := m.LimitMillis[name]; isChecked {
+			return fmt.Sprintf("%s %v ms (limit %v ms)", name, millis, limit)
+		}
+		return fmt.Sprintf("%s %v ms", name, millis)
+	}
+	return fmt.Sprintf("%s: %d samples, %s, %s, %s, %s", m.Name, m.Count,
+		format("p50", m.P50Millis), format("p90", m.P90Millis), format("p99", m.P99Millis), format("maximum", m.MaxMillis))
 }
 
 // HostReport describes the machine during a run.
@@ -216,13 +230,21 @@ func getLengths(samples []history.Interval, stalls stallList) []time.Duration {
 func (p *Report) evaluateSamples(limit Limit, samples []history.Interval, stalls stallList) {
 	lengths, unstalledLengths := getLengths(samples, nil), getLengths(samples, stalls)
 	getMillis := func(quantile float64) float64 { return toMillis(history.GetQuantile(lengths, quantile)) }
-	p.Measurements = append(p.Measurements, Measurement{limit.Name, len(samples), getMillis(0.5), getMillis(0.9), getMillis(0.99), getMillis(1)})
+	limitMillis := map[string]float64{}
+	p.Measurements = append(p.Measurements, Measurement{
+		Name: limit.Name, Count: len(samples), LimitMillis: limitMillis,
+		P50Millis: getMillis(0.5), P90Millis: getMillis(0.9), P99Millis: getMillis(0.99), MaxMillis: getMillis(1),
+	})
 	for _, bound := range []struct {
 		name     string
 		quantile float64
 		limit    time.Duration
 	}{{"p90", 0.9, limit.P90}, {"p99", 0.99, limit.P99}, {"maximum", 1, limit.Max}} {
-		if bound.limit > 0 && history.GetQuantile(lengths, bound.quantile) > bound.limit {
+		if bound.limit == 0 {
+			continue
+		}
+		limitMillis[bound.name] = toMillis(bound.limit)
+		if history.GetQuantile(lengths, bound.quantile) > bound.limit {
 			unstalled := history.GetQuantile(unstalledLengths, bound.quantile)
 			p.addMiss("limit", fmt.Sprintf("%s: %s is %v ms (%v ms without host stalls), above %v",
 				limit.Name, bound.name, getMillis(bound.quantile), toMillis(unstalled), bound.limit), unstalled <= bound.limit)
