@@ -70,6 +70,8 @@ type Filler struct {
 	// recheckedGaps are marked as unavailable, but not every voter has denied having them.
 	recheckedGaps map[store.Gap]struct{}
 	recheckDelay  time.Duration
+	// holders has the names of the voters that withhold each of recheckedGaps, if any do.
+	holders map[store.Gap][]string
 }
 
 // Start starts a Filler.
@@ -81,6 +83,7 @@ func Start(config Config) *Filler {
 		cancel:         cancel,
 		stepEntryCount: firstStepEntryCount,
 		recheckedGaps:  map[store.Gap]struct{}{},
+		holders:        map[store.Gap][]string{},
 	}
 	f.progress.Store(&progress{})
 	f.oldest.Store(&Oldest{})
@@ -153,7 +156,7 @@ func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
 		return err
 	}
 	if planned.best == nil {
-		return f.markUnavailable(planned)
+		return f.markUnavailable(ctx, planned)
 	}
 	chosen := planned.chooseStep(f.stepEntryCount)
 	started := &transfer{filler: f, offer: chosen}
@@ -229,7 +232,7 @@ func (f *Filler) choosePreferredSource(members *membership.List, self *membershi
 }
 
 // markUnavailable tells the readers that no source offers the gap, or returns why that is not known yet.
-func (f *Filler) markUnavailable(planned *plan) error {
+func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 	gap, result := planned.gap, planned.getVerdict()
 	if result == verdictLikely && f.likelyGap != gap {
 		f.likelyGap, f.likelyTime = gap, time.Now()
@@ -239,6 +242,7 @@ func (f *Filler) markUnavailable(planned *plan) error {
 	}
 	if result != verdictPermanent {
 		f.recheckedGaps[gap], f.recheckDelay = struct{}{}, minRecheckDelay
+		f.updateHolders(ctx, planned)
 	}
 	if !gap.IsOldest {
 		f.config.Logger.Warn("no peer offers a part of the log; reads of it fail as compacted",
@@ -250,7 +254,9 @@ func (f *Filler) markUnavailable(planned *plan) error {
 
 // recheckGaps reopens the unavailable gaps if a voter that has returned, or been upgraded, offers one.
 func (f *Filler) recheckGaps(ctx context.Context) {
-	f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
+	if len(f.holders) == 0 {
+		f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
+	}
 	if !f.config.IsCurrent() {
 		return
 	}
@@ -261,9 +267,14 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 		case planned.best != nil:
 			clear(f.recheckedGaps)
 			f.config.Store.ClearUnavailable()
+			clear(f.holders)
+			f.publishHolders()
 			return
-		case planned.getVerdict() == verdictPermanent:
-			delete(f.recheckedGaps, gap)
+		default:
+			f.updateHolders(ctx, planned)
+			if planned.getVerdict() == verdictPermanent && f.holders[gap] == nil {
+				delete(f.recheckedGaps, gap)
+			}
 		}
 	}
 }

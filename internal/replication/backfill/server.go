@@ -145,7 +145,7 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 		return inventory{}, err
 	}
 	reply := inventory{
-		isComplete:  len(gaps) == 0,
+		isComplete:  len(gaps) == 0 && local.GetWithheldError() == nil,
 		isLeader:    s.config.IsLeader(),
 		afterTerm:   s.getTerm(request.afterIndex),
 		throughTerm: s.getTerm(request.throughIndex),

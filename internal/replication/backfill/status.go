@@ -11,7 +11,7 @@ import (
 
 // Status describes a Filler. Scripts depend on its JSON names.
 type Status struct {
-	// IsComplete means that the node has nothing left to copy.
+	// IsComplete means that the node has nothing left to copy, except what a majority of voters withholds.
 	IsComplete bool `json:"complete"`
 	// GapCount counts the missing ranges, including the one before a voter's oldest entry.
 	GapCount int `json:"gap_count"`
@@ -31,6 +31,8 @@ type progress struct {
 	changed <-chan struct{}
 	source  identity.Key
 	err     error
+	// minorityWithheld describes a withheld gap that no majority of the voters holds.
+	minorityWithheld error
 }
 
 // updateProgress is called only by the Filler's loop.
@@ -51,6 +53,10 @@ func (f *Filler) GetStatus() Status {
 	}
 	if current.err != nil {
 		status.Error = current.err.Error()
+	}
+	if current.minorityWithheld != nil {
+		status.IsComplete, status.Error = false, current.minorityWithheld.Error()
+		status.GapCount++
 	}
 	return status
 }

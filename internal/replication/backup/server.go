@@ -200,6 +200,9 @@ func (s *Server) checkLogComplete() error {
 	if len(gaps) > 0 {
 		return fmt.Errorf("it is still copying the log through index %d from its peers", gaps[len(gaps)-1].Through.LogIndex)
 	}
+	if err := state.GetWithheldError(); err != nil {
+		return err
+	}
 	if self := state.Members().FindByKey(s.self); self != nil && self.RaftID != 0 {
 		return nil
 	}

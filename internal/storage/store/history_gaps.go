@@ -32,6 +32,7 @@ type backfillState struct {
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
 	unavailable     []Gap
+	withheldError   error
 }
 
 // EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
@@ -59,6 +60,20 @@ func (s *Store) ClearUnavailable() {
 	s.backfill.unavailable = nil
 	s.backfill.mutex.Unlock()
 	s.log.NotifyHistoryChanged()
+}
+
+// SetWithheldError declares that a peer holds a gap that is marked as unavailable, but cannot send it yet.
+func (s *Store) SetWithheldError(err error) {
+	s.backfill.mutex.Lock()
+	defer s.backfill.mutex.Unlock()
+	s.backfill.withheldError = err
+}
+
+// GetWithheldError returns the argument of the last SetWithheldError, or nil.
+func (s *Store) GetWithheldError() error {
+	s.backfill.mutex.Lock()
+	defer s.backfill.mutex.Unlock()
+	return s.backfill.withheldError
 }
 
 // HistoryChanged returns a channel that is closed at the next change of the history or its gaps.

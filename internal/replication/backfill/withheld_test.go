@@ -1,0 +1,96 @@
+package backfill
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// startReleased starts n with protocol version 1. It answers a watch by what its log holds.
+func (n *testNode) startReleased() {
+	n.maxVersion = version.V1
+	n.cluster.startNodes(n)
+	n.transport.Handle(transport.StreamWatch, func(stream *transport.Stream) {
+		defer stream.Close()
+		_, payload, err := stream.ReadFrame()
+		if err != nil {
+			return
+		}
+		request, err := protocol.DecodeWatchRequest(payload)
+		require.NoError(n.cluster.t, err)
+		oldestIndex, err := n.GetOldestLogIndex()
+		require.NoError(n.cluster.t, err)
+		frameType, message := uint8(protocol.FrameWatchEnd), []byte(nil)
+		if request.StartIndex < oldestIndex {
+			refusal := protocol.NewCompactedError(request.StartIndex, oldestIndex)
+			frameType, message = protocol.FrameError, protocol.AppendError([]byte{0}, version.V1, refusal)
+		}
+		_ = stream.WriteFrame(frameType, message) // the requester may have left
+		_ = stream.Flush()
+		_, _, _ = stream.ReadFrame()
+	})
+}
+
+func (c *testCluster) isCompleteForGuard(n *testNode) bool {
+	guard := NewGuard(c.voters[0].transport, c.voters[0].Store)
+	guard.SurveyVoters(c.t.Context(), []identity.Key{n.member.Key})
+	return guard.IsComplete(n.member.Key)
+}
+
+func TestGapThatOnlyReleasedVotersHoldIsNotTakenForLost(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		first, second, last := c.voters[0], c.voters[1], c.voters[2]
+		c.appendEvents(20, first, last)
+		second.installFrom(last)
+		first.startReleased()
+		last.startReleased()
+		c.startNodes(second)
+		second.waitUntilComplete(time.Second) // a majority has the log, so the upgrade may go on
+		require.ErrorContains(t, second.GetWithheldError(), "voter-0, voter-2")
+
+		first.stop()
+		time.Sleep(10 * time.Second)
+		require.ErrorContains(t, second.GetWithheldError(), "voter-0, voter-2")
+		erased := c.newNode(first.member.Name, first.member.Role)
+		erased.member, erased.privateKey, c.voters[0] = first.member, first.privateKey, erased
+		erased.installFrom(last)
+		c.startNodes(erased)
+		time.Sleep(time.Minute)
+		for _, voter := range c.voters[:2] {
+			require.False(t, voter.filler.GetStatus().IsComplete)
+			require.Contains(t, voter.filler.GetStatus().Error, "only the voters voter-2")
+		}
+		require.False(t, c.isCompleteForGuard(second))
+
+		last.stop()
+		last.maxVersion = version.V2
+		c.startNodes(last)
+		for _, voter := range c.voters {
+			voter.waitUntilComplete(10 * time.Second)
+			voter.requireEventsFrom(0)
+			require.NoError(t, voter.GetWithheldError())
+		}
+		require.True(t, c.isCompleteForGuard(second))
+	})
+}
+
+func TestGapThatReleasedVotersLackDoesNotBlockTheUpgrade(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.appendEvents(20, c.follower)
+		for _, voter := range c.voters {
+			voter.installFrom(c.follower)
+		}
+		c.voters[2].startReleased()
+		c.startNodes(c.voters[:2]...)
+		for _, voter := range c.voters[:2] {
+			voter.waitUntilComplete(time.Second)
+			require.NoError(t, voter.GetWithheldError())
+		}
+	})
+}
