@@ -97,7 +97,7 @@ func (c *Claim) Guard() Compare { return CreateIndex(c.Key).Equal(c.CreateIndex)
 
 // Complete deletes the claimed key, so that the job does not return, and runs operations in the same transaction.
 // If the claim has already ended, nothing changes and the error is [ErrCompareFailed]. Once the claim is known to have
-// ended, the client stops renewing a lease that [Client.Claim] has granted.
+// ended, the client revokes a lease that [Client.Claim] has granted.
 func (c *Claim) Complete(ctx context.Context, operations ...Op) error {
 	txn := Txn{If: []Compare{c.Guard()}, Then: append([]Op{OpDelete(c.Key)}, operations...)}
 	result, err := c.lease.client.Txn(ctx, txn)
@@ -105,7 +105,7 @@ func (c *Claim) Complete(ctx context.Context, operations ...Op) error {
 		return err
 	}
 	if c.ownsLease {
-		c.lease.cancel(ErrLeaseRevoked) // the lease expires by itself, which saves a write
+		c.lease.discard()
 	}
 	if !result.Succeeded {
 		return errCompareFailed

@@ -41,6 +41,8 @@ type Client struct {
 	// mutex orders the start of a goroutine against Close.
 	mutex      sync.Mutex
 	goroutines sync.WaitGroup
+	// discardedLeases has each *Lease whose revocation discard has started, until that ends.
+	discardedLeases sync.Map
 }
 
 // Open returns a client for the configuration file at path.
@@ -105,6 +107,7 @@ func New(config Config) (*Client, error) {
 // Close fails pending requests and watches with [ErrClosed] and stops renewing
 // leases, which then expire. It must not be called from a callback of [Client.TxnAsync].
 func (c *Client) Close() error {
+	c.waitForDiscardedLeases()
 	c.mutex.Lock()
 	c.cancel(ErrClosed)
 	c.mutex.Unlock()

@@ -94,6 +94,9 @@ func (e *Error) Is(target error) bool { return target == e.outcome || errors.Is(
 
 func (e *Error) Unwrap() error { return e.detail }
 
+// getCause returns nil if no cause of this package applies, as when a context has ended.
+func getCause(err error) error { return causesByCode[rpc.GetCauseCode(err)] }
+
 func convertError(err error, isWrite bool) error {
 	if err == nil {
 		return nil
@@ -101,7 +104,7 @@ func convertError(err error, isWrite bool) error {
 	converted := &Error{detail: err}
 	code := protocol.GetCode(err)
 	if typed, ok := errors.AsType[*protocol.Error](err); ok {
-		converted.cause = causesByCode[code]
+		converted.cause = getCause(err)
 		if code == protocol.CodeBehind {
 			converted.MinIndex, converted.NodeIndex = typed.Index, typed.LogIndex
 		} else {

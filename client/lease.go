@@ -146,10 +146,10 @@ type Lease struct {
 	cancel context.CancelCauseFunc
 
 	revocation *release
-	// lockClaims has a *nameClaim for the name of each lock that is held, awaited or being released.
-	lockClaims sync.Map
 
 	mutex sync.Mutex
+	// lockClaims has, by lock name, the claims in order of arrival. Only the first may use the cluster's queue.
+	lockClaims map[string][]*nameClaim
 	// renewedAt is when the last successful renewal was first sent. The cluster's TTL started later.
 	// It is zero until the lease is granted.
 	renewedAt time.Time
@@ -187,7 +187,7 @@ func (c *Client) keepLease(info LeaseInfo, renewedAt time.Time) *Lease {
 }
 
 func (c *Client) newLease(id LeaseID, ttl time.Duration) *Lease {
-	lease := &Lease{client: c, id: id, ttl: ttl, revocation: newRelease()}
+	lease := &Lease{client: c, id: id, ttl: ttl, revocation: newRelease(), lockClaims: map[string][]*nameClaim{}}
 	lease.ctx, lease.cancel = context.WithCancelCause(c.ctx)
 	return lease
 }
@@ -239,6 +239,7 @@ func (l *Lease) startRevocation() {
 		return
 	}
 	l.client.startGoroutine(func() {
+		defer l.client.discardedLeases.Delete(l)
 		ctx, request := l.client.ctx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: int64(l.id)}
 		backend := releaseBackend{Backend: l.client.rpc, release: l.revocation}
 		var unknownError error

@@ -93,7 +93,10 @@ func (l *Lock) finish(err error) {
 	}
 	if l.ownsLease {
 		l.cancel(ErrReleasePending)
-		l.lease.cancel(ErrLeaseRevoked) // the lease expires by itself, which saves a round trip
+		l.lease.cancel(ErrLeaseRevoked)
+	}
+	if l.ownsLease && err == nil { // after a loss, another process may have resumed the lease
+		l.lease.discard()
 	}
 	l.release.finish(err)
 }
@@ -113,8 +116,10 @@ func (l *Lock) deleteKey(backend lock.Backend) error {
 		case <-ctx.Done():
 		}
 	}
+	// Without a request this only cleans up after a loss, and another holder may run before Unlock is called.
+	isRequested := isClosed(l.release.requested)
 	wasHeld, err := lock.Release(ctx, releaseBackend{Backend: backend, release: l.release}, &l.grant.Lock)
-	if err == nil && !wasHeld {
+	if err == nil && (!wasHeld || !isRequested) {
 		return ErrCompareFailed
 	}
 	if err != nil && wasHeld {
@@ -130,7 +135,7 @@ func (l *Lock) Token() uint64 { return l.grant.Token }
 // Key returns the key that exists, with the CreateIndex Token, while the lock is held.
 func (l *Lock) Key() string { return string(l.grant.Key) }
 
-// GetLease returns the lease of the lock. One that [Client.Lock] has granted is no longer renewed once the lock ends.
+// GetLease returns the lease of the lock. One that [Client.Lock] has granted ends with the lock.
 func (l *Lock) GetLease() *Lease { return l.lease }
 
 // Guard returns a compare that holds only while the lock is held.

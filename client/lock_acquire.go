@@ -157,7 +157,7 @@ func convertAcquireError(ctx context.Context, err error) error {
 		err = fmt.Errorf("%w: %w", ctx.Err(), err)
 	}
 	code := protocol.GetCode(err)
-	converted := &Error{outcome: ErrNotApplied, cause: causesByCode[code], detail: err}
+	converted := &Error{outcome: ErrNotApplied, cause: getCause(err), detail: err}
 	if _, isBusy := errors.AsType[*lock.BusyError](err); isBusy {
 		converted.cause = ErrLocked
 	}
@@ -173,35 +173,63 @@ func convertAcquireError(ctx context.Context, err error) error {
 // nameClaim excludes the other goroutines of a Lease, which the cluster cannot tell apart, from one lock.
 // It lasts for as long as its key may exist.
 type nameClaim struct {
-	release  func()
-	released chan struct{}
+	release func()
+	// isFirst is closed once every earlier claim is released.
+	isFirst chan struct{}
 	// isLeaving is set once no caller holds or awaits the lock through this claim.
 	isLeaving atomic.Bool
 }
 
+// claimName waits for the earlier claims of the lock, in order of arrival.
 func (l *Lease) claimName(ctx context.Context, request lock.Request) (*nameClaim, error) {
 	name := string(request.Name)
-	claim := &nameClaim{released: make(chan struct{})}
-	claim.release = func() {
-		l.lockClaims.Delete(name)
-		close(claim.released)
+	claim := &nameClaim{isFirst: make(chan struct{})}
+	claim.release = func() { l.removeClaim(name, claim) }
+	if !l.addClaim(name, claim, request.Mode) {
+		return nil, &lock.BusyError{HolderKey: fmt.Appendf(nil, "%s/%v", name, l.id)}
 	}
-	for {
-		stored, isClaimed := l.lockClaims.LoadOrStore(name, claim)
-		if !isClaimed {
-			return claim, nil
-		}
-		other := stored.(*nameClaim)
-		if request.Mode == lock.ModeTry && !other.isLeaving.Load() {
-			return nil, &lock.BusyError{HolderKey: fmt.Appendf(nil, "%s/%v", name, l.id)}
-		}
-		select {
-		case <-other.released:
-		case <-ctx.Done():
-			if other.isLeaving.Load() {
-				return nil, &lock.PendingError{Cause: context.Cause(ctx)}
-			}
-			return nil, context.Cause(ctx)
-		}
+	select {
+	case <-claim.isFirst:
+	case <-ctx.Done():
 	}
+	if isClosed(claim.isFirst) {
+		return claim, nil
+	}
+	if first := l.removeClaim(name, claim); first != claim && first.isLeaving.Load() {
+		return nil, &lock.PendingError{Cause: context.Cause(ctx)}
+	}
+	return nil, context.Cause(ctx)
+}
+
+// addClaim refuses lock.ModeTry while another caller holds or awaits the lock.
+func (l *Lease) addClaim(name string, claim *nameClaim, mode lock.Mode) (isAdded bool) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	earlier := l.lockClaims[name]
+	isActive := func(other *nameClaim) bool { return !other.isLeaving.Load() }
+	if mode == lock.ModeTry && slices.ContainsFunc(earlier, isActive) {
+		return false
+	}
+	if len(earlier) == 0 {
+		close(claim.isFirst)
+	}
+	l.lockClaims[name] = append(earlier, claim)
+	return true
+}
+
+// removeClaim returns the claim that was first until now.
+func (l *Lease) removeClaim(name string, claim *nameClaim) (first *nameClaim) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	first = l.lockClaims[name][0]
+	remaining := slices.DeleteFunc(l.lockClaims[name], func(other *nameClaim) bool { return other == claim })
+	if len(remaining) == 0 {
+		delete(l.lockClaims, name)
+		return first
+	}
+	l.lockClaims[name] = remaining
+	if first == claim {
+		close(remaining[0].isFirst)
+	}
+	return first
 }

@@ -14,6 +14,9 @@ import (
 // expiredReleaseWait bounds Unlock and Revoke if their context had already ended, as in a deferred call.
 const expiredReleaseWait = 2 * time.Second
 
+// closeRevocationWait bounds how long Close waits for the revocations of the leases of released locks and claims.
+const closeRevocationWait = 300 * time.Millisecond
+
 // ErrReleasePending is the reason that a [Lock] or [Lease] ends if the cluster has not confirmed its [Lock.Unlock] or
 // [Lease.Revoke] by the time that the call returns.
 var ErrReleasePending = errors.New("the release was requested, but is not confirmed")
@@ -87,6 +90,30 @@ func (r *release) wait(ctx context.Context, client *Client) (isFinished bool, er
 	return false, err
 }
 
+// discard revokes, in the background, a lease that the client has granted for one lock or claim. Left to expire,
+// such leases would use up the member's quota.
+func (l *Lease) discard() {
+	l.cancel(ErrLeaseRevoked)
+	l.client.discardedLeases.Store(l, nil)
+	l.startRevocation()
+	if isClosed(l.revocation.finished) { // by an earlier Revoke
+		l.client.discardedLeases.Delete(l)
+	}
+}
+
+// waitForDiscardedLeases lets a short-lived process leave no lease behind.
+func (c *Client) waitForDiscardedLeases() {
+	ctx, cancel := context.WithTimeout(c.ctx, closeRevocationWait)
+	defer cancel()
+	for lease := range c.discardedLeases.Range {
+		select {
+		case <-lease.(*Lease).revocation.finished:
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
 // isEndOfHandle reports whether cause is one with which a release ends the context of a Lock or Lease.
 func isEndOfHandle(cause error) bool {
 	return errors.Is(cause, ErrUnlocked) || errors.Is(cause, ErrLeaseRevoked) || errors.Is(cause, ErrLockLost)
@@ -99,7 +126,7 @@ func convertReleaseError(description string, isFinished bool, err error) error {
 	}
 	return &Error{
 		outcome: ErrUnknownOutcome,
-		cause:   causesByCode[protocol.GetCode(err)],
+		cause:   getCause(err),
 		detail:  fmt.Errorf("the %s is not confirmed: %w", description, err),
 	}
 }

@@ -122,6 +122,8 @@ type Client struct {
 	// minorityDuration is how long every responsive voter has been in a minority, or 0.
 	minorityDuration time.Duration
 
+	writeSucceededAt time.Duration
+
 	overload overloadState
 	sessions sessionSlot
 	floor    readFloor

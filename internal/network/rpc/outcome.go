@@ -1,9 +1,11 @@
 package rpc
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -21,6 +23,9 @@ type retryState struct {
 	dueAt        time.Duration // of the next attempt
 	backoff      time.Duration
 	lastError    *protocol.Error
+	// refuser and refuserTerm are the node that last refused the call, and its term then.
+	refuser     identity.Key
+	refuserTerm uint64
 }
 
 // markFailing starts the retry timeout unless it is running.
@@ -51,6 +56,7 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		}
 		if call.effect == effectOnce {
 			c.overload.recordSuccess(c.clock.now)
+			c.writeSucceededAt = c.clock.now
 		}
 		call.node = link.key
 		c.finishLocked(call, response, nil)
@@ -68,12 +74,26 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		if call.isWrite() && refusal.Code == protocol.CodeOverloaded {
 			c.overload.recordRefusal(call, c.clock.now)
 		}
+		// Only repeated refusals of one leader count while it serves other writes.
+		if call.retry.refuser != link.key || call.retry.refuserTerm != link.view.Term {
+			call.retry.refuser, call.retry.refuserTerm = link.key, link.view.Term
+			call.retry.failingSince = c.getOutageStartLocked(call)
+		}
 		link.recordRefusal(call, refusal.Code, c.clock.now)
 		if refusal.Code == protocol.CodeOverloaded || refusal.Code == protocol.CodeUnavailable {
 			c.holdSuccessorsLocked(call, link, refusal)
 		}
 		c.retryLocked(call, refusal)
 	}
+}
+
+// getOutageStartLocked returns call.retry.failingSince, or for a write the client's last success if that is later.
+// A write that has waited in the backlog of a working leader has outlived its earlier failure.
+func (c *Client) getOutageStartLocked(call *call) time.Duration {
+	if call.effect != effectOnce {
+		return call.retry.failingSince
+	}
+	return max(call.retry.failingSince, c.writeSucceededAt)
 }
 
 // retryLocked schedules another attempt of call, which is queued or sent, or finishes
@@ -114,8 +134,13 @@ func (c *Client) refuseLocked(call *call, refusal *protocol.Error) {
 	// An absence comes from the evaluation, whose outcome the session keeps for every other attempt.
 	coversEveryAttempt = coversEveryAttempt || call.session != nil && refusal.Code.ReportsAbsence()
 	if call.retry.isUnknown && !coversEveryAttempt {
-		refusal = protocol.Errorf(protocol.CodeUnknownOutcome,
-			"an earlier attempt got no result, and the last was refused: %v", refusal)
+		unknown := &localError{typed: protocol.Errorf(protocol.CodeUnknownOutcome,
+			"an earlier attempt got no result, and the last was refused: %v", refusal)}
+		if !refusal.Code.ReportsAbsence() { // which the earlier attempt may have caused
+			unknown.causeCode = refusal.Code
+		}
+		c.finishLocked(call, nil, unknown)
+		return
 	}
 	c.finishLocked(call, nil, refusal)
 }
@@ -125,8 +150,6 @@ func (c *Client) expireLocked(call *call, timeout time.Duration) {
 	err := protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %s", timeout, c.describeFailureLocked(call))
 	call.withdrawAttempt()
 	switch last := call.retry.lastError; {
-	case call.retry.isUnknown:
-		err.Code = protocol.CodeUnknownOutcome
 	case c.isRejectedLocked():
 		err.Code = protocol.CodePermissionDenied
 	case last != nil && last.Code == protocol.CodeOverloaded:
@@ -135,6 +158,11 @@ func (c *Client) expireLocked(call *call, timeout time.Duration) {
 		behind := *last
 		behind.Message = fmt.Sprintf("gave up after %v, and no other node is usable: %v", timeout, last)
 		err = &behind
+	}
+	if call.retry.isUnknown {
+		unknown := &protocol.Error{Code: protocol.CodeUnknownOutcome, Message: err.Message}
+		c.finishLocked(call, nil, &localError{typed: unknown, causeCode: err.Code})
+		return
 	}
 	c.finishLocked(call, nil, err)
 }
@@ -170,12 +198,29 @@ func (c *Client) finishLocked(call *call, response *protocol.Response, err error
 // localError gives a protocol code to an error that arose in this process.
 type localError struct {
 	typed *protocol.Error
-	cause error
+	// Either cause is the error of a context or ErrClosed, or causeCode is the reason for CodeUnknownOutcome.
+	cause     error
+	causeCode protocol.Code
+}
+
+// GetCauseCode returns the code of what made a request fail, which protocol.GetCode hides behind
+// CodeUnknownOutcome. It returns 0 if a context or Close ended the request.
+func GetCauseCode(err error) protocol.Code {
+	if local, isLocal := errors.AsType[*localError](err); isLocal {
+		return local.causeCode
+	}
+	return protocol.GetCode(err)
 }
 
 func newLocalError(cause error) *localError {
 	return &localError{typed: &protocol.Error{Code: protocol.CodeUnavailable, Message: cause.Error()}, cause: cause}
 }
 
-func (e *localError) Error() string   { return e.typed.Message }
-func (e *localError) Unwrap() []error { return []error{e.typed, e.cause} }
+func (e *localError) Error() string { return e.typed.Message }
+
+func (e *localError) Unwrap() []error {
+	if e.cause == nil {
+		return []error{e.typed}
+	}
+	return []error{e.typed, e.cause}
+}

@@ -79,6 +79,10 @@ func (c *Client) recallLocked(link *link, cause *protocol.Error, matches func(*c
 		case call.original != nil:
 			call.original.withdrawCopy()
 		default:
+			call.retry.failingSince = c.getOutageStartLocked(call)
+			if link.heardAt-call.sentAt >= silenceTimeout {
+				call.retry.isFailing = false // a live node had the attempt, as during a slow transfer
+			}
 			c.retryLocked(call, cause)
 		}
 		return call.link == nil

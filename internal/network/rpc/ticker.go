@@ -156,7 +156,7 @@ func (c *Client) isCutOffFromQuorumLocked(call *call) bool {
 
 // isOverdueLocked reports whether the retry timeout of call has passed.
 func (c *Client) isOverdueLocked(call *call) bool {
-	hasFailedTooLong := call.retry.hasFailedFor(c.config.RetryTimeout, c.clock.now)
+	hasFailedTooLong := call.retry.isFailing && c.clock.now-c.getOutageStartLocked(call) >= c.config.RetryTimeout
 	if call.state == callWaiting {
 		return hasFailedTooLong
 	}

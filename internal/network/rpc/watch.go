@@ -213,6 +213,13 @@ func (w *watch) deliver(node identity.Key, message []byte) error {
 	if w.sentAt.IsZero() && response.LogIndex+1 < w.request.StartIndex {
 		return nil // the start may be in the future, so no index is known to be reached
 	}
+	if w.sentAt.IsZero() && len(response.Events) > 0 && w.request.StartIndex != 0 {
+		// The node's confirmation was dropped above, and callers rely on an empty first response.
+		w.sentAt = time.Now()
+		if err := w.send(&protocol.WatchResponse{LogIndex: w.request.StartIndex - 1}); err != nil {
+			return err
+		}
+	}
 	repeatedCount := min(w.repeatCount, len(response.Events))
 	response.Events, w.repeatCount = response.Events[repeatedCount:], w.repeatCount-repeatedCount
 	// A node that lags behind the previous one reports a lower index.

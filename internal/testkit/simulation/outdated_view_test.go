@@ -148,3 +148,22 @@ func TestOutdatedSeedDoesNotHideTheConfiguredLeaf(t *testing.T) {
 		require.ErrorIs(t, err, client.ErrInvalidArgument, "the leader's list proves the removal")
 	})
 }
+
+func TestFirstBatchOfALaggingNodeIsEmpty(t *testing.T) {
+	runWithDepot(t, func(t *testing.T, c *cluster, _ *observedClient, _ func()) {
+		depot, config := c.listMachines(membership.RoleFollower)[0], c.clientConfig
+		config.Node, config.NodeOnly = depot.name, true
+		watcher := c.openClient("watcher", "B", config)
+		heal := c.network.partition(getHosts(depot), getHosts(c.listVoters()...))
+		c.requirePut("other")
+		writtenIndex := c.requirePut("key")
+		time.AfterFunc(3*time.Second, heal)
+		var eventCounts []int
+		options := []client.WatchOption{client.FromIndex(writtenIndex), client.ThroughIndex(writtenIndex)}
+		for batch, err := range watcher.WatchBatches(t.Context(), client.Key("key"), options...) {
+			require.NoError(t, err)
+			eventCounts = append(eventCounts, len(batch.Events))
+		}
+		require.Equal(t, []int{0, 1}, eventCounts)
+	})
+}

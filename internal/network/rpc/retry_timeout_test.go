@@ -1,0 +1,64 @@
+package rpc_test
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+)
+
+func TestBacklogSurvivesASecondHandover(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		const writeCount = 1200
+		for _, voter := range cluster.voters {
+			cluster.network.SetBandwidth("client", voter.name, 1_000_000)
+		}
+		results := make(chan error, writeCount)
+		for key := range writeCount {
+			client.Submit(t.Context(), newPut(key, make([]byte, 10_000)...), func(_ *protocol.Response, err error) {
+				results <- err
+			})
+		}
+		time.Sleep(time.Second)
+		cluster.elect(cluster.voters[1], cluster.voters...)
+		time.Sleep(rpc.DefaultRetryTimeout + 2*time.Second)
+		resultCount := len(results)
+		cluster.elect(cluster.voters[2], cluster.voters...)
+		for range writeCount {
+			require.NoError(t, <-results)
+		}
+		require.Less(t, resultCount, writeCount, "some writes were pending at both handovers")
+	})
+}
+
+func TestRefusedWriteExpiresWhileOthersSucceed(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+			isRefused := request.Txn != nil && string(request.Txn.Then[0].Key) == "refused"
+			return isRefused && refuseWith(protocol.CodeUnavailable)(request, done)
+		})
+		wait, start := submitPuts(t, client, 0, 200, 50*time.Millisecond), time.Now()
+		_, err := client.Execute(t.Context(), newPut("refused"))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+		require.Less(t, time.Since(start), rpc.DefaultRetryTimeout+time.Second)
+		require.Empty(t, wait())
+	})
+}
+
+func TestErrorHasTheCodeOfItsCause(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.network.Isolate("client")
+		_, err := client.Execute(t.Context(), newPut("sent before the outage is noticed"))
+		require.Equal(t, protocol.CodeUnknownOutcome, protocol.GetCode(err))
+		require.Equal(t, protocol.CodeUnavailable, rpc.GetCauseCode(err))
+
+		ctx, cancel := context.WithCancel(t.Context())
+		cancel()
+		_, err = client.Execute(ctx, newPut("cancelled"))
+		require.Zero(t, rpc.GetCauseCode(err))
+	})
+}
