@@ -16,12 +16,19 @@ case $name in
 	;;
 esac
 
-tar -cf - -C "$release" peerlog peerlog@.service install.sh -C "$(dirname "$directory")" "$name" | ssh -- "$1" "
+# A pipeline hides the status of tar, so install.sh follows only an archive that is complete.
+status=0
+{
+	tar -cf - -C "$release" peerlog peerlog@.service -C "$(dirname "$directory")" "$name" &&
+		tar -cf - -C "$release" install.sh
+} | ssh -- "$1" "
 	set -e
 	staging=\$(mktemp -d peerlog-deploy.XXXXXX)
-	trap 'rm -r \$staging' EXIT
-	tar -xf - -C \$staging
+	trap 'rm -rf \$staging' EXIT
+	tar --ignore-zeros -xf - -C \$staging
+	[ -f \$staging/install.sh ] || { echo 'the files of $name did not all arrive; nothing was installed' >&2; exit 1; }
 	[ \$(id -u) = 0 ] || sudo=sudo
-	\$sudo \$staging/install.sh \$staging/$name ${3-}"
-# The host now has the founder's permit, which must exist only once.
-rm -f "$directory/permit.toml"
+	\$sudo \$staging/install.sh \$staging/$name ${3-}" || status=$?
+# The host now has the founder's permit, which must exist only once, even if the node did not start.
+case $status in 0 | 3) rm -f "$directory/permit.toml" ;; esac
+exit $status

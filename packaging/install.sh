@@ -1,7 +1,9 @@
 #!/bin/sh
 # Installs the release beside this script and one node's directory on this machine,
 # and starts or restarts the node under systemd. Run it as root.
-# The node's data is kept, unless --replace-data moves it aside for that in DIRECTORY, if any.
+# It never deletes a key or data. It refuses another key or cluster than the installed one,
+# unless --replace-data moves the old key and data aside for those in DIRECTORY, if any.
+# Exit code 3 means that everything was installed, but the node did not start.
 set -eu
 
 if [ ! -f "${1-}/node.toml" ] || [ $# -gt 2 ] || [ "${2---replace-data}" != --replace-data ]; then
@@ -9,32 +11,102 @@ if [ ! -f "${1-}/node.toml" ] || [ $# -gt 2 ] || [ "${2---replace-data}" != --re
 	exit 2
 fi
 release=$(dirname "$0")
-name=$(basename "$(realpath "$1")")
+directory=$(realpath "$1")
+replaces_data=${2-}
+name=$(basename "$directory")
 state=${DESTDIR-}/var/lib/peerlog/$name
 
-# A wrong setting or architecture fails here, while the old process still runs.
-"$release/peerlog" node --config "$1/node.toml" --print-config >/dev/null
+refuse_install() {
+	echo "$0: $name: $*" >&2
+	exit 1
+}
+
+get_setting() { printf '%s\n' "$settings" | sed -n "s/^$1 = .\(.*\).\$/\1/p"; }
+
+# Prints where a path of the configuration leads once that is installed.
+get_installed_path() {
+	case $1 in
+	"$directory"/*) echo "$state${1#"$directory"}" ;;
+	*) echo "$1" ;;
+	esac
+}
+
+# Installs file $2 as $3 with mode $1. A power loss leaves the old file or the new one.
+replace_file() {
+	install -D -m "$1" "$2" "$3.installing"
+	sync "$3.installing"
+	mv -f "$3.installing" "$3"
+}
+
+# Every check precedes the first change, so that a refusal leaves the old process running.
+settings=$("$release/peerlog" node --config "$directory/node.toml" --print-config)
+data=$(get_installed_path "$(get_setting data_dir)")
+key_file=$(get_setting key_file)
+installed_key_file=$(get_installed_path "$key_file")
+[ -e "$key_file" ] || key_file=$installed_key_file
+key=$("$release/peerlog" keygen --show "$key_file")
+
+conflict=
+if [ -e "$installed_key_file" ] && [ "$("$release/peerlog" keygen --show "$installed_key_file")" != "$key" ]; then
+	conflict="$installed_key_file holds another key"
+fi
+is_data_current=
+owner_file=$data/owner.json
+[ -e "$owner_file" ] || owner_file=$data/restored/owner.json
+if [ -e "$owner_file" ]; then
+	if grep -q "$(get_setting cluster_id)" "$owner_file" && grep -q "$key" "$owner_file"; then
+		is_data_current=yes
+	else
+		conflict="$data belongs to another cluster or key"
+	fi
+elif [ -e "$directory/data" ] && [ -z "$replaces_data" ]; then
+	refuse_install "the directory has restored data. Pass --replace-data to install it, or delete it to start empty."
+fi
+if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
+	refuse_install "$conflict. Check the directory, or pass --replace-data to move the old key and data aside."
+fi
 
 id peerlog >/dev/null 2>&1 || useradd --system --user-group --home-dir /var/lib/peerlog --shell /usr/sbin/nologin peerlog
-install -D -m 755 "$release/peerlog" "${DESTDIR-}/usr/local/bin/peerlog"
-install -D -m 644 "$release/peerlog@.service" "${DESTDIR-}/etc/systemd/system/peerlog@.service"
+executable=${DESTDIR-}/usr/local/bin/peerlog
+unit=${DESTDIR-}/etc/systemd/system/peerlog@.service
+replace_file 755 "$release/peerlog" "$executable"
+replace_file 644 "$release/peerlog@.service" "$unit"
 install -d -m 700 "$state"
 systemctl daemon-reload
 
-if [ $# -eq 2 ]; then
-	systemctl stop "peerlog@$name"
-	if [ -e "$state/data" ]; then
-		mv "$state/data" "$(mktemp -d "$state/old-$(date +%F)-XXX")"
-	fi
-	if [ -e "$1/data" ]; then
-		cp -r "$1/data" "$state/data"
-	fi
+# Data of this cluster and key is at least as new as a restore's, so a repeated command keeps it.
+if [ -n "$replaces_data" ] && [ -n "$is_data_current" ]; then
+	echo "keeping $data, which already belongs to this cluster and key"
+	replaces_data=
 fi
-find "$1/" -maxdepth 1 -xtype f -exec install -m 600 -t "$state" {} +
+if [ -n "$replaces_data" ] && [ -e "$directory/data" ]; then
+	rm -rf "$data.installing"
+	cp -r "$directory/data" "$data.installing"
+	sync --file-system "$data.installing"
+fi
+if [ -n "$replaces_data$conflict" ]; then
+	systemctl stop "peerlog@$name"
+	if [ -e "$data" ] || [ -n "$conflict" ]; then
+		old=$(mktemp -d "$(dirname "$data")/old-$(date +%F)-XXX")
+		for file in "$installed_key_file" "$state/node.toml"; do
+			[ ! -e "$file" ] || cp -p "$file" "$old/"
+		done
+		[ -z "$replaces_data" ] || [ ! -e "$data" ] || mv "$data" "$old/data"
+		sync --file-system "$old"
+	fi
+	[ -z "$replaces_data" ] || [ ! -e "$directory/data" ] || mv "$data.installing" "$data"
+fi
+for file in "$directory"/* "$directory"/.[!.]*; do
+	[ ! -f "$file" ] || replace_file 600 "$file" "$state/$(basename "$file")"
+done
 chown -R --from=root peerlog: "$state"
-sync --file-system "$state"
-# A second copy of a founder's permit could be installed again after a disk is lost.
-[ "$(realpath "$1")" = "$(realpath "$state")" ] || rm -f "$1/permit.toml"
+[ ! -e "$data" ] || chown -R --from=root peerlog: "$data"
 systemctl enable --quiet "peerlog@$name"
-systemctl restart "peerlog@$name"
+sync --file-system "$state" "$executable" "$unit"
+# A second copy of a founder's permit could be installed again after a disk is lost.
+[ "$directory" = "$(realpath "$state")" ] || rm -f "$directory/permit.toml"
+if ! systemctl restart "peerlog@$name"; then
+	echo "$0: peerlog@$name did not start; see journalctl -u peerlog@$name" >&2
+	exit 3
+fi
 echo "started peerlog@$name"

@@ -158,7 +158,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 // selectBackupSources returns the nodes to try, in order.
 func selectBackupSources(members *membership.List, nodeName string) ([]*membership.Member, error) {
 	if nodeName == "" {
-		voters := slices.DeleteFunc(members.FilterByRole(membership.RoleVoter), func(voter *membership.Member) bool { return voter.Learner })
+		voters := listFullVoters(members)
 		rand.Shuffle(len(voters), func(a, b int) { voters[a], voters[b] = voters[b], voters[a] })
 		return voters, nil
 	}
@@ -167,6 +167,12 @@ func selectBackupSources(members *membership.List, nodeName string) ([]*membersh
 		return nil, fmt.Errorf("--node %q is not the name of a voter or a follower", nodeName)
 	}
 	return []*membership.Member{member}, nil
+}
+
+// listFullVoters returns the voters that are not learners.
+func listFullVoters(members *membership.List) []*membership.Member {
+	isLearner := func(voter *membership.Member) bool { return voter.Learner }
+	return slices.DeleteFunc(members.FilterByRole(membership.RoleVoter), isLearner)
 }
 
 // listEventSources returns source, and then the other voters, in case source lacks some of the log.
@@ -194,8 +200,28 @@ func downloadBackup(ctx context.Context, keyed *transport.Transport, request bac
 	if err := errors.Join(err, file.Close()); err != nil {
 		return err
 	}
-	if err := os.Rename(file.Name(), path); err != nil {
+	if err := linkNewFile(file.Name(), path); err != nil {
 		return err
 	}
 	return disk.SyncDirectory(vfs.Default, filepath.Dir(path))
+}
+
+// linkNewFile gives the file at oldPath the name newPath. Unlike a rename it fails if newPath exists,
+// because another backup may have finished under that name since this one began.
+func linkNewFile(oldPath, newPath string) error {
+	if os.Link(oldPath, newPath) == nil {
+		return nil
+	}
+	// Either newPath exists, or the file system has no hard links and an empty file must reserve the name.
+	placeholder, err := os.OpenFile(newPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if errors.Is(err, os.ErrExist) {
+		return &os.PathError{Op: "create", Path: newPath, Err: os.ErrExist}
+	}
+	if err != nil {
+		return err
+	}
+	if err := cmp.Or(placeholder.Close(), os.Rename(oldPath, newPath)); err != nil {
+		return errors.Join(err, os.Remove(newPath))
+	}
+	return nil
 }

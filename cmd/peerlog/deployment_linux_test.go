@@ -134,6 +134,10 @@ func TestDeploymentAndRunbook(t *testing.T) {
 			after: truckHasRoute + `key=$(peerlog keygen --show stolen/var/lib/peerlog/truck-7/key.pem)
 				members=$(peerlog member list); [[ $members != *$key* ]]`,
 		},
+		"Change a node's key": {
+			before: `cp cluster/truck-7/key.pem old-key.pem`,
+			after:  truckHasRoute + `cmp old-key.pem "$HOSTS"/truck-7/var/lib/peerlog/truck-7/old-*/key.pem`,
+		},
 		"Free a full disk": {after: `ssh voter-3 grep retention_bytes /var/lib/peerlog/voter-3/node.toml; peerlog get truck/7/route --node voter-3 --local`},
 		"Replace a site": {
 			before: `kill -KILL $(cat "$HOSTS"/{voter-{1,3,8},relay-1}.pid); peerlog put site/A lost`,

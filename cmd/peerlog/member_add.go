@@ -9,12 +9,15 @@ import (
 	"path/filepath"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 func newMemberAddCommand() *cobra.Command {
@@ -133,7 +136,8 @@ func prepareMemberDirectory(directory string, member *client.Member) error {
 			return cmp.Or(err, fmt.Errorf("%s already exists; a new member needs a new directory", path))
 		}
 	}
-	if err := os.MkdirAll(filepath.Join(directory, member.Name), 0o700); err != nil || !member.Key.IsZero() {
+	err := disk.CreateDirectory(vfs.Default, filepath.Join(directory, member.Name))
+	if err != nil || !member.Key.IsZero() {
 		return err
 	}
 	keyPath := filepath.Join(directory, member.Name, node.KeyFileName)
@@ -154,7 +158,7 @@ func writeMemberConfig(in *invocation, directory string, member client.Member, m
 		return err
 	}
 	path := node.GetConfigPath(directory, &member)
-	if err = os.WriteFile(path, content, 0o644); err == nil && !in.isJSON {
+	if err = configfile.WriteFile(path, content); err == nil && !in.isJSON {
 		fmt.Fprintln(in, "wrote", path)
 	}
 	return err

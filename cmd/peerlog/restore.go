@@ -24,7 +24,7 @@ type restoreOptions struct {
 	backupPath, nodeConfigPath, etcdPath string
 	eventsPath, directory                string
 	logIndex                             uint64
-	isJSON                               bool
+	isJSON, ignoresOtherSurvivors        bool
 
 	// At most one of these chooses the members.
 	membersPath, membersNodeConfigPath, clientConfigPath string
@@ -39,6 +39,7 @@ type restoreResult struct {
 	MembersOrigin     string               `json:"members_origin,omitempty"`
 	OldMembersVersion uint64               `json:"old_members_version,omitempty"`
 	Events            *backup.EventSummary `json:"events"`
+	Survivors         *survivorComparison  `json:"survivors,omitempty"`
 
 	membersReport string
 }
@@ -54,6 +55,9 @@ or from a snapshot of etcd.
 Like init, restore writes one directory for each member, under a new cluster ID.
 Each voter's directory includes its data. Stop the old cluster's voters
 before the new ones start.
+
+With --from-node, leave the other survivors running until restore has finished.
+It compares their logs, and names the newest if that is not the chosen node's.
 
 A backup does not know which keys were revoked after it. So restore takes the
 members from the newest old node that --config reaches, or from another flag.`,
@@ -81,12 +85,14 @@ members from the newest old node that --config reaches, or from another flag.`,
 				"restored log index %d as log index %d of the new cluster %s in %s\n%s\n%s"+
 					"A member that kept its key needs its %s beside its configuration file.\n",
 				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
-				formatEventSummary(result.Events), result.membersReport, node.KeyFileName)
+				formatEventSummary(result.Events), result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
 		},
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.backupPath, "from", "", "backup `FILE`")
 	flags.StringVar(&options.nodeConfigPath, "from-node", "", "`CONFIG` file of a stopped voter or follower")
+	flags.BoolVar(&options.ignoresOtherSurvivors, "ignore-other-survivors", false,
+		"with --from-node, do not ask the running nodes whether one has a newer log")
 	flags.StringVar(&options.eventsPath, "events-from", "",
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
 	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
@@ -119,7 +125,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 			return result, err
 		}
 	}
-	if err := os.MkdirAll(filepath.Dir(destination), 0o700); err != nil {
+	if err := disk.CreateDirectory(vfs.Default, filepath.Dir(destination)); err != nil {
 		return result, err
 	}
 	workDirectory, err := os.MkdirTemp(filepath.Dir(destination), filepath.Base(destination)+".*"+disk.TemporarySuffix)
@@ -132,7 +138,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		return result, err
 	}
 	defer source.Close()
-	oldClusterID, err := loadRestoreSource(ctx, options, source, progress)
+	oldClusterID, err := loadRestoreSource(ctx, options, source, &result, progress)
 	if err != nil {
 		return result, err
 	}
@@ -155,7 +161,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		result.MembersOrigin, result.OldMembersVersion = newest.origin, newest.list.Version()
 		result.membersReport = formatMemberSource(newest, restored.list)
 		oldMembers := newest.list.Members()
-		if err := node.ValidateFoundingMembers(oldMembers); err != nil {
+		if err := node.ValidateRestoredMembers(oldMembers); err != nil {
 			return result, fmt.Errorf("cannot reuse the old members: %w; pass --members", err)
 		}
 		specs = newMemberSpecs(oldMembers)
@@ -168,7 +174,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if err := source.Rebase(members, result.LogIndex); err != nil {
 		return result, err
 	}
-	voters := members.FilterByRole(membership.RoleVoter)
+	voters := listFullVoters(members) // a learner starts empty, and counts toward no quorum until it has caught up
 	for index, voter := range voters {
 		progress.setStage("writing the data of %s, voter %d of %d", voter.Name, index+1, len(voters))
 		if err := writeRestoredVoter(ctx, node.GetConfigPath(clusterDirectory, voter), voter.Key, source); err != nil {
@@ -183,7 +189,8 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 
 // loadRestoreSource fills destination, and returns the ID of the cluster that the data is from.
 func loadRestoreSource(
-	ctx context.Context, options *restoreOptions, destination *backup.Replica, progress *progressReporter,
+	ctx context.Context, options *restoreOptions, destination *backup.Replica,
+	result *restoreResult, progress *progressReporter,
 ) (identity.ClusterID, error) {
 	if options.etcdPath != "" {
 		progress.setStage("loading %s", options.etcdPath)
@@ -193,8 +200,14 @@ func loadRestoreSource(
 		return identity.ClusterID{}, nil
 	}
 	if options.backupPath == "" {
-		progress.setStage("copying from %s", options.nodeConfigPath)
-		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, clusterID identity.ClusterID) error {
+		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
+			if !options.ignoresOtherSurvivors {
+				progress.setStage("comparing the logs of the other survivors")
+				if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
+					return err
+				}
+			}
+			progress.setStage("copying from %s", options.nodeConfigPath)
 			if options.eventsPath == "" {
 				return destination.CopyFrom(ctx, survivor)
 			}
@@ -203,7 +216,7 @@ func loadRestoreSource(
 				return err
 			}
 			defer file.Close()
-			return destination.CopyWithOlderEvents(ctx, survivor, clusterID, file)
+			return destination.CopyWithOlderEvents(ctx, survivor, config.ClusterID, file)
 		})
 	}
 	file, err := os.Open(options.backupPath)
@@ -220,7 +233,7 @@ func loadRestoreSource(
 
 // useStoppedNode calls use with the storage of the voter or follower that configPath describes.
 func useStoppedNode(
-	configPath string, use func(*backup.Replica, identity.ClusterID) error,
+	configPath string, use func(*backup.Replica, *node.Config) error,
 ) (identity.ClusterID, error) {
 	config, err := node.LoadConfigWith(configPath, configfile.ReadEnvironment(&node.Config{}))
 	if err != nil {
@@ -234,7 +247,7 @@ func useStoppedNode(
 		return identity.ClusterID{}, err
 	}
 	err = useReplica(&config, privateKey.Public(), func(replica *backup.Replica) error {
-		return use(replica, config.ClusterID)
+		return use(replica, &config)
 	})
 	if err != nil {
 		return identity.ClusterID{}, fmt.Errorf("read %s: %w", config.DataDirectory, err)
@@ -256,6 +269,7 @@ func writeRestoredVoter(ctx context.Context, configPath string, key identity.Key
 	if err := saved.Save(configPath); err != nil {
 		return err
 	}
+	config.DataDirectory = filepath.Join(config.DataDirectory, node.RestoredName)
 	return useReplica(&config, key, func(voter *backup.Replica) error { return voter.CopyRebased(ctx, source) })
 }
 
@@ -266,6 +280,9 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 		return err
 	}
 	defer directory.Close()
+	if err := directory.AdoptRestoredReplica(*config); err != nil {
+		return err
+	}
 	replica, err := backup.OpenReplica(vfs.Default, directory.GetLogPath(), directory.GetStatePath())
 	if err != nil {
 		return err

@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
 )
 
@@ -82,7 +83,7 @@ func checkSameCluster(actual, expected identity.ClusterID) error {
 
 func readStoppedMembers(configPath string, clusterID identity.ClusterID) (memberSource, error) {
 	found := memberSource{origin: configPath}
-	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ identity.ClusterID) error {
+	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) error {
 		found.list = replica.Store.Members()
 		return nil
 	})
@@ -128,15 +129,19 @@ func hasNewReplica(list, known *membership.List) bool {
 	return list.Version() > known.Version() && slices.ContainsFunc(membership.ListDiffs(known, list), isNew)
 }
 
-func queryMembersOnce(ctx context.Context, config client.Config, known *membership.List) (memberSource, error) {
-	// As seeds, the known nodes can be dialed beside those of config, which known may not have yet.
+// addKnownSeeds lets the nodes of known be dialed beside those of config, which known may not have yet.
+func addKnownSeeds(config *client.Config, known *membership.List) {
 	config.Seeds = slices.Clone(config.Seeds)
 	for _, member := range known.Members() {
 		isSeed := slices.ContainsFunc(config.Seeds, func(seed client.Seed) bool { return seed.Key == member.Key })
-		if !isSeed && (member.Role.IsFullReplica() || member.Role == membership.RoleRelay) {
+		if !isSeed && (member.Role.IsFullReplica() || member.Role == membership.RoleRelay && len(member.Addresses) > 0) {
 			config.Seeds = append(config.Seeds, client.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
 		}
 	}
+}
+
+func queryMembersOnce(ctx context.Context, config client.Config, known *membership.List) (memberSource, error) {
+	addKnownSeeds(&config, known)
 	keyed, _, err := startClientTransport(config)
 	if err != nil {
 		return memberSource{}, err
@@ -167,14 +172,21 @@ func queryMembersOnce(ctx context.Context, config client.Config, known *membersh
 	return newest, nil
 }
 
-// queryNodeMembers returns no list if the node does not answer.
-func queryNodeMembers(ctx context.Context, keyed *transport.Transport, key identity.Key) memberSource {
+// queryOldNode sends request to one node of the old cluster.
+func queryOldNode(
+	ctx context.Context, keyed *transport.Transport, key identity.Key, request *protocol.Request,
+) (*protocol.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, memberQueryTimeout)
 	defer cancel()
 	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
 	defer requester.Close()
+	return requester.OnNode(key).Execute(ctx, request)
+}
+
+// queryNodeMembers returns no list if the node does not answer.
+func queryNodeMembers(ctx context.Context, keyed *transport.Transport, key identity.Key) memberSource {
 	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
-	response, err := requester.OnNode(key).Execute(ctx, request)
+	response, err := queryOldNode(ctx, keyed, key, request)
 	if err != nil {
 		return memberSource{}
 	}

@@ -50,6 +50,11 @@ func ValidateFoundingMembers(members []membership.Member) error {
 	if err := ValidateNewMembers(members); err != nil {
 		return err
 	}
+	return ValidateRestoredMembers(members)
+}
+
+// ValidateRestoredMembers verifies that a list which a cluster has accepted can start a new one.
+func ValidateRestoredMembers(members []membership.Member) error {
 	if _, err := membership.NewList(addPlaceholderKeys(members)); err != nil {
 		return err
 	}

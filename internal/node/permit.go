@@ -54,6 +54,9 @@ func (p *process) loadPermit() (*membership.List, error) {
 // convertPermit turns the permit, if there is one, into the node's first replica. After a crash
 // at any step, the next call continues: the permit or the complete staged replica remains.
 func (p *process) convertPermit() error {
+	if err := p.directory.AdoptRestoredReplica(p.config); err != nil {
+		return err
+	}
 	members, err := p.loadPermit()
 	if err != nil {
 		return err

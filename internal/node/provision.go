@@ -6,7 +6,9 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
 
 	"github.com/delvane/peerlog/client"
@@ -14,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // The names within one member's directory.
@@ -88,7 +91,7 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 		}
 		members[index] = member
 	}
-	list, err := membership.NewList(members)
+	list, err := newFirstList(members)
 	if err != nil {
 		return clusterID, nil, err
 	}
@@ -116,11 +119,20 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 	return clusterID, list, nil
 }
 
+// newFirstList is membership.NewList, except that a learner of a restored list remains one.
+func newFirstList(members []membership.Member) (*membership.List, error) {
+	members = slices.Clone(members)
+	for index := range members {
+		members[index].RaftID = 0
+	}
+	return (&membership.List{}).Replace(members)
+}
+
 func writeMember(directory string, member *membership.Member, config Config, members []membership.Member) error {
-	if err := os.MkdirAll(filepath.Join(directory, member.Name), 0o700); err != nil {
+	if err := disk.CreateDirectory(vfs.Default, filepath.Join(directory, member.Name)); err != nil {
 		return err
 	}
-	if member.Role == membership.RoleVoter {
+	if member.Role == membership.RoleVoter && !member.Learner {
 		config.PermitFile = PermitFileName
 		permit := Permit{ClusterID: config.ClusterID, Founder: member.Key, Members: members}
 		if err := configfile.Save(filepath.Join(directory, member.Name, PermitFileName), permit); err != nil {
@@ -143,8 +155,14 @@ func newFileContent(config Config) any {
 		config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
 		return config
 	}
-	clientConfig := client.Config{ClusterID: config.ClusterID, KeyFile: KeyFileName, DialProxy: config.DialProxy}
-	for _, seed := range config.Seeds {
+	config.KeyFile = KeyFileName
+	return config.GetClientConfig()
+}
+
+// GetClientConfig returns the config of a client with the node's cluster, key and seeds.
+func (c *Config) GetClientConfig() client.Config {
+	clientConfig := client.Config{ClusterID: c.ClusterID, KeyFile: c.KeyFile, DialProxy: c.DialProxy}
+	for _, seed := range c.Seeds {
 		clientConfig.Seeds = append(clientConfig.Seeds, client.Seed(seed))
 	}
 	return clientConfig
@@ -153,7 +171,8 @@ func newFileContent(config Config) any {
 func listSeeds(members []membership.Member) []transport.Seed {
 	var seeds []transport.Seed
 	for _, member := range members {
-		if member.Role == membership.RoleVoter && !member.Learner || member.Role == membership.RoleRelay {
+		isFullVoter := member.Role == membership.RoleVoter && !member.Learner
+		if isFullVoter || member.Role == membership.RoleRelay && len(member.Addresses) > 0 {
 			seeds = append(seeds, transport.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
 		}
 	}

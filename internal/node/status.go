@@ -50,6 +50,8 @@ type Status struct {
 	RaftIndex      uint64 `json:"raft_index"`
 	LogBytes       int64  `json:"log_bytes"`
 	MembersVersion uint64 `json:"members_version"`
+	// LastEntry ends the log, applied or not, on a voter or follower.
+	LastEntry *EntryID `json:"last_entry,omitempty"`
 	// OldestLogIndex and OldestTime say how far back the log reaches. Each is omitted if unknown.
 	OldestLogIndex uint64    `json:"oldest_log_index,omitempty"`
 	OldestTime     time.Time `json:"oldest_time,omitzero"`
@@ -62,6 +64,12 @@ type Status struct {
 	Children *feed.ServerStatus     `json:"children,omitempty"`
 	Voters   []VoterStatus          `json:"voters,omitempty"`
 	Peers    []transport.PeerStatus `json:"peers"`
+}
+
+// EntryID identifies an entry of the Raft log.
+type EntryID struct {
+	Term      uint64 `json:"term"`
+	RaftIndex uint64 `json:"raft_index"`
 }
 
 // VoterStatus is the leader's view of another voter.
@@ -107,6 +115,8 @@ func (i *instance) getReplicaStatus() Status {
 	}
 	if i.config.Role.IsFullReplica() {
 		status.ClusterVersion = i.store.ClusterVersion()
+		lastIndex, lastTerm := i.log.Last()
+		status.LastEntry = &EntryID{Term: lastTerm, RaftIndex: lastIndex}
 	}
 	if err := i.checkReady(); err != nil {
 		status.Problem = err.Error()

@@ -94,13 +94,13 @@ func decode(content []byte, value any) error {
 	return toml.NewDecoder(bytes.NewReader(content)).DisallowUnknownFields().Decode(value)
 }
 
-// Save writes value to the file at path, replacing any previous content.
+// Save durably writes value to the file at path, replacing any previous content.
 func Save(path string, value any) error {
 	content, err := toml.Marshal(value)
 	if err != nil {
 		return fmt.Errorf("encode %s: %w", path, err)
 	}
-	return os.WriteFile(path, content, 0o644)
+	return WriteFile(path, content)
 }
 
 // Duration is a time.Duration whose text form needs a unit, as in "300ms". It is

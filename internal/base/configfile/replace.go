@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"runtime"
 )
 
 // Replace writes content to path atomically, even if several processes do so at once.
@@ -22,5 +23,30 @@ func Replace(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(fmt.Errorf("replace %s: %w", path, err), os.Remove(file.Name()))
 	}
-	return nil
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// WriteFile is os.WriteFile, but returns only once the content and the name survive a power loss.
+func WriteFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o644)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	return SyncDirectory(filepath.Dir(path))
+}
+
+// SyncDirectory makes the names in directory durable. Windows cannot sync a directory.
+func SyncDirectory(directory string) error {
+	if runtime.GOOS == "windows" {
+		return nil
+	}
+	file, err := os.Open(directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"runtime"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
@@ -47,7 +48,8 @@ func (k PrivateKey) Save(path string) error {
 	if err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	return errors.Join(pem.Encode(file, &pem.Block{Type: pemBlockType, Bytes: encoded}), file.Sync(), file.Close())
+	err = pem.Encode(file, &pem.Block{Type: pemBlockType, Bytes: encoded})
+	return errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path)))
 }
 
 // LoadPrivateKey reads a key file, which only its owner and its group may be able to read.

@@ -28,6 +28,9 @@ const (
 	logReadBytes = 8 << 20
 )
 
+// ErrNoData is returned for a source that has applied no entry.
+var ErrNoData = errors.New("the source holds no data")
+
 // Replica is the storage of one stopped voter or follower.
 type Replica struct {
 	Log   *wal.Log
@@ -53,7 +56,8 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 	}
 	state, err := store.Open(store.Options{
 		FS: fileSystem, Directory: stateDirectory, Log: log,
-		RetentionBytes: math.MaxInt64 / 2, // the node's own setting applies once it runs
+		// The copies of a restore take free space, which must not cost the survivor or a copy its events.
+		DisablesRetention: true,
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
@@ -131,7 +135,7 @@ func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entry
 // copySnapshotAndEvents installs the current state of source, with events as its history.
 func (r *Replica) copySnapshotAndEvents(ctx context.Context, source *Replica, events entryProducer) error {
 	if source.Store.Position().RaftIndex == 0 {
-		return errors.New("the source holds no data")
+		return ErrNoData
 	}
 	err := r.installSnapshot(func(addChunk func([]byte) error) error { return exportChunks(ctx, source.Store, addChunk) })
 	if err != nil {

@@ -267,6 +267,10 @@ func (s *Store) isReleased(raftIndex uint64) bool {
 // getRetentionLimits returns the log's size limit, and the most that free space
 // allows it to reach while it is held.
 func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
+	if s.keepsWholeLog {
+		const unlimitedBytes = 1 << 60 // sums of limits do not overflow
+		return unlimitedBytes, unlimitedBytes
+	}
 	space := s.GetDiskSpace()
 	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
 	// With half of the reserve free, as under a hold, space must not count as low.

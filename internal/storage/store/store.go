@@ -81,6 +81,8 @@ type Options struct {
 	InitialVersion version.Protocol
 	// RetentionBytes is the size above which the oldest log segments are removed.
 	RetentionBytes int64
+	// DisablesRetention keeps the whole log, whatever RetentionBytes and the free space are.
+	DisablesRetention bool
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
 	HistoryChanges int
 	// OpenEngine replaces the default engine, for comparisons.
@@ -96,6 +98,7 @@ type Store struct {
 	directory      *datafile.Directory
 	directoryInfo  vfs.FileInfo // at Open
 	retentionBytes int64
+	keepsWholeLog  bool
 	budget         *background.Budget
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
@@ -153,6 +156,7 @@ func Open(options Options) (*Store, error) {
 		log:            options.Log,
 		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		retentionBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
+		keepsWholeLog:  options.DisablesRetention,
 		failed:         make(chan struct{}),
 	}
 	s.budget = background.NewBudget(s.isIdle)

@@ -72,7 +72,7 @@ func runBackupRestore(r *Run) {
 		old := observeHistory(r)
 		r.KillNodes(r.GetVoters()...)
 		// The follower joined the restored cluster by a snapshot, so only the backup has the earlier events.
-		restoreCluster(r, "--from-node", survivor.ConfigPath, "--events-from", path)
+		restoreCluster(r, "--from-node", survivor.ConfigPath, "--events-from", path, ignoreNewerFollower)
 		old.checkSuperseded(r)
 	})
 	r.RunCommand(0, "verify")
@@ -129,6 +129,9 @@ func (r *Run) updateClientConfigs(update func(*client.Config)) {
 		r.Must(config.Save(path))
 	}
 }
+
+// ignoreNewerFollower lets a restore lose the writes that observeHistory has left on a running follower.
+const ignoreNewerFollower = "--ignore-other-survivors"
 
 // restoreCluster gives the stopped voters their restored data, and them, the relays
 // and a new r.Admin the new cluster ID. Followers and leaves are left as they are.
@@ -276,7 +279,7 @@ func runLostQuorum(r *Run) {
 		r.expectNoQuorum(laggardQuorumDuration, r.GetVoters()...)
 		r.expectReport(survivors[1], "peerlog restore")
 		r.KillNodes(r.GetVoters()...)
-		restoreCluster(r, "--from-node", survivors[1].ConfigPath)
+		restoreCluster(r, "--from-node", survivors[1].ConfigPath, ignoreNewerFollower)
 		old.checkSuperseded(r)
 	})
 }

@@ -9,9 +9,12 @@ import (
 	"path/filepath"
 	"strconv"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // Offsets from Placement.Port, on which the node accepts its peers.
@@ -119,10 +122,13 @@ func WriteCluster(directory string, placements []Placement) (clusterID identity.
 	}
 	for _, placement := range placements {
 		hostDirectory, name := filepath.Join(directory, placement.Host.Name), placement.Member.Name
-		if err := os.MkdirAll(hostDirectory, 0o700); err != nil {
+		if err := disk.CreateDirectory(vfs.Default, hostDirectory); err != nil {
 			return clusterID, err
 		}
 		if err := os.Rename(filepath.Join(stagingDirectory, name), filepath.Join(hostDirectory, name)); err != nil {
+			return clusterID, err
+		}
+		if err := disk.SyncDirectory(vfs.Default, hostDirectory); err != nil {
 			return clusterID, err
 		}
 	}

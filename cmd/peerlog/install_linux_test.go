@@ -1,0 +1,86 @@
+package main
+
+import "testing"
+
+// startDeployedVoter deploys a cluster of one voter that holds the key "job", in the directory of a release.
+func startDeployedVoter(t *testing.T) *workstation {
+	t.Parallel()
+	w := startWorkstation(t)
+	w.run(w.addresses.Replace(`cd release
+		export PATH="$PWD:$PATH" PEERLOG_CONFIG="$PWD/cluster/admin/client.toml" STATE="$HOSTS/host/var/lib/peerlog/voter-1"
+		echo 'members = [{name = "voter-1", role = "voter", addresses = ["10.0.1.1:7100"]},
+			{name = "admin", role = "client", read = [""], write = [""], admin = true}]' > members.toml
+		peerlog init --members members.toml --dir cluster
+		./deploy.sh host cluster/voter-1
+		peerlog wait
+		peerlog put job first`))
+	return w
+}
+
+// requireFailure requires command to exit with a nonzero code, and to print expectedMessage.
+func (w *workstation) requireFailure(command, expectedMessage string) {
+	w.t.Helper()
+	w.run(`if ` + command + ` > output 2>&1; then cat output; exit 1; fi; cat output; grep "` + expectedMessage + `" output`)
+}
+
+func TestDeployKeepsTheKeyAndDataOfAnotherCluster(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog init --members members.toml --dir staging`)
+	w.requireFailure(`./deploy.sh host staging/voter-1`, "belongs to another cluster or key")
+	w.run(`cmp cluster/voter-1/key.pem $STATE/key.pem; test -e staging/voter-1/permit.toml; peerlog get job`)
+
+	w.run(`./deploy.sh host staging/voter-1 --replace-data
+		peerlog wait --config staging/admin/client.toml
+		cmp cluster/voter-1/key.pem $STATE/old-*/key.pem
+		peerlog restore --from-node $STATE/old-*/node.toml --dir rescued`)
+
+	// A key that was generated on the machine has no data yet.
+	w.run(`ssh host systemctl stop peerlog@voter-1; rm -r $STATE/data`)
+	w.requireFailure(`./deploy.sh host cluster/voter-1`, "holds another key")
+}
+
+func TestRepeatedDeployOfARestoreKeepsNewWrites(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog backup monday.backup
+		peerlog restore --from monday.backup --dir restored
+		for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
+		export PEERLOG_CONFIG="$PWD/restored/admin/client.toml"`)
+	w.requireFailure(`./deploy.sh empty-host restored/voter-1`, "has restored data")
+	w.run(`./deploy.sh host restored/voter-1 --replace-data
+		peerlog wait
+		peerlog put job second
+		./deploy.sh host restored/voter-1 --replace-data
+		peerlog wait
+		test "$(peerlog get job)" = second`)
+}
+
+func TestDeployInstallsNothingAfterTarFailed(t *testing.T) {
+	w := startDeployedVoter(t)
+	// Like tar with an unreadable file, this writes a valid archive and then fails.
+	w.run(`mkdir failing
+		printf '#!/bin/sh\n%s "$@" && [ "$1" != -cf ]\n' "$(command -v tar)" > failing/tar
+		chmod +x failing/tar
+		cp $HOSTS/voter-1.pid old.pid`)
+	w.requireFailure(`PATH="$PWD/failing:$PATH" ./deploy.sh host cluster/voter-1`, "nothing was installed")
+	w.run(`cmp old.pid $HOSTS/voter-1.pid`)
+}
+
+func TestRestoreCopiedOverOldDataChangesNeither(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog backup monday.backup
+		peerlog put job second
+		peerlog restore --from monday.backup --dir restored
+		ssh host systemctl stop peerlog@voter-1
+		cp -r restored/voter-1/. $STATE/`)
+	w.requireFailure(`timeout 30 peerlog node --config $STATE/node.toml`, "belongs to cluster")
+	w.run(`diff -r restored/voter-1/data/restored $STATE/data/restored
+		rm -r $STATE/data/restored
+		./deploy.sh host cluster/voter-1
+		peerlog wait
+		test "$(peerlog get job)" = second`)
+}
+
+func TestDeploySyncsEachFileBeforeItGetsItsName(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`for name in peerlog peerlog@.service node.toml key.pem; do grep "/$name.installing$" $HOSTS/synced; done`)
+}

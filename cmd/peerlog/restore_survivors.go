@@ -1,0 +1,121 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/server/fleet"
+)
+
+// logEnd is the last entry in the log of a node.
+type logEnd struct {
+	nodeName    string
+	term, index uint64
+	// isLowerBound is set for a node of protocol version 1, which reports only its applied index.
+	isLowerBound bool
+}
+
+func (e logEnd) String() string {
+	if e.isLowerBound {
+		return fmt.Sprintf("%s (Raft index %d or above)", e.nodeName, e.index)
+	}
+	return fmt.Sprintf("%s (term %d, Raft index %d)", e.nodeName, e.term, e.index)
+}
+
+// compareLogEnds orders logs as a Raft election does. Neither the current term nor the applied index
+// can do that: a heartbeat raises the first, and the second omits acknowledged entries after a restart.
+func compareLogEnds(a, b logEnd) int {
+	if a.isLowerBound || b.isLowerBound {
+		return cmp.Compare(a.index, b.index)
+	}
+	return cmp.Or(cmp.Compare(a.term, b.term), cmp.Compare(a.index, b.index))
+}
+
+// survivorComparison names the other voters and followers of a survivor's cluster.
+type survivorComparison struct {
+	Compared    []string `json:"compared"`
+	NotCompared []string `json:"not_compared"`
+}
+
+func (c *survivorComparison) formatReport() string {
+	var text strings.Builder
+	if c != nil && len(c.Compared) > 0 {
+		fmt.Fprintf(&text, "No newer log is on %s.\n", strings.Join(c.Compared, ", "))
+	}
+	if c != nil && len(c.NotCompared) > 0 {
+		fmt.Fprintf(&text, "The logs of these nodes were not compared: %s.\n"+
+			"If one still has its data, start it with this release and restore again, because it may have more writes.\n",
+			strings.Join(c.NotCompared, ", "))
+	}
+	return text.String()
+}
+
+// compareSurvivors fails if a running voter or follower has a newer log than survivor.
+// It connects with the key of config, whose node must be stopped.
+func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup.Replica) (*survivorComparison, error) {
+	members := survivor.Store.Members()
+	if members == nil {
+		return nil, backup.ErrNoData
+	}
+	clientConfig := config.GetClientConfig()
+	addKnownSeeds(&clientConfig, members)
+	keyed, _, err := startClientTransport(clientConfig)
+	if err != nil {
+		return nil, err
+	}
+	defer keyed.Close()
+	others := slices.DeleteFunc(slices.Clone(clientConfig.Seeds), func(seed client.Seed) bool {
+		return !seed.Role.IsFullReplica() || seed.Key == keyed.Self()
+	})
+	ends := make([]*logEnd, len(others))
+	var queries sync.WaitGroup
+	for index, other := range others {
+		queries.Go(func() { ends[index] = queryLogEnd(ctx, keyed, members, other) })
+	}
+	queries.Wait()
+
+	own := logEnd{nodeName: "this node"}
+	own.index, own.term = survivor.Log.Last()
+	newest := own
+	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}}
+	for index, end := range ends {
+		if end != nil && compareLogEnds(*end, own) > 0 && compareLogEnds(*end, newest) > 0 {
+			newest = *end
+		}
+		if end != nil && !end.isLowerBound {
+			comparison.Compared = append(comparison.Compared, end.nodeName)
+		} else if member := members.FindByKey(others[index].Key); member != nil {
+			comparison.NotCompared = append(comparison.NotCompared, member.Name)
+		}
+	}
+	if newest != own {
+		return nil, fmt.Errorf("%v has a newer log than %v. Stop %s and restore from it, "+
+			"or pass --ignore-other-survivors to lose its later writes", newest, own, newest.nodeName)
+	}
+	return comparison, ctx.Err()
+}
+
+// queryLogEnd returns nil if the node does not answer.
+func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membership.List, seed client.Seed) *logEnd {
+	response, err := queryOldNode(ctx, keyed, seed.Key, &protocol.Request{Kind: protocol.KindGetStatus})
+	var status node.Status
+	if err != nil || json.Unmarshal(response.Status, &status) != nil {
+		return nil
+	}
+	name := fleet.GetName(members, seed.Key)
+	if status.LastEntry == nil {
+		return &logEnd{nodeName: name, index: status.RaftIndex, isLowerBound: true}
+	}
+	return &logEnd{nodeName: name, term: status.LastEntry.Term, index: status.LastEntry.RaftIndex}
+}

@@ -1,0 +1,73 @@
+package main
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+)
+
+func TestLogEndsAreOrderedByTermAndThenByIndex(t *testing.T) {
+	require.Positive(t, compareLogEnds(logEnd{term: 3, index: 5}, logEnd{term: 2, index: 9}))
+	require.Positive(t, compareLogEnds(logEnd{term: 2, index: 6}, logEnd{term: 2, index: 5}))
+	require.Positive(t, compareLogEnds(logEnd{index: 6, isLowerBound: true}, logEnd{term: 2, index: 5}))
+}
+
+func TestRestoreRefusesASurvivorWithAnOlderLog(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	older, newer, lost := c.cluster.Nodes[0], c.cluster.Nodes[1], c.cluster.Nodes[2]
+	c.run(0, "put", "job/1", "done")
+	c.run(0, "wait")
+	require.NoError(t, older.Stop())
+	c.run(0, "put", "job/2", "done", "--retry-timeout", "1m")
+	lost.Kill()
+	directory := filepath.Join(t.TempDir(), "restored")
+
+	c.requireFailure(1, "Stop "+newer.Name+" and restore from it",
+		"restore", "--from-node", older.ConfigPath, "--dir", directory)
+	require.NoDirExists(t, directory)
+	c.run(0, "restore", "--from-node", older.ConfigPath, "--ignore-other-survivors", "--dir", directory+"-older")
+
+	require.NoError(t, newer.Stop())
+	require.NoError(t, older.Start())
+	require.Eventually(t, func() bool {
+		status, err := older.Fetch(t.Context(), "/status")
+		return err == nil && bytes.Contains(status, []byte("last_entry"))
+	}, time.Minute, 20*time.Millisecond)
+	var result restoreResult
+	c.runJSON(0, &result, "restore", "--from-node", newer.ConfigPath, "--dir", directory)
+	require.Equal(t, []string{older.Name}, result.Survivors.Compared)
+	require.Equal(t, []string{lost.Name}, result.Survivors.NotCompared)
+	require.EqualValues(t, 3, result.OldLogIndex)
+}
+
+func TestRestoreKeepsALearnerAndARelayWithoutAddresses(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	directory := t.TempDir()
+	file, restored := filepath.Join(directory, "file.backup"), filepath.Join(directory, "restored")
+	keyPath := filepath.Join(directory, "learner.pem")
+	learnerKey := identity.GeneratePrivateKey()
+	require.NoError(t, learnerKey.Save(keyPath))
+	c.run(0, "member", "add", "learner", "--role", "voter", "--key", learnerKey.Public().String())
+	c.run(0, "member", "add", "relay", "--role", "relay", "--key", identity.GeneratePrivateKey().Public().String())
+	c.run(0, "backup", file)
+	require.NoError(t, c.cluster.Stop())
+	c.run(0, "restore", "--from", file, "--keep-backup-members", "--dir", restored)
+
+	c.configPath, _ = startRestoredCluster(t, restored, c.cluster, c.cluster.FilterByRole(membership.RoleVoter))
+	c.run(0, "put", "job", "done")
+
+	require.NoError(t, os.Rename(keyPath, filepath.Join(restored, "learner", node.KeyFileName)))
+	learner, _ := c.start("node", "--config", filepath.Join(restored, "learner", node.NodeConfigName),
+		"--http-address", "off", "--listen-address", "127.0.0.1:0", "--marker-file", filepath.Join(directory, "marker"))
+	t.Cleanup(func() { _ = learner.Wait() })
+	c.run(0, "wait", "learner", "--timeout", "2m")
+}
