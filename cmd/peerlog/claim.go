@@ -12,8 +12,8 @@ import (
 
 type claimJSON struct {
 	keyValueJSON
-	Guard    string `json:"guard"`
-	IsReplay bool   `json:"is_replay,omitempty"`
+	guardJSON
+	IsReplay bool `json:"is_replay,omitempty"`
 }
 
 func newClaimCommand() *cobra.Command {
@@ -61,7 +61,8 @@ The command does not renew the lease; use "peerlog lease renew". The exit code i
 			return err
 		}
 		guard := fmt.Sprintf("%s=%d", claim.Key, claim.CreateIndex)
-		result := claimJSON{keyValueJSON: newKeyValueJSON(claim.KeyValue, true), Guard: guard, IsReplay: claim.IsReplay}
+		result := claimJSON{keyValueJSON: newKeyValueJSON(claim.KeyValue, true), IsReplay: claim.IsReplay}
+		result.guardJSON = newGuardJSON(guard)
 		in.printResult(result, "%s\n%s\n%v\n%s",
 			quoteIfNeeded(claim.Key), quoteIfNeeded(guard), claim.Lease, quoteIfNeeded(string(claim.Value)))
 		return nil

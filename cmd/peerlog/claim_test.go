@@ -25,7 +25,7 @@ func TestClaimedJobReturnsUnlessItsKeyIsDeleted(t *testing.T) {
 	stdout, _ = cli.run(0, "claim", "jobs/", "running/", "--lease", lease)
 	guard := fmt.Sprint("running/7=", first.CreateIndex+2)
 	require.Equal(t, []string{"running/7", guard, lease, "dock 3", ""}, strings.Split(stdout, "\n"))
-	cli.run(3, "del", "running/7", "--guard", first.Guard)
+	cli.run(3, "del", "running/7", "--guard", *first.Guard)
 	cli.run(0, "del", "running/7", "--guard", guard)
 	cli.run(0, "lease", "revoke", lease)
 	cli.run(3, "claim", "jobs/", "running/")

@@ -65,6 +65,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 		flags.DurationVar(&in.maxStaleness, "max-staleness", 0, "read locally, but at most this far behind")
 	}
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		isClientCommand.Store(true)
 		if err := in.open(extra); err != nil {
 			return err
 		}

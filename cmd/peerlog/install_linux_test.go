@@ -20,7 +20,8 @@ func startDeployedVoter(t *testing.T) *workstation {
 // requireFailure requires command to exit with a nonzero code, and to print expectedMessage.
 func (w *workstation) requireFailure(command, expectedMessage string) {
 	w.t.Helper()
-	w.run(`if ` + command + ` > output 2>&1; then cat output; exit 1; fi; cat output; grep "` + expectedMessage + `" output`)
+	w.run(`if ` + command + ` > output 2>&1; then cat output; exit 1; fi
+		cat output; grep "` + expectedMessage + `" output`)
 }
 
 func TestDeployKeepsTheKeyAndDataOfAnotherCluster(t *testing.T) {

@@ -91,12 +91,16 @@ func bindLease(command *cobra.Command, extra flagSet, run func(context.Context, 
 		if err := id.UnmarshalText([]byte(arguments[0])); err != nil {
 			return newUsageError("%w", err)
 		}
-		err := run(ctx, in, id)
-		if errors.Is(err, client.ErrLeaseNotFound) {
-			return &exitError{exitNoMatch, err}
-		}
-		return err
+		return markMissingLease(run(ctx, in, id))
 	})
+}
+
+// markMissingLease sets the exit code of an error about a lease that the user has named.
+func markMissingLease(err error) error {
+	if errors.Is(err, client.ErrLeaseNotFound) && !errors.Is(err, client.ErrUnknownOutcome) {
+		return &exitError{exitNoMatch, err}
+	}
+	return err
 }
 
 func runLeaseGrant(ctx context.Context, in *invocation, arguments []string) error {

@@ -18,6 +18,9 @@ import (
 const (
 	// commandKillDelay is the time between SIGTERM and SIGKILL for a command that must stop.
 	commandKillDelay = 5 * time.Second
+	// lostLockKillDivisor shortens that time for a lost lock to half of the margin by which
+	// the client ends a lease early, so the command is gone before an unrenewed lease expires.
+	lostLockKillDivisor = 20
 	// holderReadInterval is how often a waiter reads the holder that its progress lines name.
 	holderReadInterval = maxProgressInterval
 	holderReadTimeout  = time.Second
@@ -39,7 +42,8 @@ func newLockCommand() *cobra.Command {
 Without COMMAND it prints the lock's guard, KEY=TOKEN, for the --guard flag of a write.
 COMMAND gets it in PEERLOG_LOCK_GUARD, and the fencing token in PEERLOG_LOCK_TOKEN.
 The exit code is that of COMMAND, or 128 plus the signal that ended it.
-If the lock is lost, the process group of COMMAND gets SIGTERM and the exit code is 1.`,
+If the lock is lost, the process group of COMMAND gets SIGTERM and the exit code is 1.
+With --request-id, only the first command to get the lock proceeds; later ones exit with 6.`,
 		Example: `  peerlog lock dock/3 -- sh -c 'peerlog put dock-state/3 loading --guard "$PEERLOG_LOCK_GUARD"'
   peerlog lock dock/3 --wait 10s --ttl 30s`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -68,50 +72,35 @@ If the lock is lost, the process group of COMMAND gets SIGTERM and the exit code
 				return err
 			}
 		}
-		lease, err := startNamedLease(ctx, in, flags.ttl)
+		lock, err := waitForLock(ctx, in, arguments[0], flags)
 		if err != nil {
 			return err
 		}
-		lock, err := waitForLock(ctx, in, lease, arguments[0], flags)
-		if err == nil {
-			lease = lock.GetLease()
-			err = holdLock(ctx, in, lease, lock, arguments[0], arguments[1:])
+		if err = consumeRequestID(ctx, in, lock); err == nil {
+			err = holdLock(ctx, in, lock, arguments[0], arguments[1:])
 		}
-		if lease == nil {
-			return err
-		}
-		if in.hasFlag("request-id") && errors.Is(err, client.ErrLockLost) {
-			return err // another command with this request ID may have taken over the lease
-		}
-		if revokeError := lease.Revoke(ctx); revokeError != nil {
+		if revokeError := lock.GetLease().Revoke(ctx); revokeError != nil {
 			fmt.Fprintf(in.command.ErrOrStderr(), "peerlog: the lock will be released when its lease expires: %v\n", revokeError)
 		}
 		return err
 	})
 }
 
-// startNamedLease grants the lease under --request-id, so a repeated command replaces the first one's key instead of
-// waiting for it to expire. Without that flag it returns nil, and the write of the lock grants the lease.
-func startNamedLease(ctx context.Context, in *invocation, ttl time.Duration) (*client.Lease, error) {
+// consumeRequestID lets only one process proceed under --request-id. It deletes a key that never exists, and whose
+// name is unique to this hold, so the same write of any other process is a conflict and not a replay.
+func consumeRequestID(ctx context.Context, in *invocation, lock *client.Lock) error {
 	if !in.hasFlag("request-id") {
-		return nil, nil
+		return nil
 	}
-	var info client.LeaseInfo
-	err := in.runWrite(func(id client.RequestID) (err error) {
-		info, err = in.client.GrantLease(ctx, ttl, id)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	return in.client.ResumeLease(ctx, info.ID)
+	absentKey := client.Key(fmt.Sprint(lock.Key(), "/", lock.Token()))
+	_, err := in.client.DeleteRange(ctx, absentKey, client.RequestID(in.requestID))
+	return err
 }
 
-func waitForLock(
-	ctx context.Context, in *invocation, lease *client.Lease, name string, flags lockFlags,
-) (*client.Lock, error) {
+func waitForLock(ctx context.Context, in *invocation, name string, flags lockFlags) (*client.Lock, error) {
+	value := client.WithValue([]byte(flags.value))
 	if flags.isTry {
-		return acquireLock(ctx, in.client, lease, name, flags)
+		return in.client.TryLock(ctx, name, flags.ttl, value)
 	}
 	waitCtx, cancelWait := context.WithCancel(ctx)
 	defer cancelWait()
@@ -123,7 +112,7 @@ func waitForLock(
 	progress.setStage("waiting for the lock %q", name)
 	var reporter sync.WaitGroup
 	reporter.Go(func() { reportHolder(waitCtx, in.client, name, progress) })
-	lock, err := acquireLock(waitCtx, in.client, lease, name, flags)
+	lock, err := in.client.LockWith(waitCtx, name, flags.ttl, value)
 	hasTimedOut := errors.Is(err, context.Canceled) && ctx.Err() == nil
 	cancelWait()
 	reporter.Wait()
@@ -136,23 +125,6 @@ func waitForLock(
 	}
 	holder := describeHolder(ctx, in.client, name)
 	return nil, &exitError{exitNotApplied, fmt.Errorf("lock %q was not acquired within %v%s", name, flags.wait, holder)}
-}
-
-// acquireLock uses a new lease if lease is nil.
-func acquireLock(
-	ctx context.Context, cluster *client.Client, lease *client.Lease, name string, flags lockFlags,
-) (*client.Lock, error) {
-	value := client.WithValue([]byte(flags.value))
-	switch {
-	case lease == nil && flags.isTry:
-		return cluster.TryLock(ctx, name, flags.ttl, value)
-	case lease == nil:
-		return cluster.LockWith(ctx, name, flags.ttl, value)
-	case flags.isTry:
-		return lease.TryLock(ctx, name, value)
-	default:
-		return lease.LockWith(ctx, name, value)
-	}
 }
 
 // reportHolder names the holder of the lock in the stage of progress, until ctx ends.
@@ -182,20 +154,43 @@ func describeHolder(ctx context.Context, cluster *client.Client, name string) st
 	return description
 }
 
-func holdLock(
-	ctx context.Context, in *invocation, lease *client.Lease, lock *client.Lock, name string, commandLine []string,
-) (err error) {
+// guardJSON holds text if the guard is valid UTF-8, and otherwise base64.
+type guardJSON struct {
+	Guard       *string `json:"guard,omitempty"`
+	GuardBase64 []byte  `json:"guard_base64,omitempty"`
+}
+
+func newGuardJSON(guard string) (converted guardJSON) {
+	converted.Guard, converted.GuardBase64 = splitText(guard)
+	return converted
+}
+
+type lockJSON struct {
+	guardJSON
+	keyJSON
+	Lease client.LeaseID `json:"lease"`
+	Token uint64         `json:"token"`
+}
+
+func holdLock(ctx context.Context, in *invocation, lock *client.Lock, name string, commandLine []string) (err error) {
 	guard := fmt.Sprintf("%s=%d", lock.Key(), lock.Token())
 	heldCtx, cancel := context.WithCancel(lock.Context())
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	if len(commandLine) == 0 {
-		in.printResult(map[string]any{"key": lock.Key(), "token": lock.Token(), "guard": guard, "lease": lease.ID()}, "%s", guard)
+		printed := lockJSON{guardJSON: newGuardJSON(guard), Lease: lock.GetLease().ID(), Token: lock.Token()}
+		printed.Key, printed.KeyBase64 = splitText(lock.Key())
+		in.printResult(printed, "%s", guard)
 		if err = in.Flush(); err == nil {
 			<-heldCtx.Done()
 		}
 	} else {
-		err = runChild(heldCtx, in.command, commandLine, "PEERLOG_LOCK_GUARD="+guard, fmt.Sprint("PEERLOG_LOCK_TOKEN=", lock.Token()))
+		killCtx, kill := context.WithCancel(context.Background())
+		defer kill()
+		lostDelay := lock.GetLease().TTL() / lostLockKillDivisor
+		defer context.AfterFunc(lock.Context(), func() { time.AfterFunc(lostDelay, kill) })()
+		environment := []string{"PEERLOG_LOCK_GUARD=" + guard, fmt.Sprint("PEERLOG_LOCK_TOKEN=", lock.Token())}
+		err = runChild(heldCtx, killCtx, in.command, commandLine, environment)
 	}
 	if cause := lock.Err(); cause != nil {
 		return &exitError{exitFailure, fmt.Errorf("lost lock %q: %w", name, cause)}
@@ -203,7 +198,8 @@ func holdLock(
 	return err
 }
 
-func runChild(ctx context.Context, parent *cobra.Command, commandLine []string, environment ...string) error {
+// runChild asks the command to stop once ctx ends, and kills it at the latest when killCtx ends.
+func runChild(ctx, killCtx context.Context, parent *cobra.Command, commandLine, environment []string) error {
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = parent.InOrStdin(), parent.OutOrStdout(), parent.ErrOrStderr()
 	child.Env = append(os.Environ(), environment...)
@@ -211,7 +207,7 @@ func runChild(ctx context.Context, parent *cobra.Command, commandLine []string, 
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	err := runUntilCancelled(ctx, child)
+	err := runUntilCancelled(ctx, killCtx, child)
 	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
 		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
 			return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("%s: %w", commandLine[0], err)}

@@ -6,7 +6,7 @@ import (
 )
 
 // runUntilCancelled runs child, and kills it once ctx ends. Windows has no SIGTERM.
-func runUntilCancelled(ctx context.Context, child *exec.Cmd) error {
+func runUntilCancelled(ctx, _ context.Context, child *exec.Cmd) error {
 	if err := child.Start(); err != nil {
 		return err
 	}

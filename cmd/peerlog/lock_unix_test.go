@@ -3,9 +3,12 @@
 package main
 
 import (
+	"encoding/json"
+	"io"
 	"os"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -23,17 +26,60 @@ func TestLostLockStopsTheProcessGroup(t *testing.T) {
 	c.requireOutput("", "lease", "list")
 }
 
-func TestLockCommandsWithOneRequestIDDoNotShareAToken(t *testing.T) {
+func TestLockCommandsWithOneRequestIDRunOnce(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	first, readFirst := c.start("lock", "dock", "--ttl", "1h", "--request-id", "planner")
 	firstGuard := readFirst()
-	second, readSecond := c.start("lock", "dock", "--ttl", "1h", "--request-id", "planner")
-	secondGuard := readSecond()
-	require.EqualError(t, first.Wait(), "exit status 1")
-	c.run(3, "put", "plan", "old", "--guard", firstGuard)
-	c.run(0, "put", "plan", "new", "--guard", secondGuard)
-	require.NoError(t, second.Process.Signal(os.Interrupt))
-	require.NoError(t, second.Wait())
+	c.run(exitNotApplied, "lock", "dock", "--ttl", "1h", "--request-id", "planner", "--try", "--", "true")
+	c.run(exitNotApplied, "lock", "dock", "--request-id", "other", "--try", "--", "true")
+	c.run(0, "put", "plan", "first", "--guard", firstGuard)
+	require.NoError(t, first.Process.Signal(os.Interrupt))
+	require.NoError(t, first.Wait())
+
+	stdout, _ := c.run(exitRequestIDConflict, "lock", "dock", "--request-id", "planner", "--", "echo", "ran")
+	require.Empty(t, stdout)
+	c.requireOutput("ran\n", "lock", "dock", "--request-id", "other", "--try", "--", "echo", "ran")
+}
+
+// The processes of the command share one pipe, so its end shows that they are all gone.
+func TestNoProcessOfTheCommandOutlivesTheLock(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	for name, script := range map[string]string{
+		"killed": `trap '' TERM; sleep 90 & "$PEERLOG" put started yes; kill -KILL $PPID; wait`,
+		"exited": `sleep 90 &`,
+	} {
+		reader, writer, err := os.Pipe()
+		require.NoError(t, err)
+		defer reader.Close()
+		holder := c.newCommand(t.Context(), "lock", name, "--", "sh", "-c", "echo running; "+script)
+		holder.Stdout = writer
+		require.NoError(t, holder.Start())
+		require.NoError(t, writer.Close())
+		require.NoError(t, reader.SetReadDeadline(time.Now().Add(time.Minute)))
+		output, err := io.ReadAll(reader)
+		require.NoError(t, err, name)
+		require.Contains(t, string(output), "running")
+		require.Equal(t, name == "killed", holder.Wait() != nil)
+	}
+}
+
+func TestCommandOfALostLockGetsNoFullKillDelay(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const script = `trap '' TERM; "$PEERLOG" del --prefix dock/ > /dev/null; sleep 4; echo survived`
+	stdout, _ := c.run(exitFailure, "lock", "dock", "--", "sh", "-c", script)
+	require.Empty(t, stdout)
+}
+
+func TestLockJSONKeepsANameThatIsNotUTF8(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	holder, readLine := c.start("lock", "dock/K\xf6ln", "--json")
+	var printed struct {
+		Guard []byte `json:"guard_base64"`
+	}
+	require.NoError(t, json.Unmarshal([]byte(readLine()), &printed))
+	c.run(0, "put", "state", "loading", "--guard", string(printed.Guard))
+	require.NoError(t, holder.Process.Signal(os.Interrupt))
+	require.NoError(t, holder.Wait())
 }
 
 func TestLockNamesItsBlockerAndKeepLeaseKeepsIt(t *testing.T) {

@@ -9,7 +9,9 @@ import (
 	"os/signal"
 	"runtime"
 	"strings"
+	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -17,10 +19,23 @@ import (
 	"github.com/delvane/peerlog/internal/node"
 )
 
+// clientExitTimeout ends a client command that a full output pipe keeps from acting on a signal.
+// It leaves a lock the time to stop its command and to be released.
+const clientExitTimeout = 2 * commandKillDelay
+
+// isClientCommand is set by a command that has nothing on disk to complete or remove before it exits.
+var isClientCommand atomic.Bool
+
 func main() {
 	// The first signal cancels the command's context; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop)
+	context.AfterFunc(ctx, func() {
+		stop()
+		time.Sleep(clientExitTimeout)
+		if isClientCommand.Load() {
+			os.Exit(exitFailure)
+		}
+	})
 	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
 }
 
@@ -98,6 +113,7 @@ func runCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 func wrapCommands(parent *cobra.Command, onStart func()) {
 	for _, command := range parent.Commands() {
 		wrapCommands(command, onStart)
+		command.Flags().VisitAll(requireDecimal)
 		if run := command.RunE; run != nil {
 			command.RunE = func(command *cobra.Command, arguments []string) error {
 				onStart()

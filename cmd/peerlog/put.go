@@ -104,7 +104,7 @@ func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, a
 			printed := writeJSON{LogIndex: logIndex, RequestID: string(id), IsReplay: in.hasReplayed()}
 			in.printResult(printed, "committed at log index %d", logIndex)
 		}
-		return err
+		return markMissingLease(err)
 	})
 }
 

@@ -93,7 +93,8 @@ func TestBackupAndRestore(t *testing.T) {
 	}{{"--from=" + file, exitNoMatch}, {"--from=" + file, exitNoMatch}, {"--from-node=" + survivor.ConfigPath, 0}} {
 		restored := filepath.Join(directory, strconv.Itoa(number))
 		var result restoreResult
-		output := checkCommand(t, 0, "restore", "--json", test.source, keepMembers, "--ignore-other-survivors", "--dir", restored)
+		output := checkCommand(t, 0, "restore", "--json", test.source, keepMembers,
+			"--ignore-other-survivors", "--dir", restored)
 		require.NoError(t, json.Unmarshal([]byte(output), &result))
 		require.Greater(t, result.LogIndex, highestIndex)
 

@@ -74,7 +74,7 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
 			options := append(getConsistency[client.TxnOption](in), id, client.ReportReplay(in.isReplay))
 			result, err := in.client.Txn(ctx, txn, options...)
 			if err != nil {
-				return err
+				return markMissingLease(err)
 			}
 			printTxnResult(in, &result)
 			if !result.Succeeded {

@@ -57,10 +57,11 @@ func (f eventFlags) follow(ctx context.Context, in *invocation, keys client.Rang
 	if !in.hasFlag("from-index") && !in.hasFlag("since") {
 		f.fromIndex = currentIndex + 1
 	}
-	if err := f.print(ctx, in, keys, options...); ctx.Err() == nil {
-		return err
+	err = f.print(ctx, in, keys, options...)
+	if hasBound := f.limit != 0 || f.throughIndex != 0; ctx.Err() != nil && !hasBound {
+		return nil // a signal is the only way to end it
 	}
-	return nil
+	return err
 }
 
 func (f eventFlags) print(ctx context.Context, in *invocation, keys client.Range, options ...client.WatchOption) error {

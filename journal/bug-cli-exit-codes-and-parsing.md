@@ -1,0 +1,11 @@
+# Wrong exit codes and misread arguments in the CLI
+
+**Found by** an independent model tester. The tests are in `cmd/peerlog`.
+
+| It showed as | Cause | Fix | Test |
+|---|---|---|---|
+| An interrupted `watch --limit` exited with 0. | Every signal counted as the normal end. | It does so only with no bound. | `TestInterruptedWatchFailsOnlyIfItHasABound` |
+| `--at-index 020` read index 16. | pflag infers the base. | Every integer flag is decimal. | `TestIndexFlagsAreDecimal` |
+| `put --lease` and `txn` exited with 4 for a missing lease. | Only the `lease` commands mapped that error. | They exit with 3. | `TestMissingLeaseOfAWriteExitsWith3` |
+| `lock --json` and `claim --json` altered a guard that is not UTF-8. | JSON strings cannot hold it. | They print `guard_base64`. | `TestLockJSONKeepsANameThatIsNotUTF8` |
+| SIGTERM did not end a command with a full pipe. | The write blocked. | A client command exits 10 s after a signal at the latest. | `TestSignalEndsACommandWithAFullOutputPipe` |
