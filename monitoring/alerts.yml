@@ -3,10 +3,10 @@ groups:
   - name: peerlog-cluster
     rules:
       - alert: PeerlogNoLeader
-        expr: max by (job) (peerlog_raft_is_leader) == 0
+        expr: max by (job) (peerlog_raft_has_leader) == 0
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "No voter is the leader, so writes fail."}
+        annotations: {summary: "No voter knows a leader, so writes fail."}
       - alert: PeerlogNodeDown
         expr: up{job="peerlog"} == 0
         for: 2m

@@ -5,7 +5,9 @@ tests:
   - interval: 1m
     input_series:
       - {series: 'up{job="peerlog"}', values: 1+0x40 0+0x40}
-      - {series: 'peerlog_raft_is_leader{job="leaderless"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_has_leader{job="leaderless"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_is_leader{job="leader-not-scraped"}', values: 0+0x81}
+      - {series: 'peerlog_raft_has_leader{job="leader-not-scraped"}', values: 1+0x81}
       - {series: peerlog_raft_is_leader, values: 1+0x81}
       - {series: peerlog_raft_unreachable_voters, values: 0+0x40 1+0x40}
       - {series: peerlog_raft_leader_changes_total, values: 1+0x40 2+1x40}

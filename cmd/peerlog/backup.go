@@ -106,6 +106,9 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("directory of %s: %w", path, err)
 	}
+	if options.isLocal {
+		addNamedNode(&config, options.nodeName)
+	}
 	keyed, seeds, err := startClientTransport(config)
 	if err != nil {
 		return err

@@ -28,3 +28,11 @@ func TestBackupKeepsAFileThatAppearsDuringTheDownload(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, "newer", string(content))
 }
+
+func TestLocalBackupAndPingOfAFollowerNeedNoVoter(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
+	c.run(0, "wait", "follower-1")
+	c.cluster.FindByName("voter-1").Kill()
+	c.run(0, "backup", "--local", "--node", "follower-1", filepath.Join(t.TempDir(), "local.backup"))
+	c.run(0, "ping", "follower-1")
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -36,4 +37,12 @@ func startClientTransport(config client.Config) (*transport.Transport, []identit
 		return nil, nil, errors.Join(err, keyed.Close())
 	}
 	return keyed, replicaSeeds, nil
+}
+
+// addNamedNode makes the entry name of config.Nodes a seed, so that it is reached while no voter is.
+func addNamedNode(config *client.Config, name string) {
+	named, isListed := config.Nodes[name]
+	if isListed && !slices.ContainsFunc(config.Seeds, func(seed client.Seed) bool { return seed.Key == named.Key }) {
+		config.Seeds = append(slices.Clone(config.Seeds), named)
+	}
 }

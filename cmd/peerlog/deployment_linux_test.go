@@ -130,13 +130,15 @@ func TestDeploymentAndRunbook(t *testing.T) {
 		},
 		"Replace a voter": {after: listVoters("voter-1 voter-{3..8}") + `peerlog member config admin | grep "$(peerlog keygen --show cluster/voter-8/key.pem)"`},
 		"Revoke a truck": {
-			before: `ssh truck-7 systemctl stop peerlog@truck-7; mv "$HOSTS/truck-7" stolen`,
+			before: `ssh truck-7 systemctl stop peerlog@truck-7; cp -r "$HOSTS/truck-7" stolen
+				cp -r cluster/truck-7-app stolen/`,
 			after: truckHasRoute + `key=$(peerlog keygen --show stolen/var/lib/peerlog/truck-7/key.pem)
-				members=$(peerlog member list); [[ $members != *$key* ]]`,
+				members=$(peerlog member list); [[ $members != *$key* ]]
+				[[ $members != *$(peerlog keygen --show stolen/truck-7-app/key.pem)* ]]`,
 		},
 		"Change a node's key": {
 			before: `cp cluster/truck-7/key.pem old-key.pem`,
-			after:  truckHasRoute + `cmp old-key.pem "$HOSTS"/truck-7/var/lib/peerlog/truck-7/old-*/key.pem`,
+			after:  truckHasRoute + `grep -rF "$(sed -n 2p old-key.pem)" "$HOSTS"/truck-7/var/lib/peerlog/truck-7/old-*`,
 		},
 		"Free a full disk": {after: `ssh voter-3 grep retention_bytes /var/lib/peerlog/voter-3/node.toml; peerlog get truck/7/route --node voter-3 --local`},
 		"Replace a site": {

@@ -2,8 +2,10 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"os"
 	"sync"
 	"text/tabwriter"
 	"time"
@@ -21,7 +23,7 @@ func newDevCommand() *cobra.Command {
 		Short: "Run a local cluster, one process per node, until interrupted",
 		Long: `Run a local cluster, one process per node, until interrupted.
 
-DIR/cluster.json appears once every node is ready. A node that dies is not restarted.
+DIR/cluster.json exists from when every node is ready until the stop. A node that dies is not restarted.
 If DIR already holds a cluster, it resumes on the same ports and the node counts are ignored.`,
 		Example: `  peerlog dev --dir /tmp/cluster
   peerlog dev --dir /tmp/fleet --followers 4 --leaves 20 --site-rtt 20ms,30ms,45ms`,
@@ -77,7 +79,7 @@ func runDevCluster(ctx context.Context, options devcluster.Options, stdout, stde
 	}
 	<-ctx.Done()
 	monitors.Wait()
-	return cluster.Stop()
+	return errors.Join(os.Remove(cluster.GetManifestPath()), cluster.Stop())
 }
 
 func printDevCluster(output io.Writer, cluster *devcluster.Cluster) {

@@ -55,6 +55,7 @@ route that a normal dial picks. The exit code is 1 if the node does not answer i
 	}
 	sourceName := command.Flags().String("from", "", "`name` of the node that dials instead of this client; needs the admin grant")
 	bindClient(command, nodeIsFilter, func(ctx context.Context, in *invocation, arguments []string) error {
+		addNamedNode(&in.config, cmp.Or(*sourceName, in.node, arguments[0]))
 		view, keyed, err := collectFleet(ctx, in)
 		if err != nil {
 			return fmt.Errorf("read the member list: %w", err)

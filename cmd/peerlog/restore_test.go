@@ -95,7 +95,8 @@ func TestBackupAndRestore(t *testing.T) {
 		var result restoreResult
 		output := checkCommand(t, 0, "restore", "--json", test.source, keepMembers,
 			"--ignore-other-survivors", "--dir", restored)
-		require.NoError(t, json.Unmarshal([]byte(output), &result))
+		_, fields, _ := strings.Cut(output, "{") // a slow restore prints its progress first
+		require.NoError(t, json.Unmarshal([]byte("{"+fields), &result))
 		require.Greater(t, result.LogIndex, highestIndex)
 
 		configPath, stop := startRestoredCluster(t, restored, old, old.Nodes)

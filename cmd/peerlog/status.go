@@ -73,6 +73,7 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly bool) 
 		return err
 	}
 	defer keyed.Close()
+	leaderProblem := view.FormatLeaderProblem() // before the filters below change view.Nodes
 	switch {
 	case !in.isJSON:
 		printFleetSummary(in, view)
@@ -88,7 +89,7 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly bool) 
 		in.printJSON(view)
 	}
 	if view.Leader == "" {
-		return errors.New("no reachable node is the leader")
+		return fmt.Errorf("no reachable node is the leader; %s", leaderProblem)
 	}
 	return nil
 }

@@ -67,7 +67,8 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	}
 	var readyNames []string
 	for _, member := range members {
-		if err := pollUntilReady(ctx, progress, member.Name, func() error { return checkCaughtUp(ctx, in, member, logIndex) }); err != nil {
+		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, list.Version) }
+		if err := pollUntilReady(ctx, progress, member.Name, check); err != nil {
 			return err
 		}
 		readyNames = append(readyNames, member.Name)
@@ -125,7 +126,7 @@ func findStorageFailure(ctx context.Context, in *invocation, key client.PublicKe
 	return failure
 }
 
-func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, logIndex uint64) error {
+func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, logIndex, membersVersion uint64) error {
 	reply, err := in.client.GetStatus(ctx, member.Key)
 	if err != nil {
 		return cmp.Or(findStorageFailure(ctx, in, member.Key), err)
@@ -136,6 +137,9 @@ func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, lo
 	}
 	if !status.IsReady || status.LogIndex < logIndex {
 		return errors.New(cmp.Or(status.FormatNote(), fmt.Sprintf("it is at log index %d of %d", status.LogIndex, logIndex)))
+	}
+	if status.MembersVersion < membersVersion { // at cluster version 1, a member change raises no log index
+		return fmt.Errorf("it has version %d of the member list, expected %d", status.MembersVersion, membersVersion)
 	}
 	if status.Backfill != nil && !status.Backfill.IsComplete { // a node of protocol version 1 has no backfill
 		return errors.New(cmp.Or(status.FormatNote(), "it is checking its log for gaps"))

@@ -39,7 +39,7 @@ func Collect(ctx context.Context, t *transport.Transport, seeds []identity.Key) 
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sampleTimeout)
 		defer cancel()
 		if queryVoters(ctx, t, seeds, query{includesOthers: true}, outcomes) {
-			return buildView(t.Members(), outcomes), nil
+			return buildView(t.Members(), outcomes, nil), nil
 		}
 	}
 	err := errors.New("no node is reachable")

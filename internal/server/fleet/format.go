@@ -138,6 +138,35 @@ func (s RoleSummary) FormatRatio() string {
 	return fmt.Sprintf("%d/%d", s.ByHealth[HealthOK], s.NodeCount)
 }
 
+// FormatLeaderProblem says why the view has no leader, or returns an empty string if it has one.
+func (v *View) FormatLeaderProblem() string {
+	if v.Leader != "" {
+		return ""
+	}
+	var missingNames []string
+	answerCount := 0
+	for _, n := range v.Nodes {
+		switch {
+		case n.Role != membership.RoleVoter || n.IsLearner:
+		case n.Health == HealthOffline:
+			missingNames = append(missingNames, n.Name)
+		default:
+			answerCount++
+		}
+	}
+	voterCount := answerCount + len(missingNames)
+	switch quorum := voterCount/2 + 1; {
+	case answerCount == 0:
+		return "no voter answers, so the state of the cluster is unknown"
+	case answerCount < quorum:
+		return fmt.Sprintf("no quorum: %d of %d voters answer, and %d are needed. "+
+			"Writes are refused, unless the others run elsewhere. No answer from %s",
+			answerCount, voterCount, quorum, strings.Join(missingNames, ", "))
+	default:
+		return fmt.Sprintf("%d of %d voters answer, but none of them leads", answerCount, voterCount)
+	}
+}
+
 // FormatVersions counts the nodes of each version, as in "v1.1.0 (3), v1.2.0 (244)".
 func (v *View) FormatVersions() string {
 	counts := v.CountVersions()

@@ -199,5 +199,5 @@ func (s *Server) collectView() (*View, error) {
 		defer cancel()
 		queryVoters(ctx, t, nil, query{includesOthers: true}, outcomes)
 	}
-	return buildView(t.Members(), outcomes), nil
+	return buildView(t.Members(), outcomes, s.view.copyReports(time.Since(s.viewTime))), nil
 }

@@ -49,6 +49,8 @@ type View struct {
 	Writes []WriteSample `json:"writes,omitempty"`
 	// Nodes is ordered by Roles, and then as in the member list.
 	Nodes []*Node `json:"nodes"`
+
+	reports map[identity.Key]Report // the newest of each node
 }
 
 // Node is one row of a View. A nil pointer means unknown.
@@ -93,20 +95,33 @@ func (v *View) ListProblems() []*Node {
 	return problems
 }
 
+// copyReports returns the reports of the view as they are once elapsed has passed. v may be nil.
+func (v *View) copyReports(elapsed time.Duration) map[identity.Key]Report {
+	if v == nil {
+		return nil
+	}
+	reports := map[identity.Key]Report{}
+	for key, report := range v.reports {
+		report.age += elapsed
+		reports[key] = report
+	}
+	return reports
+}
+
 // viewBuilder merges the replies to one round of queries.
 type viewBuilder struct {
 	View
 	members     *membership.List
 	outcomes    map[identity.Key]outcome
-	reports     map[identity.Key]Report        // the newest of each node
 	contactAges map[identity.Key]time.Duration // the lowest of each voter
 	failures    map[identity.Key]Report        // the newest of each voter
 }
 
-func buildView(members *membership.List, outcomes map[identity.Key]outcome) *View {
+// buildView takes the reports of an earlier view, with their current ages, or nil.
+func buildView(members *membership.List, outcomes map[identity.Key]outcome, earlier map[identity.Key]Report) *View {
 	b := &viewBuilder{
-		View: View{IsRestricted: true}, members: members, outcomes: outcomes,
-		reports: map[identity.Key]Report{}, contactAges: map[identity.Key]time.Duration{}, failures: map[identity.Key]Report{},
+		View: View{IsRestricted: true, reports: map[identity.Key]Report{}}, members: members, outcomes: outcomes,
+		contactAges: map[identity.Key]time.Duration{}, failures: map[identity.Key]Report{},
 	}
 	replies := map[*membership.Member]*queryReply{}
 	for key, result := range outcomes {
@@ -124,6 +139,14 @@ func buildView(members *membership.List, outcomes map[identity.Key]outcome) *Vie
 	}
 	for member, reply := range replies {
 		b.addReply(member, reply)
+	}
+	// A voter that dies takes its table along. The nodes that it fed are not offline until their reports are overdue.
+	for key, report := range earlier {
+		known, isKnown := b.reports[key]
+		isNewest := !isKnown || known.age > report.age && known.ComputeHealth() == HealthOffline && !known.HasFailed
+		if isNewest && isReporting(members.FindByKey(key)) && report.ComputeHealth() != HealthOffline {
+			b.reports[key] = report
+		}
 	}
 	for _, role := range Roles {
 		for _, member := range members.FilterByRole(role) {
@@ -227,10 +250,13 @@ func (b *viewBuilder) getTableAge() time.Duration {
 
 // explainMissingReport takes the error of the query to n, which is nil if n was not asked.
 func (b *viewBuilder) explainMissingReport(n *Node, err error) {
-	if errors.Is(err, transport.ErrUnreachable) {
+	switch {
+	case errors.Is(err, transport.ErrUnreachable):
 		n.Note = "no route works (see peerlog ping)"
-	} else if err != nil {
+	case err != nil:
 		n.Note = sanitizeText(err.Error(), maxTextBytes)
+	case b.getTableAge() == 0:
+		n.Note = "its reports may have gone to a voter that has not answered"
 	}
 	if age, isKnown := b.contactAges[n.Key]; isKnown {
 		if n.ContactAge = &age; age < time.Second {

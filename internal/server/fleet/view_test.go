@@ -80,3 +80,19 @@ func TestOldestIndexCrossesEveryHopOfVersion2(t *testing.T) {
 		require.Equal(t, []any{HealthOK, unknownText}, []any{leaf.Health, leaf.FormatOldest()})
 	})
 }
+
+func TestNodesOfADeadVoterStayHealthyUntilTheirReportsAreOverdue(t *testing.T) {
+	runCluster(t, "voter1 voter2 voter3 follower1<voter3", func(t *testing.T, c *testCluster) {
+		getFollowerHealth := func() Health {
+			view, err := c.nodes["voter1"].server.GetView()
+			require.NoError(t, err)
+			return view.Nodes[len(view.Nodes)-1].Health
+		}
+		require.Equal(t, HealthOK, getFollowerHealth())
+		c.nodes["voter3"].stop()
+		time.Sleep(viewLifetime)
+		require.Equal(t, HealthOK, getFollowerHealth())
+		time.Sleep(offlineAge)
+		require.Equal(t, HealthOffline, getFollowerHealth())
+	})
+}

@@ -43,9 +43,13 @@ type site struct {
 
 func newPage(view *fleet.View, self identity.Key, filter string) *page {
 	problems := view.ListProblems()
+	rowCount := min(len(problems), maxProblemRows)
+	for rowCount < len(problems) && problems[rowCount].Role == membership.RoleVoter {
+		rowCount++ // the voters come first, and none is left out
+	}
 	p := &page{
 		View: view, SelfName: self.ShortString(), Healths: fleet.Healths, Roles: fleet.SummarizeRoles(view.Nodes),
-		Problems: problems[:min(len(problems), maxProblemRows)], ProblemCount: len(problems),
+		Problems: problems[:rowCount], ProblemCount: len(problems),
 		Sites: groupBySite(view.Nodes), Tree: buildTree(view.Nodes), Filter: filter, Matches: filterNodes(view.Nodes, filter),
 	}
 	if index := slices.IndexFunc(view.Nodes, func(n *fleet.Node) bool { return n.Key == self }); index >= 0 {

@@ -56,3 +56,17 @@ func TestTreeShowsEachFollowerOfACycleOnce(t *testing.T) {
 	}
 	require.Equal(t, []*branch{{Node: nodes[0]}, {Node: nodes[1], Children: []*branch{{Node: nodes[2], Leaves: nodes[3:]}}}}, buildTree(nodes))
 }
+
+func TestPageExplainsALostQuorumAndListsEveryVoter(t *testing.T) {
+	view := &fleet.View{}
+	for _, name := range strings.Fields("a b c d e f g") {
+		view.Nodes = append(view.Nodes, &fleet.Node{Name: name, Role: membership.RoleVoter, Health: fleet.HealthOffline})
+	}
+	require.Contains(t, fetchPage(view, nil, "").Body.String(), "no voter answers, so the state of the cluster is unknown")
+	for _, n := range view.Nodes[:3] {
+		n.Health = fleet.HealthNotReady
+	}
+	require.Regexp(t, "no quorum: 3 of 7 voters answer, and 4 are needed.*No answer from d, e, f, g",
+		fetchPage(view, nil, "").Body.String())
+	require.Len(t, newPage(view, identity.Key{}, "").Problems, 7)
+}

@@ -144,13 +144,25 @@ func (c *Cluster) start(ctx context.Context) error {
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(c.options.ReadyTimeout, defaultReadyTimeout))
 	defer cancel()
-	if err := WaitUntilReady(ctx, c.Nodes...); err != nil {
+	if err := c.waitForMembers(ctx); err != nil {
 		return err
 	}
 	if _, err := c.WaitForLeader(ctx); err != nil {
 		return err
 	}
 	return c.WriteManifest()
+}
+
+// waitForMembers waits until the nodes are ready, and drops those that were removed in an earlier run.
+func (c *Cluster) waitForMembers(ctx context.Context) error {
+	for {
+		err := WaitUntilReady(ctx, c.Nodes...)
+		remaining := slices.DeleteFunc(slices.Clone(c.Nodes), (*Node).hasExitedForGood)
+		if err == nil || !c.IsResumed || len(remaining) == len(c.Nodes) || len(remaining) == 0 {
+			return err
+		}
+		c.Nodes = remaining
+	}
 }
 
 // Stop sends SIGTERM to every node, kills those that overrun the shutdown limit,

@@ -133,6 +133,16 @@ func (n *Node) CheckNotCrashed() error {
 	return nil
 }
 
+// hasExitedForGood reports whether the latest process has exited because the node was removed or has diverged.
+func (n *Node) hasExitedForGood() bool {
+	const finalExitCode = 7
+	if n.CheckNotCrashed() == nil {
+		return false
+	}
+	exit, isExit := errors.AsType[*exec.ExitError](n.process.Load().exitError)
+	return isExit && exit.ExitCode() == finalExitCode
+}
+
 // AllowExit makes CheckNotCrashed accept that the latest process exits by itself, as a removed voter does.
 func (n *Node) AllowExit() {
 	if current := n.process.Load(); current != nil {

@@ -100,10 +100,17 @@ func TestStatusPageFollowsTheCluster(t *testing.T) {
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#filter"), `"><img src=x>`), chromedp.Reload()))
 	waitForValue(`document.querySelector("#filter").value + document.images.length`, `^leaf relayed"><img src=x>0$`)
 
+	waitForValue(`(getSelection().selectAllChildren(document.querySelector("#leader")),
+		document.querySelector("#disconnected:not([hidden])")?.innerText)`, "Updates are paused")
+	waitForValue(`(getSelection().removeAllRanges(), document.querySelector("#disconnected").hidden)`, "true")
+
 	killNode(t, nodes["leaf-2"])
 	waitForText("#problems", `leaf-2\s+leaf\s+B\s+offline`)
 	waitForValue(`[...new Set(performance.getEntriesByType("resource").map(entry => new URL(entry.name).host))]`,
 		"^"+nodes["follower-1"].HTTPAddress+"$")
 	killNode(t, nodes["follower-1"])
-	waitForText("#disconnected:not([hidden])", "This node does not answer")
+	waitForText("#disconnected:not([hidden])", "^This node does not answer, so")
+	waitForValue(`document.querySelector("#filter").readOnly`, "true")
+	waitForValue(`document.querySelector("nav a").dispatchEvent(
+		new MouseEvent("click", {bubbles: true, cancelable: true}))`, "false")
 }
