@@ -31,6 +31,12 @@ type congestionEpisode struct {
 
 // updateCongestion runs on each tick of a leader.
 func (m *Machine) updateCongestion() {
+	// The pings of a process without CPU are late on every link. A hold would outlast that, and leave
+	// voters behind forwarders that may be slow themselves.
+	if m.monitor.samples[sampleCount-1].starvedTime >= m.getSamplePeriod()*minStarvedPercent/100 {
+		m.endEpisode()
+		return
+	}
 	if m.congestion.isActive {
 		m.updateEpisode()
 	}
