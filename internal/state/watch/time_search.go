@@ -10,7 +10,7 @@ import (
 )
 
 // FindStartIndex returns the lowest log index whose time may be at or after
-// request.SinceUnixMillis. If the node lacks that index, a watch from it waits or fails.
+// request.SinceUnixMillis. If the node lacks that index, the search or a watch from it fails.
 //
 // Times ascend only within a clock run, so it visits the end of every run that the
 // node holds, and searches those that end late enough.
@@ -25,6 +25,10 @@ func (h *Hub) FindStartIndex(ctx context.Context, request *protocol.WatchRequest
 		switch {
 		case err != nil:
 			return 0, err
+		case end.isMissing && end.nextIndex == 0 && isUnbounded:
+			// A watch from lastIndex would wait for the backfill, and then skip what that has copied before it.
+			return 0, protocol.Errorf(protocol.CodeUnavailable,
+				"the start time may be at or before log index %d: %v", lastIndex, store.ErrBackfillPending)
 		case end.isMissing:
 			if isUnbounded {
 				startIndex = lastIndex

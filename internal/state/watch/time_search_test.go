@@ -8,6 +8,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store/storetest"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -97,4 +98,24 @@ func TestIndexSearchProbesLogarithmicallyAndNearTheResult(t *testing.T) {
 		require.Equal(t, expected, actual)
 		require.LessOrEqual(t, probeCount, 101)
 	}
+}
+
+func TestTimeSearchDoesNotEndInAPendingGap(t *testing.T) {
+	source, log := newTimedLog(t), newTimedLog(t)
+	for range 10 {
+		source.commitAt(200, 1)
+	}
+	log.EnableBackfill(true)
+	require.NoError(t, log.Commit(source.readEntries(0, 2)))
+	log.InstallFrom(t, source.Replica, storetest.FullFilter, nil)
+	source.last = record.Span{} // a new leader starts a clock run
+	source.commitAt(300, 1)
+	require.NoError(t, log.Commit(source.readEntries(10, 11)))
+	_, err := log.findStartIndex(100)
+	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err))
+
+	require.NoError(t, log.CopyHistory(2, false, source.readEntries(2, 10)))
+	startIndex, err := log.findStartIndex(100)
+	require.NoError(t, err)
+	require.EqualValues(t, 2, startIndex)
 }
