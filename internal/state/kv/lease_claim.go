@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"strings"
@@ -21,9 +22,13 @@ var userKeysQuery = store.Query{KeysOnly: true}
 
 func makeClaimKey(id int64, key []byte) []byte { return makeSystemKey(tagClaim, uint64(id), key) }
 
+// makeLatestClaimKey returns the key whose value is the key of the newest claim record of jobKey. No lease has ID 0.
+func makeLatestClaimKey(jobKey []byte) []byte { return makeClaimKey(0, jobKey) }
+
 // getReturnBytes returns what the return of the job in the claim record value adds to a revocation of key.
 func getReturnBytes(key, value []byte) uint64 {
-	return uint64(len(value) + len(key) + taggedKeyBytes + 2*keyValueOverhead)
+	jobKey := wire.NewDecoder(value).ReadBytes()
+	return uint64(len(value) + len(key) + len(jobKey) + 2*taggedKeyBytes + 3*keyValueOverhead)
 }
 
 func validateClaim(request *protocol.Request) error {
@@ -119,7 +124,28 @@ func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue
 	}
 	e.putLease(holder)
 	e.putSystem(makeClaimKey(id, claimedKey), value)
+	e.putSystem(makeLatestClaimKey(job.Key), makeClaimKey(id, claimedKey))
 	return nil
+}
+
+// deleteClaim deletes the claim record stored, and returns its job. isLatest is false
+// if the job's key was enqueued and claimed again since, under another prefix.
+func (e *Evaluator) deleteClaim(stored record.KeyValue) (job record.KeyValue, isLatest bool, err error) {
+	err = decodeSystemValue(stored, func(decoder *wire.Decoder) {
+		job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
+	})
+	if err != nil {
+		return job, false, err
+	}
+	latest, _, err := e.overlay.Get(makeLatestClaimKey(job.Key), systemQuery)
+	if err != nil {
+		return job, false, err
+	}
+	if isLatest = bytes.Equal(latest.Value, stored.Key); isLatest {
+		e.deleteSystem(makeLatestClaimKey(job.Key))
+	}
+	e.deleteSystem(stored.Key)
+	return job, isLatest, nil
 }
 
 // forgetClaim deletes the claim record of key, if it has one, when key leaves holder. The caller stores holder.
@@ -130,13 +156,13 @@ func (e *Evaluator) forgetClaim(holder *lease, key []byte) error {
 	stored, isFound, err := e.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
 	if isFound {
 		holder.attachedBytes -= getReturnBytes(key, stored.Value)
-		e.deleteSystem(makeClaimKey(holder.id, key))
+		_, _, err = e.deleteClaim(stored)
 	}
 	return err
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
-// A key that was enqueued again since keeps its newer value.
+// A key that was enqueued again since keeps its newer value, also while that is claimed.
 func (e *Evaluator) returnJobs(id int64) error {
 	var records []record.KeyValue
 	err := scanSystemPrefix(e.overlay, makeClaimKey(id, nil), systemQuery, func(stored record.KeyValue) bool {
@@ -147,23 +173,20 @@ func (e *Evaluator) returnJobs(id int64) error {
 		return err
 	}
 	for _, stored := range records {
-		job := record.KeyValue{CreateIndex: e.logIndex, ModIndex: e.logIndex, Version: 1}
-		err := decodeSystemValue(stored, func(decoder *wire.Decoder) {
-			job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
-		})
+		job, isLatest, err := e.deleteClaim(stored)
 		if err != nil {
 			return err
 		}
+		job.CreateIndex, job.ModIndex, job.Version = e.logIndex, e.logIndex, 1
 		exists, err := keyExists(e.overlay, job.Key)
 		if err != nil {
 			return err
 		}
 		// A restore ends several leases at one log index, which holds at most one change of a key.
 		latest := e.overlay.getSpace(false).latest[string(job.Key)]
-		if !exists && (latest == nil || latest.ModIndex != e.logIndex) {
+		if isLatest && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
 		}
-		e.deleteSystem(stored.Key)
 	}
 	return nil
 }

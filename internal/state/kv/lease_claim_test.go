@@ -130,3 +130,24 @@ func TestFullDiskRefusesAClaimButNotTheRevocationOfItsLease(t *testing.T) {
 	f.commit()
 	require.Equal(t, []string{"job/1", "job/2"}, f.listKeys(store.SpaceUser))
 }
+
+func TestSupersededJobDoesNotReturn(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		f := newFixture(t)
+		f.mustEvaluate(makeTxn(makePut("job/1", "old")))
+		f.mustEvaluate(makeClaim("job/", "truck/7/", 7, time.Minute))
+		f.mustEvaluate(makeTxn(makePut("job/1", "new")))
+		f.mustEvaluate(makeClaim("job/", "truck/8/", 8, time.Minute))
+		expectedValue := "new"
+		if isCompleted {
+			f.mustEvaluate(makeTxn(makeDelete(makeKey("truck/8/1"))))
+			expectedValue = ""
+		}
+		for _, lease := range []int64{7, 8} {
+			f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: lease})
+		}
+		f.commit()
+		require.Equal(t, expectedValue, f.getValue("job/1"))
+		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+	}
+}
