@@ -43,7 +43,8 @@ Nothing is written if such a value is missing, or if a later write has changed o
 	flags.Var(&options.since, "since", "revert the writes from this `time` on, or from this long ago")
 	flags.Uint64Var(&options.selection.LastIndex, "through-index", 0, "revert no write after this log `index`")
 	flags.StringVar(&options.backupPath, "backup", "", "backup `FILE` for the values that are older than the log")
-	flags.BoolVar(&options.skipsChanged, "skip-changed", false, "leave the keys that a later write has changed")
+	flags.BoolVar(&options.skipsChanged, "skip-changed", false,
+		"leave the keys that a later write has changed, and the deleted keys of live leases")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	command.MarkFlagsOneRequired("index", "from-index", "since")
 	command.MarkFlagsMutuallyExclusive("index", "from-index", "since")
@@ -85,7 +86,7 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	}
 	keyCount := len(steps)
 	if options.skipsChanged {
-		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool { return step.IsChangedLater })
+		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool { return step.IsChangedLater || step.IsLeaseBound })
 	}
 	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
 		return err
@@ -111,6 +112,8 @@ func describeUndoStep(step *undo.Step) string {
 		return "changed-later"
 	case step.IsUnresolved:
 		return "value-missing"
+	case step.IsLeaseBound:
+		return "lease-bound"
 	case step.HasLostLease:
 		return "lease-ended"
 	case step.Earlier == nil:
@@ -126,6 +129,10 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 		case step.IsChangedLater:
 			return &exitError{exitNotApplied, fmt.Errorf("a later write has changed key %q; --dry-run lists "+
 				"all such keys, and --skip-changed reverts the others", step.Key)}
+		case step.IsLeaseBound:
+			return &exitError{exitNotApplied, fmt.Errorf("key %q had a live lease when it was deleted, so it may be a lock "+
+				"or a claim, which only its owner can take again; --dry-run lists all such keys, and --skip-changed "+
+				"reverts the others", step.Key)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
 				"with a backup whose log index is from %d to %d", step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}

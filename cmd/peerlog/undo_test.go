@@ -72,12 +72,22 @@ func TestUndoRevertsOnlyTheSelectedWrites(t *testing.T) {
 	undo := []string{"undo", "--prefix", "job/", "--index", mistake}
 	c.requireFailure(exitNotApplied, `a later write has changed key "job/7"`, undo...)
 	stdout, _ := c.run(0, append(undo, "--dry-run", "--skip-changed")...)
-	for _, line := range []string{"put\tjob/0\n", "changed-later\tjob/7\n", "lease-ended\tjob/ended\n"} {
+	for _, line := range []string{
+		"put\tjob/0\n", "changed-later\tjob/7\n", "lease-ended\tjob/ended\n", "lease-bound\tjob/live\n",
+	} {
 		require.Contains(t, stdout, line)
 	}
 	require.Equal(t, afterMistake, listValues(t, opened))
-	c.requireOutput("reverted 701, skipped 1\n", append(undo, "--skip-changed")...)
+	c.requireFailure(exitNotApplied, "may be a lock or a claim", "undo", "job/live", "--index", mistake)
+	c.requireOutput("reverted 700, skipped 2\n", append(undo, "--skip-changed")...)
+	delete(expected, "job/live")
 	expected["job/7"], expected["job/new"] = afterMistake["job/7"], afterMistake["job/new"]
+	require.Equal(t, expected, listValues(t, opened))
+
+	commitOperations(t, opened, client.OpPut("job/live", nil).WithLease(live.ID))
+	expected = listValues(t, opened)
+	overwrite := commitOperations(t, opened, client.OpPut("job/live", []byte("wrong")))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/live", "--index", overwrite)
 	require.Equal(t, expected, listValues(t, opened))
 
 	time.Sleep(2 * time.Millisecond) // the resolution of the log's times

@@ -32,8 +32,12 @@ type Step struct {
 	IsChangedLater bool
 	// HasLostLease means that the lease of Earlier has ended, which would have deleted the key too.
 	HasLostLease bool
+	// IsLeaseBound means that a selected change deleted the key while it had a lease that is still live. It may have
+	// been a lock or a claim, which a put cannot restore: the create index is its token, and the claim's job is gone.
+	IsLeaseBound bool
 
 	firstIndex uint64 // of the first selected change
+	wasDeleted bool
 	// modIndex is the key's after the last selected change, which is 0 after a delete.
 	modIndex uint64
 }
@@ -122,6 +126,8 @@ func (p *Plan) addChange(event *client.Event) {
 	step.modIndex = 0
 	if event.Type == client.EventPut {
 		step.modIndex = event.ModIndex
+	} else {
+		step.wasDeleted = true
 	}
 }
 
@@ -202,7 +208,7 @@ func (p *Plan) ResolveFromBackup(backupIndex uint64, getKey func(key string) (*c
 	return nil
 }
 
-// CheckLeases sets HasLostLease.
+// CheckLeases sets HasLostLease and IsLeaseBound.
 func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 	isLost := map[client.LeaseID]bool{0: false}
 	for _, step := range p.steps {
@@ -218,6 +224,7 @@ func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 			}
 		}
 		step.HasLostLease = isLost[lease]
+		step.IsLeaseBound = lease != 0 && !isLost[lease] && step.wasDeleted
 	}
 	return nil
 }
