@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"sync"
@@ -31,8 +32,10 @@ type backfillState struct {
 	copiesOldest bool
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
-	unavailable     []Gap
-	withheldError   error
+	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
+	lowestLimit   int64
+	unavailable   []Gap
+	withheldError error
 }
 
 // EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
@@ -94,8 +97,26 @@ func (s *Store) getBudget(limit int64) int64 {
 	return max(0, limit-s.log.Size()-s.log.GetHistoryBytes())
 }
 
+// followLimit reopens the oldest gap once the retention limit has grown by a quarter, as it does when a
+// full disk is freed. The limit moves with the free space all the time, so a smaller growth must not.
+func (s *Store) followLimit(limit int64) {
+	state := &s.backfill
+	state.mutex.Lock()
+	lowestLimit := cmp.Or(state.lowestLimit, limit)
+	hasGrown := limit-lowestLimit > lowestLimit/4
+	state.lowestLimit = max(min(lowestLimit, limit), 1)
+	if hasGrown {
+		state.lowestLimit, state.hasReachedLimit = limit, false
+	}
+	state.mutex.Unlock()
+	if hasGrown {
+		s.log.NotifyHistoryChanged()
+	}
+}
+
 // trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left.
 func (s *Store) trimHistory(limit int64) error {
+	s.followLimit(limit)
 	maxBytes := limit - s.log.Size()
 	if s.log.GetHistoryBytes() <= maxBytes {
 		return nil

@@ -1,0 +1,40 @@
+package store_test
+
+import (
+	"sync/atomic"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+// sharedDisk reports the free space that other programs leave.
+type sharedDisk struct {
+	vfs.FS
+	freeBytes atomic.Uint64
+}
+
+func (d *sharedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: d.freeBytes.Load()}, nil
+}
+
+func TestLogThatAFullDiskDroppedIsCopiedAgain(t *testing.T) {
+	r := newGappedReplica(t, 1)
+	r.copyRange(100, 200)
+	disk := &sharedDisk{FS: r.Options.FS}
+	r.Reopen(t, disk)
+	r.EnableBackfill(true)
+	require.NoError(t, r.Maintain(t.Context()))
+	require.Greater(t, r.ListRanges()[0].AfterIndex, uint64(100))
+	require.Empty(t, r.listGaps())
+
+	changed := r.HistoryChanged()
+	disk.freeBytes.Store(1 << 30)
+	require.NoError(t, r.Maintain(t.Context()))
+	require.Len(t, r.listGaps(), 1)
+	select {
+	case <-changed:
+	default:
+		require.Fail(t, "the new gap was not announced")
+	}
+}
