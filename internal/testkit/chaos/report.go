@@ -30,6 +30,8 @@ type Report struct {
 	Violations int `json:"violations"`
 	// StalledMisses counts missed limits that a measured host stall explains.
 	StalledMisses int `json:"stalled_misses"`
+	// ExpectedFailures counts missed limits that have a KnownIssue.
+	ExpectedFailures int `json:"expected_failures"`
 	// Elections counts the term changes that the scenario did not cause on purpose.
 	Elections uint64 `json:"elections"`
 	// LongestAckGapMillis covers the whole load, planned outages included.
@@ -87,6 +89,8 @@ type HostReport struct {
 	StalledPercent         float64 `json:"stalled_percent"`
 	// CPUPressurePercent is the share of time for which tasks waited for a CPU. It excuses nothing.
 	CPUPressurePercent float64 `json:"cpu_pressure_percent"`
+	// StealPercent is the share of the CPUs' time that a hypervisor withheld. It excuses nothing.
+	StealPercent float64 `json:"steal_percent"`
 }
 
 func toMillis(duration time.Duration) float64 { return math.Round(duration.Seconds()*1e4) / 10 }
@@ -120,6 +124,7 @@ func (r *Run) finish() Report {
 		Cores: runtime.GOMAXPROCS(0), LoadAverage: readLoadAverage(),
 		LongestSchedulerStallMillis: toMillis(longestSchedulerStall), LongestDiskStallMillis: toMillis(longestDiskStall),
 		StalledPercent: toPercent(stalledTime), CPUPressurePercent: toPercent(readCPUPressure() - r.initialCPUPressure),
+		StealPercent: toPercent(readStealTime() - r.initialStealTime),
 	}
 
 	operations := r.Recorder.GetOperations() // before Close answers the callers that are still waiting
@@ -244,11 +249,18 @@ func (p *Report) evaluateSamples(limit Limit, samples []history.Interval, stalls
 			continue
 		}
 		limitMillis[bound.name] = toMillis(bound.limit)
-		if history.GetQuantile(lengths, bound.quantile) > bound.limit {
-			unstalled := history.GetQuantile(unstalledLengths, bound.quantile)
-			p.addMiss("limit", fmt.Sprintf("%s: %s is %v ms (%v ms without host stalls), above %v",
-				limit.Name, bound.name, getMillis(bound.quantile), toMillis(unstalled), bound.limit), unstalled <= bound.limit)
+		if history.GetQuantile(lengths, bound.quantile) <= bound.limit {
+			continue
 		}
+		unstalled := history.GetQuantile(unstalledLengths, bound.quantile)
+		message := fmt.Sprintf("%s: %s is %v ms (%v ms without host stalls), above %v",
+			limit.Name, bound.name, getMillis(bound.quantile), toMillis(unstalled), bound.limit)
+		if limit.KnownIssue == "" {
+			p.addMiss("limit", message, unstalled <= bound.limit)
+			continue
+		}
+		p.ExpectedFailures++
+		p.Messages = append(p.Messages, fmt.Sprintf("expected failure: %s: %s", limit.KnownIssue, message))
 	}
 }
 

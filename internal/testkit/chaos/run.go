@@ -47,6 +47,7 @@ type Run struct {
 	directory          string
 	stalls             *stallMonitor
 	initialCPUPressure time.Duration
+	initialStealTime   time.Duration
 	load               *load
 	elections          []election
 	phaseName          string
@@ -80,7 +81,7 @@ func newRun(ctx context.Context, scenarioName string, options Options) *Run {
 
 func (r *Run) prepareHost() {
 	r.Logf("%s: seed %d, size %s, load average %.1f", r.scenarioName, r.options.Seed, r.Size.Name, readLoadAverage())
-	r.initialCPUPressure = readCPUPressure()
+	r.initialCPUPressure, r.initialStealTime = readCPUPressure(), readStealTime()
 	var err error
 	r.directory, err = os.MkdirTemp(r.options.Directory, "peerlog-chaos-"+r.scenarioName+"-")
 	r.Must(err)

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/procfs"
+
 	"github.com/delvane/peerlog/internal/testkit/history"
 )
 
@@ -120,4 +122,17 @@ func readLoadAverage() (average float64) {
 	content, _ := os.ReadFile("/proc/loadavg")
 	_, _ = fmt.Sscan(string(content), &average)
 	return average
+}
+
+// readStealTime returns the total time for which a hypervisor has withheld a CPU, averaged over the CPUs, or 0.
+func readStealTime() time.Duration {
+	procFS, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	statistics, err := procFS.Stat()
+	if err != nil {
+		return 0
+	}
+	return time.Duration(statistics.CPUTotal.Steal / float64(len(statistics.CPU)) * float64(time.Second))
 }
