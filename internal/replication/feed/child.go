@@ -76,6 +76,7 @@ type child struct {
 	sentAtPings [3]uint64 // oldest first; used by handlePing only
 
 	// From the sender.
+	historyChecked     chan struct{} // closed once the child's first position is known to be in this history
 	sentIndex          atomic.Uint64
 	snapshotIndex      atomic.Uint64 // the last raft index that a snapshot has covered
 	isBehind           atomic.Bool
@@ -189,6 +190,11 @@ func (c *child) handleReadRequest(ctx context.Context, payload []byte) error {
 	c.goroutines.Go(func() {
 		defer c.readCount.Add(-1)
 		raftIndex, err := c.server.origin.requestReadIndex(ctx)
+		select {
+		case <-c.historyChecked: // a raft index means nothing in another history
+		case <-ctx.Done():
+			return
+		}
 		reply := readReply{id: id, raftIndex: raftIndex}
 		if err != nil {
 			reply.errorText = err.Error()

@@ -1,24 +1,101 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// maxBatchSearchEntries bounds the entries of elections and starts that findLastTimedBatch skips.
-const maxBatchSearchEntries = 64
+const (
+	// maxBatchSearchEntries bounds the entries of elections and starts that findLastTimedBatch skips.
+	maxBatchSearchEntries = 64
+	// aheadCheckInterval is how often a child that is ahead of this node is compared with a ReadIndex.
+	aheadCheckInterval = time.Second
+)
 
-// checkHistory detects a child that applied an entry which this cluster does
-// not have. Only a forced recovery that lost committed entries can cause that.
-func (s *sender) checkHistory(position store.Position) error {
-	text := describeDivergence(s.store, position)
-	if text == "" {
-		return nil
+// checkHistory returns once this node has applied the child's position, and detects a child that applied an entry
+// which this cluster does not have. Only a recovery that lost committed entries can cause that.
+func (s *sender) checkHistory(ctx context.Context, position store.Position) error {
+	// A child that is ahead waits for this node, so it never goes backwards.
+	if err := s.waitForChildIndex(ctx, position.RaftIndex); err != nil {
+		return err
 	}
+	text, err := describeCompactedDivergence(s.store, position)
+	if err != nil {
+		return err
+	}
+	if text == "" {
+		text = describeDivergence(s.store, position)
+	}
+	if text != "" {
+		if s.kind == kindSubscription {
+			// The child exits, so this node must not be the one with the lost history.
+			if _, err := s.server.origin.requestReadIndex(ctx); err != nil {
+				return fmt.Errorf("%s, and the upstream cannot confirm its own history: %w", text, err)
+			}
+		}
+		return s.reportDivergence(text)
+	}
+	select {
+	case <-s.historyChecked:
+	default:
+		close(s.historyChecked)
+	}
+	return nil
+}
+
+func (s *sender) reportDivergence(text string) error {
 	return errors.Join(errors.New(text), s.conn.WriteMessage(messageDiverged, []byte(text)))
+}
+
+// waitForChildIndex fails if the cluster has not committed raftIndex, which the child has applied.
+func (s *sender) waitForChildIndex(ctx context.Context, raftIndex uint64) error {
+	requiredIndex := max(1, raftIndex) // before the first entry there is nothing to copy
+	if s.kind != kindSubscription {
+		return s.store.WaitForRaftIndex(ctx, requiredIndex)
+	}
+	for {
+		waitCtx, cancel := context.WithTimeout(ctx, aheadCheckInterval)
+		err := s.store.WaitForRaftIndex(waitCtx, requiredIndex)
+		cancel()
+		if ctx.Err() != nil || !errors.Is(err, context.DeadlineExceeded) {
+			return err
+		}
+		readIndex, err := s.server.origin.requestReadIndex(ctx)
+		if err == nil && readIndex < raftIndex {
+			return s.reportDivergence(describeUncommittedIndex(raftIndex, readIndex))
+		}
+	}
+}
+
+func describeUncommittedIndex(appliedIndex, readIndex uint64) string {
+	return fmt.Sprintf("the child has applied raft index %d, but the cluster's log ends at %d", appliedIndex, readIndex)
+}
+
+// describeCompactedDivergence is describeDivergence for a position that the log of source no longer has.
+func describeCompactedDivergence(source *store.Store, position store.Position) (text string, err error) {
+	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(source) {
+		return "", nil
+	}
+	var decodeErr error
+	start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
+	err = source.Scan(start, end, store.Query{Space: store.SpaceSystem}, func(pair record.KeyValue) bool {
+		var boundary record.TermBoundary
+		boundary, decodeErr = record.DecodeTermBoundary(pair)
+		if decodeErr == nil && boundary.Contradicts(position.RaftIndex, position.Term) {
+			text = fmt.Sprintf("raft index %d has term %d on the child, and raft index %d has term %d on the upstream",
+				position.RaftIndex, position.Term, boundary.RaftIndex, boundary.Term)
+		}
+		return decodeErr == nil && text == ""
+	})
+	if err := errors.Join(err, decodeErr); err != nil {
+		return "", fmt.Errorf("read the term boundaries: %w", err)
+	}
+	return text, nil
 }
 
 // describeDivergence returns how the log of source contradicts position, or "" if it agrees or no longer tells.

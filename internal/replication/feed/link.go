@@ -107,7 +107,7 @@ func (l *link) writeMessages(ctx context.Context, reads *readQueue, createPing f
 	for err == nil {
 		select {
 		case <-readSendable:
-			if id, ok := reads.takeRequest(); ok {
+			if id, ok := reads.takeRequest(l.receiver.replica.store.Position().RaftIndex); ok {
 				err = l.conn.WriteMessage(messageReadRequest, wire.AppendUint(nil, id))
 			}
 		case <-l.source.selectionChanged:

@@ -31,9 +31,11 @@ type readQueue struct {
 }
 
 type readBatch struct {
-	done      chan struct{}
-	raftIndex uint64
-	err       error
+	done chan struct{}
+	// appliedIndex is this node's when the request was sent.
+	appliedIndex uint64
+	raftIndex    uint64
+	err          error
 }
 
 func (b *readBatch) finish(raftIndex uint64, err error) {
@@ -68,13 +70,14 @@ func (q *readQueue) request(ctx context.Context) (uint64, error) {
 }
 
 // takeRequest returns the ID of a request that the caller must send.
-func (q *readQueue) takeRequest() (id uint64, ok bool) {
+func (q *readQueue) takeRequest(appliedIndex uint64) (id uint64, ok bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if q.unsent == nil || len(q.inFlight) >= maxReadsInFlight {
 		return 0, false
 	}
 	q.lastID++
+	q.unsent.appliedIndex = appliedIndex
 	q.inFlight[q.lastID], q.unsent = q.unsent, nil
 	return q.lastID, true
 }
@@ -85,6 +88,10 @@ func (q *readQueue) handleReply(reply readReply) error {
 	batch := q.inFlight[reply.id]
 	if batch == nil {
 		return fmt.Errorf("ReadIndex reply %d answers no request", reply.id)
+	}
+	if reply.errorText == "" && reply.raftIndex < batch.appliedIndex {
+		// A neighbor has delivered entries that a recovery then lost. The next subscription checks the history.
+		return errors.New(describeUncommittedIndex(batch.appliedIndex, reply.raftIndex))
 	}
 	delete(q.inFlight, reply.id)
 	var err error

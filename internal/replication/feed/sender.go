@@ -82,12 +82,7 @@ func (s *sender) serveStart(ctx context.Context, start startRequest) (senderStat
 	if s.hold == nil && s.role != membership.RoleRelay {
 		s.hold, s.holdIndex = s.log.Hold(raftIndex), raftIndex
 	}
-	// A child that is ahead waits for this node, so it never goes backwards.
-	// Before the first entry there is nothing to copy.
-	if err := s.store.WaitForRaftIndex(ctx, max(1, raftIndex)); err != nil {
-		return 0, err
-	}
-	if err := s.checkHistory(start.position); err != nil {
+	if err := s.checkHistory(ctx, start.position); err != nil {
 		return 0, err
 	}
 	needsSnapshot := s.needsSnapshot(start)

@@ -168,7 +168,7 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	c := &child{
 		server: s, key: stream.Peer(), stream: stream, conn: fragment.NewConn(stream), cancel: cancel,
-		demandChanged: make(chan struct{}, 1), heartbeatDue: make(chan struct{}, 1),
+		demandChanged: make(chan struct{}, 1), heartbeatDue: make(chan struct{}, 1), historyChecked: make(chan struct{}),
 	}
 	defer s.releaseSlot(c)
 	cancel(s.serveStream(ctx, c))

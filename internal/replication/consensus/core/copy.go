@@ -99,6 +99,9 @@ func (m *Machine) tickSource() {
 func (m *Machine) handleMessageWhileCopying(message *Message) {
 	// A leader of an older term must learn of the newer one, which only Raft tells it.
 	isDeposed := message.Term < m.copy.term
+	if message.Kind == KindHeartbeat && !isDeposed {
+		m.observeLeader(message.Flags)
+	}
 	if message.Kind.isFromLeader() && (m.canFollow(message) || isDeposed && m.isVerified()) {
 		m.copy.followTick = m.now
 	}
@@ -118,9 +121,6 @@ func (m *Machine) tickCopy() {
 	}
 	c.applied, c.snapshotBytes = applied, snapshotBytes
 	m.setMembers(applied.Members)
-	if m.findReportedLeader() != nil {
-		m.isForced = false
-	}
 	// Only Storage.RecordCopy ends the copy of a lost voter.
 	if m.self.id != 0 && m.trust != TrustLost && m.checkCopyEnd() {
 		m.host.StopCopy()

@@ -31,6 +31,7 @@ type election struct {
 	attemptCount    int // pre-votes since the last leader
 	failureCount    int // real candidacies since the last leader
 	hasYielded      bool
+	hasSkippedTerms bool // since the last leader
 
 	// recoveryTick is when, since the last leader, a recovery quorum first granted a pre-vote, or 0.
 	recoveryTick int64
@@ -52,7 +53,7 @@ func (m *Machine) recordLeaderContact() {
 	// The current tick has partly passed, so it does not count.
 	e.campaignTick = m.now + 1 + ElectionTicks + m.getTurnDelay()
 	e.lastLeaderTick, e.leaderlessSince = m.now, m.now
-	e.attemptCount, e.failureCount, e.recoveryTick = 0, 0, 0
+	e.attemptCount, e.failureCount, e.recoveryTick, e.hasSkippedTerms = 0, 0, 0, false
 }
 
 // deferCampaign postpones the next campaign to at least tickCount from now, plus jitter.
@@ -264,6 +265,10 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 	if !grants.isQuorum(isForced) || !grants.hasVerifiedMajority() && !m.checkRecoveryWait() {
 		return
 	}
+	if !grants.isQuorum(false) && !m.election.hasSkippedTerms {
+		m.skipTerms()
+		return
+	}
 	for _, voter := range m.voters {
 		if voter.grant != trustAbsent {
 			r.raft.grantVote(response.Kind, voter.id, response.Term)
@@ -273,12 +278,6 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 		m.beginTerm(grants, isForced)
 	}
 	m.clearGrants()
-}
-
-// isRecoveryForced reports whether the operator has forced any reachable voter. That
-// voter may not have the best log, so the permission extends to every candidate.
-func (m *Machine) isRecoveryForced() bool {
-	return m.isForced || m.findReport(func(r report) bool { return r.flags.Has(FlagForced) }) != nil
 }
 
 // checkRecoveryWait reports whether a quorum that needs unverified voters has waited long enough.
@@ -341,7 +340,6 @@ func (m *Machine) handleRoleChange(wasLeader, hasNewTerm bool) {
 		m.recordLeaderContact()
 	}
 	if r.leader != raft.None {
-		m.isForced = false
 		m.reads.retryTick = m.now
 		m.selectRecipients()
 	}

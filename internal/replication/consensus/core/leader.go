@@ -5,6 +5,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // A leader that applies nothing steps down after stallTicks if a majority of
@@ -60,12 +61,14 @@ func (m *Machine) beginTerm(grants tally, isForced bool) {
 			electors = append(electors, voter)
 		}
 	}
-	m.proposeStarts(electors)
+	var boundaries []record.TermBoundary
 	if !grants.hasVerifiedMajority() && grants.byTrust[TrustFounding] < grants.voterCount {
+		boundaries = m.replica.listTermBoundaries()
 		m.host.CountEvent(EventRecoveryElection)
 		m.config.Logger.Info("elected by a recovery quorum", "votes", grants.countAtLeast(TrustFounding),
 			"verified_votes", grants.byTrust[TrustVerified], "is_forced", isForced)
 	}
+	m.proposeStarts(electors, boundaries)
 }
 
 func (m *Machine) isStartingTerm() bool { return m.replica.state.Commit < m.leader.startsIndex }
@@ -96,7 +99,7 @@ func (m *Machine) releaseAck(voter *peer, index uint64) {
 }
 
 func (m *Machine) releaseAcks() {
-	isForced := m.leader.isForced && m.isStartingTerm()
+	isForced := m.isStartingForcedTerm()
 	quorumIndex := m.findQuorumIndex(func(voter *peer) *position { return &voter.acks }, isForced)
 	for _, voter := range m.voters {
 		index := min(voter.acks.getHighest(), max(quorumIndex, m.replica.state.Commit))
@@ -109,6 +112,7 @@ func (m *Machine) releaseAcks() {
 func (m *Machine) tickLeader() {
 	r, state := m.replica, &m.leader
 	m.recordLeaderContact()
+	m.isForced = m.isForced && m.isStartingForcedTerm()
 	if m.now%ElectionTicks == 0 {
 		state.resumeIndexes = [2]uint64{state.resumeIndexes[1], r.applied.Index}
 	}

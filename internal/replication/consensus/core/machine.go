@@ -47,7 +47,7 @@ type Machine struct {
 	// processID is the start ID that this process asks the leader to log.
 	processID    uint64
 	hasBootEntry bool
-	// isForced is Config.ForceRecovery, until the voter sees a leader.
+	// isForced is Config.ForceRecovery, until the voter sees a leader that does not depend on it.
 	isForced bool
 
 	members *membership.List

@@ -108,7 +108,7 @@ const (
 	FlagIsLeader         // this flag and the next three describe the sender of a report
 	FlagHasLeader
 	FlagCopying
-	FlagForced
+	FlagForced    // also in a heartbeat: the leader still depends on a forced quorum
 	FlagForwarded // append: it travels through another voter of the recipient's site
 	FlagCached    // append: it uses the stream's entry cache, and Hint counts the entries whose data is omitted
 	FlagAutomatic // timeout now: no operator chose the recipient

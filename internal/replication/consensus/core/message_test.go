@@ -20,7 +20,7 @@ var sampleMessages = []*Message{
 		{Index: 12, Term: 5, Control: VoterChangeControl, Data: []byte("members")},
 	}},
 	{Kind: KindAppend, From: 1, To: 2, Term: 5, StartID: 1 << 63, ElectorID: 7, Entries: []wal.Entry{
-		{Index: 1, Term: 5, Control: startControl, Data: encodeStartBatch([]Start{{RaftID: 2, StartID: 7}}, 1)},
+		{Index: 1, Term: 5, Control: startControl, Data: encodeStartBatch([]Start{{RaftID: 2, StartID: 7}}, nil, 1)},
 	}},
 	{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, Hint: 3, Flags: FlagRejected, Trust: TrustVerified},
 	{Kind: KindVoteResponse, From: 2, To: 1, Term: 7, Sequence: 1 << 63, Trust: TrustUnverified, StartID: 9},

@@ -35,6 +35,7 @@ type readRound struct {
 
 	answers     []readAnswer // of verified voters, in ascending order of position
 	leaderIndex uint64       // the leader's answer below cluster version 2, or 0
+	leaderTerm  uint64
 }
 
 type readAnswer struct {
@@ -151,7 +152,7 @@ func (m *Machine) recordLeaderIndex(sequence, leaderIndex uint64) {
 	for index := range reads.rounds {
 		round := &reads.rounds[index]
 		if round.sequence <= sequence && round.leaderIndex == 0 {
-			round.leaderIndex = leaderIndex
+			round.leaderIndex, round.leaderTerm = leaderIndex, m.replica.state.Term
 		}
 	}
 }
@@ -179,7 +180,8 @@ func (m *Machine) findReadIndex(round *readRound) uint64 {
 	r := m.replica
 	if !r.hasEarlyCommits() {
 		// Only the applied state shows that the version had not risen by the leader's index.
-		if r.applied.Index < round.leaderIndex {
+		// Only an entry of the leader's term shows that it is not a history that a forced recovery has lost.
+		if r.applied.Index < round.leaderIndex || r.applied.Term < round.leaderTerm {
 			return 0
 		}
 		return round.leaderIndex

@@ -46,6 +46,9 @@ func (m *Machine) handleRaftMessage(sender *peer, bootID identity.BootID, messag
 
 func (m *Machine) handleLeaderMessage(message *Message) {
 	r := m.replica
+	if message.Kind == KindHeartbeat && message.Term >= r.state.Term {
+		m.observeLeader(message.Flags)
+	}
 	switch {
 	case message.Term < r.state.Term:
 		m.step(message) // tells the sender about the newer term
@@ -64,6 +67,8 @@ func (m *Machine) handleLeaderMessage(message *Message) {
 	}
 	last := r.tail.getLast()
 	switch {
+	case message.Term == r.conflictTerm: // an idle leader may not repeat the append that showed the conflict
+		m.handleConflict(message)
 	case message.Kind == KindHeartbeat && message.Commit > last.Index:
 		// A heartbeat's commit index is at most the match index, so the leader will never send these entries again.
 		m.config.Logger.Warn("the log lacks entries that this voter has acknowledged: "+
@@ -84,6 +89,11 @@ func (m *Machine) handleLeaderMessage(message *Message) {
 		m.leaveRaft(message.Index)
 	case message.Kind == KindAppend && r.hasBacklog():
 		m.host.CountEvent(DropBacklog) // the leader sends it again
+	case message.Index < r.state.Commit && r.getCommitted().Term < message.Term:
+		// The library would acknowledge every committed entry, although this leader may not have them.
+		r.ackLimit = new(message.Index + uint64(len(message.Entries)))
+		m.step(message)
+		r.ackLimit = nil
 	default:
 		m.step(message)
 	}
@@ -120,8 +130,8 @@ func (m *Machine) handleConflict(message *Message) {
 	if r.conflictTerm != message.Term {
 		r.conflictTerm, r.conflictTick = message.Term, m.now
 	} else if m.now-r.conflictTick > divergenceTicks {
-		m.host.Fail(fmt.Errorf("%w (the leader of term %d sent entries after raft index %d; the commit index here is %d)",
-			ErrDiverged, message.Term, message.Index, r.state.Commit))
+		m.host.Fail(fmt.Errorf("%w (the leader of term %d contradicts the entries through %v)",
+			ErrDiverged, message.Term, r.getCommitted()))
 	}
 }
 

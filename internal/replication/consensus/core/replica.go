@@ -41,6 +41,8 @@ type replica struct {
 	// conflictTerm is the last term whose leader contradicted a committed entry, first at conflictTick.
 	conflictTerm uint64
 	conflictTick int64
+	// ackLimit is the last index that the append in the current step has compared, or nil if that is no limit.
+	ackLimit *uint64
 }
 
 func (m *Machine) enterRaftMode(loaded *Loaded) {
@@ -147,6 +149,10 @@ func (m *Machine) newSyncedMessage(source *raftpb.Message) *Message {
 		message.Sequence = m.processID
 	case KindVoteResponse:
 		message.Sequence = m.election.requestSequence
+	case KindAppendResponse:
+		if limit := m.replica.ackLimit; limit != nil {
+			message.Index = min(message.Index, *limit)
+		}
 	}
 	return message
 }
@@ -208,6 +214,7 @@ func (m *Machine) sendRaftMessage(message *Message) {
 		m.omitRepeatedProbe(message)
 	case KindHeartbeat:
 		m.leader.maxReadCounter = max(m.leader.maxReadCounter, message.Sequence)
+		message.Flags |= selectFlag(FlagForced, m.isStartingForcedTerm())
 	case KindTimeoutNow:
 		m.describeHandover(message)
 	case KindHeartbeatResponse:

@@ -22,6 +22,9 @@ func (m *Machine) handleReport(sender *peer, message *Message) {
 		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
 	}
+	if message.Flags.Has(FlagIsLeader) {
+		m.observeLeader(message.Flags)
+	}
 	m.checkCompletion()
 }
 
@@ -44,7 +47,7 @@ func (m *Machine) buildReport() *Message {
 		selectFlag(FlagHasLeader, m.hasLiveLeader()) |
 		selectFlag(FlagUnhealthy, !m.isHealthy() || refusesJointRecovery) |
 		selectFlag(FlagCopying, m.mode == modeCopy) |
-		selectFlag(FlagForced, m.isForced)
+		selectFlag(FlagForced, m.isForced || m.isStartingForcedTerm())
 	return message
 }
 

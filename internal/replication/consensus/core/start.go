@@ -35,8 +35,11 @@ func DecodeStart(pair record.KeyValue) (Start, error) {
 }
 
 // encodeStartBatch returns a batch that leaves the log index at logIndex.
-func encodeStartBatch(starts []Start, logIndex uint64) []byte {
+func encodeStartBatch(starts []Start, boundaries []record.TermBoundary, logIndex uint64) []byte {
 	batch := record.Batch{BaseLogIndex: logIndex, LastLogIndex: logIndex}
+	for _, boundary := range boundaries {
+		batch.Changes = append(batch.Changes, record.Change{Kind: record.KindSystemPut, KeyValue: boundary.Encode()})
+	}
 	for _, start := range starts {
 		pair := record.KeyValue{
 			Key:   binary.BigEndian.AppendUint64([]byte{StartKeyTag}, start.RaftID),
@@ -54,6 +57,9 @@ func decodeStartBatch(data []byte) ([]Start, error) {
 	}
 	var starts []Start
 	for _, change := range batch.Changes {
+		if _, err := record.DecodeTermBoundary(change.KeyValue); err == nil {
+			continue
+		}
 		start, err := DecodeStart(change.KeyValue)
 		if err != nil {
 			return nil, err

@@ -105,13 +105,13 @@ func (m *Machine) handleStartRequest(sender *peer, bootID identity.BootID) {
 	case sender.startBootID == bootID && m.now-sender.startTick < ElectionTicks:
 	default:
 		sender.startBootID = bootID
-		m.proposeStarts([]*peer{sender})
+		m.proposeStarts([]*peer{sender}, nil)
 		m.processReady()
 	}
 }
 
-// proposeStarts logs the process startBootID of each of voters.
-func (m *Machine) proposeStarts(voters []*peer) {
+// proposeStarts logs the process startBootID of each of voters and, from cluster version 2 on, boundaries.
+func (m *Machine) proposeStarts(voters []*peer, boundaries []record.TermBoundary) {
 	r := m.replica
 	var entries []*raftpb.Entry
 	var starts []Start
@@ -125,7 +125,8 @@ func (m *Machine) proposeStarts(voters []*peer) {
 		}
 	}
 	if len(starts) > 0 {
-		entries = append(entries, &raftpb.Entry{Type: typeStart.Enum(), Data: encodeStartBatch(starts, r.findLogIndex())})
+		data := encodeStartBatch(starts, boundaries, r.findLogIndex())
+		entries = append(entries, &raftpb.Entry{Type: typeStart.Enum(), Data: data})
 	}
 	if len(entries) > 0 {
 		r.raft.proposeEntries(entries)

@@ -1,0 +1,103 @@
+package feed
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// rollBack gives children lostCount entries and stops them. It then restarts source without those, in a later term.
+func (c *testCluster) rollBack(source *testNode, lostCount int, children ...*testNode) {
+	old, entryCount, logIndex := source.copyDisk(), len(c.entries), c.logIndex
+	for range lostCount {
+		c.put(10, "key/lost")
+	}
+	c.checkConverges(5*time.Second, children...)
+	for _, child := range children {
+		child.stop()
+	}
+	source.stop()
+	source.disk, c.entries, c.logIndex, c.term = old, c.entries[:entryCount], logIndex, c.term+1
+	source.start()
+}
+
+// requireDivergence starts child, which must fail without having confirmed a read.
+func (c *testCluster) requireDivergence(child *testNode) {
+	child.start()
+	for startTime := time.Now(); child.subscriber.Err() == nil; time.Sleep(testDelay) {
+		require.Less(c.t, time.Since(startTime), 30*time.Second, "%s has not failed", child.Name)
+		_, err := child.subscriber.ReadIndex(c.t.Context())
+		require.Error(c.t, err, "%s confirmed a read", child.Name)
+	}
+	require.ErrorIs(c.t, child.subscriber.Err(), ErrDiverged)
+}
+
+func TestChildWithLostHistoryConfirmsNoRead(t *testing.T) {
+	for name, newCount := range map[string]int{"ahead": 1, "level": 10, "behind": 20} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(_ *testing.T, c *testCluster) {
+				source, children := c.addNode(voter, ""), []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
+				c.start()
+				c.rollBack(source, 10, children...)
+				for range newCount {
+					c.put(10, "key/other")
+				}
+				for _, child := range children {
+					c.requireDivergence(child)
+				}
+			})
+		})
+	}
+}
+
+func TestLostHistoryIsReportedAfterCompaction(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, children := c.addNode(voter, ""), []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
+		absent := c.addNode(follower, "")
+		source.retentionBytes = 64 << 10
+		c.start()
+		c.checkConverges(5*time.Second, absent)
+		absent.stop()
+		c.rollBack(source, 3, children...)
+		boundary := record.TermBoundary{RaftIndex: uint64(len(c.entries) + 1), Term: c.term}
+		c.commit(&record.Batch{Changes: []record.Change{{Kind: record.KindSystemPut, KeyValue: boundary.Encode()}}})
+		time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+		for index := range 16 {
+			c.put(1<<16, fmt.Sprint("big", index%2))
+		}
+		require.Greater(t, source.compactLog(), boundary.RaftIndex+3)
+		for _, child := range children {
+			c.requireDivergence(child)
+		}
+		delete(c.expected, "key/lost")
+		absent.start()
+		c.checkConverges(20*time.Second, absent)
+	})
+}
+
+func TestUpstreamThatCannotConfirmItsHistoryStopsNoChild(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
+		c.start()
+		c.rollBack(source, 3, depot)
+		for range 5 {
+			c.put(10, "key/other")
+		}
+		source.isCutOff.Store(true)
+		depot.start()
+		time.Sleep(20 * time.Second)
+		require.NoError(t, depot.subscriber.Err())
+	})
+}
+
+func TestReadIndexBelowTheAppliedIndexEndsTheSubscription(t *testing.T) {
+	queue := newReadQueue()
+	queue.unsent = &readBatch{done: make(chan struct{})}
+	id, _ := queue.takeRequest(100)
+	require.ErrorContains(t, queue.handleReply(readReply{id: id, raftIndex: 99}), "has applied raft index 100")
+	require.NoError(t, queue.handleReply(readReply{id: id, raftIndex: 100}))
+}
