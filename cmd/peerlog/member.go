@@ -254,7 +254,7 @@ func newMoveLeaderCommand() *cobra.Command {
 		Args:              requireArguments("[NAME]"),
 	}
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		err := in.client.MoveLeader(ctx, strings.Join(arguments, ""))
+		err := in.client.MoveLeader(ctx, strings.Join(arguments, ""), client.RequestID(in.requestID))
 		if err == nil {
 			in.printResult(map[string]bool{"moved": true}, "moved the leadership")
 		}

@@ -133,10 +133,10 @@ func TestHandoverErrors(t *testing.T) {
 		}
 		require.Equal(c.t, protocol.CodeNotLeader, transfer(others[0], identity.Key{}))
 		require.Equal(c.t, protocol.CodeInvalidArgument, transfer(leader, identity.Key{1}))
-		// The target disappears after it was last heard, so the transfer starts and is then aborted.
+		// The target disappears after it was last heard, so the transfer starts and is then aborted. It may still campaign.
 		before := leader.getLeadership()
 		c.isolate(others[0])
-		require.Equal(c.t, protocol.CodeUnavailable, transfer(leader, others[0].key))
+		require.Equal(c.t, protocol.CodeUnknownOutcome, transfer(leader, others[0].key))
 		require.Equal(c.t, leader.name, c.waitForLeader(c.voters).name)
 		require.Equal(c.t, before.Term(), leader.getLeadership().Term())
 		require.ErrorIs(c.t, <-c.history.propose(before, leader.store, nil, 0), ErrNotApplied)

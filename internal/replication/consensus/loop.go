@@ -130,6 +130,7 @@ func (l *loop) handleTick() {
 		l.fail(l.config.Log.Err())
 	default:
 	}
+	l.machine.SetReadBlocked(l.readProgress.checkBlocked())
 	l.machine.Tick()
 }
 

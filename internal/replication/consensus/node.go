@@ -65,7 +65,8 @@ type Node struct {
 	handovers  chan *handover
 	nextRead   atomic.Pointer[ReadRound] // the round that new reads join, or nil
 
-	status atomic.Pointer[Status]
+	status       atomic.Pointer[Status]
+	readProgress ReadProgress
 
 	mutex             sync.Mutex // guards the fields below
 	leadership        *Leadership

@@ -73,9 +73,13 @@ type leader struct {
 
 func newLeader(p *proposer, leadership *consensus.Leadership) *leader {
 	config := p.config
+	state := trackedState{Store: config.Store, progress: new(consensus.ReadProgress)}
+	if leadership != nil {
+		state.progress = config.Consensus.GetReadProgress()
+	}
 	return &leader{
 		proposer: p, leadership: leadership, waiting: newFairQueue(), window: newCommitWindow(), takenAt: time.Now(),
-		evaluator:        kv.NewEvaluator(config.Store, voterHealth{config}, config.MaxNamedRequests),
+		evaluator:        kv.NewEvaluator(state, voterHealth{config}, config.MaxNamedRequests),
 		startClusterTime: config.Store.Position().ClusterTime, startTime: time.Now(),
 		toEncode: make(chan *proposal, encodeQueueLength), reporter: newReporter(config, p.metrics),
 	}

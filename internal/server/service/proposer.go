@@ -118,7 +118,7 @@ func (p *proposer) run(ctx context.Context, leaderships <-chan *consensus.Leader
 		case <-ctx.Done():
 			return
 		case leadership := <-leaderships:
-			newLeader(p, leadership).run(ctx)
+			p.runLeader(ctx, newLeader(p, leadership))
 			poll = nil
 			syncutil.Notify(p.arrived)
 		case <-p.arrived:
@@ -133,6 +133,30 @@ func (p *proposer) run(ctx context.Context, leaderships <-chan *consensus.Leader
 			poll = nil
 			refuseWrites(p.takeQueue(nil), newNotLeaderError(p.config))
 		}
+	}
+}
+
+// runLeader returns when l does. If a hung read keeps that
+// running after another voter has taken over, it refuses the new writes meanwhile.
+func (p *proposer) runLeader(ctx context.Context, l *leader) {
+	finished := make(chan struct{})
+	go func() {
+		defer close(finished)
+		l.run(ctx)
+	}()
+	ended, poll := l.leadership.Done(), (<-chan time.Time)(nil)
+	for {
+		select {
+		case <-finished:
+			return
+		case <-ended:
+			ended = nil
+		case <-poll:
+			if !p.config.Consensus.GetStatus().IsLeader {
+				refuseWrites(p.takeQueue(nil), newNotLeaderError(p.config))
+			}
+		}
+		poll = time.After(maintenanceInterval)
 	}
 }
 

@@ -243,7 +243,7 @@ func (s *Service) submitValid(
 		})
 	case request.Kind == protocol.KindTransferLeader:
 		s.startBlocking(ctx, caller, s.limits.adminWaits, done, func(ctx context.Context) (*protocol.Response, error) {
-			return &protocol.Response{LogIndex: s.GetLogIndex()}, s.transferLeadership(ctx, request.Name)
+			return &protocol.Response{LogIndex: s.GetLogIndex()}, s.transferLeadership(ctx, request, access)
 		})
 	default:
 		s.startRead(ctx, pendingRead{caller: caller, request: request, done: done}, false)

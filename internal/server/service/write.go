@@ -3,7 +3,6 @@ package service
 import (
 	"context"
 
-	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
@@ -47,26 +46,4 @@ func (s *Service) submitWrite(ctx context.Context, caller Caller, request *proto
 	// A member change has no early outcome: its caller relies on the leader's having applied it.
 	write.early = caller.Early
 	s.proposer.enqueue(write)
-}
-
-func (s *Service) transferLeadership(ctx context.Context, name string) error {
-	var target identity.Key
-	if name != "" {
-		member := s.Members().FindByName(name)
-		if member == nil || member.RaftID == 0 || member.Learner {
-			return protocol.Errorf(protocol.CodeInvalidArgument, "%q is not a voter that has caught up", name)
-		}
-		target = member.Key
-	}
-	if target == s.config.Self && s.isLeader() {
-		return nil
-	}
-	if !s.isLeader() {
-		return s.newNotLeaderError()
-	}
-	if err := s.config.Consensus.TransferLeadership(ctx, target); err != nil {
-		// Not retryable: each attempt pauses writes.
-		return protocol.Errorf(protocol.CodeMembershipRefused, "transfer leadership: %v", err)
-	}
-	return nil
 }

@@ -26,6 +26,8 @@ type Write struct {
 	Access  Access
 	// PayloadHash is HashPayload(Request), for a named request.
 	PayloadHash uint64
+	// Leadership identifies the leader's term. It is the whole outcome of a named KindTransferLeader, as Response.Status.
+	Leadership []byte
 }
 
 // Evaluator turns writes into batches. It is valid for one leadership: its
@@ -146,7 +148,7 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 		response, err = execution.runRequest(request)
 		e.logIndex, e.resultBytes = execution.logIndex, maxOutcomeBytes-execution.remainingBytes
 	} else {
-		response, err = e.executeCommand(request, access)
+		response, err = e.executeCommand(write)
 	}
 	if err == nil && request.Kind != protocol.KindRevokeLease { // whose puts only return claimed jobs
 		err = e.checkGrowth(start, request)
@@ -160,7 +162,8 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 	return response, nil
 }
 
-func (e *Evaluator) executeCommand(request *protocol.Request, access *Access) (response *protocol.Response, err error) {
+func (e *Evaluator) executeCommand(write *Write) (response *protocol.Response, err error) {
+	request, access := write.Request, &write.Access
 	response = &protocol.Response{}
 	switch request.Kind {
 	case protocol.KindOpenSession:
@@ -173,6 +176,8 @@ func (e *Evaluator) executeCommand(request *protocol.Request, access *Access) (r
 		response.Lease, err = e.renewLease(request.Lease, access)
 	case protocol.KindRevokeLease:
 		err = e.revokeLease(request.Lease, access)
+	case protocol.KindTransferLeader:
+		response.Status = write.Leadership
 	case protocol.KindCompact:
 		err = e.compact(request.Index)
 	case protocol.KindChangeMembers:

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
@@ -16,6 +17,8 @@ import (
 type VoterHealth interface {
 	// IsActive reports whether the voter is the leader or has answered it recently.
 	IsActive(identity.Key) bool
+	// IsStalled reports whether the voter's storage fails to acknowledge entries in time.
+	IsStalled(identity.Key) bool
 	// IsCaughtUp reports whether the voter is active and near the end of the log.
 	IsCaughtUp(identity.Key) bool
 	// IsBackfillComplete reports whether the voter has just confirmed that it has no older log left to copy.
@@ -36,6 +39,9 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	}
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
+	}
+	if errors.Is(err, errStalledVoters) { // a short stall passes, so the client retries
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "%v", err)
 	}
 	if err == nil {
 		err = e.checkBackfill(change)
@@ -64,7 +70,7 @@ func (e *Evaluator) PromoteLearner() {
 		return
 	}
 	index := slices.IndexFunc(e.members.Members(), func(member membership.Member) bool {
-		return member.Learner && e.health.IsCaughtUp(member.Key)
+		return member.Learner && e.health.IsCaughtUp(member.Key) && !e.health.IsStalled(member.Key)
 	})
 	if index < 0 {
 		return
@@ -127,8 +133,11 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 	return current.Replace(members)
 }
 
+var errStalledVoters = errors.New("the change would lose the quorum, because of stalled storage")
+
 func checkVoterChange(current, next *membership.List, health VoterHealth) error {
 	changeCount, voterCount, activeCount := 0, 0, 0
+	var stalledNames []string
 	for _, voter := range current.FilterByRole(membership.RoleVoter) {
 		if after := next.FindByKey(voter.Key); after == nil || after.Role != membership.RoleVoter {
 			changeCount++
@@ -142,6 +151,9 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 			voterCount++
 			if health.IsActive(voter.Key) {
 				activeCount++
+				if health.IsStalled(voter.Key) {
+					stalledNames = append(stalledNames, voter.Name)
+				}
 			}
 		}
 	}
@@ -150,6 +162,10 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 	}
 	if changeCount == 1 && activeCount <= voterCount/2 {
 		return fmt.Errorf("the change would lose the quorum: only %d of the resulting %d voters are reachable", activeCount, voterCount)
+	}
+	if workingCount := activeCount - len(stalledNames); changeCount == 1 && workingCount <= voterCount/2 {
+		return fmt.Errorf("%w on %s: only %d of the resulting %d voters can write",
+			errStalledVoters, strings.Join(stalledNames, ", "), workingCount, voterCount)
 	}
 	return nil
 }

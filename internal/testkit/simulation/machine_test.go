@@ -31,7 +31,7 @@ type machine struct {
 	permit []byte
 
 	// The sums of the disk faults in force.
-	extraSyncDelay, stallCount, fullCount atomic.Int64
+	extraSyncDelay, stallCount, readStallCount, fullCount atomic.Int64
 	// hadFailedSync excuses an error from a graceful stop, isDamaged a repair, and isLeaving an exit.
 	hadFailedSync, isDamaged, isLeaving atomic.Bool
 	// isForced gives the next processes --force-recovery.

@@ -92,6 +92,9 @@ func (unlockedFS) Lock(string) (io.Closer, error) { return io.NopCloser(nil), ni
 // injectDiskFaults waits here and not in faultfs, where the call of a killed process would still complete.
 func (p *process) injectDiskFaults(operation errorfs.Op) error {
 	m := p.machine
+	for operation.Kind == errorfs.OpFileReadAt && m.readStallCount.Load() > 0 && !p.isKilled.Load() {
+		time.Sleep(faultfs.PollInterval)
+	}
 	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead || p.isKilled.Load() {
 		return p.checkAlive()
 	}

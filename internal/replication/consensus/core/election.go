@@ -91,7 +91,7 @@ func (m *Machine) isHealthy() bool {
 	if m.mode != modeRaft || m.election.needsLaneProbe || m.isStopping {
 		return false
 	}
-	return max(m.replica.writeWaitTicks, m.replica.applyWaitTicks) < unhealthyTicks
+	return max(m.replica.writeWaitTicks, m.replica.applyWaitTicks, m.readWaitTicks) < unhealthyTicks
 }
 
 func (m *Machine) canCampaign() bool {

@@ -47,7 +47,7 @@ func (m *Machine) StartHandover(target identity.Key, done func(error)) {
 		return
 	}
 	if err := m.checkHandover(target); err != nil || target == m.self.key {
-		done(err)
+		done(m.qualifyRefusal(err, target, m.status.Term))
 		return
 	}
 	m.endEpoch()
@@ -111,6 +111,9 @@ func (m *Machine) advanceHandover() {
 		}
 	case r.state.Term != request.term:
 		m.finishHandover(newUnavailableError("this voter was elected again, in term %d", r.state.Term))
+	case request.successor != nil && request.target.IsZero() && !m.isActive(request.successor):
+		request.successor = nil // it has stopped since it was chosen
+		m.advanceHandover()
 	case request.successor == nil && len(m.leader.pending) == 0:
 		request.successor = m.findPeerByKey(request.target)
 		if request.successor == nil {
@@ -127,6 +130,9 @@ func (m *Machine) advanceHandover() {
 
 // describeHandover tells the successor, in the request to campaign, who has chosen it and why.
 func (m *Machine) describeHandover(timeoutNow *Message) {
+	if recipient := m.findPeer(timeoutNow.To); recipient != nil {
+		recipient.timeoutNowTerm = timeoutNow.Term
+	}
 	if request := m.handover; request != nil {
 		timeoutNow.Flags |= selectFlag(FlagAutomatic, request.isAutomatic)
 		timeoutNow.Hint, timeoutNow.Index = uint64(request.cause), uint64(request.slowness)
@@ -136,8 +142,20 @@ func (m *Machine) describeHandover(timeoutNow *Message) {
 func (m *Machine) finishHandover(err error) {
 	if request := m.handover; request != nil {
 		m.handover = nil
-		request.done(err)
+		request.done(m.qualifyRefusal(err, request.target, request.term))
 	}
+}
+
+// qualifyRefusal turns err into an unknown outcome if target, or any voter if that is zero,
+// was told to campaign in term. The voter obeys that message whenever it arrives.
+func (m *Machine) qualifyRefusal(err error, target identity.Key, term uint64) error {
+	wasTold := slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return p.timeoutNowTerm == term && (target.IsZero() || target == p.key)
+	})
+	if err == nil || !wasTold || protocol.GetCode(err) != protocol.CodeUnavailable {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeUnknownOutcome, "%v; the voter that was told to campaign may still do so", err)
 }
 
 func (m *Machine) canSucceed(p *peer) bool {

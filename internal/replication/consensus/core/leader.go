@@ -50,7 +50,7 @@ func (m *Machine) beginTerm(grants tally, isForced bool) {
 		resumeIndexes: [2]uint64{appliedIndex, appliedIndex},
 	}
 	for _, p := range m.peers {
-		p.follower = follower{matchTick: expiredTick}
+		p.follower = follower{matchTick: expiredTick, ackTick: m.now}
 	}
 	m.self.follower = follower{}
 	var electors []*peer
@@ -78,6 +78,9 @@ func (m *Machine) isStartingTerm() bool { return m.replica.state.Commit < m.lead
 // other only up to an index that an R6 quorum holds. The caller then calls processReady.
 func (m *Machine) recordAck(voter *peer, index uint64, trust Trust) {
 	r := m.replica
+	if index > voter.acks.getHighest() {
+		voter.ackTick = m.now
+	}
 	voter.acks.record(index, trust)
 	if trust == TrustVerified || index <= voter.releasedIndex {
 		m.releaseAck(voter, index)
@@ -115,14 +118,17 @@ func (m *Machine) tickLeader() {
 	m.isForced = m.isForced && m.isStartingForcedTerm()
 	if m.now%ElectionTicks == 0 {
 		state.resumeIndexes = [2]uint64{state.resumeIndexes[1], r.applied.Index}
+		m.probeStalledStorage()
 	}
 	r.raft.Tick()
 	m.processReady()
 	if m.isLeader() && !m.hasActiveQuorum() {
 		m.stepDown()
 	}
-	if m.isLeader() && r.applied.Index < r.tail.getLast().Index {
+	if m.isLeader() && (r.applied.Index < r.tail.getLast().Index || m.readWaitTicks >= unhealthyTicks) {
 		m.detectStall()
+	} else {
+		state.stalledTicks, state.replaceableTicks = 0, 0
 	}
 }
 
@@ -151,7 +157,7 @@ func (m *Machine) stepDown() {
 	m.processReady()
 }
 
-// detectStall runs while the leader has unapplied entries. Heartbeats need neither the disk nor the
+// detectStall runs while the leader has unapplied entries or a blocked read. Heartbeats need neither the disk nor the
 // data lanes, so they keep a leader in place that cannot commit. When the other disks are slow too,
 // as they are if they share a device, another leader would do no better.
 func (m *Machine) detectStall() {

@@ -50,6 +50,9 @@ type Machine struct {
 	// isForced is Config.ForceRecovery, until the voter sees a leader that does not depend on it.
 	isForced bool
 
+	// readWaitTicks is the age of the read of the store that holds up proposals.
+	readWaitTicks int64
+
 	members *membership.List
 	self    *peer   // its id is 0 while members does not list this voter; it has no link
 	peers   []*peer // the other voters and learners, in member list order

@@ -108,16 +108,17 @@ const (
 	FlagIsLeader         // this flag and the next three describe the sender of a report
 	FlagHasLeader
 	FlagCopying
-	FlagForced    // also in a heartbeat: the leader still depends on a forced quorum
-	FlagForwarded // append: it travels through another voter of the recipient's site
-	FlagCached    // append: it uses the stream's entry cache, and Hint counts the entries whose data is omitted
-	FlagAutomatic // timeout now: no operator chose the recipient
-	FlagPreferred // round trips: the sender is in the site that the operator has named for the leadership
-	FlagRerouted  // append: the entries before it may still be on another route
-	FlagDuplicate // append: the recipient also gets it directly
-	FlagCongested // heartbeat response: the sender's link to another voter of its site is congested
-	FlagSurvey    // probe: the recipient should probe its own paths
-	FlagStalled   // probe response: the sender's process may have delayed it
+	FlagForced         // also in a heartbeat: the leader still depends on a forced quorum
+	FlagForwarded      // append: it travels through another voter of the recipient's site
+	FlagCached         // append: it uses the stream's entry cache, and Hint counts the entries whose data is omitted
+	FlagAutomatic      // timeout now: no operator chose the recipient
+	FlagPreferred      // round trips: the sender is in the site that the operator has named for the leadership
+	FlagRerouted       // append: the entries before it may still be on another route
+	FlagDuplicate      // append: the recipient also gets it directly
+	FlagCongested      // heartbeat response: the sender's link to another voter of its site is congested
+	FlagSurvey         // probe: the recipient should probe its own paths
+	FlagStalled        // probe response: the sender's process may have delayed it
+	FlagStorageStalled // heartbeat response: no quorum should depend on the sender
 )
 
 // Has reports whether f contains flag.

@@ -42,12 +42,14 @@ type peer struct {
 	// skipsAnnouncements if this voter's would not let it commit any sooner.
 	isDistant, skipsAnnouncements bool
 
-	lastReceiveTick int64 // of its last Raft message
-	responseTick    int64 // of its last heartbeat response
-	returnTick      int64 // of its first heartbeat response after a silence
-	laneProbeTick   int64 // of its last answer to a lane probe
-	isUnhealthy     bool
-	quorumRoundTrip time.Duration // to its nearest quorum, as it last reported to this leader, or 0
+	lastReceiveTick   int64 // of its last Raft message
+	responseTick      int64 // of its last heartbeat response
+	returnTick        int64 // of its first heartbeat response after a silence
+	laneProbeTick     int64 // of its last answer to a lane probe
+	isUnhealthy       bool
+	hasStalledStorage bool
+	timeoutNowTerm    uint64        // the last term in which this voter told it to campaign
+	quorumRoundTrip   time.Duration // to its nearest quorum, as it last reported to this leader, or 0
 
 	report    report
 	pollTick  int64
@@ -63,6 +65,8 @@ type follower struct {
 	responseTrust Trust
 	// electorID is the start ID of its process, if that voted for this leader and is not yet verified.
 	electorID uint64
+	// ackTick is when acks last advanced, or the term began.
+	ackTick int64
 
 	matchIndex uint64 // as of the last checkQuorumProgress
 	matchTick  int64  // when matchIndex last advanced
@@ -97,6 +101,11 @@ func (m *Machine) findPeerByKey(key identity.Key) *peer {
 func (m *Machine) isActive(p *peer) bool { return m.now-p.lastReceiveTick <= ElectionTicks }
 
 func (m *Machine) isVoter() bool { return m.self.id != 0 && !m.self.isLearner }
+
+func (m *Machine) isOtherVoter(id uint64) bool {
+	p := m.findPeer(id)
+	return p != nil && !p.isLearner
+}
 
 func (m *Machine) getMajority() int { return countMajority(len(m.voters)) }
 
@@ -150,6 +159,7 @@ func (m *Machine) reusePeer(previousPeers []*peer, member *membership.Member) *p
 		}
 	}
 	p := newPeer(member.RaftID, member.Key)
+	p.hasStalledStorage = member.Learner // until its first heartbeat response
 	p.link = m.host.OpenLink(member.Key)
 	return p
 }

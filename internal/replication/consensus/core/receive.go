@@ -172,6 +172,7 @@ func (m *Machine) handleHeartbeatResponse(sender *peer, response *Message, trust
 		sender.route.congestionReportTick = m.now
 	}
 	sender.isUnhealthy = response.Flags.Has(FlagUnhealthy)
+	sender.hasStalledStorage = response.Flags.Has(FlagStorageStalled)
 	sender.quorumRoundTrip = time.Duration(response.Hint)
 	converted := response.convertToRaft()
 	if trust != TrustVerified {

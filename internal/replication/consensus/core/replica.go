@@ -38,6 +38,7 @@ type replica struct {
 	// The counts of jobs in progress, and the ticks since one of each kind last finished.
 	writeCount, applyCount         int
 	writeWaitTicks, applyWaitTicks int64
+	disk                           diskState
 	// conflictTerm is the last term whose leader contradicted a committed entry, first at conflictTick.
 	conflictTerm uint64
 	conflictTick int64
@@ -221,7 +222,7 @@ func (m *Machine) sendRaftMessage(message *Message) {
 		if message.Sequence == forgedSequence {
 			return // the leader sent no such heartbeat
 		}
-		message.Flags |= selectFlag(FlagUnhealthy, !m.isHealthy())
+		message.Flags |= selectFlag(FlagUnhealthy, !m.isHealthy()) | selectFlag(FlagStorageStalled, m.isStorageStalled())
 		message.Hint = uint64(m.self.quorumRoundTrip)
 	case KindBehind:
 		// No snapshot is in transfer, so the library should keep probing.
@@ -250,6 +251,7 @@ func (m *Machine) FinishWrites(jobs []WriteJob) {
 	r := m.replica
 	invariants.Assert(len(jobs) <= r.writeCount, "more writes finished than were queued")
 	r.writeCount -= len(jobs)
+	r.recordWriteDuration(jobs)
 	r.writeWaitTicks = 0
 	m.confirmProof(jobs[len(jobs)-1].proof)
 	for _, job := range jobs {
@@ -302,17 +304,15 @@ func (m *Machine) applyMembers() {
 	for _, change := range changes {
 		r.raft.ApplyConfChange(change)
 	}
-	wasLeader := m.isLeader()
+	wasLeader, hadVotingLeader := m.isLeader(), m.isOtherVoter(r.leader)
 	m.setMembers(r.applied.Members)
 	if voteChangeCount > 0 && wasLeader {
 		m.beginVoterChange()
 		m.releaseAcks()
 	}
-	if r.leader != raft.None && !wasLeader {
-		leader := m.findPeer(r.leader)
-		if leader == nil || leader.isLearner {
-			m.expireLeader()
-		}
+	// A voter that replays old lists can find the leader still a learner, which is no removal.
+	if hadVotingLeader && !m.isOtherVoter(r.leader) {
+		m.expireLeader()
 	}
 	m.publishStatus()
 }

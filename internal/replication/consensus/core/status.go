@@ -49,7 +49,7 @@ type Status struct {
 	Predecessor   string
 	// Slowness is the latency that this voter's disk, processors and paths have recently added, or would as the leader.
 	Slowness time.Duration
-	// Problem says why the reachable voters are no quorum, or is empty.
+	// Problem says why the reachable voters are no quorum, or that a read hangs, or is empty.
 	Problem string
 }
 
@@ -60,6 +60,8 @@ type PeerProgress struct {
 	// IsActive is set if the voter counts as verified, and took part in Raft within the last election timeout.
 	IsActive  bool
 	IsLearner bool
+	// IsStalled is set if the voter's storage has not completed its last write in time, or is a learner's and untested.
+	IsStalled bool
 }
 
 // ExplainUnavailable returns the most specific reason for refusing a read.
@@ -91,6 +93,9 @@ func (m *Machine) publishStatus() {
 	if m.now-max(m.election.lastLeaderTick, 0) > problemTicks {
 		status.Problem = m.findProblem()
 	}
+	if m.readWaitTicks > problemTicks {
+		status.Problem = "a read from this voter's disk has not returned"
+	}
 	if status.Problem != "" && (m.status.Problem == "" || m.now%problemLogTicks == 0) {
 		m.config.Logger.Warn(status.Problem)
 	}
@@ -113,8 +118,10 @@ func (m *Machine) describeReplica(status *Status) {
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 			if p := m.findPeer(id); p != nil {
 				isActive := m.isActive(p) && p.responseTrust == TrustVerified
-				status.Peers = append(status.Peers,
-					PeerProgress{Key: p.key, MatchIndex: progress.Match, IsActive: isActive, IsLearner: p.isLearner})
+				status.Peers = append(status.Peers, PeerProgress{
+					Key: p.key, MatchIndex: progress.Match, IsActive: isActive, IsLearner: p.isLearner,
+					IsStalled: m.isPeerStalled(p),
+				})
 			}
 		})
 	case !status.IsVerified:
