@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -35,7 +36,7 @@ func (c *Client) Claim(
 	if err := checkTTL(ttl); err != nil {
 		return nil, err
 	}
-	sentAt := time.Now()
+	sentAt := suspend.Now()
 	claim, granted, err := c.executeClaim(ctx, queuePrefix, claimPrefix, &protocol.Request{TTL: ttl, ID: getRequestID(id)})
 	if err != nil {
 		return nil, err
@@ -45,7 +46,7 @@ func (c *Client) Claim(
 	}
 	claim.lease, claim.ownsLease = c.newLease(LeaseID(granted.ID), granted.TTL), true
 	if claim.IsReplay || isGrantStale(sentAt, granted.TTL) {
-		sentAt = time.Now()
+		sentAt = suspend.Now()
 		if _, err := c.RenewLease(ctx, claim.lease.id); err != nil {
 			claim.lease.cancel(err)
 			return claim, nil // the claim was made; its lease reports that it is not certain to last

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/lock"
 )
@@ -159,7 +160,7 @@ type Lease struct {
 // NewLease grants a lease and renews it after each third of ttl. ctx bounds the
 // grant only. A ttl of 5 s or more outlasts a leader change or an address change.
 func (c *Client) NewLease(ctx context.Context, ttl time.Duration) (*Lease, error) {
-	sentAt := time.Now()
+	sentAt := suspend.Now()
 	info, err := c.GrantLease(ctx, ttl)
 	if err != nil {
 		return nil, err
@@ -172,7 +173,7 @@ func (c *Client) NewLease(ctx context.Context, ttl time.Duration) (*Lease, error
 
 // ResumeLease renews an existing lease now, and from then on as [Client.NewLease] does.
 func (c *Client) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
-	sentAt := time.Now()
+	sentAt := suspend.Now()
 	info, err := c.RenewLease(ctx, id)
 	if err != nil {
 		return nil, err
@@ -287,14 +288,13 @@ func (l *Lease) getRoundTrip() time.Duration {
 
 func (l *Lease) getSafeLifetime() time.Duration { return l.ttl - l.ttl/leaseMarginDivisor }
 
-// getAge takes the larger of two clocks: the monotonic one can stop during sleep, and the wall clock can go back.
 func (l *Lease) getAge() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.renewedAt.IsZero() {
 		return 0
 	}
-	return max(time.Since(l.renewedAt), time.Since(l.renewedAt.Round(0)))
+	return suspend.Since(l.renewedAt)
 }
 
 func (l *Lease) renewUntilDone() {
@@ -309,7 +309,7 @@ func (l *Lease) renewUntilDone() {
 		if untilDue := max(l.ttl/3-age, renewRetryInterval-time.Since(sentAt)); !isRenewing && untilDue > 0 {
 			delay = min(delay, untilDue)
 		} else if !isRenewing {
-			isRenewing, sentAt = true, time.Now()
+			isRenewing, sentAt = true, suspend.Now()
 			l.client.rpc.Submit(l.ctx, &protocol.Request{Kind: protocol.KindRenewLease, Lease: int64(l.id)},
 				func(_ *protocol.Response, err error) { results <- err })
 		}

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/lock"
 )
@@ -55,7 +56,7 @@ func (b *grantingBackend) Execute(ctx context.Context, request *protocol.Request
 }
 
 func (b *grantingBackend) executeGrant(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	sentAt := time.Now()
+	sentAt := suspend.Now()
 	response, err := b.Backend.Execute(ctx, request)
 	if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
 		b.state = grantUnknown
@@ -65,7 +66,7 @@ func (b *grantingBackend) executeGrant(ctx context.Context, request *protocol.Re
 	}
 	b.state = grantDone
 	if isGrantStale(sentAt, b.lease.ttl) {
-		renewalSentAt := time.Now()
+		renewalSentAt := suspend.Now()
 		if _, err := b.lease.client.RenewLease(b.lease.ctx, b.lease.id); err == nil {
 			sentAt = renewalSentAt
 		}

@@ -20,8 +20,8 @@ type Order struct {
 // NewOrder returns an order for the writes of c.
 func (c *Client) NewOrder() *Order { return &Order{client: c, order: c.rpc.NewOrder()} }
 
-// Close ends the session of the order, which otherwise expires after ten idle minutes.
-// Once it has succeeded, no write whose outcome was unknown can still apply.
+// Close waits for the pending writes of the order, and ends its session, which otherwise expires after ten idle
+// minutes. Once it has succeeded, no earlier write can still apply, even if its outcome was unknown.
 func (o *Order) Close(ctx context.Context) error { return convertError(o.order.Close(ctx), true) }
 
 // InOrder adds a write to order. It has no effect on a transaction that cannot write.

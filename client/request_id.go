@@ -25,8 +25,8 @@ func SequenceID(producer string, sequence uint64) RequestID {
 }
 
 // WithWindow returns an ID that the cluster remembers for window, from 30 seconds to 24 hours, and that holds the
-// member's quota only that long. The window is part of the ID. A retry after it applies again, so the
-// window must be longer than [Config.RetryTimeout] and than the caller's own retries.
+// member's quota only that long. The window is part of the ID. A new call after it applies again, so the
+// window must be longer than the caller's own retries. The client does not resend a write after three quarters of it.
 func (id RequestID) WithWindow(window time.Duration) RequestID {
 	return RequestID(protocol.FormatWindowName(string(id), window))
 }

@@ -108,7 +108,9 @@ type call struct {
 	attemptID uint64 // in callSent
 	startedAt time.Duration
 	sentAt    time.Duration
-	retry     retryState
+	// attemptTime, of a write with a name, is that of the first attempt that may have applied.
+	attemptTime time.Time
+	retry       retryState
 	// isEscalated means that the last attempt of this local read was linearizable.
 	isEscalated bool
 	moveCount   int // of the attempts that were given up for a better link

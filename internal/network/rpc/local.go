@@ -19,7 +19,7 @@ func (c *Client) startLocalLink() {
 			attempts = c.takeAttemptsLocked(c.local, attempts[:0])
 			awaitedEntry = cmp.Or(c.local.awaitedEntry, awaitedEntry)
 			c.local.cancelledIDs, c.local.awaitedEntry = nil, protocol.EntryID{}
-			c.mutex.Unlock()
+			c.unlockAndDeliver()
 			for index := range attempts {
 				c.submitLocally(&attempts[index])
 			}

@@ -16,14 +16,20 @@ type Order struct {
 	client   *Client
 	sessions sessionSlot
 	pending  callList
+	// finished, unless it is nil, is closed when the next write of the order finishes.
+	finished chan struct{}
 }
 
 // NewOrder returns an order, which opens its session with its first write.
 func (c *Client) NewOrder() *Order { return &Order{client: c, sessions: sessionSlot{isOrdered: true}} }
 
-// Close ends the session of the order, after which no earlier write can apply. A later write opens another.
+// Close waits for the pending writes of the order and ends its session, after which no earlier write can apply.
+// A later write opens another.
 func (o *Order) Close(ctx context.Context) error {
 	c := o.client
+	if err := o.waitForPending(ctx); err != nil {
+		return newLocalError(err)
+	}
 	c.mutex.Lock()
 	closed := o.sessions.current
 	c.mutex.Unlock()
@@ -38,6 +44,37 @@ func (o *Order) Close(ctx context.Context) error {
 	defer c.mutex.Unlock()
 	o.sessions.discard(closed)
 	return nil
+}
+
+// waitForPending waits for the writes that were submitted before it. A new session would let them apply after Close.
+func (o *Order) waitForPending(ctx context.Context) error {
+	c := o.client
+	c.mutex.Lock()
+	c.drainIntakeLocked()
+	lastNumber := c.lastCallNumber
+	for !o.pending.isEmpty() && o.pending.first.call.number <= lastNumber {
+		if o.finished == nil {
+			o.finished = make(chan struct{})
+		}
+		finished := o.finished
+		c.unlockAndDeliver()
+		select {
+		case <-finished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		c.mutex.Lock()
+	}
+	c.unlockAndDeliver()
+	return nil
+}
+
+func (o *Order) removeCall(finished *call) {
+	o.pending.remove(&finished.orderEntry)
+	if o.finished != nil {
+		close(o.finished)
+		o.finished = nil
+	}
 }
 
 // getPredecessor returns the pending call before call in its order, or nil.

@@ -189,7 +189,7 @@ func (c *Client) finishLocked(call *call, response *protocol.Response, err error
 	call.response, call.err, call.body = response, err, nil
 	call.leaveSession()
 	if call.order != nil {
-		call.order.pending.remove(&call.orderEntry)
+		call.order.removeCall(call)
 	}
 	c.pending.remove(&call.pendingEntry)
 	c.finished = append(c.finished, call)

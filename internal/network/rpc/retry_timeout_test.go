@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -60,5 +61,33 @@ func TestErrorHasTheCodeOfItsCause(t *testing.T) {
 		cancel()
 		_, err = client.Execute(ctx, newPut("cancelled"))
 		require.Zero(t, rpc.GetCauseCode(err))
+	})
+}
+
+func TestWriteIsNotResentAfterItsWindow(t *testing.T) {
+	runWithClient(t, rpc.Config{RetryTimeout: time.Hour}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		for outage, expectedCount := range map[time.Duration]int{10 * time.Second: 2, 32 * time.Second: 1} {
+			attemptCount := 0
+			cluster.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+				if attemptCount++; attemptCount > 1 {
+					done(&protocol.Response{}, nil)
+					return true
+				}
+				cluster.network.Isolate("client")
+				time.AfterFunc(outage, cluster.network.Heal)
+				return true
+			})
+			put := newPut("k")
+			put.ID.Name = protocol.FormatWindowName("name", protocol.MinRequestWindow)
+			_, err := client.Execute(t.Context(), put)
+			cluster.update(func() { assert.Equal(t, expectedCount, attemptCount) })
+			if expectedCount == 1 {
+				require.Equal(t, protocol.CodeUnknownOutcome, protocol.GetCode(err))
+				require.Equal(t, protocol.CodeRequestIDExpired, rpc.GetCauseCode(err))
+			} else {
+				require.NoError(t, err)
+			}
+		}
+		cluster.voters[0].setIntercept(nil)
 	})
 }

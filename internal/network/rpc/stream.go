@@ -82,7 +82,7 @@ func (c *Client) writeRequests(ctx context.Context, link *link, stream *transpor
 		awaitedEntry, needsPing := link.awaitedEntry, link.probe.needsPing
 		link.probe.needsPing = false
 		link.cancelledIDs, link.needsMembers, link.awaitedEntry = nil, false, protocol.EntryID{}
-		c.mutex.Unlock()
+		c.unlockAndDeliver()
 
 		var err error
 		if needsPing {
@@ -135,6 +135,10 @@ func (c *Client) takeAttemptsLocked(link *link, attempts []attempt) []attempt {
 		call := link.dequeue()
 		if call == nil {
 			break
+		}
+		if err := call.checkRequestWindow(); err != nil {
+			c.finishLocked(call, nil, err)
+			continue
 		}
 		c.lastAttemptID++
 		call.setState(callSent, link)

@@ -3,6 +3,7 @@ package rpc
 import (
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -34,7 +35,7 @@ type clock struct {
 }
 
 func (c *clock) advance(maxStep time.Duration) (step time.Duration) {
-	current := time.Now()
+	current := suspend.Now() // so that an earlier suspend does not count against call.attemptTime
 	step = min(current.Sub(c.advancedAt), maxStep)
 	c.now += step
 	c.advancedAt = current

@@ -4,6 +4,8 @@ import (
 	"math"
 	"sync"
 	"time"
+
+	"github.com/delvane/peerlog/internal/base/suspend"
 )
 
 // UnknownStaleness is the staleness of a node that has not been in contact with
@@ -25,12 +27,13 @@ type freshness struct {
 
 func newFreshness() *freshness { return &freshness{origin: time.Now(), changed: make(chan struct{})} }
 
-// getClock consults the wall clock too, because the monotonic one can stop in suspend.
+// getClock includes suspends, during which the monotonic clock stops.
 func (f *freshness) getClock() time.Duration {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	now := time.Now()
-	return f.clock.observe(now.Sub(f.origin), now.Round(0).Sub(f.origin.Round(0)))
+	// The kernel's total shows a suspend that a backward step of the wall clock hides.
+	return f.clock.observe(now.Sub(f.origin)+suspend.GetTotal(), now.Round(0).Sub(f.origin.Round(0)))
 }
 
 // minSuspendDuration exceeds the jitter between the two readings of time.Now, which must not accumulate.

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -35,11 +36,10 @@ func (f *freshness) advance(to time.Time) {
 	}
 }
 
-// isWithin consults both clocks, because the monotonic one can stop in suspend.
 func (f *freshness) isWithin(bound time.Duration) bool {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	return time.Since(f.confirmed) <= bound && time.Since(f.confirmed.Round(0)) <= bound
+	return suspend.Since(f.confirmed) <= bound
 }
 
 func getReadOptions(request *protocol.Request) protocol.ReadOptions {
