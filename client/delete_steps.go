@@ -11,17 +11,24 @@ import (
 // deleteStepKeys keeps one step to about 10 ms of the leader's time.
 const deleteStepKeys = 4000
 
+// StepwiseDeleteResult is the result of [Client.DeleteInSteps]. LogIndex is that of the last step.
+type StepwiseDeleteResult struct {
+	DeleteResult
+	// FirstLogIndex is that of the first step that deleted a key, or 0.
+	FirstLogIndex uint64
+}
+
 // DeleteInSteps deletes any number of keys, from the first to the last, in several writes. Unlike
 // [Client.DeleteRange] it is not atomic: readers see the steps, and a key that is created behind them stays. It needs
 // the grants to read and to write keys. An error after the first step has [ErrUnknownOutcome] in its chain, and the
-// result counts the confirmed steps. A repeated call continues.
-func (c *Client) DeleteInSteps(ctx context.Context, keys Range) (DeleteResult, error) {
-	var total DeleteResult
+// result counts the confirmed steps. A repeated call continues. Each step applies only if all of guards hold.
+func (c *Client) DeleteInSteps(ctx context.Context, keys Range, guards ...Compare) (StepwiseDeleteResult, error) {
+	var total StepwiseDeleteResult
 	for stepKeys, remaining := uint64(deleteStepKeys), keys.keyRange; ; {
 		step, isLast, err := c.findDeleteStep(ctx, remaining, stepKeys)
 		var deleted DeleteResult
 		if err == nil {
-			deleted, err = c.DeleteRange(ctx, Range{keyRange: step})
+			deleted, err = c.DeleteRange(ctx, Range{keyRange: step}, If(guards...))
 		}
 		switch {
 		case errors.Is(err, ErrTooLarge) && stepKeys > 1:
@@ -34,7 +41,10 @@ func (c *Client) DeleteInSteps(ctx context.Context, keys Range) (DeleteResult, e
 		case err != nil:
 			return total, err
 		}
-		total = DeleteResult{Count: total.Count + deleted.Count, LogIndex: deleted.LogIndex}
+		if total.Count == 0 && deleted.Count > 0 {
+			total.FirstLogIndex = deleted.LogIndex
+		}
+		total.DeleteResult = DeleteResult{Count: total.Count + deleted.Count, LogIndex: deleted.LogIndex}
 		if isLast {
 			return total, nil
 		}

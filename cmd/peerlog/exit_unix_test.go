@@ -58,3 +58,12 @@ func TestIndexFlagsAreDecimal(t *testing.T) {
 	c.requireOutput("10\n", "get", "counter", "--at-index", "0010")
 	c.requireFailure(exitUsage, "expected decimal digits", "get", "counter", "--at-index", "0x8")
 }
+
+func TestLogReadFromTheFutureFails(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c.run(0, "put", "dock", "busy")
+	for _, flag := range []string{"--from-index", "--cursor"} {
+		c.requireOutput("", "log", "read", flag, "3")
+		c.requireFailure(exitFailure, "is in the future", "log", "read", flag, "4")
+	}
+}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -58,6 +59,9 @@ func newLogReadCommand() *cobra.Command {
 		currentIndex, err := in.client.GetLogIndex(ctx, getConsistency[client.ConsistencyOption](in)...)
 		if err != nil {
 			return err
+		}
+		if startIndex := max(events.fromIndex, events.cursor.LogIndex()); startIndex > currentIndex+1 {
+			return fmt.Errorf("the start, log index %d, is in the future; the next index is %d", startIndex, currentIndex+1)
 		}
 		if events.throughIndex == 0 || events.throughIndex > currentIndex {
 			events.throughIndex = currentIndex

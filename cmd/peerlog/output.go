@@ -154,6 +154,8 @@ type writeJSON struct {
 	Deleted   *uint64 `json:"deleted,omitempty"`
 	RequestID string  `json:"request_id,omitempty"`
 	IsReplay  bool    `json:"is_replay,omitempty"`
+	// FirstLogIndex is set for a deleted range, which may have taken several writes.
+	FirstLogIndex uint64 `json:"first_log_index,omitempty"`
 }
 
 func printSummary(output io.Writer, isJSON bool, summary any, format string, arguments ...any) error {

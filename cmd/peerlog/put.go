@@ -33,7 +33,7 @@ func addConditionFlags(command *cobra.Command) *conditionFlags {
 	return conditions
 }
 
-func (f *conditionFlags) getOption(in *invocation, key string) (client.WriteOption, error) {
+func (f *conditionFlags) listCompares(in *invocation, key string) ([]client.Compare, error) {
 	var compares []client.Compare
 	if in.hasFlag("if-mod-index") {
 		compares = append(compares, client.ModIndex(key).Equal(f.modIndex))
@@ -52,7 +52,7 @@ func (f *conditionFlags) getOption(in *invocation, key string) (client.WriteOpti
 		}
 		compares = append(compares, client.CreateIndex(f.guard[:separator]).Equal(token))
 	}
-	return client.If(compares...), nil
+	return compares, nil
 }
 
 func newPutCommand() *cobra.Command {
@@ -90,7 +90,7 @@ func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, a
 	if arguments[0] == "" {
 		return newUsageError("%s is empty", keyName)
 	}
-	condition, err := conditions.getOption(in, arguments[0])
+	compares, err := conditions.listCompares(in, arguments[0])
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,7 @@ func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, a
 		return err
 	}
 	return in.runWrite(func(id client.RequestID) error {
-		logIndex, err := write(value, condition, id)
+		logIndex, err := write(value, client.If(compares...), id)
 		if err == nil {
 			printed := writeJSON{LogIndex: logIndex, RequestID: string(id), IsReplay: in.hasReplayed()}
 			in.printResult(printed, "committed at log index %d", logIndex)
@@ -132,17 +132,20 @@ With --request-id it is refused instead.`,
 		case !selection.isSingleKey() && (in.hasFlag("if-mod-index") || in.hasFlag("if-value")):
 			return newUsageError("--if-mod-index and --if-value need a single key")
 		}
-		condition, err := conditions.getOption(in, arguments[0])
+		compares, err := conditions.listCompares(in, arguments[0])
 		if err != nil {
 			return err
 		}
 		allowsSteps := !selection.isSingleKey() && in.requestID == ""
 		return in.runWrite(func(id client.RequestID) error {
-			result, err := in.client.DeleteRange(ctx, keys, condition, id, client.ReportReplay(in.isReplay))
+			result, err := in.client.DeleteRange(ctx, keys, client.If(compares...), id, client.ReportReplay(in.isReplay))
+			firstIndex := result.LogIndex
 			if allowsSteps && errors.Is(err, client.ErrTooLarge) {
 				in.command.PrintErrln("peerlog: the range is too large for one write; deleting it in steps")
 				in.requestID, id = "", "" // that ID stands for the refusal
-				result, err = in.client.DeleteInSteps(ctx, keys)
+				var steps client.StepwiseDeleteResult
+				steps, err = in.client.DeleteInSteps(ctx, keys, compares...)
+				result, firstIndex = steps.DeleteResult, steps.FirstLogIndex
 			}
 			if err != nil {
 				return err
@@ -150,7 +153,14 @@ With --request-id it is refused instead.`,
 			printed := writeJSON{
 				LogIndex: result.LogIndex, Deleted: &result.Count, RequestID: string(id), IsReplay: in.hasReplayed(),
 			}
-			in.printResult(printed, "deleted %d at log index %d", result.Count, result.LogIndex)
+			indexes := fmt.Sprint("index ", result.LogIndex)
+			if result.Count > 0 && !selection.isSingleKey() {
+				printed.FirstLogIndex = firstIndex
+			}
+			if result.Count > 0 && firstIndex != result.LogIndex {
+				indexes = fmt.Sprintf("indexes %d to %d", firstIndex, result.LogIndex)
+			}
+			in.printResult(printed, "deleted %d at log %s", result.Count, indexes)
 			if result.Count == 0 && selection.isSingleKey() {
 				return fmt.Errorf("%w: %q", client.ErrKeyNotFound, arguments[0])
 			}

@@ -83,7 +83,9 @@ func deleteKeys(u *heavyUser) {
 	keys := client.Prefix(u.prefix)
 	deleted, err := u.client.DeleteRange(u.Context, keys)
 	if errors.Is(err, client.ErrTooLarge) {
-		deleted, err = u.client.DeleteInSteps(u.Context, keys)
+		var steps client.StepwiseDeleteResult
+		steps, err = u.client.DeleteInSteps(u.Context, keys)
+		deleted = steps.DeleteResult
 	}
 	u.Must(err)
 	if deleted.Count != uint64(u.size) {
