@@ -131,7 +131,8 @@ func newMemberUpdateCommand() *cobra.Command {
 		Short: "Change the key, site, addresses or grants of members",
 		Long: `Change the key, site, addresses or grants of members.
 
-Each flag replaces its field and leaves the others. An entry of --file replaces the whole member.
+Each flag replaces its field and leaves the others. An entry of --file replaces the whole member,
+and must state each of read, write and admin that the member has.
 It prints what changes, and does nothing if the members already are as given.
 To change a role, or the key of a voter, add a new member and remove the old one.`,
 		Example: `  peerlog member update truck-7 --key $NEW_KEY
@@ -160,6 +161,9 @@ To change a role, or the key of a voter, add a new member and remove the old one
 			return err
 		}
 		diffs, err := listUpdateDiffs(current, change.Update)
+		if err == nil {
+			err = checkGrantsAreStated(*path, diffs)
+		}
 		if err != nil {
 			return err
 		}

@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
@@ -79,4 +81,36 @@ func reportPlan(in *invocation, verb string, current client.MemberList, diffs []
 		printChangeSummary(in, verb, 0, current)
 	}
 	return len(diffs) > 0 && !isDryRun
+}
+
+// checkGrantsAreStated refuses an entry of the file at path that would remove a grant only by omitting its field.
+func checkGrantsAreStated(path string, diffs []membership.Diff) error {
+	if path == "" {
+		return nil
+	}
+	var file struct {
+		Members []map[string]any `toml:"members"`
+	}
+	if err := configfile.Load(path, &file); err != nil {
+		return err
+	}
+	stated := map[string]map[string]any{}
+	for _, entry := range file.Members {
+		fields := map[string]any{}
+		for key, value := range entry {
+			fields[strings.ToLower(key)] = value // as the decoder does
+		}
+		stated[fmt.Sprint(fields["name"])] = fields
+	}
+	for _, diff := range diffs {
+		before := diff.Before
+		isGranted := map[string]bool{"read": len(before.Read) > 0, "write": len(before.Write) > 0, "admin": before.Admin}
+		for _, field := range []string{"read", "write", "admin"} {
+			if isGranted[field] && stated[before.Name][field] == nil {
+				return newUsageError("%s: the entry of %s omits %s, which would remove that grant; "+
+					"repeat its value, or set it to [] or false", path, before.Name, field)
+			}
+		}
+	}
+	return nil
 }

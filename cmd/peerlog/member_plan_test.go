@@ -41,6 +41,12 @@ func TestMemberFilesCanBeRepeatedAndShowTheirChanges(t *testing.T) {
 	c.requireOutput("update truck-2: site none -> B\n", "member", "update", "--file", path, "--dry-run")
 	c.requireOutput("updated 1; the member list is at version 4\n", "member", "update", "--file", path)
 	c.requireOutput("updated 0; the member list is at version 4\n", "member", "update", "--file", path)
+
+	withoutGrants := fmt.Sprintf(`{name = "truck-2", role = "leaf", key = "%s", site = "C"`, key)
+	writeMembers(withoutGrants + "}")
+	c.requireFailure(exitUsage, "the entry of truck-2 omits read", "member", "update", "--file", path)
+	writeMembers(withoutGrants + ", read = []}")
+	c.run(0, "member", "update", "--file", path)
 }
 
 func TestLastAdminIsKeptUnlessForced(t *testing.T) {
