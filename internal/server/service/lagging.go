@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 // An etcd client cannot be told to leave a voter that lags. So that voter answers writes without waiting for its own
@@ -108,5 +109,17 @@ func (s *Service) forward(
 ) {
 	forwarded := *request
 	forwarded.Origin = protocol.Origin{Forwarded: true, Key: caller.Key}
-	s.forwarder.Submit(ctx, &forwarded, done)
+	if request.ID.Name == "" {
+		s.forwarder.Submit(ctx, &forwarded, done)
+		return
+	}
+	s.forwarder.Submit(ctx, &forwarded, func(response *protocol.Response, err error) {
+		if err == nil {
+			err = kv.CheckOutcome(request, response)
+		}
+		if err != nil {
+			response = nil
+		}
+		done(response, err)
+	})
 }

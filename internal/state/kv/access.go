@@ -14,7 +14,7 @@ type Access struct {
 	// a caller with a certificate, and then both need the grant.
 	Principal *membership.Member
 	// Scope separates the named request IDs of different callers. It is zero for
-	// all loopback etcd callers, so that they can retry through any node.
+	// loopback etcd callers, so that they can retry through any voter or follower. See evaluateNamedOfLeaf.
 	Scope identity.Key
 
 	// members is the list that Sender and Principal come from.
@@ -144,7 +144,9 @@ func VisitRanges(txn *protocol.Txn, onRead, onWrite func(protocol.KeyRange) erro
 			case protocol.OperationRange:
 				err = onRead(operation.KeyRange)
 			default:
-				if err = onWrite(operation.KeyRange); err == nil && operation.PreviousValue {
+				// A put that keeps a value or lease fails for a missing key, which a failing transaction would hide.
+				isRead := operation.PreviousValue || operation.KeepValue || operation.KeepLease
+				if err = onWrite(operation.KeyRange); err == nil && isRead {
 					err = onRead(operation.KeyRange)
 				}
 			}

@@ -25,7 +25,7 @@ type Write struct {
 	Request *protocol.Request
 	Access  Access
 	// PayloadHash is HashPayload(Request), for a named request.
-	PayloadHash uint64
+	PayloadHash PayloadDigest
 	// Leadership identifies the leader's term. It is the whole outcome of a named KindTransferLeader, as Response.Status.
 	Leadership []byte
 }

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
@@ -23,27 +24,28 @@ const (
 	replayWork = 1000
 )
 
-// HashPayload identifies what a request does, whatever its ID and route. It is
-// cryptographic because leaves share the loopback scope: a crafted collision would
-// return another caller's outcome.
-func HashPayload(request *protocol.Request) uint64 {
-	if request.Kind == protocol.KindChangeMembers { // a caller that repeats an update has read its members again
-		unconditional := *request
-		unconditional.Index = 0
-		request = &unconditional
-	}
-	digest := sha256.Sum256(protocol.AppendRequestBody(nil, request))
-	return binary.BigEndian.Uint64(digest[:])
-}
-
 type namedRequest struct {
 	payloadHash uint64
 	uuidMillis  uint64
-	outcome     []byte
+	// digestRest completes payloadHash to a PayloadDigest. It is nil if cluster version 1 has stored the outcome.
+	digestRest []byte
+	call       uint64
+	outcome    []byte
 }
 
 func (n *namedRequest) decode(decoder *wire.Decoder) {
-	n.payloadHash, n.uuidMillis, n.outcome = decoder.ReadUint(), decoder.ReadUint(), decoder.ReadRaw(uint64(decoder.Len()))
+	n.payloadHash, n.uuidMillis = decoder.ReadUint(), decoder.ReadUint()
+	n.outcome = decoder.ReadRaw(uint64(decoder.Len()))
+	const callOffset = 1 + sha256.Size - shortDigestBytes
+	if len(n.outcome) > callOffset+8 && n.outcome[0] == outcomeOfCall {
+		n.digestRest, n.call = n.outcome[1:callOffset], binary.BigEndian.Uint64(n.outcome[callOffset:])
+		n.outcome = n.outcome[callOffset+8:]
+	}
+}
+
+func (n *namedRequest) hasPayload(digest *PayloadDigest) bool {
+	return n.payloadHash == digest.getShortDigest() &&
+		(n.digestRest == nil || bytes.Equal(n.digestRest, digest[shortDigestBytes:]))
 }
 
 func makeDigestKey(tag byte, scope identity.Key, name string, digestBytes int) []byte {
@@ -56,6 +58,9 @@ func makeDigestKey(tag byte, scope identity.Key, name string, digestBytes int) [
 func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	e.overlay.work.total += namedWork
 	name := write.Request.ID.Name
+	if write.Access.Scope.IsZero() && !write.Access.Sender.Role.IsFullReplica() && e.ClusterVersion() >= version.V2 {
+		return e.evaluateNamedOfLeaf(write)
+	}
 	// Cluster version 1 has stored every kind of name under this key.
 	key := makeDigestKey(tagNamed, write.Access.Scope, name, namedDigestBytes)
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
@@ -78,6 +83,23 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 		}
 	}
 	return e.executeString(key, write, uuidMillis, cmp.Or(parsed.Window, namedRetention))
+}
+
+// evaluateNamedOfLeaf gives the loopback callers of a leaf the scope of that leaf, because it is not trusted with the
+// names of others. Cluster version 1 has stored their outcomes in the shared scope.
+func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error) {
+	var shared namedRequest
+	sharedKey := makeDigestKey(tagNamed, write.Access.Scope, write.Request.ID.Name, namedDigestBytes)
+	isFound, err := readSystemValue(e.overlay, sharedKey, shared.decode)
+	if err != nil {
+		return nil, err
+	}
+	if isFound && shared.digestRest == nil {
+		return e.replayStored(&shared, write)
+	}
+	scoped := *write
+	scoped.Access.Scope = write.Access.Sender.Key
+	return e.evaluateNamed(&scoped)
 }
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.
@@ -121,38 +143,38 @@ func (e *Evaluator) executeNamed(
 		e.rollBack(start)
 		return nil, err
 	}
-	header := wire.AppendUint(wire.AppendUint(make([]byte, 0, 48), write.PayloadHash), uuidMillis)
-	if call := write.Request.ID.Call; call != 0 && e.ClusterVersion() >= version.V2 {
-		header = binary.BigEndian.AppendUint64(append(header, outcomeOfCall), call)
+	header := wire.AppendUint(wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest()), uuidMillis)
+	if e.ClusterVersion() >= version.V2 {
+		header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
+		header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
 	}
 	e.putSystem(key, e.appendOutcome(header, response, err))
 	return response, err
 }
 
-// replayNamed returns the outcome at key, which is a replay unless it is known to be from an attempt of the same call.
+// replayNamed returns the outcome at key, if there is one.
 func (e *Evaluator) replayNamed(key []byte, write *Write) (_ *protocol.Response, isFound bool, _ error) {
 	var first namedRequest
 	isFound, err := readSystemValue(e.overlay, key, first.decode)
 	if !isFound || err != nil {
 		return nil, false, err
 	}
+	response, err := e.replayStored(&first, write)
+	return response, true, err
+}
+
+// replayStored returns the outcome of first, which is a replay unless it is from an attempt of the same call.
+func (e *Evaluator) replayStored(first *namedRequest, write *Write) (*protocol.Response, error) {
 	e.overlay.work.total += replayWork
 	id := write.Request.ID
-	if first.payloadHash != write.PayloadHash {
-		return nil, true, protocol.Errorf(protocol.CodeRequestIDConflict,
-			"request ID %q was already used for a different request", id.Name)
+	if !first.hasPayload(&write.PayloadHash) {
+		return nil, newConflictError(id.Name)
 	}
-	const prefixBytes = 1 + 8
-	outcome, isOwnOutcome := first.outcome, false
-	if len(outcome) > prefixBytes && outcome[0] == outcomeOfCall {
-		isOwnOutcome = binary.BigEndian.Uint64(outcome[1:]) == id.Call
-		outcome = outcome[prefixBytes:]
-	}
-	response, err := e.replayOutcome(outcome)
+	response, err := e.replayOutcome(first.outcome)
 	if err == nil {
-		response.IsReplay = !isOwnOutcome
+		response.IsReplay = first.call == 0 || first.call != id.Call
 	}
-	return response, true, err
+	return response, err
 }
 
 // newTooOldError refuses a name that may have had an outcome. reason completes "request ID NAME ...".

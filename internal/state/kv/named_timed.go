@@ -33,8 +33,9 @@ const (
 
 // parseTimedID returns the UUIDv7 in name, and its time in Unix milliseconds, which is 0 for any other name.
 func parseTimedID(name string) (uuid.UUID, uint64) {
-	const minUUIDBytes, maxUUIDBytes = 32, 45
-	if len(name) < minUUIDBytes || len(name) > maxUUIDBytes { // uuid.Parse would allocate an error
+	// uuid.Parse also takes any 32 hexadecimal digits, such as a digest, and a UUID between any two characters.
+	const canonicalUUIDBytes = 36
+	if len(name) != canonicalUUIDBytes {
 		return uuid.UUID{}, 0
 	}
 	id, err := uuid.Parse(name)

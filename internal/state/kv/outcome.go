@@ -9,7 +9,8 @@ import (
 )
 
 // An outcome is one byte, 0 for a response or 1 for an error, and then its protocol encoding. From cluster
-// version 2 on, the outcome of a named request may follow the byte 2 and the 8 bytes of its RequestID.Call.
+// version 2 on, the outcome of a named request follows the byte 2, the last 24 bytes of its PayloadDigest and the
+// 8 bytes of its RequestID.Call.
 const (
 	outcomeResponse = iota
 	outcomeError

@@ -212,6 +212,11 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 		t.evaluator.quotas.refusals.add(indexRefusalIndex)
 		return errIndexFull
 	}
+	if operation.Lease != 0 && operation.Lease == previous.Lease { // moveAttachment checks only a new lease
+		if _, err := loadLease(t.source, operation.Lease, t.access); err != nil {
+			return err
+		}
+	}
 	if err := t.evaluator.moveAttachment(operation.Key, previous.Lease, next.Lease, t.access); err != nil {
 		return err
 	}

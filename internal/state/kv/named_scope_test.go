@@ -1,0 +1,102 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/google/uuid"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// evaluateLoopback evaluates the request of an etcd caller without a certificate on node.
+func (f *fixture) evaluateLoopback(node identity.Key, request *protocol.Request) (*protocol.Response, error) {
+	request.Origin.Forwarded = true
+	access, err := NewAccess(f.replica.Members(), node, request.Origin)
+	require.NoError(f.t, err)
+	return f.evaluator.Evaluate(&Write{Request: request, Access: access, PayloadHash: HashPayload(request)})
+}
+
+func (f *fixture) grantThroughLoopback(node identity.Key, name string) int64 {
+	request := &protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Hour, ID: protocol.RequestID{Name: name}}
+	response, err := f.evaluateLoopback(node, request)
+	require.NoError(f.t, err)
+	return response.Lease.ID
+}
+
+func (f *fixture) finishUpgrade() {
+	f.maxClusterVersions[identity.Key{3}] = version.Current
+	f.evaluator.RaiseClusterVersion()
+	f.commit()
+	require.Equal(f.t, version.Current, f.evaluator.ClusterVersion())
+}
+
+func TestLoopbackCallersOfALeafHaveTheirOwnScope(t *testing.T) {
+	for _, name := range []string{"session", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
+		for _, nodes := range [][]identity.Key{{truck2Key, {1}}, {{1}, truck2Key}} {
+			f := newFixture(t)
+			leases := map[identity.Key]int64{}
+			for _, node := range nodes {
+				leases[node] = f.grantThroughLoopback(node, name)
+			}
+			require.NotEqual(t, leases[truck2Key], leases[identity.Key{1}])
+			require.Equal(t, leases[truck2Key], f.grantThroughLoopback(truck2Key, name))
+			require.Equal(t, leases[identity.Key{1}], f.grantThroughLoopback(identity.Key{2}, name), "another voter")
+		}
+	}
+}
+
+func TestNameThatALeafUsedAtVersion1StillAppliesOnce(t *testing.T) {
+	f := newUpgradingFixture(t)
+	first := f.grantThroughLoopback(truck2Key, "session")
+	f.finishUpgrade()
+	require.Equal(t, first, f.grantThroughLoopback(truck2Key, "session"))
+}
+
+func TestPayloadsWithTheSameShortDigestConflict(t *testing.T) {
+	id := protocol.RequestID{Name: "name"}
+	first := withID(id, makeTxn(makePut("t/a", "\x56\xc4\x83\x61\xdd\xde\x2b\xd0")))
+	second := withID(id, makeTxn(makePut("t/a", "\x6e\x6a\xed\x0a\x4d\x49\x27\x36")))
+	f := newFixture(t)
+	f.mustEvaluate(first)
+	f.requireRefusal(protocol.CodeRequestIDConflict, second)
+	require.True(t, f.mustEvaluate(first).IsReplay)
+}
+
+func TestOnlyTheCanonicalFormOfAUUIDIsTimed(t *testing.T) {
+	f, id := newFixture(t), uuid.Must(uuid.NewV7()).String()
+	for _, name := range []string{"f000000000007000800000000000000a", "a" + id + "1", "a" + id + "2"} {
+		require.False(t, f.mustEvaluate(withID(protocol.RequestID{Name: name}, makeTxn(makePut("a", "1")))).IsReplay)
+	}
+}
+
+func TestPutMayNotNameTheLeaseOfAnotherMember(t *testing.T) {
+	f := newFixture(t)
+	lease := f.grantWithKeys(adminKey, "truck/1/lock")
+	_, err := f.evaluateAs(truckKey, makeTxn(makeLeasedPut("truck/1/lock", lease)))
+	require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+}
+
+func TestPutThatKeepsAValueOrLeaseNeedsAReadGrant(t *testing.T) {
+	access := newFixture(t).getAccess(truckKey)
+	for key, expected := range map[string]protocol.Code{"inbox/a": protocol.CodePermissionDenied, "truck/1/a": 0} {
+		for _, keepsValue := range []bool{true, false} {
+			put := makePut(key, "")
+			put.KeepValue, put.KeepLease = keepsValue, !keepsValue
+			require.Equal(t, expected, protocol.GetCode(access.Authorize(makeTxn(put))))
+		}
+	}
+}
+
+func TestOutcomeOfVersion1ForACollidingPayloadIsRefused(t *testing.T) {
+	id := protocol.RequestID{Name: "name"}
+	put := withID(id, makeTxn(makePut("t/a", "\x73\x21\x00\xe9\x80\xdd\xbb\xda")))
+	twoPuts := withID(id, makeTxn(makePut("t/a", "\x8c\x23\x29\xf4\x7d\xde\x0c\x2d"), makePut("t/b", "")))
+	f := newUpgradingFixture(t)
+	require.NoError(t, CheckOutcome(put, f.mustEvaluate(put)))
+	err := CheckOutcome(twoPuts, f.mustEvaluate(twoPuts))
+	require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
+}
