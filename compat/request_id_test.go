@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3lock/v3lockpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
@@ -95,5 +96,31 @@ func TestRequestID(t *testing.T) {
 	for _, badCtx := range []context.Context{withRequestID(ctx, ""), withRequestID(withRequestID(ctx, "a"), "b")} {
 		_, err = newClient(t, leader.EtcdAddress).Put(badCtx, "key", "value")
 		require.ErrorContains(t, err, "request-id")
+	}
+}
+
+func TestLockRequestID(t *testing.T) {
+	ctx := newContext(t)
+	client := newClient(t, startPeerlog(t, cluster.PeerlogOptions{Voters: 1}).Nodes[0].EtcdAddress)
+	locks := v3lockpb.NewLockClient(client.ActiveConnection())
+	granted, err := client.Grant(ctx, 3600)
+	require.NoError(t, err)
+	for id, lease := range map[string]int64{"own lease": int64(granted.ID), "no lease": 0} {
+		request := &v3lockpb.LockRequest{Name: []byte("dock"), Lease: lease}
+		first, err := locks.Lock(withRequestID(ctx, id), request)
+		require.NoError(t, err)
+		_, err = locks.Unlock(ctx, &v3lockpb.UnlockRequest{Key: first.Key})
+		require.NoError(t, err)
+
+		var header metadata.MD
+		duplicate, err := locks.Lock(withRequestID(ctx, id), request, grpc.Header(&header))
+		require.NoError(t, err)
+		require.Equal(t, first.Key, duplicate.Key)
+		require.Equal(t, first.Header.Revision, duplicate.Header.Revision)
+		require.Equal(t, []string{"true"}, header.Get("request-id-replay"))
+		waitForKeyCount(t, client, "dock/", 0)
+
+		_, err = locks.Lock(withRequestID(ctx, id), &v3lockpb.LockRequest{Name: []byte("gate"), Lease: lease})
+		require.Equal(t, codes.AlreadyExists, status.Code(err), "the same ID with another name: %v", err)
 	}
 }

@@ -47,7 +47,8 @@ const (
 	bodyIndex
 	bodyPrefixes
 	bodyMemberChange
-	bodyForce // version 2
+	bodyForce // version 2 from here on
+	bodyConditional
 	bodyFieldsEnd
 )
 
@@ -158,6 +159,7 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 	buffer = wire.AppendUint(buffer, bitIf(request.Txn != nil, bodyTxn)|bitIf(request.Lease != 0, bodyLease)|
 		bitIf(request.TTL != 0, bodyTTL)|bitIf(request.IncludeKeys, bodyIncludeKeys)|bitIf(request.Name != "", bodyName)|
 		bitIf(request.Index != 0, bodyIndex)|bitIf(len(request.Prefixes) > 0, bodyPrefixes)|
+		bitIf(request.IsConditional, bodyConditional)|
 		bitIf(request.isForced(), bodyForce)|bitIf(request.MemberChange != nil, bodyMemberChange))
 	if request.Txn != nil {
 		buffer = AppendTxn(buffer, request.Txn)
@@ -230,6 +232,7 @@ func readRequestBody(decoder *wire.Decoder, id RequestID, origin Origin, read Re
 	request.Lease = int64(body.readUint(bodyLease))
 	request.TTL = time.Duration(body.readUint(bodyTTL))
 	request.IncludeKeys = body.has(bodyIncludeKeys)
+	request.IsConditional = body.has(bodyConditional)
 	request.Name = string(body.readBytes(bodyName))
 	request.Index = body.readUint(bodyIndex)
 	if body.has(bodyPrefixes) {

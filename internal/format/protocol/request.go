@@ -74,6 +74,9 @@ type Request struct {
 	Index        uint64
 	Prefixes     membership.Prefixes
 	MemberChange *MemberChange
+	// IsConditional, of version 2, is for a Txn with no Else. ID.Name then covers only Then, and is used up only if
+	// Then runs.
+	IsConditional bool
 }
 
 // NewTxnRequest returns a request with an empty Txn that has room for one operation in Then, in one allocation.

@@ -84,6 +84,9 @@ const (
 	FieldModIndex
 	FieldValue
 	FieldLease
+	// FieldUnadoptedLease, of version 2, is for comparing one key in a write, with RelationEqual. It is the key's lease,
+	// unless a lock recipe of etcd's client has adopted the key as its own.
+	FieldUnadoptedLease
 )
 
 // Relation is the operator of a Compare.

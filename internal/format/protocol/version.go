@@ -1,6 +1,10 @@
 package protocol
 
-import "github.com/delvane/peerlog/internal/base/version"
+import (
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/version"
+)
 
 // A version 1 decoder refuses any field that it does not know. So the encoders take the version of the
 // reader and omit the newer fields that only add information. A request that depends on a newer
@@ -19,8 +23,13 @@ func (r *Request) GetMinClusterVersion() version.Protocol {
 	if r.Kind == KindClaim || IsSequenceName(r.ID.Name) || (r.Kind == KindTxn && r.TTL != 0) {
 		return version.V2
 	}
+	if r.IsConditional || (r.Txn != nil && slices.ContainsFunc(r.Txn.Compares, isOfVersion2)) {
+		return version.V2
+	}
 	return version.V1
 }
+
+func isOfVersion2(compare Compare) bool { return compare.Field == FieldUnadoptedLease }
 
 // GetMinVersion returns the lowest version of a node that can serve the watch.
 func (r *WatchRequest) GetMinVersion() version.Protocol {

@@ -82,14 +82,11 @@ func (s *Server) executeAndHold(
 		return nil, nil, err
 	}
 	response, hold, err := s.submitAndHold(ctx, caller, request)
-	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.service.HasLeader() {
-		return nil, nil, rpctypes.ErrGRPCNoLeader
-	}
 	if err != nil {
-		return nil, nil, convertError(err)
+		return nil, nil, s.convertRequestError(err)
 	}
 	if response.IsReplay {
-		_ = grpc.SetHeader(ctx, metadata.Pairs(replayKey, "true")) // it fails only once the call has ended
+		markReplay(ctx)
 	}
 	if request.Kind == protocol.KindGrantLease { // no local read shows a lease, and a wait would use up its TTL
 		return response, hold, nil
@@ -101,6 +98,13 @@ func (s *Server) executeAndHold(
 	return response, hold, nil
 }
 
+func (s *Server) convertRequestError(err error) error {
+	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.service.HasLeader() {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return convertError(err)
+}
+
 // prepare admits the call and copies its request ID to request.
 func (s *Server) prepare(ctx context.Context, request *protocol.Request) (service.Caller, error) {
 	if request.Txn.GetSize() > s.config.MaxRequestBytes { // the other size limits are not etcd's and keep their messages
@@ -110,15 +114,25 @@ func (s *Server) prepare(ctx context.Context, request *protocol.Request) (servic
 	if err != nil || !request.IsWrite() {
 		return caller, err
 	}
+	request.ID.Name, err = getRequestID(ctx)
+	return caller, err
+}
+
+// getRequestID returns the request ID of the call, or "" if it has none.
+func getRequestID(ctx context.Context) (string, error) {
 	switch ids := metadata.ValueFromIncomingContext(ctx, requestIDKey); {
 	case len(ids) == 0:
+		return "", nil
 	case len(ids) > 1 || ids[0] == "":
-		err = status.Errorf(codes.InvalidArgument,
+		return "", status.Errorf(codes.InvalidArgument,
 			"peerlog: metadata %q has the values %q, expected one that is not empty", requestIDKey, ids)
 	default:
-		request.ID.Name = ids[0]
+		return ids[0], nil
 	}
-	return caller, err
+}
+
+func markReplay(ctx context.Context) {
+	_ = grpc.SetHeader(ctx, metadata.Pairs(replayKey, "true")) // it fails only once the call has ended
 }
 
 // makeVisible makes a forwarded write visible on this node before its caller learns of it. etcd does so, and its

@@ -3,12 +3,12 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -35,26 +35,38 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 	if err != nil {
 		return nil, err
 	}
-	lease := request.Lease
+	requestID, err := getRequestID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	backend, lease := s.service.Bind(caller), request.Lease
 	if lease == 0 {
-		response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindGrantLease, TTL: defaultLockTTL})
+		response, err := backend.Execute(ctx, &protocol.Request{
+			Kind: protocol.KindGrantLease, TTL: defaultLockTTL, ID: protocol.RequestID{Name: requestID},
+		})
 		if err != nil {
-			return nil, err
+			return nil, s.convertRequestError(err)
 		}
 		lease = response.Lease.ID
+		if requestID != "" { // which now names the lease
+			requestID = fmt.Sprintf("lock of lease %x", lease)
+		}
 	}
-	backend := s.service.Bind(caller)
 	waitCtx, cancel := s.newWaitContext(ctx)
 	defer cancel(nil)
 	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go}, lock.Request{
-		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume, PrepareGrant: s.makeVisible,
+		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume,
+		RequestID: requestID, PrepareGrant: s.makeVisible,
 	})
 	if err == nil {
+		if grant.IsReplay {
+			markReplay(ctx)
+		}
 		leader := &leaderKey{Name: request.Name, Key: grant.Key, Revision: int64(grant.Token), Lease: lease}
 		return &campaignResponse{Header: s.newHeader(grant.LogIndex), Leader: leader}, nil
 	}
 	// Without a request ID, no retry can find the lease that this call granted, or resume its wait.
-	if request.Lease == 0 && len(metadata.ValueFromIncomingContext(ctx, requestIDKey)) == 0 {
+	if request.Lease == 0 && requestID == "" {
 		revokeCtx, cancel := context.WithTimeout(context.WithoutCancel(ctx), revokeTimeout)
 		defer cancel()
 		_, _ = backend.Execute(revokeCtx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: lease})
@@ -88,6 +100,29 @@ func (s *Server) serveLock(ctx context.Context, request *acquireRequest) (*lockR
 }
 
 func (s *Server) serveUnlock(ctx context.Context, request *unlockRequest) (*lockResponse, error) {
+	requestID, err := getRequestID(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if requestID != "" {
+		return s.serveNamedUnlock(ctx, request)
+	}
+	caller, err := s.admit(ctx)
+	if err != nil {
+		return nil, err
+	}
+	logIndex, err := lock.ReleaseCurrent(ctx, s.service.Bind(caller), request.Key)
+	if err != nil {
+		return nil, s.convertRequestError(err)
+	}
+	if err := s.makeVisible(ctx, logIndex); err != nil {
+		return nil, err
+	}
+	return &lockResponse{Header: s.newHeader(logIndex)}, nil
+}
+
+// serveNamedUnlock reads no token, because every attempt with the request ID must have the same payload.
+func (s *Server) serveNamedUnlock(ctx context.Context, request *unlockRequest) (*lockResponse, error) {
 	release := protocol.Operation{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: request.Key}}
 	response, err := s.execute(ctx, newOperationRequest(release, protocol.ReadOptions{}))
 	if err != nil {

@@ -143,6 +143,10 @@ func (e *Evaluator) executeNamed(
 		e.rollBack(start)
 		return nil, err
 	}
+	if write.Request.IsConditional && (err != nil || !response.Txn.Succeeded) {
+		e.rollBack(start)
+		return response, err
+	}
 	header := wire.AppendUint(wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest()), uuidMillis)
 	if e.ClusterVersion() >= version.V2 {
 		header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)

@@ -23,6 +23,11 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 		unconditional.Index = 0
 		request = &unconditional
 	}
+	if request.IsConditional {
+		unconditional := *request
+		unconditional.Txn = &protocol.Txn{Then: request.Txn.Then}
+		request = &unconditional
+	}
 	return sha256.Sum256(protocol.AppendRequestBody(nil, request))
 }
 

@@ -54,6 +54,9 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	response := protocol.NewTxnResponse()
 	result := response.Txn
 	err := t.selectBranches(txn, result)
+	if err == nil && !result.Succeeded && t.evaluator != nil {
+		err = t.evaluator.recordAdoption(txn)
+	}
 	if err == nil {
 		err = t.executeBranch(txn, result)
 	}
@@ -94,6 +97,9 @@ func (t *txnExecution) selectBranches(txn *protocol.Txn, result *protocol.TxnRes
 }
 
 func (t *txnExecution) evaluateCompare(compare *protocol.Compare) (bool, error) {
+	if compare.Field == protocol.FieldUnadoptedLease {
+		return isUnadopted(t.source, compare)
+	}
 	comparesValue := compare.Field == protocol.FieldValue
 	isEmpty, holds := true, true
 	err := scanRange(t.source, compare.KeyRange, store.Query{AtIndex: t.readIndex, KeysOnly: !comparesValue},

@@ -18,6 +18,8 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "request ID has both a name and a session")
 	case id.FirstPending > id.Sequence:
 		return protocol.Errorf(protocol.CodeInvalidArgument, "first pending sequence %d is above the request's sequence %d", id.FirstPending, id.Sequence)
+	case request.IsConditional && (request.Kind != protocol.KindTxn || request.Txn == nil || len(request.Txn.Else) > 0):
+		return protocol.Errorf(protocol.CodeInvalidArgument, "a conditional request must be a transaction with no Else")
 	case request.TTL > MaxLeaseTTL:
 		return protocol.Errorf(protocol.CodeLeaseTTLTooLarge, "lease TTL %s is above the limit of %s", request.TTL, MaxLeaseTTL)
 	case request.Kind == protocol.KindChangeMembers && request.MemberChange == nil:
@@ -76,7 +78,11 @@ func (v *txnValidator) validateTxn(txn *protocol.Txn, depth int) error {
 	}
 	for index := range txn.Compares {
 		compare := &txn.Compares[index]
-		if compare.Field == protocol.FieldKey || compare.Field > protocol.FieldLease || compare.Relation > protocol.RelationNotEqual {
+		isValid := compare.Field != protocol.FieldKey && compare.Field <= protocol.FieldLease
+		if compare.Field == protocol.FieldUnadoptedLease {
+			isValid = depth == 1 && txn.HasWrite() && compare.IsSingleKey() && compare.Relation == protocol.RelationEqual
+		}
+		if !isValid || compare.Relation > protocol.RelationNotEqual {
 			return protocol.Errorf(protocol.CodeInvalidArgument, "compare has the invalid field %d or relation %d", compare.Field, compare.Relation)
 		}
 		if err := ValidateRange(compare.KeyRange); err != nil {

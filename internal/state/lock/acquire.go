@@ -41,6 +41,8 @@ type Request struct {
 	Lease int64
 	Value []byte
 	Mode  Mode
+	// RequestID, in ModeResume, names the grant. A later attempt with it returns that grant, and changes nothing.
+	RequestID string
 	// OwnsLease withdraws the key by revoking Lease, so that one write leaves nothing behind.
 	OwnsLease bool
 	// GetWaitDeadline, if set, returns the end of the wait for a predecessor. Unlike the deadline of the call, that
@@ -57,6 +59,8 @@ type Request struct {
 type Grant struct {
 	protocol.Lock
 	LogIndex uint64
+	// IsReplay marks the grant of an earlier attempt with the same request ID, which may have been released since.
+	IsReplay bool
 }
 
 // PendingError is the error of an attempt whose key may still be in the queue.

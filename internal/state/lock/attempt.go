@@ -17,6 +17,7 @@ const (
 	keyAbsent  keyState = iota // never put, or seen to be deleted
 	keyQueued                  // put; attempt.own describes it
 	keyUnknown                 // the put had an unknown outcome
+	keyShared                  // in ModeResume, another attempt may rely on it
 )
 
 var errKeyDeleted = errors.New("the key of the waiter was deleted")
@@ -48,6 +49,18 @@ func (a *attempt) run(ctx context.Context) (Grant, error) {
 	if a.Lease == 0 {
 		return Grant{}, protocol.Errorf(protocol.CodeInvalidArgument, "lock %q needs a lease, but the lease ID is 0", a.Name)
 	}
+	err := a.checkReplay(ctx)
+	var grant Grant
+	if err == nil {
+		grant, err = a.waitForGrant(ctx)
+	}
+	if replay, isReplay := errors.AsType[replayError](err); isReplay {
+		return replay.grant, nil
+	}
+	return grant, err
+}
+
+func (a *attempt) waitForGrant(ctx context.Context) (Grant, error) {
 	for ctx.Err() == nil {
 		reached, err := a.join(ctx)
 		if err != nil {
@@ -57,10 +70,16 @@ func (a *attempt) run(ctx context.Context) (Grant, error) {
 		if !reached.isHolder {
 			reached, err = a.waitForPredecessors(ctx, &lock, reached)
 		}
+		if ctx.Err() != nil {
+			break
+		}
+		grant := Grant{Lock: lock, LogIndex: reached.logIndex}
+		if err == nil {
+			grant, err = a.storeGrant(grant)
+		}
 		switch {
-		case ctx.Err() != nil:
 		case !errors.Is(err, errKeyDeleted):
-			return Grant{Lock: lock, LogIndex: reached.logIndex}, err
+			return grant, err
 		case a.Mode == ModeResume:
 			// A delayed earlier try of this caller may have withdrawn the key. The next put verifies the lease.
 		default:
@@ -88,17 +107,18 @@ func (a *attempt) explainDeletion(ctx context.Context) error {
 		"key %q was deleted, or replaced by another user of its lease, before the lock was granted", a.key)
 }
 
-// newJoinTxn reads the newest key of the queue, and then puts the key. That verifies the lease, and in ModeResume the
-// new mod index disables the withdrawal of any earlier attempt. The Else branch only reads, so a delayed join cannot
-// harm the key of a later attempt.
-func (a *attempt) newJoinTxn() *protocol.Txn {
+func (a *attempt) newPutOperation() protocol.Operation {
 	key := protocol.KeyRange{Key: a.key}
-	put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: key, Value: a.Value, Lease: a.Lease}
+	return protocol.Operation{Kind: protocol.OperationPut, KeyRange: key, Value: a.Value, Lease: a.Lease}
+}
+
+// newJoinTxn reads the newest key of the queue, and then puts the key, which verifies the lease. The Else branch only
+// reads, so a delayed join cannot harm the key of a later attempt.
+func (a *attempt) newJoinTxn() *protocol.Txn {
+	key, put := protocol.KeyRange{Key: a.key}, a.newPutOperation()
 	readNewest := newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true, Descending: true})
 	switch a.Mode {
-	case ModeResume:
-		return &protocol.Txn{Then: []protocol.Operation{readNewest, put, newMetadataOperation(a.key)}}
-	case ModeReplace:
+	case ModeResume, ModeReplace:
 		return &protocol.Txn{
 			Compares: []protocol.Compare{newEmptyCompare(key)},
 			Then:     []protocol.Operation{readNewest, put},
@@ -129,6 +149,12 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 		if a.Mode == ModeTry {
 			return position{}, &BusyError{HolderKey: existing.Key}
 		}
+		if a.Mode == ModeResume {
+			if reached, isResumed, err := a.resumeKey(ctx, &existing); isResumed || err != nil {
+				return reached, err
+			}
+			continue
+		}
 		// One transaction cannot both delete and put a key.
 		replaced := &protocol.Lock{Key: a.key, Token: existing.CreateIndex}
 		if _, err := executeTxn(ctx, a.backend, NewGuardedTxn(replaced, newDeleteOperation(a.key))); err != nil {
@@ -142,12 +168,6 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 func (a *attempt) recordJoin(response *protocol.Response) position {
 	results, logIndex := response.Txn.Results, response.LogIndex
 	a.state, a.own = keyQueued, record.KeyValue{CreateIndex: logIndex, ModIndex: logIndex, Version: 1}
-	if a.Mode == ModeResume {
-		a.own = results[2].KeyValues[0]
-	}
-	if a.own.Version > 1 { // the key kept an earlier position
-		return position{logIndex: logIndex}
-	}
 	return newPosition(logIndex, results[0].KeyValues)
 }
 
@@ -156,7 +176,7 @@ func (a *attempt) withdraw() (isGone bool) {
 	switch {
 	case a.state == keyAbsent:
 		return true
-	case a.writeCtx.Err() != nil:
+	case a.writeCtx.Err() != nil || a.state == keyShared:
 		return false
 	case a.OwnsLease:
 		err := Retry(a.writeCtx, func() error {
@@ -179,33 +199,6 @@ func (a *attempt) withdraw() (isGone bool) {
 		_, err := Release(a.writeCtx, a.backend, &protocol.Lock{Key: a.key, Token: a.own.CreateIndex})
 		return err == nil
 	}
-}
-
-// withdrawSharedKey deletes the key unless a later attempt has put it, or an earlier one may have returned the lock.
-func (a *attempt) withdrawSharedKey() (isGone bool) {
-	deletion := newDeleteOperation(a.key)
-	if a.own.Version > 1 {
-		isHolder := protocol.Compare{
-			KeyRange: a.queue, Field: protocol.FieldCreateIndex,
-			Relation: protocol.RelationGreater, Number: int64(a.own.CreateIndex - 1),
-		}
-		unlessHolder := &protocol.Txn{Compares: []protocol.Compare{isHolder}, Else: []protocol.Operation{deletion}}
-		deletion = protocol.Operation{Kind: protocol.OperationTxn, Txn: unlessHolder}
-	}
-	isUnchanged := protocol.Compare{
-		KeyRange: protocol.KeyRange{Key: a.key}, Field: protocol.FieldModIndex, Number: int64(a.own.ModIndex),
-	}
-	readKey := newMetadataOperation(a.key)
-	response, err := a.executeWithRetries(&protocol.Txn{
-		Compares: []protocol.Compare{isUnchanged},
-		Then:     []protocol.Operation{deletion, readKey},
-		Else:     []protocol.Operation{readKey},
-	})
-	if err != nil {
-		return false
-	}
-	results := response.Txn.Results
-	return len(results[len(results)-1].KeyValues) == 0
 }
 
 func (a *attempt) executeWithRetries(txn *protocol.Txn) (response *protocol.Response, err error) {

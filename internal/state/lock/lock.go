@@ -110,11 +110,16 @@ func ignoreStop(err error) error {
 
 // NewGuardedTxn returns a transaction that runs operation only while lock is held.
 func NewGuardedTxn(lock *protocol.Lock, operation protocol.Operation) *protocol.Txn {
+	return &protocol.Txn{Compares: []protocol.Compare{newHeldCompare(lock)}, Then: []protocol.Operation{operation}}
+}
+
+// newHeldCompare never holds for the token 0.
+func newHeldCompare(lock *protocol.Lock) protocol.Compare {
 	isHeld := newTokenCompare(lock)
 	if lock.Token == 0 { // which a missing key would match
 		isHeld.Relation = protocol.RelationLess
 	}
-	return &protocol.Txn{Compares: []protocol.Compare{isHeld}, Then: []protocol.Operation{operation}}
+	return isHeld
 }
 
 func newTokenCompare(lock *protocol.Lock) protocol.Compare {

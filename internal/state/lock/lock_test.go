@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -38,12 +39,12 @@ type backend struct {
 }
 
 // newBackend returns a backend that has granted the leases 1 to leaseCount.
-func newBackend(t *testing.T) *backend {
+func newBackend(t *testing.T, clusterVersion version.Protocol) *backend {
 	members, err := membership.NewList([]membership.Member{{Name: "voter", Key: identity.Key{1}, Role: membership.RoleVoter}})
 	require.NoError(t, err)
-	replica := storetest.NewReplica(t, store.Options{InitialMembers: members})
+	replica := storetest.NewReplica(t, store.Options{InitialMembers: members, InitialVersion: clusterVersion})
 	hub := watch.NewHub(replica.Store, replica.Log, watch.Config{})
-	b := &backend{Hub: hub, t: t, replica: replica, evaluator: kv.NewEvaluator(replica.Store, nil, 1)}
+	b := &backend{Hub: hub, t: t, replica: replica, evaluator: kv.NewEvaluator(replica.Store, nil, 8)}
 	t.Cleanup(b.Close)
 	t.Cleanup(synctest.Wait) // the remaining waiters withdraw
 	b.access, err = kv.NewAccess(members, identity.Key{1}, protocol.Origin{})
@@ -66,7 +67,11 @@ func (b *backend) Execute(ctx context.Context, request *protocol.Request) (*prot
 	if !request.IsWrite() {
 		return kv.ReadTxn(b.replica.Store, request.Txn)
 	}
-	response, err := b.evaluator.Evaluate(&kv.Write{Request: request, Access: b.access})
+	if err := kv.Validate(request, protocol.DefaultMaxRequestBytes); err != nil {
+		return nil, err
+	}
+	write := &kv.Write{Request: request, Access: b.access, PayloadHash: kv.HashPayload(request)}
+	response, err := b.evaluator.Evaluate(write)
 	batch := b.evaluator.FinishBatch()
 	defer b.evaluator.Release(batch)
 	if err := b.replica.Commit([]wal.Entry{{Index: b.replica.Position().RaftIndex + 1, Term: 1, Data: batch.Encode(record.CompressionS2)}}); err != nil {
@@ -116,9 +121,13 @@ func startAttempt(t *testing.T, b lock.Backend, lease int64) *attempt {
 }
 
 func startAttemptWithMode(t *testing.T, b lock.Backend, runner lock.Runner, lease int64, mode lock.Mode) *attempt {
+	request := lock.Request{Name: name, Lease: lease, Value: fmt.Append(nil, "value ", lease), Mode: mode}
+	return startRequest(t, b, runner, request)
+}
+
+func startRequest(t *testing.T, b lock.Backend, runner lock.Runner, request lock.Request) *attempt {
 	ctx, cancel := context.WithCancel(t.Context())
 	a := &attempt{cancel: func() { cancel(); synctest.Wait() }}
-	request := lock.Request{Name: name, Lease: lease, Value: fmt.Append(nil, "value ", lease), Mode: mode}
 	go func() {
 		grant, err := lock.Acquire(ctx, b, runner, request)
 		if a.err = err; err == nil {
@@ -134,7 +143,7 @@ func newRunner(t *testing.T) lock.Runner {
 }
 
 func runTest(t *testing.T, test func(*testing.T, *backend)) {
-	synctest.Test(t, func(t *testing.T) { test(t, newBackend(t)) })
+	synctest.Test(t, func(t *testing.T) { test(t, newBackend(t, version.Current)) })
 }
 
 func TestGrantsInOrderOfArrival(t *testing.T) {
@@ -194,7 +203,7 @@ func TestLateWithdrawalKeepsGrantedLock(t *testing.T) {
 		runTest(t, func(t *testing.T, b *backend) {
 			proceed := make(chan struct{})
 			delayed := hookedBackend{b, func(request *protocol.Request) {
-				if request.IsWrite() && len(request.Txn.Compares) > 0 {
+				if request.IsWrite() && len(request.Txn.Compares) > 1 { // the withdrawal
 					<-proceed
 				}
 			}}

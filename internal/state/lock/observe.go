@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -9,25 +10,60 @@ import (
 
 // GetHolder returns the key that holds the lock name, or nil, and the log index of the read.
 func GetHolder(ctx context.Context, backend Backend, name []byte) (*record.KeyValue, uint64, error) {
-	response, err := executeTxn(ctx, backend, &protocol.Txn{
-		Then: []protocol.Operation{newFirstKeyOperation(newQueueRange(name), protocol.RangeOptions{})},
+	return readHolder(ctx, backend, name, 0)
+}
+
+// readHolder reads at atIndex, which this node has reached. With 0 the read is linearizable.
+func readHolder(ctx context.Context, backend Backend, name []byte, atIndex uint64) (*record.KeyValue, uint64, error) {
+	readFirst := newFirstKeyOperation(newQueueRange(name), protocol.RangeOptions{AtIndex: atIndex})
+	response, err := backend.Execute(ctx, &protocol.Request{
+		Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{readFirst}},
+		Read: protocol.ReadOptions{Local: atIndex != 0, MinIndex: atIndex},
 	})
 	if err != nil {
 		return nil, 0, err
 	}
+	logIndex := cmp.Or(atIndex, response.LogIndex)
 	if holders := response.Txn.Results[0].KeyValues; len(holders) > 0 {
-		return &holders[0], response.LogIndex, nil
+		return &holders[0], logIndex, nil
 	}
-	return nil, response.LogIndex, nil
+	return nil, logIndex, nil
 }
 
-// Observe sends the holder of the lock name, each new value of that holder, and
-// then the next holder, until ctx ends or send fails. It may omit a holder that
-// has already released the lock.
-func Observe(ctx context.Context, backend Backend, name []byte, send func(holder *record.KeyValue, logIndex uint64) error) error {
-	sendValues := func(response *protocol.WatchResponse) error {
+// Observe sends the holder of the lock name, each new value of that holder, and then the next holder, until ctx ends
+// or send fails. It omits a holder only if it falls behind the node's history.
+func Observe(
+	ctx context.Context, backend Backend, name []byte, send func(holder *record.KeyValue, logIndex uint64) error,
+) error {
+	var changeIndex uint64
+	for {
+		var err error
+		changeIndex, err = observeHolder(ctx, backend, name, changeIndex, send)
+		if err != nil && protocol.GetCode(err) != protocol.CodeCompacted {
+			return err
+		}
+	}
+}
+
+// observeHolder follows the holder at atIndex. It returns the log index at which the holder changed, or else 0.
+func observeHolder(
+	ctx context.Context, backend Backend, name []byte, atIndex uint64, send func(*record.KeyValue, uint64) error,
+) (changeIndex uint64, _ error) {
+	holder, logIndex, err := readHolder(ctx, backend, name, atIndex)
+	if err != nil {
+		return 0, err
+	}
+	request := &protocol.WatchRequest{KeyRange: newQueueRange(name), StartIndex: logIndex + 1}
+	if holder != nil {
+		if err := send(holder, logIndex); err != nil {
+			return 0, err
+		}
+		request.KeyRange = protocol.KeyRange{Key: holder.Key}
+	}
+	err = backend.Watch(ctx, request, func(response *protocol.WatchResponse) error {
 		for _, event := range response.Events {
-			if event.Kind == record.KindDelete {
+			if holder == nil || event.Kind == record.KindDelete {
+				changeIndex = event.ModIndex
 				return errStopWatch
 			}
 			if err := send(&event.KeyValue, event.ModIndex); err != nil {
@@ -35,21 +71,6 @@ func Observe(ctx context.Context, backend Backend, name []byte, send func(holder
 			}
 		}
 		return nil
-	}
-	for {
-		holder, logIndex, err := GetHolder(ctx, backend, name)
-		if err != nil {
-			return err
-		}
-		request, receive := &protocol.WatchRequest{KeyRange: newQueueRange(name), StartIndex: logIndex + 1}, stopAtFirstEvent
-		if holder != nil {
-			if err := send(holder, logIndex); err != nil {
-				return err
-			}
-			request.KeyRange, receive = protocol.KeyRange{Key: holder.Key}, sendValues
-		}
-		if err := ignoreStop(backend.Watch(ctx, request, receive)); err != nil && protocol.GetCode(err) != protocol.CodeCompacted {
-			return err
-		}
-	}
+	})
+	return changeIndex, ignoreStop(err)
 }

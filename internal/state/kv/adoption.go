@@ -1,0 +1,49 @@
+package kv
+
+import (
+	"bytes"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// clientv3's Mutex and Election put the key NAME/LEASE only if it is missing, and otherwise adopt it with no write.
+// A failed call of the Lock service may have put that key, and its late withdrawal must not delete it then.
+// So the adoption is recorded, as the value of the key's attachment to its lease.
+
+var adoptedValue = []byte{1}
+
+// findContenderPut returns the put of txn if txn has the form with which clientv3 joins a queue, and otherwise nil.
+func findContenderPut(txn *protocol.Txn) *protocol.Operation {
+	if len(txn.Compares) != 1 || len(txn.Then) == 0 {
+		return nil
+	}
+	compare, put := &txn.Compares[0], &txn.Then[0]
+	testsAbsence := compare.Field == protocol.FieldCreateIndex && compare.Relation == protocol.RelationEqual &&
+		compare.Number == 0 && compare.IsSingleKey()
+	putsContender := put.Kind == protocol.OperationPut && put.Lease != 0 && isContenderKey(put.Key, put.Lease)
+	if !testsAbsence || !putsContender || !bytes.Equal(compare.Key, put.Key) {
+		return nil
+	}
+	return put
+}
+
+// recordAdoption takes a transaction whose compares have failed.
+func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
+	put := findContenderPut(txn)
+	if put == nil || e.ClusterVersion() < version.V2 {
+		return nil
+	}
+	key := makeAttachmentKey(put.Lease, put.Key)
+	attachment, isAttached, err := e.overlay.Get(key, systemQuery)
+	if isAttached && len(attachment.Value) == 0 {
+		e.putSystem(key, adoptedValue)
+	}
+	return err
+}
+
+// isUnadopted evaluates a compare of protocol.FieldUnadoptedLease.
+func isUnadopted(source view, compare *protocol.Compare) (bool, error) {
+	attachment, isAttached, err := source.Get(makeAttachmentKey(compare.Number, compare.Key), systemQuery)
+	return isAttached && len(attachment.Value) == 0, err
+}
