@@ -71,7 +71,7 @@ func (s *Server) admit(ctx context.Context) (service.Caller, error) {
 			return caller, rpctypes.ErrGRPCPermissionDenied
 		}
 	}
-	if !s.service.HasLeader() && requiresLeader(ctx) {
+	if !s.hasLeader() && requiresLeader(ctx) {
 		return caller, rpctypes.ErrGRPCNoLeader
 	}
 	return caller, nil

@@ -77,7 +77,7 @@ func (s maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb
 	if err := json.Unmarshal(response.Status, &node); err != nil {
 		return nil, convertError(err)
 	}
-	leader, term := s.service.GetLeader()
+	leader, _ := s.service.GetLeader()
 	size := max(node.LogBytes, 1) // etcdctl divides by it
 	converted := &pb.StatusResponse{
 		Header:           s.newHeader(response.LogIndex),
@@ -85,13 +85,13 @@ func (s maintenanceServer) Status(ctx context.Context, _ *pb.StatusRequest) (*pb
 		DbSize:           size,
 		DbSizeInUse:      size,
 		Leader:           getMemberID(leader),
-		RaftTerm:         term,
+		RaftTerm:         s.service.GetTerm(),
 		RaftIndex:        node.RaftIndex,
 		RaftAppliedIndex: node.RaftIndex,
 		IsLearner:        !s.isVoter(),
 		DowngradeInfo:    &pb.DowngradeInfo{},
 	}
-	if !s.service.HasLeader() {
+	if !s.hasLeader() {
 		converted.Errors = append(converted.Errors, rpctypes.ErrNoLeader.Error())
 	}
 	if node.Problem != "" {

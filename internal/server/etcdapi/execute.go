@@ -99,7 +99,7 @@ func (s *Server) executeAndHold(
 }
 
 func (s *Server) convertRequestError(err error) error {
-	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.service.HasLeader() {
+	if protocol.GetCode(err) == protocol.CodeUnavailable && !s.hasLeader() {
 		return rpctypes.ErrGRPCNoLeader
 	}
 	return convertError(err)

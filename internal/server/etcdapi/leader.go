@@ -3,16 +3,22 @@ package etcdapi
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/health"
 	"google.golang.org/grpc/health/grpc_health_v1"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
 const (
 	leaderPollInterval = 100 * time.Millisecond
 	// noLeaderTimeout outlasts an ordinary election, which should end no stream.
 	noLeaderTimeout = time.Second
+	// A follower or leaf whose feed lags asks for a leader every leaderProbeInterval. The reply queues behind entries.
+	leaderProbeInterval = 500 * time.Millisecond
+	leaderProbeLifetime = 3 * time.Second
 )
 
 // leaderMonitor tracks whether the node has been without a leader for noLeaderTimeout.
@@ -21,6 +27,27 @@ type leaderMonitor struct {
 	ctx      context.Context // ends when the leader is lost; replaced when one is found
 	cancel   context.CancelFunc
 	lastSeen time.Time
+	// probedAt is the end of the last successful probe, and nil after a failed one.
+	probedAt atomic.Pointer[time.Time]
+}
+
+// hasLeader is also true on a node that lags, if a leader has recently answered it.
+func (s *Server) hasLeader() bool {
+	if s.service.HasLeader() {
+		return true
+	}
+	probedAt := s.leader.probedAt.Load()
+	return probedAt != nil && time.Since(*probedAt) < leaderProbeLifetime
+}
+
+func (s *Server) runLeaderProbe() {
+	for syncutil.Sleep(s.ctx, leaderProbeInterval) == nil {
+		if !s.service.HasLeader() && s.service.ConfirmLeader(s.ctx) == nil {
+			s.leader.probedAt.Store(new(time.Now()))
+		} else {
+			s.leader.probedAt.Store(nil)
+		}
+	}
 }
 
 // getContext returns a context that ends once the node has had no leader for
@@ -65,7 +92,7 @@ func (s *Server) runLeaderMonitor() {
 
 func (s *Server) checkLeader() {
 	servingStatus := grpc_health_v1.HealthCheckResponse_NOT_SERVING
-	if s.leader.update(s.service.HasLeader()) {
+	if s.leader.update(s.hasLeader()) {
 		servingStatus = grpc_health_v1.HealthCheckResponse_SERVING
 	}
 	s.health.SetServingStatus("", servingStatus)

@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/metadata"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -18,6 +20,8 @@ const (
 	// maxPendingRenewals bounds the renewals in flight on one stream. Each is a
 	// logged write, and one stream carries all of a client's leases.
 	maxPendingRenewals = 1024
+	// otherLeaseTimeout is how long a refused renewal waits to see whether its stream carries other leases.
+	otherLeaseTimeout = 100 * time.Millisecond
 )
 
 type leaseServer struct {
@@ -86,11 +90,14 @@ type renewal struct {
 
 // LeaseKeepAlive pipelines renewals and answers them in order.
 func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
+	if !s.isVoter() {
+		stream = leaderlessStream{stream}
+	}
 	return s.serveStream(stream, func(call streamCall) error {
-		pending := make(chan *renewal, maxPendingRenewals)
+		pending, hasOtherLease := make(chan *renewal, maxPendingRenewals), make(chan struct{})
 		s.workers.Go(func() {
 			defer close(pending)
-			if err := s.submitRenewals(call, stream, pending); !errors.Is(err, io.EOF) {
+			if err := s.submitRenewals(call, stream, pending, hasOtherLease); !errors.Is(err, io.EOF) {
 				call.cancel(err)
 			}
 		})
@@ -106,8 +113,16 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 				response.Header, response.TTL = s.newHeader(renewal.response.LogIndex), convertToSeconds(renewal.response.Lease.TTL)
 			case protocol.GetCode(renewal.err) == protocol.CodeLeaseNotFound: // reported as TTL 0
 				response.Header = s.newHeader(s.service.GetLogIndex())
+			case protocol.GetCode(renewal.err) == protocol.CodePermissionDenied:
+				// An error would discard the replies for the other leases. TTL 0 makes the client give up this one.
+				select {
+				case <-hasOtherLease:
+					response.Header = s.newHeader(s.service.GetLogIndex())
+				case <-time.After(otherLeaseTimeout):
+					return renewal.err
+				}
 			default:
-				return renewal.err
+				return s.convertRequestError(renewal.err)
 			}
 			if err := stream.Send(response); err != nil {
 				return err
@@ -117,11 +132,28 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 	})
 }
 
-func (s leaseServer) submitRenewals(call streamCall, stream pb.Lease_LeaseKeepAliveServer, pending chan<- *renewal) error {
+// leaderlessStream drops the require-leader metadata, which clientv3 always sends with its renewals. A follower or leaf
+// knows of the leader only through its feed, which may lag, and a renewal that reaches no leader fails anyway.
+type leaderlessStream struct{ pb.Lease_LeaseKeepAliveServer }
+
+func (s leaderlessStream) Context() context.Context {
+	return metadata.NewIncomingContext(s.Lease_LeaseKeepAliveServer.Context(), nil)
+}
+
+// submitRenewals closes hasOtherLease once the stream has named two leases.
+func (s leaseServer) submitRenewals(
+	call streamCall, stream pb.Lease_LeaseKeepAliveServer, pending chan<- *renewal, hasOtherLease chan<- struct{},
+) error {
+	var first *pb.LeaseKeepAliveRequest
 	for {
 		request, err := stream.Recv()
 		if err != nil {
 			return err
+		}
+		first = cmp.Or(first, request)
+		if request.ID != first.ID && hasOtherLease != nil {
+			close(hasOtherLease)
+			hasOtherLease = nil
 		}
 		next := &renewal{id: request.ID, done: make(chan struct{})}
 		select {

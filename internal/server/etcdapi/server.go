@@ -78,6 +78,8 @@ type Service interface {
 	Bind(service.Caller) lock.Backend
 	GetLeader() (leader identity.Key, term uint64)
 	HasLeader() bool
+	ConfirmLeader(context.Context) error
+	GetTerm() uint64
 	GetMemory() *service.Memory
 	GetLogIndex() uint64
 	MakeVisible(ctx context.Context, logIndex uint64) error
@@ -167,6 +169,7 @@ func Start(config Config, backend Service) (*Server, error) {
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	s.checkLeader()
 	s.workers.Go(s.runLeaderMonitor)
+	s.workers.Go(s.runLeaderProbe)
 	s.startServing(s.grpc.Serve, sockets)
 	s.startServing(s.grpc.Serve, pipes)
 	s.startServing(s.gateway.http.Serve, s.gateway.clients)
@@ -260,12 +263,11 @@ type streamCall struct {
 }
 
 func (s *Server) newHeader(logIndex uint64) *pb.ResponseHeader {
-	_, term := s.service.GetLeader()
 	return &pb.ResponseHeader{
 		ClusterId: binary.BigEndian.Uint64(s.config.ClusterID[:]),
 		MemberId:  getMemberID(s.service.Self()),
 		Revision:  int64(logIndex),
-		RaftTerm:  term,
+		RaftTerm:  s.service.GetTerm(),
 	}
 }
 

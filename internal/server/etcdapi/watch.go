@@ -38,6 +38,7 @@ type watchStream struct {
 	server *Server
 	conn   *connection
 	stream pb.Watch_WatchServer
+	isNode bool // see isNodeClient
 
 	mutex   sync.Mutex // guards the fields below and stream.Send
 	watches map[int64]*streamWatch
@@ -64,7 +65,7 @@ func (s watchServer) Watch(stream pb.Watch_WatchServer) error {
 	return s.serveStream(stream, func(call streamCall) error {
 		w := &watchStream{
 			streamCall: call, server: s.Server, conn: getConnection(call.ctx), stream: stream,
-			watches: make(map[int64]*streamWatch),
+			isNode: isNodeClient(call.ctx), watches: make(map[int64]*streamWatch),
 		}
 		for {
 			request, err := stream.Recv()
@@ -157,7 +158,13 @@ func (w *watchStream) newCurrentHeader() *pb.ResponseHeader {
 func (w *watchStream) refuseWatch(reason string) error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	return w.stream.Send(&pb.WatchResponse{Header: w.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason})
+	err := w.stream.Send(&pb.WatchResponse{
+		Header: w.newCurrentHeader(), WatchId: noWatchID, Created: true, Canceled: true, CancelReason: reason,
+	})
+	if err == nil && w.isNode {
+		return errRestartStream
+	}
+	return err
 }
 
 // confirmWatchLocked assigns the watch's ID and answers its create request.
@@ -198,7 +205,7 @@ func (w *watchStream) sendResponseLocked(
 	header := w.server.newHeader(response.LogIndex)
 	switch {
 	case source.id == noWatchID:
-		if source.request.StartRevision != 0 {
+		if source.request.StartRevision != 0 && !w.isNode {
 			header = w.newCurrentHeader()
 		} else if source.startIndex != 0 {
 			header.Revision = int64(source.startIndex - 1)
@@ -243,9 +250,10 @@ func (w *watchStream) endWatch(ended *streamWatch, cause error) error {
 	case ended.id == noWatchID && !typed.Code.IsRetryable():
 		defer close(ended.answered)
 		return w.refuseWatch(convertError(cause).Error())
+	case typed.Code == protocol.CodePermissionDenied || typed.Code == protocol.CodeNotHeld:
+		// After the end of the stream, clientv3 can deadlock on the refusals of the watches that it resumes.
+		return w.reportCompaction(ended, w.server.service.GetLogIndex()+1, "peerlog: "+typed.Message)
 	default:
-		// clientv3 discards the reason of a cancellation after the start. After
-		// Unavailable it creates each watch again, and a refusal then reaches its caller.
 		return status.Errorf(codes.Unavailable, "peerlog: %v", cause)
 	}
 }

@@ -123,3 +123,22 @@ func (s *Service) forward(
 		done(response, err)
 	})
 }
+
+// ConfirmLeader returns nil if a leader answers this node through its feed, however far that feed lags.
+// A voter knows its leader without asking, so it gets an error.
+func (s *Service) ConfirmLeader(ctx context.Context) error {
+	if s.config.Consensus != nil {
+		return s.newNotLeaderError()
+	}
+	if err := s.checkReadable(); err != nil {
+		return err
+	}
+	_, err := s.config.Replica.ReadIndex(ctx)
+	return err
+}
+
+// GetTerm returns the term of a voter, and on another node that of its last applied entry.
+func (s *Service) GetTerm() uint64 {
+	_, term := s.GetLeader()
+	return max(term, s.config.Store.Position().Term)
+}
