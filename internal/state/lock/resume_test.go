@@ -56,7 +56,8 @@ func (b *backend) getHolderValue() string {
 }
 
 func startNamedAttempt(t *testing.T, b lock.Backend, lease int64) *attempt {
-	return startRequest(t, b, newRunner(t), lock.Request{Name: name, Lease: lease, Value: []byte("first"), RequestID: "id"})
+	request := lock.Request{Name: name, Lease: lease, Value: []byte("first"), RequestID: "id"}
+	return startRequest(t, b, newRunner(t), request)
 }
 
 func TestDelayedWriteOfAFailedAttemptKeepsALaterValue(t *testing.T) {
