@@ -119,11 +119,6 @@ func (s *Service) WatchRevisions(
 		if err := kv.CheckNotCompacted(s.config.Store, request.StartIndex); err != nil {
 			return convertError(ctx, err)
 		}
-	} else if unappliedIndex := s.getUnappliedIndex(); unappliedIndex != 0 {
-		// The watch starts after the writes that this voter has answered, if it catches up in time.
-		waitCtx, cancel := context.WithTimeout(ctx, startIndexTimeout)
-		_ = s.config.Store.WaitForLogIndex(waitCtx, unappliedIndex)
-		cancel()
 	}
 	return s.runWatch(ctx, caller, request, func(response *protocol.WatchResponse) error {
 		if request.PreviousValue {
