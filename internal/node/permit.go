@@ -1,6 +1,7 @@
 package node
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"os"
@@ -25,6 +26,15 @@ type Permit struct {
 	Members   []membership.Member `toml:"members"`
 }
 
+// bindClusterID replaces the second half of id by a digest of its first half and of founders. No entry
+// logs the first member list, so only this makes every founder of one cluster begin with the same list.
+func bindClusterID(id identity.ClusterID, founders *membership.List) identity.ClusterID {
+	const randomBytes = len(id) / 2
+	digest := sha256.Sum256(founders.Append(slices.Clone(id[:randomBytes])))
+	copy(id[randomBytes:], digest[:])
+	return id
+}
+
 // loadPermit returns the founding members, or nil if the node has no permit.
 func (p *process) loadPermit() (*membership.List, error) {
 	path, key := p.config.PermitFile, p.privateKey.Public()
@@ -41,12 +51,17 @@ func (p *process) loadPermit() (*membership.List, error) {
 	if permit.Founder != key {
 		return nil, fmt.Errorf("%s is for the key %s, but key_file holds %s", path, permit.Founder, key)
 	}
-	members, err := membership.NewList(permit.Members)
+	members, err := newFirstList(permit.Members)
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if self := members.FindByKey(key); self == nil || self.Role != membership.RoleVoter {
 		return nil, fmt.Errorf("key_file holds the key %s, which is not a voter in %s", key, path)
+	}
+	if bindClusterID(permit.ClusterID, members) != permit.ClusterID {
+		return nil, fmt.Errorf("the members in %s are not those with which cluster %s was created; "+
+			"run `peerlog init` again with the new members, or restore the file and change them after the first start",
+			path, permit.ClusterID)
 	}
 	return members, nil
 }

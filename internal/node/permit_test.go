@@ -11,7 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -54,6 +57,28 @@ func TestPermitFoundsOnlyOnce(t *testing.T) {
 	require.NoError(t, convertPermitOn(t, erasedDisk, config))
 	require.False(t, hasFoundingReplica(t, erasedDisk, config))
 	require.NoFileExists(t, config.PermitFile)
+}
+
+func TestPermitWithEditedMembersIsRefused(t *testing.T) {
+	for name, edit := range map[string]func(*Permit){
+		"site": func(permit *Permit) { permit.Members[0].Site = "other" },
+		"voter": func(permit *Permit) {
+			added := membership.Member{Name: "added", Key: identity.Key{1}, Role: membership.RoleVoter}
+			permit.Members = append(permit.Members, added)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			config, err := LoadConfig(writeSingleVoter(t))
+			require.NoError(t, err)
+			var permit Permit
+			require.NoError(t, configfile.Load(config.PermitFile, &permit))
+			edit(&permit)
+			require.NoError(t, os.Remove(config.PermitFile))
+			require.NoError(t, configfile.Save(config.PermitFile, permit))
+			require.ErrorContains(t, convertPermitOn(t, vfs.NewMem(), config), "run `peerlog init` again")
+			require.FileExists(t, config.PermitFile)
+		})
+	}
 }
 
 func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {

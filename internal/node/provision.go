@@ -75,7 +75,7 @@ func CheckIsAbsent(path string) error {
 // WriteCluster creates a new cluster: one self-contained subdirectory of
 // directory for each member, named after it. The voters and relays are the seeds.
 func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *membership.List, error) {
-	clusterID := identity.NewClusterID()
+	var clusterID identity.ClusterID
 	members := make([]membership.Member, len(specs))
 	generatedKeys := map[identity.Key]identity.PrivateKey{}
 	etcdEndpoints := map[string]string{}
@@ -95,6 +95,7 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 	if err != nil {
 		return clusterID, nil, err
 	}
+	clusterID = bindClusterID(identity.NewClusterID(), list)
 	for _, member := range members {
 		if err := CheckIsAbsent(filepath.Join(directory, member.Name)); err != nil {
 			return clusterID, nil, err
