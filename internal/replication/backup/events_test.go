@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
@@ -285,5 +286,26 @@ func TestSurvivorThatJoinedLateGetsOlderEventsFromABackup(t *testing.T) {
 		}
 		_, err = copyWithFile(identity.NewClusterID())
 		require.ErrorContains(t, err, "was not restored from it")
+	})
+}
+
+func TestBackupWithAGapDoesNotReplaceTheSurvivorsEvents(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, gapped, survivor := startReplicaNetwork(t), openMemoryReplica(t), openMemoryReplica(t)
+		appendEvents(t, gapped, 5, network.members)
+		appendEvents(t, survivor, 5, network.members)
+		appendEvents(t, survivor, 15, nil)
+		staged, err := gapped.Store.OpenImport(snapshot.Everything)
+		require.NoError(t, err)
+		require.NoError(t, exportChunks(t.Context(), survivor.Store, staged.Add))
+		_, err = staged.Install()
+		require.NoError(t, err)
+		staged.Close()
+		network.serve(t, "voter", gapped, &stubReplication{})
+		_, file, err := network.download(t, 1, "voter")
+		require.NoError(t, err)
+
+		err = openMemoryReplica(t).CopyWithOlderEvents(t.Context(), survivor, network.clusterID, bytes.NewReader(file))
+		require.ErrorContains(t, err, "log indexes 2 to 21, and the backup lacks some")
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -41,13 +42,17 @@ func (r *Replica) CopyWithOlderEvents(
 	if err != nil {
 		return err
 	}
-	nodeIndex, nodeErr := source.Store.GetOldestLogIndex()
-	copiedIndex, copiedErr := r.Store.GetOldestLogIndex()
-	if err := errors.Join(nodeErr, copiedErr); err != nil {
+	held, heldErr := source.SummarizeEvents(ctx)
+	copied, copiedErr := r.SummarizeEvents(ctx)
+	if err := errors.Join(heldErr, copiedErr); err != nil {
 		return err
 	}
-	if nodeIndex < copiedIndex {
-		return fmt.Errorf("the node has events from log index %d, and the backup only from %d", nodeIndex, copiedIndex)
+	for _, needed := range held.Ranges {
+		isCovering := func(other IndexRange) bool { return other.First <= needed.First && other.Last >= needed.Last }
+		if !slices.ContainsFunc(copied.Ranges, isCovering) {
+			return fmt.Errorf("the node has the events of the log indexes %d to %d, and the backup lacks some of them",
+				needed.First, needed.Last)
+		}
 	}
 	return r.copyLogTail(source)
 }
