@@ -29,7 +29,8 @@ func (e *Evaluator) RaiseClusterVersion() {
 }
 
 // checkVoterChangeDuringUpgrade refuses a voter change below the current cluster version, where it
-// would get no link. The exception is the removal of a voter that keeps the version from rising.
+// would get no link. The exceptions are the removal of a voter that keeps the version from rising,
+// and that of a learner, which cannot be promoted meanwhile.
 func (e *Evaluator) checkVoterChangeDuringUpgrade(next *membership.List) error {
 	if e.ClusterVersion() >= version.Current {
 		return nil
@@ -45,7 +46,8 @@ func (e *Evaluator) checkVoterChangeDuringUpgrade(next *membership.List) error {
 	}
 	for _, voter := range e.members.FilterByRole(membership.RoleVoter) {
 		isRemoved := next.FindByKey(voter.Key) == nil
-		if isRemoved && (isRising || e.health.GetMaxClusterVersion(voter.Key) >= version.Current) {
+		isUpgraded := e.health.GetMaxClusterVersion(voter.Key) >= version.Current
+		if isRemoved && (isRising || isUpgraded && !voter.Learner) {
 			return refusal
 		}
 	}

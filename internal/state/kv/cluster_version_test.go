@@ -51,3 +51,15 @@ func TestOnlyAnOlderVoterCanBeRemovedDuringAnUpgrade(t *testing.T) {
 	f.commit()
 	f.mustEvaluate(makeMemberChange(protocol.MemberChange{Add: []membership.Member{added}}))
 }
+
+func TestLearnerCanBeRemovedDuringAnUpgrade(t *testing.T) {
+	f := newUpgradingFixture(t)
+	learner := membership.Member{Name: "voter4", Key: identity.Key{4}, Role: membership.RoleVoter}
+	added, err := applyMemberChange(f.evaluator.members, &protocol.MemberChange{Add: []membership.Member{learner}})
+	require.NoError(t, err)
+	require.True(t, added.FindByName(learner.Name).Learner)
+	f.evaluator.members, f.evaluator.newMembers = added, added // as a leader of version 1 would
+	f.maxClusterVersions[learner.Key] = version.Current
+	f.commit()
+	f.mustEvaluate(makeMemberChange(protocol.MemberChange{Remove: []string{learner.Name}}))
+}
