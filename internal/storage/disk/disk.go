@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -47,10 +48,20 @@ func CreateDirectory(fileSystem vfs.FS, directory string) error {
 			return err
 		}
 	}
+	_, statErr := fileSystem.Stat(directory)
 	if err := fileSystem.MkdirAll(directory, 0o700); err != nil {
 		return fmt.Errorf("create directory %s: %w", directory, err)
 	}
-	return SyncDirectory(fileSystem, parent)
+	err := SyncDirectory(fileSystem, parent)
+	if statErr == nil && isSyncImpossible(err) {
+		return nil // an administrator prepared directory, perhaps as a mount point on a read-only root
+	}
+	return err
+}
+
+func isSyncImpossible(err error) bool {
+	return errors.Is(err, fs.ErrPermission) || errors.Is(err, errors.ErrUnsupported) ||
+		errors.Is(err, syscall.EINVAL) || errors.Is(err, syscall.EROFS)
 }
 
 // ReadFile returns the content of path.
@@ -93,6 +104,19 @@ func ReplaceFileWith(fileSystem vfs.FS, path string, write func(vfs.File) error)
 	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
 }
 
+// BreakHardLinks gives path a file of its own, so that writes to it change no copy made with hard links.
+func BreakHardLinks(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if err != nil || !HasOtherLinks(info) {
+		return err
+	}
+	content, err := ReadFile(fileSystem, path)
+	if err != nil {
+		return err
+	}
+	return ReplaceFile(fileSystem, path, content)
+}
+
 // Truncater is the optional method that vfs.File lacks. Files of the operating
 // system have it; those of vfs.MemFS do not.
 type Truncater interface {
@@ -100,12 +124,12 @@ type Truncater interface {
 }
 
 // RemoveInSteps shrinks path in steps and then removes it, because freeing a
-// large file at once delays other syncs. The file must have no reader and no
-// other hard link. Once ctx ends, the rest is removed at once. A missing file is
+// large file at once delays other syncs. The file must have no reader. One with
+// another hard link is only unlinked. Once ctx ends, the rest is removed at once. A missing file is
 // not an error, and the directory is not synced.
 func RemoveInSteps(ctx context.Context, fileSystem vfs.FS, path string) error {
 	info, err := fileSystem.Stat(path)
-	if err == nil && info.Size() > minRemoveStepBytes {
+	if err == nil && info.Size() > minRemoveStepBytes && !HasOtherLinks(info) {
 		shrinkInSteps(ctx, fileSystem, path, info.Size())
 	}
 	if err := fileSystem.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {

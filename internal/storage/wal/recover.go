@@ -226,7 +226,14 @@ func (l *Log) addRecoveredView(v view) error {
 
 // resume makes the scanned segments durable and starts the writer.
 func (l *Log) resume(scans []*scan, lastFile *segment) error {
+	// lastFile is a spare or one of scans. No other segment is ever written again.
+	if err := disk.BreakHardLinks(l.options.FS, lastFile.path); err != nil {
+		return err
+	}
 	for _, result := range scans {
+		if err := disk.BreakHardLinks(l.options.FS, result.path); err != nil {
+			return err
+		}
 		if err := l.repair(result); err != nil {
 			return fmt.Errorf("recover %s: %w", result.path, err)
 		}
