@@ -179,7 +179,7 @@ func (s *Store) freeSpace(ctx context.Context) error {
 	if heldIndex, isHeld := s.log.GetOldestHold(); isHeld && heldIndex < through {
 		// A snapshot's log tail can approach the size of the state on a slow link.
 		allowance := max(s.retentionBytes, 2*s.EstimateSnapshotBytes(0, s.Filter()))
-		through = max(heldIndex, findCut(segments, min(heldLimit, limit+allowance)))
+		through = max(heldIndex, findCut(segments, limit+min(heldLimit-limit, allowance)))
 	}
 	if through = min(through, s.engine.GetStatistics().ReleasedIndex); through < segments[0].LastIndex {
 		return nil

@@ -3,6 +3,7 @@ package store_test
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -95,6 +96,22 @@ func TestLowFreeSpaceOverridesRetentionAndHolds(t *testing.T) {
 	require.NoError(t, replica.Maintain(t.Context()))
 	require.LessOrEqual(t, replica.Log.Size(), size-400<<10)
 	replica.CheckState(t, model)
+}
+
+func TestLargestRetentionStillHonorsHolds(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fileSystem := &sizedFS{FS: vfs.NewMem()}
+		fileSystem.availableBytes.Store(5 << 20)
+		model := storetest.NewModel(1, 100, 2000)
+		replica := newReplica(t, store.Options{FS: fileSystem, RetentionBytes: math.MaxInt64})
+		defer replica.Log.Hold(0).Release()
+		model.Generate(400)
+		replica.CatchUp(t, model)
+		fileSystem.availableBytes.Store(900 << 10) // less than the reserve, and more than half of it
+		require.NoError(t, replica.Maintain(t.Context()))
+		baseIndex, _ := replica.Log.Base()
+		require.Zero(t, baseIndex)
+	})
 }
 
 func makeCheckpointDue(t *testing.T, replica *storetest.Replica) {
