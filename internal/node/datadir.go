@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // A data directory holds:
@@ -44,6 +45,14 @@ type owner struct {
 
 func newOwner(config *Config, key identity.Key) owner {
 	return owner{FormatVersion: version.V1, ClusterID: config.ClusterID, Key: key, Role: config.Role}
+}
+
+func (o owner) encode() []byte {
+	content, err := json.MarshalIndent(o, "", "  ")
+	if err != nil {
+		panic(err) // each field has a text form
+	}
+	return append(content, '\n')
 }
 
 // errNoOwner is the failure to reopen a directory without an owner file, which may be a bare mount point.
@@ -79,7 +88,7 @@ func reopenDataDirectory(fs vfs.FS, config *Config, key identity.Key) (*DataDire
 // verifyOwner only reads.
 func verifyOwner(fs vfs.FS, config *Config, key identity.Key) error {
 	unlocked := &DataDirectory{fs: fs, path: config.DataDirectory}
-	_, err := unlocked.readOwner(newOwner(config, key))
+	_, _, err := unlocked.readOwner(newOwner(config, key))
 	return err
 }
 
@@ -135,9 +144,12 @@ func (d *DataDirectory) exists(name string) bool {
 	return !errors.Is(err, os.ErrNotExist)
 }
 
-func (d *DataDirectory) checkOwner(expected owner) (err error) {
-	d.owner, err = d.readOwner(expected)
+func (d *DataDirectory) checkOwner(expected owner) error {
+	actual, isRepaired, err := d.readOwner(expected)
+	d.owner = actual
 	switch {
+	case isRepaired:
+		return d.writeOwner(actual)
 	case !errors.Is(err, errNoOwner):
 		return err
 	case d.exists(replicaName):
@@ -149,19 +161,56 @@ func (d *DataDirectory) checkOwner(expected owner) (err error) {
 }
 
 // readOwner fails unless the owner file names the cluster, key and role of expected.
-func (d *DataDirectory) readOwner(expected owner) (actual owner, err error) {
+func (d *DataDirectory) readOwner(expected owner) (actual owner, isRepaired bool, err error) {
 	path := d.join(ownerFileName)
 	content, err := disk.ReadFile(d.fs, path)
 	if errors.Is(err, os.ErrNotExist) {
-		return owner{}, fmt.Errorf("data_dir %s %w", d.path, errNoOwner)
-	}
-	if err == nil {
-		err = json.Unmarshal(content, &actual)
+		return owner{}, false, fmt.Errorf("data_dir %s %w", d.path, errNoOwner)
 	}
 	if err != nil {
-		return owner{}, fmt.Errorf("read %s: %w", path, err)
+		return owner{}, false, fmt.Errorf("read %s: %w", path, err)
 	}
-	return actual, d.compareOwners(actual, expected)
+	err = json.Unmarshal(content, &actual)
+	repaired, isRepaired := repairOwner(content, expected)
+	// One wrong digit may also be a typing error in the configuration.
+	namesAnotherCluster := actual.ClusterID != expected.ClusterID && actual.ClusterID != identity.ClusterID{}
+	namesAnotherKey := actual.Key != expected.Key && !actual.Key.IsZero()
+	switch {
+	case isRepaired && err == nil && (namesAnotherCluster || namesAnotherKey):
+		return owner{}, false, fmt.Errorf("%w; if the configuration is right, %s is damaged, so correct it",
+			d.compareOwners(actual, expected), path)
+	case isRepaired:
+		return repaired, true, nil
+	case err != nil:
+		return owner{}, false, fmt.Errorf("%s is damaged; move data_dir aside to copy the data from the cluster: %w",
+			path, err)
+	default:
+		return actual, false, d.compareOwners(actual, expected)
+	}
+}
+
+// repairOwner recognizes the file of expected with one wrong byte. Another node's file differs in many, and so
+// must that of a later format version: it has to add a field. An uncertain version counts as the highest.
+func repairOwner(content []byte, expected owner) (repaired owner, isRepaired bool) {
+	for candidate := expected; candidate.FormatVersion <= version.Current; candidate.FormatVersion++ {
+		intact := candidate.encode()
+		if len(intact) != len(content) {
+			continue
+		}
+		wrongCount := 0
+		for index := range intact {
+			if intact[index] != content[index] {
+				wrongCount++
+			}
+		}
+		switch wrongCount {
+		case 0:
+			return owner{}, false
+		case 1:
+			repaired, isRepaired = candidate, true
+		}
+	}
+	return repaired, isRepaired
 }
 
 func (d *DataDirectory) compareOwners(actual, expected owner) error {
@@ -180,11 +229,7 @@ func (d *DataDirectory) compareOwners(actual, expected owner) error {
 }
 
 func (d *DataDirectory) writeOwner(next owner) error {
-	content, err := json.MarshalIndent(next, "", "  ")
-	if err != nil {
-		return err
-	}
-	if err := disk.ReplaceFile(d.fs, d.join(ownerFileName), append(content, '\n')); err != nil {
+	if err := disk.ReplaceFile(d.fs, d.join(ownerFileName), next.encode()); err != nil {
 		return err
 	}
 	d.owner = next
@@ -213,7 +258,10 @@ func (d *DataDirectory) quarantineReplica() error {
 	if d.isRepairing() {
 		return d.discard(replicaName)
 	}
-	return d.renameSubdirectory(replicaName, damagedName)
+	if err := d.renameSubdirectory(replicaName, damagedName); err != nil {
+		return err
+	}
+	return store.ReleaseReserve(d.fs, d.join(damagedName, stateName))
 }
 
 func (d *DataDirectory) renameSubdirectory(oldName, newName string) error {

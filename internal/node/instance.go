@@ -79,6 +79,8 @@ type instance struct {
 	pinnedDirectories []pinnedDirectory
 	detachment        atomic.Pointer[error] // set on a voter whose data directory is gone
 
+	nextLeaderQueryTime time.Time // of freeSpaceForRepair
+
 	closers []func() error // run in reverse
 	// reportFailure, if not nil, runs just before the transport closes, so that it delays no failover.
 	reportFailure func()
@@ -397,6 +399,11 @@ func (i *instance) supervise(ctx context.Context) error {
 			members = latest
 			if err := i.applyMembers(members); err != nil {
 				return err
+			}
+		}
+		if !wasReady {
+			if err := i.freeSpaceForRepair(ctx); err != nil {
+				return storageError{err}
 			}
 		}
 		if !wasReady && i.replica.CheckReadable() == nil {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 func TestOnlyAnotherUsersMarkerDirectoryIsSkipped(t *testing.T) {
@@ -18,4 +20,18 @@ func TestOnlyAnotherUsersMarkerDirectoryIsSkipped(t *testing.T) {
 	err := createPrivateDirectory(path, os.Geteuid())
 	require.ErrorContains(t, err, "mode 0700")
 	require.NotErrorIs(t, err, errForeignMarkerDirectory)
+}
+
+func TestTwoNodesCannotShareAMarkerFile(t *testing.T) {
+	config := Config{MarkerFile: filepath.Join(t.TempDir(), "marker")}
+	first := &process{config: config, privateKey: identity.GeneratePrivateKey()}
+	second := &process{config: config, privateKey: identity.GeneratePrivateKey()}
+	unlock, err := first.lockMarker()
+	require.NoError(t, err)
+	_, err = second.lockMarker()
+	require.ErrorIs(t, err, errMarkerInUse)
+	unlock()
+	unlock, err = second.lockMarker()
+	require.NoError(t, err)
+	unlock()
 }

@@ -134,13 +134,11 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		}
 	}()
 	// Opened here as well as by each instance, so that a wrong path is fatal instead of retried.
-	marker, err := wal.OpenMarker(p.options.MarkerFS, p.config.MarkerFile)
-	if err == nil {
-		err = marker.Close()
-	}
+	unlockMarker, err := p.lockMarker()
 	if err != nil {
 		return fmt.Errorf("marker_file %s: %w", p.config.MarkerFile, err)
 	}
+	defer unlockMarker()
 	p.setProblem(errors.New("node is opening its storage"))
 	switch stopHTTP, err := p.startHTTP(); {
 	case err == nil:
@@ -248,6 +246,9 @@ func (p *process) runInstance(ctx context.Context) error {
 		return err
 	}
 	if err := p.checkReplicaPresent(); err != nil {
+		return storageError{err}
+	}
+	if err := p.directory.checkUnreadableFile(*p.problem.Load()); err != nil {
 		return storageError{err}
 	}
 	if err := p.convertPermit(); err != nil {

@@ -99,6 +99,21 @@ func (s *Store) GetDiskSpace() DiskSpace {
 	return space
 }
 
+// LacksSpaceForCatchUp reports whether a peer has begun to fill the store, and the rest does not fit.
+// It does not wait for an import that is writing, and is false meanwhile.
+func (s *Store) LacksSpaceForCatchUp() bool {
+	if !s.importMutex.TryLock() {
+		return false
+	}
+	staged := s.staged.progress
+	if s.isStagedObsolete() {
+		staged = progress{}
+	}
+	s.importMutex.Unlock()
+	hasBegun := staged.chunkCount > 0 || s.Position().RaftIndex > 0
+	return hasBegun && s.GetDiskSpace().GetHeadroomBytes() < staged.totalBytes-staged.doneBytes
+}
+
 // estimateKeyBytes samples the index, which is too slow for every GetDiskSpace. It needs maintenanceMutex.
 func (s *Store) estimateKeyBytes() {
 	if logIndex := s.Position().LogIndex; logIndex != s.diskSpace.estimatedLogIndex {

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"syscall"
 
 	"golang.org/x/sync/errgroup"
 
@@ -90,12 +91,13 @@ func (s *Store) readLog(from, through uint64, maxBytes int) ([]wal.Entry, error)
 	return entries, s.classifyLogError(err, false)
 }
 
-// classifyLogError ignores an empty range of a sparse log, and latches damage, which only the live log reports.
+// classifyLogError ignores an empty range of a sparse log, and latches damage or an unreadable
+// sector, which only the live log reports.
 func (s *Store) classifyLogError(err error, isEventsOnly bool) error {
 	switch {
 	case errors.Is(err, wal.ErrUnavailable) && (isEventsOnly || !s.Filter().IsFull()):
 		return nil
-	case errors.Is(err, wal.ErrCorrupt):
+	case errors.Is(err, wal.ErrCorrupt) || errors.Is(err, syscall.EIO):
 		return s.fail(err)
 	}
 	return err

@@ -23,7 +23,9 @@ func (s *Store) runScrubber() {
 		return syncutil.Sleep(s.lifetime, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
 	}
 	for delay := firstScrubDelay; syncutil.Sleep(s.lifetime, delay) == nil; delay = scrubPassInterval {
-		_ = s.scrub(pace) // an error is latched
+		if err := s.scrub(pace); err != nil && s.checkOpen() == nil {
+			s.logger.Warn("the scrub ended early", "error", err) // damage would have stopped the store
+		}
 	}
 }
 

@@ -1,0 +1,34 @@
+package fleet
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// QueryHasLeader reports whether one of seeds, or of the voters that t knows, answers that it leads.
+// Unlike Collect, it leaves the member list of t alone.
+func QueryHasLeader(ctx context.Context, t *transport.Transport, seeds []identity.Key) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	keys := t.ListSeeds(seeds)
+	for _, voter := range t.Members().FilterByRole(membership.RoleVoter) {
+		keys = append(keys, voter.Key)
+	}
+	var hasLeader atomic.Bool
+	var queries sync.WaitGroup
+	for _, key := range keys {
+		queries.Go(func() {
+			if result := queryNode(ctx, t, key, query{}); result.err == nil && result.reply.voter.IsLeader {
+				hasLeader.Store(true)
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return hasLeader.Load()
+}
