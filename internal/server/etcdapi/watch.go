@@ -250,6 +250,9 @@ func (w *watchStream) endWatch(ended *streamWatch, cause error) error {
 	case ended.id == noWatchID && !typed.Code.IsRetryable():
 		defer close(ended.answered)
 		return w.refuseWatch(convertError(cause).Error())
+	case !w.isNode && !w.caller.Key.IsZero() && w.server.service.Members().FindByKey(w.caller.Key) == nil:
+		// The next stream is refused as a whole, which clientv3 reports. etcd3 would only retry it.
+		return status.Errorf(codes.Unavailable, "peerlog: %v", cause)
 	case typed.Code == protocol.CodePermissionDenied || typed.Code == protocol.CodeNotHeld:
 		// After the end of the stream, clientv3 can deadlock on the refusals of the watches that it resumes.
 		return w.reportCompaction(ended, w.server.service.GetLogIndex()+1, "peerlog: "+typed.Message)
