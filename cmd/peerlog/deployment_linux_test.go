@@ -4,15 +4,18 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
@@ -57,7 +60,7 @@ func startWorkstation(t *testing.T) *workstation {
 	w := &workstation{t: t, processGroupID: leader.Process.Pid}
 	w.addresses = strings.NewReplacer("10.0.1.", network, "10.0.2.", network, "10.0.3.", network, "10.0.4.", network,
 		"relay-1.example.com", network+"101", "relay-2.example.com", network+"102", "relay-3.example.com", network+"103")
-	w.environment = append(os.Environ(),
+	w.environment = append(os.Environ(), "HOSTS_SOCKET="+serveStartReports(t, hosts),
 		"PATH="+filepath.Join(repository, "cmd/peerlog/testdata/host")+":"+os.Getenv("PATH"), "HOSTS="+hosts, "GOMAXPROCS=2",
 		"BASH_ENV="+filepath.Join(hosts, "shell-state"), "DIRECTORY="+directory, "REPOSITORY="+repository, "EXECUTABLE="+clustertest.BuildExecutable(t),
 		"PEERLOG_HTTP_ADDRESS=off", "PEERLOG_RETRY_TIMEOUT=1m", "PEERLOG_ELECTION_TIMEOUT=1s") // the machine may be busy
@@ -67,6 +70,27 @@ func startWorkstation(t *testing.T) *workstation {
 		tar -cf - release | gzip -1 > peerlog-test-linux-amd64.tar.gz
 		sha256sum *.tar.gz > SHA256SUMS`)
 	return w
+}
+
+// serveStartReports returns a NOTIFY_SOCKET, and creates the file started-PID in hosts for each report.
+func serveStartReports(t *testing.T, hosts string) (address string) {
+	address = fmt.Sprint("@peerlog-test-", rand.Uint64())
+	socket, err := net.ListenPacket("unixgram", address)
+	require.NoError(t, err)
+	var reader sync.WaitGroup
+	t.Cleanup(func() { socket.Close(); reader.Wait() })
+	reader.Go(func() {
+		for message := make([]byte, 100); ; {
+			size, _, err := socket.ReadFrom(message)
+			if err != nil {
+				return
+			}
+			if processID, isReady := strings.CutPrefix(string(message[:size]), "READY=1\nMAINPID="); isReady {
+				assert.NoError(t, os.WriteFile(filepath.Join(hosts, "started-"+processID), nil, 0o600))
+			}
+		}
+	})
+	return address
 }
 
 // run requires every command of script to succeed, and returns the output.

@@ -85,3 +85,10 @@ func TestDeploySyncsEachFileBeforeItGetsItsName(t *testing.T) {
 	w := startDeployedVoter(t)
 	w.run(`for name in peerlog peerlog@.service node.toml key.pem; do grep "/$name.installing$" $HOSTS/synced; done`)
 }
+
+func TestDeployFailsIfTheNodeExitsAtOnce(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`sed s/voter-1/voter-2/ members.toml > same-port.toml; peerlog init --members same-port.toml --dir second`)
+	w.requireFailure(`./deploy.sh host second/voter-2`, "did not start")
+	w.run(`grep "address already in use" $HOSTS/voter-2.log; test ! -e second/voter-2/permit.toml`)
+}

@@ -156,6 +156,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 			return err
 		}
 		p.handleStorageError(err, previous)
+		p.reportStart()
 		select {
 		case <-ctx.Done():
 			return nil
@@ -259,6 +260,7 @@ func (p *process) runInstance(ctx context.Context) error {
 	err := running.start(ctx)
 	if err == nil {
 		p.instance.Store(running)
+		p.reportStart()
 		if err = running.supervise(ctx); err != nil {
 			p.options.ForceRecovery = false // the operator's consent covers one start
 		}
