@@ -211,6 +211,7 @@ func (i *instance) startReplica() (err error) {
 		i.subscriber = feed.StartSubscriber(feed.SubscriberConfig{
 			Transport: i.transport, Log: i.log, Store: i.store, Marker: i.marker, ClusterID: config.ClusterID, Role: config.Role,
 			Seeds: i.listReplicaSeeds(), TrustDiskOffline: config.TrustDiskOffline, Logger: i.logger, Registerer: i.registry,
+			UnverifiedFlag: i.directory.getUnverifiedFlag(),
 			PinnedUpstream: config.Upstream, HasFilledDisk: disk.IsFull(*i.problem.Load()), CheckFullDisk: i.checkReplacement,
 		})
 		i.replica = i.subscriber

@@ -61,7 +61,7 @@ type child struct {
 	queuedBytes int          // added to requests since it was last empty; used by queueRequest only
 
 	// From the child's messages.
-	clockOffset       atomic.Int64 // a lower bound of the child's clock minus ours
+	clockOffset       atomic.Int64 // a lower bound of the child's clock minus ours, less our jumps
 	appliedIndex      atomic.Uint64
 	resumeIndex       atomic.Uint64
 	vacancy           atomic.Pointer[vacancy]
@@ -100,7 +100,8 @@ func (c *child) checkGrant() error {
 // observeClock takes the child's reading to be current. It is older by the
 // network delay, so a time converted with the offset errs toward the past.
 func (c *child) observeClock(childClock time.Duration) {
-	c.clockOffset.Store(int64(childClock - c.server.freshness.getClock()))
+	jumpTotal := c.server.freshness.getJumpTotal() // first, so that a jump in between lowers the offset
+	c.clockOffset.Store(int64(childClock - c.server.freshness.getClock() + jumpTotal))
 }
 
 func (c *child) run(ctx context.Context) error {
@@ -246,11 +247,17 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 		}
 		beat.loggedBytes, previous = int64(loggedBytes), position
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {
-			beat.hasFreshTime, beat.freshTime = true, *freshTime+time.Duration(c.clockOffset.Load())
+			beat.hasFreshTime, beat.freshTime = true, c.convertToChildClock(*freshTime)
 		}
 		if err := c.conn.WriteMessage(messageHeartbeat, beat.encode()); err != nil {
 			return err
 		}
 		timer.Reset(heartbeatInterval)
 	}
+}
+
+// convertToChildClock leaves out the jumps of our clock since observeClock, which the child's has not made.
+func (c *child) convertToChildClock(ownTime time.Duration) time.Duration {
+	offset := time.Duration(c.clockOffset.Load())
+	return ownTime + offset - c.server.freshness.getJumpTotal()
 }

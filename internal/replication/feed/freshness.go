@@ -36,6 +36,13 @@ func (f *freshness) getClock() time.Duration {
 	return f.clock.observe(now.Sub(f.origin)+suspend.GetTotal(), now.Round(0).Sub(f.origin.Round(0)))
 }
 
+// getJumpTotal returns the part of getClock that is due to jumps of the wall clock, and so may not have elapsed.
+func (f *freshness) getJumpTotal() time.Duration {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.clock.suspendedDuration
+}
+
 // minSuspendDuration exceeds the jitter between the two readings of time.Now, which must not accumulate.
 const minSuspendDuration = 100 * time.Millisecond
 

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -15,4 +16,16 @@ func TestClockCountsSuspendsAndIgnoresBackwardJumps(t *testing.T) {
 		monotonicTime, wallTime, expected = monotonicTime+time.Second, wallTime+time.Second+jump, expected+time.Second+max(jump, 0)
 		require.Equal(t, expected, clock.observe(monotonicTime, wallTime), "after a jump of %v", jump)
 	}
+}
+
+func TestJumpOfTheUpstreamDoesNotAdvanceTheFreshTimeOfItsChild(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const childClock = 42 * time.Second
+		upstream := newFreshness()
+		c := &child{server: &Server{freshness: upstream}}
+		c.observeClock(childClock)
+		time.Sleep(time.Second)
+		upstream.clock.wallOffset -= time.Hour // as if the wall clock had stepped forward
+		require.Equal(t, childClock+time.Second, c.convertToChildClock(upstream.getClock()))
+	})
 }

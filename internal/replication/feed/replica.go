@@ -50,9 +50,10 @@ type replica struct {
 	changeCommitCount atomic.Uint64
 
 	// A replica without a marker file is never verified by this type.
-	markerFile *wal.MarkerFile
-	marker     wal.Marker // the cluster ID and the key
-	isVerified atomic.Bool
+	markerFile     *wal.MarkerFile
+	marker         wal.Marker // the cluster ID and the key
+	isVerified     atomic.Bool
+	unverifiedFlag UnverifiedFlag
 
 	// isPipelined lets a large commit be applied while the next one is written.
 	isPipelined bool
@@ -84,6 +85,9 @@ func (r *replica) tryVerifyLocked() error {
 	}
 	if err := r.writeMarker(position.RaftIndex, position.Term); err != nil {
 		return err
+	}
+	if err := r.unverifiedFlag.store(false); err != nil {
+		return markFatal(err)
 	}
 	r.isVerified.Store(true)
 	return nil

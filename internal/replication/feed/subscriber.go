@@ -45,6 +45,7 @@ type SubscriberConfig struct {
 	// by an old copy. Turn it on for vehicles that must start offline. See
 	// journal/feed-tree.md.
 	TrustDiskOffline bool
+	UnverifiedFlag   UnverifiedFlag
 	// HasFilledDisk means that a full disk has closed the previous store.
 	HasFilledDisk bool
 	// CheckFullDisk, if not nil, is called regularly in StateDiskFull. Its error stops the Subscriber.
@@ -74,7 +75,7 @@ func StartSubscriber(config SubscriberConfig) *Subscriber {
 		syncsOnlyChanges: config.Role == membership.RoleLeaf && !config.TrustDiskOffline,
 	}
 	if config.Role != membership.RoleRelay {
-		local.markerFile = config.Marker
+		local.markerFile, local.unverifiedFlag = config.Marker, config.UnverifiedFlag
 	}
 	s := &Subscriber{receiver: newReceiver(config.Transport, config.Role, config.Seeds, config.Logger, local), failed: make(chan struct{})}
 	s.receiver.pinnedName = config.PinnedUpstream
@@ -115,12 +116,19 @@ func (s *Subscriber) recoverReplica(ctx context.Context, trustDisk bool) error {
 	}
 	marker, isPresent := local.markerFile.Read()
 	if isPresent && marker.ClusterID == local.marker.ClusterID && marker.Key == local.marker.Key {
-		return local.lowerVerifiedIndex(marker.LastIndex)
+		if err := local.lowerVerifiedIndex(marker.LastIndex); err != nil {
+			return err
+		}
+		return local.unverifiedFlag.store(!local.isVerified.Load())
 	}
-	if raftIndex := local.store.Position().RaftIndex; trustDisk && raftIndex > 0 {
-		return local.lowerVerifiedIndex(raftIndex)
+	raftIndex := local.store.Position().RaftIndex
+	if raftIndex == 0 {
+		return local.unverifiedFlag.store(true) // the first copy may come from an upstream that is cut off
 	}
-	return nil
+	if isUnverified, err := local.unverifiedFlag.isSet(); err != nil || isUnverified || !trustDisk {
+		return err
+	}
+	return local.lowerVerifiedIndex(raftIndex)
 }
 
 // verifyReplica obtains one ReadIndex, which bounds whatever this node has shown before.
