@@ -104,17 +104,6 @@ func (t *Transport) openCircuit(source peerID, request query) ([]byte, error) {
 	return sourceToken[:], nil
 }
 
-// dialRelay opens a new socket to a relay.
-func (t *Transport) dialRelay(ctx context.Context, relay *peer) (net.Conn, error) {
-	t.mutex.Lock()
-	addresses := t.listAddressesLocked(relay)
-	t.mutex.Unlock()
-	if len(addresses) == 0 {
-		return nil, fmt.Errorf("%w: the relay has no known address", ErrUnreachable)
-	}
-	return t.connect(ctx, addresses[0])
-}
-
 // dialCircuit runs on the source.
 func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key, lane lane) (*link, error) {
 	for {

@@ -38,6 +38,7 @@ type connection struct {
 	version     version.Protocol
 	lane        lane
 	relay       identity.Key // zero if direct
+	address     string       // empty unless this end has dialed it directly
 	isOutbound  bool
 	reservation *share.Reservation // nil unless the connection counts against a share
 	// Between voters each path keeps its own connection. Otherwise the lane keeps one.
@@ -118,7 +119,7 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 	conn := &connection{
 		peer: peer, socket: link.socket, peerBootID: received.bootID, lane: received.lane, relay: link.relay,
 		isOutbound: link.isOutbound, dialSequence: received.dialSequence, startTime: time.Now(), helloRecord: received.record,
-		peerRole: received.role, version: link.getVersion(), reservation: reservation,
+		peerRole: received.role, version: link.getVersion(), reservation: reservation, address: link.address,
 		isLowerKeyDial:  link.isOutbound == (t.self.Compare(id.key) < 0),
 		isBetweenVoters: received.role == membership.RoleVoter && t.isVoterPairLocked(id),
 	}
@@ -129,8 +130,8 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 		state.connections[len(state.connections)-maxLaneConnections].session.Abort(errReplaced)
 	}
 	conn.peerSummary = received.summary
-	hasSentLinks := t.sendLinksLocked(conn) // first, so that the peer accepts the records of the voters in them
-	t.sendRecordsLocked(conn, hasSentLinks || peer.selectAnyConnection() == nil)
+	t.sendLinksLocked(conn) // first, so that the peer accepts the records of the voters in them
+	t.sendRecordsLocked(conn)
 	t.reportMaxClusterVersionLocked(conn)
 	peer.version = conn.version
 	state.connections = append(state.connections, conn)

@@ -106,15 +106,14 @@ func (t *Transport) floodRecordLocked(record *addressRecord, source *peer) {
 }
 
 // sendRecordsLocked starts a new connection. It repeats the own record, which may have changed since the hello.
-func (t *Transport) sendRecordsLocked(conn *connection, includesCore bool) {
+// It repeats those of the voters and relays too, because a flood may have gone into a dead connection.
+func (t *Transport) sendRecordsLocked(conn *connection) {
 	if t.hasRole(membership.RoleClient) {
 		return
 	}
 	conn.sendNotice(messageRecord, t.ownRecord.encoded)
-	if includesCore {
-		for _, record := range t.listCoreRecordsLocked() {
-			conn.sendNotice(messageRecord, record.encoded)
-		}
+	for _, record := range t.listCoreRecordsLocked() {
+		conn.sendNotice(messageRecord, record.encoded)
 	}
 }
 

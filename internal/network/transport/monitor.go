@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -64,6 +65,8 @@ func (t *Transport) tickLocked() time.Duration {
 		for conn := range peer.allConnections {
 			if conn.observe(t.clock.now) {
 				drainDuplicates(conn)
+				// A new record has cleared lastAddress if it lacks it, as it does a forwarded port.
+				peer.lastAddress = cmp.Or(peer.lastAddress, conn.address)
 				peer.notify()
 			}
 			t.metrics.sentBytes.Add(float64(conn.stats.SentBytes - conn.countedSentBytes))

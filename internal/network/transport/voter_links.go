@@ -129,7 +129,7 @@ func (t *Transport) sendLinksLocked(conn *connection) (hasSent bool) {
 func (t *Transport) spreadLinksLocked(peer *peer) {
 	for conn := range peer.allConnections {
 		if t.sendLinksLocked(conn) {
-			t.sendRecordsLocked(conn, true) // the peer has dropped those of the voters that it did not know
+			t.sendRecordsLocked(conn) // the peer has dropped those of the voters that it did not know
 		}
 	}
 }

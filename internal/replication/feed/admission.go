@@ -78,7 +78,14 @@ func (s *Server) reserveSlot(ctx context.Context, c *child, join joinRequest, co
 	if cost > join.maxCost {
 		return newRefusal(refusedCost, "the upstream has cost %d, above the requested maximum of %d", cost, join.maxCost)
 	}
-	if !s.addChild(c) {
+	isAdded := s.addChild(c)
+	// The leader keeps its limit, because its uplink carries the replication.
+	mayOverflow := c.role == membership.RoleFollower && s.getAvoidedLeader() != s.config.Transport.Self()
+	if !isAdded && mayOverflow && join.maxCost == overflowMaxCost {
+		c.isOverflow = true
+		isAdded = s.children.addChild(c, math.MaxInt, nil)
+	}
+	if !isAdded {
 		return newRefusal(refusedFull, "the upstream has no free slot for a %s", c.role)
 	}
 	if c.role != membership.RoleFollower {
@@ -154,6 +161,9 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 		if s.children.countOthers(membership.RoleLeaf, c.key) >= crowdedCount {
 			cost += costCrowded
 		}
+	}
+	if c.isOverflow && s.children.countChildren(membership.RoleFollower) > s.config.MaxChildren {
+		cost += costFallback
 	}
 	if s.origin.isFedThroughRelay() && preferences.pinned != self {
 		cost += costRelayed

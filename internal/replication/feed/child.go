@@ -61,6 +61,8 @@ type child struct {
 	queuedBytes int          // added to requests since it was last empty; used by queueRequest only
 
 	// From the child's messages.
+	// isOverflow means that the child was admitted beyond MaxChildren. It is set before the child is served.
+	isOverflow        bool
 	clockOffset       atomic.Int64 // a lower bound of the child's clock minus ours, less our jumps
 	appliedIndex      atomic.Uint64
 	resumeIndex       atomic.Uint64

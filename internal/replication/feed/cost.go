@@ -12,12 +12,14 @@ const (
 	costCrowded   = 2 // the upstream has far more than its share of the leaves
 	costOtherSite = 4
 	maxDepthCost  = 9
-	costFallback  = 16  // the leaf belongs on an upstream of the other role, or is pinned to another
+	costFallback  = 16  // the leaf belongs on the other role or is pinned to another, or the follower has no slot
 	costRelayed   = 32  // the upstream is itself fed through a relay
 	costLeader    = 64  // and there is another voter
 	costStale     = 128 // the upstream cannot confirm that it is current
 	costExhausted = 256 // stale, and it has nothing that the child lacks
 	maxCost       = 2*costExhausted - 1
+	// overflowMaxCost, in a join, asks for a slot beyond MaxChildren: the follower has reached no free one.
+	overflowMaxCost = maxCost + 1
 )
 
 // getStalenessLimit returns the staleness above which the children of an

@@ -132,6 +132,9 @@ func (s *search) startAttempt(ctx context.Context, c *candidate, now time.Time) 
 		s.nextJoinTime = now.Add(joinStagger)
 	}
 	join := joinRequest{maxCost: min(s.policy.getLimit(now), c.cost+costTolerance), resumeIndex: s.policy.getResumeIndex()}
+	if !c.fullTime.IsZero() && now.Sub(c.fullTime) >= overflowDelay {
+		join.maxCost = overflowMaxCost
+	}
 	result := joinResult{candidate: c, maxCost: join.maxCost, wasSuspect: c.isSuspect}
 	c.isInFlight, c.isPrevious, c.isSuspect = true, false, false
 	go func() {

@@ -25,6 +25,9 @@ const (
 
 	wrongClusterDelay = 3 * time.Second
 
+	// A follower that an upstream has refused as full for overflowDelay asks it to exceed its limit.
+	overflowDelay = maxLastResortDelay + 2*time.Second
+
 	maxImprovementJoins = 5
 )
 
@@ -94,6 +97,9 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 		p.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), c.err))
 	}
 	now := time.Now()
+	if reason == refusedFull && c.fullTime.IsZero() {
+		c.fullTime = now
+	}
 	canPostponeLastResort := now.Before(p.lastResortTime) && now.Sub(p.startTime) < maxLastResortDelay-lastResortDelay
 	if c == p.previous && reason == 0 {
 		// If this node is the one that is offline, a pending dial is the quickest way back.
@@ -171,7 +177,12 @@ func (p improvementPolicy) getResumeIndex() uint64 {
 
 // isEligible exempts a voter from maxImprovementJoins. A quorum may depend on its
 // catch-up, and unreachable or equally lagging voters must not use up the attempts.
+// For the same reason a node with a stale upstream asks every voter: its whole site may be cut off.
 func (p improvementPolicy) isEligible(c *candidate, joinCount int) bool {
 	hasAttemptsLeft := joinCount < maxImprovementJoins || p.receiver.role == membership.RoleVoter
+	if p.limit >= costStale-1 && !hasAttemptsLeft {
+		member := p.receiver.getMembers().FindByKey(c.key)
+		hasAttemptsLeft = member != nil && member.Role == membership.RoleVoter
+	}
 	return hasAttemptsLeft && c.round == 0 && c.cost <= p.limit
 }

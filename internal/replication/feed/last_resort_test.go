@@ -1,0 +1,50 @@
+package feed
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestLeafLeavesASiteThatIsCutOff(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		voters := c.addNodes(2, voter, "B")
+		// Whichever role the leaf prefers, its own site has enough candidates for a whole search.
+		localVoters, depots := c.addNodes(maxImprovementJoins+1, voter, "A"), c.addNodes(4, follower, "A")
+		truck := c.addNodes(1, leaf, "A")[0]
+		c.start()
+		c.checkConverges(10*time.Second, append(depots, truck)...)
+		for _, inside := range slices.Concat(localVoters, depots) {
+			inside.isCutOff.Store(true)
+			for _, outside := range voters {
+				c.network.Partition([]string{inside.host}, []string{outside.host})
+			}
+		}
+		c.waitUntil(20*time.Second, "the leaf uses the majority", func() bool {
+			return slices.Contains(voters, truck.findUpstream())
+		})
+		c.waitForIndex(time.Second, c.put(10, "truck/0/a"), truck)
+	})
+}
+
+func TestFollowersThatReachOnlyFullVotersGetAnUpstream(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, followers := c.addNode(voter, ""), c.addNodes(DefaultMaxChildren+2, follower)
+		for _, node := range followers {
+			c.network.SetNAT(node.host, true)
+		}
+		c.start()
+		c.waitForIndex(30*time.Second, c.put(10, "a"), followers...)
+
+		for _, node := range followers {
+			c.network.SetNAT(node.host, false)
+		}
+		c.waitUntil(3*time.Minute, "the voter is back within its limit", func() bool {
+			return source.server.children.countChildren(follower) <= DefaultMaxChildren
+		})
+		c.checkConverges(5*time.Second, followers...)
+		require.Equal(t, DefaultMaxChildren, source.server.children.countChildren(follower))
+	})
+}
