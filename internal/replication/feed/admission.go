@@ -150,6 +150,10 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 	roster, leader := s.getRoster(), s.getAvoidedLeader()
 	member, self := roster.members.FindByKey(c.key), roster.members.FindByKey(s.config.Transport.Self())
 	if member == nil || self == nil {
+		isVoterBehind := c.role == membership.RoleVoter && childRaftIndex < s.config.Store.Position().RaftIndex
+		if member != nil && isVoterBehind {
+			return costExhausted - 1 // a removed voter may be the only one that has applied its removal
+		}
 		return maxCost
 	}
 	isLeaf := member.Role == membership.RoleLeaf

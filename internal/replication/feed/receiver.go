@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -226,12 +227,26 @@ func (r *receiver) getMembers() *membership.List {
 // learnMembers lets the node dial followers and answer status requests long
 // before a snapshot brings the list to its store. members may be nil.
 func (r *receiver) learnMembers(members *membership.List) {
-	if getVersion(members) > getVersion(r.getMembers()) {
+	if getVersion(members) > getVersion(r.getMembers()) && !r.needsRemovedVoter(members) {
 		r.mutex.Lock()
 		r.learnedMembers = members
 		r.mutex.Unlock()
 		r.transport.SetMembers(members)
 	}
+}
+
+// needsRemovedVoter reports whether this node is a voter, and members only removes voters from its applied list.
+// A removed voter may be the only one that has applied that change, and exits once the others refuse its key.
+func (r *receiver) needsRemovedVoter(members *membership.List) bool {
+	applied := r.replica.store.Members()
+	if r.role != membership.RoleVoter || applied == nil {
+		return false
+	}
+	voters := members.FilterByRole(membership.RoleVoter)
+	hasNewVoter := slices.ContainsFunc(voters, func(voter *membership.Member) bool {
+		return applied.FindByKey(voter.Key) == nil
+	})
+	return !hasNewVoter && len(voters) < len(applied.FilterByRole(membership.RoleVoter))
 }
 
 // addJitter returns a random duration of 0.5 to 1.5 times mean.
