@@ -1,0 +1,13 @@
+# An intact disk was taken for an old one
+
+**Found by** the project's own fault runs. An independent model tester then showed, from a constructed disk and marker, that the documented remedy did not work.
+
+**Symptom.** A voter that was killed during a catch-up no longer counted as having data. If the quorum depended on it, `--force-recovery` changed nothing, and the error advised a restore.
+
+**Cause.** The copy replaced the marker's last entry by one of a lower term, and did not update the marker.
+
+**Fix.** Before either writer of the log replaces that entry, the marker names the replacing entry too. The disk then passes the comparison before and after the write.
+
+**Cost.** The marker has more fields, and a replacement writes it once more.
+
+**Tests.** `TestVoterStaysVerifiedAfterInterruptedCopyOfLowerTerm` in the simulation, and `core/testdata/r1_replaced_suffix.txt`.
