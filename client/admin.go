@@ -84,10 +84,15 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 }
 
 // MoveLeader hands the leadership to the voter name, or if that is empty to the
-// most suitable one. It needs the admin grant. A repeat with the same id moves nothing once the leader has changed.
+// most suitable one. It needs the admin grant.
+func (c *Client) MoveLeader(ctx context.Context, name string) error {
+	return c.MoveLeaderWithID(ctx, name, "")
+}
+
+// MoveLeaderWithID is like [Client.MoveLeader]. A repeat with the same id moves nothing once the leader has changed.
 // It then succeeds if its goal holds, and otherwise fails with [ErrUnknownOutcome].
-func (c *Client) MoveLeader(ctx context.Context, name string, id ...RequestID) error {
-	request := &protocol.Request{Kind: protocol.KindTransferLeader, ID: getRequestID(id), Name: name}
+func (c *Client) MoveLeaderWithID(ctx context.Context, name string, id RequestID) error {
+	request := &protocol.Request{Kind: protocol.KindTransferLeader, ID: getRequestID([]RequestID{id}), Name: name}
 	if name == "" && request.ID.Name == "" {
 		request.ID.Name = rand.Text() // or a retry that reaches the successor would move the leadership again
 	}

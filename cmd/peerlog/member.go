@@ -258,7 +258,7 @@ func newMoveLeaderCommand() *cobra.Command {
 		Args:              requireArguments("[NAME]"),
 	}
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		err := in.client.MoveLeader(ctx, strings.Join(arguments, ""), client.RequestID(in.requestID))
+		err := in.client.MoveLeaderWithID(ctx, strings.Join(arguments, ""), client.RequestID(in.requestID))
 		if err == nil {
 			in.printResult(map[string]bool{"moved": true}, "moved the leadership")
 		}

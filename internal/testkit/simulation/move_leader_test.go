@@ -12,20 +12,20 @@ import (
 func TestRepeatedMoveLeaderMovesOnce(t *testing.T) {
 	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
 		first := c.getLeader()
-		require.NoError(t, c.admin.MoveLeader(t.Context(), "", client.RequestID("drain")))
+		require.NoError(t, c.admin.MoveLeaderWithID(t.Context(), "", client.RequestID("drain")))
 		term := c.getLastTerm()
-		require.NoError(t, c.admin.MoveLeader(t.Context(), "", client.RequestID("drain")))
+		require.NoError(t, c.admin.MoveLeaderWithID(t.Context(), "", client.RequestID("drain")))
 		require.Equal(t, term, c.getLastTerm())
 		second := c.getLeader()
 		require.NotEqual(t, first.name, second.name)
 
 		for range 2 {
-			require.NoError(t, c.admin.MoveLeader(t.Context(), first.name, client.RequestID("return")))
+			require.NoError(t, c.admin.MoveLeaderWithID(t.Context(), first.name, client.RequestID("return")))
 		}
 		c.requireHandover(second)
-		err := c.admin.MoveLeader(t.Context(), first.name, client.RequestID("return"))
+		err := c.admin.MoveLeaderWithID(t.Context(), first.name, client.RequestID("return"))
 		require.ErrorIs(t, err, client.ErrUnknownOutcome)
-		err = c.admin.MoveLeader(t.Context(), second.name, client.RequestID("return"))
+		err = c.admin.MoveLeaderWithID(t.Context(), second.name, client.RequestID("return"))
 		require.ErrorIs(t, err, client.ErrRequestIDConflict)
 		require.Equal(t, term+2, c.getLastTerm())
 	})
@@ -36,10 +36,10 @@ func TestRefusedMoveLeaderCanBeRepeated(t *testing.T) {
 		target := exclude(c.listVoters(), c.getLeader())[0]
 		target.kill()
 		time.Sleep(time.Second)
-		require.ErrorIs(t, c.admin.MoveLeader(t.Context(), target.name, client.RequestID("move")), client.ErrNotApplied)
+		require.ErrorIs(t, c.admin.MoveLeaderWithID(t.Context(), target.name, client.RequestID("move")), client.ErrNotApplied)
 		target.restart()
 		time.Sleep(5 * time.Second)
-		require.NoError(t, c.admin.MoveLeader(t.Context(), target.name, client.RequestID("move")))
+		require.NoError(t, c.admin.MoveLeaderWithID(t.Context(), target.name, client.RequestID("move")))
 		require.Equal(t, target.name, c.getLeader().name)
 	})
 }
