@@ -20,7 +20,8 @@ var (
 	ErrRequestIDConflict = errors.New("request ID was used with another payload")
 )
 
-// An error may also match one of these causes, or the error of its context.
+// An error may also match one of these causes, or the error of its context. If an attempt of a write got no result,
+// the cause is [ErrUnavailable] or [ErrRequestIDExpired], and never the refusal of a later attempt.
 var (
 	ErrKeyNotFound       = errors.New("key not found")
 	ErrCompareFailed     = errors.New("compare failed")

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"slices"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -129,7 +130,7 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 		in.isReplay = new(bool)
 	}
 	err := write(client.RequestID(in.requestID))
-	if !isGenerated && errors.Is(err, client.ErrUnsupported) { // a leader of version 1 reports no replay
+	if !isGenerated && isRefusedWith(err, client.ErrUnsupported) { // a leader of version 1 reports no replay
 		in.isReplay = nil
 		err = write(client.RequestID(in.requestID))
 	}
@@ -139,7 +140,7 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 	}
 	// A session works when the cluster is at its limit of named IDs, and when it
 	// refuses the UUID's time because this machine's clock is slow or fast.
-	if isGenerated && (errors.Is(err, client.ErrQuotaExceeded) || errors.Is(err, client.ErrRequestIDExpired) || errors.Is(err, client.ErrInvalidArgument)) {
+	if isGenerated && isRefusedWith(err, client.ErrQuotaExceeded, client.ErrRequestIDExpired, client.ErrInvalidArgument) {
 		in.requestID = ""
 		err = write("")
 	}
@@ -148,6 +149,15 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 		return fmt.Errorf("%w\nTo learn the outcome, repeat the command with --request-id %s", err, in.requestID)
 	}
 	return err
+}
+
+// isRefusedWith reports whether err matches one of causes, and no attempt of its call can have applied.
+// client.ErrUnknownOutcome does not tell that, since it also matches an expired ID that only an earlier call could use.
+func isRefusedWith(err error, causes ...error) bool {
+	if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+		return false
+	}
+	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
 }
 
 // hasReplayed reports whether the last write returned the result of an earlier command.

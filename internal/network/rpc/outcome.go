@@ -134,12 +134,8 @@ func (c *Client) refuseLocked(call *call, refusal *protocol.Error) {
 	// An absence comes from the evaluation, whose outcome the session keeps for every other attempt.
 	coversEveryAttempt = coversEveryAttempt || call.session != nil && refusal.Code.ReportsAbsence()
 	if call.retry.isUnknown && !coversEveryAttempt {
-		unknown := &localError{typed: protocol.Errorf(protocol.CodeUnknownOutcome,
-			"an earlier attempt got no result, and the last was refused: %v", refusal)}
-		if !refusal.Code.ReportsAbsence() { // which the earlier attempt may have caused
-			unknown.causeCode = refusal.Code
-		}
-		c.finishLocked(call, nil, unknown)
+		message := fmt.Sprintf("an earlier attempt got no result, and the last was refused: %v", refusal)
+		c.finishLocked(call, nil, newUnknownOutcomeError(message, refusal.Code))
 		return
 	}
 	c.finishLocked(call, nil, refusal)
@@ -160,8 +156,7 @@ func (c *Client) expireLocked(call *call, timeout time.Duration) {
 		err = &behind
 	}
 	if call.retry.isUnknown {
-		unknown := &protocol.Error{Code: protocol.CodeUnknownOutcome, Message: err.Message}
-		c.finishLocked(call, nil, &localError{typed: unknown, causeCode: err.Code})
+		c.finishLocked(call, nil, newUnknownOutcomeError(err.Message, err.Code))
 		return
 	}
 	c.finishLocked(call, nil, err)
@@ -210,6 +205,17 @@ func GetCauseCode(err error) protocol.Code {
 		return local.causeCode
 	}
 	return protocol.GetCode(err)
+}
+
+// newUnknownOutcomeError has the attempt without a result as its cause, and not lastCode, the code of a later attempt:
+// a caller that sees CodeOverloaded or CodeQuotaExceeded takes the write for refused, and may send it again under a
+// new ID. An expired ID is the exception, because it never means that the write was not applied.
+func newUnknownOutcomeError(message string, lastCode protocol.Code) *localError {
+	causeCode := protocol.CodeUnavailable
+	if lastCode == protocol.CodeRequestIDExpired || lastCode == protocol.CodeRequestNameExpired {
+		causeCode = lastCode
+	}
+	return &localError{typed: &protocol.Error{Code: protocol.CodeUnknownOutcome, Message: message}, causeCode: causeCode}
 }
 
 func newLocalError(cause error) *localError {

@@ -91,3 +91,30 @@ func TestWriteIsNotResentAfterItsWindow(t *testing.T) {
 		cluster.voters[0].setIntercept(nil)
 	})
 }
+
+func TestUnknownOutcomeDoesNotHaveALaterRefusalAsItsCause(t *testing.T) {
+	for refusalCode, expectedCode := range map[protocol.Code]protocol.Code{
+		protocol.CodeQuotaExceeded:    protocol.CodeUnavailable,
+		protocol.CodeInvalidArgument:  protocol.CodeUnavailable,
+		protocol.CodePermissionDenied: protocol.CodeUnavailable,
+		protocol.CodeTooLarge:         protocol.CodeUnavailable,
+		protocol.CodeUnsupported:      protocol.CodeUnavailable,
+		protocol.CodeOverloaded:       protocol.CodeUnavailable,
+		protocol.CodeRequestIDExpired: protocol.CodeRequestIDExpired,
+	} {
+		runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+			nextCode := protocol.CodeUnknownOutcome
+			cluster.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+				code := nextCode
+				nextCode = refusalCode
+				done(nil, protocol.Errorf(code, "injected failure"))
+				return true
+			})
+			put := newPut("k")
+			put.ID.Name = "name"
+			_, err := client.Execute(t.Context(), put)
+			require.Equal(t, protocol.CodeUnknownOutcome, protocol.GetCode(err))
+			require.Equal(t, expectedCode, rpc.GetCauseCode(err), "after refusal code %v", refusalCode)
+		})
+	}
+}

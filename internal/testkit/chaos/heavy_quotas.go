@@ -11,6 +11,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 func init() {
@@ -63,7 +64,8 @@ func sendRequestIDs(u *heavyUser) {
 		}
 		txn := transaction{key: u.prefix + "key", value: []byte("value"), requestID: string(id)}
 		result := executeWithin(ctx, attemptTimeout, f, txn)
-		if errors.Is(result.Err, client.ErrRequestIDExpired) { // the low quotas leave little time
+		hasLostAttempt := protocol.GetCode(result.Err) == protocol.CodeUnknownOutcome
+		if errors.Is(result.Err, client.ErrRequestIDExpired) && !hasLostAttempt { // the low quotas leave little time
 			return errExpectedRefusal
 		}
 		if result.Err != nil {

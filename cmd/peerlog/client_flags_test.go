@@ -1,0 +1,36 @@
+package main
+
+import (
+	"errors"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+func TestWriteIsRepeatedOnlyIfNoAttemptCanHaveApplied(t *testing.T) {
+	for _, testCase := range []struct {
+		requestID string
+		cause     error
+		code      protocol.Code
+	}{
+		{cause: client.ErrQuotaExceeded, code: protocol.CodeQuotaExceeded},
+		{cause: client.ErrRequestIDExpired, code: protocol.CodeRequestIDExpired},
+		{cause: client.ErrInvalidArgument, code: protocol.CodeInvalidArgument},
+		{cause: client.ErrUnsupported, code: protocol.CodeUnsupported, requestID: "name"},
+	} {
+		countWrites := func(code protocol.Code) (writeCount int) {
+			in := &invocation{requestID: testCase.requestID}
+			err := in.runWrite(func(client.RequestID) error {
+				writeCount++
+				return errors.Join(testCase.cause, protocol.Errorf(code, "injected failure"))
+			})
+			require.ErrorIs(t, err, testCase.cause)
+			return writeCount
+		}
+		require.Equal(t, 2, countWrites(testCase.code), "refusal with %v", testCase.cause)
+		require.Equal(t, 1, countWrites(protocol.CodeUnknownOutcome), "unknown outcome with %v", testCase.cause)
+	}
+}
