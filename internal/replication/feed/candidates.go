@@ -24,7 +24,7 @@ type candidate struct {
 	// round orders the other attempts: every candidate of one round precedes the next.
 	round, initialRound int
 	retryTime           time.Time
-	fullTime            time.Time // of the first refusal for lack of a slot, unless the search is for an improvement
+	fullTime            time.Time // of the first of its consecutive refusals as full; unused by an improvement search
 	isInFlight          bool
 	// isSuspect means that the next candidate should not wait for this one.
 	isSuspect bool

@@ -25,7 +25,7 @@ const (
 
 	wrongClusterDelay = 3 * time.Second
 
-	// A follower that an upstream has refused as full for overflowDelay asks it to exceed its limit.
+	// A follower that a current upstream has refused as full for overflowDelay asks it to exceed its limit.
 	overflowDelay = maxLastResortDelay + 2*time.Second
 
 	maxImprovementJoins = 5
@@ -97,7 +97,10 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 		p.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), c.err))
 	}
 	now := time.Now()
-	if reason == refusedFull && c.fullTime.IsZero() {
+	// Stale nodes name no vacancies, so a stale upstream's refusal does not show that the tree has none.
+	if reason != refusedFull || c.cost >= costStale {
+		c.fullTime = time.Time{}
+	} else if c.fullTime.IsZero() {
 		c.fullTime = now
 	}
 	canPostponeLastResort := now.Before(p.lastResortTime) && now.Sub(p.startTime) < maxLastResortDelay-lastResortDelay
