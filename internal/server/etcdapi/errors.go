@@ -32,6 +32,7 @@ var etcdErrors = map[protocol.Code]error{
 var statusCodes = map[protocol.Code]codes.Code{
 	protocol.CodeUnavailable:       codes.Unavailable,
 	protocol.CodeStorageFailure:    codes.Unavailable,
+	protocol.CodeBehind:            codes.Unavailable,
 	protocol.CodeInvalidArgument:   codes.InvalidArgument,
 	protocol.CodeTooLarge:          codes.InvalidArgument,
 	protocol.CodeRequestIDConflict: codes.AlreadyExists,

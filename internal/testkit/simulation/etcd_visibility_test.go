@@ -10,6 +10,8 @@ import (
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
@@ -103,11 +105,28 @@ func TestFollowerThatCannotApplyAnEtcdWriteFailsItAndStaysReadable(t *testing.T)
 	})
 }
 
+func TestVoterThatCannotApplyItsEtcdWriteRefusesReadsAsUnavailable(t *testing.T) {
+	runInThreeSites(t, func(t *testing.T, c *cluster) {
+		slow := exclude(c.listVoters(), c.getLeader())[0]
+		connection := c.openEtcdConnection(slow)
+		defer addDiskFault([]*machine{slow}, int64(20*time.Second), getFixedSyncDelay)()
+		put, err := putThroughEtcd(t.Context(), connection, "key")
+		require.NoError(t, err)
+		store := pb.NewKVClient(connection)
+		// Another voter could serve the read of a single key.
+		_, err = store.Range(t.Context(), &pb.RangeRequest{Key: []byte("k"), RangeEnd: []byte("l"), Serializable: true})
+		require.Equal(t, codes.Unavailable, status.Code(err), "%v", err)
+		_, err = store.Compact(t.Context(), &pb.CompactionRequest{Revision: put.Header.Revision})
+		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
+	})
+}
+
 func TestSlowVoterReflectsItsEtcdWrites(t *testing.T) {
 	runInThreeSites(t, func(t *testing.T, c *cluster) {
 		slow := exclude(c.listVoters(), c.getLeader())[0]
 		connection := c.openEtcdConnection(slow)
-		defer addDiskFault([]*machine{slow}, int64(1200*time.Millisecond), getExtraSyncDelay)()
+		// An entry waits for up to two syncs, which must end within the 3 s for which a read waits.
+		defer addDiskFault([]*machine{slow}, int64(1200*time.Millisecond), getFixedSyncDelay)()
 		c.requireLockKeyIsVisible(connection, "dock")
 		requireWatchStartsAfterPut(t, connection, "key")
 

@@ -221,6 +221,8 @@ func (f *fault) slowDisks(machines ...*machine) (heal func()) {
 
 func getExtraSyncDelay(m *machine) *atomic.Int64 { return &m.extraSyncDelay }
 
+func getFixedSyncDelay(m *machine) *atomic.Int64 { return &m.fixedSyncDelay }
+
 func (f *fault) holdDiskFault(machines []*machine, inject func(...*machine) (heal func())) {
 	f.logf("%v", machines)
 	defer inject(machines...)()

@@ -32,6 +32,8 @@ type machine struct {
 
 	// The sums of the disk faults in force.
 	extraSyncDelay, stallCount, readStallCount, fullCount atomic.Int64
+	// fixedSyncDelay is added to each sync exactly, while extraSyncDelay varies by up to half.
+	fixedSyncDelay atomic.Int64
 	// hadFailedSync excuses an error from a graceful stop, isDamaged a repair, and isLeaving an exit.
 	hadFailedSync, isDamaged, isLeaving atomic.Bool
 	// isForced gives the next processes --force-recovery.

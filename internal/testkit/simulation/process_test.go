@@ -102,7 +102,7 @@ func (p *process) injectDiskFaults(operation errorfs.Op) error {
 	case errorfs.OpFileSync, errorfs.OpFileSyncData:
 		delay := m.cluster.settings.SyncDelay + time.Duration(m.extraSyncDelay.Load())
 		select {
-		case <-time.After(delay/2 + rand.N(delay)):
+		case <-time.After(delay/2 + rand.N(delay) + time.Duration(m.fixedSyncDelay.Load())):
 		case <-p.killed: // a long sync would otherwise outlive the test
 		}
 		for m.stallCount.Load() > 0 && !p.isKilled.Load() {
