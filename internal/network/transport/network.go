@@ -26,9 +26,17 @@ type interfaceLister interface {
 }
 
 // tcpNetwork disables TCP keep-alives, because pings detect a silent path sooner.
-type tcpNetwork struct{}
+type tcpNetwork struct{ resolver *hostResolver }
 
-func (tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+func newTCPNetwork() tcpNetwork {
+	return tcpNetwork{resolver: &hostResolver{lookUpHost: net.DefaultResolver.LookupHost}}
+}
+
+func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	return n.resolver.dialHost(ctx, address, dialTCP)
+}
+
+func dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: configureSocket}
 	return dialer.DialContext(ctx, "tcp", address)
 }
@@ -63,7 +71,9 @@ type socksNetwork struct {
 
 // NewSOCKSNetwork returns a Network that dials through the SOCKS5 proxy at
 // proxyAddress and listens on real TCP.
-func NewSOCKSNetwork(proxyAddress string) Network { return socksNetwork{proxyAddress: proxyAddress} }
+func NewSOCKSNetwork(proxyAddress string) Network {
+	return socksNetwork{tcpNetwork: newTCPNetwork(), proxyAddress: proxyAddress}
+}
 
 // socksHandshaker is the library's dialer. Its DialContext would wrap the socket, and hide it from direct writes.
 type socksHandshaker interface {

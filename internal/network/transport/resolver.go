@@ -1,0 +1,146 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// resolveTimeout exceeds dialTimeout, because the system's resolver waits 5 s for each silent nameserver.
+	resolveTimeout = time.Minute
+	// cachedAddressDelay is how long a lookup may run before dials use the result of the previous one.
+	cachedAddressDelay = 500 * time.Millisecond
+	// addressStagger separates the connects to the IP addresses of one host, as in RFC 8305.
+	addressStagger = 250 * time.Millisecond
+	// maxResolvedHosts bounds the cache, because peers choose the names in their address records.
+	maxResolvedHosts = 1024
+)
+
+// hostResolver runs DNS lookups that outlive the dials that wait for them, and keeps each host's last result.
+type hostResolver struct {
+	lookUpHost func(ctx context.Context, host string) ([]string, error)
+
+	mutex   sync.Mutex
+	lookups map[string]*hostLookup // the latest of each host
+}
+
+type hostLookup struct {
+	startTime time.Time
+	cachedIPs []string
+	done      chan struct{} // closed once ips and err are set
+	ips       []string      // cachedIPs if err leaves open whether the host exists
+	err       error
+}
+
+// resolveHost returns the IP addresses of host. They are from an earlier lookup if this one is slow or fails.
+func (r *hostResolver) resolveHost(ctx context.Context, host string) (ips []string, isCached bool, err error) {
+	lookup := r.startLookup(host)
+	var timeout <-chan time.Time
+	if len(lookup.cachedIPs) > 0 {
+		timeout = time.After(cachedAddressDelay - time.Since(lookup.startTime))
+	}
+	select {
+	case <-lookup.done:
+		if len(lookup.ips) == 0 {
+			return nil, false, lookup.err
+		}
+		return lookup.ips, lookup.err != nil, nil
+	case <-timeout:
+		return lookup.cachedIPs, true, nil
+	case <-ctx.Done():
+		return nil, false, ctx.Err()
+	}
+}
+
+// startLookup returns the running lookup of host, or else starts one.
+func (r *hostResolver) startLookup(host string) *hostLookup {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	lookup := &hostLookup{startTime: time.Now(), done: make(chan struct{})}
+	if previous := r.lookups[host]; previous != nil {
+		select {
+		case <-previous.done:
+			lookup.cachedIPs = previous.ips
+		default:
+			return previous
+		}
+	} else if r.lookups == nil || len(r.lookups) >= maxResolvedHosts {
+		r.lookups = map[string]*hostLookup{}
+	}
+	r.lookups[host] = lookup
+	go func() {
+		defer close(lookup.done)
+		ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+		defer cancel()
+		lookup.ips, lookup.err = r.lookUpHost(ctx, host)
+		var failure *net.DNSError
+		if errors.As(lookup.err, &failure) && !failure.IsNotFound {
+			lookup.ips = lookup.cachedIPs
+		}
+	}()
+	return lookup
+}
+
+type dialFunc func(ctx context.Context, address string) (net.Conn, error)
+
+// dialHost resolves the host of address, unless it is an IP address, and connects with dial.
+func (r *hostResolver) dialHost(ctx context.Context, address string, dial dialFunc) (net.Conn, error) {
+	host, port, err := net.SplitHostPort(address)
+	if err != nil || host == "" || net.ParseIP(host) != nil {
+		return dial(ctx, address)
+	}
+	ips, isCached, err := r.resolveHost(ctx, host)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := raceAddresses(ctx, ips, port, dial)
+	if err != nil && isCached {
+		// err is not wrapped, because a refusal may come from a machine that no longer has the name.
+		return nil, errors.New("no DNS reply for " + host + ", and its previous address failed: " + err.Error())
+	}
+	return conn, err
+}
+
+// raceAddresses returns the first connection to one of ips, or else the error of the preferred one, ips[0].
+func raceAddresses(ctx context.Context, ips []string, port string, dial dialFunc) (winner net.Conn, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var attempts sync.WaitGroup
+	connections := make(chan net.Conn, len(ips))
+	err = errors.New("the host has no IP address")
+	for index, ip := range ips {
+		failed := make(chan struct{})
+		attempts.Go(func() {
+			conn, dialErr := dial(ctx, net.JoinHostPort(ip, port))
+			if dialErr == nil {
+				connections <- conn
+				cancel()
+				return
+			}
+			if index == 0 {
+				err = dialErr
+			}
+			close(failed)
+		})
+		select {
+		case <-failed:
+		case <-time.After(addressStagger):
+		case <-ctx.Done():
+		}
+		if ctx.Err() != nil {
+			break
+		}
+	}
+	attempts.Wait()
+	close(connections)
+	if winner = <-connections; winner == nil {
+		return nil, err
+	}
+	for conn := range connections {
+		conn.Close()
+	}
+	return winner, nil
+}
