@@ -42,7 +42,7 @@ func newLockCommand() *cobra.Command {
 Without COMMAND it prints the lock's guard, KEY=TOKEN, for the --guard flag of a write.
 COMMAND gets it in PEERLOG_LOCK_GUARD, and the fencing token in PEERLOG_LOCK_TOKEN.
 The exit code is that of COMMAND, or 128 plus the signal that ended it.
-If the lock is lost, the process group of COMMAND gets SIGTERM and the exit code is 1.
+If the lock is lost, COMMAND and its child processes get SIGTERM and the exit code is 1.
 With --request-id, only the first command to get the lock proceeds; later ones exit with 6.`,
 		Example: `  peerlog lock dock/3 -- sh -c 'peerlog put dock-state/3 loading --guard "$PEERLOG_LOCK_GUARD"'
   peerlog lock dock/3 --wait 10s --ttl 30s`,

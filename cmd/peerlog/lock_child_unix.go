@@ -5,23 +5,28 @@ package main
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"os/signal"
+	"strconv"
+	"strings"
 	"syscall"
-	"time"
-
-	"golang.org/x/sys/unix"
 )
 
-const processGroupPollInterval = 10 * time.Millisecond
+const (
+	// markerPrefix starts the name of the environment variable that identifies the processes of one command.
+	markerPrefix = "PEERLOG_LOCK_RUN_"
+	// killCommandArgument selects killOrphanedCommand.
+	killCommandArgument = "--kill-lock-command"
+)
 
-// runUntilCancelled runs child in a new process group. Once ctx ends or child exits, the whole group gets SIGTERM,
-// and SIGKILL after commandKillDelay or when killCtx ends. If this process dies, the group gets SIGKILL at once.
+// runUntilCancelled runs child. Once ctx ends or child exits, its whole processTree gets SIGTERM,
+// and SIGKILL after commandKillDelay or when killCtx ends. If this process dies, the tree gets SIGKILL at once.
 func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
-	// These signals would end this process, and with it the lock, but do not reach the new group.
+	// These signals would end this process, and with it the lock, but may not reach child.
 	for _, fatal := range []os.Signal{syscall.SIGHUP, syscall.SIGQUIT} {
 		if !signal.Ignored(fatal) {
 			var stop context.CancelFunc
@@ -29,13 +34,20 @@ func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
 			defer stop()
 		}
 	}
-	watchdog, err := startWatchdog()
+	marker := markerPrefix + rand.Text() + "=1"
+	child.Env = append(child.Environ(), marker)
+	watchdog, err := startWatchdog(marker)
 	if err != nil {
 		return fmt.Errorf("start the shell that stops the command if peerlog is killed: %w", err)
 	}
 	defer watchdog.stop()
-	child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	defer passTerminal(child)()
+	if hasControllingTerminal() {
+		// Only one process group can use a terminal, and both child and the rest of this process's pipeline may
+		// need it. So child stays in this group. It inherits the ignored SIGTSTP, which would stop the renewals.
+		signal.Ignore(syscall.SIGTSTP)
+	} else {
+		child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	}
 	if err := child.Start(); err != nil {
 		return err
 	}
@@ -43,7 +55,7 @@ func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
 	stopped := make(chan struct{})
 	context.AfterFunc(ctx, func() {
 		defer close(stopped)
-		stopProcessGroup(killCtx, child.Process.Pid)
+		newProcessTree(child.Process.Pid, marker).stop(killCtx)
 	})
 	_, watchErr := fmt.Fprintln(watchdog.input, child.Process.Pid)
 	if watchErr != nil {
@@ -55,8 +67,10 @@ func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
 	return cmp.Or(watchErr, err)
 }
 
-// watchdogScript reads the ID of a process group, and kills that group when its input closes.
-const watchdogScript = `trap '' HUP INT QUIT TERM; read -r group || exit; read -r _; kill -s KILL -- "-$group"`
+// watchdogScript reads the process ID of a command, and kills its processTree when its input closes. $0 is this
+// executable and $1 the marker. If the executable is gone, it kills only the command and its group.
+const watchdogScript = `trap '' HUP INT QUIT TERM; read -r root || exit; read -r _; ` +
+	`"$0" ` + killCommandArgument + ` "$root" "$1" || kill -s KILL -- "-$root" "$root"`
 
 // groupWatchdog is a process that outlives this one, whose end closes its input.
 type groupWatchdog struct {
@@ -64,8 +78,9 @@ type groupWatchdog struct {
 	input   io.Writer
 }
 
-func startWatchdog() (*groupWatchdog, error) {
-	process := exec.Command("/bin/sh", "-c", watchdogScript)
+func startWatchdog(marker string) (*groupWatchdog, error) {
+	executable, _ := os.Executable() // watchdogScript handles an empty path
+	process := exec.Command("/bin/sh", "-c", watchdogScript, executable, marker)
 	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a signal to this process's group must miss it
 	input, err := process.StdinPipe()
 	if err != nil {
@@ -79,35 +94,26 @@ func (w *groupWatchdog) stop() {
 	_ = w.process.Wait()
 }
 
-// stopProcessGroup returns once the group is empty or has been sent SIGKILL. Kill fails only for an empty group.
-func stopProcessGroup(killCtx context.Context, groupID int) {
-	_ = syscall.Kill(-groupID, syscall.SIGTERM)
-	deadline := time.Now().Add(commandKillDelay)
-	for syscall.Kill(-groupID, 0) == nil {
-		if killCtx.Err() != nil || time.Now().After(deadline) {
-			_ = syscall.Kill(-groupID, syscall.SIGKILL)
-			return
-		}
-		time.Sleep(processGroupPollInterval)
+// killOrphanedCommand exits the process if arguments are those that watchdogScript passes, and otherwise does nothing.
+func killOrphanedCommand(arguments []string) {
+	if len(arguments) != 3 || arguments[0] != killCommandArgument || !strings.HasPrefix(arguments[2], markerPrefix) {
+		return
 	}
+	rootID, err := strconv.Atoi(arguments[1])
+	if err != nil || rootID <= 1 {
+		os.Exit(exitUsage)
+	}
+	tree := newProcessTree(rootID, arguments[2])
+	tree.refreshMembers()
+	tree.kill()
+	os.Exit(0)
 }
 
-// passTerminal makes the group of child the foreground group if this process is in the foreground of its standard
-// input. Otherwise a read of the terminal would stop child.
-func passTerminal(child *exec.Cmd) (restore func()) {
-	terminal, isFile := child.Stdin.(*os.File)
-	if !isFile {
-		return func() {}
+func hasControllingTerminal() bool {
+	terminal, err := os.OpenFile("/dev/tty", os.O_RDONLY|syscall.O_NONBLOCK, 0)
+	if err != nil {
+		return false
 	}
-	descriptor, ownGroup := int(terminal.Fd()), syscall.Getpgrp()
-	if foreground, err := unix.IoctlGetInt(descriptor, unix.TIOCGPGRP); err != nil || foreground != ownGroup {
-		return func() {}
-	}
-	child.SysProcAttr.Foreground, child.SysProcAttr.Ctty = true, descriptor
-	// The shell does not know the group of child, so it could not resume it. child inherits this.
-	signal.Ignore(syscall.SIGTSTP)
-	return func() {
-		signal.Ignore(syscall.SIGTTOU) // which a background process gets for the next call
-		_ = unix.IoctlSetPointerInt(descriptor, unix.TIOCSPGRP, ownGroup)
-	}
+	_ = terminal.Close()
+	return true
 }

@@ -13,3 +13,6 @@ func runUntilCancelled(ctx, _ context.Context, child *exec.Cmd) error {
 	defer context.AfterFunc(ctx, func() { _ = child.Process.Kill() })()
 	return child.Wait()
 }
+
+// killOrphanedCommand does nothing, since Windows has no watchdog.
+func killOrphanedCommand([]string) {}

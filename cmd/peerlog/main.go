@@ -27,6 +27,7 @@ const clientExitTimeout = 2 * commandKillDelay
 var isClientCommand atomic.Bool
 
 func main() {
+	killOrphanedCommand(os.Args[1:])
 	// The first signal cancels the command's context; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, func() {
