@@ -19,6 +19,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -35,6 +36,7 @@ import (
 type Client struct {
 	transport *transport.Transport
 	rpc       *rpc.Client
+	spare     spareConnection
 
 	ctx    context.Context // ends in Close
 	cancel context.CancelCauseFunc
@@ -90,7 +92,19 @@ func New(config Config) (*Client, error) {
 	}
 	transportConfig.OfflineNode = rpcConfig.OfflineNode
 	rpcConfig.IsNodeLeaf = config.isLeaf(cmp.Or(rpcConfig.OfflineNode, rpcConfig.Node))
-	keyed, err := transport.New(transportConfig)
+	keyed, err := startTransport(transportConfig)
+	if err != nil {
+		return nil, err
+	}
+	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
+	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig)}
+	c.spare.config, c.spare.seeds = transportConfig, rpcConfig.Seeds
+	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	return c, nil
+}
+
+func startTransport(config transport.Config) (*transport.Transport, error) {
+	keyed, err := transport.New(config)
 	if err != nil {
 		return nil, err
 	}
@@ -98,10 +112,7 @@ func New(config Config) (*Client, error) {
 		keyed.Close()
 		return nil, err
 	}
-	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
-	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig)}
-	c.ctx, c.cancel = context.WithCancelCause(context.Background())
-	return c, nil
+	return keyed, nil
 }
 
 // Close fails pending requests and watches with [ErrClosed] and stops renewing
@@ -113,7 +124,7 @@ func (c *Client) Close() error {
 	c.mutex.Unlock()
 	c.rpc.Close()
 	c.goroutines.Wait()
-	return c.transport.Close()
+	return errors.Join(c.spare.close(), c.transport.Close())
 }
 
 // startGoroutine runs task, which must end with c.ctx, unless the client is closed.

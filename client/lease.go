@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
@@ -277,7 +278,9 @@ func (l *Lease) getKeyLossCause() error {
 func (l *Lease) recordRenewal(sentAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.renewedAt, l.roundTrip = sentAt, time.Since(sentAt)
+	if sentAt.After(l.renewedAt) { // a repetition may have overtaken it
+		l.renewedAt, l.roundTrip = sentAt, time.Since(sentAt)
+	}
 }
 
 func (l *Lease) getRoundTrip() time.Duration {
@@ -301,9 +304,13 @@ func (l *Lease) renewUntilDone() {
 	results := make(chan error, 1)
 	var sentAt time.Time
 	isRenewing := false
+	var isRepeating atomic.Bool
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for l.Err() == nil {
+		if isRenewing {
+			l.repeatLateRenewal(sentAt, &isRepeating)
+		}
 		age := l.getAge()
 		delay := min(l.getSafeLifetime()-age, leaseCheckInterval)
 		if untilDue := max(l.ttl/3-age, renewRetryInterval-time.Since(sentAt)); !isRenewing && untilDue > 0 {

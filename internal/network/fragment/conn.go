@@ -1,5 +1,5 @@
 // Package fragment carries messages of any length over a stream of short
-// frames. Timeouts apply to each frame, so a long message on a slow link is
+// frames. Timeouts apply to each frame, or to each part of a slow one, so a long message on a slow link is
 // told apart from a silent peer.
 package fragment
 
@@ -26,10 +26,9 @@ const (
 
 // Stream is the part of transport.Stream that a Conn uses.
 type Stream interface {
-	ReadFrame() (frameType uint8, payload []byte, err error)
+	ReadFrameWithin(timeout time.Duration) (frameType uint8, payload []byte, err error)
 	WriteFrame(frameType uint8, parts ...[]byte) error
 	Flush() error
-	SetReadDeadline(time.Time) error
 	SetWriteDeadline(time.Time) error
 }
 
@@ -97,7 +96,7 @@ func (c *Conn) writeFrameLocked(frameType uint8, parts ...[]byte) error {
 }
 
 // ReadMessage returns the next message, which the caller owns. It fails if the
-// message exceeds maxBytes or if one frame takes longer than frameTimeout.
+// message exceeds maxBytes or if one frame makes no progress for frameTimeout.
 func (c *Conn) ReadMessage(maxBytes int, frameTimeout time.Duration) (messageType uint8, payload []byte, err error) {
 	messageType, payload, err = c.readFrame(frameTimeout)
 	if err != nil {
@@ -137,10 +136,7 @@ func (c *Conn) readFragments(length int, frameTimeout time.Duration) ([]byte, er
 }
 
 func (c *Conn) readFrame(timeout time.Duration) (uint8, []byte, error) {
-	if err := c.stream.SetReadDeadline(time.Now().Add(timeout)); err != nil {
-		return 0, nil, err
-	}
-	frameType, payload, err := c.stream.ReadFrame()
+	frameType, payload, err := c.stream.ReadFrameWithin(timeout)
 	c.receivedBytes.Add(int64(len(payload)))
 	return frameType, payload, err
 }

@@ -15,7 +15,7 @@ import (
 // frameQueue is a Stream that reads what was written. Each frame starts with its type.
 type frameQueue struct{ frames [][]byte }
 
-func (q *frameQueue) ReadFrame() (uint8, []byte, error) {
+func (q *frameQueue) ReadFrameWithin(time.Duration) (uint8, []byte, error) {
 	if len(q.frames) == 0 {
 		return 0, nil, io.EOF
 	}
@@ -30,7 +30,6 @@ func (q *frameQueue) WriteFrame(frameType uint8, parts ...[]byte) error {
 }
 
 func (q *frameQueue) Flush() error                     { return nil }
-func (q *frameQueue) SetReadDeadline(time.Time) error  { return nil }
 func (q *frameQueue) SetWriteDeadline(time.Time) error { return nil }
 
 func TestMessagesRoundTripInShortFrames(t *testing.T) {

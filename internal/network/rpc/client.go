@@ -106,15 +106,16 @@ type Client struct {
 	lastCallNumber uint64
 	lastAttemptID  uint64
 
-	directory     directory
-	links         map[identity.Key]*link
-	local         *link // nil without Config.Local
-	leader        *link
-	hasDiscovered bool // since the last tick
-	ranking       ranking
-	paths         leaderPaths
-	loss          lossState
-	surveyDueAt   time.Duration
+	directory      directory
+	membersRequest membersRequest
+	links          map[identity.Key]*link
+	local          *link // nil without Config.Local
+	leader         *link
+	hasDiscovered  bool // since the last tick
+	ranking        ranking
+	paths          leaderPaths
+	loss           lossState
+	surveyDueAt    time.Duration
 	// confirmer, which may be nil, was asked to report the commit of awaitedEntry.
 	confirmer    *link
 	awaitedEntry protocol.EntryID

@@ -94,6 +94,8 @@ func (c *Client) handleStreamEnd(link *link, err error) {
 	link.setState(linkDown)
 	link.stream, link.view, link.cancelledIDs, link.probe = nil, protocol.View{}, nil, probeState{}
 	link.early, link.awaitedEntry = nil, protocol.EntryID{}
+	link.requestedMembersVersion = 0
+	c.requestMembersLocked()
 	c.forgetCommitsLocked()
 	if link.isTunnel() {
 		c.removeTunnelLocked(link)

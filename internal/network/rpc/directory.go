@@ -114,6 +114,10 @@ func (c *Client) handleMembers(link *link, members *membership.List) {
 		c.updateLeaderLocked()
 		c.dispatchWaitingLocked(true)
 	}
+	if c.membersRequest.source == link {
+		c.membersRequest.source = nil
+	}
+	c.requestMembersLocked()
 	c.unlockAndDeliver()
 }
 

@@ -96,6 +96,8 @@ type link struct {
 	window       int
 	cancelledIDs []uint64
 	needsMembers bool
+	// requestedMembersVersion is the version that the node had when this stream last asked for its list.
+	requestedMembersVersion uint64
 
 	health [readClassCount]readHealth
 	floor  position // of the results from this node

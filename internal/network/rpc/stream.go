@@ -194,14 +194,14 @@ func (c *Client) readResponses(link *link, stream *transport.Stream) error {
 	var results []result
 	// Results that arrived before a failure are still valid.
 	defer func() { c.handleResults(link, results) }()
-	_ = stream.SetReadDeadline(time.Now().Add(openTimeout))
-	for isFirst := true; ; isFirst = false {
-		frameType, payload, err := stream.ReadFrame()
+	readFrame := func() (uint8, []byte, error) {
+		defer func() { _ = stream.SetReadDeadline(time.Time{}) }()
+		return stream.ReadFrameWithin(openTimeout)
+	}
+	for readLaterFrame := stream.ReadFrame; ; readFrame = readLaterFrame {
+		frameType, payload, err := readFrame()
 		if err != nil {
 			return err
-		}
-		if isFirst {
-			_ = stream.SetReadDeadline(time.Time{})
 		}
 		message, err := assembler.Add(frameType, payload)
 		if err != nil {
@@ -252,11 +252,7 @@ func decodeResult(frameType uint8, message []byte) (decoded result, err error) {
 func (c *Client) handleResults(link *link, results []result) {
 	c.mutex.Lock()
 	defer c.unlockAndDeliver()
-	link.heardAt = c.clock.now
-	link.probe.recordFrame(c.clock.now)
-	if link.state == linkSilent {
-		link.setState(linkLive)
-	}
+	link.recordLife(c.clock.now)
 	for _, result := range results {
 		if c.loss.isObserved {
 			c.loss.recordReply(link.sent[result.attemptID], c.clock.now)
@@ -322,11 +318,7 @@ func (c *Client) handleView(link *link, stream *transport.Stream, view protocol.
 		link.recordFirstView(stream)
 	}
 	link.view, c.ranking.dueAt = view, 0
-	hasNewerMembers := c.directory.isNewerVersion(view.MembersVersion) && c.directory.isTrusted(link.key)
-	if hasNewerMembers && c.config.GetMembers == nil {
-		link.needsMembers = true
-		syncutil.Notify(link.wakeWriter)
-	}
+	c.requestMembersLocked()
 	c.updateLeaderLocked()
 	c.updatePathsLocked()
 	c.leaveImpairedNodesLocked()

@@ -71,9 +71,11 @@ func (c *Client) tickLocked() {
 	c.pollLocalNodeLocked()
 	for link := range c.allLinksLocked {
 		link.growWindow()
+		c.observeTransferLocked(link)
 		c.checkSilenceLocked(link)
 		c.checkResponsivenessLocked(link)
 	}
+	c.requestMembersLocked()
 	c.updatePathsLocked()
 	c.leaveImpairedNodesLocked()
 	if c.isInMinorityLocked() {

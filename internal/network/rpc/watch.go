@@ -145,8 +145,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 	w.repeatCount = w.partialCount
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
 	for checkedAt := time.Now(); ; {
-		_ = stream.SetReadDeadline(time.Now().Add(watchSilenceTimeout))
-		frameType, message, err := stream.ReadFrame()
+		frameType, message, err := stream.ReadFrameWithin(watchSilenceTimeout)
 		if err != nil {
 			return interruption{err}
 		}

@@ -50,8 +50,9 @@ type connection struct {
 	hasReservations   bool             // or has requested them
 	maxClusterVersion version.Protocol // as a voter has reported it, or 0
 
-	isStalled atomic.Bool
-	poller    TCPPoller
+	isStalled   atomic.Bool
+	receiptTime atomic.Int64 // of the last messageReceipt, in Unix nanoseconds
+	poller      TCPPoller
 	liveness
 	linkExchange
 }
@@ -123,6 +124,7 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 		isLowerKeyDial:  link.isOutbound == (t.self.Compare(id.key) < 0),
 		isBetweenVoters: received.role == membership.RoleVoter && t.isVoterPairLocked(id),
 	}
+	link.socket.records.forgetHandshake()
 	conn.session = t.newSession(conn, link.secureConn, link.rtt)
 	conn.startLiveness(t.clock.advance())
 	state := &peer.lanes[conn.lane]

@@ -81,6 +81,7 @@ type liveness struct {
 	receivedBytes    uint64
 	countedSentBytes uint64 // the part of stats.SentBytes that the metric includes
 	hasReceived      bool   // during the last tick
+	isSlowTransfer   bool   // when it last received anything
 
 	receiveTime, sendTime, pingTime time.Duration
 	useTime                         time.Duration // when it last had a stream
@@ -132,7 +133,10 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 	if c.hasReceived = receivedBytes != c.receivedBytes; c.hasReceived {
 		c.receiveTime = now
 	}
-	if receivedBytes-c.receivedBytes >= bulkBytesPerTick {
+	if c.hasReceived {
+		c.isSlowTransfer = !c.isBetweenVoters && c.getSlowTransferAge() <= tickInterval
+	}
+	if receivedBytes-c.receivedBytes >= bulkBytesPerTick || c.hasReceived && c.isSlowTransfer {
 		c.bulkTime = now
 	}
 	c.receivedBytes = receivedBytes
@@ -204,7 +208,11 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	if isCongested {
 		timeout = congestedSilenceTimeout
 	}
-	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance)
+	stallAllowance := allowance
+	if c.isSlowTransfer {
+		stallAllowance += slowStallAllowance
+	}
+	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+stallAllowance)
 	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
 		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
 	if silence > timeout+allowance || c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance {

@@ -24,6 +24,7 @@ const (
 	messageLoss                              // a packet to the sender was lost
 	messageMaxClusterVersion                 // version (1), between voters of version 2 or later
 	messageLinks                             // voter links, from version 2 on
+	messageReceipt                           // part of a slow record has arrived; from version 2 on
 )
 
 // Message is what a peer passed to SendMessage. The receiver owns Payload.
@@ -135,6 +136,9 @@ func (t *Transport) handleMessage(conn *connection, message []byte) error {
 		return t.handleMaxClusterVersion(conn, body)
 	case messageLinks:
 		return t.handleLinks(conn, body)
+	case messageReceipt:
+		conn.receiptTime.Store(time.Now().UnixNano())
+		return nil
 	case messageLoss:
 		conn.session.RecordLoss()
 		return nil

@@ -167,6 +167,7 @@ func (t *Transport) sendPingsLocked(peer *peer, lane lane) time.Duration {
 		case conn.isBetweenVoters:
 			interval = voterPingInterval
 		}
+		conn.sendReceiptIfDue(now)
 		conn.pingIfDue(now, interval)
 		if conn.hasProbeTimeout {
 			delay = fastTickInterval

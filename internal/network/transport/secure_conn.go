@@ -30,6 +30,7 @@ var (
 type socket struct {
 	net.Conn
 	receivedBytes atomic.Uint64
+	records       recordTimer
 
 	// Owned by the reader.
 	readBuffer *[readBufferBytes]byte // borrowed while bulk data is arriving
@@ -60,7 +61,9 @@ func (s *socket) Read(destination []byte) (int, error) {
 			readBufferPool.Put(s.readBuffer)
 			s.readBuffer, s.unread = nil, nil
 		}
+		s.records.beginRead()
 		count, err := s.Conn.Read(target)
+		s.records.endRead(count)
 		s.receivedBytes.Add(uint64(count))
 		s.isBulk = count >= tlsRecordBytes/2
 		if s.readBuffer == nil || count == 0 {
@@ -105,6 +108,12 @@ func releaseWriteBuffer(buffer *[]byte) {
 type secureConn struct {
 	*tls.Conn
 	socket *socket
+}
+
+func (c *secureConn) Read(destination []byte) (int, error) {
+	count, err := c.Conn.Read(destination)
+	c.socket.records.endRecord()
+	return count, err
 }
 
 // encrypt returns the records for data, after any that TLS has written by itself. An error is latched in writeErr.

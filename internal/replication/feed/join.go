@@ -31,9 +31,10 @@ func (a *attachment) close() {
 func (r *receiver) joinUpstream(
 	ctx context.Context, key identity.Key, join joinRequest, isImprovement bool,
 ) (*attachment, error) {
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	deadline := time.Now().Add(joinTimeout)
+	dialCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()
-	stream, err := r.transport.OpenStream(ctx, key, transport.StreamFeed)
+	stream, err := r.transport.OpenStream(dialCtx, key, transport.StreamFeed)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +47,10 @@ func (r *receiver) joinUpstream(
 	lastIndex, _ := r.replica.log.Last()
 	a.hasSentStart = !isImprovement && lastIndex <= r.replica.store.Position().RaftIndex
 	stopClosing := context.AfterFunc(ctx, func() { stream.Close() })
-	a.acceptance, err = a.exchangeJoin(join)
+	r.joiningStreams.Store(stream, nil)
+	defer r.joiningStreams.Delete(stream)
+	// The reply may have the member list, so its timeout restarts while a slow link delivers it.
+	a.acceptance, err = a.exchangeJoin(join, max(time.Until(deadline), heartbeatTimeout))
 	if !stopClosing() {
 		err = ctx.Err()
 	}
@@ -57,7 +61,7 @@ func (r *receiver) joinUpstream(
 	return a, nil
 }
 
-func (a *attachment) exchangeJoin(join joinRequest) (acceptance, error) {
+func (a *attachment) exchangeJoin(join joinRequest, replyTimeout time.Duration) (acceptance, error) {
 	r := a.receiver
 	join.version, join.role, join.pinnedName = min(a.stream.Version(), version.V2), r.role, r.pinnedName
 	join.membersVersion, join.raftIndex = getVersion(r.getMembers()), r.replica.store.Position().RaftIndex
@@ -68,7 +72,7 @@ func (a *attachment) exchangeJoin(join joinRequest) (acceptance, error) {
 	if a.hasSentStart {
 		_ = a.sendStart() // fails if the refusal was quick, which the read then returns
 	}
-	messageType, payload, err := a.conn.ReadMessage(maxDownwardBytes, joinTimeout)
+	messageType, payload, err := a.conn.ReadMessage(maxDownwardBytes, replyTimeout)
 	switch {
 	case err != nil:
 		return acceptance{}, err
@@ -78,6 +82,16 @@ func (a *attachment) exchangeJoin(join joinRequest) (acceptance, error) {
 		return acceptance{}, decodeRefusal(payload)
 	}
 	return acceptance{}, newUnexpectedMessageError(messageType)
+}
+
+// isReceivingJoinReply reports whether a slow link is delivering a reply, which further attempts would only delay.
+func (r *receiver) isReceivingJoinReply() bool {
+	for stream := range r.joiningStreams.Range {
+		if stream.(*transport.Stream).GetSlowTransferAge() < joinStagger {
+			return true
+		}
+	}
+	return false
 }
 
 func getVersion(members *membership.List) uint64 {

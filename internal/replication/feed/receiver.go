@@ -85,6 +85,8 @@ type receiver struct {
 	// isRejected means that a voter has refused this node's key since its last subscription.
 	isRejected atomic.Bool
 	isBusy     atomic.Bool // see busyWindow
+	// joiningStreams has each *transport.Stream that awaits the reply to a join.
+	joiningStreams sync.Map
 
 	mutex          sync.Mutex
 	status         Status

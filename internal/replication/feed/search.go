@@ -71,7 +71,8 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 		if next == nil && s.inFlightCount == 0 && policy.isImprovement() {
 			return nil, errNoImprovement
 		}
-		hasCapacity := s.inFlightCount < maxJoinsInFlight && !now.Before(s.nextJoinTime)
+		hasCapacity := s.inFlightCount < maxJoinsInFlight && !now.Before(s.nextJoinTime) &&
+			!s.receiver.isReceivingJoinReply()
 		if next != nil && (hasCapacity || next.isPrevious) {
 			s.startAttempt(ctx, next, now)
 			continue

@@ -201,6 +201,7 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 		return fmt.Errorf("open snapshot: %w", err)
 	}
 	defer export.Close()
+	export.StartWithSmallChunks()
 	s.isRecovering = true
 	s.advanceHold(export.RaftIndex())
 	s.server.idleHolds.Release(s.key)

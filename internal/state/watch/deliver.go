@@ -11,6 +11,8 @@ import (
 const (
 	// partialBytes is the size at which a response ends within a log index, if the watch allows that.
 	partialBytes = 4 << 20
+	// firstChunkBytes takes 2 s at 128 kbit/s.
+	firstChunkBytes = 32 << 10
 	// maxWholeIndexBytes bounds one log index for a receiver that needs it in one response. The rest of the
 	// message limit is for the chunk before that index and the last event.
 	maxWholeIndexBytes = protocol.MaxResponseMessageBytes / 16 * 15
@@ -110,6 +112,10 @@ func (w *watcher) refuseLogIndex(converted []protocol.WatchEvent, logIndex uint6
 	return nil, err
 }
 
+// getChunkBytes doubles up to chunkBytes. A client resumes only after a whole response, so it would
+// otherwise make no progress on connections that carry less than one before they break.
+func (w *watcher) getChunkBytes() int { return min(firstChunkBytes<<w.fullChunkCount, chunkBytes) }
+
 // convertChunk appends the first events to converted, at least one and about chunkBytes of them.
 // It also returns an estimate of their encoded size.
 func (w *watcher) convertChunk(
@@ -128,7 +134,10 @@ func (w *watcher) convertChunk(
 			if previous != nil {
 				encodedBytes += encodedOverheadBytes + len(previous.Key) + len(previous.Value)
 			}
-			if encodedBytes >= chunkBytes {
+			if limit := w.getChunkBytes(); encodedBytes >= limit {
+				if limit < chunkBytes {
+					w.fullChunkCount++
+				}
 				break
 			}
 		}

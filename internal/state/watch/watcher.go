@@ -43,6 +43,7 @@ type watcher struct {
 	// pinnedBytes is what the events being delivered count, and neededBytes is described at errMemoryShort.
 	pinnedBytes, neededBytes int64
 	isWithinIndex            bool // the last response was partial
+	fullChunkCount           int  // of the chunks that have reached getChunkBytes, until that is chunkBytes
 
 	idleTimer        *time.Timer
 	idle             <-chan time.Time // nil without a progress interval

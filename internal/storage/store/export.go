@@ -26,6 +26,8 @@ const (
 	changeOverheadBytes = 24
 	// maxTailChunks bounds the chunks of log between two of keys, so that the scan ends even on a link that is slower than the writes.
 	maxTailChunks = 7
+	// firstChunkBytes takes 2 s at 128 kbit/s.
+	firstChunkBytes = 32 << 10
 	// catchUpTimeout is how long an export waits for this store to reach the receiver's position.
 	catchUpTimeout = 5 * time.Second
 )
@@ -40,6 +42,7 @@ type Export struct {
 	installCount   uint64
 	hasEnd         bool // progress.state is the final state
 	tailChunkCount int  // since the last chunk of keys
+	nextChunkBytes int  // the target size
 	hold           *wal.Hold
 	err            error
 	isBackground   bool
@@ -67,6 +70,7 @@ func (s *Store) OpenExport(encodedCursor []byte, filter Filter) (*Export, error)
 		return nil, protocol.Errorf(protocol.CodeNotHeld, "this node does not hold the system key space")
 	}
 	e := &Export{store: s, filter: filter, receiver: receiver, progress: receiver.progress, installCount: current.installCount}
+	e.nextChunkBytes = targetChunkBytes
 	e.keyRanges, e.isSelected = getKeyRanges(filter.Prefixes), newChangeSelector(filter)
 	e.receiverPrefixes = receiver.prefixes.BuildIndex()
 	baseIndex, _ := s.log.Base()
@@ -129,6 +133,10 @@ func (e *Export) Close() {
 // RunInBackground makes Next use the node's budget for background work. That suits a backup, but not a peer's catch-up.
 func (e *Export) RunInBackground() { e.isBackground = true }
 
+// StartWithSmallChunks doubles the size of the chunks from firstChunkBytes on. A receiver resumes only after a whole
+// chunk, so it would otherwise make no progress on connections that carry less than one before they break.
+func (e *Export) StartWithSmallChunks() { e.nextChunkBytes = firstChunkBytes }
+
 // Next returns the next chunk, or io.EOF after the last. An error is final, and
 // wraps wal.ErrCompacted if the transfer was too slow for the log's retention.
 func (e *Export) Next(ctx context.Context) (chunk []byte, err error) {
@@ -152,7 +160,8 @@ func (e *Export) Next(ctx context.Context) (chunk []byte, err error) {
 }
 
 func (e *Export) buildChunk(ctx context.Context) ([]byte, error) {
-	var builder chunkBuilder
+	builder := chunkBuilder{targetBytes: e.nextChunkBytes}
+	e.nextChunkBytes = min(2*e.nextChunkBytes, targetChunkBytes)
 	if e.err = e.fillChunk(ctx, &builder); e.err != nil {
 		return nil, e.err
 	}
@@ -198,10 +207,11 @@ func packValuesInParallel(blocks []byte, changes []datafile.Change, maxWorkers i
 type chunkBuilder struct {
 	changes                 []datafile.Change
 	inputBytes, outputBytes int
+	targetBytes             int
 }
 
 func (b *chunkBuilder) isFull() bool {
-	return b.outputBytes >= targetChunkBytes || b.inputBytes >= maxChunkInputBytes
+	return b.outputBytes >= b.targetBytes || b.inputBytes >= maxChunkInputBytes
 }
 
 func (b *chunkBuilder) add(change record.Change, valueLength uint32) {
@@ -285,7 +295,7 @@ func (e *Export) addKeys(builder *chunkBuilder) error {
 		e.progress.phase, e.progress.nextKey = e.progress.phase+1, nil
 		return nil
 	}
-	request.MaxItems, request.MaxBytes = maxPageItems, targetChunkBytes-builder.outputBytes
+	request.MaxItems, request.MaxBytes = maxPageItems, builder.targetBytes-builder.outputBytes
 	request.MaxWorkers = e.maxWorkers
 	page, err := Reader{Store: e.store}.readPage(request)
 	if err != nil {

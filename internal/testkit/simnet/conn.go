@@ -2,6 +2,7 @@ package simnet
 
 import (
 	"bytes"
+	"cmp"
 	"io"
 	"net"
 	"os"
@@ -28,6 +29,7 @@ type pipe struct {
 	changed     *sync.Cond
 	packets     []packet
 	queuedBytes int
+	queue       queue  // see SetConnectionRate
 	lostCount   uint32 // of the writes that needed a retransmission
 
 	readDeadline, writeDeadline    time.Time
@@ -67,6 +69,9 @@ func (p *pipe) sendLocked(data []byte) {
 		return
 	}
 	arrivalTime, isLost := p.from.network.scheduleLocked(p.from, p.to, len(data))
+	if p.queue.bytesPerSecond = cmp.Or(p.from.connectionRate, p.to.connectionRate); p.queue.bytesPerSecond > 0 {
+		arrivalTime = p.queue.enqueue(arrivalTime, len(data))
+	}
 	if isLost {
 		p.lostCount++
 	}
@@ -130,7 +135,7 @@ func (c *conn) Write(data []byte) (int, error) {
 		case written == len(data):
 			return written, nil
 		case p.queuedBytes < maxQueuedBytes:
-			count := min(len(data)-written, maxPacketBytes)
+			count := min(len(data)-written, cmp.Or(p.from.network.packetBytes, maxPacketBytes))
 			p.sendLocked(bytes.Clone(data[written : written+count]))
 			written += count
 		case isRejected:

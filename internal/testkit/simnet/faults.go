@@ -21,6 +21,9 @@ func (n *Network) updateLink(from, to string, change func(*link)) {
 // SetDefaultDelay sets the one-way delay of every link that has none of its own.
 func (n *Network) SetDefaultDelay(delay time.Duration) { n.update(func() { n.defaultDelay = delay }) }
 
+// UseSmallPackets delivers data in IP packets instead of larger units, as a slow link needs.
+func (n *Network) UseSmallPackets() { n.update(func() { n.packetBytes = ipPayloadBytes }) }
+
 // SetDelay sets the delay of one direction.
 func (n *Network) SetDelay(from, to string, delay time.Duration) {
 	n.updateLink(from, to, func(l *link) { l.delay, l.hasDelay = delay, true })
@@ -39,6 +42,12 @@ func (n *Network) SetUplink(name string, bytesPerSecond int) {
 // SetDownlink limits everything that a host receives. Zero removes the limit.
 func (n *Network) SetDownlink(name string, bytesPerSecond int) {
 	n.update(func() { n.getHostLocked(name).downlink.bytesPerSecond = bytesPerSecond })
+}
+
+// SetConnectionRate limits each direction of each connection of a host. Unlike the queue of an uplink, that of a
+// connection delays no other and ends with it, as if the data waited in a socket's buffer.
+func (n *Network) SetConnectionRate(name string, bytesPerSecond int) {
+	n.update(func() { n.getHostLocked(name).connectionRate = bytesPerSecond })
 }
 
 // SetAccessDelay adds a one-way delay to everything that a host sends or receives.

@@ -25,6 +25,7 @@ type Network struct {
 	links        map[[2]*Host]*link
 	pipes        map[*pipe]struct{}
 	defaultDelay time.Duration
+	packetBytes  int           // 0 is maxPacketBytes
 	changed      chan struct{} // closed when a partition heals
 	random       *rand.Rand
 }
@@ -63,6 +64,7 @@ type Host struct {
 	// The access link, which all of the host's traffic crosses.
 	uplink, downlink queue
 	accessDelay      time.Duration
+	connectionRate   int // see SetConnectionRate
 }
 
 // Host returns the host called name, and creates it on first use.

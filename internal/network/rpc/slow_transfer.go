@@ -1,0 +1,94 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+const (
+	// transferGap exceeds the time between two packets at 128 kbit/s, and between two receipts.
+	transferGap = 150 * time.Millisecond
+	// membersFallbackDelay is how long a node may neither send nor continue the member list before another is asked.
+	membersFallbackDelay = 500 * time.Millisecond
+	// backlogCallCount calls on one link delay the next by more than a commit.
+	backlogCallCount = 4096
+)
+
+// membersRequest is the download of the member list. Only one runs, since copies would share a slow link.
+type membersRequest struct {
+	source *link // nil if there is none
+	time   time.Time
+}
+
+func (l *link) getTransferAge() time.Duration {
+	if l.stream == nil {
+		return transport.NoSlowTransfer
+	}
+	return l.stream.GetSlowTransferAge()
+}
+
+// observeTransferLocked runs on each tick. Progress of a slow transfer counts like a frame from the node.
+func (c *Client) observeTransferLocked(link *link) {
+	if link.getTransferAge() > transferGap {
+		return
+	}
+	link.recordLife(c.clock.now)
+	if link != c.membersRequest.source {
+		return
+	}
+	for _, waiting := range c.waiting { // the member list may be what they wait for
+		waiting.retry.failingSince = c.clock.now
+	}
+}
+
+func (l *link) recordLife(now time.Duration) {
+	l.heardAt = now
+	l.probe.recordFrame(now)
+	if l.state == linkSilent {
+		l.setState(linkLive)
+	}
+}
+
+// requestMembersLocked asks for a newer member list, unless a download is making progress.
+func (c *Client) requestMembersLocked() {
+	if c.config.GetMembers != nil {
+		return
+	}
+	request := &c.membersRequest
+	if source := request.source; source != nil {
+		idleDuration := min(time.Since(request.time), source.getTransferAge())
+		isAwaited := c.directory.isNewerVersion(source.view.MembersVersion)
+		if isAwaited && idleDuration < source.probe.roundTrip+membersFallbackDelay {
+			return
+		}
+		request.source = nil
+	}
+	var best *link
+	for _, link := range c.links {
+		version := link.view.MembersVersion
+		isCandidate := c.directory.isNewerVersion(version) && version > link.requestedMembersVersion
+		if isCandidate && c.directory.isTrusted(link.key) && (best == nil || version > best.view.MembersVersion) {
+			best = link
+		}
+	}
+	if best == nil {
+		return
+	}
+	request.source, request.time = best, time.Now()
+	best.needsMembers, best.requestedMembersVersion = true, best.view.MembersVersion
+	syncutil.Notify(best.wakeWriter)
+}
+
+// HasBacklog reports whether the client's own traffic may be delaying its requests.
+func (c *Client) HasBacklog() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for link := range c.allLinksLocked {
+		if link.getTransferAge() < silenceTimeout || len(link.sent)+len(link.queue) >= backlogCallCount {
+			return true
+		}
+	}
+	return false
+}

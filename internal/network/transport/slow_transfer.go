@@ -1,0 +1,120 @@
+package transport
+
+import (
+	"errors"
+	"math"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/version"
+)
+
+// On a slow link a TLS record can take a second, and a frame behind a queue far longer. A record that
+// arrives in parts tells such a link from a silent peer. Pings fit one packet, so they cannot fake that progress.
+// The receiver reports it with receipts, because the sender's own pings wait behind its data.
+
+const (
+	// minSlowRecordDuration is how long a full record takes at 65 Mbit/s.
+	minSlowRecordDuration = 2 * time.Millisecond
+	// slowStallAllowance covers the gaps between the packets of a slow transfer, and a retransmission.
+	slowStallAllowance = 500 * time.Millisecond
+	// NoSlowTransfer is the age of the progress on a connection that has had no slow transfer.
+	NoSlowTransfer = time.Duration(math.MaxInt64)
+)
+
+// recordTimer observes the reads of one socket. Its atomic times are in Unix nanoseconds, or 0.
+type recordTimer struct {
+	// Owned by the reader.
+	isPartial   bool      // bytes have arrived since TLS last returned plaintext
+	partialTime time.Time // of the first read that continued them, or zero
+
+	waitTime     atomic.Int64 // when the running read began, if it continues a record
+	progressTime atomic.Int64 // when part of a slow record last arrived
+}
+
+func (r *recordTimer) beginRead() {
+	if !r.isPartial {
+		return
+	}
+	now := time.Now()
+	if r.partialTime.IsZero() {
+		r.partialTime = now
+	}
+	r.waitTime.Store(now.UnixNano())
+}
+
+func (r *recordTimer) endRead(byteCount int) {
+	if r.isPartial {
+		if now := time.Now(); byteCount > 0 && now.Sub(r.partialTime) >= minSlowRecordDuration {
+			r.progressTime.Store(now.UnixNano())
+		}
+		r.waitTime.Store(0)
+	}
+	r.isPartial = true
+}
+
+func (r *recordTimer) endRecord() { r.isPartial, r.partialTime = false, time.Time{} }
+
+// forgetHandshake is for the reader too. The round trips of a handshake look like a slow record.
+func (r *recordTimer) forgetHandshake() {
+	r.endRecord()
+	r.progressTime.Store(0)
+}
+
+func (r *recordTimer) getProgressAge() time.Duration {
+	age := getAge(&r.progressTime)
+	if waitDuration := getAge(&r.waitTime); waitDuration >= minSlowRecordDuration {
+		return min(age, waitDuration)
+	}
+	return age
+}
+
+func getAge(unixNanoseconds *atomic.Int64) time.Duration {
+	stored := unixNanoseconds.Load()
+	if stored == 0 {
+		return NoSlowTransfer
+	}
+	if age := time.Since(time.Unix(0, stored)); age >= 0 {
+		return age
+	}
+	return NoSlowTransfer // the wall clock has stepped back
+}
+
+func (c *connection) getSlowTransferAge() time.Duration {
+	if c.socket == nil {
+		return NoSlowTransfer
+	}
+	return min(c.socket.records.getProgressAge(), getAge(&c.receiptTime))
+}
+
+// sendReceiptIfDue runs on each tick. Voters have their own receipts.
+func (c *connection) sendReceiptIfDue(now time.Duration) {
+	if c.isBetweenVoters || !c.hasReceived || c.socket.records.getProgressAge() > tickInterval {
+		return
+	}
+	if c.version >= version.V2 {
+		c.sendNotice(messageReceipt, nil)
+	} else if now-c.pingTime >= tickInterval {
+		c.sendPing(now)
+	}
+}
+
+// GetSlowTransferAge returns how long ago the connection last made progress with a transfer that its link delays,
+// in either direction, or NoSlowTransfer. Any frame of the stream may be waiting behind that transfer.
+func (s *Stream) GetSlowTransferAge() time.Duration { return s.conn.getSlowTransferAge() }
+
+// ReadFrameWithin is ReadFrame with a timeout that each progress of a slow transfer restarts.
+// It replaces the read deadline.
+func (s *Stream) ReadFrameWithin(timeout time.Duration) (frameType uint8, payload []byte, err error) {
+	for remaining := timeout; ; {
+		_ = s.SetReadDeadline(time.Now().Add(remaining))
+		frameType, payload, err = s.ReadFrame()
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return frameType, payload, err
+		}
+		if remaining = timeout - s.GetSlowTransferAge(); remaining <= 0 {
+			return 0, nil, err
+		}
+	}
+}
