@@ -14,7 +14,8 @@ chunks of snapshots and watches start at 32 KiB.
 
 **Left.** A single message that needs longer than its connection lasts never arrives. An abandoned response is not cancelled, though a slow link no longer causes one.
 
-**Cost.** One message kind in protocol version 2. A connection that dies within a slow transfer is reported as stalled 500 ms later.
+**Cost.** One message kind in protocol version 2. A connection that dies within a slow transfer is reported as stalled up to 500 ms later.
+It is closed after the same silence as before.
 
 **Tests.** `TestClientFinishesLargeTransfersOnASlowLink`, `TestNewClientDownloadsOneMemberList`, `TestWatchCatchesUpOnASlowLinkThatResets` and
 `TestLeafCatchesUpOnASlowLink` in the simulation.

@@ -50,9 +50,10 @@ type connection struct {
 	hasReservations   bool             // or has requested them
 	maxClusterVersion version.Protocol // as a voter has reported it, or 0
 
-	isStalled   atomic.Bool
-	receiptTime atomic.Int64 // of the last messageReceipt, in Unix nanoseconds
-	poller      TCPPoller
+	isStalled        atomic.Bool
+	receiptTime      atomic.Int64 // of the last messageReceipt, in Unix nanoseconds
+	receiptAllowance atomic.Int64 // its stall allowance, in nanoseconds
+	poller           TCPPoller
 	liveness
 	linkExchange
 }

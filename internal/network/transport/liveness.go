@@ -81,7 +81,8 @@ type liveness struct {
 	receivedBytes    uint64
 	countedSentBytes uint64 // the part of stats.SentBytes that the metric includes
 	hasReceived      bool   // during the last tick
-	isSlowTransfer   bool   // when it last received anything
+
+	stallAllowance time.Duration // when it last received anything; 0 without a slow transfer
 
 	receiveTime, sendTime, pingTime time.Duration
 	useTime                         time.Duration // when it last had a stream
@@ -133,10 +134,10 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 	if c.hasReceived = receivedBytes != c.receivedBytes; c.hasReceived {
 		c.receiveTime = now
 	}
-	if c.hasReceived {
-		c.isSlowTransfer = !c.isBetweenVoters && c.getSlowTransferAge() <= tickInterval
+	if c.hasReceived && !c.isBetweenVoters {
+		c.stallAllowance = c.getStallAllowance()
 	}
-	if receivedBytes-c.receivedBytes >= bulkBytesPerTick || c.hasReceived && c.isSlowTransfer {
+	if receivedBytes-c.receivedBytes >= bulkBytesPerTick || c.hasReceived && c.stallAllowance > 0 {
 		c.bulkTime = now
 	}
 	c.receivedBytes = receivedBytes
@@ -208,11 +209,7 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	if isCongested {
 		timeout = congestedSilenceTimeout
 	}
-	stallAllowance := allowance
-	if c.isSlowTransfer {
-		stallAllowance += slowStallAllowance
-	}
-	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+stallAllowance)
+	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance+c.stallAllowance)
 	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
 		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
 	if silence > timeout+allowance || c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance {

@@ -24,7 +24,7 @@ const (
 	messageLoss                              // a packet to the sender was lost
 	messageMaxClusterVersion                 // version (1), between voters of version 2 or later
 	messageLinks                             // voter links, from version 2 on
-	messageReceipt                           // part of a slow record has arrived; from version 2 on
+	messageReceipt                           // stall allowance in ms (varint), for a slow record; from version 2 on
 )
 
 // Message is what a peer passed to SendMessage. The receiver owns Payload.
@@ -137,8 +137,7 @@ func (t *Transport) handleMessage(conn *connection, message []byte) error {
 	case messageLinks:
 		return t.handleLinks(conn, body)
 	case messageReceipt:
-		conn.receiptTime.Store(time.Now().UnixNano())
-		return nil
+		return conn.handleReceipt(body)
 	case messageLoss:
 		conn.session.RecordLoss()
 		return nil

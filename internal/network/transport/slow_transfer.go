@@ -1,13 +1,16 @@
 package transport
 
 import (
+	"encoding/binary"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
 )
 
 // On a slow link a TLS record can take a second, and a frame behind a queue far longer. A record that
@@ -17,8 +20,11 @@ import (
 const (
 	// minSlowRecordDuration is how long a full record takes at 65 Mbit/s.
 	minSlowRecordDuration = 2 * time.Millisecond
-	// slowStallAllowance covers the gaps between the packets of a slow transfer, and a retransmission.
-	slowStallAllowance = 500 * time.Millisecond
+	// maxStallAllowance covers the gaps between the packets of a slow transfer, and a retransmission.
+	maxStallAllowance = 500 * time.Millisecond
+	// stallAllowanceFactor scales the allowance with the duration of the last slow record, so that a
+	// record that was a few milliseconds late on a fast link barely delays the report of a failure.
+	stallAllowanceFactor = 8
 	// NoSlowTransfer is the age of the progress on a connection that has had no slow transfer.
 	NoSlowTransfer = time.Duration(math.MaxInt64)
 )
@@ -31,6 +37,7 @@ type recordTimer struct {
 
 	waitTime     atomic.Int64 // when the running read began, if it continues a record
 	progressTime atomic.Int64 // when part of a slow record last arrived
+	slowDuration atomic.Int64 // how long that record had taken by then, in nanoseconds
 }
 
 func (r *recordTimer) beginRead() {
@@ -47,6 +54,7 @@ func (r *recordTimer) beginRead() {
 func (r *recordTimer) endRead(byteCount int) {
 	if r.isPartial {
 		if now := time.Now(); byteCount > 0 && now.Sub(r.partialTime) >= minSlowRecordDuration {
+			r.slowDuration.Store(int64(now.Sub(r.partialTime)))
 			r.progressTime.Store(now.UnixNano())
 		}
 		r.waitTime.Store(0)
@@ -70,6 +78,19 @@ func (r *recordTimer) getProgressAge() time.Duration {
 	return age
 }
 
+// getStallAllowance returns the further silence that the records of the last tick explain, or 0 if none was slow.
+func (r *recordTimer) getStallAllowance() time.Duration {
+	waitDuration := getAge(&r.waitTime)
+	switch {
+	case waitDuration >= minSlowRecordDuration && waitDuration <= tickInterval:
+		return maxStallAllowance // the duration of the incomplete record is not known yet
+	case getAge(&r.progressTime) <= tickInterval:
+		return min(stallAllowanceFactor*time.Duration(r.slowDuration.Load()), maxStallAllowance)
+	default:
+		return 0
+	}
+}
+
 func getAge(unixNanoseconds *atomic.Int64) time.Duration {
 	stored := unixNanoseconds.Load()
 	if stored == 0 {
@@ -88,13 +109,37 @@ func (c *connection) getSlowTransferAge() time.Duration {
 	return min(c.socket.records.getProgressAge(), getAge(&c.receiptTime))
 }
 
+// getStallAllowance covers the slow transfers of both directions.
+func (c *connection) getStallAllowance() time.Duration {
+	allowance := c.socket.records.getStallAllowance()
+	if getAge(&c.receiptTime) <= tickInterval {
+		return max(allowance, time.Duration(c.receiptAllowance.Load()))
+	}
+	return allowance
+}
+
+func (c *connection) handleReceipt(body []byte) error {
+	decoder := wire.NewDecoder(body)
+	milliseconds := min(decoder.ReadUint(), uint64(maxStallAllowance/time.Millisecond))
+	if err := decoder.Finish(); err != nil {
+		return fmt.Errorf("decode receipt: %w", err)
+	}
+	c.receiptAllowance.Store(int64(milliseconds) * int64(time.Millisecond))
+	c.receiptTime.Store(time.Now().UnixNano())
+	return nil
+}
+
 // sendReceiptIfDue runs on each tick. Voters have their own receipts.
 func (c *connection) sendReceiptIfDue(now time.Duration) {
-	if c.isBetweenVoters || !c.hasReceived || c.socket.records.getProgressAge() > tickInterval {
+	if c.isBetweenVoters || !c.hasReceived {
+		return
+	}
+	allowance := c.socket.records.getStallAllowance()
+	if allowance == 0 {
 		return
 	}
 	if c.version >= version.V2 {
-		c.sendNotice(messageReceipt, nil)
+		c.sendNotice(messageReceipt, binary.AppendUvarint(nil, uint64(allowance.Milliseconds())))
 	} else if now-c.pingTime >= tickInterval {
 		c.sendPing(now)
 	}
