@@ -20,6 +20,8 @@ const (
 	minLeafBatchBytes = 16 << 10
 	maxLeafBatchBytes = 1 << 20
 	changeBytes       = 128 // the approximate memory of a decoded change, without key and value
+	// A value of minUnsharedBytes or more has a block of its own, which is decompressed without the cache.
+	minUnsharedBytes = 64 << 10
 )
 
 // decodedEntry is an entry that is decoded at most once, by the first leaf's
@@ -161,8 +163,12 @@ func (b *Batch) AddEntries(cache *Cache, entries []wal.Entry, send func(...wal.E
 		}
 		if limit := minLeafBatchBytes + b.extraBytes; b.batch != nil && len(b.arena)+changeBytes*len(b.batch.Changes) >= limit {
 			b.extraBytes = min(2*limit, maxLeafBatchBytes) - minLeafBatchBytes
+			arena := b.arena
 			if err := send(b.TakeEntry()); err != nil {
 				return err
+			}
+			if position < len(decoded)-1 {
+				b.arena = arena[:0] // TakeEntry frees a large arena, which the next entry would allocate again
 			}
 		}
 	}
@@ -190,16 +196,31 @@ func (b *Batch) addEntry(cache *Cache, entry *decodedEntry) error {
 		if !b.isSelected(&source.Changes[index]) {
 			continue
 		}
-		value, err := entry.readValue(cache, entry.locations[index])
+		change := source.Changes[index]
+		change.Key = b.copyToArena(change.Key)
+		value, err := b.readValue(cache, entry, entry.locations[index])
 		if err != nil {
 			return err
 		}
-		change := source.Changes[index]
-		change.Key, change.Value = b.copyToArena(change.Key), b.copyToArena(value)
+		change.Value = b.copyToArena(value)
 		b.batch.Changes = append(b.batch.Changes, change)
 	}
 	b.attribution.AddBatch(source, entry.spans, b.batch.Changes[keptStart:])
 	return nil
+}
+
+// readValue decompresses a large value into the free end of the arena. A replay would otherwise
+// allocate gigabytes each second, and the heap would grow faster than the collector frees it.
+func (b *Batch) readValue(cache *Cache, entry *decodedEntry, location record.ValueLocation) ([]byte, error) {
+	if location.Length < minUnsharedBytes {
+		return entry.readValue(cache, location)
+	}
+	b.arena = slices.Grow(b.arena, int(location.Length))
+	block, err := record.DecodeBlock(b.arena[len(b.arena):], entry.Data[location.BlockOffset:][:location.BlockLength])
+	if err != nil {
+		return nil, err
+	}
+	return location.Slice(block)
 }
 
 func (b *Batch) isSelected(change *record.Change) bool {

@@ -1,6 +1,7 @@
 package leaffilter
 
 import (
+	"bytes"
 	"fmt"
 	"runtime"
 	"strings"
@@ -11,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
+	"github.com/delvane/peerlog/internal/testkit/race"
 )
 
 // makeFleetEntries returns entries of 30 puts of 1 KB, spread over 240 prefixes.
@@ -127,17 +129,60 @@ func BenchmarkPrefixes(b *testing.B) {
 	}
 }
 
-func TestReplayKeepsNoDecompressedValuesOfEarlierEntries(t *testing.T) {
-	const entryCount, valueBytes = 200, 1 << 20
-	entries, value := make([]wal.Entry, entryCount), make([]byte, valueBytes)
-	for index := range entries {
-		logIndex := record.InitialLogIndex + uint64(index) + 1
-		put := record.KeyValue{Key: []byte("map"), Value: value, CreateIndex: logIndex, ModIndex: logIndex, Version: 1}
-		batch := record.Batch{
-			BaseLogIndex: logIndex - 1, LastLogIndex: logIndex, Changes: []record.Change{{Kind: record.KindPut, KeyValue: put}},
+// makeCompressibleEntries returns entries with valueCount puts each. A value is its log index and then zeros.
+func makeCompressibleEntries(entryCount, valueCount, valueBytes int) (entries []wal.Entry) {
+	logIndex := uint64(record.InitialLogIndex)
+	for index := range entryCount {
+		batch := record.Batch{BaseLogIndex: logIndex}
+		for range valueCount {
+			logIndex++
+			batch.Changes = append(batch.Changes, record.Change{Kind: record.KindPut, KeyValue: record.KeyValue{
+				Key: []byte("map"), Value: makeSparseValue(logIndex, valueBytes),
+				CreateIndex: logIndex, ModIndex: logIndex, Version: 1,
+			}})
 		}
-		entries[index] = wal.Entry{Index: uint64(index + 1), Term: 1, Data: batch.Encode()}
+		batch.LastLogIndex = logIndex
+		entries = append(entries, wal.Entry{Index: uint64(index + 1), Term: 1, Data: batch.Encode()})
 	}
+	return entries
+}
+
+func makeSparseValue(logIndex uint64, valueBytes int) []byte {
+	value := make([]byte, valueBytes)
+	copy(value, fmt.Sprint(logIndex))
+	return value
+}
+
+func TestReplayOfLargeValuesReusesItsBuffer(t *testing.T) {
+	const entryCount, valueCount, valueBytes = 50, 2, 512 << 10
+	entries, filter := makeCompressibleEntries(entryCount, valueCount, valueBytes), Batch{Prefixes: membership.AllPrefixes}
+	var filtered []wal.Entry
+	var before, after runtime.MemStats
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // the encoder's pool has a buffer for each processor
+	runtime.ReadMemStats(&before)
+	require.NoError(t, filter.AddEntries(&Cache{}, entries, func(sent ...wal.Entry) error {
+		filtered = append(filtered, sent...)
+		return nil
+	}))
+	runtime.ReadMemStats(&after)
+	if !race.IsEnabled { // the detector makes the encoder's pool drop its buffers
+		require.Less(t, after.TotalAlloc-before.TotalAlloc, uint64(entryCount*valueCount*valueBytes/2))
+	}
+	require.Len(t, filtered, entryCount)
+	for _, entry := range filtered {
+		batch, err := record.Decode(entry.Data)
+		require.NoError(t, err)
+		require.Len(t, batch.Changes, valueCount)
+		for _, change := range batch.Changes {
+			require.Equal(t, "map", string(change.Key))
+			require.True(t, bytes.Equal(makeSparseValue(change.ModIndex, valueBytes), change.Value))
+		}
+	}
+}
+
+func TestReplayKeepsNoDecompressedValuesOfEarlierEntries(t *testing.T) {
+	const entryCount, entryBytes, valueBytes = 200, 1 << 20, minUnsharedBytes / 2
+	entries := makeCompressibleEntries(entryCount, entryBytes/valueBytes, valueBytes)
 	measureHeap := func() int64 {
 		var statistics runtime.MemStats
 		runtime.GC()
@@ -153,5 +198,5 @@ func TestReplayKeepsNoDecompressedValuesOfEarlierEntries(t *testing.T) {
 		return nil
 	}))
 	require.Positive(t, grownBytes)
-	require.Less(t, grownBytes, int64(maxCacheBytes+32*valueBytes))
+	require.Less(t, grownBytes, int64(maxCacheBytes+32*entryBytes))
 }
