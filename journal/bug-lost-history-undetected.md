@@ -18,6 +18,7 @@ those of the other voters. A leaf that was ahead of the recovered cluster confir
 - A recovery election logs the terms from its commit index through its first entry as system keys. They outlive retention, and the feed checks a compacted position against them.
 - An upstream holds a child's reads until it has checked the child's history. A ReadIndex below the child's position proves a divergence, on either side.
   The upstream confirms a read of its own before it tells a child to exit, so a diverged upstream stops no healthy node.
+- A half-received snapshot of a lost history starts again instead of resuming.
 - A voter acknowledges only what an append has compared, until it has committed an entry of that leader's term. Below cluster version 2 a read waits for such an entry.
 
 **Cost.** Terms are large numbers after a forced recovery. The system key `B` is new in cluster version 2, so a recovery below that version is still undetected after compaction.

@@ -15,6 +15,7 @@ const (
 	maxBatchSearchEntries = 64
 	// aheadCheckInterval is how often a child that is ahead of this node is compared with a ReadIndex.
 	aheadCheckInterval = time.Second
+	stagedIndexTimeout = 5 * time.Second
 )
 
 // checkHistory returns once this node has applied the child's position, and detects a child that applied an entry
@@ -24,12 +25,9 @@ func (s *sender) checkHistory(ctx context.Context, position store.Position) erro
 	if err := s.waitForChildIndex(ctx, position.RaftIndex); err != nil {
 		return err
 	}
-	text, err := describeCompactedDivergence(s.store, position)
+	text, err := describeDivergence(s.store, position)
 	if err != nil {
 		return err
-	}
-	if text == "" {
-		text = describeDivergence(s.store, position)
 	}
 	if text != "" {
 		if s.kind == kindSubscription {
@@ -46,6 +44,27 @@ func (s *sender) checkHistory(ctx context.Context, position store.Position) erro
 		close(s.historyChecked)
 	}
 	return nil
+}
+
+// checkStagedHistory returns cursor, or nil to start the snapshot again if its staged chunks are of a lost history.
+func (s *sender) checkStagedHistory(ctx context.Context, cursor []byte) ([]byte, error) {
+	staged, err := store.DecodeStagedPosition(cursor)
+	if err != nil {
+		return nil, err
+	}
+	own := s.store.Position()
+	if staged.RaftIndex > own.RaftIndex && staged.Term < own.Term {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, stagedIndexTimeout)
+	defer cancel()
+	if err := s.store.WaitForRaftIndex(ctx, staged.RaftIndex); err != nil {
+		return nil, fmt.Errorf("the staged snapshot has raft index %d, which this node lacks: %w", staged.RaftIndex, err)
+	}
+	if text, err := describeDivergence(s.store, staged); text != "" || err != nil {
+		return nil, err
+	}
+	return cursor, nil
 }
 
 func (s *sender) reportDivergence(text string) error {
@@ -76,10 +95,10 @@ func describeUncommittedIndex(appliedIndex, readIndex uint64) string {
 	return fmt.Sprintf("the child has applied raft index %d, but the cluster's log ends at %d", appliedIndex, readIndex)
 }
 
-// describeCompactedDivergence is describeDivergence for a position that the log of source no longer has.
-func describeCompactedDivergence(source *store.Store, position store.Position) (text string, err error) {
+// describeDivergence returns how the history of source contradicts position, or "" if it agrees or no longer tells.
+func describeDivergence(source *store.Store, position store.Position) (text string, err error) {
 	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(source) {
-		return "", nil
+		return describeLogDivergence(source, position), nil
 	}
 	var decodeErr error
 	start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
@@ -98,8 +117,8 @@ func describeCompactedDivergence(source *store.Store, position store.Position) (
 	return text, nil
 }
 
-// describeDivergence returns how the log of source contradicts position, or "" if it agrees or no longer tells.
-func describeDivergence(source *store.Store, position store.Position) string {
+// describeLogDivergence is describeDivergence for a position that the log of source still has.
+func describeLogDivergence(source *store.Store, position store.Position) string {
 	raftIndex := position.RaftIndex
 	term, err := source.GetHistoryTerm(raftIndex)
 	if err != nil || raftIndex < getReplayBase(source) || raftIndex == 0 {

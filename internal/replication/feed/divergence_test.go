@@ -79,6 +79,35 @@ func TestLostHistoryIsReportedAfterCompaction(t *testing.T) {
 	})
 }
 
+func TestStagedSnapshotOfLostHistoryIsNotResumed(t *testing.T) {
+	for name, newCount := range map[string]int{"ahead": 1, "behind": 10} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(_ *testing.T, c *testCluster) {
+				source, depot := c.addNode(voter, ""), c.addNode(follower, "")
+				c.start(depot)
+				c.preload("big", 3<<20)
+				old, entryCount, logIndex := source.copyDisk(), len(c.entries), c.logIndex
+				for range 5 {
+					c.put(10, "a/lost") // sorts into the first chunk
+				}
+				c.limitDownlink(depot, 1<<20)
+				depot.start()
+				c.waitUntil(5*time.Second, "the snapshot starts", func() bool { return getDoneBytes(depot) > 0 })
+				depot.stop()
+				source.stop()
+				source.disk, c.entries, c.logIndex, c.term = old, c.entries[:entryCount], logIndex, c.term+1
+				delete(c.expected, "a/lost")
+				source.start()
+				for range newCount {
+					c.put(10, "other")
+				}
+				depot.start()
+				c.checkConverges(30*time.Second, depot)
+			})
+		})
+	}
+}
+
 func TestUpstreamThatCannotConfirmItsHistoryStopsNoChild(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")

@@ -193,6 +193,9 @@ func (s *sender) sendSnapshot(ctx context.Context) error {
 		return err
 	}
 	cursor, err := s.waitForCursor(ctx)
+	if err == nil {
+		cursor, err = s.checkStagedHistory(ctx, cursor)
+	}
 	if err != nil {
 		return err
 	}
