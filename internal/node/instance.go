@@ -275,11 +275,17 @@ func (i *instance) startForwarder(local *service.Service) service.Forwarder {
 
 func (i *instance) startFrontEnds() error {
 	config, self := &i.config, i.privateKey.Public()
+	maxRequestBytes := config.MaxRequestBytes
+	// The leader applies the voters' limit. A leaf keeps its own, because it has no memory for the largest requests.
+	if maxRequestBytes == 0 && config.Role == membership.RoleFollower {
+		maxRequestBytes = protocol.MaxRequestBytesCeiling
+	}
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,
 		GetLeader: i.getLeader, HasLeader: i.hasLeader, IsInMinority: i.isInMinority, IsLagging: i.isLagging,
 		MaxChangedKeys:  config.MaxChangedKeys,
-		MaxRequestBytes: config.MaxRequestBytes, MaxNamedRequests: config.MaxNamedRequests, BatchCompression: config.BatchCompression,
+		MaxRequestBytes: maxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
+		BatchCompression:     config.BatchCompression,
 		QueryDiskHeadroom:    i.queryDiskHeadroom,
 		RemovalGuard:         backfill.NewGuard(i.transport, i.store),
 		GetMaxClusterVersion: i.transport.GetMaxClusterVersion, FindVoterLink: i.transport.FindVoterLink,
@@ -301,7 +307,7 @@ func (i *instance) startFrontEnds() error {
 	etcdConfig := etcdapi.Config{
 		Address: config.EtcdAddress, CertFile: config.EtcdCertFile, KeyFile: config.EtcdKeyFile, Endpoints: config.EtcdEndpoints,
 		ClusterID: config.ClusterID, MaxRequestBytes: config.MaxRequestBytes, Logger: i.logger,
-		MaxConnections: i.sockets.etcd, Limits: &i.limits,
+		MaxAcceptedBytes: maxRequestBytes, MaxConnections: i.sockets.etcd, Limits: &i.limits,
 	}
 	if network := i.options.Network; network != nil {
 		etcdConfig.Listen = network.Listen

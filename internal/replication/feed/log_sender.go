@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/leaffilter"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -60,6 +61,7 @@ func newLogSender(base *sender, start store.Position) *logSender {
 	interval := forwardInterval
 	if s.role == membership.RoleLeaf {
 		s.pending, interval = &leaffilter.Batch{Prefixes: s.filter.Prefixes}, leafScanInterval
+		s.pending.KeepsCompactions = s.stream.Version() >= version.V2
 	} else if s.server.origin.isVoter() {
 		interval = replicaSendInterval
 	}

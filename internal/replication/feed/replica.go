@@ -202,14 +202,14 @@ func (r *replica) writeEntries(entries []wal.Entry) error {
 	return nil
 }
 
-// hasChanges ignores system changes. A leaf's only one is the attribution, which an entry without changes has too.
+// hasChanges ignores the attribution, which an entry without changes has too.
 func hasChanges(entry wal.Entry) bool {
 	if len(entry.Data) == 0 {
 		return false
 	}
 	batch, _, err := record.DecodeMetadata(entry.Data)
-	isUserChange := func(change record.Change) bool { return !change.Kind.IsSystem() }
-	return err != nil || slices.ContainsFunc(batch.Changes, isUserChange) || batch.Members != nil
+	isVisible := func(change record.Change) bool { return !change.Kind.IsSystem() || change.IsCompaction() }
+	return err != nil || slices.ContainsFunc(batch.Changes, isVisible) || batch.Members != nil
 }
 
 func (r *replica) applyEntries(entries []wal.Entry) error {

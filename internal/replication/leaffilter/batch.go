@@ -128,6 +128,8 @@ type Batch struct {
 	Prefixes membership.Prefixes
 	// IsEventsOnly keeps only the appended events, those of member changes too, and no member list.
 	IsEventsOnly bool
+	// KeepsCompactions keeps that one system key. A leaf of version 1 would hide older events from every reader.
+	KeepsCompactions bool
 
 	prefixIndex         membership.PrefixIndex // nil until the first entries
 	lastIndex, lastTerm uint64
@@ -142,7 +144,7 @@ type Batch struct {
 
 // IsEmpty reports whether the batch would change nothing that a reader can see.
 func (b *Batch) IsEmpty() bool {
-	return b.batch == nil || (b.batch.LastLogIndex == b.batch.BaseLogIndex && b.batch.Members == nil)
+	return b.batch == nil || (b.batch.LastLogIndex == b.batch.BaseLogIndex && !b.HasChanges())
 }
 
 func (b *Batch) HasChanges() bool {
@@ -226,6 +228,9 @@ func (b *Batch) readValue(cache *Cache, entry *decodedEntry, location record.Val
 func (b *Batch) isSelected(change *record.Change) bool {
 	if b.IsEventsOnly {
 		return change.Kind == record.KindEvent && b.prefixIndex.ContainsKey(change.Key)
+	}
+	if change.IsCompaction() {
+		return b.KeepsCompactions
 	}
 	return !change.Kind.IsSystem() && b.prefixIndex.ContainsKey(change.Key) && !change.IsMemberChange()
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // TrimBatch returns the part after afterLogIndex of a batch that TakeEntry encoded. It keeps the member
-// list, which is the newest one of the whole batch.
+// list, which is the newest one of the whole batch, and every compaction request.
 func TrimBatch(data []byte, afterLogIndex uint64) ([]byte, error) {
 	batch, err := record.Decode(data)
 	if err != nil {
@@ -24,7 +24,7 @@ func TrimBatch(data []byte, afterLogIndex uint64) ([]byte, error) {
 	}
 	batch.BaseLogIndex = afterLogIndex
 	batch.Changes = slices.DeleteFunc(batch.Changes, func(change record.Change) bool {
-		return change.Kind.IsSystem() || change.ModIndex <= afterLogIndex
+		return !change.IsCompaction() && (change.Kind.IsSystem() || change.ModIndex <= afterLogIndex)
 	})
 	batch.AddAttribution(slices.DeleteFunc(spans, func(span record.Span) bool { return span.LastIndex <= afterLogIndex }))
 	return batch.Encode(), nil

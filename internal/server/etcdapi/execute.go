@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/server/service"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 const (
@@ -82,6 +83,9 @@ func (s *Server) executeAndHold(
 		return nil, nil, err
 	}
 	response, hold, err := s.submitAndHold(ctx, caller, request)
+	if kv.IsRequestSizeError(err) { // the leader's limit is below this node's
+		return nil, nil, rpctypes.ErrGRPCRequestTooLarge
+	}
 	if err != nil {
 		return nil, nil, s.convertRequestError(err)
 	}
@@ -107,7 +111,8 @@ func (s *Server) convertRequestError(err error) error {
 
 // prepare admits the call and copies its request ID to request.
 func (s *Server) prepare(ctx context.Context, request *protocol.Request) (service.Caller, error) {
-	if request.Txn.GetSize() > s.config.MaxRequestBytes { // the other size limits are not etcd's and keep their messages
+	// The other size limits are not etcd's, and keep their messages.
+	if request.Txn.GetSize() > s.config.MaxAcceptedBytes {
 		return service.Caller{}, rpctypes.ErrGRPCRequestTooLarge
 	}
 	caller, err := s.admit(ctx)

@@ -65,6 +65,8 @@ type Config struct {
 	ClusterID       identity.ClusterID
 	MaxRequestBytes int
 	Logger          *slog.Logger
+	// MaxAcceptedBytes, if it is higher, replaces MaxRequestBytes as the limit of a gRPC request.
+	MaxAcceptedBytes int
 	// MaxConnections is the capacity of which each member has a share. Limits reports it, and may be nil.
 	MaxConnections int64
 	Limits         *share.Registry
@@ -108,6 +110,7 @@ type Server struct {
 // Start listens on config.Address and serves backend.
 func Start(config Config, backend Service) (*Server, error) {
 	config.MaxRequestBytes = cmp.Or(config.MaxRequestBytes, protocol.DefaultMaxRequestBytes)
+	config.MaxAcceptedBytes = max(config.MaxAcceptedBytes, config.MaxRequestBytes)
 	config.Logger = cmp.Or(config.Logger, slog.Default())
 	for name, endpoint := range config.Endpoints {
 		if _, _, err := net.SplitHostPort(endpoint); err != nil {
@@ -133,7 +136,7 @@ func Start(config Config, backend Service) (*Server, error) {
 		return nil, fmt.Errorf("etcd listener: %w", err)
 	}
 	connectionCount := cmp.Or(config.MaxConnections, defaultMaxConnections)
-	maxMessageBytes := config.MaxRequestBytes + messageOverheadBytes
+	maxMessageBytes := config.MaxAcceptedBytes + messageOverheadBytes
 	sockets := limitedListener{
 		memory: backend.GetMemory(), maxMessageBytes: int64(maxMessageBytes),
 		Listener:    s.listener,

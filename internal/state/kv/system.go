@@ -55,7 +55,7 @@ const (
 	tagForgotten   = 'f'
 	tagLeaseSweep  = 'e'
 	tagRestoreTime = 'b'
-	tagCompaction  = 'c'
+	tagCompaction  = record.CompactionTag
 	tagVoterLink   = 'k'
 
 	tagClaim          = 'j'

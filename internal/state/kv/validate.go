@@ -3,10 +3,13 @@ package kv
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
+
+const requestSizeProblem = "bytes of keys and values, above the limit of"
 
 // Validate checks everything about request that does not depend on the state.
 func Validate(request *protocol.Request, maxRequestBytes int) error {
@@ -40,13 +43,19 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 		return err
 	}
 	if size := request.Txn.GetSize(); size > maxRequestBytes {
-		return protocol.Errorf(protocol.CodeTooLarge, "request has %d bytes of keys and values, above the limit of %d", size, maxRequestBytes)
+		return protocol.Errorf(protocol.CodeTooLarge, "request has %d %s %d", size, requestSizeProblem, maxRequestBytes)
 	}
 	if validator.writeCount > 1 {
 		_, err := collectTxnWrites(request.Txn)
 		return err
 	}
 	return nil
+}
+
+// IsRequestSizeError reports whether err is the refusal by Validate, on any node, of a request above maxRequestBytes.
+func IsRequestSizeError(err error) bool {
+	// Version 1 has one code for every size limit.
+	return protocol.GetCode(err) == protocol.CodeTooLarge && strings.Contains(err.Error(), requestSizeProblem)
 }
 
 // ValidateRange checks the keys of a range.

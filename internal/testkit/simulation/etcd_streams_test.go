@@ -11,6 +11,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
 )
 
 func withRequireLeader(ctx context.Context) context.Context {
@@ -94,5 +96,18 @@ func TestLostPrefixEndsOnlyItsEtcdWatch(t *testing.T) {
 		response, err := stream.Recv()
 		require.NoError(t, err)
 		require.Len(t, response.Events, 1)
+	})
+}
+
+func TestFollowerLeavesTheRequestLimitToTheLeader(t *testing.T) {
+	voter := describeNode("voter-1", membership.RoleVoter, "A")
+	follower := describeNode("follower-1", membership.RoleFollower, "A")
+	voter.Config.MaxRequestBytes, follower.Member.Write = 3<<20, []string{"app/"}
+	runScript(t, settings{RetentionBytes: 64 << 20}, []node.MemberSpec{voter, follower}, func(t *testing.T, c *cluster) {
+		store := pb.NewKVClient(c.openEtcdConnection(c.listMachines(membership.RoleFollower)[0]))
+		_, err := store.Put(t.Context(), &pb.PutRequest{Key: []byte("app/key"), Value: make([]byte, 5<<19)})
+		require.NoError(t, err)
+		_, err = store.Put(t.Context(), &pb.PutRequest{Key: []byte("app/key"), Value: make([]byte, 3<<20)})
+		require.ErrorIs(t, err, rpctypes.ErrGRPCRequestTooLarge)
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
@@ -146,5 +147,38 @@ func TestSlowVoterReflectsItsEtcdWrites(t *testing.T) {
 		if read, err := readSerializable(t.Context(), connection, "unapplied"); err == nil {
 			require.Len(t, read.Kvs, 1, "a voter in a minority answered without its own write")
 		}
+	})
+}
+
+func TestLeafHonoursCompact(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
+		old, current := int64(c.requirePut("app/key")), int64(c.requirePut("app/key"))
+		voter := pb.NewKVClient(c.openEtcdConnection(c.getLeader()))
+		_, err := voter.Compact(t.Context(), &pb.CompactionRequest{Revision: current})
+		require.NoError(t, err)
+		requireCompaction := func() {
+			store := pb.NewKVClient(c.openEtcdConnection(leaf))
+			_, err := store.Range(t.Context(), &pb.RangeRequest{Key: []byte("app/key"), Revision: old})
+			require.ErrorIs(t, err, rpctypes.ErrGRPCCompacted)
+			c.requireKeyOn("app/key", leaf)
+		}
+		requireCompaction()
+		stream, _ := createEtcdWatch(t, c.openEtcdConnection(leaf),
+			&pb.WatchCreateRequest{Key: []byte("app/key"), StartRevision: old})
+		cancelled, err := stream.Recv()
+		require.NoError(t, err)
+		require.Equal(t, current, cancelled.CompactRevision)
+
+		killMachines(leaf)
+		restartMachines(leaf)
+		c.requireKeyOn("app/key", leaf)
+		requireCompaction()
+
+		widened := leaf.member // which takes a snapshot
+		widened.Read = []string{"app/", "initial"}
+		_, err = c.admin.ChangeMembers(t.Context(), client.MemberChange{Update: []client.Member{widened}})
+		require.NoError(t, err)
+		c.requireKeyOn("initial", leaf)
+		requireCompaction()
 	})
 }

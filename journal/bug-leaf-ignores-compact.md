@@ -1,0 +1,14 @@
+# A leaf served revisions that `Compact` had removed
+
+**Found by** three independent model testers, with no fault.
+
+**How it showed.** A linearizable etcd read at a compacted revision failed on voters and followers, and succeeded on a leaf.
+
+**Cause.** The compaction index is a system key, and the feed of a leaf dropped every system key.
+
+**Fix.** The feed passes that one key to a leaf of protocol version 2, which syncs it like a change. A snapshot does not carry it,
+because a leaf has no read history from before its snapshot. A leaf that missed the request in that way can still replay older events to a watch.
+
+**Rejected.** A leaf could ask a voter at each read of a past revision, but that fails offline, and opens a connection from every truck.
+
+**Test.** `TestLeafHonoursCompact` in the simulation.
