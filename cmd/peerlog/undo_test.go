@@ -121,3 +121,23 @@ func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
 	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
 	require.Equal(t, expected, listValues(t, opened))
 }
+
+func TestUndoKeepsClaimedJobs(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	commitOperations(t, opened, client.OpPut("job/1", []byte("first")), client.OpPut("job/2", []byte("second")))
+	expected := listValues(t, opened)
+	lease, err := opened.NewLease(t.Context(), time.Hour)
+	require.NoError(t, err)
+	for range 2 {
+		_, err = lease.Claim(t.Context(), "job/", "running/")
+		require.NoError(t, err)
+	}
+	mistake := commitOperations(t, opened, client.OpPut("running/1", []byte("wrong")))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "running/1", "--index", mistake)
+	require.NoError(t, lease.Revoke(t.Context()))
+	require.Equal(t, expected, listValues(t, opened), "a put with no lease keeps the claim")
+
+	commitOperations(t, opened, client.OpDelete("job/2"), client.OpPut("job/3", nil))
+	c.requireOutput("reverted 2, skipped 0\n", "undo", "--prefix", "job/", "--from-index", mistake)
+	require.Equal(t, expected, listValues(t, opened))
+}

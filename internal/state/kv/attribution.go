@@ -13,6 +13,8 @@ type attributor struct {
 	attributedIndex uint64
 	// loggedMembers is the list whose differences from its predecessor are in the log.
 	loggedMembers *membership.List
+	// hasReturnedJob means that the current write has put a claimed job back into its queue.
+	hasReturnedJob bool
 
 	clockRunBase   uint64
 	lastUnixMillis int64

@@ -137,7 +137,7 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 		}
 	}
 	start := e.createSavepoint()
-	e.requestStart, e.resultBytes = e.size, 0
+	e.requestStart, e.resultBytes, e.attributor.hasReturnedJob = e.size, 0, false
 	request, access := write.Request, &write.Access
 	var response *protocol.Response
 	var err error
@@ -156,6 +156,9 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 	if err != nil {
 		e.rollBack(start)
 		return nil, err
+	}
+	if e.attributor.hasReturnedJob { // as at an expiry, so that undo can tell it from a new job
+		e.attribute(record.ClusterWriter)
 	}
 	e.attribute(access.Principal.Name)
 	response.LogIndex = e.logIndex

@@ -41,9 +41,13 @@ func isContenderKey(key []byte, id int64) bool {
 }
 
 // keepsLeaseByDefault reports whether a put with no lease leaves key attached to the lease id. Without its lease, the
-// key of a lock would block that lock forever. A small ID that the caller chose may end a key by coincidence.
-func keepsLeaseByDefault(key []byte, id int64) bool {
-	return id >= protocol.MinRandomLeaseID && isContenderKey(key, id)
+// key of a lock would block that lock forever, and a claimed job would never return.
+func keepsLeaseByDefault(source view, key []byte, id int64) (bool, error) {
+	// A small ID that the caller chose may end a key by coincidence.
+	if id >= protocol.MinRandomLeaseID && isContenderKey(key, id) {
+		return true, nil
+	}
+	return hasClaim(source, id, key)
 }
 
 func newLeaseNotFoundError(id int64) error {

@@ -113,6 +113,11 @@ func keyExists(source view, key []byte) (bool, error) {
 	return exists, err
 }
 
+func hasClaim(source view, id int64, key []byte) (bool, error) {
+	_, exists, err := source.Get(makeClaimKey(id, key), store.Query{Space: store.SpaceSystem, KeysOnly: true})
+	return exists, err
+}
+
 func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue) error {
 	value := append(wire.AppendBytes(nil, job.Key), job.Value...)
 	holder, err := loadLease(e.overlay, id, nil)
@@ -186,6 +191,7 @@ func (e *Evaluator) returnJobs(id int64) error {
 		latest := e.overlay.getSpace(false).latest[string(job.Key)]
 		if isLatest && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
+			e.attributor.hasReturnedJob = true
 		}
 	}
 	return nil

@@ -210,7 +210,13 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 	if operation.KeepValue {
 		next.Value = previous.Value
 	}
-	if operation.KeepLease || (operation.Lease == 0 && keepsLeaseByDefault(operation.Key, previous.Lease)) {
+	keepsLease := operation.KeepLease
+	if !keepsLease && operation.Lease == 0 && previous.Lease != 0 {
+		if keepsLease, err = keepsLeaseByDefault(t.source, operation.Key, previous.Lease); err != nil {
+			return err
+		}
+	}
+	if keepsLease {
 		next.Lease = previous.Lease
 	}
 	addsKey := !exists || (next.Lease != 0 && next.Lease != previous.Lease)

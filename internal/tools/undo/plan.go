@@ -68,7 +68,10 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		return nil, err
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
-		return step.Earlier == nil && !step.IsUnresolved && step.modIndex == 0 // created and deleted again
+		if step.Earlier != nil {
+			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
+		}
+		return !step.IsUnresolved && step.modIndex == 0 // created and deleted again
 	})
 	return p, nil
 }
@@ -114,6 +117,12 @@ func (p *Plan) addChange(event *client.Event) {
 		if step != nil {
 			step.IsChangedLater = true
 		}
+		return
+	}
+	if step == nil && event.Type == client.EventPut && event.Writer == client.ClusterWriter {
+		// A job has returned from a claim that preceded the selection, so the job existed before it.
+		earlier := cloneKeyValue(&event.KeyValue)
+		p.steps[event.Key] = &Step{Key: event.Key, Earlier: earlier, firstIndex: event.ModIndex, modIndex: event.ModIndex}
 		return
 	}
 	if step == nil {
