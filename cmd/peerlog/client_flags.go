@@ -152,9 +152,10 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 }
 
 // isRefusedWith reports whether err matches one of causes, and no attempt of its call can have applied.
-// client.ErrUnknownOutcome does not tell that, since it also matches an expired ID that only an earlier call could use.
 func isRefusedWith(err error, causes ...error) bool {
-	if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
+	// This code matches client.ErrUnknownOutcome only because an earlier call may have used the ID.
+	isEveryAttemptExpired := protocol.GetCode(err) == protocol.CodeRequestIDExpired
+	if errors.Is(err, client.ErrUnknownOutcome) && !isEveryAttemptExpired {
 		return false
 	}
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })

@@ -21,16 +21,22 @@ func TestWriteIsRepeatedOnlyIfNoAttemptCanHaveApplied(t *testing.T) {
 		{cause: client.ErrInvalidArgument, code: protocol.CodeInvalidArgument},
 		{cause: client.ErrUnsupported, code: protocol.CodeUnsupported, requestID: "name"},
 	} {
-		countWrites := func(code protocol.Code) (writeCount int) {
+		countWrites := func(outcome error, code protocol.Code) (writeCount int) {
 			in := &invocation{requestID: testCase.requestID}
 			err := in.runWrite(func(client.RequestID) error {
 				writeCount++
-				return errors.Join(testCase.cause, protocol.Errorf(code, "injected failure"))
+				return errors.Join(outcome, testCase.cause, protocol.Errorf(code, "injected failure"))
 			})
 			require.ErrorIs(t, err, testCase.cause)
 			return writeCount
 		}
-		require.Equal(t, 2, countWrites(testCase.code), "refusal with %v", testCase.cause)
-		require.Equal(t, 1, countWrites(protocol.CodeUnknownOutcome), "unknown outcome with %v", testCase.cause)
+		require.Equal(t, 1, countWrites(client.ErrUnknownOutcome, protocol.CodeUnknownOutcome), testCase.cause)
+		if testCase.code == protocol.CodeRequestIDExpired {
+			require.Equal(t, 2, countWrites(client.ErrUnknownOutcome, testCase.code))
+			continue
+		}
+		require.Equal(t, 2, countWrites(client.ErrNotApplied, testCase.code), testCase.cause)
+		// DeleteInSteps returns this if a later step is refused.
+		require.Equal(t, 1, countWrites(client.ErrUnknownOutcome, testCase.code), testCase.cause)
 	}
 }
