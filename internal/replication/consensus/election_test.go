@@ -133,6 +133,8 @@ func TestHandoverErrors(t *testing.T) {
 		}
 		require.Equal(c.t, protocol.CodeNotLeader, transfer(others[0], identity.Key{}))
 		require.Equal(c.t, protocol.CodeInvalidArgument, transfer(leader, identity.Key{1}))
+		// Only a target that has acknowledged the whole log is told to campaign.
+		time.Sleep(time.Second)
 		// The target disappears after it was last heard, so the transfer starts and is then aborted. It may still campaign.
 		before := leader.getLeadership()
 		c.isolate(others[0])
