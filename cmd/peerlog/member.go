@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
@@ -99,14 +100,21 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 }
 
 // loadMembers returns the members in the file at path, or nil if the command names members instead.
-func loadMembers(path string, arguments []string, validate func([]client.Member) error) ([]client.Member, error) {
+// It also returns the file's content, because a pipe can be read only once.
+func loadMembers(
+	path string, arguments []string, validate func([]client.Member) error,
+) (members []client.Member, content []byte, err error) {
 	if (path == "") == (len(arguments) == 0) {
-		return nil, newUsageError("expected either NAME or --file")
+		return nil, nil, newUsageError("expected either NAME or --file")
 	}
 	if path == "" {
-		return nil, nil
+		return nil, nil, nil
 	}
-	return node.LoadMembersFile(path, validate)
+	if content, err = configfile.ReadFile(path); err != nil {
+		return nil, nil, err
+	}
+	members, err = node.DecodeMembersFile(path, content, validate)
+	return members, content, err
 }
 
 // changeMembers applies change, prints a summary and returns the new list.
@@ -147,7 +155,7 @@ To change a role, or the key of a voter, add a new member and remove the old one
 	isForced := command.Flags().Bool("force", false, "take the admin grant from the last admin")
 	isDryRun := addDryRunFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		members, err := loadMembers(*path, arguments, membership.ValidateMembers)
+		members, content, err := loadMembers(*path, arguments, membership.ValidateMembers)
 		change := client.MemberChange{Update: members}
 		if err == nil && members == nil {
 			change, err = mergeMember(ctx, in, arguments[0], changes, *cleared)
@@ -162,7 +170,7 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		}
 		diffs, err := listUpdateDiffs(current, change.Update)
 		if err == nil {
-			err = checkGrantsAreStated(*path, diffs)
+			err = checkGrantsAreStated(*path, content, diffs)
 		}
 		if err != nil {
 			return err
@@ -237,7 +245,7 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 	isForced := command.Flags().Bool("force", false,
 		"remove the last admin or relay, or a voter whose older events are then lost")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
-		members, err := loadMembers(*path, names, func([]client.Member) error { return nil }) // only the names matter
+		members, _, err := loadMembers(*path, names, func([]client.Member) error { return nil }) // only the names matter
 		if err != nil {
 			return err
 		}

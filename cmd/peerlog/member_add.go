@@ -44,7 +44,7 @@ An entry of --file that is a member already is skipped, so the command can be re
 		if *directory != "" {
 			validate = node.ValidateNewMembers
 		}
-		members, err := loadMembers(*path, arguments, validate)
+		members, _, err := loadMembers(*path, arguments, validate)
 		if err != nil {
 			return err
 		}

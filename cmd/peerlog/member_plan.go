@@ -84,14 +84,14 @@ func reportPlan(in *invocation, verb string, current client.MemberList, diffs []
 }
 
 // checkGrantsAreStated refuses an entry of the file at path that would remove a grant only by omitting its field.
-func checkGrantsAreStated(path string, diffs []membership.Diff) error {
+func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) error {
 	if path == "" {
 		return nil
 	}
 	var file struct {
 		Members []map[string]any `toml:"members"`
 	}
-	if err := configfile.Load(path, &file); err != nil {
+	if err := configfile.Decode(path, content, &file); err != nil {
 		return err
 	}
 	stated := map[string]map[string]any{}

@@ -49,6 +49,20 @@ func TestMemberFilesCanBeRepeatedAndShowTheirChanges(t *testing.T) {
 	c.run(0, "member", "update", "--file", path)
 }
 
+func TestMemberUpdateReadsItsFileFromAPipe(t *testing.T) {
+	c, key := startCommandLine(t, devcluster.Options{Voters: 1}), identity.GeneratePrivateKey().Public().String()
+	c.run(0, "member", "add", "truck", "--role", "leaf", "--key", key, "--read", "truck/")
+	reader, writer, err := os.Pipe()
+	require.NoError(t, err)
+	defer reader.Close()
+	_, err = fmt.Fprintf(writer, `members = [{name = "truck", role = "leaf", key = "%s", read = ["depot/"]}]`, key)
+	require.NoError(t, err)
+	require.NoError(t, writer.Close())
+
+	path := fmt.Sprint("/dev/fd/", reader.Fd())
+	require.Contains(t, checkCommand(t, 0, "member", "update", "--config", c.configPath, "--file", path), "updated 1;")
+}
+
 func TestLastAdminIsKeptUnlessForced(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	c.run(0, "member", "remove", "client-b", "client-c")

@@ -18,8 +18,19 @@ type MembersFile struct {
 
 // LoadMembersFile reads a file of at least one member. A membership.MemberError of validate gets its line.
 func LoadMembersFile(path string, validate func([]membership.Member) error) ([]membership.Member, error) {
+	content, err := configfile.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	return DecodeMembersFile(path, content, validate)
+}
+
+// DecodeMembersFile is LoadMembersFile for content that was already read from path.
+func DecodeMembersFile(
+	path string, content []byte, validate func([]membership.Member) error,
+) ([]membership.Member, error) {
 	var file MembersFile
-	err := configfile.LoadAndValidate(path, &file, nil, func() error {
+	err := configfile.DecodeAndValidate(path, content, &file, nil, func() error {
 		if len(file.Members) == 0 {
 			return errors.New("the file has no [[members]] table")
 		}

@@ -25,16 +25,23 @@ const MaxFileBytes = 32 << 20
 
 // Load decodes the file at path into the struct that value points to, which keeps its fields for absent keys.
 func Load(path string, value any) error {
-	_, err := decodeFile(path, value)
+	content, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return Decode(path, content, value)
+}
+
+// Decode is Load for content that was already read from path.
+func Decode(path string, content []byte, value any) error {
+	_, err := decodeFile(path, content, value)
 	return err
 }
 
-func decodeFile(path string, value any) ([]byte, error) {
-	content, err := ReadFile(path)
+// decodeFile also returns content as UTF-8.
+func decodeFile(path string, content []byte, value any) ([]byte, error) {
+	content, _, err := transform.Bytes(unicode.BOMOverride(transform.Nop), content)
 	if err != nil {
-		return nil, err
-	}
-	if content, _, err = transform.Bytes(unicode.BOMOverride(transform.Nop), content); err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	return content, addLocation(decodeStrictly(content, value), path, content)

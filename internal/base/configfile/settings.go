@@ -66,7 +66,16 @@ func ReadEnvironment(value any) Overrides {
 // LoadAndValidate is Load, followed by overrides and then by validate. It makes paths absolute: those of
 // the file are relative to its directory, and those of overrides to the working directory.
 func LoadAndValidate(path string, value any, overrides Overrides, validate func() error) error {
-	content, err := decodeFile(path, value)
+	content, err := ReadFile(path)
+	if err != nil {
+		return err
+	}
+	return DecodeAndValidate(path, content, value, overrides, validate)
+}
+
+// DecodeAndValidate is LoadAndValidate for content that was already read from path.
+func DecodeAndValidate(path string, content []byte, value any, overrides Overrides, validate func() error) error {
+	content, err := decodeFile(path, content, value)
 	if err != nil {
 		return err
 	}
