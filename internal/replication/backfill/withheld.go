@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -31,7 +32,7 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 		reply := planned.answers[voter.Key]
 		// A holder is silent while it restarts for its upgrade.
 		isSilentHolder := reply.err != nil && slices.Contains(f.holders[gap], voter.Name)
-		isHolder := reply.isUnsupported && !lacksLogIndex(ctx, f.config.Transport, voter.Key, gap.Through.LogIndex)
+		isHolder := reply.isUnsupported && !f.lacksGap(ctx, planned, voter.Key)
 		if isHolder || isSilentHolder {
 			holders = append(holders, voter.Name)
 		}
@@ -59,6 +60,23 @@ func (f *Filler) publishHolders() {
 func newWithheldError(gap store.Gap, holders []string) error {
 	return fmt.Errorf("only the voters %s, which run protocol version 1, have the log through index %d; "+
 		"upgrade one of them and keep its disk", strings.Join(holders, ", "), gap.Through.LogIndex)
+}
+
+// lacksGap reports whether voter denies having the end of the gap of planned.
+func (f *Filler) lacksGap(ctx context.Context, planned *plan, voter identity.Key) bool {
+	through, role := planned.gap.Through, planned.self.Role
+	if !lacksLogIndex(ctx, f.config.Transport, voter, through.LogIndex) {
+		return false
+	}
+	// Version 1 also refuses a watch below an etcd Compact, so its feed must confirm the denial.
+	// That question would end a subscription to voter, and the first entry has no events.
+	isUpstream := role != membership.RoleVoter && voter == f.config.GetUpstream()
+	if isUpstream || through.RaftIndex == 1 {
+		return true
+	}
+	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	defer cancel()
+	return feed.LacksLogAfter(ctx, f.config.Transport, role, voter, through.RaftIndex-1)
 }
 
 // lacksLogIndex reports whether voter refuses a watch of logIndex as compacted. A log of version 1 has no gaps,

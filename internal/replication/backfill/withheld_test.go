@@ -1,6 +1,8 @@
 package backfill
 
 import (
+	"context"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,28 +12,31 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/feed"
 )
 
-// startReleased starts n with protocol version 1. It answers a watch by what its log holds.
+// startReleased starts n with protocol version 1, and with a feed. It refuses every watch, as after an etcd Compact.
 func (n *testNode) startReleased() {
 	n.maxVersion = version.V1
 	n.cluster.startNodes(n)
+	feedServer := feed.NewServer(feed.ServerConfig{
+		Transport: n.transport, Log: n.Log, Store: n.Store, Logger: quietLogger,
+		IsServing: func() bool { return true },
+		GetLeader: func() identity.Key { return identity.Key{} },
+		ReadIndex: func(context.Context) (uint64, error) { return n.Position().RaftIndex, nil },
+	})
+	stopNode := n.stop
+	n.stop = sync.OnceFunc(func() {
+		feedServer.Close()
+		stopNode()
+	})
 	n.transport.Handle(transport.StreamWatch, func(stream *transport.Stream) {
 		defer stream.Close()
-		_, payload, err := stream.ReadFrame()
-		if err != nil {
+		if _, _, err := stream.ReadFrame(); err != nil {
 			return
 		}
-		request, err := protocol.DecodeWatchRequest(payload)
-		require.NoError(n.cluster.t, err)
-		oldestIndex, err := n.GetOldestLogIndex()
-		require.NoError(n.cluster.t, err)
-		frameType, message := uint8(protocol.FrameWatchEnd), []byte(nil)
-		if request.StartIndex < oldestIndex {
-			refusal := protocol.NewCompactedError(request.StartIndex, oldestIndex)
-			frameType, message = protocol.FrameError, protocol.AppendError([]byte{0}, version.V1, refusal)
-		}
-		_ = stream.WriteFrame(frameType, message) // the requester may have left
+		message := protocol.AppendError([]byte{0}, version.V1, protocol.NewCompactedError(1, n.Position().LogIndex))
+		_ = stream.WriteFrame(protocol.FrameError, message) // the requester may have left
 		_ = stream.Flush()
 		_, _, _ = stream.ReadFrame()
 	})
