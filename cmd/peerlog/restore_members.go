@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"os"
 	"slices"
@@ -32,6 +33,8 @@ const memberChoices = `A key that was revoked after the backup would be a member
 type memberSource struct {
 	list   *membership.List
 	origin string
+	// unreadableVersion is the version of a list that a running node has, but does not serve.
+	unreadableVersion uint64
 }
 
 // checkMemberChoice fails before any work if nothing can tell which keys are still members.
@@ -83,9 +86,9 @@ func checkSameCluster(actual, expected identity.ClusterID) error {
 
 func readStoppedMembers(configPath string, clusterID identity.ClusterID) (memberSource, error) {
 	found := memberSource{origin: configPath}
-	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) error {
-		found.list = replica.Store.Members()
-		return nil
+	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) (err error) {
+		found.list, err = replica.ReadNewestMembers()
+		return err
 	})
 	if err != nil {
 		return memberSource{}, err
@@ -147,7 +150,7 @@ func queryMembersOnce(ctx context.Context, config client.Config, known *membersh
 		return memberSource{}, err
 	}
 	defer keyed.Close()
-	var newest memberSource
+	var newest, unreadable memberSource
 	for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
 		var mutex sync.Mutex
 		var queries sync.WaitGroup
@@ -159,6 +162,9 @@ func queryMembersOnce(ctx context.Context, config client.Config, known *membersh
 				found := queryNodeMembers(ctx, keyed, seed.Key)
 				mutex.Lock()
 				defer mutex.Unlock()
+				if found.unreadableVersion > unreadable.unreadableVersion {
+					unreadable = found
+				}
 				if found.list != nil && (newest.list == nil || found.list.Version() > newest.list.Version()) {
 					newest = found
 				}
@@ -168,6 +174,12 @@ func queryMembersOnce(ctx context.Context, config client.Config, known *membersh
 		if newest.list != nil {
 			break
 		}
+	}
+	isNewer := func(list *membership.List) bool { return list == nil || unreadable.unreadableVersion > list.Version() }
+	if isNewer(known) && isNewer(newest.list) {
+		return memberSource{}, newUsageError("%s has the newest member list, version %d, but cannot serve it without "+
+			"a quorum. Stop it, and pass its configuration as --members-from-node",
+			unreadable.origin, unreadable.unreadableVersion)
 	}
 	return newest, nil
 }
@@ -185,10 +197,15 @@ func queryOldNode(
 
 // queryNodeMembers returns no list if the node does not answer.
 func queryNodeMembers(ctx context.Context, keyed *transport.Transport, key identity.Key) memberSource {
-	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
-	response, err := queryOldNode(ctx, keyed, key, request)
-	if err != nil {
+	response, err := queryOldNode(ctx, keyed, key, &protocol.Request{Kind: protocol.KindGetStatus})
+	var status node.Status
+	if err != nil || json.Unmarshal(response.Status, &status) != nil {
 		return memberSource{}
+	}
+	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
+	if response, err = queryOldNode(ctx, keyed, key, request); err != nil {
+		// A node that has restarted serves no read until it has caught up.
+		return memberSource{origin: status.Name, unreadableVersion: status.MembersVersion}
 	}
 	origin := key.ShortString()
 	if member := response.Members.FindByKey(key); member != nil {

@@ -1,9 +1,11 @@
 package main
 
 import (
+	"bytes"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -53,4 +55,27 @@ func TestRestoreDoesNotReadmitARevokedKey(t *testing.T) {
 	require.False(t, hasStolen)
 	_, hasStolen = restore(0, "--keep-backup-members=true")
 	require.True(t, hasStolen)
+}
+
+func TestRestoreNamesARestartedVoterWithANewerMemberList(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	file, survivor := filepath.Join(t.TempDir(), "file.backup"), c.cluster.Nodes[0]
+	c.run(0, "backup", file)
+	c.run(0, "member", "add", "added", "--role=client", "--key", identity.GeneratePrivateKey().Public().String())
+	c.run(0, "put", "job", "done")
+	c.run(0, "wait")
+	c.cluster.Nodes[1].Kill()
+	c.cluster.Nodes[2].Kill()
+	require.NoError(t, survivor.Stop())
+	executable, err := os.Executable()
+	require.NoError(t, err)
+	// A missing marker file stands for a reboot.
+	require.NoError(t, survivor.StartExecutable(executable, "--marker-file", file+".marker"))
+	require.Eventually(t, func() bool {
+		status, err := survivor.Fetch(t.Context(), "/status")
+		return err == nil && bytes.Contains(status, []byte("last_entry"))
+	}, time.Minute, 20*time.Millisecond)
+
+	c.requireFailure(exitUsage, survivor.Name+" has the newest member list",
+		"restore", "--from", file, "--config", c.configPath, "--dir", file+".restored")
 }

@@ -170,3 +170,17 @@ func TestDownload(t *testing.T) {
 		require.ErrorContains(t, err, "broke off")
 	})
 }
+
+func TestNewestMembersIncludeUnappliedEntries(t *testing.T) {
+	replica := openMemoryReplica(t)
+	voter := membership.Member{Name: "voter", Key: identity.GeneratePrivateKey().Public(), Role: membership.RoleVoter}
+	expected, err := membership.NewList([]membership.Member{voter})
+	require.NoError(t, err)
+	require.NoError(t, replica.commitEntries(makePutEntry(1, 1, "a", nil, nil)))
+	entry := makePutEntry(2, 2, "b", nil, expected)
+	require.NoError(t, replica.appendEntries([]wal.Entry{entry}, 1, entry.Term))
+
+	actual, err := replica.ReadNewestMembers()
+	require.NoError(t, err)
+	require.NotNil(t, actual.FindByKey(voter.Key))
+}

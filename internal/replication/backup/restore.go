@@ -244,3 +244,29 @@ func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List) []b
 	batch.AddAttribution(record.Attribution{span})
 	return batch.Encode()
 }
+
+// ReadNewestMembers returns the member list at the end of the log, or nil. The entries after the
+// applied one may have been acknowledged, as for CopyFrom.
+func (r *Replica) ReadNewestMembers() (*membership.List, error) {
+	members := r.Store.Members()
+	lastIndex, _ := r.Log.Last()
+	for index := r.Store.Position().RaftIndex; index < lastIndex; {
+		entries, err := r.Log.Read(index+1, lastIndex, logReadBytes)
+		if err != nil {
+			return nil, err
+		}
+		for _, entry := range entries {
+			if index = entry.Index; len(entry.Data) == 0 {
+				continue
+			}
+			batch, _, err := record.DecodeMetadata(entry.Data)
+			if err != nil {
+				return nil, err
+			}
+			if batch.Members != nil {
+				members = batch.Members
+			}
+		}
+	}
+	return members, nil
+}
