@@ -138,6 +138,7 @@ func (n *testNode) installFrom(source *testNode) {
 }
 
 func (c *testCluster) startNodes(nodes ...*testNode) {
+	isTrue := func() bool { return true }
 	for _, n := range nodes {
 		var err error
 		n.transport, err = transport.New(transport.Config{
@@ -147,11 +148,13 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		require.NoError(c.t, err)
 		n.transport.SetMembers(c.members)
 		n.EnableBackfill(n.member.Role == membership.RoleVoter)
-		isTrue := func() bool { return true }
 		n.server = NewServer(ServerConfig{
 			Transport: n.transport, Store: n.Store, IsServing: isTrue, IsLeader: n.isLeader.Load,
 		})
 		require.NoError(c.t, n.transport.Start())
+	}
+	// A Filler dials at once, which must not race with the start of the other nodes.
+	for _, n := range nodes {
 		n.filler = Start(Config{
 			Transport: n.transport, Store: n.Store, IsCurrent: isTrue, Logger: quietLogger,
 			GetUpstream: func() identity.Key { return n.upstream },
