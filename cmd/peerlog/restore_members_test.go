@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
@@ -67,10 +68,9 @@ func TestRestoreNamesARestartedVoterWithANewerMemberList(t *testing.T) {
 	c.cluster.Nodes[1].Kill()
 	c.cluster.Nodes[2].Kill()
 	require.NoError(t, survivor.Stop())
-	executable, err := os.Executable()
-	require.NoError(t, err)
 	// A missing marker file stands for a reboot.
-	require.NoError(t, survivor.StartExecutable(executable, "--marker-file", file+".marker"))
+	require.NoError(t, survivor.UpdateConfig(func(config *node.Config) { config.MarkerFile = file + ".marker" }))
+	require.NoError(t, survivor.Start())
 	require.Eventually(t, func() bool {
 		status, err := survivor.Fetch(t.Context(), "/status")
 		return err == nil && bytes.Contains(status, []byte("last_entry"))

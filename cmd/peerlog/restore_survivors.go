@@ -10,6 +10,7 @@ import (
 	"sync"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -64,11 +65,18 @@ func (c *survivorComparison) formatReport() string {
 // compareSurvivors fails if a running voter or follower has a newer log than survivor.
 // It connects with the key of config, whose node must be stopped.
 func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup.Replica) (*survivorComparison, error) {
-	members := survivor.Store.Members()
+	members, err := survivor.ReadNewestMembers()
+	if err != nil {
+		return nil, err
+	}
 	if members == nil {
 		return nil, backup.ErrNoData
 	}
 	clientConfig := config.GetClientConfig()
+	addKnownSeeds(&clientConfig, members)
+	if members, err = queryRelayMembers(ctx, clientConfig, members); err != nil {
+		return nil, err
+	}
 	addKnownSeeds(&clientConfig, members)
 	keyed, _, err := startClientTransport(clientConfig)
 	if err != nil {
@@ -118,4 +126,30 @@ func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membe
 		return &logEnd{nodeName: name, index: status.RaftIndex, isLowerBound: true}
 	}
 	return &logEnd{nodeName: name, term: status.LastEntry.Term, index: status.LastEntry.RaftIndex}
+}
+
+// queryRelayMembers returns the newest of known and the relays' lists, which name the nodes that were added while the
+// survivor was offline. Voters and followers need not be asked: one with a newer list also has a newer log.
+func queryRelayMembers(ctx context.Context, config client.Config, known *membership.List) (*membership.List, error) {
+	keyed, _, err := startClientTransport(config)
+	if err != nil {
+		return nil, err
+	}
+	defer keyed.Close()
+	var relays []identity.Key
+	for _, seed := range config.Seeds {
+		if seed.Role == membership.RoleRelay {
+			relays = append(relays, seed.Key)
+		}
+	}
+	if len(relays) == 0 {
+		return known, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, memberQueryTimeout)
+	defer cancel()
+	_, _ = fleet.Collect(ctx, keyed, relays) // fails if no node answers, which leaves known as the newest list
+	if list := keyed.Members(); list != nil && list.Version() > known.Version() {
+		return list, nil
+	}
+	return known, nil
 }

@@ -2,6 +2,7 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
@@ -70,4 +72,24 @@ func TestRestoreKeepsALearnerAndARelayWithoutAddresses(t *testing.T) {
 		"--http-address", "off", "--listen-address", "127.0.0.1:0", "--marker-file", filepath.Join(directory, "marker"))
 	t.Cleanup(func() { _ = learner.Wait() })
 	c.run(0, "wait", "learner", "--timeout", "2m")
+}
+
+func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	survivor, relay := c.cluster.FindByName("follower-1"), c.cluster.FindByName("relay-1")
+	c.run(0, "wait", survivor.Name)
+	require.NoError(t, survivor.Stop())
+	var list client.MemberList
+	key := identity.GeneratePrivateKey().Public().String()
+	c.runJSON(0, &list, "member", "add", "added", "--role=follower", "--key", key)
+	require.Eventually(t, func() bool {
+		status, err := relay.Fetch(t.Context(), "/status")
+		var decoded node.Status
+		return err == nil && json.Unmarshal(status, &decoded) == nil && decoded.MembersVersion == list.Version
+	}, time.Minute, 20*time.Millisecond)
+	c.cluster.FindByName("voter-1").Kill()
+
+	var result restoreResult
+	c.runJSON(0, &result, "restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
+	require.Contains(t, result.Survivors.NotCompared, "added")
 }
