@@ -3,12 +3,15 @@ package main
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,6 +22,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -138,6 +142,8 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 			request.EventSources = listEventSources(response.Members, source)
 		}
 		if !options.isLocal {
+			oldestIndexes := queryOldestIndexes(ctx, requester, request.EventSources)
+			sortByOldestIndex(request.EventSources, oldestIndexes)
 			// A node of protocol version 1 waits only for MinLogIndex. This read makes it apply everything acknowledged.
 			_, err = requester.OnNode(source.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers})
 		}
@@ -187,6 +193,39 @@ func listEventSources(members *membership.List, source *membership.Member) []ide
 		}
 	}
 	return keys
+}
+
+// oldestIndexTimeout is how long a silent voter delays a backup.
+const oldestIndexTimeout = 2 * time.Second
+
+// queryOldestIndexes returns the oldest log index of each of nodes that reports one.
+func queryOldestIndexes(ctx context.Context, requester *rpc.Client, nodes []identity.Key) map[identity.Key]uint64 {
+	ctx, cancel := context.WithTimeout(ctx, oldestIndexTimeout)
+	defer cancel()
+	indexes := map[identity.Key]uint64{}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for _, key := range nodes {
+		queries.Go(func() {
+			response, err := requester.OnNode(key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+			var status node.Status
+			if err == nil && json.Unmarshal(response.Status, &status) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				indexes[key] = status.OldestLogIndex
+			}
+		})
+	}
+	queries.Wait()
+	return indexes
+}
+
+// sortByOldestIndex puts the longest log first, because each node has its own retention limit.
+// A node whose oldest index is 0, which means unknown, comes last.
+func sortByOldestIndex(nodes []identity.Key, oldestIndexes map[identity.Key]uint64) {
+	slices.SortStableFunc(nodes, func(a, b identity.Key) int {
+		return cmp.Compare(cmp.Or(oldestIndexes[a], math.MaxUint64), cmp.Or(oldestIndexes[b], math.MaxUint64))
+	})
 }
 
 // downloadBackup gives the file its name only once it is complete and durable.
