@@ -84,7 +84,11 @@ func (l *Log) decodeHistoryManifest(data []byte) (history, error) {
 
 // loadHistory sets l.history, without the segments that are damaged, missing or still live.
 func (l *Log) loadHistory() error {
-	data, err := disk.ReadFile(l.options.FS, l.getHistoryManifestPath())
+	var data []byte
+	err := l.retryHistoryRead(func() (err error) {
+		data, err = disk.ReadFile(l.options.FS, l.getHistoryManifestPath())
+		return err
+	})
 	var loaded history
 	if err == nil {
 		loaded, err = l.decodeHistoryManifest(data)
@@ -92,7 +96,7 @@ func (l *Log) loadHistory() error {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
-	case isDamage(err):
+	case errors.Is(err, ErrCorrupt):
 		l.options.Logger.Warn("dropping the history because its manifest is damaged", "error", err)
 		return nil
 	case err != nil:
@@ -110,8 +114,8 @@ func (l *Log) loadHistory() error {
 	for position := range loaded.segments {
 		group.Go(func() error {
 			listed := &loaded.segments[position]
-			err := l.loadHistorySegment(listed)
-			if isDamage(err) {
+			err := l.retryHistoryRead(func() error { return l.loadHistorySegment(listed) })
+			if errors.Is(err, ErrCorrupt) {
 				l.options.Logger.Warn("dropping a damaged or missing history segment", "file", listed.path, "error", err)
 				l.metrics.damagedSegments.Inc()
 				listed.segment = nil

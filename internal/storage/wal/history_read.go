@@ -5,6 +5,14 @@ import (
 	"fmt"
 	"sort"
 	"syscall"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+const (
+	probeName = "probe"
+	// diskProbeCount is 2, so that one failed read lies between two writes that worked.
+	diskProbeCount = 2
 )
 
 // ReadHistory is like Read, and also reads at and below the base. The entries come from one segment there, and
@@ -19,15 +27,21 @@ func (l *Log) ReadHistory(from, through uint64, maxBytes int) (entries []Entry, 
 	if err != nil {
 		return nil, false, err
 	}
-	request := readRequest{next: from, through: through, remainingBytes: int64(max(maxBytes, 0))}
+	var request readRequest
 	if from <= through {
-		err = l.readEntries(&listed.view, &request)
+		err = l.retryHistoryRead(func() error {
+			request = readRequest{next: from, through: through, remainingBytes: int64(max(maxBytes, 0))}
+			return l.readEntries(&listed.view, &request)
+		})
 	}
 	listed.readers.Done()
 	switch {
-	case isDamage(err):
+	case errors.Is(err, ErrCorrupt):
 		l.dropDamaged(listed.segment, err)
 		return nil, false, fmt.Errorf("%w: the segment with index %d was damaged", ErrGap, from)
+	case errors.Is(err, syscall.EIO):
+		// err is not wrapped, because callers take EIO for a failure of the live log.
+		return nil, false, fmt.Errorf("read the history at index %d: %s", from, err.Error())
 	case err != nil:
 		return nil, false, err
 	case len(request.entries) == 0:
@@ -54,8 +68,35 @@ func (l *Log) pinHistory(index uint64) (historySegment, error) {
 	return segments[position], nil
 }
 
-// isDamage distinguishes a bad file from a passing failure, such as a lack of descriptors.
-func isDamage(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) }
+// retryHistoryRead repeats read after EIO. It returns ErrCorrupt for a bad sector, which fails again after each of
+// diskProbeCount synced writes. An outage of the device must not count, as it may hit every voter at once.
+func (l *Log) retryHistoryRead(read func() error) error {
+	for probeCount := 0; ; probeCount++ {
+		err := read()
+		if !errors.Is(err, syscall.EIO) {
+			return err
+		}
+		if probeCount == diskProbeCount {
+			return fmt.Errorf("%w: the disk works, but a sector is unreadable: %w", ErrCorrupt, err)
+		}
+		if probeErr := l.probeDisk(); probeErr != nil {
+			return fmt.Errorf("%w; the disk also fails a write: %w", err, probeErr)
+		}
+	}
+}
+
+func (l *Log) probeDisk() error {
+	l.probeMutex.Lock()
+	defer l.probeMutex.Unlock()
+	if l.ctx.Err() != nil {
+		return ErrClosed
+	}
+	path := l.options.FS.PathJoin(l.options.Directory, probeName)
+	if err := disk.ReplaceFile(l.options.FS, path, []byte(probeName)); err != nil {
+		return err
+	}
+	return l.options.FS.Remove(path)
+}
 
 func (l *Log) dropDamaged(damaged *segment, cause error) {
 	l.options.Logger.Warn("dropping a damaged history segment", "file", damaged.path, "error", cause)

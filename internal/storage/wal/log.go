@@ -93,6 +93,7 @@ type Log struct {
 	writer     writer
 
 	manifestMutex syncutil.Mutex // held by whoever drops or truncates sealed segments, or changes the history
+	probeMutex    syncutil.Mutex // guards the file of probeDisk
 	copiedCount   atomic.Uint64  // numbers the copied segments; no existing file has a higher number
 
 	mutex      sync.RWMutex // guards the fields below; never held during I/O
