@@ -93,7 +93,7 @@ func (c *Config) getTickInterval() time.Duration { return c.ElectionTimeout / co
 func (c *Config) buildCoreConfig() *core.Config {
 	return &core.Config{
 		ClusterID: c.ClusterID, Key: c.Transport.Self(), BootID: c.Transport.BootID(),
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger, GetWallTime: time.Now,
 		Clock: processClock{startTime: time.Now()}, TickInterval: c.getTickInterval(), TailBytes: c.TailBytes,
 		MaxEntryBytes:  transport.StreamRaftAppend.MaxFrameBytes() - 2*core.EntryOverheadBytes,
 		PlacementDelay: c.PlacementDelay, LeaderSite: c.LeaderSite,

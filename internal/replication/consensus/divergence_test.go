@@ -92,3 +92,35 @@ func TestTermBoundariesContradictTheLostHistory(t *testing.T) {
 		}
 	})
 }
+
+func TestLaterForcedRecoveryHasTheHigherTerm(t *testing.T) {
+	t.Parallel()
+	runCluster(t, 3, 1, func(c *testCluster) {
+		startVoters(c.voters)
+		c.waitUntilReadable(c.voters)
+		c.waitForLeader(c.voters).commitWrites(1)
+		time.Sleep(time.Second)
+		for _, v := range c.voters {
+			v.kill()
+		}
+		recovered := c.voters[:2]
+		var previousTerm uint64
+		for range 8 {
+			firstDisk, secondDisk := recovered[0].copyDisk(), recovered[1].copyDisk()
+			for _, v := range recovered {
+				v.markerFS, v.isForced = vfs.NewCrashableMem(), true
+			}
+			startVoters(recovered)
+			c.waitUntilReadable(recovered)
+			leader := c.waitForLeader(recovered)
+			leader.commitWrites(1)
+			term := leader.node.GetStatus().Term
+			require.Greater(c.t, term, previousTerm)
+			previousTerm = term
+			for _, v := range recovered {
+				v.kill()
+			}
+			recovered[0].dataFS, recovered[1].dataFS = firstDisk, secondDisk
+		}
+	})
+}

@@ -64,6 +64,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Clock may be nil. The voter then measures no slowness, and neither sends nor answers probes.
 	Clock Clock
+	// GetWallTime orders the terms of forced recoveries. It may be nil.
+	GetWallTime func() time.Time
 
 	TickInterval   time.Duration
 	TailBytes      int

@@ -33,8 +33,20 @@ func (m *Machine) observeLeader(flags Flags) {
 func (m *Machine) skipTerms() {
 	r := m.replica
 	m.clearGrants()
-	r.raft.raiseTerm(r.raft.id, r.state.Term+minTermSkip+m.config.Random.Uint64N(termSkipRange))
+	r.raft.raiseTerm(r.raft.id, chooseForcedTerm(r.state.Term, m.config))
 	m.election.hasSkippedTerms, m.election.campaignTick = true, m.now
+}
+
+// chooseForcedTerm returns about the Unix time in microseconds, unless that is too low to follow currentTerm.
+// The voters may have forgotten an earlier forced recovery, whose lost log would win elections with a higher term.
+func chooseForcedTerm(currentTerm uint64, config *Config) uint64 {
+	minTerm := currentTerm + minTermSkip
+	if config.GetWallTime != nil {
+		if clockTerm := uint64(max(config.GetWallTime().UnixMicro(), 0)); clockTerm >= minTerm {
+			return clockTerm + config.Random.Uint64N(minTermSkip)
+		}
+	}
+	return minTerm + config.Random.Uint64N(termSkipRange)
 }
 
 // listTermBoundaries describes the log of a new leader from its commit index through the first entry of its term.
