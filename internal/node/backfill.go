@@ -17,6 +17,7 @@ func (i *instance) startBackfill() {
 	if i.config.Role == membership.RoleRelay {
 		return
 	}
+	i.loadJoinIndex()
 	i.store.EnableBackfill(i.config.Role == membership.RoleVoter)
 	config := backfill.Config{
 		Transport: i.transport, Store: i.store, IsCurrent: i.isCurrent, Logger: i.logger, Registerer: i.registry,

@@ -21,6 +21,7 @@ import (
 //
 //	LOCK        held by the running process
 //	owner.json  the format version and whose data this is
+//	join-index  where the log of a follower or leaf first began
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	damaged/    a replica that failed a checksum, kept until its replacement is readable

@@ -416,6 +416,7 @@ func (i *instance) supervise(ctx context.Context) error {
 		if !wasReady && i.replica.CheckReadable() == nil {
 			wasReady = true
 			i.logger.Info("ready", "log_index", i.store.Position().LogIndex)
+			i.recordJoinIndex()
 			if i.directory.isRepairing() {
 				if err := i.directory.discard(damagedName); err != nil {
 					return storageError{err}

@@ -55,7 +55,7 @@ type plan struct {
 // getSurvey returns the question about the gap.
 func (p *plan) getSurvey() survey {
 	request := survey{span: span{afterIndex: p.gap.After.RaftIndex, throughIndex: p.gap.Through.RaftIndex}}
-	if p.gap.IsOldest && p.self.Role != membership.RoleVoter {
+	if p.gap.IsOldest && p.self.Role != membership.RoleVoter && p.gap.After.LogIndex != 0 {
 		request.startLogIndex = p.gap.After.LogIndex + 1
 	}
 	return request

@@ -30,6 +30,8 @@ type backfillState struct {
 	mutex        sync.Mutex // guards the fields below
 	isEnabled    bool
 	copiesOldest bool
+	// joinIndex is the argument of SetJoinIndex, or 0.
+	joinIndex uint64
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
@@ -44,6 +46,15 @@ type backfillState struct {
 func (s *Store) EnableBackfill(copiesOldest bool) {
 	s.backfill.mutex.Lock()
 	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
+	s.backfill.mutex.Unlock()
+	s.log.NotifyHistoryChanged()
+}
+
+// SetJoinIndex declares that the node once held the log after raftIndex. It copies
+// that again if damage or a full disk has cost it the oldest part.
+func (s *Store) SetJoinIndex(raftIndex uint64) {
+	s.backfill.mutex.Lock()
+	s.backfill.joinIndex = raftIndex
 	s.backfill.mutex.Unlock()
 	s.log.NotifyHistoryChanged()
 }
@@ -157,7 +168,8 @@ func (s *Store) ListGaps() (gaps []Gap, err error) {
 // log index of the oldest gap.
 func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
 	limit, _ := s.getRetentionLimits()
-	hasBudget := s.getBudget(limit) > limit/minBudgetShare
+	budget := s.getBudget(limit)
+	hasBudget := budget > limit/minBudgetShare
 	state := &s.backfill
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
@@ -165,7 +177,14 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 		return nil, false
 	}
 	needsOldest := hasBudget && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
+	isLimited = !state.copiesOldest
 	var after HistoryBound
+	hasLostOldest := state.joinIndex > 0 && state.joinIndex < ranges[0].AfterIndex
+	// Ordinary retention leaves over half of the limit in use. A leaf must not copy what that dropped at each restart.
+	if hasLostOldest && budget > limit/2 && !state.hasReachedLimit {
+		needsOldest, isLimited = true, false
+		after.RaftIndex = state.joinIndex
+	}
 	for position, held := range ranges {
 		if held.AfterIndex > after.RaftIndex && (position > 0 || needsOldest) {
 			through := HistoryBound{RaftIndex: held.AfterIndex, Term: held.AfterTerm}
@@ -176,7 +195,7 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 	for _, marked := range state.unavailable {
 		gaps = subtractGap(gaps, marked)
 	}
-	return gaps, !state.copiesOldest
+	return gaps, isLimited
 }
 
 // subtractGap returns the parts of gaps that are outside removed.

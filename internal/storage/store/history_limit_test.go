@@ -38,3 +38,23 @@ func TestLogThatAFullDiskDroppedIsCopiedAgain(t *testing.T) {
 		require.Fail(t, "the new gap was not announced")
 	}
 }
+
+func TestFollowerCopiesItsDroppedLogBackToItsJoinIndex(t *testing.T) {
+	r := newGappedReplica(t, 1)
+	r.copyRange(100, 200)
+	disk := &sharedDisk{FS: r.Options.FS}
+	r.Reopen(t, disk)
+	r.EnableBackfill(false)
+	r.SetJoinIndex(50)
+	require.NoError(t, r.Maintain(t.Context()))
+	require.Empty(t, r.listGaps())
+
+	disk.freeBytes.Store(1 << 30)
+	require.NoError(t, r.Maintain(t.Context()))
+	gaps := r.listGaps()
+	require.Len(t, gaps, 1)
+	require.EqualValues(t, 50, gaps[0].After.RaftIndex)
+	require.Zero(t, gaps[0].After.LogIndex)
+	r.copyRange(50, gaps[0].Through.RaftIndex)
+	require.Empty(t, r.listGaps())
+}
