@@ -84,7 +84,8 @@ const (
 
 const (
 	// A start or a cursor lists prefixes, which only the size of the member list bounds.
-	maxUpwardBytes   = membership.MaxEncodedBytes + 64<<10
+	// A cursor has three lists: the held prefixes, the snapshot's filter and the staged member list.
+	maxUpwardBytes   = 3*membership.MaxEncodedBytes + 64<<10
 	maxDownwardBytes = 64 << 20
 	maxNumber        = 1 << 20 // of a cost or a depth
 )
