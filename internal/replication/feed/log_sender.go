@@ -61,7 +61,6 @@ func newLogSender(base *sender, start store.Position) *logSender {
 	interval := forwardInterval
 	if s.role == membership.RoleLeaf {
 		s.pending, interval = &leaffilter.Batch{Prefixes: s.filter.Prefixes}, leafScanInterval
-		s.pending.KeepsCompactions = s.stream.Version() >= version.V2
 	} else if s.server.origin.isVoter() {
 		interval = replicaSendInterval
 	}
@@ -183,6 +182,8 @@ func (s *logSender) scanLog(ctx context.Context, targetIndex uint64) error {
 			return err
 		}
 	}
+	// Below cluster version 2, the leaf may still be rolled back to version 1.
+	s.pending.KeepsCompactions = min(s.stream.Version(), s.store.ClusterVersion()) >= version.V2
 	if err := s.pending.AddEntries(&s.server.batches, entries, s.sendCoalesced); err != nil {
 		return err
 	}
