@@ -86,6 +86,8 @@ func (s *Server) convertAcquireError(ctx context.Context, err error) error {
 		return rpctypes.ErrGRPCTimeout
 	case ctx.Err() != nil:
 		return convertError(context.Cause(ctx))
+	case protocol.GetCode(err) == protocol.CodeKeyNotFound: // the waiter's key was deleted, and the caller may retry
+		return status.Errorf(codes.Aborted, "peerlog: %v", err)
 	default:
 		return convertError(err)
 	}

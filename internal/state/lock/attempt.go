@@ -60,33 +60,31 @@ func (a *attempt) run(ctx context.Context) (Grant, error) {
 	return grant, err
 }
 
+// waitForGrant never joins again after the deletion of its key. A partition can hide that the caller has cancelled
+// this attempt, and has since acquired and released the lock through another node.
 func (a *attempt) waitForGrant(ctx context.Context) (Grant, error) {
-	for ctx.Err() == nil {
-		reached, err := a.join(ctx)
-		if err != nil {
-			return Grant{}, err
-		}
-		lock := protocol.Lock{Key: a.key, Token: a.own.CreateIndex}
-		if !reached.isHolder {
-			reached, err = a.waitForPredecessors(ctx, &lock, reached)
-		}
-		if ctx.Err() != nil {
-			break
-		}
-		grant := Grant{Lock: lock, LogIndex: reached.logIndex}
-		if err == nil {
-			grant, err = a.storeGrant(grant)
-		}
-		switch {
-		case !errors.Is(err, errKeyDeleted):
-			return grant, err
-		case a.Mode == ModeResume:
-			// A delayed earlier try of this caller may have withdrawn the key. The next put verifies the lease.
-		default:
-			return Grant{}, a.explainDeletion(ctx)
-		}
+	reached, err := a.join(ctx)
+	if err != nil {
+		return Grant{}, err
 	}
-	return Grant{}, a.describeEnd(ctx)
+	lock := protocol.Lock{Key: a.key, Token: a.own.CreateIndex}
+	if !reached.isHolder {
+		reached, err = a.waitForPredecessors(ctx, &lock, reached)
+	}
+	if ctx.Err() != nil {
+		return Grant{}, a.describeEnd(ctx)
+	}
+	grant := Grant{Lock: lock, LogIndex: reached.logIndex}
+	if err == nil {
+		grant, err = a.storeGrant(grant)
+	}
+	if !errors.Is(err, errKeyDeleted) {
+		return grant, err
+	}
+	if err := a.checkReplay(ctx); err != nil {
+		return Grant{}, err
+	}
+	return Grant{}, a.explainDeletion(ctx)
 }
 
 // describeEnd returns the cause of ctx, with the key that the attempt waited for.

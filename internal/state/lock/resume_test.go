@@ -102,6 +102,44 @@ func TestDelayedWithdrawalKeepsTheKeyThatAMutexHasAdopted(t *testing.T) {
 	})
 }
 
+func TestPartitionedWaiterDoesNotTakeAReleasedLock(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		holder, delaying := startAttempt(t, b, 1), b.delayRequest(2)
+		partitioned := startAttempt(t, delaying, 2)
+		require.True(t, b.release(holder.lock))
+		require.True(t, b.release(startAttempt(t, b, 2).lock))
+		delaying.endDelay()
+		require.Empty(t, b.getHolderValue())
+		require.Equal(t, protocol.CodeKeyNotFound, protocol.GetCode(partitioned.err))
+		require.False(t, isPending(partitioned.err))
+	})
+}
+
+func TestPartitionedWaiterKeepsTheValueOfALaterTerm(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		holder, delaying := startAttempt(t, b, 1), b.delayRequest(2)
+		startAttempt(t, delaying, 2)
+		require.True(t, b.release(holder.lock))
+		require.True(t, b.release(startAttempt(t, b, 2).lock))
+		b.proclaim(startAttempt(t, b, 2).lock, "serving")
+		delaying.endDelay()
+		require.Equal(t, "serving", b.getHolderValue())
+	})
+}
+
+func TestPartitionedWaiterReplaysTheGrantOfItsRequestID(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		holder, delaying := startAttempt(t, b, 1), b.delayRequest(3)
+		partitioned := startNamedAttempt(t, delaying, 2)
+		require.True(t, b.release(holder.lock))
+		retry := startNamedAttempt(t, b, 2)
+		require.True(t, b.release(retry.lock))
+		delaying.endDelay()
+		require.Equal(t, retry.lock, partitioned.lock)
+		require.Empty(t, b.getHolderValue())
+	})
+}
+
 func TestDuplicateOfAGrantedRequestChangesNothing(t *testing.T) {
 	// The duplicate passes 0, 1 or 2 of its requests before the original is granted.
 	for delayedNumber := 1; delayedNumber <= 3; delayedNumber++ {
