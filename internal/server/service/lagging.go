@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
@@ -15,6 +16,9 @@ import (
 
 // applyTimeout is how long a reply waits for the apply on a voter that is not known to lag.
 const applyTimeout = 50 * time.Millisecond
+
+// feedStallTimeout is how long a reply waits on a follower or leaf that has an upstream, but applies nothing.
+const feedStallTimeout = 2 * time.Minute
 
 // MakeVisible ensures that the reads and watches which a forwarding caller starts next reflect logIndex, or fail.
 // After an error the caller must not learn that its write has committed.
@@ -36,17 +40,39 @@ func (s *Service) MakeVisible(ctx context.Context, logIndex uint64) error {
 	return nil
 }
 
-// waitForFeed waits for logIndex until the store has not advanced for catchUpTimeout.
+// waitForFeed waits for logIndex while the feed can be expected to deliver it. Its error hides the result of a
+// committed write, which some etcd libraries then repeat with no request ID.
 func (s *Service) waitForFeed(ctx context.Context, logIndex uint64) error {
+	raftIndex, progressTime := s.config.Store.Position().RaftIndex, time.Now()
+	wasDetached := false
 	for {
-		startIndex := s.config.Store.Position().RaftIndex
 		waitCtx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 		err := s.waitForMinIndexes(waitCtx, protocol.ReadOptions{Local: true, MinIndex: logIndex})
+		isTimedOut := waitCtx.Err() != nil
 		cancel()
-		if err == nil || ctx.Err() != nil || s.config.Store.Position().RaftIndex == startIndex {
+		if err == nil || ctx.Err() != nil || !isTimedOut {
 			return err
 		}
+		state, currentIndex := s.getFeedState(), s.config.Store.Position().RaftIndex
+		isDetached := state == feed.StateSearching || state == feed.StateDiskFull
+		switch {
+		case currentIndex != raftIndex || state == feed.StateSnapshot: // a snapshot advances the store only at its end
+			raftIndex, progressTime = currentIndex, time.Now()
+		case isDetached && wasDetached: // one sample may fall between two subscriptions
+			return err
+		case time.Since(progressTime) >= feedStallTimeout:
+			return err
+		}
+		wasDetached = isDetached
 	}
+}
+
+// getFeedState returns feed.StateSearching if the replica has no feed.
+func (s *Service) getFeedState() feed.State {
+	if subscriber, hasFeed := s.config.Replica.(*feed.Subscriber); hasFeed {
+		return subscriber.GetStatus().State
+	}
+	return feed.StateSearching
 }
 
 func raiseIndex(index *atomic.Uint64, minimum uint64) {

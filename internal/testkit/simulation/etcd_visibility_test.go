@@ -14,6 +14,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
@@ -98,11 +99,77 @@ func TestFollowerAndLeafReflectTheirEtcdWrites(t *testing.T) {
 func TestFollowerThatCannotApplyAnEtcdWriteFailsItAndStaysReadable(t *testing.T) {
 	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
 		connection := c.openEtcdConnection(follower)
-		defer addDiskFault([]*machine{follower}, int64(20*time.Second), getExtraSyncDelay)()
+		defer stallDisks(follower)()
 		_, err := putThroughEtcd(t.Context(), connection, "app/key")
 		require.ErrorIs(t, err, rpctypes.ErrGRPCTimeout)
 		_, err = readSerializable(t.Context(), connection, "app/initial")
 		require.NoError(t, err)
+	})
+}
+
+// startEtcdPut returns once the put has committed. The channel gets the error of the call.
+func (c *cluster) startEtcdPut(connection *grpc.ClientConn, key string) <-chan error {
+	result := make(chan error, 1)
+	go func() {
+		_, err := putThroughEtcd(c.t.Context(), connection, key)
+		result <- err
+	}()
+	c.requireKeyOn(key, c.listVoters()...)
+	time.Sleep(time.Second) // the leader's response reaches the node
+	return result
+}
+
+func requireSerializableKey(t *testing.T, connection *grpc.ClientConn, key string) {
+	read, err := readSerializable(t.Context(), connection, key)
+	require.NoError(t, err)
+	require.Len(t, read.Kvs, 1)
+}
+
+func TestSlowFollowerReturnsItsEtcdWriteAndStaysReadable(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		connection := c.openEtcdConnection(follower)
+		defer addDiskFault([]*machine{follower}, int64(20*time.Second), getExtraSyncDelay)()
+		result := c.startEtcdPut(connection, "app/key")
+		requireSerializableKey(t, connection, "app/initial")
+		require.NoError(t, <-result)
+		requireSerializableKey(t, connection, "app/key")
+	})
+}
+
+func TestLeafReturnsItsEtcdWriteAfterASnapshot(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
+		connection := c.openEtcdConnection(leaf)
+		c.putValues("bulk/", 2500) // the transfer takes longer than the service's feedStallTimeout
+		c.limitAccessLink(leaf.host, slowLinkRate)
+		member, err := c.findMember(t.Context(), leaf.name)
+		require.NoError(t, err)
+		member.Read = append(member.Read, "bulk/")
+		_, err = c.admin.ChangeMembers(t.Context(), client.MemberChange{Update: []client.Member{member}})
+		require.NoError(t, err)
+		time.Sleep(time.Second)
+		_, err = putThroughEtcd(t.Context(), connection, "app/key")
+		require.NoError(t, err)
+		requireSerializableKey(t, connection, "app/key")
+	})
+}
+
+// addBacklog leaves m about 30 s behind the voters.
+func (c *cluster) addBacklog(m *machine) {
+	c.limitAccessLink(m.host, slowLinkRate)
+	_, err := c.admin.Put(c.t.Context(), "app/bulk", newIncompressibleValue(30*slowLinkRate))
+	require.NoError(c.t, err)
+}
+
+func TestFollowerThatIsCutOffFailsItsUnappliedEtcdWrite(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		connection := c.openEtcdConnection(follower)
+		c.addBacklog(follower)
+		result := c.startEtcdPut(connection, "app/key")
+		defer c.network.isolate(follower.host)()
+		startTime := time.Now()
+		require.ErrorIs(t, <-result, rpctypes.ErrGRPCTimeout)
+		require.Less(t, time.Since(startTime), time.Minute)
+		requireSerializableKey(t, connection, "app/initial")
 	})
 }
 
