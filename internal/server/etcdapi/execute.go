@@ -149,11 +149,14 @@ func (s *Server) makeVisible(ctx context.Context, logIndex uint64) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer context.AfterFunc(s.ctx, func() { time.AfterFunc(shutdownApplyTimeout, cancel) })()
-	// A node that stops serves no further read, so it delivers the result that it has.
-	if s.service.MakeVisible(ctx, logIndex) != nil && s.ctx.Err() == nil {
+	switch err := s.service.MakeVisible(ctx, logIndex); {
+	case err == nil:
+		return nil
+	case s.ctx.Err() != nil: // a follower or leaf serves its old state as soon as it has restarted
+		return rpctypes.ErrGRPCStopped
+	default:
 		return rpctypes.ErrGRPCTimeout
 	}
-	return nil
 }
 
 func (s *Server) isVoter() bool {

@@ -173,6 +173,16 @@ func TestFollowerThatIsCutOffFailsItsUnappliedEtcdWrite(t *testing.T) {
 	})
 }
 
+func TestStoppingFollowerDoesNotAcknowledgeAnUnappliedEtcdWrite(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		connection := c.openEtcdConnection(follower)
+		c.addBacklog(follower)
+		result := c.startEtcdPut(connection, "app/key")
+		follower.restart()
+		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+	})
+}
+
 func TestVoterThatCannotApplyItsEtcdWriteRefusesReadsAsUnavailable(t *testing.T) {
 	runInThreeSites(t, func(t *testing.T, c *cluster) {
 		slow := exclude(c.listVoters(), c.getLeader())[0]
