@@ -9,7 +9,8 @@ import (
 
 // clientv3's Mutex and Election put the key NAME/LEASE only if it is missing, and otherwise adopt it with no write.
 // A failed call of the Lock service may have put that key, and its late withdrawal must not delete it then.
-// So the adoption is recorded, as the value of the key's attachment to its lease.
+// So the adoption is recorded, as the value of the key's attachment to its lease. A key that clientv3 has put
+// itself counts as adopted too, because a later call of the Lock service may resume it and then fail.
 
 var adoptedValue = []byte{1}
 
@@ -28,7 +29,7 @@ func findContenderPut(txn *protocol.Txn) *protocol.Operation {
 	return put
 }
 
-// recordAdoption takes a transaction whose compares have failed.
+// recordAdoption takes a transaction whose branch has been executed.
 func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 	put := findContenderPut(txn)
 	if put == nil || e.ClusterVersion() < version.V2 {

@@ -54,11 +54,11 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	response := protocol.NewTxnResponse()
 	result := response.Txn
 	err := t.selectBranches(txn, result)
-	if err == nil && !result.Succeeded && t.evaluator != nil {
-		err = t.evaluator.recordAdoption(txn)
-	}
 	if err == nil {
 		err = t.executeBranch(txn, result)
+	}
+	if err == nil && t.evaluator != nil {
+		err = t.evaluator.recordAdoption(txn)
 	}
 	if err != nil {
 		return nil, err

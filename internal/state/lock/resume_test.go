@@ -2,6 +2,7 @@ package lock_test
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 
@@ -85,18 +86,34 @@ func TestDelayedJoinKeepsThePositionOfItsRetry(t *testing.T) {
 	})
 }
 
+// joinAsClientv3 sends the transaction of clientv3's Mutex and Election, and reports whether it created the key.
+func (b *backend) joinAsClientv3(lease int64) bool {
+	key := protocol.KeyRange{Key: fmt.Appendf(nil, "%s/%x", name, lease)}
+	return b.mustExecute(&protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{
+		Compares: []protocol.Compare{{KeyRange: key, Field: protocol.FieldCreateIndex}},
+		Then:     []protocol.Operation{{Kind: protocol.OperationPut, KeyRange: key, Lease: lease}},
+		Else:     []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: key}},
+	}}).Txn.Succeeded
+}
+
+func TestFailedAttemptKeepsTheKeyThatAnElectionHasCreated(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		holder := startAttempt(t, b, 1)
+		require.True(t, b.joinAsClientv3(2))
+		failed := startAttempt(t, b, 2)
+		failed.cancel()
+		require.True(t, b.release(holder.lock))
+		require.Nil(t, startAttempt(t, b, 3).lock)
+		require.True(t, isPending(failed.err))
+	})
+}
+
 func TestDelayedWithdrawalKeepsTheKeyThatAMutexHasAdopted(t *testing.T) {
 	runTest(t, func(t *testing.T, b *backend) {
 		holder, delaying := startAttempt(t, b, 1), b.delayRequest(2)
 		startAttempt(t, delaying, 2).cancel()
 		require.True(t, b.release(holder.lock))
-		key := protocol.KeyRange{Key: []byte("dock/2")}
-		adoption := b.mustExecute(&protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{
-			Compares: []protocol.Compare{{KeyRange: key, Field: protocol.FieldCreateIndex}},
-			Then:     []protocol.Operation{{Kind: protocol.OperationPut, KeyRange: key, Lease: 2}},
-			Else:     []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: key}},
-		}})
-		require.False(t, adoption.Txn.Succeeded)
+		require.False(t, b.joinAsClientv3(2))
 		delaying.endDelay()
 		require.Nil(t, startAttempt(t, b, 3).lock)
 	})
