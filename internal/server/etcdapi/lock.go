@@ -40,6 +40,7 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 		return nil, err
 	}
 	backend, lease := s.service.Bind(caller), request.Lease
+	var prepareJoin func(context.Context) error
 	if lease == 0 {
 		response, err := backend.Execute(ctx, &protocol.Request{
 			Kind: protocol.KindGrantLease, TTL: defaultLockTTL, ID: protocol.RequestID{Name: requestID},
@@ -50,13 +51,14 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 		lease = response.Lease.ID
 		if requestID != "" { // which now names the lease
 			requestID = fmt.Sprintf("lock of lease %x", lease)
+			prepareJoin = func(ctx context.Context) error { return refreshLockLease(ctx, backend, lease) }
 		}
 	}
 	waitCtx, cancel := s.newWaitContext(ctx)
 	defer cancel(nil)
 	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go}, lock.Request{
 		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume,
-		RequestID: requestID, PrepareGrant: s.makeVisible,
+		RequestID: requestID, PrepareJoin: prepareJoin, PrepareGrant: s.makeVisible,
 	})
 	if err == nil {
 		if grant.IsReplay {
@@ -72,6 +74,20 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 		_, _ = backend.Execute(revokeCtx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: lease})
 	}
 	return nil, s.convertAcquireError(waitCtx, err)
+}
+
+// refreshLockLease gives lease all of defaultLockTTL. An earlier call with the same request ID may have granted it,
+// so it may have expired, or be about to.
+func refreshLockLease(ctx context.Context, backend lock.Backend, lease int64) error {
+	_, err := backend.Execute(ctx, &protocol.Request{Kind: protocol.KindRenewLease, Lease: lease})
+	if protocol.GetCode(err) != protocol.CodeLeaseNotFound {
+		return err
+	}
+	_, err = backend.Execute(ctx, &protocol.Request{Kind: protocol.KindGrantLease, Lease: lease, TTL: defaultLockTTL})
+	if protocol.GetCode(err) == protocol.CodeLeaseExists { // a concurrent retry has granted it
+		return nil
+	}
+	return err
 }
 
 // convertAcquireError returns one of etcd's errors for an unknown outcome if the key may remain in the queue.

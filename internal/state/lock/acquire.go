@@ -48,6 +48,8 @@ type Request struct {
 	// GetWaitDeadline, if set, returns the end of the wait for a predecessor. Unlike the deadline of the call, that
 	// leaves time for the withdrawal, and does not affect a lock that is free.
 	GetWaitDeadline func() time.Time
+	// PrepareJoin, if set, runs before the key is put, unless RequestID has a grant. Its error fails the attempt.
+	PrepareJoin func(ctx context.Context) error
 	// PrepareGrant, if set, runs before the lock is returned, with Grant.LogIndex. Its error fails the attempt.
 	PrepareGrant func(ctx context.Context, logIndex uint64) error
 	// OnWithdrawn, if set, is called once a failed attempt will write no more, unless its Runner has stopped.

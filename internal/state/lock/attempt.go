@@ -50,6 +50,9 @@ func (a *attempt) run(ctx context.Context) (Grant, error) {
 		return Grant{}, protocol.Errorf(protocol.CodeInvalidArgument, "lock %q needs a lease, but the lease ID is 0", a.Name)
 	}
 	err := a.checkReplay(ctx)
+	if err == nil && a.PrepareJoin != nil {
+		err = a.PrepareJoin(ctx)
+	}
 	var grant Grant
 	if err == nil {
 		grant, err = a.waitForGrant(ctx)
