@@ -97,9 +97,45 @@ func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error
 	if isFound && shared.digestRest == nil {
 		return e.replayStored(&shared, write)
 	}
+	if err := e.checkSharedOutcome(write); err != nil {
+		return nil, err
+	}
 	scoped := *write
 	scoped.Access.Scope = write.Access.Sender.Key
 	return e.evaluateNamed(&scoped)
+}
+
+// checkSharedOutcome refuses the transaction of a leaf's caller if the shared scope has an outcome with its name and
+// payload, and the leaf's scope has none. It may be a retry, which must not apply, or the write of another caller,
+// which must not get that outcome. The reverse check would let a leaf block the names of others.
+func (e *Evaluator) checkSharedOutcome(write *Write) error {
+	if write.Request.Kind != protocol.KindTxn { // unrelated lease grants often have equal payloads, and change no key
+		return nil
+	}
+	name := write.Request.ID.Name
+	var shared namedRequest
+	isShared, err := readSystemValue(e.overlay, makeOutcomeKey(identity.Key{}, name), shared.decode)
+	if err != nil || !isShared || !shared.hasPayload(&write.PayloadHash) {
+		return err
+	}
+	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(write.Access.Sender.Key, name), systemKeysQuery)
+	if err != nil || hasOwnOutcome {
+		return err
+	}
+	return protocol.Errorf(protocol.CodeRequestIDConflict,
+		"request ID %q was already used for the same request through a voter or follower, which has its result", name)
+}
+
+// makeOutcomeKey returns the key at which cluster version 2 stores the outcome of name in scope.
+func makeOutcomeKey(scope identity.Key, name string) []byte {
+	if parsed, err := protocol.ParseRequestName(name); err == nil && parsed.Producer != "" {
+		source := producer{key: makeDigestKey(tagProducer, scope, parsed.Producer, producerDigestBytes)}
+		return binary.BigEndian.AppendUint64(source.makeOutcomePrefix(), parsed.Sequence)
+	}
+	if id, uuidMillis := parseTimedID(name); uuidMillis != 0 {
+		return makeTimedKey(scope, id[:])
+	}
+	return makeDigestKey(tagNamed, scope, name, namedDigestBytes)
 }
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.

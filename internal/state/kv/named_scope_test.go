@@ -49,6 +49,33 @@ func TestLoopbackCallersOfALeafHaveTheirOwnScope(t *testing.T) {
 	}
 }
 
+func TestRetryThatMovesFromAVoterToALeafIsRefused(t *testing.T) {
+	voterKey := identity.Key{1}
+	for _, name := range []string{"put-1", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
+		putValue := func(f *fixture, node identity.Key, value string) (*protocol.Response, error) {
+			return f.evaluateLoopback(node, withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", value))))
+		}
+		f := newFixture(t)
+		first, err := putValue(f, voterKey, "value")
+		require.NoError(t, err)
+		_, err = putValue(f, truck2Key, "value")
+		require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
+		unrelated, err := putValue(f, truck2Key, "another value")
+		require.NoError(t, err)
+		require.Equal(t, first.LogIndex+1, unrelated.LogIndex)
+
+		f = newFixture(t)
+		first, err = putValue(f, truck2Key, "value")
+		require.NoError(t, err)
+		trusted, err := putValue(f, voterKey, "value")
+		require.NoError(t, err, "a leaf must not block the ID of a voter's caller")
+		require.False(t, trusted.IsReplay)
+		replay, err := putValue(f, truck2Key, "value")
+		require.NoError(t, err)
+		require.Equal(t, first.LogIndex, replay.LogIndex)
+	}
+}
+
 func TestNameThatALeafUsedAtVersion1StillAppliesOnce(t *testing.T) {
 	f := newUpgradingFixture(t)
 	first := f.grantThroughLoopback(truck2Key, "session")
