@@ -9,7 +9,7 @@ an earlier put. On a voter, a serializable read missed about 30% of the `Lock` a
 through `execute`, and only for a log index, which `Compact` does not raise. A voter also forgot its promise once it was in a minority,
 and a watch waited for the promised index for only 1 s.
 
-**Fix.** A follower or leaf waits for its feed, and fails the write as an unknown outcome if the feed stands still for 3 s. A lock is
+**Fix.** A follower or leaf waits for its feed, and fails the write as an unknown outcome if the feed [stands still](bug-etcd-write-during-snapshot.md). A lock is
 granted only once it is visible, and is withdrawn otherwise. `Compact` ends with a linearizable read. A voter keeps its promised index
 in a minority, and a watch with no revision starts after that index.
 

@@ -1,0 +1,19 @@
+# A request ID applied twice when its retry moved between a leaf and a voter
+
+**Found by** an independent model tester, on real processes.
+
+**How it showed.** A clientv3 without TLS, whose endpoints were a leaf and the voters, applied 111 writes twice in 70 s. Version 1 did not.
+
+**Cause.** A leaf has [its own scope](bug-request-id-scope-of-leaves.md), because it is not trusted.
+
+**Fix, from a voter or follower to a leaf.** The leader refuses a leaf's transaction with `AlreadyExists` if the shared scope has the same ID with the
+same payload. It does not replay it, because two callers could then both win one claim. Only a trusted node can cause that refusal, and the leaf learns
+only of a request that its own grants permit and that it already has in full.
+
+**No fix from a leaf to another node.** Callers without TLS have no identity. So the leader gets the same two requests whether one client
+has moved, or a leaf has predicted the ID and payload of another caller. In the first case the second request must not apply. In the second it must:
+a leaf could otherwise send a dispatcher's put early, overwrite the value, and so cancel the real put. Isolation was kept, and the changelog has an upgrade step.
+
+**Cost.** One or two more lookups for a leaf's named transaction.
+
+**Test.** `TestRetryThatMovesFromAVoterToALeafIsRefused` in `internal/state/kv`.
