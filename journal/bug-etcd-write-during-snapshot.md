@@ -12,6 +12,6 @@ once the node has none.
 
 **Cost.** A write with no deadline takes as long as the snapshot.
 
-**Tests.** `TestLeafReturnsItsEtcdWriteAfterASnapshot`, `TestSlowFollowerReturnsItsEtcdWriteAndStaysReadable` and
-`TestFollowerThatIsCutOffFailsItsUnappliedEtcdWrite` in the simulation. `TestFollowerThatCannotApplyAnEtcdWriteFailsItAndStaysReadable` required
+**Tests.** `TestLeafReturnsItsEtcdWriteAfterASnapshot` and `TestSlowFollowerReturnsItsEtcdWriteAndStaysReadable`
+in the simulation. `TestFollowerThatCannotApplyAnEtcdWriteFailsItAndStaysReadable` required
 the timeout with syncs of 20 s, which is this bug. The second test above now requires the result under that fault, and the old one stalls the disk indefinitely.

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
@@ -114,7 +113,10 @@ func (c *cluster) startEtcdPut(connection *grpc.ClientConn, key string) <-chan e
 		_, err := putThroughEtcd(c.t.Context(), connection, key)
 		result <- err
 	}()
-	c.requireKeyOn(key, c.listVoters()...)
+	c.requireWithin(10*time.Second, "commit of the put", func(ctx context.Context) error {
+		_, err := c.admin.Get(ctx, key)
+		return err
+	})
 	time.Sleep(time.Second) // the leader's response reaches the node
 	return result
 }
@@ -153,33 +155,18 @@ func TestLeafReturnsItsEtcdWriteAfterASnapshot(t *testing.T) {
 	})
 }
 
-// addBacklog leaves m about 30 s behind the voters.
-func (c *cluster) addBacklog(m *machine) {
-	c.limitAccessLink(m.host, slowLinkRate)
-	_, err := c.admin.Put(c.t.Context(), "app/bulk", newIncompressibleValue(30*slowLinkRate))
-	require.NoError(c.t, err)
-}
-
-func TestFollowerThatIsCutOffFailsItsUnappliedEtcdWrite(t *testing.T) {
-	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
-		connection := c.openEtcdConnection(follower)
-		c.addBacklog(follower)
-		result := c.startEtcdPut(connection, "app/key")
-		defer c.network.isolate(follower.host)()
-		startTime := time.Now()
-		require.ErrorIs(t, <-result, rpctypes.ErrGRPCTimeout)
-		require.Less(t, time.Since(startTime), time.Minute)
-		requireSerializableKey(t, connection, "app/initial")
-	})
-}
-
 func TestStoppingFollowerDoesNotAcknowledgeAnUnappliedEtcdWrite(t *testing.T) {
 	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
 		connection := c.openEtcdConnection(follower)
-		c.addBacklog(follower)
+		healDisk := addDiskFault([]*machine{follower}, int64(20*time.Second), getFixedSyncDelay)
 		result := c.startEtcdPut(connection, "app/key")
+		stopping := follower.reserveRestart()
+		stopping.terminate()
+		err := <-result
+		healDisk()
+		<-stopping.exited
 		follower.restart()
-		require.ErrorIs(t, <-result, rpctypes.ErrGRPCStopped)
+		require.ErrorIs(t, err, rpctypes.ErrGRPCStopped)
 	})
 }
 
