@@ -150,7 +150,8 @@ func (s *Server) serveNamedUnlock(ctx context.Context, request *unlockRequest) (
 }
 
 func (s *Server) serveProclaim(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
-	response, err := s.executeAsLeader(ctx, request.Leader, protocol.Operation{Kind: protocol.OperationPut, Value: request.Value, KeepLease: true})
+	put := protocol.Operation{Kind: protocol.OperationPut, Value: request.Value, KeepLease: true}
+	response, err := s.executeAsLeader(ctx, request.Leader, put)
 	if err != nil {
 		return nil, err
 	}
@@ -169,7 +170,9 @@ func (s *Server) serveResign(ctx context.Context, request *leaderKeyRequest) (*l
 }
 
 // executeAsLeader applies operation to the key of an election's leader, if it still leads.
-func (s *Server) executeAsLeader(ctx context.Context, leader *leaderKey, operation protocol.Operation) (*protocol.Response, error) {
+func (s *Server) executeAsLeader(
+	ctx context.Context, leader *leaderKey, operation protocol.Operation,
+) (*protocol.Response, error) {
 	if leader == nil {
 		return nil, errMissingLeaderKey
 	}
@@ -199,7 +202,8 @@ func (s *Server) serveObserve(_ any, stream grpc.ServerStream) error {
 		if err := stream.RecvMsg(&request); err != nil {
 			return err
 		}
-		return lock.Observe(call.ctx, s.service.Bind(call.caller), request.Name, func(holder *record.KeyValue, logIndex uint64) error {
+		backend := s.service.Bind(call.caller)
+		return lock.Observe(call.ctx, backend, request.Name, func(holder *record.KeyValue, logIndex uint64) error {
 			return stream.SendMsg(&leaderResponse{Header: s.newHeader(logIndex), KeyValue: convertKeyValue(holder)})
 		})
 	})
