@@ -45,6 +45,8 @@ const (
 	// Writes with a mean size of at most maxSmallWriteBytes are small. While they are limited by CPU,
 	// their stalls count during a backlog too.
 	maxSmallWriteBytes = 2 << 10
+	// A backlog that lasts for minOverloadDuration is an overload, and not the result of one stall.
+	minOverloadDuration = 500 * time.Millisecond
 )
 
 // commitWindow limits the batches in flight to what commits within inFlightDelay above the base latency. The log is
@@ -66,6 +68,8 @@ type commitWindow struct {
 	// limitedAt is when a write last waited for the window. Rates that the callers limit say nothing about the capacity.
 	limitedAt time.Time
 	probeAt   time.Time
+	// backlogStart is when the window began to limit the writes at least once in each stallInterval.
+	backlogStart time.Time
 	// hasCausedQueue is set once a batch has queued while the window limited the writes.
 	hasCausedQueue bool
 	// congestedRate is the rate of the last batch if that was more than maxCommitDelay late, and otherwise 0.
@@ -97,6 +101,8 @@ type flightRecord struct {
 	// acknowledged in groups that grow with the window, and those must not pass for stalls or for steps.
 	followsBacklog bool
 	hasSmallWrites bool
+	// isInOverload is set if that backlog had lasted for minOverloadDuration.
+	isInOverload bool
 }
 
 func newCommitWindow() *commitWindow {
@@ -166,6 +172,9 @@ func (w *commitWindow) markLimiting(now time.Time) {
 	if earliest := now.Add(firstProbeDelay); !w.isLimiting(now) && w.probeAt.Before(earliest) {
 		w.probeAt = earliest
 	}
+	if now.Sub(w.limitedAt) >= stallInterval {
+		w.backlogStart = now
+	}
 	w.limitedAt = now
 }
 
@@ -180,10 +189,12 @@ func (w *commitWindow) addBatch(size, writeCount, bulkChangeCount int, now time.
 			sampleStart = w.lastAppliedAt
 		}
 	}
+	followsBacklog := now.Sub(w.limitedAt) < stallInterval
 	w.inFlight = append(w.inFlight, flightRecord{
 		size: size, bulkChangeCount: bulkChangeCount, loadBytes: w.inFlightBytes + size,
 		proposedAt: now, sampleStart: sampleStart, appliedBytes: w.appliedBytes, isProbe: isProbe,
-		followsBacklog: now.Sub(w.limitedAt) < stallInterval, hasSmallWrites: size <= writeCount*maxSmallWriteBytes,
+		followsBacklog: followsBacklog, hasSmallWrites: size <= writeCount*maxSmallWriteBytes,
+		isInOverload: followsBacklog && w.limitedAt.Sub(w.backlogStart) >= minOverloadDuration,
 	})
 	w.inFlightBytes += size
 	w.bulkChangeCount += bulkChangeCount
@@ -235,8 +246,7 @@ func (w *commitWindow) updateStalls(applied *flightRecord, rate float64, now tim
 	if now.Sub(w.stallIntervalStart) >= stallInterval {
 		w.stallBytes, w.stallIntervalStart = [2]int{0, w.stallBytes[0]}, now
 	}
-	isLimitedByCPU := applied.hasSmallWrites && w.lastRate > minCPULimitedBytesPerSecond
-	if (applied.followsBacklog && !isLimitedByCPU) || rate == 0 {
+	if (applied.followsBacklog && !w.isLimitedByCPU(applied)) || rate == 0 {
 		return
 	}
 	overdue := min(now.Sub(applied.proposedAt)-w.baseLatency, now.Sub(w.lastAppliedAt))
@@ -250,9 +260,18 @@ func (w *commitWindow) updateStalls(applied *flightRecord, rate float64, now tim
 	w.stallBytes[0] = max(w.stallBytes[0], int(w.lastRate*allowance.Seconds()))
 }
 
+func (w *commitWindow) isLimitedByCPU(applied *flightRecord) bool {
+	return applied.hasSmallWrites && w.lastRate > minCPULimitedBytesPerSecond
+}
+
 // isLatencyStep reports whether latency has risen by more than the load can explain. A queue raises the latency
 // batch by batch, and at most in proportion to the bytes in flight. A longer route or a slower sync raises it at once.
 func (w *commitWindow) isLatencyStep(applied *flightRecord, latency time.Duration) bool {
+	// On a full link, a change of route or of the quorum raises the latency at once too. A larger window would
+	// lengthen the queue and cause the next such step, so only a probe may raise the base.
+	if applied.isInOverload && !w.isLimitedByCPU(applied) {
+		return false
+	}
 	threshold := w.getTargetLatency()
 	if applied.followsBacklog {
 		threshold += maxCommitDelay

@@ -156,3 +156,17 @@ func TestAssumedInitialRateRefusesNoWrite(t *testing.T) {
 	}
 	assert.Positive(t, window.estimateCommitTime(1<<20, appliedAt))
 }
+
+func TestStallOfAFullLinkDoesNotEnlargeTheWindow(t *testing.T) {
+	const bytesPerSecond, stallTime = modelBytesPerSecond / 5, 4 * time.Second
+	var linkIdleAt time.Duration
+	stallDuration := 300 * time.Millisecond
+	samples := runWindowModel(func(proposedAt time.Duration, size int) time.Duration {
+		linkIdleAt = max(linkIdleAt, proposedAt) + time.Duration(size)*time.Second/bytesPerSecond
+		if proposedAt >= stallTime {
+			linkIdleAt, stallDuration = linkIdleAt+stallDuration, 0
+		}
+		return linkIdleAt + modelRoundTrip
+	})
+	assert.Less(t, findMaxima(samples, stallTime).inFlightBytes, bytesPerSecond/10)
+}
