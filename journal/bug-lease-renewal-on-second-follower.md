@@ -1,0 +1,11 @@
+# A lease could not be renewed through another follower
+
+**Found by** an independent model tester. An etcd client without TLS got "permission denied" from a second follower with the same grants.
+
+**Cause.** The first node owned the lease.
+
+**Fix.** Such a caller may use any voter's or follower's lease whose keys its node may write. See [leases](leases.md#grants).
+
+**Cost.** Those callers are not isolated from each other, and a removed node's leases stay.
+
+**Tests.** `TestLoopbackCallerRenewsThroughAnyFollower` and `TestEtcdLeaseIsRenewedThroughASecondFollower`.

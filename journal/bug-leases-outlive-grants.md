@@ -1,0 +1,11 @@
+# Leases ignored a lost grant and a removal
+
+**Found by** an independent model tester. A member renewed a lock and deleted keys outside its grant, and its leases outlived it.
+
+**Cause.** Renewal and revocation checked only the owner.
+
+**Fix.** Both need the write grant for every key, and a removal ends a client's or leaf's leases. See [leases](leases.md#grants).
+
+**Cost.** About 3 µs for each renewal by a narrow member. A removal visits every lease, in steps.
+
+**Tests.** `TestLeaseWithKeyOutsideTheGrantCannotBeRenewedOrRevoked` and `TestRemovalEndsTheLeasesOfTheMember`.

@@ -1,0 +1,12 @@
+# `Unlock` and `Revoke` reported a release that did not happen
+
+**Found by** an independent model tester that built a dispatch system on the Go client. With the handle's own context, or an expired one, the handle
+said that it was released while the key stayed.
+
+**Cause.** The call cancelled the handle's context before its request, and nothing repeated a failed release.
+
+**Fix.** The release runs in the background until it is confirmed, whatever the context.
+
+**Cost.** `Done` closes only after the cluster's answer, or with `ErrReleasePending`.
+
+**Tests.** `TestUnlockAndRevokeWorkWithTheirOwnOrAnExpiredContext` and `TestReleaseWithoutConnectionIsPendingAndCompletesLater`.
