@@ -87,9 +87,14 @@ class Cluster:
         return self.get_http_port(name) + 1000
 
     def start_node(self, name: str, *flags: str, executable: str = "", launcher: Sequence[str] = ()) -> None:
-        command = [*launcher, executable or self.executable, "node", "--config", f"cluster/{name}/node.toml", *flags]
-        command += ["--http-address", f"127.0.0.1:{self.get_http_port(name)}"]
-        command += ["--etcd-address", f"127.0.0.1:{self.get_etcd_port(name)}"]
+        """Starts the node called name, which is a relay if name starts with "relay"."""
+        command = [*launcher, executable or self.executable]
+        if name.startswith("relay"):
+            command += ["relay"]
+        else:
+            command += ["node", "--etcd-address", f"127.0.0.1:{self.get_etcd_port(name)}"]
+        command += ["--config", f"cluster/{name}/node.toml", "--http-address", f"127.0.0.1:{self.get_http_port(name)}"]
+        command += flags
         with open(f"{name}.log", "a") as log_file:
             self.processes[name] = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=log_file)
 
@@ -103,6 +108,13 @@ class Cluster:
         require_condition(
             lambda: all(self.get_status(name).get("ready") for name in self.processes) and self.get_leader_name(),
             f"a leader, and the readiness of {list(self.processes)}")
+
+    def wait_for_exit_or_readiness(self, name: str) -> bool:
+        """Reports whether the node became ready."""
+        process = self.processes[name]
+        require_condition(lambda: process.poll() is not None or self.get_status(name).get("ready"),
+                          f"the exit or the readiness of {name}")
+        return process.poll() is None
 
     def stop_node(self, name: str, signal_number: int = signal.SIGTERM) -> None:
         process = self.processes.pop(name)
@@ -142,8 +154,12 @@ class Cluster:
     def get_leader_name(self) -> str:
         return next((name for name in self.processes if self.get_status(name).get("is_leader")), "")
 
-    def wait_for_index(self, name: str, log_index: int, timeout_seconds: float) -> bool:
-        return wait_until(lambda: self.get_status(name).get("log_index", 0) >= log_index, timeout_seconds)
+    def check_catch_up(self, name: str, log_index: int, timeout_seconds: float) -> Outcome:
+        """Checks that the node, which must keep running, reaches log_index within timeout_seconds."""
+        has_caught_up = wait_until(lambda: self.get_status(name).get("log_index", 0) >= log_index, timeout_seconds)
+        if not self.get_status(name):
+            raise RuntimeError(f"{name} gives no status: {self.get_last_log_line(name)}")
+        return Outcome(has_caught_up, f"the last log line of {name}: {self.get_last_log_line(name)}")
 
     def get_last_log_line(self, name: str) -> str:
         return Path(f"{name}.log").read_text().strip().rpartition("\n")[2]

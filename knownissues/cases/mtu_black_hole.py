@@ -26,7 +26,4 @@ table ip fault {{
 }}
 END""")
     cluster.start_node("leaf-1", launcher=["setpriv", "--regid", str(LEAF_GROUP_ID), "--clear-groups"])
-    has_joined = cluster.wait_for_index("leaf-1", log_index, 15)
-    if not cluster.get_status("leaf-1"):
-        raise RuntimeError(f"leaf-1 gives no status: {cluster.get_last_log_line('leaf-1')}")
-    return Outcome(has_joined, f"the leaf's last log line: {cluster.get_last_log_line('leaf-1')}")
+    return cluster.check_catch_up("leaf-1", log_index, 15)

@@ -5,7 +5,7 @@ Control: it keeps its disk.
 
 import shutil
 
-from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters, require_condition
+from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters
 
 
 def run_case(is_control: bool) -> Outcome:
@@ -20,7 +20,5 @@ def run_case(is_control: bool) -> Outcome:
 
     cluster.stop_node("voter-1")
     cluster.start_node("voter-1")
-    process = cluster.processes["voter-1"]
-    require_condition(lambda: process.poll() is not None or cluster.get_status("voter-1").get("ready"),
-                      "the exit or the readiness of voter-1")
-    return Outcome(process.poll() is None, f"the voter's last log line: {cluster.get_last_log_line('voter-1')}")
+    is_ready = cluster.wait_for_exit_or_readiness("voter-1")
+    return Outcome(is_ready, f"the voter's last log line: {cluster.get_last_log_line('voter-1')}")

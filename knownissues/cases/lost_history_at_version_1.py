@@ -1,0 +1,54 @@
+"""At cluster version 1, a voter with the writes that a forced recovery lost returns after the new log was compacted.
+
+Control: the cluster is at version 2.
+"""
+
+import os
+import shutil
+import signal
+import time
+from pathlib import Path
+
+from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters
+
+
+def run_case(is_control: bool) -> Outcome:
+    cluster = Cluster(make_voters(3), RELEASED_PEERLOG)
+    cluster.start_nodes()
+    cluster.executable = PEERLOG
+    flags = ["--retention-bytes", "4194304"] + ([] if is_control else ["--hold-cluster-version"])
+    for name in cluster.node_names:
+        cluster.stop_node(name)
+        cluster.start_node(name, *flags)
+        cluster.require_cli("wait", "--timeout", "30s")
+    cluster.require_cli("member", "move-leader", "voter-1")
+    cluster.put_key("job/41/owner", "truck-1")
+    cluster.require_cli("wait", "--timeout", "30s")
+    cluster.stop_node("voter-2")
+    shutil.copytree("cluster/voter-2/data", "old-copy")
+    cluster.start_node("voter-2", *flags)
+    cluster.require_cli("wait", "--timeout", "30s")
+    cluster.stop_node("voter-3")
+    cluster.put_key("job/42/owner", "truck-7")
+    time.sleep(1)  # voter-1 stores its commit index.
+
+    # Both voters with that write lose power, and voter-2 returns with its old disk.
+    for name in ("voter-1", "voter-2"):
+        cluster.stop_node(name, signal.SIGKILL)
+    for marker_path in Path("/dev/shm").glob("peerlog-*/*"):
+        marker_path.unlink()
+    shutil.rmtree("cluster/voter-2/data")
+    os.rename("old-copy", "cluster/voter-2/data")
+    cluster.start_node("voter-2", *flags)
+    cluster.start_node("voter-3", *flags, "--force-recovery")
+    cluster.wait_for_readiness()
+    cluster.put_key("job/42/owner", "truck-8")
+    for number in range(60):
+        cluster.put_key(f"map/{number % 2}", os.urandom(250_000).hex())
+    time.sleep(3)  # Retention compacts the log.
+
+    cluster.start_node("voter-1", *flags)
+    if not cluster.wait_for_exit_or_readiness("voter-1"):
+        return Outcome(True, f"voter-1 exited: {cluster.get_last_log_line('voter-1')}")
+    owner = cluster.require_cli("get", "job/42/owner", "--node", "voter-1")
+    return Outcome(owner == "truck-8", f"a linearizable read on voter-1 returned {owner}")
