@@ -1,12 +1,11 @@
-# A snapshot's install blocked reads
+# A read during a snapshot's install ignored its deadline
 
-**Found by** an independent model review, with failing tests. A follower that was killed during an install could not be read offline. A read during an
-install ignored its deadline, and the node stayed ready.
+**Found by** an independent model review. With 3 million keys a read waited for 1.1 s, and the node stayed ready.
 
-**Cause.** The marker held the highest possible index for the duration, and the wait for the new key index had no context.
+**Cause.** An install frees the old key index before it builds the new one, and the wait for that had no context.
 
-**Fix.** The marker holds the snapshot's index. The node is not ready meanwhile, and a read waits for at most 2 s.
+**Fix.** The node is not ready meanwhile. A read ends with its context, and waits for at most 2 s.
 
-**Cost.** None.
+**Cost.** A read that outlasts that time fails, or moves to another node.
 
-**Tests.** `TestNodeKilledDuringAnInstallIsReadableOffline`, `TestReadDuringInstallEndsWithItsContext` and `TestNodeIsNotReadyDuringInstall`.
+**Tests.** `TestReadDuringInstallEndsWithItsContext` and `TestNodeIsNotReadyDuringInstall`.
