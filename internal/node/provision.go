@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/pelletier/go-toml/v2"
@@ -58,7 +59,7 @@ func GetConfigPath(directory string, member *membership.Member) string {
 
 // GetListenAddress returns the listen_address of a node that advertises host and port.
 func GetListenAddress(host, port string) string {
-	if !net.ParseIP(host).IsLoopback() {
+	if !net.ParseIP(host).IsLoopback() && !strings.EqualFold(host, "localhost") {
 		host = "" // the advertised address may belong to a NAT, not to this machine
 	}
 	return net.JoinHostPort(host, port)
