@@ -106,6 +106,11 @@ func (i *instance) getStatus() Status {
 // getReplicaStatus omits the parts whose cost grows with the number of connections.
 func (i *instance) getReplicaStatus() Status {
 	status := i.getIdentityStatus()
+	// The staleness is read before the position. A later reading could reflect writes that the position lacks.
+	if i.subscriber != nil {
+		status.Feed = new(i.subscriber.GetStatus())
+		status.State = string(status.Feed.State)
+	}
 	isReadable := i.replica.CheckReadable() == nil
 	position := i.store.Position()
 	status.Term, status.RaftIndex = position.Term, position.RaftIndex
@@ -130,9 +135,6 @@ func (i *instance) getReplicaStatus() Status {
 	}
 	if i.consensus != nil {
 		i.addConsensusStatus(&status)
-	} else {
-		status.Feed = new(i.subscriber.GetStatus())
-		status.State = string(status.Feed.State)
 	}
 	i.addBackfillStatus(&status)
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
