@@ -54,6 +54,7 @@ func newGateway(server *Server, address net.Addr) (*gateway, error) {
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 		}),
 		runtime.WithForwardResponseOption(g.holdResponse),
+		runtime.WithErrorHandler(handleCallError),
 	)
 	ctx, router := context.Background(), callRouter{}
 	err := errors.Join(
@@ -115,23 +116,26 @@ func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, 
 func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	client := getGatewayClient(request.Context())
 	maxBodyBytes := int64(jsonExpansion * (g.server.config.MaxRequestBytes + messageOverheadBytes))
-	bodyBytes := request.ContentLength
-	if bodyBytes < 0 {
-		bodyBytes = maxBodyBytes
-	}
+	bodyBytes := max(request.ContentLength, 0) // a chunked body is reserved as it arrives
 	if bodyBytes > maxBodyBytes {
 		g.writeError(writer, request, convertError(protocol.Errorf(protocol.CodeTooLarge,
 			"request body has %d bytes, above the limit of %d", bodyBytes, maxBodyBytes)))
 		return
 	}
 	reservation := g.server.service.GetMemory().GetReceivePool().NewReservation(client.caller)
-	defer reservation.Release()
 	if err := reservation.Grow(bodyBytes); err != nil {
 		g.writeError(writer, request, convertOverload(err))
 		return
 	}
+	ctx, cancel := context.WithCancelCause(request.Context())
+	defer cancel(nil)
+	body := &reservedBody{
+		ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), reservation: reservation, cancelCall: cancel,
+	}
+	defer body.releaseReservation()
 	defer client.replaceHold(nil)
-	request.Body = http.MaxBytesReader(writer, request.Body, maxBodyBytes)
+	request = request.WithContext(ctx)
+	request.Body = body
 	// A watch or a renewal may send further requests after its first response.
 	_ = http.NewResponseController(writer).EnableFullDuplex() // an HTTP/1 server supports it
 	if path, isBeta := strings.CutPrefix(request.URL.Path, "/v3beta/"); isBeta {

@@ -69,6 +69,9 @@ func getGatewayClient(ctx context.Context) *gatewayClient {
 type callRouter struct{}
 
 func (callRouter) Invoke(ctx context.Context, method string, request, response any, options ...grpc.CallOption) error {
+	if refusal := getBodyRefusal(ctx); refusal != nil { // gRPC may still send a call whose context has ended
+		return refusal
+	}
 	return getGatewayClient(ctx).calls.Invoke(ctx, method, request, response, options...)
 }
 

@@ -1,0 +1,66 @@
+package etcdapi
+
+import (
+	"context"
+	"io"
+	"net/http"
+	"sync"
+
+	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/delvane/peerlog/internal/base/share"
+)
+
+// reservedBody is a request body whose reservation covers the bytes read so far.
+// If the caller's share does not allow that, it cancels the call with the refusal as the cause.
+type reservedBody struct {
+	io.ReadCloser
+	cancelCall context.CancelCauseFunc
+
+	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
+	reservation *share.Reservation // nil once released
+	readBytes   int64
+}
+
+func (b *reservedBody) Read(buffer []byte) (int, error) {
+	byteCount, err := b.ReadCloser.Read(buffer)
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.reservation == nil {
+		return 0, http.ErrBodyReadAfterClose
+	}
+	b.readBytes += int64(byteCount)
+	if refusal := b.reservation.Grow(b.readBytes); refusal != nil {
+		b.cancelCall(convertOverload(refusal))
+		return 0, refusal
+	}
+	return byteCount, err
+}
+
+func (b *reservedBody) releaseReservation() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.reservation.Release()
+	b.reservation = nil
+}
+
+// getBodyRefusal returns the error with which a reservedBody has cancelled ctx, or nil.
+func getBodyRefusal(ctx context.Context) error {
+	if cause := context.Cause(ctx); status.Code(cause) == codes.ResourceExhausted {
+		return cause
+	}
+	return nil
+}
+
+// handleCallError reports a refused body as overload. The routes report every error of a body as malformed input.
+func handleCallError(
+	ctx context.Context, routes *runtime.ServeMux, marshaler runtime.Marshaler,
+	writer http.ResponseWriter, request *http.Request, err error,
+) {
+	if refusal := getBodyRefusal(request.Context()); refusal != nil {
+		err = refusal
+	}
+	runtime.DefaultHTTPErrorHandler(ctx, routes, marshaler, writer, request, err)
+}

@@ -1,0 +1,72 @@
+package etcdapi_test
+
+import (
+	"bufio"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
+)
+
+// startChunkedCall sends chunk as the start of a chunked body, and its end if isComplete is set.
+func startChunkedCall(t *testing.T, address, path, chunk string, isComplete bool) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	const format = "POST %s HTTP/1.1\r\nHost: localhost\r\nTransfer-Encoding: chunked\r\n\r\n%x\r\n%s\r\n"
+	request := fmt.Sprintf(format, path, len(chunk), chunk)
+	if isComplete {
+		request += "0\r\n\r\n"
+	}
+	go func() { _, _ = socket.Write([]byte(request)) }() // the node stops reading a body that it refuses
+	return socket
+}
+
+func readStatusCode(t *testing.T, socket net.Conn) int {
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // Close would wait for a watch
+	require.NoError(t, err)
+	return response.StatusCode
+}
+
+func TestChunkedBodyReservesWhatHasArrived(t *testing.T) {
+	const shareBytes, stalledBytes, stalledCount = 8_000_000, 1_980_000, 4
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters:        1,
+		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
+	})
+	voter := cluster.Nodes[0]
+	put := func(body string) int {
+		return readStatusCode(t, startChunkedCall(t, voter.EtcdAddress, "/v3/kv/put", body, true))
+	}
+	var sockets []net.Conn
+	for range 8 {
+		watch := startChunkedCall(t, voter.EtcdAddress, "/v3/watch", `{"create_request": {"key": "YQ=="}}`, false)
+		require.Equal(t, http.StatusOK, readStatusCode(t, watch))
+		sockets = append(sockets, watch)
+	}
+	require.Equal(t, http.StatusOK, put(putBody))
+
+	for range stalledCount {
+		stalled := startChunkedCall(t, voter.EtcdAddress, "/v3/kv/put", strings.Repeat(" ", stalledBytes), false)
+		sockets = append(sockets, stalled)
+	}
+	waitForUse(t, voter, "receive_bytes", func(used float64) bool { return used >= stalledCount*stalledBytes })
+	padding := strings.Repeat(" ", shareBytes-stalledCount*stalledBytes)
+	require.Equal(t, http.StatusTooManyRequests, put(padding+putBody))
+	require.Equal(t, http.StatusTooManyRequests, put(putBody+padding))
+
+	for _, socket := range sockets {
+		socket.Close()
+	}
+	waitForUse(t, voter, "receive_bytes", isZero)
+}
