@@ -84,7 +84,8 @@ func (m *Mirror) List() (Page, error) {
 }
 
 // WaitForIndex waits until the mirror reflects logIndex, which it learns from a change of its keys. Pass the index of
-// a write to one of them to read that write, or the LogIndex of a result plus 1 to wait for the next change.
+// a write to one of them to read that write, or the LogIndex of a result plus 1 to wait for the next change. A write
+// that changed none of them, such as a delete of an absent key, also makes it wait for the next change.
 func (m *Mirror) WaitForIndex(ctx context.Context, logIndex uint64) error {
 	for {
 		m.mutex.RLock()
