@@ -204,7 +204,7 @@ func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) e
 			return err
 		}
 		source.attachedBytes -= revocationBytes
-		if err := e.forgetClaim(source, key); err != nil {
+		if err := e.moveClaim(source, key, to); err != nil {
 			return err
 		}
 		e.putLease(source)

@@ -153,17 +153,22 @@ func (e *Evaluator) deleteClaim(stored record.KeyValue) (job record.KeyValue, is
 	return job, isLatest, nil
 }
 
-// forgetClaim deletes the claim record of key, if it has one, when key leaves holder. The caller stores holder.
-func (e *Evaluator) forgetClaim(holder *lease, key []byte) error {
+// moveClaim moves the claim record of key, if it has one, from holder to the lease targetID, whose end then returns
+// the job. It only deletes the record if targetID is 0 or the job is superseded. The caller stores holder.
+func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	if holder.attachedBytes == 0 { // a record counts toward it
 		return nil
 	}
 	stored, isFound, err := e.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
-	if isFound {
-		holder.attachedBytes -= getReturnBytes(key, stored.Value)
-		_, _, err = e.deleteClaim(stored)
+	if !isFound {
+		return err
 	}
-	return err
+	holder.attachedBytes -= getReturnBytes(key, stored.Value)
+	job, isLatest, err := e.deleteClaim(stored)
+	if err != nil || !isLatest || targetID == 0 {
+		return err
+	}
+	return e.recordClaim(targetID, key, job)
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.

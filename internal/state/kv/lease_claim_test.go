@@ -151,3 +151,26 @@ func TestSupersededJobDoesNotReturn(t *testing.T) {
 		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
 	}
 }
+
+func TestClaimMovesWithItsKeyToAnotherLease(t *testing.T) {
+	for _, isCompleted := range []bool{false, true} {
+		f := newFixture(t)
+		f.mustEvaluate(makeTxn(makePut("job/1", "original")))
+		require.Equal(t, "run/1", f.claimJob(7, time.Minute))
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: 8, TTL: time.Minute})
+		f.mustEvaluate(makeTxn(makeLeasedPut("run/1", 8)))
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7})
+		f.commit()
+		require.Equal(t, []string{"run/1"}, f.listKeys(store.SpaceUser))
+
+		expectedValue := "original"
+		if isCompleted {
+			f.mustEvaluate(makeTxn(makeDelete(makeKey("run/1"))))
+			expectedValue = ""
+		}
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 8})
+		f.commit()
+		require.Equal(t, expectedValue, f.getValue("job/1"))
+		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+	}
+}
