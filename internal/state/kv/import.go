@@ -2,6 +2,7 @@ package kv
 
 import (
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -23,6 +24,7 @@ type ImportedLease struct {
 // The state must have none of them.
 func ListImportChanges(state State, leases []ImportedLease, keyValues []record.KeyValue) ([]record.Change, error) {
 	e := &Evaluator{state: state, overlay: newOverlay(state)}
+	e.SetMaxChangedKeys(math.MaxInt) // an existing lease keeps its keys, as in an upgrade
 	for _, imported := range leases {
 		if err := e.countKey(makeLeaseKey(imported.ID), importedOwner, 1); err != nil {
 			return nil, err

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -44,4 +46,26 @@ func TestImportedLeaseNeedsGrantsForItsKeys(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, listed.Leases, caller.Principal.Name)
 	}
+}
+
+func TestImportKeepsALeaseAboveTheKeyLimit(t *testing.T) {
+	const id, keyCount = 7, DefaultMaxChangedKeys/2 + 10
+	f := newFixture(t)
+	position := f.replica.Position()
+	logIndex := position.LogIndex + 1
+	keyValues := make([]record.KeyValue, keyCount)
+	for index := range keyValues {
+		key := fmt.Appendf(nil, "%064d", index)
+		keyValues[index] = record.KeyValue{Key: key, CreateIndex: logIndex, ModIndex: logIndex, Version: 1, Lease: id}
+	}
+	changes, err := ListImportChanges(f.replica.Store, []ImportedLease{{ID: id, TTL: time.Minute}}, keyValues)
+	require.NoError(t, err)
+	batch := record.Batch{BaseLogIndex: position.LogIndex, LastLogIndex: logIndex, Changes: changes}
+	require.NoError(t, f.replica.Commit([]wal.Entry{{Index: position.RaftIndex + 1, Term: 1, Data: batch.Encode()}}))
+	f.changeLeader()
+	require.Len(t, f.listKeys(store.SpaceUser), keyCount)
+
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: id})
+	f.commit()
+	require.Empty(t, f.listKeys(store.SpaceUser))
 }
