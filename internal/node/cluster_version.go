@@ -37,3 +37,13 @@ func (i *instance) applyClusterVersion() error {
 	i.transport.SetClusterVersion(applied)
 	return nil
 }
+
+// allowRollback lowers the format version that a trust record has raised, once the voter has recovered in a cluster
+// of version 1. Readability is checked first, because a store that is still behind does not show the cluster's version.
+func (i *instance) allowRollback() error {
+	isVoter := i.config.Role == membership.RoleVoter
+	if !isVoter || i.replica.CheckReadable() != nil || i.store.ClusterVersion() != version.V1 {
+		return nil
+	}
+	return i.directory.lowerFormatVersion()
+}

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -248,6 +249,22 @@ func (d *DataDirectory) RaiseFormatVersion() error {
 	raised := d.owner
 	raised.FormatVersion = version.Current
 	return d.writeOwner(raised)
+}
+
+// lowerFormatVersion reverts RaiseFormatVersion unless the replica has a trust record.
+// The caller guarantees that the replica is at cluster version 1.
+func (d *DataDirectory) lowerFormatVersion() error {
+	d.ownerMutex.Lock()
+	defer d.ownerMutex.Unlock()
+	if d.owner.FormatVersion == version.V1 {
+		return nil
+	}
+	if trust, err := d.getTrustRecord().ReadTrustRecord(); err != nil || trust != core.TrustUnverified {
+		return err
+	}
+	lowered := d.owner
+	lowered.FormatVersion = version.V1
+	return d.writeOwner(lowered)
 }
 
 // isRepairing reports whether the replica replaces a damaged one and is not yet complete.
