@@ -34,8 +34,12 @@ func (c *Client) DeleteInSteps(ctx context.Context, keys Range, guards ...Compar
 		case errors.Is(err, ErrTooLarge) && stepKeys > 1:
 			stepKeys /= 2
 			continue
+		case err != nil && total.Count > 0:
+			// err is not wrapped: its outcome is that of one step, and the call as a whole has changed something.
+			detail := fmt.Errorf("stopped after %d deleted keys: %s", total.Count, err.Error())
+			return total, &Error{outcome: ErrUnknownOutcome, detail: detail}
 		case err != nil:
-			return total, convertStepError(err, total.Count)
+			return total, addMissingOutcome(err)
 		}
 		if total.Count == 0 && deleted.Count > 0 {
 			total.FirstLogIndex = deleted.LogIndex
@@ -48,17 +52,13 @@ func (c *Client) DeleteInSteps(ctx context.Context, keys Range, guards ...Compar
 	}
 }
 
-// convertStepError keeps the cause of err, which a step's read or write has returned,
-// and gives it the outcome of the whole call, whose earlier steps have deleted deletedCount keys.
-func convertStepError(err error, deletedCount uint64) error {
+// addMissingOutcome gives err the outcome ErrNotApplied if it has none, as when a read has returned it.
+func addMissingOutcome(err error) error {
 	converted := Error{detail: err}
 	if stepError, ok := errors.AsType[*Error](err); ok {
 		converted = *stepError
 	}
-	if deletedCount > 0 {
-		converted.outcome = ErrUnknownOutcome
-		converted.detail = fmt.Errorf("stopped after %d deleted keys: %w", deletedCount, converted.detail)
-	} else if converted.outcome == nil {
+	if converted.outcome == nil {
 		converted.outcome = ErrNotApplied
 	}
 	return &converted

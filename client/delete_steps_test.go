@@ -9,7 +9,7 @@ import (
 	"github.com/delvane/peerlog/client"
 )
 
-func TestDeleteInStepsReportsOneOutcomeAndTheCause(t *testing.T) {
+func TestDeleteInStepsReportsOneOutcome(t *testing.T) {
 	const batchCount, batchKeys = 5, 1000 // more than one step
 	c, ctx, prefix := openClient(t), t.Context(), newPrefix()
 	closed := openClient(t)
@@ -30,7 +30,7 @@ func TestDeleteInStepsReportsOneOutcomeAndTheCause(t *testing.T) {
 	deleted, err := c.DeleteInSteps(ctx, client.Prefix(prefix), client.ModIndex(first.Key).Equal(first.ModIndex))
 	require.Positive(t, deleted.Count)
 	require.ErrorIs(t, err, client.ErrUnknownOutcome)
-	require.ErrorIs(t, err, client.ErrCompareFailed)
+	require.NotErrorIs(t, err, client.ErrCompareFailed, "a refusal as the cause implies that nothing applied")
 	require.NotErrorIs(t, err, client.ErrNotApplied)
 	must(c.DeleteInSteps(ctx, client.Prefix(prefix)))
 }

@@ -1,11 +1,11 @@
-# Errors of `DeleteInSteps` lacked an outcome or a cause
+# An error of `DeleteInSteps` lacked an outcome
 
-**Found by** an independent tester of the clients, by reading.
+**Found by** an independent model tester, by reading.
 
-**Cause.** A failure of the first listing was returned as a read's error, which has no outcome. A later failure was reduced to its
-text, to hide the outcome of that one step.
+**Cause.** A failure of the first listing was returned as a read's error, which has no outcome.
 
-**Fix.** The error keeps its cause and gets the outcome of the whole call. The CLI repeats a write without its generated request
-ID after some causes, and no longer does so for a delete in steps, which has no ID and may have applied in part.
+**Fix.** That error matches `ErrNotApplied`.
 
-**Test.** `TestDeleteInStepsReportsOneOutcomeAndTheCause`.
+**Rejected.** Keeping the cause of a later step's failure. Callers [take a refusal to mean that nothing applied](bug-unknown-outcome-taken-for-refusal.md).
+
+**Test.** `TestDeleteInStepsReportsOneOutcome`.
