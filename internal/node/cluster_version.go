@@ -18,8 +18,11 @@ func (i *instance) getMaxClusterVersion() version.Protocol {
 // applyClusterVersion makes a voter follow a cluster version that its store has newly applied.
 func (i *instance) applyClusterVersion() error {
 	applied := i.store.ClusterVersion()
-	if applied == i.clusterVersion || i.config.Role != membership.RoleVoter {
+	if i.config.Role != membership.RoleVoter {
 		return nil
+	}
+	if applied == i.clusterVersion {
+		return i.allowRollback()
 	}
 	if applied > version.Current {
 		return fmt.Errorf("the cluster is at version %d, and this release has version %d; upgrade this voter",
@@ -41,9 +44,11 @@ func (i *instance) applyClusterVersion() error {
 // allowRollback lowers the format version that a trust record has raised, once the voter has recovered in a cluster
 // of version 1. Readability is checked first, because a store that is still behind does not show the cluster's version.
 func (i *instance) allowRollback() error {
-	isVoter := i.config.Role == membership.RoleVoter
-	if !isVoter || i.replica.CheckReadable() != nil || i.store.ClusterVersion() != version.V1 {
+	if i.clusterVersion > version.V1 || i.replica.CheckReadable() != nil || i.store.ClusterVersion() != version.V1 {
 		return nil
 	}
-	return i.directory.lowerFormatVersion()
+	if err := i.directory.lowerFormatVersion(); err != nil {
+		return storageError{err}
+	}
+	return nil
 }

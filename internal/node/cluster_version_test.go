@@ -45,7 +45,13 @@ func TestRecoveredVoterCanBeRolledBackOnlyAtVersion1(t *testing.T) {
 		require.Equal(t, string(expectedOwner.encode()), string(content))
 	}
 
-	require.NoError(t, directory.getTrustRecord().WriteTrustRecord(core.TrustLost))
+	trustRecord := directory.getTrustRecord()
+	trustRecord.BeforeCreate = func() error {
+		require.NoError(t, directory.RaiseFormatVersion())
+		requireFormatVersion(version.Current, nil) // the record does not exist yet
+		return nil
+	}
+	require.NoError(t, trustRecord.WriteTrustRecord(core.TrustLost))
 	requireFormatVersion(version.Current, nil)
 	require.NoError(t, directory.getTrustRecord().WriteTrustRecord(core.TrustUnverified))
 	requireFormatVersion(version.Current, errors.New("the store is behind"))

@@ -68,6 +68,9 @@ type DataDirectory struct {
 
 	ownerMutex syncutil.Mutex // guards owner and its file
 	owner      owner
+
+	// trustMutex keeps the format version raised while a trust record is being created.
+	trustMutex sync.Mutex
 }
 
 // OpenDataDirectory creates or opens the data directory of config, locks it, and
@@ -254,6 +257,10 @@ func (d *DataDirectory) RaiseFormatVersion() error {
 // lowerFormatVersion reverts RaiseFormatVersion unless the replica has a trust record.
 // The caller guarantees that the replica is at cluster version 1.
 func (d *DataDirectory) lowerFormatVersion() error {
+	if !d.trustMutex.TryLock() {
+		return nil
+	}
+	defer d.trustMutex.Unlock()
 	d.ownerMutex.Lock()
 	defer d.ownerMutex.Unlock()
 	if d.owner.FormatVersion == version.V1 {

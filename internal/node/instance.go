@@ -402,9 +402,6 @@ func (i *instance) supervise(ctx context.Context) error {
 		if err := i.applyClusterVersion(); err != nil {
 			return err
 		}
-		if err := i.allowRollback(); err != nil {
-			return storageError{err}
-		}
 		if latest := i.store.Members(); latest != members {
 			members = latest
 			if err := i.applyMembers(members); err != nil {

@@ -8,7 +8,9 @@ import (
 // getTrustRecord returns the file that marks a voter's replica as lost or founding. It is inside the
 // replica's directory, so that it is quarantined, discarded and replaced together with the log.
 func (d *DataDirectory) getTrustRecord() consensus.TrustRecord {
-	return consensus.TrustRecord{FS: d.fs, Path: d.join(replicaName, "trust"), BeforeCreate: d.RaiseFormatVersion}
+	return consensus.TrustRecord{
+		FS: d.fs, Path: d.join(replicaName, "trust"), BeforeCreate: d.RaiseFormatVersion, CreateMutex: &d.trustMutex,
+	}
 }
 
 // getUnverifiedFlag returns the counterpart for a follower or leaf.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -22,6 +23,8 @@ type TrustRecord struct {
 	Path string
 	// BeforeCreate, if not nil, makes releases that would ignore the file refuse the data directory.
 	BeforeCreate func() error
+	// CreateMutex, if not nil, is held from the call of BeforeCreate until the file exists.
+	CreateMutex *sync.Mutex
 }
 
 // ReadTrustRecord implements core.Disk.
@@ -46,6 +49,10 @@ func (r TrustRecord) WriteTrustRecord(trust core.Trust) error {
 			return err
 		}
 		return disk.SyncDirectory(r.FS, r.FS.PathDir(r.Path))
+	}
+	if r.CreateMutex != nil {
+		r.CreateMutex.Lock()
+		defer r.CreateMutex.Unlock()
 	}
 	if r.BeforeCreate != nil {
 		if err := r.BeforeCreate(); err != nil {
