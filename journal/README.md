@@ -3,6 +3,10 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and
 [the manual](../README.md#documentation) describes today's. The last column names the later entries that replaced a part of it.
 
+Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers are models.
+The README lists the [bugs that are still open](../README.md#known-issues), such as [two old disks](bug-two-old-disks.md) and the
+[slow start through jitter](bug-slow-start-through-jitter.md).
+
 ## Consensus and recovery
 
 | Entry | Subject | Replaced |

@@ -1,10 +1,13 @@
 """A cluster of peerlog processes for the cases. The runner gives each case its own namespaces and working directory."""
 
 import base64
+import contextlib
 import json
 import os
 import signal
+import socket
 import subprocess
+import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterable, Sequence
@@ -55,6 +58,31 @@ def wait_until(condition: Callable[[], object], timeout_seconds: float) -> bool:
 def require_condition(condition: Callable[[], object], description: str) -> None:
     if not wait_until(condition, SETUP_TIMEOUT_SECONDS):
         raise RuntimeError(f"timeout after {SETUP_TIMEOUT_SECONDS} s waiting for {description}")
+
+
+def start_proxy(port: int, target_port: int, should_forward: Callable[[int], bool]) -> None:
+    """Forwards loopback connections from port to target_port.
+
+    Before each chunk, should_forward gets the byte count of its direction. It may block, and False closes the connection.
+    """
+    def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
+        byte_count = 0
+        with contextlib.suppress(OSError):
+            while (chunk := source.recv(65536)) and should_forward(byte_count := byte_count + len(chunk)):
+                with contextlib.suppress(OSError):  # The other direction may still have bytes to deliver.
+                    destination.sendall(chunk)
+        with contextlib.suppress(OSError):
+            destination.shutdown(socket.SHUT_WR)
+
+    def accept_connections(listener: socket.socket) -> None:
+        while True:
+            client, _ = listener.accept()
+            with contextlib.suppress(OSError):
+                server = socket.create_connection(("127.0.0.1", target_port))
+                for ends in ((client, server), (server, client)):
+                    threading.Thread(target=copy_bytes, args=ends, daemon=True).start()
+
+    threading.Thread(target=accept_connections, args=[socket.create_server(("127.0.0.1", port))], daemon=True).start()
 
 
 def make_voters(voter_count: int, host: str = "127.0.0.1") -> list[Member]:

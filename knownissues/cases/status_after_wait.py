@@ -7,7 +7,8 @@ from harness import Cluster, Outcome, make_voters
 
 
 def run_case(is_control: bool) -> Outcome:
-    cluster = Cluster([*make_voters(1), {"name": "leaf-1", "role": "leaf", "read": ["truck/"]}])
+    leaf = {"name": "leaf-1", "role": "leaf", "read": ["truck/"], "addresses": ["127.0.0.1:7201"]}
+    cluster = Cluster([*make_voters(1), leaf])
     cluster.start_nodes(["voter-1"])
     cluster.start_node("leaf-1")
     cluster.require_cli("wait", "leaf-1", "--timeout", "30s")

@@ -14,6 +14,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_node("relay-1", *([] if is_control else ["--relay-max-circuits-per-key", "2"]))
     cluster.start_nodes(["voter-1", *LEAF_NAMES])
     cluster.put_key("a", "1")
-    cluster.require_cli("wait", *LEAF_NAMES, "--timeout", "30s")
+    for name in LEAF_NAMES:
+        cluster.require_cli("wait", name, "--timeout", "30s")
     result = cluster.run_cli("verify")
     return Outcome(result.returncode == 0, f"verify gave {describe_result(result)}")

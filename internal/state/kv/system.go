@@ -19,6 +19,7 @@ import (
 //	'l' lease ID               owner key | TTL | deadline | attached bytes
 //	'a' lease ID | user key    (empty), or 1 once a lock recipe has adopted it: the key is attached to the lease
 //	'j' lease ID | user key    key | value of the job that the user key claims
+//	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job
 //	'u' session ID             the client's time of a session that a write has opened recently
 //	'U'                        the latest time among the 'u' keys that have expired
 //	's' session ID             owner key | deadline
