@@ -4,6 +4,8 @@ import (
 	"context"
 	"net"
 	"sync"
+
+	"github.com/delvane/peerlog/internal/base/tcpport"
 )
 
 // loopbackNetwork is TCP that holds each port while its node is not running, so that no other test takes it.
@@ -12,7 +14,7 @@ type loopbackNetwork struct {
 }
 
 func (n *loopbackNetwork) reserveAddress(address string) (string, error) {
-	listener, err := net.Listen("tcp", address)
+	listener, err := tcpport.Listen(address)
 	if err != nil {
 		return "", err
 	}
@@ -24,7 +26,7 @@ func (n *loopbackNetwork) Listen(address string) (net.Listener, error) {
 	if listener, isReserved := n.reserved.LoadAndDelete(address); isReserved {
 		return listener.(net.Listener), nil
 	}
-	return net.Listen("tcp", address)
+	return tcpport.Listen(address)
 }
 
 func (n *loopbackNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {

@@ -20,7 +20,7 @@ func TestLogReadAfterRestoreNamesWhatIsMissing(t *testing.T) {
 	checkCommand(t, 0, "log", "append", oldConfig, "job/done", "before")
 	checkCommand(t, 0, "put", oldConfig, "job/key", "omitted")
 	checkCommand(t, 0, "backup", oldConfig, file)
-	require.NoError(t, old.Stop())
+	stopNodes(t, old)
 	var result restoreResult
 	output := checkCommand(t, 0, "restore", "--json", "--from", file, "--keep-backup-members", "--dir", restored)
 	require.NoError(t, json.Unmarshal([]byte(output), &result))

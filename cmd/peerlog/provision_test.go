@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/json"
 	"fmt"
-	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
@@ -24,11 +24,12 @@ func writeDocumentedMembers(t *testing.T, path string) {
 	require.NoError(t, err)
 	_, members, _ := strings.Cut(string(page), "```toml")
 	members, _, _ = strings.Cut(members, "```")
-	for _, address := range regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(members, -1) {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		require.NoError(t, err)
-		defer listener.Close()
-		members = strings.Replace(members, `"`+address+`"`, fmt.Sprintf("%q", listener.Addr()), 1)
+	documented := regexp.MustCompile(`127\.0\.0\.1:\d+`).FindAllString(members, -1)
+	reserved, release, err := devcluster.ReserveAddresses(len(documented))
+	require.NoError(t, err)
+	t.Cleanup(release)
+	for index, address := range documented {
+		members = strings.Replace(members, `"`+address+`"`, fmt.Sprintf("%q", reserved[index]), 1)
 	}
 	require.NoError(t, os.WriteFile(path, []byte(members), 0o600))
 }

@@ -48,7 +48,7 @@ func TestRestoreDoesNotReadmitARevokedKey(t *testing.T) {
 	output, _ = restore(exitUsage, "--config="+filepath.Join(directory, "other.toml"))
 	require.Contains(t, output, "the data is from cluster")
 
-	require.NoError(t, old.Stop())
+	stopNodes(t, old)
 	output, _ = restore(exitUsage, config)
 	require.Contains(t, output, "no voter or follower of the old cluster answered")
 

@@ -61,7 +61,7 @@ func TestRestoreKeepsALearnerAndARelayWithoutAddresses(t *testing.T) {
 	c.run(0, "member", "add", "learner", "--role", "voter", "--key", learnerKey.Public().String())
 	c.run(0, "member", "add", "relay", "--role", "relay", "--key", identity.GeneratePrivateKey().Public().String())
 	c.run(0, "backup", file)
-	require.NoError(t, c.cluster.Stop())
+	stopNodes(t, c.cluster)
 	c.run(0, "restore", "--from", file, "--keep-backup-members", "--dir", restored)
 
 	c.configPath, _ = startRestoredCluster(t, restored, c.cluster, c.cluster.FilterByRole(membership.RoleVoter))

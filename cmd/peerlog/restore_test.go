@@ -61,6 +61,13 @@ func startRestoredCluster(t *testing.T, directory string, old *devcluster.Cluste
 	return configPath, stop
 }
 
+// stopNodes keeps the cluster's ports reserved, so that restored nodes can use them.
+func stopNodes(t *testing.T, cluster *devcluster.Cluster) {
+	for _, member := range cluster.Nodes {
+		require.NoError(t, member.Stop())
+	}
+}
+
 func TestBackupAndRestore(t *testing.T) {
 	old := clustertest.Start(t, devcluster.Options{Voters: 3, Followers: 1})
 	directory, oldConfig := t.TempDir(), "--config="+old.GetClientConfigPath("A")
@@ -74,7 +81,7 @@ func TestBackupAndRestore(t *testing.T) {
 	checkCommand(t, 0, "put", oldConfig, "after", "2")
 	checkCommand(t, 0, "get", oldConfig, "--node="+survivor.Name, "after")
 	require.Contains(t, checkCommand(t, 1, "restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(directory, "none")), "in use")
-	require.NoError(t, old.Stop())
+	stopNodes(t, old)
 
 	content, err := os.ReadFile(file)
 	require.NoError(t, err)

@@ -4,13 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net"
 	"path/filepath"
 	"strings"
+	"sync"
 	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
+
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 // Etcd is a cluster of etcd processes.
@@ -89,15 +91,12 @@ func checkReadable(ctx context.Context, endpoint string) error {
 	return errors.Join(err, client.Close())
 }
 
-// FindFreeAddresses returns distinct loopback addresses that nothing listens on.
-func FindFreeAddresses(count int) (addresses []string, err error) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			return nil, err
-		}
-		defer listener.Close()
-		addresses = append(addresses, listener.Addr().String())
-	}
-	return addresses, nil
+// reservations keeps the listeners that guard the ports from the garbage collector.
+var reservations sync.Map
+
+// FindFreeAddresses returns distinct loopback addresses that stay reserved until the process exits.
+func FindFreeAddresses(count int) ([]string, error) {
+	addresses, release, err := devcluster.ReserveAddresses(count)
+	reservations.Store(&addresses, release)
+	return addresses, err
 }

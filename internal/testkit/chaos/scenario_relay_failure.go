@@ -2,10 +2,10 @@ package chaos
 
 import (
 	"fmt"
-	"net"
 	"slices"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/tcpport"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
@@ -84,7 +84,7 @@ func replaceWithClosingListener(r *Run, relay *Node) (heal func()) {
 	config, err := node.LoadConfig(relay.ConfigPath)
 	r.Must(err)
 	r.KillNodes(relay)
-	listener, err := net.Listen("tcp", config.ListenAddress)
+	listener, err := tcpport.Listen(config.ListenAddress)
 	r.Must(err)
 	start, acceptCounts := r.Now(), make(chan int)
 	go func() {

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"net"
 	"os"
+
+	"github.com/delvane/peerlog/internal/base/tcpport"
 )
 
 // Ports come from below the ephemeral range, so an outgoing connection cannot
@@ -27,7 +29,7 @@ type portAllocator struct {
 func formatAddress(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
 
 func (a *portAllocator) reserveBlock(block int) error {
-	guard, err := net.Listen("tcp", formatAddress(block))
+	guard, err := tcpport.Listen(formatAddress(block))
 	if err == nil {
 		a.blocks, a.guards = append(a.blocks, block), append(a.guards, guard)
 	}
@@ -64,8 +66,18 @@ func (a *portAllocator) allocateAddresses(count int) ([]string, error) {
 	return addresses, nil
 }
 
+// ReserveAddresses returns free loopback addresses that no cluster or outgoing connection takes before release.
+func ReserveAddresses(count int) (addresses []string, release func(), err error) {
+	allocator := &portAllocator{}
+	if addresses, err = allocator.allocateAddresses(count); err != nil {
+		allocator.release()
+		return nil, nil, err
+	}
+	return addresses, allocator.release, nil
+}
+
 func isAddressFree(address string) bool {
-	listener, err := net.Listen("tcp", address)
+	listener, err := tcpport.Listen(address)
 	return err == nil && listener.Close() == nil
 }
 

@@ -7,6 +7,8 @@ import (
 	"net"
 	"net/netip"
 	"time"
+
+	"github.com/delvane/peerlog/internal/base/tcpport"
 )
 
 // OpenGateway adds a host that stands for other machines. A dial to an address that
@@ -27,7 +29,7 @@ func (h *Host) Expose(addresses []string) error {
 	h.publicAddresses = addresses
 	n.mutex.Unlock()
 	for _, address := range addresses {
-		listener, err := net.Listen("tcp", address)
+		listener, err := tcpport.Listen(address)
 		if err != nil {
 			return fmt.Errorf("netproxy: host %q: %w", h.Name, err)
 		}

@@ -16,12 +16,13 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
 	"net/netip"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
+
+	"github.com/delvane/peerlog/internal/base/tcpport"
 )
 
 // Network is a set of hosts and the rules that apply between them. Its methods
@@ -119,7 +120,7 @@ func (n *Network) newHost(config HostConfig) (*Host, error) {
 		return nil, fmt.Errorf("address %s belongs to host %q", host.address, owner.Name)
 	}
 	var err error
-	if host.listener, err = net.Listen("tcp", config.ProxyAddress); err != nil {
+	if host.listener, err = tcpport.Listen(config.ProxyAddress); err != nil {
 		return nil, err
 	}
 	n.routes[host.address] = host
