@@ -12,10 +12,23 @@ loads the file. A new format version would not do, because followers and leaves 
 
 Seeding the block's checksum with its position was rejected: the leader encodes the blocks of a batch for all replicas, whose positions differ.
 
-**Left.** Locations from a checkpoint of the first release have no checksum. Cleaning verifies their whole log entry or value file before it
-copies them, and rewrites such value files. Until then a read can still return a misplaced block that the scrub has not reached.
+**Data of the first release.** Its checkpoints have no block checksums. The first fix let cleaning verify and rewrite those values, so a read could return a
+misplaced block until the scrub had reached it, and an idle node never got the checksums. With 100,000 keys and 64 KiB misplaced, the first read after the upgrade
+returned another key's value. Loading such a checkpoint now verifies every value file and log entry that it refers to, takes the checksums from the verified bytes,
+and makes a checkpoint due. Cleaning no longer treats these files specially.
 
-**Cost.** On average 8 bytes of memory for each key and each change in the history window, and 4 bytes for each key in a checkpoint. After an
-upgrade, cleaning rewrites every value file once. The speed was not measured.
+**Left.** A whole value file, or a whole frame of one, that was misplaced before that start. No check on one node can find it. A value file of the first release holds
+only values and checksums of its own content, with no key, file number or offset, and the key files hold only locations and lengths. Take two clusters with the same keys and value lengths,
+where the second has given the keys of file 2 the values of file 1. The intact data files of the second equal those of the first after file 1 was copied over file 2.
 
-**Tests.** `internal/storage/store/misplaced_test.go`.
+| Option | Why it fails |
+|---|---|
+| Compare a record's key with the index | Value files hold no keys. |
+| Rewrite the old files once | It gives the wrong values valid checksums. |
+| Treat two equal files as damage | Equal values make equal files, so a healthy node would discard its data. It also misses a swap. |
+| Compare with peers before the first read | Not built. An upgraded node could not serve without a majority of full replicas, and an offline leaf not at all. `peerlog verify` makes that comparison, and reports the mismatch in the case `misplaced_released_file`. |
+
+**Cost.** On average 8 bytes of memory for each key and each change in the history window, and 4 bytes for each key in a checkpoint. The first start after an
+upgrade or a rollback reads the live value files, and at worst the whole log. The speed was not measured.
+
+**Tests.** `internal/storage/store/misplaced_test.go` and `indexstore/missing_checksums_test.go`.

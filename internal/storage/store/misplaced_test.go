@@ -116,37 +116,21 @@ func TestMisplacedKeyFileIsCorrupt(t *testing.T) {
 }
 
 // The fixture's value files are referenced without block checksums.
-func TestCleaningVerifiesTheValueFilesOfVersion1(t *testing.T) {
-	for _, isDamaged := range []bool{false, true} {
-		runInBubble(t, func(t *testing.T) {
-			fileSystem := vfs.NewMem()
-			_, err := vfs.Clone(vfs.Default, fileSystem, "testdata/v1/data", "data")
-			require.NoError(t, err)
-			replica := newReplica(t, store.Options{FS: fileSystem, RetentionBytes: 1})
-			oldNames, err := fileSystem.List("data/state")
-			require.NoError(t, err)
-			expected := describeState(t, replica)
-			if isDamaged { // as after a misplaced block, each block verifies and its frame does not
-				rewriteFiles(t, fileSystem, "data/state", func(name string, content []byte) []byte {
-					if content = slices.Clone(content); strings.HasSuffix(name, ".data") {
-						content[len(content)-wire.ChecksumBytes] ^= 1
-					}
-					return content
-				})
-				require.ErrorIs(t, replica.Maintain(t.Context()), store.ErrCorrupt)
-				return
+func TestOpeningVerifiesTheValueFilesOfVersion1(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		fileSystem := vfs.NewMem()
+		_, err := vfs.Clone(vfs.Default, fileSystem, "testdata/v1/data", "data")
+		require.NoError(t, err)
+		// As after a misplaced block, each block of the first value file verifies, and its frame does not.
+		rewriteFiles(t, fileSystem, "data/state", func(name string, content []byte) []byte {
+			if content = slices.Clone(content); name == "0000000001.data" {
+				content[len(content)-wire.ChecksumBytes] ^= 1
 			}
-			require.NoError(t, commitChanges(replica, record.Change{Kind: record.KindEvent}))
-			require.NoError(t, replica.Maintain(t.Context()))
-			require.NoError(t, replica.Maintain(t.Context()))
-			newNames, err := fileSystem.List("data/state")
-			require.NoError(t, err)
-			for _, name := range oldNames {
-				if strings.HasSuffix(name, ".data") {
-					require.NotContains(t, newNames, name)
-				}
-			}
-			require.Equal(t, strings.Fields(expected)[4:], strings.Fields(describeState(t, replica))[4:])
+			return content
 		})
-	}
+		replica := newReplica(t, store.Options{})
+		require.NoError(t, replica.Close())
+		replica.Options.FS = fileSystem
+		require.ErrorIs(t, replica.Open(), store.ErrCorrupt)
+	})
 }

@@ -48,7 +48,7 @@ type Location struct {
 	Source Source
 	record.ValueLocation
 	// BlockChecksum tells the value's block from any other valid block that a fault has put at its offset.
-	// It is 0 in a location that a program of protocol version 1 has checkpointed.
+	// It is 0 in a location that a program of protocol version 1 has checkpointed, until SetBlockChecksums.
 	BlockChecksum uint32
 }
 

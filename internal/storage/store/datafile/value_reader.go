@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -128,18 +129,50 @@ func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (cont
 	return content, nil
 }
 
-// VerifySource reads a whole log entry or value file. That detects a misplaced block whose
-// Location has no BlockChecksum, unless whole frames of a value file were misplaced.
-func (r *ValueReader) VerifySource(source Source, files []File) error {
+// SetBlockChecksums verifies the whole log entry or value file of locations, and sets each BlockChecksum from
+// the verified bytes. That detects a misplaced block, unless whole frames of a value file were misplaced.
+// locations must be nonempty, have one source, and be sorted by BlockOffset.
+func (r *ValueReader) SetBlockChecksums(locations []Location, files []File) error {
+	source := locations[0].Source
+	err := r.readSource(source, files, func(data []byte, offset int64) {
+		for ; len(locations) > 0; locations = locations[1:] {
+			block := locations[0].ValueLocation
+			start := int64(block.BlockOffset) - offset
+			if start < 0 || start+int64(block.BlockLength) > int64(len(data)) {
+				return
+			}
+			block.BlockOffset = uint32(start)
+			locations[0].BlockChecksum = FindBlockChecksum(data, block)
+		}
+	})
+	if err == nil && len(locations) > 0 {
+		return fmt.Errorf("%w: %s has no block at offset %d", ErrCorrupt, source, locations[0].BlockOffset)
+	}
+	return err
+}
+
+// readSource passes the Data of a log entry, or the payload of each frame of a value file, to visit.
+func (r *ValueReader) readSource(source Source, files []File, visit func(data []byte, offset int64)) error {
 	if !source.IsFile() {
-		_, err := r.log.Read(source.Number(), source.Number(), 0)
-		return MarkCorruption(err)
+		entries, err := r.log.Read(source.Number(), source.Number(), 0)
+		if errors.Is(err, wal.ErrCompacted) || errors.Is(err, wal.ErrUnavailable) {
+			return fmt.Errorf("%w: the checkpoint needs %s: %w", ErrCorrupt, source, err)
+		} else if err != nil {
+			return MarkCorruption(err)
+		}
+		visit(entries[0].Data, 0)
+		return nil
 	}
 	index := slices.IndexFunc(files, func(file File) bool { return file.Number == source.Number() })
 	if index < 0 {
 		return fmt.Errorf("%w: no manifest lists %s", ErrCorrupt, source)
 	}
-	return r.directory.ReadFrames(files[index], func([]byte) error { return nil })
+	offset := int64(frameHeaderBytes)
+	return r.directory.ReadFrames(files[index], func(payload []byte) error {
+		visit(payload, offset)
+		offset += int64(len(payload) + wire.ChecksumBytes + frameHeaderBytes)
+		return nil
+	})
 }
 
 // MarkCorruption wraps ErrCorrupt around an error that reports a damaged log entry or batch.

@@ -78,21 +78,18 @@ func (e *indexEngine) stepWalk(
 }
 
 // selectVictims returns the value files that are less than half live, emptiest
-// first, and those whose locations lack block checksums. Counting here keeps the accounting out of Apply.
+// first. Counting here keeps the accounting out of Apply.
 func (e *indexEngine) selectVictims(ctx context.Context) (victims []datafile.File, err error) {
 	if len(e.valueFiles) == 0 {
 		return nil, nil
 	}
-	liveBytes, lacksChecksums := map[uint64]int64{}, map[uint64]bool{}
+	liveBytes := map[uint64]int64{}
 	for _, area := range keyindex.Areas {
 		walk := keyindex.Walk{Area: area}
 		for hasMore := true; hasMore; {
 			hasMore, err = e.stepWalk(ctx, &walk, func(reference keyindex.Reference) {
 				if location := reference.Location; location.Source.IsFile() {
 					liveBytes[location.Source.Number()] += int64(location.Length)
-					if location.BlockChecksum == 0 {
-						lacksChecksums[location.Source.Number()] = true
-					}
 				}
 			})
 			if err != nil {
@@ -112,12 +109,12 @@ func (e *indexEngine) selectVictims(ctx context.Context) (victims []datafile.Fil
 	rewriteLimit := min(maxRewriteBytes, e.Directory.GetFreeBytes()/freeToRewriteRatio)
 	maxLiveShare := 0.5
 	if e.Directory.NeedsSpace.Load() {
-		maxLiveShare, smallCount, lacksChecksums = maxLiveShareWhenFull, 0, nil
+		maxLiveShare, smallCount = maxLiveShareWhenFull, 0
 	}
 	for _, file := range files {
 		isSparse := getLiveShare(file) < maxLiveShare
 		isMerged := file.Bytes < smallBytes && smallCount > maxSmallFiles
-		if rewriteBytes <= rewriteLimit && (isSparse || isMerged || lacksChecksums[file.Number]) {
+		if rewriteBytes <= rewriteLimit && (isSparse || isMerged) {
 			victims, rewriteBytes = append(victims, file), rewriteBytes+liveBytes[file.Number]
 		}
 	}
@@ -130,9 +127,6 @@ func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, referenc
 	slices.SortFunc(references, func(a, b keyindex.Reference) int {
 		return cmp.Or(cmp.Compare(a.Location.Source, b.Location.Source), cmp.Compare(a.Location.BlockOffset, b.Location.BlockOffset))
 	})
-	if err := e.verifyUncheckedSources(ctx, references); err != nil {
-		return err
-	}
 	writer := e.Directory.NewWriter()
 	defer writer.Abort()
 	var targets []datafile.Location
@@ -178,20 +172,6 @@ func (e *indexEngine) relocate(ctx context.Context, area keyindex.Area, referenc
 			if err := e.writeCheckpoint(ctx, 0, nil); err != nil {
 				return err
 			}
-		}
-	}
-	return nil
-}
-
-// verifyUncheckedSources keeps a copy from giving a misplaced block a valid checksum. references is sorted by source.
-func (e *indexEngine) verifyUncheckedSources(ctx context.Context, references []keyindex.Reference) error {
-	var verified datafile.Source
-	for _, reference := range references {
-		if location := reference.Location; location.BlockChecksum == 0 && location.Source != verified {
-			if err := cmp.Or(e.values.VerifySource(location.Source, e.valueFiles), e.pause(ctx)); err != nil {
-				return err
-			}
-			verified = location.Source
 		}
 	}
 	return nil

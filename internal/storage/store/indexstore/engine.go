@@ -76,9 +76,15 @@ func (e *indexEngine) load(loaded checkpoint) error {
 			return ctx.Err()
 		})
 	})
+	missingCount := 0
 	group.Go(func() error {
 		loader := keyindex.NewLoader(e.index)
 		for changes := range pending {
+			for index := range changes {
+				if location := &changes[index].Location; location.Length > 0 && location.BlockChecksum == 0 {
+					missingCount++
+				}
+			}
 			if err := loader.Add(changes); err != nil {
 				return err
 			}
@@ -86,7 +92,10 @@ func (e *indexEngine) load(loaded checkpoint) error {
 		loader.Flush()
 		return e.values.Add(loaded.ValueFiles)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil || missingCount == 0 {
+		return err
+	}
+	return e.addMissingChecksums(missingCount)
 }
 
 func (e *indexEngine) GetRecoveryPoint() (engine.State, uint64) {
