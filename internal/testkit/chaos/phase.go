@@ -11,8 +11,6 @@ import (
 type Limit struct {
 	Name          string
 	P90, P99, Max time.Duration
-	// KnownIssue, if set, names the entry of the README for which a miss of this limit is an expected failure.
-	KnownIssue string
 }
 
 const electionTimeout = 300 * time.Millisecond

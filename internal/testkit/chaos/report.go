@@ -30,8 +30,6 @@ type Report struct {
 	Violations int `json:"violations"`
 	// StalledMisses counts missed limits that a measured host stall explains.
 	StalledMisses int `json:"stalled_misses"`
-	// ExpectedFailures counts missed limits that have a KnownIssue.
-	ExpectedFailures int `json:"expected_failures"`
 	// Elections counts the term changes that the scenario did not cause on purpose.
 	Elections uint64 `json:"elections"`
 	// LongestAckGapMillis covers the whole load, planned outages included.
@@ -255,12 +253,7 @@ func (p *Report) evaluateSamples(limit Limit, samples []history.Interval, stalls
 		unstalled := history.GetQuantile(unstalledLengths, bound.quantile)
 		message := fmt.Sprintf("%s: %s is %v ms (%v ms without host stalls), above %v",
 			limit.Name, bound.name, getMillis(bound.quantile), toMillis(unstalled), bound.limit)
-		if limit.KnownIssue == "" {
-			p.addMiss("limit", message, unstalled <= bound.limit)
-			continue
-		}
-		p.ExpectedFailures++
-		p.Messages = append(p.Messages, fmt.Sprintf("expected failure: %s: %s", limit.KnownIssue, message))
+		p.addMiss("limit", message, unstalled <= bound.limit)
 	}
 }
 

@@ -102,15 +102,3 @@ func TestDamagedValueBelongsToNoWrite(t *testing.T) {
 	value[500] ^= 1
 	require.Equal(t, uint64(corruptWriteID), ParseVersion(value, 9, 1).WriteID)
 }
-
-func TestKnownIssueExcusesOnlyItsOwnLimit(t *testing.T) {
-	report, samples := Report{messageCounts: map[string]int{}}, []history.Interval{newInterval(0, 300)}
-	known := Limit{Name: "known", Max: 100 * time.Millisecond, KnownIssue: "slow writes"}
-	report.evaluateSamples(known, []history.Interval{newInterval(0, 100)}, nil)
-	require.Zero(t, report.ExpectedFailures)
-	report.evaluateSamples(known, samples, nil)
-	report.evaluateSamples(SteadyAckGap, samples, nil)
-	require.Equal(t, 1, report.ExpectedFailures)
-	require.Equal(t, 1, report.Violations)
-	require.Contains(t, report.Messages[0], "expected failure: slow writes: known: maximum is 300 ms")
-}
