@@ -252,7 +252,10 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
-		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names, Force: *isForced})
+		change, err := prepareRemoval(ctx, in, names, *isForced)
+		if err == nil {
+			_, err = changeMembers(ctx, in, "removed", change)
+		}
 		return err
 	})
 }

@@ -287,7 +287,7 @@ func (i *instance) startFrontEnds() error {
 		MaxRequestBytes: maxRequestBytes, MaxNamedRequests: config.MaxNamedRequests,
 		BatchCompression:     config.BatchCompression,
 		QueryDiskHeadroom:    i.queryDiskHeadroom,
-		RemovalGuard:         backfill.NewGuard(i.transport, i.store),
+		RemovalGuard:         backfill.NewGuard(i.filler),
 		GetMaxClusterVersion: i.transport.GetMaxClusterVersion, FindVoterLink: i.transport.FindVoterLink,
 		MemoryBytes: config.getMemoryBytes(), Limits: &i.limits,
 		GetStatus: i.encodeStatusFor, Logger: i.logger, Registerer: i.registry,

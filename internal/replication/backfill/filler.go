@@ -70,8 +70,8 @@ type Filler struct {
 	// recheckedGaps are marked as unavailable, but not every voter has denied having them.
 	recheckedGaps map[store.Gap]struct{}
 	recheckDelay  time.Duration
-	// holders has the names of the voters that withhold each of recheckedGaps, if any do.
-	holders map[store.Gap][]string
+	// holders has the voters that may withhold each of recheckedGaps.
+	holders map[store.Gap]gapHolders
 }
 
 // Start starts a Filler.
@@ -83,7 +83,7 @@ func Start(config Config) *Filler {
 		cancel:         cancel,
 		stepEntryCount: firstStepEntryCount,
 		recheckedGaps:  map[store.Gap]struct{}{},
-		holders:        map[store.Gap][]string{},
+		holders:        map[store.Gap]gapHolders{},
 	}
 	f.progress.Store(&progress{})
 	f.oldest.Store(&Oldest{})
@@ -254,7 +254,7 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 
 // recheckGaps reopens the unavailable gaps if a voter that has returned, or been upgraded, offers one.
 func (f *Filler) recheckGaps(ctx context.Context) {
-	if len(f.holders) == 0 {
+	if f.config.Store.GetWithheldError() == nil {
 		f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
 	}
 	if !f.config.IsCurrent() {
@@ -272,7 +272,8 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 			return
 		default:
 			f.updateHolders(ctx, planned)
-			if planned.getVerdict() == verdictPermanent && f.holders[gap] == nil {
+			if planned.getVerdict() == verdictPermanent && !f.holders[gap].isWithheld() {
+				delete(f.holders, gap)
 				delete(f.recheckedGaps, gap)
 			}
 		}

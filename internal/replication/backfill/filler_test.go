@@ -293,7 +293,7 @@ func TestGuardCountsOnlyCurrentAndCompleteVoters(t *testing.T) {
 		c.network.SetBandwidth("voter-0", "voter-1", 100<<10)
 		c.startNodes(c.voters[:2]...)
 		keys := []identity.Key{c.voters[0].member.Key, c.voters[1].member.Key, c.voters[2].member.Key}
-		guard := NewGuard(c.voters[0].transport, c.voters[0].Store)
+		guard := NewGuard(c.voters[0].filler)
 		listResults := func() []bool {
 			return []bool{guard.IsComplete(keys[0]), guard.IsComplete(keys[1]), guard.IsComplete(keys[2])}
 		}

@@ -23,6 +23,7 @@ const (
 type Guard struct {
 	transport *transport.Transport
 	store     *store.Store
+	filler    *Filler
 	latest    atomic.Pointer[guardResult]
 }
 
@@ -31,13 +32,14 @@ type guardResult struct {
 	time     time.Time
 }
 
-// NewGuard returns a Guard that knows of no complete voter.
-func NewGuard(t *transport.Transport, local *store.Store) *Guard {
-	return &Guard{transport: t, store: local}
+// NewGuard returns a Guard for the node of filler. It knows of no complete voter.
+func NewGuard(filler *Filler) *Guard {
+	return &Guard{transport: filler.config.Transport, store: filler.config.Store, filler: filler}
 }
 
 // SurveyVoters asks which of voters have applied what this node has, and have nothing left to copy. It
-// stops once they are a majority. A voter of protocol version 1 copies nothing, so it counts as complete.
+// stops once they are a majority. A voter of protocol version 1 does not know what it lacks, so it counts
+// as complete only while this node is: the log is then on this node, or on a majority.
 func (g *Guard) SurveyVoters(ctx context.Context, voters []identity.Key) {
 	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
 	defer cancel()
@@ -45,7 +47,7 @@ func (g *Guard) SurveyVoters(ctx context.Context, voters []identity.Key) {
 	request := survey{span: span{afterIndex: raftIndex, throughIndex: raftIndex}}
 	var complete []identity.Key
 	for reply := range surveySources(ctx, g.transport, voters, request) {
-		if reply.err == nil && reply.isComplete {
+		if reply.err == nil && reply.isComplete && (!reply.isUnsupported || g.filler.GetStatus().IsComplete) {
 			complete = append(complete, reply.source)
 		}
 		if len(complete) > len(voters)/2 {

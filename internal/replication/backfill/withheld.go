@@ -4,10 +4,10 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -17,7 +17,26 @@ import (
 )
 
 // A gap is withheld if a voter of protocol version 1 holds a part of it, which that voter can send only after its
-// upgrade. Readers do not wait for such a gap, but backups, voter removals and `wait` must not take it for lost.
+// upgrade, or if a silent voter may have its only copy. Readers do not wait for such a gap, but backups,
+// voter removals and `wait` must not take it for lost.
+
+// holding is what a voter has last said about a gap.
+type holding uint8
+
+const (
+	holdingUnknown holding = iota
+	holdingDenied
+	holdingConfirmed
+)
+
+// gapHolders describes the voters that may withhold one gap.
+type gapHolders struct {
+	holdings map[identity.Key]holding
+	// confirmedNames hold the gap, and silentNames have never answered.
+	confirmedNames, silentNames []string
+}
+
+func (h gapHolders) isWithheld() bool { return len(h.confirmedNames)+len(h.silentNames) > 0 }
 
 // updateHolders records which voters withhold the gap of planned, for which no source has made an offer.
 func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
@@ -26,30 +45,49 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 	if !isNeeded || gap.Through.LogIndex <= max(gap.After.LogIndex, record.InitialLogIndex) {
 		return
 	}
-	var holders []string
-	voters := planned.members.FilterByRole(membership.RoleVoter)
-	for _, voter := range voters {
-		reply := planned.answers[voter.Key]
-		// A holder is silent while it restarts for its upgrade.
-		isSilentHolder := reply.err != nil && slices.Contains(f.holders[gap], voter.Name)
-		isHolder := reply.isUnsupported && !f.lacksGap(ctx, planned, voter.Key)
-		if isHolder || isSilentHolder {
-			holders = append(holders, voter.Name)
+	holders := gapHolders{holdings: map[identity.Key]holding{}}
+	for _, voter := range planned.members.FilterByRole(membership.RoleVoter) {
+		state := holdingDenied
+		switch reply := planned.answers[voter.Key]; {
+		case reply.err != nil: // a holder is silent while it restarts for its upgrade
+			state = f.holders[gap].holdings[voter.Key]
+		case reply.isUnsupported && !f.lacksGap(ctx, planned, voter.Key):
+			state = holdingConfirmed
+		}
+		holders.holdings[voter.Key] = state
+		if state == holdingConfirmed {
+			holders.confirmedNames = append(holders.confirmedNames, voter.Name)
+		}
+		if state == holdingUnknown && !voter.Learner && f.mayHaveSingleCopy(planned) {
+			holders.silentNames = append(holders.silentNames, voter.Name)
 		}
 	}
-	if f.holders[gap] = holders; len(holders) == 0 {
-		delete(f.holders, gap)
-	}
+	f.holders[gap] = holders
 	f.publishHolders()
+}
+
+// mayHaveSingleCopy reports whether a silent voter may hold the gap of planned although a majority lacks it.
+func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
+	local := f.config.Store
+	if local.ClusterVersion() == version.V1 {
+		return true // voters of protocol version 1 do not copy the log from each other
+	}
+	// Every founder of a restored cluster began with the same log.
+	return planned.getVerdict() == verdictLikely && planned.gap.Through.RaftIndex > local.FoundingIndex()
 }
 
 func (f *Filler) publishHolders() {
 	members := f.config.Store.Members()
 	voterCount := len(members.FilterByRole(membership.RoleVoter))
+	self := members.FindByKey(f.config.Transport.Self())
+	isVoter := self != nil && self.Role == membership.RoleVoter
 	var withheld, minorityWithheld error
 	for gap, holders := range f.holders {
+		if !holders.isWithheld() {
+			continue
+		}
 		withheld = newWithheldError(gap, holders)
-		if len(holders) <= voterCount/2 {
+		if count := len(holders.confirmedNames); count <= voterCount/2 && (count > 0 || isVoter) {
 			minorityWithheld = withheld
 		}
 	}
@@ -57,9 +95,14 @@ func (f *Filler) publishHolders() {
 	f.updateProgress(func(current *progress) { current.minorityWithheld = minorityWithheld })
 }
 
-func newWithheldError(gap store.Gap, holders []string) error {
+func newWithheldError(gap store.Gap, holders gapHolders) error {
+	if len(holders.confirmedNames) == 0 {
+		return fmt.Errorf("only the voters %s, which do not answer, may have the log through index %d; start them, "+
+			"or accept the loss with `peerlog member remove --force`",
+			strings.Join(holders.silentNames, ", "), gap.Through.LogIndex)
+	}
 	return fmt.Errorf("only the voters %s, which run protocol version 1, have the log through index %d; "+
-		"upgrade one of them and keep its disk", strings.Join(holders, ", "), gap.Through.LogIndex)
+		"upgrade one of them and keep its disk", strings.Join(holders.confirmedNames, ", "), gap.Through.LogIndex)
 }
 
 // lacksGap reports whether voter denies having the end of the gap of planned.

@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -11,8 +12,11 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // startReleased starts n with protocol version 1, and with a feed. It refuses every watch, as after an etcd Compact.
@@ -43,7 +47,7 @@ func (n *testNode) startReleased() {
 }
 
 func (c *testCluster) isCompleteForGuard(n *testNode) bool {
-	guard := NewGuard(c.voters[0].transport, c.voters[0].Store)
+	guard := NewGuard(c.voters[0].filler)
 	guard.SurveyVoters(c.t.Context(), []identity.Key{n.member.Key})
 	return guard.IsComplete(n.member.Key)
 }
@@ -97,5 +101,71 @@ func TestGapThatReleasedVotersLackDoesNotBlockTheUpgrade(t *testing.T) {
 			voter.waitUntilComplete(time.Second)
 			require.NoError(t, voter.GetWithheldError())
 		}
+	})
+}
+
+func TestGapIsWithheldWhileItsOnlyHolderHasNeverAnswered(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.V2} {
+		t.Run(fmt.Sprint("version=", clusterVersion), func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				holder, others := c.voters[2], c.voters[:2]
+				change := store.NewClusterVersionChange(clusterVersion, 0)
+				batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: []record.Change{change}}
+				c.entries = append(c.entries, wal.Entry{Index: 2, Term: c.term, Data: batch.Encode()})
+				c.appendEvents(20, holder)
+				for _, voter := range others {
+					voter.installFrom(holder)
+				}
+				c.startNodes(others...)
+				time.Sleep(time.Minute)
+				for _, voter := range others {
+					require.ErrorContains(t, voter.GetWithheldError(), "only the voters voter-2, which do not answer")
+					require.False(t, voter.filler.GetStatus().IsComplete)
+					require.False(t, c.isCompleteForGuard(voter))
+				}
+
+				c.startNodes(holder)
+				for _, voter := range others {
+					voter.waitUntilComplete(time.Minute)
+					voter.requireEventsFrom(0)
+					require.NoError(t, voter.GetWithheldError())
+				}
+			})
+		})
+	}
+}
+
+func TestVoterThatHasDeniedAGapDoesNotWithholdItWhileSilent(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.appendEvents(20, c.follower)
+		for _, voter := range c.voters {
+			voter.installFrom(c.follower)
+		}
+		c.voters[2].startReleased()
+		c.startNodes(c.voters[:2]...)
+		c.voters[0].waitUntilComplete(time.Minute)
+		c.voters[2].stop()
+		time.Sleep(time.Minute)
+		require.NoError(t, c.voters[0].GetWithheldError())
+	})
+}
+
+func TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader, lacking, holder := c.voters[0], c.voters[1], c.voters[2]
+		c.appendEvents(20, holder)
+		leader.installFrom(holder)
+		lacking.installFrom(holder)
+		lacking.startReleased()
+		holder.startReleased()
+		c.startNodes(leader)
+		time.Sleep(time.Minute)
+		require.False(t, c.isCompleteForGuard(lacking))
+
+		holder.stop()
+		holder.maxVersion = version.V2
+		c.startNodes(holder)
+		leader.waitUntilComplete(time.Minute)
+		require.True(t, c.isCompleteForGuard(lacking))
 	})
 }

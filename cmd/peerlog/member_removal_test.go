@@ -1,0 +1,40 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backfill"
+)
+
+func TestRemovalUnderAReleasedLeaderKeepsTheOlderLog(t *testing.T) {
+	newUpgraded := func(isComplete bool) voterLog {
+		return voterLog{name: "upgraded", status: node.Status{Backfill: &backfill.Status{IsComplete: isComplete}}}
+	}
+	holder := voterLog{name: "holder", isRemoved: true, oldestIndex: 2}
+	silent := voterLog{name: "silent", isRemoved: true}
+	whole, short := voterLog{oldestIndex: 2}, voterLog{oldestIndex: 40}
+	for name, test := range map[string]struct {
+		logs          []voterLog
+		expectedError string
+	}{
+		"only holder":             {[]voterLog{holder, short, short}, "only holder has the log from index 2"},
+		"second holder":           {[]voterLog{holder, whole, short}, ""},
+		"equal logs":              {[]voterLog{{isRemoved: true, oldestIndex: 40}, short, short}, ""},
+		"silent remaining voter":  {[]voterLog{holder, {}, short}, "only holder has"},
+		"incomplete upgraded":     {[]voterLog{holder, short, newUpgraded(false)}, "run `peerlog wait upgraded`"},
+		"complete upgraded":       {[]voterLog{holder, short, newUpgraded(true)}, ""},
+		"silent, short remaining": {[]voterLog{silent, short, short}, "silent does not answer"},
+		"silent, whole remaining": {[]voterLog{silent, whole, short}, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			if err := checkRemainingLogs(test.logs); test.expectedError == "" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorContains(t, err, test.expectedError)
+			}
+		})
+	}
+}

@@ -1,0 +1,15 @@
+# A leader of the first release accepted the removal of the only voter with the older log
+
+**Found by** an independent model tester. The removal succeeded, and 0 of 20 events remained.
+
+**Cause.** That leader has no removal guard. It also refused `--force`, which needs protocol version 2.
+
+**Fix.** Unless an upgraded voter leads, `member remove` makes the check itself. One remaining upgraded voter must be complete, or the remaining old voters must
+serve a watch from as far back as the removed one. `--force` skips the check, and is not sent to such a leader.
+
+**Cost.** At cluster version 1, a silent voter delays a removal by 2 s. The removal of a silent voter needs `--force` if no other has shown the whole log.
+
+**Not fixed.** The first release's command and the Go client's `ChangeMembers` make no such check, and no new code is on the path of the former
+(`removal_by_first_release`). While no voter is upgraded, an etcd Compact hides how far back each log reaches. The runbook says to upgrade first.
+
+**Test.** `TestRemovalUnderAReleasedLeaderKeepsTheOlderLog` covers the decision. The control of the case above runs it against the first release.
