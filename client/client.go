@@ -6,6 +6,7 @@
 //
 //   - A write applies at most once, however often the client retries it.
 //   - The error of a write matches one of [ErrNotApplied], [ErrUnknownOutcome] and [ErrRequestIDConflict].
+//   - A write with an unknown outcome applies before the Client's later writes, or never.
 //   - A request that no node can serve fails after [Config.RetryTimeout].
 //   - Reads are linearizable unless given [Local]. A local read may lag, but
 //     never reflects less than an earlier result or watch event of the same Client.
@@ -37,6 +38,7 @@ type Client struct {
 	transport *transport.Transport
 	rpc       *rpc.Client
 	spare     spareConnection
+	fenceFile string // empty without Config.SharesWriteFence
 
 	ctx    context.Context // ends in Close
 	cancel context.CancelCauseFunc
@@ -66,8 +68,13 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
+	var fenceFile string
 	if config.PeerCacheFile != "" || config.KeyFile != "" {
-		transportConfig.PeerCache = transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
+		cache := transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
+		transportConfig.PeerCache = cache
+		if config.SharesWriteFence {
+			fenceFile = string(cache) + fenceFileSuffix
+		}
 	}
 	if config.Dial != nil {
 		transportConfig.Network = dialNetwork(config.Dial)
@@ -76,6 +83,9 @@ func New(config Config) (*Client, error) {
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
 	rpcConfig.LossRemedy = config.LossRemedy
+	if fenceFile != "" {
+		rpcConfig.Fence = loadFence(fenceFile)
+	}
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
 		if seed.Role != RoleRelay {
@@ -97,7 +107,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
-	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig)}
+	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFile: fenceFile}
 	c.spare.config, c.spare.seeds = transportConfig, rpcConfig.Seeds
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
@@ -124,7 +134,7 @@ func (c *Client) Close() error {
 	c.mutex.Unlock()
 	c.rpc.Close()
 	c.goroutines.Wait()
-	return errors.Join(c.spare.close(), c.transport.Close())
+	return errors.Join(c.saveFence(), c.spare.close(), c.transport.Close())
 }
 
 // startGoroutine runs task, which must end with c.ctx, unless the client is closed.

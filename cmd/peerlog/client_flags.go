@@ -65,14 +65,18 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 		flags.Uint64Var(&in.minIndex, "min-index", 0, "wait until the node has applied this log `index`")
 		flags.DurationVar(&in.maxStaleness, "max-staleness", 0, "read locally, but at most this far behind")
 	}
-	command.RunE = func(command *cobra.Command, arguments []string) error {
+	command.RunE = func(command *cobra.Command, arguments []string) (err error) {
 		isClientCommand.Store(true)
 		if err := in.open(extra); err != nil {
 			return err
 		}
-		defer in.client.Close()
+		defer func() {
+			if closeErr := in.client.Close(); closeErr != nil && errors.Is(err, client.ErrUnknownOutcome) {
+				err = errors.Join(err, closeErr)
+			}
+		}()
 		in.output = newOutput(command.OutOrStdout(), in.isJSON)
-		err := run(command.Context(), in, arguments)
+		err = run(command.Context(), in, arguments)
 		return errors.Join(err, in.Flush())
 	}
 	return command
@@ -103,6 +107,7 @@ func (in *invocation) open(extra flagSet) error {
 	}
 	config.RetryTimeout.Duration = cmp.Or(in.retryTimeout, config.RetryTimeout.Duration)
 	in.config = config
+	config.SharesWriteFence = true
 	in.client, err = client.New(config)
 	return err
 }

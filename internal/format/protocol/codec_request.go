@@ -17,7 +17,7 @@ const FormatVersion = 1
 //	request: header | body
 //	header:  version | fields | [session | sequence | first pending] | [name] | [origin key] |
 //	         [min index] | [max staleness] | [call] | [predecessor] | [min Raft index] | [max wait] |
-//	         [session time]
+//	         [session time] | [fence ID | fence epoch]
 //	body:    kind | fields | [txn] | [lease] | [TTL] | [name] | [index] | [prefixes] | [member change]
 //	member change: added members | updated members | removed names
 //
@@ -35,6 +35,7 @@ const (
 	headerMinRaftIndex
 	headerMaxWait
 	headerSessionTime
+	headerFence
 	headerFieldsEnd
 )
 
@@ -121,7 +122,7 @@ func AppendRequestHeader(
 ) []byte {
 	if readerVersion < version.V2 {
 		id.Call, read.MinRaftIndex, read.MaxWait = 0, 0, 0
-		id.SessionTime = 0
+		id.SessionTime, id.Fence = 0, Fence{}
 	}
 	hasSession := id.Session|id.Sequence|id.FirstPending != 0
 	buffer = append(buffer, FormatVersion)
@@ -129,7 +130,7 @@ func AppendRequestHeader(
 		bitIf(origin.Forwarded, headerForwarded)|bitIf(!origin.Key.IsZero(), headerOriginKey)|
 		bitIf(read.Local, headerLocal)|bitIf(read.MinIndex != 0, headerMinIndex)|
 		bitIf(read.MaxStaleness != 0, headerMaxStaleness)|
-		bitIf(id.SessionTime != 0, headerSessionTime)|
+		bitIf(id.SessionTime != 0, headerSessionTime)|bitIf(id.Fence.ID != 0, headerFence)|
 		bitIf(id.Call != 0, headerCall)|bitIf(id.IsOrdered, headerOrdered)|
 		bitIf(read.MinRaftIndex != 0, headerMinRaftIndex)|bitIf(read.MaxWait != 0, headerMaxWait))
 	if hasSession {
@@ -149,7 +150,11 @@ func AppendRequestHeader(
 	}
 	buffer = appendOptionalUint(buffer, read.MinRaftIndex)
 	buffer = appendOptionalUint(buffer, uint64(read.MaxWait))
-	return appendOptionalUint(buffer, id.SessionTime)
+	buffer = appendOptionalUint(buffer, id.SessionTime)
+	if id.Fence.ID != 0 {
+		buffer = wire.AppendUint(wire.AppendUint(buffer, id.Fence.ID), id.Fence.Epoch)
+	}
+	return buffer
 }
 
 // AppendRequestBody appends every field except ID, Origin and Read. The encoding
@@ -206,6 +211,9 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	read.MinRaftIndex = header.readUint(headerMinRaftIndex)
 	read.MaxWait = time.Duration(header.readUint(headerMaxWait))
 	id.SessionTime = header.readUint(headerSessionTime)
+	if fence := (Fence{ID: header.readUint(headerFence), Epoch: header.readUint(headerFence)}); fence.ID != 0 {
+		id.Fence = fence
+	}
 	return readRequestBody(decoder, id, origin, read)
 }
 

@@ -46,7 +46,7 @@ type Error struct {
 	Code    Code
 	Message string
 	Leader  identity.Key // with CodeNotLeader
-	Index   uint64       // with CodeCompacted, and the minimum log index with CodeBehind
+	Index   uint64       // with CodeCompacted, and the minimum log index with CodeBehind; see also NewFencedError
 	// LogIndex and RaftIndex, of version 2, are the node's, with CodeBehind or a code that ReportsAbsence.
 	LogIndex, RaftIndex uint64
 }

@@ -134,6 +134,8 @@ type RequestID struct {
 	Predecessor uint64
 	// SessionTime lets the write open Session, which the client chose at that Unix time in milliseconds.
 	SessionTime uint64
+	// Fence is set for each attempt of a write that has a session or a name.
+	Fence Fence
 }
 
 // LeaderSessionBit is set in the session IDs that the leader chooses, and in no others.

@@ -4,6 +4,8 @@
 //     and are bounded in bytes. Concurrent requests have no order, unless they share an Order.
 //   - Writes follow the leader. Every attempt carries the same request ID, which
 //     comes from a session unless the caller set one.
+//   - From cluster version 2 on, a write that has ended with CodeUnknownOutcome applies
+//     before every write that starts later, or never. See protocol.Fence.
 //   - If the path to the leader fails, they reach it through another voter. See tunnel.go.
 //   - Every error has a *protocol.Error in its chain. Its code is
 //     CodeUnknownOutcome if any attempt of a write may have applied.
@@ -21,6 +23,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -77,6 +80,8 @@ type Config struct {
 	MaxPendingBytes int64
 	LossRemedy      LossRemedy
 	Logger          *slog.Logger
+	// Fence, if its ID is set, is shared with other clients. See Client.GetFence.
+	Fence protocol.Fence
 }
 
 // Client is safe for concurrent use.
@@ -124,6 +129,8 @@ type Client struct {
 	minorityDuration time.Duration
 
 	writeSucceededAt time.Duration
+	fence            protocol.Fence
+	isFenceRaised    bool
 
 	overload overloadState
 	sessions sessionSlot
@@ -147,6 +154,7 @@ func New(config Config) *Client {
 		wakeTicker:      make(chan struct{}, 1),
 		directory:       directory{seeds: config.Seeds, isNodeLeaf: config.IsNodeLeaf},
 		links:           map[identity.Key]*link{},
+		fence:           cmp.Or(config.Fence, protocol.Fence{ID: rand.Uint64() | 1}),
 	}
 	c.directory.wasNodeListed = config.NodeName != "" && config.Transport.RemembersNodeName(config.NodeName)
 	c.ctx, c.cancel = context.WithCancel(context.Background())

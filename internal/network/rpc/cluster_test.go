@@ -242,7 +242,7 @@ func (n *fakeNode) executeLocked(request *protocol.Request) (*protocol.Response,
 	if outcomes == nil || id.Sequence < id.FirstPending {
 		return nil, protocol.Errorf(protocol.CodeRequestIDExpired, "session %d has expired", id.Session)
 	}
-	c.lastID = id
+	c.lastID, c.lastID.Fence = id, protocol.Fence{} // whose ID is random
 	if outcomes[id.Sequence] == 0 {
 		c.log = append(c.log, request.Txn.Then[0].Key)
 		outcomes[id.Sequence] = uint64(len(c.log)) + record.InitialLogIndex

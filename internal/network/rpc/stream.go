@@ -162,6 +162,9 @@ func (c *Client) newAttemptLocked(call *call) attempt {
 		next.id.Predecessor = call.getPredecessorSequence()
 		next.id.SessionTime = call.session.openingTime
 	}
+	if call.effect == effectOnce {
+		next.id.Fence = c.fence
+	}
 	if call.isWrite() {
 		next.read.MaxWait = c.getRemainingTime(call)
 	} else {

@@ -44,6 +44,7 @@ type Evaluator struct {
 	logIndex        uint64
 	members         *membership.List
 	sessions        map[uint64]*session
+	lastFence       fence
 	proposedVersion version.Protocol // the cluster version after the unapplied batches
 	restoreTime     *time.Duration   // nil until getRestoreTime has read it
 
@@ -102,6 +103,9 @@ func (e *Evaluator) IsBatchEmpty() bool { return e.size == 0 && e.newMembers == 
 func (e *Evaluator) Evaluate(write *Write) (*protocol.Response, error) {
 	// A member change that precedes write in the log governs it, although write was admitted earlier.
 	if err := write.Access.reauthorize(e.members, write.Request); err != nil {
+		return nil, err
+	}
+	if err := e.checkFence(write); err != nil {
 		return nil, err
 	}
 	switch request := write.Request; {

@@ -59,6 +59,8 @@ func (e *Evaluator) expireKey(key []byte, deadline time.Duration) error {
 		return e.closeSession(getKeyNumber(key), nil)
 	case tagOpening:
 		return e.expireOpening(key, deadline)
+	case tagFence:
+		return e.expireFence(key, deadline)
 	case tagNamed:
 		return e.expireNamed(key, deadline)
 	case tagTimedScope:

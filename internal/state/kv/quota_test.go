@@ -108,7 +108,7 @@ func (f *fixture) fillShare(caller identity.Key, newRequest func(number int) *pr
 }
 
 func TestMemberAtItsShareIsRefusedAloneAndItsRemovalFreesIt(t *testing.T) {
-	for _, limit := range []*quota{&sessionQuota, &leaseQuota, &producerQuota} {
+	for _, limit := range []*quota{&sessionQuota, &leaseQuota, &producerQuota, &fenceQuota} {
 		defer func(capacity int64) { limit.Capacity = capacity }(limit.Capacity)
 		limit.Capacity = 1000
 	}
@@ -118,6 +118,9 @@ func TestMemberAtItsShareIsRefusedAloneAndItsRemovalFreesIt(t *testing.T) {
 			return &protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Hour}
 		},
 		"request_ids": func(caller identity.Key, _ int) *protocol.Request { return makeNamedPut(caller, uuid.NewString()) },
+		"write_fences": func(identity.Key, int) *protocol.Request {
+			return withID(protocol.RequestID{Fence: protocol.Fence{ID: rand.Uint64() | 1, Epoch: 1}}, makeTxn())
+		},
 		"producers": func(caller identity.Key, _ int) *protocol.Request {
 			return makeNamedPut(caller, protocol.FormatSequenceName(uuid.NewString(), 1))
 		},
@@ -141,7 +144,7 @@ func TestMemberAtItsShareIsRefusedAloneAndItsRemovalFreesIt(t *testing.T) {
 		f.finishExpiry(time.Second)
 		f.finishExpiry(3 * time.Second)
 		require.InDelta(t, 766-160, fill(truck2Key), 1, name)
-		f.requireExactCounts(tagSession, tagLease, tagNamed, tagProducer, tagSequenced)
+		f.requireExactCounts(tagSession, tagLease, tagNamed, tagProducer, tagSequenced, tagFence)
 	}
 }
 

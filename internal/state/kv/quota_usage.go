@@ -43,7 +43,8 @@ func ReportSessionOutcomes(registry *share.Registry, refusals *Refusals, isLeade
 // ReportQuotas adds the replicated quotas, as state has applied them, to registry.
 func ReportQuotas(registry *share.Registry, state State, maxNamedRequests int, refusals *Refusals) {
 	ids := newIDQuotas(maxNamedRequests)
-	for _, limit := range []quota{sessionQuota, leaseQuota, producerQuota, ids.strings, ids.timed, ids.sequenced} {
+	limits := []quota{sessionQuota, leaseQuota, producerQuota, fenceQuota, ids.strings, ids.timed, ids.sequenced}
+	for _, limit := range limits {
 		reporter := &usageReporter{state: state, limit: limit, usage: share.Usage{Limit: limit.Limit}}
 		registry.Add(limit.Name, func() share.Usage {
 			usage := reporter.getUsage()

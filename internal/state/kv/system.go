@@ -24,13 +24,14 @@ import (
 //	'U'                        the latest time among the 'u' keys that have expired
 //	's' session ID             owner key | deadline
 //	'o' session ID | number    first pending sequence | (sequence | outcome)...
+//	'g' fence ID | owner key   epoch | deadline
 //	'r' digest of scope, name  payload hash | UUIDv7 time in ms or 0 | outcome
 //	't' scope prefix | UUIDv7  payload hash | 0 | outcome
 //	'T' scope                  ranges that cover the times of the scope's evicted 't' keys
 //	'P' digest of scope, name  owner key | floor | outcome count | UUIDv7 time in ms or 0 | deadline | is idle
 //	'p' that digest | number   payload hash | 0 | outcome
 //	'F'                        ranges that cover the UUIDv7 times of the 'P' keys that have expired
-//	'x' deadline | system key  the 'l', 's', 'u', 'r', 'T' or 'P' key is due then; for 'r', its owner key or nothing
+//	'x' deadline | system key  the 'l', 's', 'u', 'g', 'r', 'T' or 'P' key is due then; for 'r', its owner key or nothing
 //	'n' tag                    the number of keys with that tag
 //	'N' tag | owner key        the number of those that the owner holds
 //	'M' 'l' or 's'             the first such key of cluster version 1 that no 'N' key counts yet
@@ -60,6 +61,7 @@ const (
 	tagVoterLink   = 'k'
 
 	tagClaim          = 'j'
+	tagFence          = 'g'
 	tagOpening        = 'u'
 	tagOpeningHorizon = 'U'
 

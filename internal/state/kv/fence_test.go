@@ -1,0 +1,49 @@
+package kv
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+func makeFencedPut(id, epoch uint64) *protocol.Request {
+	return withID(protocol.RequestID{Fence: protocol.Fence{ID: id, Epoch: epoch}}, makeTxn(makePut("a", "")))
+}
+
+func TestFenceRefusesOnlyLowerEpochsOfItsOwner(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(makeFencedPut(5, 0))
+	require.Empty(t, f.listKeys(store.SpaceSystem))
+	f.mustEvaluate(makeFencedPut(5, 7))
+	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(5, 0))
+	f.mustEvaluate(makeFencedPut(6, 0))
+	_, err := f.evaluateAs(truckKey, makeFencedPut(5, 100))
+	require.NoError(t, err)
+	f.mustEvaluate(makeFencedPut(5, 7))
+
+	f.advanceClock(protocol.FenceRetention - time.Minute)
+	f.mustEvaluate(makeFencedPut(5, 9))
+	f.advanceClock(2 * time.Minute)
+	f.changeLeader()
+	_, err = f.evaluateAs(adminKey, makeFencedPut(5, 7))
+	refusal, isTyped := errors.AsType[*protocol.Error](err)
+	require.True(t, isTyped)
+	require.EqualValues(t, 9, refusal.GetFenceEpoch())
+
+	f.advanceClock(2 * protocol.FenceRetention)
+	f.mustEvaluate(makeFencedPut(5, 0))
+	require.Equal(t, []string{"ng"}, f.listKeys(store.SpaceSystem))
+}
+
+func TestFenceStoresNothingAtClusterVersion1(t *testing.T) {
+	f := newFixtureAtVersion(t, version.V1)
+	f.mustEvaluate(makeFencedPut(5, 7))
+	f.commit()
+	require.Empty(t, f.listKeys(store.SpaceSystem))
+}
