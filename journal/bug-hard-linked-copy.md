@@ -7,8 +7,13 @@ copy failed. In another run the follower sealed the shared active segment, whose
 
 **Cause.** Removal truncates a file in steps, and the log appends to its active and spare segments in place. Neither looked at the link count.
 
-**Fix.** A file with another link is only unlinked. A start replaces a linked active or spare segment with a copy. No other data is written in place.
+**Fix.** A file with another link is only unlinked. A start replaces a linked active segment with a copy. No other data is written in place.
 
-**Cost.** That start copies up to two segments. A copy of a running node is still not consistent.
+**On a full disk** that copy failed, so the node did not open its storage. Deleting `RESERVE` freed nothing, because the other link kept it. The node now truncates that file,
+which holds no data, and sizes it for the active segment too. It unlinks a linked spare instead of copying it.
 
-**Tests.** `TestHardLinkedCopyOfAClosedLogStaysUnchanged` and `TestRemovalDoesNotTruncateAnotherHardLink`.
+**Left.** A node without a reserve, such as one whose log is under 2 MiB, still waits for free space. It cannot write without changing the copy, and nothing that it deletes frees space.
+
+**Cost.** That start copies one segment, or two just after a rotation. A copy of a running node is still not consistent.
+
+**Tests.** `TestHardLinkedCopyOfAClosedLogStaysUnchanged`, `TestRemovalDoesNotTruncateAnotherHardLink` and `TestStoreWithAHardLinkedCopyOpensWithinItsReserve`.

@@ -38,6 +38,21 @@ replace_file() {
 	mv -f "$3.installing" "$3"
 }
 
+# Moves the data directory $1 to $2. If $data is a mount point, it moves the entries. owner.json goes last:
+# until then a repeated command still finds the old owner, and a node refuses the new replica.
+move_data() {
+	if [ "$old_parent" != "$data" ]; then
+		mv "$1" "$2"
+		return
+	fi
+	mkdir -p "$2"
+	find "$1/" -mindepth 1 -maxdepth 1 ! -name 'old-*' ! -name .installing ! -name lost+found ! -name owner.json \
+		-exec mv -t "$2" {} +
+	sync --file-system "$2"
+	[ ! -e "$1/owner.json" ] || mv "$1/owner.json" "$2/"
+	[ "$1" = "$data" ] || rmdir "$1"
+}
+
 # Every check precedes the first change, so that a refusal leaves the old process running.
 settings=$("$release/peerlog" node --config "$directory/node.toml" --print-config)
 data=$(get_installed_path "$(get_setting data_dir)")
@@ -79,22 +94,29 @@ if [ -n "$replaces_data" ] && [ -n "$is_data_current" ]; then
 	echo "keeping $data, which already belongs to this cluster and key"
 	replaces_data=
 fi
+# A mount point cannot be renamed, so its old and new data stay inside it.
+old_parent=$(dirname "$data")
+staged=$data.installing
+if mountpoint -q "$data"; then
+	old_parent=$data
+	staged=$data/.installing
+fi
 if [ -n "$replaces_data" ] && [ -e "$directory/data" ]; then
-	rm -rf "$data.installing"
-	cp -r "$directory/data" "$data.installing"
-	sync --file-system "$data.installing"
+	rm -rf "$staged"
+	cp -r "$directory/data" "$staged"
+	sync --file-system "$staged"
 fi
 if [ -n "$replaces_data$conflict" ]; then
 	systemctl stop "peerlog@$name"
 	if [ -e "$data" ] || [ -n "$conflict" ]; then
-		old=$(mktemp -d "$(dirname "$data")/old-$(date +%F)-XXX")
+		old=$(mktemp -d "$old_parent/old-$(date +%F)-XXX")
 		for file in "$installed_key_file" "$state/node.toml"; do
 			[ ! -e "$file" ] || cp -p "$file" "$old/"
 		done
-		[ -z "$replaces_data" ] || [ ! -e "$data" ] || mv "$data" "$old/data"
+		[ -z "$replaces_data" ] || [ ! -e "$data" ] || move_data "$data" "$old/data"
 		sync --file-system "$old"
 	fi
-	[ -z "$replaces_data" ] || [ ! -e "$directory/data" ] || mv "$data.installing" "$data"
+	[ -z "$replaces_data" ] || [ ! -e "$directory/data" ] || move_data "$staged" "$data"
 fi
 for file in "$directory"/* "$directory"/.[!.]*; do
 	[ ! -f "$file" ] || replace_file 600 "$file" "$state/$(basename "$file")"

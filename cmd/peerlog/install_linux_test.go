@@ -55,6 +55,24 @@ func TestRepeatedDeployOfARestoreKeepsNewWrites(t *testing.T) {
 		test "$(peerlog get job)" = second`)
 }
 
+func TestDeployReplacesDataOnAMountPoint(t *testing.T) {
+	w := startDeployedVoter(t)
+	// A real mount needs privileges. The inode shows that the directory was never moved.
+	w.run(`peerlog backup monday.backup
+		peerlog put job second
+		peerlog restore --from monday.backup --dir restored
+		for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
+		mkdir mounted $STATE/data/lost+found
+		printf '#!/bin/sh\n[ "$2" = %s ]\n' $STATE/data > mounted/mountpoint
+		chmod +x mounted/mountpoint
+		inode=$(stat -c %i $STATE/data)
+		PATH="$PWD/mounted:$PATH" ./deploy.sh host restored/voter-1 --replace-data
+		test "$(stat -c %i $STATE/data)" = $inode
+		test -d $STATE/data/lost+found
+		test "$(peerlog get job --config restored/admin/client.toml)" = first
+		peerlog restore --from-node $STATE/data/old-*/node.toml --dir rescued`)
+}
+
 func TestDeployInstallsNothingAfterTarFailed(t *testing.T) {
 	w := startDeployedVoter(t)
 	// Like tar with an unreadable file, this writes a valid archive and then fails.

@@ -121,7 +121,10 @@ func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDire
 	if err := d.checkOwner(newOwner(config, key)); err != nil {
 		return nil, err
 	}
-	if err := d.fs.RemoveAll(d.join(discardedName)); err != nil {
+	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName)); err != nil {
+		return nil, fmt.Errorf("finish an interrupted move in data_dir: %w", err)
+	}
+	if err := d.removeDiscarded(); err != nil {
 		return nil, fmt.Errorf("finish an interrupted deletion in data_dir: %w", err)
 	}
 	return d, nil
@@ -284,7 +287,7 @@ func (d *DataDirectory) quarantineReplica() error {
 	if d.isRepairing() {
 		return d.discard(replicaName)
 	}
-	if err := d.renameSubdirectory(replicaName, damagedName); err != nil {
+	if err := d.moveReplica(damagedName); err != nil {
 		return err
 	}
 	return store.ReleaseReserve(d.fs, d.join(damagedName, stateName))
@@ -299,11 +302,21 @@ func (d *DataDirectory) renameSubdirectory(oldName, newName string) error {
 
 // discard deletes a subdirectory. The rename keeps a crash from leaving half of it in use.
 func (d *DataDirectory) discard(name string) error {
-	if err := d.fs.RemoveAll(d.join(discardedName)); err != nil {
+	err := d.removeDiscarded()
+	if err != nil {
 		return err
 	}
-	if err := d.renameSubdirectory(name, discardedName); err != nil {
+	if name == replicaName {
+		err = d.moveReplica(discardedName)
+	} else if err = d.removeFromMounts(name); err == nil {
+		err = d.renameSubdirectory(name, discardedName)
+	}
+	if err != nil {
 		return err
 	}
-	return d.fs.RemoveAll(d.join(discardedName))
+	return d.removeDiscarded()
+}
+
+func (d *DataDirectory) removeDiscarded() error {
+	return errors.Join(d.removeFromMounts(discardedName), d.fs.RemoveAll(d.join(discardedName)))
 }

@@ -123,6 +123,18 @@ type Truncater interface {
 	Truncate(size int64) error
 }
 
+// TruncateFile durably empties path, unless its file is no Truncater.
+func TruncateFile(fileSystem vfs.FS, path string) error {
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if truncater, ok := file.(Truncater); ok {
+		err = errors.Join(truncater.Truncate(0), file.SyncData())
+	}
+	return errors.Join(err, file.Close())
+}
+
 // RemoveInSteps shrinks path in steps and then removes it, because freeing a
 // large file at once delays other syncs. The file must have no reader. One with
 // another hard link is only unlinked. Once ctx ends, the rest is removed at once. A missing file is

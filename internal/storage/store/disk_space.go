@@ -167,7 +167,8 @@ func (s *Store) growReserve() error {
 	if space.CapacityBytes == UnlimitedBytes || s.log.Size() < minLogBytesForReserve {
 		return nil
 	}
-	neededBytes := s.log.Segments()[0].Bytes + space.checkpointBytes + reserveSlackBytes
+	segments := s.log.Segments() // a start copies the last one if it has another hard link
+	neededBytes := max(segments[0].Bytes, segments[len(segments)-1].Bytes) + space.checkpointBytes + reserveSlackBytes
 	grownBytes := neededBytes + neededBytes/4 // so that it grows rarely
 	if neededBytes <= currentBytes || space.GetHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
 		return nil
@@ -181,7 +182,14 @@ func (s *Store) growReserve() error {
 
 // ReleaseReserve removes the reserve file of the store in directory, so that its log can open on a full disk.
 func ReleaseReserve(fileSystem vfs.FS, directory string) error {
-	return disk.RemoveInSteps(context.Background(), fileSystem, fileSystem.PathJoin(directory, reserveFileName))
+	path := fileSystem.PathJoin(directory, reserveFileName)
+	// Another hard link would keep the space. The file holds no data, so a copy of the store loses nothing.
+	if info, err := fileSystem.Stat(path); err == nil && disk.HasOtherLinks(info) {
+		if err := disk.TruncateFile(fileSystem, path); err != nil {
+			return err
+		}
+	}
+	return disk.RemoveInSteps(context.Background(), fileSystem, path)
 }
 
 // handleFullDisk responds to cause, for which disk.IsFull holds. It needs maintenanceMutex.

@@ -227,9 +227,6 @@ func (l *Log) addRecoveredView(v view) error {
 // resume makes the scanned segments durable and starts the writer.
 func (l *Log) resume(scans []*scan, lastFile *segment) error {
 	// lastFile is a spare or one of scans. No other segment is ever written again.
-	if err := disk.BreakHardLinks(l.options.FS, lastFile.path); err != nil {
-		return err
-	}
 	for _, result := range scans {
 		if err := disk.BreakHardLinks(l.options.FS, result.path); err != nil {
 			return err
@@ -245,11 +242,26 @@ func (l *Log) resume(scans []*scan, lastFile *segment) error {
 	l.state.Commit = max(l.state.Commit, l.base.index) // Compact may outrun the commit index's sync
 	w.state = l.state
 	if lastFile.sequence > active.sequence {
-		w.spare = &spare{segment: lastFile, stopZeroFill: func() {}, done: make(chan struct{})}
-		close(w.spare.done)
+		if err := l.adoptSpare(lastFile); err != nil {
+			return err
+		}
 	}
 	if active.hasUnconfirmedRecords {
 		w.endRecord(w.beginRecord(), kindSync)
 	}
 	return l.writeBuffer()
+}
+
+// adoptSpare removes a spare that has another hard link, because a copy would need space before the log can open.
+func (l *Log) adoptSpare(file *segment) error {
+	info, err := l.options.FS.Stat(file.path)
+	if err != nil {
+		return err
+	}
+	if disk.HasOtherLinks(info) {
+		return errors.Join(l.options.FS.Remove(file.path), disk.SyncDirectory(l.options.FS, l.options.Directory))
+	}
+	l.writer.spare = &spare{segment: file, stopZeroFill: func() {}, done: make(chan struct{})}
+	close(l.writer.spare.done)
+	return nil
 }

@@ -1,0 +1,104 @@
+package node
+
+import (
+	"errors"
+	"os"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// A replica with a mount point is moved aside entry by entry, because the mount must stay at its path.
+// The files of each mount go to a subdirectory of that mount, such as replica/log/damaged.
+// The move is not atomic, so its target has movingSuffix until it ends, and each opening resumes it.
+const movingSuffix = ".moving"
+
+// unmovedNames are the entries of a mount that are no part of the replica.
+var unmovedNames = []string{damagedName, discardedName, "lost+found"}
+
+func (d *DataDirectory) listMountPoints() []string {
+	return slices.DeleteFunc([]string{d.join(replicaName), d.GetLogPath(), d.GetStatePath()},
+		func(path string) bool { return !disk.IsMountPoint(d.fs, path) })
+}
+
+// moveReplica empties or removes the replica's directory. targetName is damagedName or discardedName.
+func (d *DataDirectory) moveReplica(targetName string) error {
+	if len(d.listMountPoints()) == 0 {
+		return d.renameSubdirectory(replicaName, targetName)
+	}
+	if err := store.ReleaseReserve(d.fs, d.GetStatePath()); err != nil { // a new directory needs space
+		return err
+	}
+	if err := d.removeFromMounts(targetName); err != nil {
+		return err
+	}
+	if err := disk.CreateDirectory(d.fs, d.join(targetName+movingSuffix)); err != nil {
+		return err
+	}
+	return d.resumeMove(targetName)
+}
+
+// resumeMove finishes the move of the replica to targetName, if one has begun.
+func (d *DataDirectory) resumeMove(targetName string) error {
+	movingName := targetName + movingSuffix
+	if _, err := d.fs.Stat(d.join(movingName)); errors.Is(err, os.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	// The previous process may have died before this sync, and a power loss must not leave half of a replica in use.
+	if err := disk.SyncDirectory(d.fs, d.path); err != nil {
+		return err
+	}
+	if d.exists(replicaName) {
+		if err := d.moveEntries(d.join(replicaName), d.join(movingName), targetName); err != nil {
+			return err
+		}
+	}
+	return d.renameSubdirectory(movingName, targetName)
+}
+
+// moveEntries durably moves the entries of source to target, or to source/targetName if source is a mount point.
+func (d *DataDirectory) moveEntries(source, target, targetName string) error {
+	if disk.IsMountPoint(d.fs, source) {
+		target = d.fs.PathJoin(source, targetName)
+		if err := disk.CreateDirectory(d.fs, target); err != nil {
+			return err
+		}
+	}
+	names, err := d.fs.List(source)
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		switch path := d.fs.PathJoin(source, name); {
+		case slices.Contains(unmovedNames, name):
+		case disk.IsMountPoint(d.fs, path):
+			err = d.moveEntries(path, target, targetName)
+		default:
+			err = d.fs.Rename(path, d.fs.PathJoin(target, name))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(disk.SyncDirectory(d.fs, target), disk.SyncDirectory(d.fs, source))
+}
+
+// removeFromMounts deletes the subdirectory called name from each mount of the replica.
+func (d *DataDirectory) removeFromMounts(name string) error {
+	for _, mountPoint := range d.listMountPoints() {
+		path := d.fs.PathJoin(mountPoint, name)
+		if _, err := d.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
+			continue
+		}
+		if err := d.fs.RemoveAll(path); err != nil {
+			return err
+		}
+		if err := disk.SyncDirectory(d.fs, mountPoint); err != nil {
+			return err
+		}
+	}
+	return nil
+}

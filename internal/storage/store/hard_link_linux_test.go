@@ -1,0 +1,57 @@
+package store_test
+
+import (
+	"os"
+	"path/filepath"
+	"strconv"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// sumFileBytes returns the size of the files in the subdirectories of the working directory, with each inode once.
+func sumFileBytes(t *testing.T) (totalBytes int64) {
+	paths, err := filepath.Glob("*/*/*")
+	require.NoError(t, err)
+	isCounted := map[uint64]bool{}
+	for _, path := range paths {
+		info, err := os.Stat(path)
+		require.NoError(t, err)
+		if inode := info.Sys().(*syscall.Stat_t).Ino; !isCounted[inode] {
+			isCounted[inode], totalBytes = true, totalBytes+info.Size()
+		}
+	}
+	return totalBytes
+}
+
+func TestStoreWithAHardLinkedCopyOpensWithinItsReserve(t *testing.T) {
+	t.Chdir(t.TempDir())
+	runInBubble(t, func(t *testing.T) { // no background round changes the files
+		replica := newReplica(t, store.Options{})
+		replica.LogOptions.SegmentBytes = 4 << 20
+		replica.Reopen(t, vfs.Default)
+		for index := range 32 { // over half of a full-sized segment, so that a spare exists
+			require.NoError(t, commitChanges(replica, newRandomPut(strconv.Itoa(index), 128<<10)))
+		}
+		require.NoError(t, replica.Maintain(t.Context()))
+		expected := replica.Position()
+		require.NoError(t, replica.Close())
+		paths, err := filepath.Glob("data/*/*")
+		require.NoError(t, err)
+		for _, path := range paths {
+			require.NoError(t, os.MkdirAll(filepath.Dir("linked-"+path), 0o700))
+			require.NoError(t, os.Link(path, "linked-"+path))
+		}
+
+		fullBytes := sumFileBytes(t)
+		require.NoError(t, store.ReleaseReserve(vfs.Default, "data/state"))
+		require.NoError(t, replica.Open())
+		require.Equal(t, expected, replica.Position())
+		require.NoError(t, replica.Close())
+		require.LessOrEqual(t, sumFileBytes(t), fullBytes)
+	})
+}
