@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -176,6 +179,13 @@ func (d *DataDirectory) readOwner(expected owner) (actual owner, isRepaired bool
 	if errors.Is(err, os.ErrNotExist) {
 		return owner{}, false, fmt.Errorf("data_dir %s %w", d.path, errNoOwner)
 	}
+	if errors.Is(err, syscall.EIO) {
+		if recovered, isProven := d.recoverOwner(expected); isProven {
+			return recovered, true, nil
+		}
+		return owner{}, false, fmt.Errorf("%w; if only this file is unreadable, "+
+			"move data_dir aside to copy the data from the cluster", err)
+	}
 	if err != nil {
 		return owner{}, false, fmt.Errorf("read %s: %w", path, err)
 	}
@@ -191,6 +201,9 @@ func (d *DataDirectory) readOwner(expected owner) (actual owner, isRepaired bool
 	case isRepaired:
 		return repaired, true, nil
 	case err != nil:
+		if recovered, isProven := d.recoverOwner(expected); isProven {
+			return recovered, true, nil
+		}
 		return owner{}, false, fmt.Errorf("%s is damaged; move data_dir aside to copy the data from the cluster: %w",
 			path, err)
 	default:
@@ -220,6 +233,23 @@ func repairOwner(content []byte, expected owner) (repaired owner, isRepaired boo
 		}
 	}
 	return repaired, isRepaired
+}
+
+// recoverOwner replaces an owner file that is lost. The peer cache proves the cluster and the key, because the
+// node signs it. A voter's format version is uncertain, so it counts as the highest.
+func (d *DataDirectory) recoverOwner(expected owner) (recovered owner, isProven bool) {
+	content, err := peerCache{d}.Load()
+	if err != nil {
+		return owner{}, false
+	}
+	clusterID, seeds, err := transport.ReadCachedSeeds(content, expected.Key)
+	hasOtherRole := slices.ContainsFunc(seeds, func(seed transport.Seed) bool {
+		return seed.Key == expected.Key && seed.Role != expected.Role
+	})
+	if expected.Role == membership.RoleVoter {
+		expected.FormatVersion = version.Current
+	}
+	return expected, err == nil && clusterID == expected.ClusterID && !hasOtherRole
 }
 
 func (d *DataDirectory) compareOwners(actual, expected owner) error {

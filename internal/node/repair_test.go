@@ -142,3 +142,43 @@ func TestUnrecognizableOwnerFileIsReportedAsDamage(t *testing.T) {
 	_, err := OpenDataDirectory(vfs.Default, &config, identity.Key{1})
 	require.ErrorContains(t, err, ownerFileName+" is damaged")
 }
+
+func TestLostOwnerFileIsRewrittenOnlyForTheOwnerOfThePeerCache(t *testing.T) {
+	for name, isUnreadable := range map[string]bool{"unreadable": true, "zeroed": false} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				v := c.listOthers(c.waitForLeader(c.voters))[0]
+				require.NoError(t, c.putRandom("key"))
+				require.NoError(t, v.stop())
+				path := v.dataFS.PathJoin(v.config.DataDirectory, ownerFileName)
+				require.NoError(t, disk.ReplaceFile(v.dataFS, path, make([]byte, 200)))
+				var isRewritten atomic.Bool
+				v.dataFS = errorfs.Wrap(v.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+					if operation.Kind == errorfs.OpRename && operation.Path == path+disk.TemporarySuffix {
+						isRewritten.Store(true)
+					}
+					if isUnreadable && operation.Kind == errorfs.OpFileRead && operation.Path == path && !isRewritten.Load() {
+						return &fs.PathError{Op: "read", Path: path, Err: syscall.EIO}
+					}
+					return nil
+				}))
+				foreign := v.config
+				foreign.ClusterID = identity.NewClusterID()
+				_, err := OpenDataDirectory(v.dataFS, &foreign, v.key)
+				require.ErrorContains(t, err, "move data_dir aside")
+				_, err = OpenDataDirectory(v.dataFS, &v.config, identity.Key{1})
+				require.ErrorContains(t, err, "move data_dir aside")
+				foreign.ClusterID, foreign.Role = v.config.ClusterID, membership.RoleFollower
+				_, err = OpenDataDirectory(v.dataFS, &foreign, v.key)
+				require.ErrorContains(t, err, "move data_dir aside")
+				require.False(t, isRewritten.Load())
+
+				c.start(v)
+				c.waitForLeader(c.voters)
+				require.True(t, isRewritten.Load())
+				require.Contains(t, c.readModIndexes(v), "key")
+				require.NotContains(t, v.readLog(), "damaged")
+			})
+		})
+	}
+}

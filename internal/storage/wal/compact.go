@@ -98,6 +98,7 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 	if err != nil {
 		return l.latch(err)
 	}
+	l.renameHistorySegments(retained)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dropLocked(len(l.views), base, retained.getSegmentSet())
@@ -166,8 +167,10 @@ func (l *Log) runRemover() {
 			continue
 		}
 		l.files.closeSegment(queue[0])
-		if err := disk.RemoveInSteps(l.ctx, l.options.FS, queue[0].path); err != nil {
-			l.options.Logger.Warn("obsolete log segment stays until the next start", "error", err)
+		for _, path := range slices.Compact([]string{queue[0].path, queue[0].historyPath}) {
+			if err := disk.RemoveInSteps(l.ctx, l.options.FS, path); err != nil {
+				l.options.Logger.Warn("obsolete log segment stays until the next start", "error", err)
+			}
 		}
 		l.mutex.Lock()
 		l.obsolete = l.obsolete[1:]

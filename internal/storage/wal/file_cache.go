@@ -56,6 +56,9 @@ func (c *fileCache) readAt(s *segment, destination []byte, offset int64) error {
 
 func openSegmentFile(fileSystem vfs.FS, s *segment) (vfs.File, error) {
 	file, err := fileSystem.Open(s.path)
+	if errors.Is(err, fs.ErrNotExist) { // this order cannot miss a concurrent rename
+		file, err = fileSystem.Open(s.historyPath)
+	}
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, newCorruptionError(s.path, "file is missing")
 	} else if err != nil {

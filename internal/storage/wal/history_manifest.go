@@ -2,6 +2,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -150,6 +151,24 @@ func (l *Log) loadHistorySegment(listed *historySegment) error {
 	return nil
 }
 
+// renameHistorySegments gives the former live segments of listed their history names, so that they survive a rollback
+// to protocol version 1. The manifest must no longer name them. Both names are read, so a failure is not fatal.
+func (l *Log) renameHistorySegments(listed history) {
+	var failure error
+	hasRenamed := false
+	for _, retained := range listed.segments {
+		if _, err := l.options.FS.Stat(retained.path); err == nil && retained.path != retained.historyPath {
+			hasRenamed, failure = true, cmp.Or(failure, l.options.FS.Rename(retained.path, retained.historyPath))
+		}
+	}
+	if hasRenamed {
+		failure = cmp.Or(failure, disk.SyncDirectory(l.options.FS, l.options.Directory))
+	}
+	if failure != nil {
+		l.options.Logger.Warn("a rollback before the next start would delete history segments", "error", failure)
+	}
+}
+
 // discardUnlisted schedules the removal of the files with these sequences that the history does not list.
 func (l *Log) discardUnlisted(sequences []uint64) {
 	isListed := make(map[uint64]bool, len(l.history.segments))
@@ -163,6 +182,8 @@ func (l *Log) discardUnlisted(sequences []uint64) {
 		l.reserveSequence(sequence)
 		obsolete := l.newSegment(sequence, 0)
 		if info, err := l.options.FS.Stat(obsolete.path); err == nil {
+			obsolete.capacity = info.Size()
+		} else if info, err := l.options.FS.Stat(obsolete.historyPath); err == nil {
 			obsolete.capacity = info.Size()
 		}
 		l.obsolete = append(l.obsolete, obsolete)

@@ -36,7 +36,7 @@ func TestDiskOutageDuringReadKeepsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, options := newLogWithHistory(t)
 		var isArmed atomic.Bool
-		options.FS = injectOutage(options.FS, log.history.segments[0].path, 2, &isArmed)
+		options.FS = injectOutage(options.FS, log.history.segments[0].historyPath, 2, &isArmed)
 		require.NoError(t, log.Close())
 		log = openLog(t, options)
 		synctest.Wait()
@@ -53,7 +53,7 @@ func TestDiskOutageDuringReadKeepsHistory(t *testing.T) {
 func TestDiskOutageDuringOpenKeepsHistory(t *testing.T) {
 	for name, getPath := range map[string]func(*Log) string{
 		"manifest": (*Log).getHistoryManifestPath,
-		"segment":  func(log *Log) string { return log.history.segments[0].path },
+		"segment":  func(log *Log) string { return log.history.segments[0].historyPath },
 	} {
 		for _, failureCount := range []int64{1, 2} {
 			t.Run(fmt.Sprintf("%s/failures=%d", name, failureCount), func(t *testing.T) {
@@ -86,7 +86,7 @@ func TestUnreadableHistorySectorBecomesGap(t *testing.T) {
 		require.NoError(t, log.Close())
 		var isUnreadable atomic.Bool
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if isUnreadable.Load() && isReadOf(operation, damaged.path) {
+			if isUnreadable.Load() && isReadOf(operation, damaged.historyPath) {
 				return syscall.EIO
 			}
 			return nil

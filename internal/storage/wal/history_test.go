@@ -270,7 +270,7 @@ func TestDamagedHistoryBecomesGap(t *testing.T) {
 					damaged := log.history.segments[position]
 					after, through := damaged.base.index, damaged.last.index
 					require.NoError(t, log.Close())
-					require.NoError(t, damage(options.FS, damaged.path))
+					require.NoError(t, damage(options.FS, damaged.historyPath))
 
 					log = openLog(t, options)
 					_, _, err := log.ReadHistory(after+1, through, math.MaxInt)

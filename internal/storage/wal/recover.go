@@ -51,6 +51,7 @@ func (l *Log) load() error {
 	if err := l.loadSegments(start.FirstSequence, max(len(sequences)-obsoleteCount, 1)); err != nil {
 		return err
 	}
+	l.renameHistorySegments(l.history) // a reset may have stopped before it
 	for _, name := range temporaryNames {
 		if err := disk.RemoveInSteps(l.ctx, fileSystem, fileSystem.PathJoin(directory, name)); err != nil {
 			return err
@@ -71,7 +72,7 @@ func (l *Log) listFiles() (sequences []uint64, temporaryNames []string, err erro
 		}
 	}
 	slices.Sort(sequences)
-	return sequences, temporaryNames, err
+	return slices.Compact(sequences), temporaryNames, err
 }
 
 func (l *Log) readManifest() (start manifest, err error) {

@@ -15,9 +15,10 @@ import (
 
 const (
 	segmentSuffix = ".segment"
-	// A copied segment was never part of the live log. It has its own suffix, because a program that knows
-	// no history takes every file with segmentSuffix above the first sequence for a part of the live log.
-	copiedSuffix      = ".history"
+	// A history segment has its own suffix. A program of protocol version 1 takes every file with segmentSuffix
+	// above the first sequence for a part of the live log, and deletes every one below it.
+	historySuffix = ".history"
+	// copiedSequenceBit marks a segment that was never part of the live log.
 	copiedSequenceBit = 1 << 63
 )
 
@@ -28,6 +29,8 @@ type segment struct {
 	sequence uint64
 	path     string
 	capacity int64
+	// historyPath replaces path once the segment has moved from the live log to the history.
+	historyPath string
 
 	// readers is incremented under Log.mutex, while the segment is in Log.views.
 	readers    sync.WaitGroup
@@ -35,21 +38,28 @@ type segment struct {
 }
 
 func (l *Log) newSegment(sequence uint64, capacity int64) *segment {
-	path := l.options.FS.PathJoin(l.options.Directory, formatSegmentName(sequence))
-	return &segment{salt: computeSalt(l.id, sequence), sequence: sequence, path: path, capacity: capacity}
+	return &segment{
+		salt: computeSalt(l.id, sequence), sequence: sequence, capacity: capacity,
+		path:        l.options.FS.PathJoin(l.options.Directory, formatSegmentName(sequence)),
+		historyPath: l.options.FS.PathJoin(l.options.Directory, formatHistoryName(sequence)),
+	}
 }
 
 func formatSegmentName(sequence uint64) string {
 	if sequence&copiedSequenceBit != 0 {
-		return fmt.Sprintf("%016x%s", sequence, copiedSuffix)
+		return formatHistoryName(sequence)
 	}
 	return fmt.Sprintf("%016x%s", sequence, segmentSuffix)
+}
+
+func formatHistoryName(sequence uint64) string {
+	return fmt.Sprintf("%016x%s", sequence, historySuffix)
 }
 
 func parseSegmentName(name string) (sequence uint64, ok bool) {
 	digits, _, _ := strings.Cut(name, ".")
 	sequence, err := strconv.ParseUint(digits, 16, 64)
-	return sequence, err == nil && name == formatSegmentName(sequence)
+	return sequence, err == nil && (name == formatSegmentName(sequence) || name == formatHistoryName(sequence))
 }
 
 // view is the part of a segment that is in the log. A copy is an immutable snapshot.
