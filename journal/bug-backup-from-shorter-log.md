@@ -11,3 +11,11 @@
 **Limit.** If the nodes with longer logs are silent or refuse, the events come from a shorter one. The command prints the range.
 
 **Test.** `TestEventSourcesAreSortedByOldestIndex` covers only the order. The tester's case was repeated by hand.
+
+## A follower that joined late still refused
+
+A second model tester showed that the order was not enough. A depot that had joined after log index 2 retained 20 events that the voters had dropped.
+It was asked first, refused because it had joined late, and the backup took a voter's log with none of them.
+
+The request now carries the oldest index of the voters' complete logs, and the follower refuses only if its own log begins later.
+That adds a field to a request of protocol version 2. The test is `TestLateFollowerSendsEventsThatTheVotersHaveDropped`.

@@ -142,7 +142,8 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 			request.EventSources = listEventSources(response.Members, source)
 		}
 		if !options.isLocal {
-			oldestIndexes := queryOldestIndexes(ctx, requester, request.EventSources)
+			oldestIndexes, votersOldestIndex := queryOldestIndexes(ctx, requester, request.EventSources)
+			request.VotersOldestIndex = votersOldestIndex
 			sortByOldestIndex(request.EventSources, oldestIndexes)
 			// A node of protocol version 1 waits only for MinLogIndex. This read makes it apply everything acknowledged.
 			_, err = requester.OnNode(source.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers})
@@ -198,11 +199,14 @@ func listEventSources(members *membership.List, source *membership.Member) []ide
 // oldestIndexTimeout is how long a silent voter delays a backup.
 const oldestIndexTimeout = 2 * time.Second
 
-// queryOldestIndexes returns the oldest log index of each of nodes that reports one.
-func queryOldestIndexes(ctx context.Context, requester *rpc.Client, nodes []identity.Key) map[identity.Key]uint64 {
+// queryOldestIndexes returns the oldest log index of each of nodes that reports one,
+// and the lowest among the voters whose log is complete, or 0.
+func queryOldestIndexes(
+	ctx context.Context, requester *rpc.Client, nodes []identity.Key,
+) (indexes map[identity.Key]uint64, votersOldestIndex uint64) {
 	ctx, cancel := context.WithTimeout(ctx, oldestIndexTimeout)
 	defer cancel()
-	indexes := map[identity.Key]uint64{}
+	indexes = map[identity.Key]uint64{}
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	for _, key := range nodes {
@@ -213,11 +217,14 @@ func queryOldestIndexes(ctx context.Context, requester *rpc.Client, nodes []iden
 				mutex.Lock()
 				defer mutex.Unlock()
 				indexes[key] = status.OldestLogIndex
+				if status.Role == membership.RoleVoter && status.Backfill != nil && status.Backfill.IsComplete {
+					votersOldestIndex = min(cmp.Or(votersOldestIndex, status.OldestLogIndex), status.OldestLogIndex)
+				}
 			}
 		})
 	}
 	queries.Wait()
-	return indexes
+	return indexes, votersOldestIndex
 }
 
 // sortByOldestIndex puts the longest log first, because each node has its own retention limit.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -33,8 +34,9 @@ const memberChoices = `A key that was revoked after the backup would be a member
 type memberSource struct {
 	list   *membership.List
 	origin string
-	// unreadableVersion is the version of a list that a running node has, but does not serve.
-	unreadableVersion uint64
+	// role and lastVersion describe a running node. Its log may have a newer version than the list that it serves.
+	role        membership.Role
+	lastVersion uint64
 }
 
 // checkMemberChoice fails before any work if nothing can tell which keys are still members.
@@ -99,10 +101,10 @@ func readStoppedMembers(configPath string, clusterID identity.ClusterID) (member
 	return found, checkSameCluster(stoppedID, clusterID)
 }
 
-// queryOldMembers asks the voters, or else the followers, for their lists, and then the
-// nodes of each newer list. It never asks a leaf, because a stolen one could invent a list.
+// queryOldMembers returns the newest list of the running voters, or else of the followers, and fails if any
+// running node has a newer one. It never asks a leaf, because a stolen one could invent a list.
 func queryOldMembers(
-	ctx context.Context, configPath string, clusterID identity.ClusterID, known *membership.List,
+	ctx context.Context, configPath string, clusterID identity.ClusterID, restored *membership.List,
 ) (memberSource, error) {
 	config, err := loadClientConfig(configPath)
 	if err != nil {
@@ -111,18 +113,63 @@ func queryOldMembers(
 	if err := checkSameCluster(config.ClusterID, clusterID); err != nil {
 		return memberSource{}, err
 	}
-	var newest memberSource
-	for {
-		found, err := queryMembersOnce(ctx, config, known)
-		switch {
-		case err != nil:
+	relayConfig := config
+	addKnownSeeds(&relayConfig, restored)
+	relayList, err := queryRelayMembers(ctx, relayConfig, restored)
+	if err != nil {
+		return memberSource{}, err
+	}
+	var answers []memberSource
+	for known := relayList; ; {
+		newAnswers, err := queryMembersOnce(ctx, config, known)
+		if err != nil {
 			return memberSource{}, err
-		case found.list == nil || newest.list != nil && found.list.Version() <= newest.list.Version():
-			return newest, ctx.Err()
-		case !hasNewReplica(found.list, known):
-			return found, nil
 		}
-		newest, known = found, found.list
+		answers = append(answers, newAnswers...)
+		newest := selectMembers(answers)
+		if newest.list == nil || !hasNewReplica(newest.list, known) {
+			usedVersion := restored.Version()
+			if newest.list != nil {
+				usedVersion = max(usedVersion, newest.list.Version())
+			}
+			return newest, checkNoNewerMembers(usedVersion, answers, relayList.Version())
+		}
+		known = newest.list
+	}
+}
+
+// selectMembers returns no list if no node has served one.
+func selectMembers(answers []memberSource) (newest memberSource) {
+	for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
+		for _, answer := range answers {
+			if answer.role == role && answer.list != nil &&
+				(newest.list == nil || answer.list.Version() > newest.list.Version()) {
+				newest = answer
+			}
+		}
+		if newest.list != nil {
+			break
+		}
+	}
+	return newest
+}
+
+func checkNoNewerMembers(usedVersion uint64, answers []memberSource, relayVersion uint64) error {
+	var last memberSource
+	for _, answer := range answers {
+		if answer.lastVersion > last.lastVersion {
+			last = answer
+		}
+	}
+	switch {
+	case relayVersion > max(usedVersion, last.lastVersion):
+		return newUsageError("a relay has version %d of the member list, but no voter or follower that answered has it.\n%s",
+			relayVersion, memberChoices)
+	case last.lastVersion > usedVersion:
+		return newUsageError("%s has the newest member list, version %d, but no voter serves that list. "+
+			"Stop it, and pass its configuration as --members-from-node", last.origin, last.lastVersion)
+	default:
+		return nil
 	}
 }
 
@@ -143,45 +190,22 @@ func addKnownSeeds(config *client.Config, known *membership.List) {
 	}
 }
 
-func queryMembersOnce(ctx context.Context, config client.Config, known *membership.List) (memberSource, error) {
+func queryMembersOnce(ctx context.Context, config client.Config, known *membership.List) ([]memberSource, error) {
 	addKnownSeeds(&config, known)
 	keyed, _, err := startClientTransport(config)
 	if err != nil {
-		return memberSource{}, err
+		return nil, err
 	}
 	defer keyed.Close()
-	var newest, unreadable memberSource
-	for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
-		var mutex sync.Mutex
-		var queries sync.WaitGroup
-		for _, seed := range config.Seeds {
-			if seed.Role != role {
-				continue
-			}
-			queries.Go(func() {
-				found := queryNodeMembers(ctx, keyed, seed.Key)
-				mutex.Lock()
-				defer mutex.Unlock()
-				if found.unreadableVersion > unreadable.unreadableVersion {
-					unreadable = found
-				}
-				if found.list != nil && (newest.list == nil || found.list.Version() > newest.list.Version()) {
-					newest = found
-				}
-			})
-		}
-		queries.Wait()
-		if newest.list != nil {
-			break
+	answers := make([]memberSource, len(config.Seeds))
+	var queries sync.WaitGroup
+	for index, seed := range config.Seeds {
+		if seed.Role.IsFullReplica() {
+			queries.Go(func() { answers[index] = queryNodeMembers(ctx, keyed, seed) })
 		}
 	}
-	isNewer := func(list *membership.List) bool { return list == nil || unreadable.unreadableVersion > list.Version() }
-	if isNewer(known) && isNewer(newest.list) {
-		return memberSource{}, newUsageError("%s has the newest member list, version %d, but cannot serve it without "+
-			"a quorum. Stop it, and pass its configuration as --members-from-node",
-			unreadable.origin, unreadable.unreadableVersion)
-	}
-	return newest, nil
+	queries.Wait()
+	return answers, ctx.Err()
 }
 
 // queryOldNode sends request to one node of the old cluster.
@@ -195,23 +219,25 @@ func queryOldNode(
 	return requester.OnNode(key).Execute(ctx, request)
 }
 
-// queryNodeMembers returns no list if the node does not answer.
-func queryNodeMembers(ctx context.Context, keyed *transport.Transport, key identity.Key) memberSource {
-	response, err := queryOldNode(ctx, keyed, key, &protocol.Request{Kind: protocol.KindGetStatus})
+// queryNodeMembers returns the zero value if the node does not answer.
+func queryNodeMembers(ctx context.Context, keyed *transport.Transport, seed client.Seed) memberSource {
+	response, err := queryOldNode(ctx, keyed, seed.Key, &protocol.Request{Kind: protocol.KindGetStatus})
 	var status node.Status
 	if err != nil || json.Unmarshal(response.Status, &status) != nil {
 		return memberSource{}
 	}
+	// This fails on a node of protocol version 1, and for a client that is no admin. The applied version remains.
+	logVersion, _ := backup.QueryMembersVersion(ctx, keyed, seed.Key)
+	answer := memberSource{
+		origin: cmp.Or(status.Name, seed.Key.ShortString()), role: seed.Role,
+		lastVersion: max(status.MembersVersion, logVersion),
+	}
+	// A node that has restarted serves no read until it has caught up.
 	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
-	if response, err = queryOldNode(ctx, keyed, key, request); err != nil {
-		// A node that has restarted serves no read until it has caught up.
-		return memberSource{origin: status.Name, unreadableVersion: status.MembersVersion}
+	if response, err = queryOldNode(ctx, keyed, seed.Key, request); err == nil {
+		answer.list = response.Members
 	}
-	origin := key.ShortString()
-	if member := response.Members.FindByKey(key); member != nil {
-		origin = member.Name
-	}
-	return memberSource{list: response.Members, origin: origin}
+	return answer
 }
 
 // formatMemberSource says which list a restore uses, and how it differs from the restored one.

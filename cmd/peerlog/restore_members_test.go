@@ -2,6 +2,8 @@ package main
 
 import (
 	"bytes"
+	"encoding/json"
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -78,4 +80,42 @@ func TestRestoreNamesARestartedVoterWithANewerMemberList(t *testing.T) {
 
 	c.requireFailure(exitUsage, survivor.Name+" has the newest member list",
 		"restore", "--from", file, "--config", c.configPath, "--dir", file+".restored")
+}
+
+// waitForMembersVersion waits until the status of member reports version.
+func waitForMembersVersion(t *testing.T, member *devcluster.Node, version uint64) {
+	require.Eventually(t, func() bool {
+		status, err := member.Fetch(t.Context(), "/status")
+		var decoded node.Status
+		return err == nil && json.Unmarshal(status, &decoded) == nil && decoded.MembersVersion == version
+	}, time.Minute, 20*time.Millisecond)
+}
+
+func TestRestoreRefusesAListThatIsOlderThanThatOfARelay(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	file, follower := filepath.Join(t.TempDir(), "file.backup"), c.cluster.FindByName("follower-1")
+	c.run(0, "backup", file)
+	c.run(0, "wait", follower.Name)
+	require.NoError(t, follower.Stop())
+	var list client.MemberList
+	key := identity.GeneratePrivateKey().Public().String()
+	c.runJSON(0, &list, "member", "add", "added", "--role=client", "--key", key)
+	waitForMembersVersion(t, c.cluster.FindByName("relay-1"), list.Version)
+	c.cluster.FindByName("voter-1").Kill()
+	require.NoError(t, follower.Start())
+
+	c.requireFailure(exitUsage, fmt.Sprint("a relay has version ", list.Version),
+		"restore", "--from", file, "--config", c.configPath, "--dir", file+".restored")
+}
+
+func TestRestoreRefusesAListThatIsOlderThanThatOfAFollower(t *testing.T) {
+	older, err := membership.NewList([]membership.Member{{Name: "a", Key: identity.Key{1}, Role: membership.RoleVoter}})
+	require.NoError(t, err)
+	answers := []memberSource{
+		{origin: "depot", role: membership.RoleFollower, list: older, lastVersion: older.Version() + 1},
+		{origin: "voter", role: membership.RoleVoter, list: older, lastVersion: older.Version()},
+	}
+	require.Equal(t, "voter", selectMembers(answers).origin)
+	require.ErrorContains(t, checkNoNewerMembers(older.Version(), answers, 0), "depot has the newest member list")
+	require.NoError(t, checkNoNewerMembers(older.Version(), answers[1:], older.Version()))
 }

@@ -2,7 +2,6 @@ package main
 
 import (
 	"bytes"
-	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -82,11 +81,7 @@ func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
 	var list client.MemberList
 	key := identity.GeneratePrivateKey().Public().String()
 	c.runJSON(0, &list, "member", "add", "added", "--role=follower", "--key", key)
-	require.Eventually(t, func() bool {
-		status, err := relay.Fetch(t.Context(), "/status")
-		var decoded node.Status
-		return err == nil && json.Unmarshal(status, &decoded) == nil && decoded.MembersVersion == list.Version
-	}, time.Minute, 20*time.Millisecond)
+	waitForMembersVersion(t, relay, list.Version)
 	c.cluster.FindByName("voter-1").Kill()
 
 	var result restoreResult

@@ -25,6 +25,9 @@ type Request struct {
 	Node identity.Key
 	// EventSources are asked in order for the appended events. With none, the backup has no events.
 	EventSources []identity.Key
+	// VotersOldestIndex is the lowest log index at which a voter's complete log begins, or 0 if that is unknown.
+	// A follower that joined late sends its events only if its log reaches as far back.
+	VotersOldestIndex uint64
 	// MinLogIndex is an index that the backup must include. If it is 0, the backup is
 	// whatever the nodes hold. Otherwise it includes everything that was acknowledged
 	// before the call, and a node that lacks retained events refuses to send its own.
@@ -70,6 +73,7 @@ func downloadEvents(ctx context.Context, t *transport.Transport, request Request
 	payload := wire.AppendUint([]byte{protocolVersion}, writer.events.snapshot.RaftIndex)
 	payload = wire.AppendUint(payload, writer.events.snapshot.Term)
 	payload = wire.AppendBool(payload, request.MinLogIndex == 0)
+	payload = wire.AppendUint(payload, request.VotersOldestIndex)
 	var refusals error
 	for _, source := range request.EventSources {
 		hasStarted := false
@@ -85,6 +89,17 @@ func downloadEvents(ctx context.Context, t *transport.Transport, request Request
 	return fmt.Errorf("%w:\n%w", ErrNoEventSource, refusals)
 }
 
+// QueryMembersVersion returns the version of the last member list in the log of node, applied or not.
+func QueryMembersVersion(ctx context.Context, t *transport.Transport, node identity.Key) (uint64, error) {
+	var listVersion uint64
+	err := receiveRecords(ctx, t, node, messageMembersRequest, []byte{protocolVersion}, func(payload []byte) error {
+		decoder := wire.NewDecoder(payload)
+		listVersion = decoder.ReadUint()
+		return decoder.Finish()
+	})
+	return listVersion, err
+}
+
 // receiveRecords sends one request to node, and passes each record of the answer to visit.
 func receiveRecords(
 	ctx context.Context, t *transport.Transport, node identity.Key,
@@ -98,7 +113,7 @@ func receiveRecords(
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	if requestType == messageEventsRequest && stream.Version() < version.V2 {
+	if requestType != messageRequest && stream.Version() < version.V2 {
 		return protocol.Errorf(protocol.CodeUnsupported, "it runs protocol version 1, which cannot send events")
 	}
 	conn := fragment.NewConn(stream)

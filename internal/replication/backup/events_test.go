@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -213,6 +214,47 @@ func TestEventsComeFromANodeWithTheWholeLog(t *testing.T) {
 			require.Empty(t, summary.Events.Ranges)
 			require.Empty(t, listEvents(t, restoreFile(t, file, network.members, 1000)))
 		}
+	})
+}
+
+func TestLateFollowerSendsEventsThatTheVotersHaveDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, voter, late := startReplicaNetwork(t), openMemoryReplica(t), openMemoryReplica(t)
+		appendEvents(t, voter, 20, network.members)
+		require.NoError(t, late.installSnapshot(func(addChunk func([]byte) error) error {
+			return exportChunks(t.Context(), voter.Store, addChunk)
+		}))
+		appendEvents(t, late, 5, nil)
+		network.serve(t, "follower", late, &stubReplication{})
+		key, admin := network.getKey("follower"), network.transports["admin"]
+		request := Request{ClusterID: network.clusterID, Node: key, EventSources: []identity.Key{key}, MinLogIndex: 1}
+
+		request.VotersOldestIndex = 21
+		_, err := Download(t.Context(), admin, request, io.Discard)
+		require.ErrorContains(t, err, "has the log only from index 22")
+		request.VotersOldestIndex = 22
+		summary, err := Download(t.Context(), admin, request, io.Discard)
+		require.NoError(t, err)
+		require.Equal(t, []IndexRange{{First: 22, Last: 26}}, summary.Events.Ranges)
+	})
+}
+
+func TestMembersVersionIncludesUnappliedEntries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, replica := startReplicaNetwork(t), openMemoryReplica(t)
+		require.NoError(t, replica.commitEntries(makePutEntry(1, 1, "a", nil, network.members)))
+		added := membership.Member{Name: "added", Key: identity.Key{1}, Role: membership.RoleClient}
+		newer, err := network.members.Replace(append(slices.Clone(network.members.Members()), added))
+		require.NoError(t, err)
+		entry := makePutEntry(2, 2, "b", nil, newer)
+		require.NoError(t, replica.appendEntries([]wal.Entry{entry}, 1, entry.Term))
+		network.serve(t, "voter", replica, &stubReplication{})
+
+		actual, err := QueryMembersVersion(t.Context(), network.transports["admin"], network.getKey("voter"))
+		require.NoError(t, err)
+		require.Equal(t, network.members.Version()+1, actual)
+		_, err = QueryMembersVersion(t.Context(), network.transports["follower"], network.getKey("voter"))
+		require.Error(t, err, "only an admin may make a node scan its log")
 	})
 }
 

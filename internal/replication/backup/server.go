@@ -21,16 +21,20 @@ import (
 // The conversation on one backup stream. Numbers are varints.
 //
 //	client: request = 1 | minimum log index, or
-//	        events request = 1 | Raft index | term | accepts gaps (from protocol version 2)
+//	        events request = 1 | Raft index | term | accepts gaps | voters' oldest log index, or
+//	        members request = 1 (both from protocol version 2)
 //	node:   record..., and then end (empty) or error = code (1 byte) | text
+//
+// The one record that answers a members request is the version of the last member list in the log.
 const (
 	protocolVersion = 1
 
-	messageRequest       = 1
-	messageRecord        = 2
-	messageEnd           = 3
-	messageError         = 4
-	messageEventsRequest = 5
+	messageRequest        = 1
+	messageRecord         = 2
+	messageEnd            = 3
+	messageError          = 4
+	messageEventsRequest  = 5
+	messageMembersRequest = 6
 
 	maxRequestBytes  = 64
 	maxTransferCount = 2
@@ -86,12 +90,13 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
 	}
 }
 
-// transferRequest is a decoded request or events request.
+// transferRequest is a decoded request of any type.
 type transferRequest struct {
-	isForEvents bool
-	minLogIndex uint64
-	snapshot    store.Position // without the log index
-	acceptsGaps bool
+	messageType       uint8
+	minLogIndex       uint64
+	snapshot          store.Position // without the log index
+	acceptsGaps       bool
+	votersOldestIndex uint64
 }
 
 func readRequest(conn *fragment.Conn) (transferRequest, error) {
@@ -99,7 +104,7 @@ func readRequest(conn *fragment.Conn) (transferRequest, error) {
 	if err != nil {
 		return transferRequest{}, err
 	}
-	request := transferRequest{isForEvents: messageType == messageEventsRequest}
+	request := transferRequest{messageType: messageType}
 	decoder := wire.NewDecoder(payload)
 	switch version := decoder.ReadUint(); {
 	case version != protocolVersion:
@@ -108,8 +113,8 @@ func readRequest(conn *fragment.Conn) (transferRequest, error) {
 		request.minLogIndex = decoder.ReadUint()
 	case messageType == messageEventsRequest:
 		request.snapshot = store.Position{RaftIndex: decoder.ReadUint(), Term: decoder.ReadUint()}
-		request.acceptsGaps = decoder.ReadBool()
-	default:
+		request.acceptsGaps, request.votersOldestIndex = decoder.ReadBool(), decoder.ReadUint()
+	case messageType != messageMembersRequest:
 		decoder.Failf("unknown message type %d", messageType)
 	}
 	if err := decoder.Finish(); err != nil {
@@ -122,6 +127,9 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	request, err := readRequest(conn)
 	if err != nil {
 		return err
+	}
+	if request.messageType == messageMembersRequest { // also on a node that has restarted without a quorum
+		return s.sendMembersVersion(conn, peer)
 	}
 	if err := s.source.CheckReadable(); err != nil {
 		return err
@@ -139,7 +147,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 		}
 		return conn.WriteMessage(messageRecord, content)
 	}
-	if request.isForEvents {
+	if request.messageType == messageEventsRequest {
 		return s.sendEvents(ctx, request, sendRecord)
 	}
 	if request.minLogIndex != 0 {
@@ -148,6 +156,17 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 		}
 	}
 	return exportChunks(ctx, s.source.Store, sendRecord)
+}
+
+func (s *Server) sendMembersVersion(conn *fragment.Conn, peer identity.Key) error {
+	if err := s.checkGrant(peer); err != nil {
+		return err
+	}
+	members, err := (&Replica{Log: s.source.Log, Store: s.source.Store}).ReadNewestMembers()
+	if err != nil {
+		return err
+	}
+	return conn.WriteMessage(messageRecord, wire.AppendUint(nil, members.Version()))
 }
 
 // waitUntilCurrent waits for everything acknowledged so far. minLogIndex alone would
@@ -176,7 +195,7 @@ func (s *Server) sendEvents(ctx context.Context, request transferRequest, sendRe
 	if err := state.WaitForRaftIndex(waitCtx, request.snapshot.RaftIndex); err != nil {
 		return fmt.Errorf("the node did not reach Raft index %d: %w", request.snapshot.RaftIndex, err)
 	}
-	checkComplete := s.checkLogComplete
+	checkComplete := func() error { return s.checkLogComplete(request.votersOldestIndex) }
 	if request.acceptsGaps {
 		checkComplete = func() error { return nil }
 	}
@@ -191,7 +210,7 @@ func (s *Server) sendEvents(ctx context.Context, request transferRequest, sendRe
 }
 
 // checkLogComplete fails if another node may hold events that this one lacks and would retain.
-func (s *Server) checkLogComplete() error {
+func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
 	state := s.source.Store
 	gaps, err := state.ListGaps()
 	if err != nil {
@@ -210,7 +229,7 @@ func (s *Server) checkLogComplete() error {
 	// has shortened has no room for more than a few of its 32 or more segments.
 	oldestIndex, err := state.GetOldestLogIndex()
 	hasRoom := state.GetHistoryBudget() > (s.source.Log.Size()+s.source.Log.GetHistoryBytes())/8
-	if err == nil && oldestIndex > record.InitialLogIndex+1 && hasRoom {
+	if err == nil && oldestIndex > max(record.InitialLogIndex+1, votersOldestIndex) && hasRoom {
 		return fmt.Errorf("it joined late, and has the log only from index %d", oldestIndex)
 	}
 	return err
