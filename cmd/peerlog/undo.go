@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/tools/undo"
@@ -44,7 +45,7 @@ Nothing is written if such a value is missing, or if a later write has changed o
 	flags.Uint64Var(&options.selection.LastIndex, "through-index", 0, "revert no write after this log `index`")
 	flags.StringVar(&options.backupPath, "backup", "", "backup `FILE` for the values that are older than the log")
 	flags.BoolVar(&options.skipsChanged, "skip-changed", false,
-		"leave the keys that a later write has changed, and the deleted keys of live leases")
+		"leave the keys that a later write has changed, and those that may be locks or claims")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	command.MarkFlagsOneRequired("index", "from-index", "since")
 	command.MarkFlagsMutuallyExclusive("index", "from-index", "since")
@@ -62,8 +63,26 @@ Nothing is written if such a value is missing, or if a later write has changed o
 		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
 			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
 		}
+		if selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
+			return &exitError{exitNotApplied, err}
+		}
 		return runUndo(ctx, in, options)
 	})
+}
+
+// getReadablePrefixes returns the read grants of the member that in uses.
+func getReadablePrefixes(ctx context.Context, in *invocation) ([]string, error) {
+	privateKey, err := identity.LoadPrivateKey(in.config.KeyFile)
+	if err != nil {
+		return nil, err
+	}
+	list, err := in.client.ListMembers(ctx)
+	for _, member := range list.Members {
+		if member.Key == privateKey.Public() {
+			return member.GetReadPrefixes(), nil
+		}
+	}
+	return nil, err
 }
 
 func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
@@ -91,6 +110,7 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
 		return err
 	}
+	steps = slices.DeleteFunc(steps, (*undo.Step).IsNoOp)
 	appliedCount, err := undo.Apply(ctx, in.client, steps)
 	if err != nil {
 		code := getExitCode(err)
@@ -130,15 +150,23 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 			return &exitError{exitNotApplied, fmt.Errorf("a later write has changed key %q; --dry-run lists "+
 				"all such keys, and --skip-changed reverts the others", step.Key)}
 		case step.IsLeaseBound:
-			return &exitError{exitNotApplied, fmt.Errorf("key %q had a live lease when it was deleted, so it may be a lock "+
-				"or a claim, which only its owner can take again; --dry-run lists all such keys, and --skip-changed "+
-				"reverts the others", step.Key)}
+			return &exitError{exitNotApplied, newLeaseBoundError(step)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
 				"with a backup whose log index is from %d to %d", step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}
 		}
 	}
 	return nil
+}
+
+func newLeaseBoundError(step *undo.Step) error {
+	remedy := "which only its owner can take or release"
+	if step.Earlier != nil && step.Earlier.Lease != 0 {
+		remedy += fmt.Sprintf("; to return the job of a deleted claim, undo the job's key with --index %d",
+			step.Earlier.CreateIndex)
+	}
+	return fmt.Errorf("key %q has or had a lease, so it may be a lock or a claim, %s; "+
+		"--dry-run lists all such keys, and --skip-changed reverts the others", step.Key, remedy)
 }
 
 // resolveFromBackup unpacks the backup beside its file, where there is more likely room for it than in /tmp.
@@ -170,6 +198,8 @@ func resolveFromBackup(ctx context.Context, in *invocation, plan *undo.Plan, pat
 		if !exists {
 			return nil, err
 		}
-		return &client.KeyValue{Key: key, Value: slices.Clone(stored.Value), Lease: client.LeaseID(stored.Lease)}, nil
+		return &client.KeyValue{
+			Key: key, Value: slices.Clone(stored.Value), CreateIndex: stored.CreateIndex, Lease: client.LeaseID(stored.Lease),
+		}, nil
 	})
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/undo"
 )
 
 // startWithShortHistory returns a cluster whose past reads cannot serve an undo.
@@ -73,13 +74,13 @@ func TestUndoRevertsOnlyTheSelectedWrites(t *testing.T) {
 	c.requireFailure(exitNotApplied, `a later write has changed key "job/7"`, undo...)
 	stdout, _ := c.run(0, append(undo, "--dry-run", "--skip-changed")...)
 	for _, line := range []string{
-		"put\tjob/0\n", "changed-later\tjob/7\n", "lease-ended\tjob/ended\n", "lease-bound\tjob/live\n",
+		"put\tjob/0\n", "changed-later\tjob/7\n", "lease-bound\tjob/ended\n", "lease-bound\tjob/live\n",
 	} {
 		require.Contains(t, stdout, line)
 	}
 	require.Equal(t, afterMistake, listValues(t, opened))
 	c.requireFailure(exitNotApplied, "may be a lock or a claim", "undo", "job/live", "--index", mistake)
-	c.requireOutput("reverted 700, skipped 2\n", append(undo, "--skip-changed")...)
+	c.requireOutput("reverted 699, skipped 3\n", append(undo, "--skip-changed")...)
 	delete(expected, "job/live")
 	expected["job/7"], expected["job/new"] = afterMistake["job/7"], afterMistake["job/new"]
 	require.Equal(t, expected, listValues(t, opened))
@@ -119,6 +120,8 @@ func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
 	undo := []string{"undo", "job/1", "--index", commitOperations(t, opened, client.OpDelete("job/1"))}
 	c.requireFailure(exitNotApplied, `the earlier value of key "job/1" is older than the log`, undo...)
 	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
+	creation := commitOperations(t, opened, client.OpPut("job/2", nil))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/2", "--index", creation) // searches for a claim
 	require.Equal(t, expected, listValues(t, opened))
 }
 
@@ -140,4 +143,81 @@ func TestUndoKeepsClaimedJobs(t *testing.T) {
 	commitOperations(t, opened, client.OpDelete("job/2"), client.OpPut("job/3", nil))
 	c.requireOutput("reverted 2, skipped 0\n", "undo", "--prefix", "job/", "--from-index", mistake)
 	require.Equal(t, expected, listValues(t, opened))
+}
+
+// claimJob enqueues the key job/1 and claims it as running/1.
+func claimJob(t *testing.T, opened *client.Client) *client.Claim {
+	commitOperations(t, opened, client.OpPut("job/1", []byte("work")))
+	claim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
+	require.NoError(t, err)
+	return claim
+}
+
+var queuedJob = map[string]string{"job/1": fmt.Sprint("work ", client.LeaseID(0))}
+
+func TestUndoRefusesADeletedClaimWhoseLeaseHasEnded(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	mistake, claimIndex := commitOperations(t, opened, client.OpDelete(claim.Key)), fmt.Sprint(claim.CreateIndex)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	c.requireFailure(exitNotApplied, "undo the job's key with --index "+claimIndex, "undo", claim.Key, "--index", mistake)
+	c.requireOutput("reverted 1, skipped 0\n", "undo", claim.JobKey, "--index", claimIndex)
+	require.Equal(t, queuedJob, listValues(t, opened))
+}
+
+func TestUndoDeletesNoLiveClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	claimIndex := fmt.Sprint(claim.CreateIndex)
+	c.requireFailure(exitNotApplied, "may be a lock or a claim", "undo", claim.Key, "--index", claimIndex)
+
+	other, err := opened.NewLease(t.Context(), time.Hour)
+	require.NoError(t, err)
+	move := commitOperations(t, opened, client.OpPut(claim.Key, nil).WithLease(other.ID()))
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	c.requireOutput("reverted 0, skipped 1\n", "undo", claim.Key, "--index", move, "--skip-changed")
+
+	require.NoError(t, other.Revoke(t.Context()))
+	c.requireOutput("lease-ended\trunning/1\n", "undo", claim.Key, "--from-index", move, "--dry-run")
+	c.requireOutput("reverted 0, skipped 1\n", "undo", claim.Key, "--from-index", move)
+	require.Equal(t, queuedJob, listValues(t, opened))
+}
+
+func TestUndoOfAPutRestoresTheJobThatItSuperseded(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	directory := t.TempDir()
+	c.run(0, "member", "add", "operator", "--role=client", "--dir", directory,
+		"--read=job/", "--read=running/", "--write=job/")
+	operator := "--config=" + filepath.Join(directory, "operator", node.ClientConfigName)
+	putWrongValue := func() string { return commitOperations(t, opened, client.OpPut("job/1", []byte("wrong"))) }
+	undo := func(index string) {
+		c.requireOutput("reverted 1, skipped 0\n", "undo", operator, "job/1", "--index", index)
+	}
+
+	claim := claimJob(t, opened)
+	undo(putWrongValue())
+	require.Empty(t, listValues(t, opened), "the claim is live")
+	mistake := putWrongValue()
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	undo(mistake)
+	require.Equal(t, queuedJob, listValues(t, opened))
+
+	claim = claimJob(t, opened)
+	mistake = putWrongValue()
+	require.NoError(t, claim.Complete(t.Context()))
+	undo(mistake)
+	require.Empty(t, listValues(t, opened), "the job is complete")
+}
+
+func TestUndoFailsIfAClaimEndsAfterThePlan(t *testing.T) {
+	_, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	mistake, err := opened.Put(t.Context(), claim.JobKey, []byte("wrong"))
+	require.NoError(t, err)
+	selection := undo.Selection{Keys: client.Key(claim.JobKey), FirstIndex: mistake, ReadablePrefixes: []string{""}}
+	plan, err := undo.NewPlan(t.Context(), opened, selection)
+	require.NoError(t, err)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
+	require.ErrorIs(t, err, client.ErrCompareFailed)
 }

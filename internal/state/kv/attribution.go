@@ -13,7 +13,7 @@ type attributor struct {
 	attributedIndex uint64
 	// loggedMembers is the list whose differences from its predecessor are in the log.
 	loggedMembers *membership.List
-	// hasReturnedJob means that the current write has put a claimed job back into its queue.
+	// hasReturnedJob means that the current write has ended the lease of a claim, even if its job is superseded.
 	hasReturnedJob bool
 
 	clockRunBase   uint64

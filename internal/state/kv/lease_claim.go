@@ -196,8 +196,8 @@ func (e *Evaluator) returnJobs(id int64) error {
 		latest := e.overlay.getSpace(false).latest[string(job.Key)]
 		if isLatest && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
-			e.attributor.hasReturnedJob = true
 		}
+		e.attributor.hasReturnedJob = true
 	}
 	return nil
 }

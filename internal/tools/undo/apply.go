@@ -8,7 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/invariants"
 )
 
-// A transaction has a compare and an operation for each step.
+// A transaction has a compare and an operation for each step. The compare of a live claim counts as another step.
 const (
 	maxStepsPerWrite = 500
 	maxBytesPerWrite = 512 << 10
@@ -24,8 +24,8 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 			return appliedCount, err
 		}
 		if !result.Succeeded {
-			return appliedCount, fmt.Errorf("%w: a key from %q to %q has just been changed", client.ErrCompareFailed,
-				steps[appliedCount].Key, steps[appliedCount+len(txn.Then)-1].Key)
+			return appliedCount, fmt.Errorf("%w: a key from %q to %q, or its claim, has just been changed",
+				client.ErrCompareFailed, steps[appliedCount].Key, steps[appliedCount+len(txn.Then)-1].Key)
 		}
 		appliedCount += len(txn.Then)
 	}
@@ -35,7 +35,7 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 // newTxn returns the write of as many of the first steps as fit, and of at least one.
 func newTxn(steps []*Step) (txn client.Txn) {
 	byteCount := 0
-	for _, step := range steps[:min(len(steps), maxStepsPerWrite)] {
+	for _, step := range steps {
 		invariants.Assert(!step.IsUnresolved, "the step of key %q has no value", step.Key)
 		operation := client.OpDelete(step.Key)
 		byteCount += 2 * len(step.Key)
@@ -43,10 +43,15 @@ func newTxn(steps []*Step) (txn client.Txn) {
 			operation = client.OpPut(step.Key, step.Earlier.Value).WithLease(step.Earlier.Lease)
 			byteCount += len(step.Earlier.Value)
 		}
-		if byteCount > maxBytesPerWrite && len(txn.Then) > 0 {
+		compares := []client.Compare{client.ModIndex(step.Key).Equal(step.modIndex)}
+		if claim := step.liveClaim; claim != nil {
+			compares = append(compares, client.CreateIndex(claim.Key).Equal(claim.CreateIndex))
+			byteCount += len(claim.Key)
+		}
+		if len(txn.If)+len(compares) > maxStepsPerWrite || byteCount > maxBytesPerWrite && len(txn.Then) > 0 {
 			break
 		}
-		txn.If = append(txn.If, client.ModIndex(step.Key).Equal(step.modIndex))
+		txn.If = append(txn.If, compares...)
 		txn.Then = append(txn.Then, operation)
 	}
 	return txn

@@ -19,6 +19,8 @@ type Selection struct {
 	// The changes start at FirstIndex, or else at Since. They end with LastIndex, or if that is 0 with the newest.
 	FirstIndex, LastIndex uint64
 	Since                 time.Time
+	// ReadablePrefixes are the caller's read grants, within which the claims of the selected keys are searched.
+	ReadablePrefixes []string
 }
 
 // Step returns one key to its state before the first selected change of it.
@@ -32,15 +34,23 @@ type Step struct {
 	IsChangedLater bool
 	// HasLostLease means that the lease of Earlier has ended, which would have deleted the key too.
 	HasLostLease bool
-	// IsLeaseBound means that a selected change deleted the key while it had a lease that is still live. It may have
-	// been a lock or a claim, which a put cannot restore: the create index is its token, and the claim's job is gone.
+	// IsLeaseBound means that the step would recreate, delete or replace a key of a lease. That may be a lock or a claim,
+	// which a put cannot restore and a delete destroys: the create index is its token, and the claim holds a job.
 	IsLeaseBound bool
 
 	firstIndex uint64 // of the first selected change
 	wasDeleted bool
-	// modIndex is the key's after the last selected change, which is 0 after a delete.
+	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
+	wasExpired bool
+	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
 	modIndex uint64
+	lease    client.LeaseID
+	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
+	liveClaim *client.KeyValue
 }
+
+// IsNoOp reports whether the key is absent, and stays so because the lease of Earlier has ended.
+func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
 // Plan has one step for each key that the selected changes left different, or may have.
 type Plan struct {
@@ -65,6 +75,9 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		return nil, err
 	}
 	if err := p.searchLog(ctx, c, selection.Keys); err != nil {
+		return nil, err
+	}
+	if err := p.findSupersededJobs(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
@@ -132,11 +145,11 @@ func (p *Plan) addChange(event *client.Event) {
 		}
 		p.steps[event.Key] = step
 	}
-	step.modIndex = 0
+	step.modIndex, step.lease = 0, 0
 	if event.Type == client.EventPut {
-		step.modIndex = event.ModIndex
-	} else {
-		step.wasDeleted = true
+		step.modIndex, step.lease = event.ModIndex, event.Lease
+	} else if !step.wasDeleted {
+		step.wasDeleted, step.wasExpired = true, event.Writer == client.ClusterWriter
 	}
 }
 
@@ -166,9 +179,8 @@ func (p *Plan) searchLog(ctx context.Context, c *client.Client, keys client.Rang
 	for length := uint64(firstRangeLength); p.SearchedIndex > oldestIndex && p.CountUnresolved() > 0; length *= 2 {
 		startIndex := p.SearchedIndex - min(length, p.SearchedIndex-oldestIndex)
 		puts, err := p.findLastPuts(ctx, c, keys, startIndex, p.SearchedIndex-1)
-		typed, isTyped := errors.AsType[*client.Error](err)
-		if isTyped && errors.Is(err, client.ErrCompacted) && typed.OldestIndex > startIndex {
-			oldestIndex = typed.OldestIndex
+		if index := getOldestIndex(err); index > startIndex {
+			oldestIndex = index
 			continue
 		}
 		if err != nil {
@@ -180,6 +192,14 @@ func (p *Plan) searchLog(ctx context.Context, c *client.Client, keys client.Rang
 		p.SearchedIndex = startIndex
 	}
 	return nil
+}
+
+// getOldestIndex returns the start of the log if err is ErrCompacted, and otherwise 0.
+func getOldestIndex(err error) uint64 {
+	if typed, isTyped := errors.AsType[*client.Error](err); isTyped && errors.Is(err, client.ErrCompacted) {
+		return typed.OldestIndex
+	}
+	return 0
 }
 
 func (p *Plan) findLastPuts(
@@ -222,6 +242,7 @@ func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 	isLost := map[client.LeaseID]bool{0: false}
 	for _, step := range p.steps {
 		if step.Earlier == nil {
+			step.IsLeaseBound = step.lease != 0 && !step.IsUnresolved
 			continue
 		}
 		lease := step.Earlier.Lease
@@ -233,7 +254,10 @@ func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 			}
 		}
 		step.HasLostLease = isLost[lease]
-		step.IsLeaseBound = lease != 0 && !isLost[lease] && step.wasDeleted
+		// After a member's delete of a claim, the end of its lease returns no job.
+		lostLeasedKey := lease != 0 && step.wasDeleted && (!step.HasLostLease || !step.wasExpired)
+		removesLeasedKey := step.lease != 0 && (step.wasDeleted || step.HasLostLease)
+		step.IsLeaseBound = lostLeasedKey || removesLeasedKey
 	}
 	return nil
 }

@@ -1,0 +1,117 @@
+package undo
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+
+	"github.com/delvane/peerlog/client"
+)
+
+// A job does not return from its claim if its key has been put again meanwhile. So if that put is the mistake, the key
+// must get the job's value, although it did not exist before the put. Only the log shows the claim: it is a write that
+// deletes the job's key, and creates one key with a lease.
+
+// maxSearchedDeletes bounds how many of a key's last deletes are checked for being a claim, as each takes a request.
+const maxSearchedDeletes = 8
+
+// findSupersededJobs sets Earlier, or liveClaim, of the steps that created the key of a claimed job.
+func (p *Plan) findSupersededJobs(
+	ctx context.Context, c *client.Client, selection Selection, currentIndex uint64,
+) error {
+	deleteIndexes, err := p.findEarlierDeletes(ctx, c, selection.Keys)
+	if err != nil {
+		return err
+	}
+	claims := map[uint64]*client.KeyValue{} // by log index; nil for another write
+	for key, indexes := range deleteIndexes {
+		for _, index := range slices.Backward(indexes) {
+			if _, isKnown := claims[index]; !isKnown {
+				if claims[index], err = readClaim(ctx, c, selection.ReadablePrefixes, index); err != nil {
+					return err
+				}
+			}
+			if claims[index] != nil {
+				if err := p.steps[key].resolveClaim(ctx, c, claims[index], currentIndex); err != nil {
+					return err
+				}
+				break // only the latest claim of a job returns it
+			}
+		}
+	}
+	return nil
+}
+
+// findEarlierDeletes returns the log indexes of the last deletes before FirstIndex of each key that did not exist then.
+func (p *Plan) findEarlierDeletes(
+	ctx context.Context, c *client.Client, keys client.Range,
+) (map[string][]uint64, error) {
+	isCreated := func(step *Step) bool { return step != nil && step.Earlier == nil && !step.IsUnresolved }
+	if !slices.ContainsFunc(slices.Collect(maps.Values(p.steps)), isCreated) {
+		return nil, nil
+	}
+	deleteIndexes := map[string][]uint64{}
+	for startIndex := uint64(1); startIndex < p.FirstIndex; {
+		events := c.Watch(ctx, keys, client.FromIndex(startIndex), client.ThroughIndex(p.FirstIndex-1))
+		oldestIndex := p.FirstIndex
+		for event, err := range events {
+			if err != nil {
+				if oldestIndex = getOldestIndex(err); oldestIndex <= startIndex {
+					return nil, err
+				}
+			} else if event.Type == client.EventDelete && isCreated(p.steps[event.Key]) {
+				indexes := deleteIndexes[event.Key]
+				indexes = append(indexes, event.ModIndex)
+				deleteIndexes[event.Key] = indexes[max(0, len(indexes)-maxSearchedDeletes):]
+			}
+		}
+		startIndex = oldestIndex
+	}
+	return deleteIndexes, nil
+}
+
+// readClaim returns the key that the write at index has claimed, or nil if it is not a claim within prefixes.
+// That write is known to delete a key.
+func readClaim(ctx context.Context, c *client.Client, prefixes []string, index uint64) (*client.KeyValue, error) {
+	const claimEventCount = 2
+	var claim *client.KeyValue
+	changedKeys := map[string]bool{} // prefixes may overlap
+	for _, prefix := range prefixes {
+		for event, err := range c.Watch(ctx, client.Prefix(prefix), client.FromIndex(index), client.ThroughIndex(index)) {
+			if errors.Is(err, client.ErrNotHeld) {
+				break
+			}
+			if err != nil {
+				return nil, err
+			}
+			if changedKeys[event.Key] = true; len(changedKeys) > claimEventCount {
+				return nil, nil
+			}
+			if event.Type == client.EventPut && event.Lease != 0 && event.CreateIndex == index {
+				claim = cloneKeyValue(&event.KeyValue)
+			}
+		}
+	}
+	return claim, nil
+}
+
+// resolveClaim finds how claim, the last one of the step's key before the selection, has ended.
+func (s *Step) resolveClaim(ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64) error {
+	events := c.Watch(ctx, client.Key(claim.Key), client.FromIndex(claim.CreateIndex), client.ThroughIndex(currentIndex))
+	for event, err := range events {
+		if err != nil {
+			return err
+		}
+		if event.Type != client.EventDelete {
+			continue
+		}
+		// A delete by a member completes the job, and one by the cluster is the end of the lease.
+		if event.Writer == client.ClusterWriter && event.ModIndex > s.firstIndex {
+			s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
+		}
+		return nil
+	}
+	s.liveClaim = claim
+	return nil
+}
