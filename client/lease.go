@@ -208,6 +208,15 @@ func (l *Lease) ID() LeaseID { return l.id }
 // TTL returns the TTL that the cluster granted.
 func (l *Lease) TTL() time.Duration { return l.ttl }
 
+// GetRemainingTime returns the time until [Lease.Done] closes if no further renewal succeeds, or 0 once it is closed.
+// Pass it on to whatever must stop by then even if this process is paused.
+func (l *Lease) GetRemainingTime() time.Duration {
+	if l.Err() != nil {
+		return 0
+	}
+	return max(0, l.getSafeLifetime()-l.getAge())
+}
+
 // Done is closed before the cluster can expire the lease, so possibly while it is
 // still alive, and by [Lease.Revoke]. A revocation by another client is noticed at
 // the next renewal. A paused process notices nothing, so guard writes with [Lock.Guard].

@@ -10,8 +10,7 @@ beside the next holder. With piped input, a command that prompted on `/dev/tty` 
 **Fix.** With a controlling terminal the command stays in the group of `lock`. To stop it, `lock` finds its descendants in the process table, and on Linux the
 orphans of its session by an environment variable. That also reaches children that leave the group, as `timeout` and `setsid` do.
 
-**Left.** A daemon, which has left both its parent and the session, runs on. The variable would find most, but `lock NAME -- pg_ctl restart` would then kill
-the server that it has started. Outside Linux, an orphan escapes if there is a terminal, and the code that reads `ps` there has only been compiled.
+**Replaced.** That search [missed processes](bug-lock-descendants-escape.md), and the fix [broke Ctrl-C and Ctrl-Z](bug-lock-terminal-signals.md).
 
 **Cost.** `lock` reads the process table when the command ends.
 

@@ -9,7 +9,7 @@ and allowed 5 s after a lost lease, of which the lease's margin covers only a pa
 every release. After a loss, SIGKILL follows within a twentieth of the TTL. `PR_SET_PDEATHSIG` was not used, because it reaches
 no grandchild and exists only on Linux.
 
-**Left.** A [daemon](bug-lock-and-terminal.md) escapes, as does a command if `lock` is killed in the instant of starting it. On Windows a
+**Left.** A daemon escaped, until [a supervisor](bug-lock-descendants-escape.md) replaced the shell. On Windows a
 killed `lock` still leaves its command running.
 
 **Cost.** A lock with a command needs `/bin/sh`, and a command has less time to stop after a loss.

@@ -7,7 +7,6 @@ import (
 	"os"
 	"os/exec"
 	"sync"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -18,7 +17,9 @@ import (
 const (
 	// commandKillDelay is the time between SIGTERM and SIGKILL for a command that must stop.
 	commandKillDelay = 5 * time.Second
-	// lostLockKillDivisor shortens that time for a lost lock to half of the margin by which
+	// commandInterruptDelay is the time between Ctrl-C and SIGTERM.
+	commandInterruptDelay = 5 * time.Second
+	// lostLockKillDivisor shortens commandKillDelay for a lost lock to half of the margin by which
 	// the client ends a lease early, so the command is gone before an unrenewed lease expires.
 	lostLockKillDivisor = 20
 	// holderReadInterval is how often a waiter reads the holder that its progress lines name.
@@ -185,12 +186,8 @@ func holdLock(ctx context.Context, in *invocation, lock *client.Lock, name strin
 			<-heldCtx.Done()
 		}
 	} else {
-		killCtx, kill := context.WithCancel(context.Background())
-		defer kill()
-		lostDelay := lock.GetLease().TTL() / lostLockKillDivisor
-		defer context.AfterFunc(lock.Context(), func() { time.AfterFunc(lostDelay, kill) })()
 		environment := []string{"PEERLOG_LOCK_GUARD=" + guard, fmt.Sprint("PEERLOG_LOCK_TOKEN=", lock.Token())}
-		err = runChild(heldCtx, killCtx, in.command, commandLine, environment)
+		err = runChild(heldCtx, lock, in.command, commandLine, environment)
 	}
 	if cause := lock.Err(); cause != nil {
 		return &exitError{exitFailure, fmt.Errorf("lost lock %q: %w", name, cause)}
@@ -198,8 +195,8 @@ func holdLock(ctx context.Context, in *invocation, lock *client.Lock, name strin
 	return err
 }
 
-// runChild asks the command to stop once ctx ends, and kills it at the latest when killCtx ends.
-func runChild(ctx, killCtx context.Context, parent *cobra.Command, commandLine, environment []string) error {
+// runChild runs the command, and stops it once ctx ends, which includes the loss of lock.
+func runChild(ctx context.Context, lock *client.Lock, parent *cobra.Command, commandLine, environment []string) error {
 	child := exec.Command(commandLine[0], commandLine[1:]...)
 	child.Stdin, child.Stdout, child.Stderr = parent.InOrStdin(), parent.OutOrStdout(), parent.ErrOrStderr()
 	child.Env = append(os.Environ(), environment...)
@@ -207,12 +204,15 @@ func runChild(ctx, killCtx context.Context, parent *cobra.Command, commandLine, 
 	if err := ctx.Err(); err != nil {
 		return err
 	}
-	err := runUntilCancelled(ctx, killCtx, child)
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		if status := exit.Sys().(syscall.WaitStatus); status.Signaled() {
-			return &exitError{exitSignalBase + int(status.Signal()), fmt.Errorf("%s: %w", commandLine[0], err)}
-		}
-		return newSilentError(exit.ExitCode())
+	status, err := runUntilCancelled(ctx, lock, child)
+	switch {
+	case err != nil:
+		return err
+	case status.Signaled():
+		cause := fmt.Errorf("%s: signal: %v", commandLine[0], status.Signal())
+		return &exitError{exitSignalBase + int(status.Signal()), cause}
+	case status.ExitStatus() != 0:
+		return newSilentError(status.ExitStatus())
 	}
-	return err
+	return nil
 }

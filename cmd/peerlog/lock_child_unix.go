@@ -3,29 +3,27 @@
 package main
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
+	"encoding/gob"
+	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"os/signal"
 	"strconv"
-	"strings"
 	"syscall"
+	"time"
+
+	"github.com/delvane/peerlog/client"
 )
 
-const (
-	// markerPrefix starts the name of the environment variable that identifies the processes of one command.
-	markerPrefix = "PEERLOG_LOCK_RUN_"
-	// killCommandArgument selects killOrphanedCommand.
-	killCommandArgument = "--kill-lock-command"
-)
+// leaseUpdatesPerTTL is how often the supervisor learns of renewals. So it can be early by a hundredth of the TTL.
+const leaseUpdatesPerTTL = 100
 
-// runUntilCancelled runs child. Once ctx ends or child exits, its whole processTree gets SIGTERM,
-// and SIGKILL after commandKillDelay or when killCtx ends. If this process dies, the tree gets SIGKILL at once.
-func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
+// runUntilCancelled runs child under a supervisor, and returns once child and all of its descendants have ended.
+// They are stopped when child exits, ctx ends or lock is lost.
+func runUntilCancelled(ctx context.Context, lock *client.Lock, child *exec.Cmd) (syscall.WaitStatus, error) {
 	// These signals would end this process, and with it the lock, but may not reach child.
 	for _, fatal := range []os.Signal{syscall.SIGHUP, syscall.SIGQUIT} {
 		if !signal.Ignored(fatal) {
@@ -34,79 +32,109 @@ func runUntilCancelled(ctx, killCtx context.Context, child *exec.Cmd) error {
 			defer stop()
 		}
 	}
-	marker := markerPrefix + rand.Text() + "=1"
-	child.Env = append(child.Environ(), marker)
-	watchdog, err := startWatchdog(marker)
+	interrupts := make(chan os.Signal, 1)
+	signal.Notify(interrupts, os.Interrupt)
+	defer signal.Stop(interrupts)
+	tree := newProcessTree() // in case the supervisor is killed
+	supervisor, connection, err := startSupervisor(child)
 	if err != nil {
-		return fmt.Errorf("start the shell that stops the command if peerlog is killed: %w", err)
+		return 0, fmt.Errorf("start the supervisor of the command: %w", err)
 	}
-	defer watchdog.stop()
-	if hasControllingTerminal() {
-		// Only one process group can use a terminal, and both child and the rest of this process's pipeline may
-		// need it. So child stays in this group. It inherits the ignored SIGTSTP, which would stop the renewals.
-		signal.Ignore(syscall.SIGTSTP)
-	} else {
-		child.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	defer connection.Close()
+	config := supervisorConfig{
+		Path:          child.Path,
+		Arguments:     child.Args,
+		HasTerminal:   hasControllingTerminal(),
+		GroupID:       getProcessGroupID(),
+		LostKillDelay: lock.GetLease().TTL() / lostLockKillDivisor,
 	}
-	if err := child.Start(); err != nil {
-		return err
+	hasExited := make(chan struct{})
+	defer close(hasExited)
+	go sendUpdates(ctx, connection, config, lock, interrupts, hasExited)
+
+	var result supervisorResult
+	decoder := gob.NewDecoder(connection)
+	if err = decoder.Decode(&tree.rootID); err == nil {
+		err = decoder.Decode(&result)
 	}
-	ctx, cancel := context.WithCancel(ctx)
-	stopped := make(chan struct{})
-	context.AfterFunc(ctx, func() {
-		defer close(stopped)
-		newProcessTree(child.Process.Pid, marker).stop(killCtx)
-	})
-	_, watchErr := fmt.Fprintln(watchdog.input, child.Process.Pid)
-	if watchErr != nil {
-		cancel()
+	waitErr := supervisor.Wait()
+	switch {
+	case err != nil:
+		tree.kill()
+		return 0, fmt.Errorf("killed the command, because its supervisor has ended: %w", errors.Join(waitErr, err))
+	case result.StartError != "":
+		return 0, errors.New(result.StartError)
+	case result.HasLeaseEnded:
+		return 0, &exitError{exitFailure, fmt.Errorf("stopped the command: %w", client.ErrLeaseNotRenewed)}
 	}
-	err = child.Wait()
-	cancel()
-	<-stopped
-	return cmp.Or(watchErr, err)
+	return result.Status, nil
 }
 
-// watchdogScript reads the process ID of a command, and kills its processTree when its input closes. $0 is this
-// executable and $1 the marker. If the executable is gone, it kills only the command and its group.
-const watchdogScript = `trap '' HUP INT QUIT TERM; read -r root || exit; read -r _; ` +
-	`"$0" ` + killCommandArgument + ` "$root" "$1" || kill -s KILL -- "-$root" "$root"`
-
-// groupWatchdog is a process that outlives this one, whose end closes its input.
-type groupWatchdog struct {
-	process *exec.Cmd
-	input   io.Writer
-}
-
-func startWatchdog(marker string) (*groupWatchdog, error) {
-	executable, _ := os.Executable() // watchdogScript handles an empty path
-	process := exec.Command("/bin/sh", "-c", watchdogScript, executable, marker)
-	process.SysProcAttr = &syscall.SysProcAttr{Setpgid: true} // a signal to this process's group must miss it
-	input, err := process.StdinPipe()
+// startSupervisor starts this executable with the environment and the files of child.
+func startSupervisor(child *exec.Cmd) (*exec.Cmd, *os.File, error) {
+	executable, err := getOwnExecutable()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return &groupWatchdog{process: process, input: input}, process.Start()
+	// The supervisor inherits its end. ExtraFiles would replace a descriptor 3 that is meant for child.
+	descriptors, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	defer syscall.Close(descriptors[1])
+	syscall.CloseOnExec(descriptors[0])
+	connection := os.NewFile(uintptr(descriptors[0]), supervisorName)
+	supervisor := &exec.Cmd{
+		Path:      executable,
+		Args:      []string{supervisorName, supervisorArgument, strconv.Itoa(descriptors[1])},
+		Env:       child.Env,
+		Stdin:     child.Stdin,
+		Stdout:    child.Stdout,
+		Stderr:    child.Stderr,
+		WaitDelay: child.WaitDelay,
+		// A signal to this process's group must miss it. A group without an ID here could not be joined again.
+		SysProcAttr: &syscall.SysProcAttr{Setpgid: getProcessGroupID() != 0},
+	}
+	if err := supervisor.Start(); err != nil {
+		return nil, nil, errors.Join(err, connection.Close())
+	}
+	return supervisor, connection, nil
 }
 
-func (w *groupWatchdog) stop() {
-	_ = w.process.Process.Kill() // it fails only if the watchdog has exited
-	_ = w.process.Wait()
+// sendUpdates sends config, and then the state of lock and ctx until the supervisor has exited.
+func sendUpdates(
+	ctx context.Context, connection io.Writer, config supervisorConfig, lock *client.Lock,
+	interrupts chan os.Signal, hasExited <-chan struct{},
+) {
+	ticker := time.NewTicker(lock.GetLease().TTL() / leaseUpdatesPerTTL)
+	defer ticker.Stop()
+	cancelled, lost := ctx.Done(), lock.Context().Done()
+	var update supervisorUpdate
+	encoder := gob.NewEncoder(connection)
+	for err := encoder.Encode(config); err == nil; {
+		// The clock is read first, so a pause between the two reads cannot extend the deadline.
+		update.LeaseDeadline = readMonotonicClock()
+		if lock.Err() == nil {
+			update.LeaseDeadline += lock.GetLease().GetRemainingTime()
+		}
+		err = encoder.Encode(update)
+		select {
+		case <-hasExited:
+			return
+		case <-ticker.C:
+		case <-lost:
+			lost = nil
+		case <-cancelled:
+			signal.Stop(interrupts) // completes a delivery in progress, and lets a second signal end this process
+			cancelled, update.IsCancelled, update.IsInterrupted = nil, true, len(interrupts) > 0
+		}
+	}
 }
 
-// killOrphanedCommand exits the process if arguments are those that watchdogScript passes, and otherwise does nothing.
-func killOrphanedCommand(arguments []string) {
-	if len(arguments) != 3 || arguments[0] != killCommandArgument || !strings.HasPrefix(arguments[2], markerPrefix) {
-		return
-	}
-	rootID, err := strconv.Atoi(arguments[1])
-	if err != nil || rootID <= 1 {
-		os.Exit(exitUsage)
-	}
-	tree := newProcessTree(rootID, arguments[2])
-	tree.refreshMembers()
-	tree.kill()
-	os.Exit(0)
+// getProcessGroupID returns 0 if the leader of this process's group is outside its PID namespace.
+func getProcessGroupID() int {
+	groupID, _ := syscall.Getpgid(0) // cannot fail for this process
+	return groupID
 }
 
 func hasControllingTerminal() bool {

@@ -3,16 +3,22 @@ package main
 import (
 	"context"
 	"os/exec"
+	"syscall"
+
+	"github.com/delvane/peerlog/client"
 )
 
 // runUntilCancelled runs child, and kills it once ctx ends. Windows has no SIGTERM.
-func runUntilCancelled(ctx, _ context.Context, child *exec.Cmd) error {
+func runUntilCancelled(ctx context.Context, _ *client.Lock, child *exec.Cmd) (syscall.WaitStatus, error) {
 	if err := child.Start(); err != nil {
-		return err
+		return syscall.WaitStatus{}, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = child.Process.Kill() })()
-	return child.Wait()
+	if err := child.Wait(); child.ProcessState == nil {
+		return syscall.WaitStatus{}, err
+	}
+	return child.ProcessState.Sys().(syscall.WaitStatus), nil
 }
 
-// killOrphanedCommand does nothing, since Windows has no watchdog.
-func killOrphanedCommand([]string) {}
+// runLockSupervisor does nothing, since Windows has no supervisor.
+func runLockSupervisor([]string) {}

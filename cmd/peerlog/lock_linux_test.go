@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -73,18 +75,113 @@ func TestLockCommandSharesTheTerminalWithItsPipeline(t *testing.T) {
 func TestProcessesOutsideTheGroupOfTheCommandAreStopped(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	for name, command := range map[string]string{
-		"lost":   `setsid sh -c '"$PEERLOG" del "${PEERLOG_LOCK_GUARD%=*}" >/dev/null & exec sleep 90' & wait`,
-		"killed": `setsid sh -c "kill -KILL $PPID; exec sleep 90" & wait`,
+		"lost":              `setsid sh -c '"$PEERLOG" del "${PEERLOG_LOCK_GUARD%=*}" >/dev/null & exec sleep 90' & wait`,
+		"killed":            `setsid sh -c "kill -KILL $LOCK_ID; exec sleep 90" & wait`,
+		"killed-supervisor": `setsid sh -c "kill -KILL $PPID; exec sleep 90" & wait`,
 		// The substitution ends once the orphan runs and has closed its output.
 		"exited": `exec 3>&1; _=$(sh -c 'exec >&3; sleep 90; :' &)`,
+		"daemon": `exec 3>&1; _=$(setsid sh -c 'exec >&3; sleep 90; :' &)`,
+		// A new process title overwrites the environment that /proc shows.
+		"no-environment": `exec 3>&1; _=$(env -i PATH="$PATH" sh -c 'exec >&3; sleep 90; :' &)`,
 	} {
 		_, pseudoTerminal := openPseudoTerminal(t)
 		for index, terminal := range []*os.File{nil, pseudoTerminal} {
 			// The session leader stays, because its exit would send SIGHUP.
-			script := fmt.Sprintf(`"$PEERLOG" lock %s-%d -- sh -c "$1"; exec sleep 90 >&-`, name, index)
+			const format = `sh -c 'LOCK_ID=$$ exec "$PEERLOG" lock %s-%d -- sh -c "$0"' "$1"; exec sleep 90 >&-`
+			script := fmt.Sprintf(format, name, index)
 			output, err := io.ReadAll(startSession(c, terminal, script, "echo running; "+command))
 			require.NoError(t, err, script)
 			require.Equal(t, "running\n", string(output), script)
 		}
 	}
+}
+
+func requireLine(t *testing.T, stdout *bufio.Reader, expected string) {
+	t.Helper()
+	line, err := stdout.ReadString('\n')
+	require.NoError(t, err)
+	require.Equal(t, expected+"\n", line)
+}
+
+func writeInput(t *testing.T, master *os.File, input string) {
+	t.Helper()
+	_, err := master.WriteString(input)
+	require.NoError(t, err)
+}
+
+const (
+	interruptCharacter = "\x03" // Ctrl-C
+	suspendCharacter   = "\x1a" // Ctrl-Z
+)
+
+func TestInterruptLetsTheCommandAndNestedLocksCleanUp(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	master, terminal := openPseudoTerminal(t)
+	// The shell between the two locks dies at once. The session leader stays, because its exit would send SIGHUP.
+	const script = `trap : INT
+		"$PEERLOG" lock outer --ttl 1h -- sh -c '"$PEERLOG" lock inner --ttl 1h -- sh -c "$0"; :' "$1"
+		echo exited; exec sleep 90`
+	const command = `trap 'sleep 0.2 && echo cleaned; exit' INT; echo running; while :; do sleep 0.1; done`
+	stdout := startSession(c, terminal, script, command)
+	requireLine(t, stdout, "running")
+	writeInput(t, master, interruptCharacter)
+	requireLine(t, stdout, "cleaned")
+	requireLine(t, stdout, "exited")
+	c.requireOutput("", "lease", "list")
+}
+
+func TestCommandOfANestedLockGetsOneSIGTERM(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const command = `trap 'trap - TERM; sleep 0.2 && echo cleaned; exit 143' TERM
+		echo running; while :; do sleep 0.1; done`
+	holder, readLine := c.start("lock", "outer", "--", "sh", "-c", `"$PEERLOG" lock inner -- sh -c "$0"`, command)
+	require.Equal(t, "running", readLine())
+	require.NoError(t, holder.Process.Signal(syscall.SIGTERM))
+	require.Equal(t, "cleaned", readLine())
+	require.EqualError(t, holder.Wait(), "exit status 143")
+}
+
+func TestSuspendedLockReturnsTheTerminalAndResumes(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const lock = `"$PEERLOG" lock pager --ttl 1h -- sh -c "$1"`
+	const command = `echo running; read -r answer; echo "answer: $answer"`
+	const withJobControl = `set -m; ` + lock + `; echo suspended; fg >/dev/null; echo "exit code $?"`
+	for script, expectedLines := range map[string][]string{
+		withJobControl: {"suspended", "answer: yes", "exit code 0"},
+		// No shell could resume this job, so the kernel must not suspend it.
+		lock + `; echo "exit code $?"`: {"answer: yes", "exit code 0"},
+	} {
+		master, terminal := openPseudoTerminal(t)
+		// The supervisor leaves the session just after it has started the command.
+		const waitForSupervisor = `until [ "$(cut -d ' ' -f 6 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; `
+		stdout := startSession(c, terminal, script, waitForSupervisor+command)
+		requireLine(t, stdout, "running")
+		writeInput(t, master, suspendCharacter+"yes\n")
+		for _, expected := range expectedLines {
+			requireLine(t, stdout, expected)
+		}
+	}
+}
+
+func TestWorkerOfAStoppedBackgroundJobEndsWithTheLease(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	master, terminal := openPseudoTerminal(t)
+	const script = `set -m; "$PEERLOG" lock dock -- sh -c "$1" & read -r _; fg >/dev/null; echo "exit code $?"`
+	// The read sends SIGTTIN to the job, which the worker has left.
+	const command = `echo $(setsid sh -c 'trap "" TERM; echo $$; exec sleep 90 >&-' &); read -r _ </dev/tty`
+	stdout := startSession(c, terminal, script, command)
+	line, err := stdout.ReadString('\n')
+	require.NoError(t, err)
+	workerID, err := strconv.Atoi(strings.TrimSpace(line))
+	require.NoError(t, err)
+	c.run(0, "lock", "dock", "--wait", "1m", "--", "true")
+	require.Eventually(t, func() bool { return syscall.Kill(workerID, 0) != nil }, 30*time.Second, 10*time.Millisecond)
+	writeInput(t, master, "\n")
+	requireLine(t, stdout, "exit code 1")
+}
+
+func TestLockCommandInheritsDescriptorsAndIgnoredSignals(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const script = `trap '' HUP; "$PEERLOG" lock dock -- sh -c "$1" 3>&1 >/dev/null`
+	requireLine(t, startSession(c, nil, script, `kill -HUP $$; echo running >&3`), "running")
 }

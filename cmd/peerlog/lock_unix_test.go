@@ -4,6 +4,7 @@ package main
 
 import (
 	"encoding/json"
+	"fmt"
 	"io"
 	"os"
 	"strings"
@@ -45,15 +46,18 @@ func TestLockCommandsWithOneRequestIDRunOnce(t *testing.T) {
 func TestNoProcessOfTheCommandOutlivesTheLock(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	for name, script := range map[string]string{
-		"killed": `trap '' TERM; sleep 90 & "$PEERLOG" put started yes; kill -KILL $PPID; wait`,
+		"killed": `trap '' TERM; sleep 90 & "$PEERLOG" put started yes; read -r id; kill -KILL $id; wait`,
 		"exited": `sleep 90 &`,
 	} {
 		reader, writer, err := os.Pipe()
 		require.NoError(t, err)
 		defer reader.Close()
 		holder := c.newCommand(t.Context(), "lock", name, "--", "sh", "-c", "echo running; "+script)
-		holder.Stdout = writer
+		holder.Stdin, holder.Stdout = nil, writer
+		stdin, err := holder.StdinPipe()
+		require.NoError(t, err)
 		require.NoError(t, holder.Start())
+		_, _ = fmt.Fprintln(stdin, holder.Process.Pid) // fails if the command has exited
 		require.NoError(t, writer.Close())
 		require.NoError(t, reader.SetReadDeadline(time.Now().Add(time.Minute)))
 		output, err := io.ReadAll(reader)

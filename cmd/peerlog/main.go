@@ -21,13 +21,13 @@ import (
 
 // clientExitTimeout ends a client command that a full output pipe keeps from acting on a signal.
 // It leaves a lock the time to stop its command and to be released.
-const clientExitTimeout = 2 * commandKillDelay
+const clientExitTimeout = commandInterruptDelay + 2*commandKillDelay
 
 // isClientCommand is set by a command that has nothing on disk to complete or remove before it exits.
 var isClientCommand atomic.Bool
 
 func main() {
-	killOrphanedCommand(os.Args[1:])
+	runLockSupervisor(os.Args[1:])
 	// The first signal cancels the command's context; a second one ends the process.
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, func() {

@@ -4,149 +4,173 @@ package main
 
 import (
 	"bytes"
-	"context"
 	"fmt"
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 	"time"
-
-	"golang.org/x/sys/unix"
 )
 
 const processTreePollInterval = 20 * time.Millisecond
 
-// processTree is the processes of one command: the command, its process group if it leads one, the processes of this
-// session that have marker in their environment, and the descendants of all those. A daemon, which has left both its
-// parent and the session, is not part of it.
+// processTree is the descendants of this process, among them the command rootID. Unless isSubreaper,
+// an orphan is a member only if it is in the command's own group or was a member before.
 type processTree struct {
-	rootID int
-	marker string
-	// groupIDs has the process group of each member by process ID, as of the last refresh.
-	// A member stays one when its parent exits.
-	groupIDs map[int]int
+	rootID      int                 // 0 if it is unknown
+	rootStatus  *syscall.WaitStatus // nil until the command is reaped
+	isSubreaper bool
+	// members has parents before their children, so that a shell does not continue after its child is signaled.
+	members []processEntry
 }
 
-func newProcessTree(rootID int, marker string) *processTree {
-	return &processTree{rootID: rootID, marker: marker, groupIDs: map[int]int{rootID: 0}}
+// newProcessTree must precede the start of the command.
+func newProcessTree() *processTree { return &processTree{isSubreaper: becomeSubreaper()} }
+
+// reapChildren collects the children that have exited, and reports whether any other is left.
+func (t *processTree) reapChildren() (hasChildren bool) {
+	for {
+		var status syscall.WaitStatus
+		id, err := syscall.Wait4(-1, &status, syscall.WNOHANG, nil)
+		if id <= 0 {
+			return err != syscall.ECHILD
+		}
+		if id == t.rootID && t.rootStatus == nil {
+			t.rootStatus = &status
+		}
+	}
 }
 
-// stop sends SIGTERM, and returns once the tree is empty or has been sent SIGKILL.
-func (t *processTree) stop(killCtx context.Context) {
-	killCtx, cancel := context.WithTimeout(killCtx, commandKillDelay)
-	defer cancel()
+func (t *processTree) isEmpty() bool {
 	t.refreshMembers()
-	t.sendSignal(syscall.SIGTERM)
-	for len(t.groupIDs) > 0 || syscall.Kill(-t.rootID, 0) == nil {
-		select {
-		case <-killCtx.Done():
-			t.kill()
-			return
-		case <-time.After(processTreePollInterval):
-			t.refreshMembers()
+	return len(t.members) == 0
+}
+
+// terminate sends SIGTERM, and SIGCONT so that a stopped member can act on it.
+func (t *processTree) terminate() {
+	t.refreshMembers()
+	// The supervisor of a nested lock forwards SIGTERM. A second one would abort its command's cleanup.
+	isSupervised := func(member processEntry) bool { return member.isSupervised }
+	t.sendSignal(slices.DeleteFunc(slices.Clone(t.members), isSupervised), syscall.SIGTERM)
+	t.sendSignal(t.members, syscall.SIGCONT)
+}
+
+// sendSignal signals each of members once. That fails only for one that has exited or belongs to another user.
+// The command's own group gets it as a whole, which includes a process that was forked after the last refresh.
+func (t *processTree) sendSignal(members []processEntry, signal syscall.Signal) {
+	hasSignaledGroup := false
+	for _, member := range members {
+		if t.rootID == 0 || member.groupID != t.rootID {
+			_ = syscall.Kill(member.id, signal)
+		} else if !hasSignaledGroup {
+			hasSignaledGroup = true
+			_ = syscall.Kill(-t.rootID, signal)
 		}
 	}
 }
 
-// kill follows refreshMembers. It repeats, because a member may have forked since then. The number of rounds
-// is limited, because a member of another user cannot be killed and may fork without end.
+// kill returns once the tree is empty, so the lock stays held for a member that cannot be killed.
 func (t *processTree) kill() {
-	const maxRoundCount = 10
-	for range maxRoundCount {
-		t.sendSignal(syscall.SIGKILL)
-		if hasNewMember := t.refreshMembers(); !hasNewMember {
-			return
+	start, hasReported := time.Now(), false
+	for hasChildren := t.reapChildren(); !t.isEmpty() || hasChildren; hasChildren = t.reapChildren() {
+		t.sendSignal(t.members, syscall.SIGKILL)
+		if time.Since(start) > commandKillDelay && !hasReported {
+			hasReported = true
+			fmt.Fprintln(os.Stderr, "peerlog: waiting for processes of the command that SIGKILL has not ended")
 		}
+		time.Sleep(min(time.Since(start), time.Second)) // short at first, because a member may have forked
 	}
 }
 
-// sendSignal signals each member once. That fails only for one that has exited or belongs to another user.
-func (t *processTree) sendSignal(signal syscall.Signal) {
-	_ = syscall.Kill(-t.rootID, signal)
-	for id, groupID := range t.groupIDs {
-		if groupID != t.rootID {
-			_ = syscall.Kill(id, signal)
-		}
-	}
-}
-
-func (t *processTree) refreshMembers() (hasNewMember bool) {
+func (t *processTree) refreshMembers() {
 	processes := listProcesses()
-	if len(processes) == 0 { // the process table is not readable
-		for id := range t.groupIDs {
-			if groupID, err := syscall.Getpgid(id); err == nil {
-				processes = append(processes, processEntry{id: id, groupID: groupID})
-			}
-		}
+	if len(processes) == 0 {
+		t.members = t.findRootOrGroup()
+		return
+	}
+	children, wasMember := map[int][]processEntry{}, map[int]bool{}
+	for _, member := range t.members {
+		wasMember[member.id] = true
 	}
 	var pending []processEntry
-	children := map[int][]processEntry{}
 	for _, process := range processes {
-		if _, isKnown := t.groupIDs[process.id]; isKnown || process.groupID == t.rootID || t.isMarked(process.id) {
+		isInRootGroup := t.rootID != 0 && process.groupID == t.rootID
+		if process.parentID == os.Getpid() || !t.isSubreaper && (wasMember[process.id] || isInRootGroup) {
 			pending = append(pending, process)
 		} else {
 			children[process.parentID] = append(children[process.parentID], process)
 		}
 	}
-	groupIDs := map[int]int{}
-	for len(pending) > 0 {
+	for t.members = nil; len(pending) > 0; pending = pending[1:] {
 		member := pending[0]
-		pending = append(pending[1:], children[member.id]...)
-		groupIDs[member.id] = member.groupID
-		if _, isKnown := t.groupIDs[member.id]; !isKnown {
-			hasNewMember = true
+		t.members = append(t.members, member)
+		for _, child := range children[member.id] {
+			child.isSupervised = member.isSupervised || member.name == supervisorName
+			pending = append(pending, child)
 		}
 	}
-	t.groupIDs = groupIDs
-	return hasNewMember
 }
 
-// isMarked is always false without /proc.
-func (t *processTree) isMarked(id int) bool {
-	ownSessionID, _ := unix.Getsid(0) // cannot fail for this process
-	if sessionID, err := unix.Getsid(id); err != nil || sessionID != ownSessionID {
-		return false
+// findRootOrGroup returns the one member that is known without a process table.
+func (t *processTree) findRootOrGroup() []processEntry {
+	switch {
+	case t.rootID == 0:
+		return nil
+	case syscall.Kill(-t.rootID, 0) == nil:
+		return []processEntry{{id: t.rootID, groupID: t.rootID}}
+	case t.rootStatus == nil && syscall.Kill(t.rootID, 0) == nil:
+		return []processEntry{{id: t.rootID}}
 	}
-	environment, err := os.ReadFile(fmt.Sprintf("/proc/%d/environ", id))
-	return err == nil && bytes.Contains(environment, []byte(t.marker))
+	return nil
 }
 
-type processEntry struct{ id, parentID, groupID int }
+type processEntry struct {
+	id, parentID, groupID int
+	name                  string // only on Linux
+	// isSupervised means that it descends from the supervisor of a nested lock.
+	isSupervised bool
+}
 
-// listProcesses omits zombies. It returns nil if the process table is not readable.
+// listProcesses returns nil if the process table is not readable. It includes zombies, whose other threads may run.
 func listProcesses() (processes []processEntry) {
-	for _, line := range readProcessTable() {
-		var process processEntry
-		var state string
-		_, err := fmt.Sscan(line, &process.id, &state, &process.parentID, &process.groupID)
-		if err == nil && !strings.HasPrefix(state, "Z") {
-			processes = append(processes, process)
-		}
-	}
-	return processes
-}
-
-// readProcessTable returns lines that start with a process's ID, state, parent ID and group ID.
-func readProcessTable() (lines []string) {
 	if runtime.GOOS != "linux" {
-		output, _ := exec.Command("/bin/ps", "-A", "-o", "pid=", "-o", "state=", "-o", "ppid=", "-o", "pgid=").Output()
-		return strings.Split(string(output), "\n")
+		return listProcessesWithPS()
 	}
 	if ownID, _ := os.Readlink("/proc/self"); ownID != strconv.Itoa(os.Getpid()) {
 		return nil // /proc is missing, or has the IDs of another PID namespace
 	}
 	entries, _ := os.ReadDir("/proc")
 	for _, entry := range entries {
-		if _, err := strconv.Atoi(entry.Name()); err != nil {
+		id, err := strconv.Atoi(entry.Name())
+		if err != nil {
 			continue
 		}
 		// The format is "ID (NAME) STATE PARENT GROUP ...", and NAME may contain any character.
-		if stat, err := os.ReadFile("/proc/" + entry.Name() + "/stat"); err == nil {
-			lines = append(lines, entry.Name()+string(stat[bytes.LastIndexByte(stat, ')')+1:]))
+		stat, _ := os.ReadFile("/proc/" + entry.Name() + "/stat") // empty if the process has ended
+		nameStart, nameEnd := bytes.IndexByte(stat, '(')+1, bytes.LastIndexByte(stat, ')')
+		if nameEnd < nameStart {
+			continue
+		}
+		process := processEntry{id: id, name: string(stat[nameStart:nameEnd])}
+		if _, err := fmt.Sscan(string(stat[nameEnd+1:]), new(string), &process.parentID, &process.groupID); err == nil {
+			processes = append(processes, process)
 		}
 	}
-	return lines
+	return processes
+}
+
+func listProcessesWithPS() (processes []processEntry) {
+	command := exec.Command("/bin/ps", "-A", "-o", "pid=", "-o", "ppid=", "-o", "pgid=")
+	output, _ := command.Output()
+	for line := range strings.Lines(string(output)) {
+		var process processEntry
+		_, err := fmt.Sscan(line, &process.id, &process.parentID, &process.groupID)
+		if err == nil && process.id != command.Process.Pid { // ps is a child, but not a member
+			processes = append(processes, process)
+		}
+	}
+	return processes
 }

@@ -1,0 +1,16 @@
+//go:build unix && !linux
+
+package main
+
+import (
+	"os"
+	"syscall"
+)
+
+// These functions need Linux to have an effect.
+
+func becomeSubreaper() bool                     { return false }
+func setParentDeathSignal(*syscall.SysProcAttr) {}
+func setProcessName(string)                     {}
+
+func getOwnExecutable() (string, error) { return os.Executable() }
