@@ -35,9 +35,7 @@ func (c *Client) DeleteInSteps(ctx context.Context, keys Range, guards ...Compar
 			stepKeys /= 2
 			continue
 		case err != nil && total.Count > 0:
-			// err is not wrapped: its outcome is that of one step, and the call as a whole has changed something.
-			detail := fmt.Errorf("stopped after %d deleted keys: %s", total.Count, err.Error())
-			return total, &Error{outcome: ErrUnknownOutcome, detail: detail}
+			return total, newPartialDeleteError(total.Count, err)
 		case err != nil:
 			return total, addMissingOutcome(err)
 		}
@@ -50,6 +48,19 @@ func (c *Client) DeleteInSteps(ctx context.Context, keys Range, guards ...Compar
 		}
 		remaining.Key = step.End
 	}
+}
+
+// newPartialDeleteError does not wrap stepError: its outcome is that of one step, and a refusal as the cause
+// would imply that nothing applied. It keeps the causes that any write with an unknown outcome can have.
+func newPartialDeleteError(deletedCount uint64, stepError error) error {
+	detail := fmt.Errorf("stopped after %d deleted keys: %s", deletedCount, stepError.Error())
+	var causes []error
+	for _, cause := range []error{context.Canceled, context.DeadlineExceeded, ErrClosed, ErrUnavailable} {
+		if errors.Is(stepError, cause) {
+			causes = append(causes, cause)
+		}
+	}
+	return &Error{outcome: ErrUnknownOutcome, cause: errors.Join(causes...), detail: detail}
 }
 
 // addMissingOutcome gives err the outcome ErrNotApplied if it has none, as when a read has returned it.
