@@ -64,6 +64,9 @@ type Batch struct {
 	// LogIndex is the index through which every matching event has been delivered.
 	// A later watch continues with FromIndex(LogIndex+1).
 	LogIndex uint64
+	// IsStale is set in a batch with no events if its node is cut off or lags, so that the cluster may have later
+	// events. A node takes up to 3 s to notice, and one of version 1 never sets it.
+	IsStale bool
 }
 
 // WatchOption modifies a watch.
@@ -241,7 +244,7 @@ func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func
 }
 
 func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
-	batch := Batch{LogIndex: response.LogIndex, Events: make([]Event, len(response.Events))}
+	batch := Batch{LogIndex: response.LogIndex, Events: make([]Event, len(response.Events)), IsStale: response.IsStale}
 	for index := range response.Events {
 		source := &response.Events[index]
 		batch.Events[index] = Event{Type: EventType(source.Kind), KeyValue: convertKeyValue(&source.KeyValue)}

@@ -11,7 +11,7 @@ import (
 )
 
 // watch request:  version | fields | key | end | start index | end index | progress interval | [since]
-// watch response: version | log index | count | event...
+// watch response: version | log index | count | event... | [is stale]
 // event:          kind | [time | writer] | key value | has previous | [key value]
 //
 // From protocol version 2, eventHasStamp is set in kind if the stamp differs from the previous event's.
@@ -34,7 +34,8 @@ const (
 // AppendWatchRequest appends the encoding of request for a reader of readerVersion.
 func AppendWatchRequest(buffer []byte, readerVersion version.Protocol, request *WatchRequest) []byte {
 	buffer = append(buffer, FormatVersion)
-	buffer = wire.AppendUint(buffer, bitIf(request.IncludeEvents, watchIncludeEvents)|bitIf(request.OmitPuts, watchOmitPuts)|
+	buffer = wire.AppendUint(buffer, bitIf(request.IncludeEvents, watchIncludeEvents)|
+		bitIf(request.OmitPuts, watchOmitPuts)|
 		bitIf(request.OmitDeletes, watchOmitDeletes)|bitIf(request.PreviousValue, watchPreviousValue)|
 		bitIf(request.SinceUnixMillis != 0, watchSince)|
 		bitIf(request.IncludeMemberChanges && readerVersion >= version.V2, watchMemberChanges)|
@@ -98,6 +99,9 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 			buffer = appendKeyValue(buffer, event.Previous)
 		}
 	}
+	if response.IsStale && len(response.Events) == 0 && readerVersion >= version.V2 {
+		buffer = wire.AppendBool(buffer, true)
+	}
 	return buffer
 }
 
@@ -138,6 +142,7 @@ func DecodeWatchResponse(encoded []byte) (*WatchResponse, error) {
 			event.Previous = new(readKeyValue(decoder))
 		}
 	}
+	response.IsStale = len(response.Events) == 0 && decoder.Len() > 0 && decoder.ReadBool()
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode watch response: %w", err)
 	}

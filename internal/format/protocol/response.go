@@ -78,6 +78,8 @@ type WatchResponse struct {
 	// delivered. A watch resumes at LogIndex+1.
 	LogIndex uint64
 	Events   []WatchEvent
+	// IsStale, of version 2, marks a response with no event from a node that is not in contact with a leader.
+	IsStale bool
 }
 
 // IsPartial reports whether the last event is at LogIndex+1, and the next response has more events of that index.

@@ -28,7 +28,12 @@ func (s *Service) Watch(
 		return err
 	}
 	defer s.limits.watches.Release(caller.Key, 1)
-	return s.watchLog(ctx, caller, request, send)
+	return s.watchLog(ctx, caller, request, func(response *protocol.WatchResponse) error {
+		if len(response.Events) == 0 && !s.HasLeader() {
+			response = &protocol.WatchResponse{LogIndex: response.LogIndex, IsStale: true}
+		}
+		return send(response)
+	})
 }
 
 // admitWatch refuses with a code that clients do not retry, since every node would end up as full.

@@ -16,14 +16,21 @@ var adoptedValue = []byte{1}
 
 // findContenderPut returns the put of txn if txn has the form with which clientv3 joins a queue, and otherwise nil.
 func findContenderPut(txn *protocol.Txn) *protocol.Operation {
+	if put := findLeasedCreation(txn); put != nil && isContenderKey(put.Key, put.Lease) {
+		return put
+	}
+	return nil
+}
+
+// findLeasedCreation returns the first operation of txn if it puts a key with a lease only while that key is missing.
+func findLeasedCreation(txn *protocol.Txn) *protocol.Operation {
 	if len(txn.Compares) != 1 || len(txn.Then) == 0 {
 		return nil
 	}
 	compare, put := &txn.Compares[0], &txn.Then[0]
 	testsAbsence := compare.Field == protocol.FieldCreateIndex && compare.Relation == protocol.RelationEqual &&
 		compare.Number == 0 && compare.IsSingleKey()
-	putsContender := put.Kind == protocol.OperationPut && put.Lease != 0 && isContenderKey(put.Key, put.Lease)
-	if !testsAbsence || !putsContender || !bytes.Equal(compare.Key, put.Key) {
+	if !testsAbsence || put.Kind != protocol.OperationPut || put.Lease == 0 || !bytes.Equal(compare.Key, put.Key) {
 		return nil
 	}
 	return put

@@ -148,6 +148,7 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 	if request.Kind == protocol.KindTxn || request.Kind == protocol.KindClaim {
 		execution := txnExecution{
 			source: e.overlay, baseIndex: e.logIndex, logIndex: e.logIndex, remainingBytes: maxOutcomeBytes, evaluator: e, access: access,
+			isEtcdWrite: request.Origin.Forwarded,
 		}
 		response, err = execution.runRequest(request)
 		e.logIndex, e.resultBytes = execution.logIndex, maxOutcomeBytes-execution.remainingBytes

@@ -26,6 +26,8 @@ type txnExecution struct {
 
 	evaluator *Evaluator // nil for a read-only transaction
 	access    *Access
+	// isEtcdWrite is set for a write that an etcd listener has forwarded.
+	isEtcdWrite bool
 }
 
 // ReadTxn executes a transaction that has no write at the current log index.
@@ -54,6 +56,12 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	response := protocol.NewTxnResponse()
 	result := response.Txn
 	err := t.selectBranches(txn, result)
+	if err == nil && t.isEtcdWrite && result.Succeeded {
+		var isContended bool
+		if isContended, err = t.isPlainLockContended(txn); isContended {
+			result.Succeeded, result.Results = false, nil
+		}
+	}
 	if err == nil {
 		err = t.executeBranch(txn, result)
 	}

@@ -33,6 +33,8 @@ type attempt struct {
 
 	state keyState
 	own   record.KeyValue
+	// readsPlainHolder is false if the caller's grant covers the queue, and not the key Name.
+	readsPlainHolder bool
 
 	blockerKey atomic.Pointer[[]byte]
 	failure    atomic.Pointer[error]
@@ -41,7 +43,10 @@ type attempt struct {
 func newAttempt(backend Backend, writeCtx context.Context, request Request) *attempt {
 	queue := newQueueRange(request.Name)
 	key := makeContenderKey(queue, request.Lease)
-	return &attempt{Request: request, backend: backend, writeCtx: writeCtx, queue: queue, key: key}
+	return &attempt{
+		Request: request, backend: backend, writeCtx: writeCtx, queue: queue, key: key,
+		readsPlainHolder: len(request.Name) > 0,
+	}
 }
 
 // run joins the queue and waits for its front.
@@ -122,13 +127,13 @@ func (a *attempt) newJoinTxn() *protocol.Txn {
 	case ModeResume, ModeReplace:
 		return &protocol.Txn{
 			Compares: []protocol.Compare{newEmptyCompare(key)},
-			Then:     []protocol.Operation{readNewest, put},
+			Then:     a.appendPlainHolderRead([]protocol.Operation{readNewest, put}, 0),
 			Else:     []protocol.Operation{newMetadataOperation(a.key)},
 		}
 	default:
 		return &protocol.Txn{
 			Compares: []protocol.Compare{newEmptyCompare(a.queue)},
-			Then:     []protocol.Operation{put},
+			Then:     a.appendPlainHolderRead([]protocol.Operation{put}, 0),
 			Else:     []protocol.Operation{newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true})},
 		}
 	}
@@ -140,11 +145,19 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 		if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
 			a.state = keyUnknown
 		}
+		if protocol.GetCode(err) == protocol.CodePermissionDenied && a.readsPlainHolder {
+			a.readsPlainHolder = false
+			continue
+		}
 		if err != nil {
 			return position{}, err
 		}
 		if response.Txn.Succeeded {
-			return a.recordJoin(response), nil
+			reached := a.recordJoin(response)
+			if a.Mode == ModeTry && !reached.isHolder {
+				return position{}, &BusyError{HolderKey: reached.predecessor.Key}
+			}
+			return reached, nil
 		}
 		existing := response.Txn.Results[0].KeyValues[0]
 		if a.Mode == ModeTry {
@@ -169,7 +182,7 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 func (a *attempt) recordJoin(response *protocol.Response) position {
 	results, logIndex := response.Txn.Results, response.LogIndex
 	a.state, a.own = keyQueued, record.KeyValue{CreateIndex: logIndex, ModIndex: logIndex, Version: 1}
-	return newPosition(logIndex, results[0].KeyValues)
+	return newPosition(logIndex, getPredecessors(results))
 }
 
 // withdraw deletes the key of a failed attempt, and reports whether it is certainly gone.

@@ -1,6 +1,7 @@
 package lock
 
 import (
+	"bytes"
 	"context"
 	"errors"
 
@@ -72,7 +73,7 @@ func (a *attempt) readPosition(ctx context.Context, lock *protocol.Lock, read pr
 	options := protocol.RangeOptions{KeysOnly: true, Descending: true, MaxCreateIndex: lock.Token - 1}
 	txn := &protocol.Txn{
 		Compares: []protocol.Compare{newTokenCompare(lock)},
-		Then:     []protocol.Operation{newFirstKeyOperation(a.queue, options)},
+		Then:     a.appendPlainHolderRead([]protocol.Operation{newFirstKeyOperation(a.queue, options)}, lock.Token-1),
 	}
 	response, err := a.backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn, Read: read})
 	if err != nil {
@@ -82,7 +83,7 @@ func (a *attempt) readPosition(ctx context.Context, lock *protocol.Lock, read pr
 		a.state = keyAbsent
 		return position{}, errKeyDeleted
 	}
-	return newPosition(response.LogIndex, response.Txn.Results[0].KeyValues), nil
+	return newPosition(response.LogIndex, getPredecessors(response.Txn.Results)), nil
 }
 
 // waitForDeletion watches only the predecessor and the attempt's own key, so a release wakes one waiter.
@@ -102,7 +103,9 @@ func (a *attempt) waitForDeletion(ctx context.Context, current position) (positi
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	for _, key := range [][]byte{predecessor.Key, a.key} {
-		group.Go(func() error { return a.backend.Watch(ctx, newDeleteWatch(key, current.logIndex+1), stopAtDeletion) })
+		request := newDeleteWatch(key, current.logIndex+1)
+		request.OmitPuts = !bytes.Equal(key, a.Name) // a put can take the lease from a plain holder
+		group.Go(func() error { return a.backend.Watch(ctx, request, stopAtDeletion) })
 	}
 	err := group.Wait()
 	if deletion, isDeleted := errors.AsType[deletionError](err); isDeleted {
