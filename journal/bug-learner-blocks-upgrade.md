@@ -5,7 +5,9 @@ remove it, so the runbook's `wait` never returned, and said only that it was a l
 
 **Cause.** Voter changes wait for cluster version 2, which signs them. The one exception was the removal of an old voter.
 
-**Fix.** A learner can be removed too, and `wait` names both remedies. The promotion still waits for the version, so the runbook's loop stops until the
-operator removes the learner or upgrades the remaining voters.
+**Fix.** A learner can be removed too. That alone left the runbook's loop stopped, so an upgraded leader now also promotes a learner at cluster version 1,
+as the old leader would have. While the version rises, the promotion waits so that it gets a link.
 
-**Test.** `TestLearnerCanBeRemovedDuringAnUpgrade` in `internal/state/kv`.
+**Cost.** That promotion has no link, like every voter change at version 1.
+
+**Tests.** `TestLearnerCanBeRemovedDuringAnUpgrade` and `TestLearnerIsPromotedDuringAnUpgradeUnlessTheVersionIsRising` in `internal/state/kv`.

@@ -21,7 +21,7 @@ those of the other voters. A leaf that was ahead of the recovered cluster confir
 - A half-received snapshot of a lost history starts again instead of resuming.
 - A voter acknowledges only what an append has compared, until it has committed an entry of that leader's term. Below cluster version 2 a read waits for such an entry.
 
-**Cost.** Terms are large numbers after a forced recovery. The system key `B` is new in cluster version 2, so a recovery below that version is still undetected after compaction.
+**Cost.** Terms are large numbers after a forced recovery. The system key `B` is new; see [the recovery at version 1](bug-lost-history-at-version-1.md).
 A child that is ahead of a lagging upstream confirms no read until that upstream has caught up.
 
 **Tests.** `TestVoterWithLostHistoryStopsBeforeItAnswers` and `TestTermBoundariesContradictTheLostHistory` in `consensus`, and `divergence_test.go` in `feed`.

@@ -13,6 +13,6 @@ nothing meanwhile, and is unavailable if it cannot confirm. The client counts a 
 voters refuse. It ignores a refusal from a list that is older than one with its key. The majority rule also covers a wrong cluster ID or version.
 
 **Cost.** A denial takes one confirmation. An offline node refuses a forbidden local read with `ErrUnavailable`, after 2 s. A node of the
-first release still denies from its own list. A new client cannot tell if all of its seeds are outdated.
+first release still denies from its own list. A new client with outdated seeds was [a further case](bug-outdated-seed-denies-client.md).
 
 **Tests.** `TestLaggingNodeDoesNotDenyANewGrant` and `TestOutdatedVoterDoesNotEndWatchesAndLocks` in the simulation.

@@ -11,7 +11,6 @@ first recovery's lost history won every election, and did not exit.
 
 **Cost.** The order depends on the clocks. A candidate whose clock is before the earlier recovery still draws the lower term.
 
-**Not fixed.** If all three voters reboot before the holder of the lost history has returned, the right history now wins, but each leader
-resigns, and the holder does not exit. The cluster answers nothing. The recovery quorum probably needs the holder's acknowledgement.
+A reboot before the holder has returned then showed [another bug](bug-leaders-resign-in-a-loop.md).
 
 **Test.** `TestLaterForcedRecoveryHasTheHigherTerm`.

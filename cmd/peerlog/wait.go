@@ -13,7 +13,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -152,13 +151,8 @@ func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, lo
 	if err == nil {
 		member, err = findMemberByName(list.Members, member.Name)
 	}
-	switch {
-	case err != nil || !member.Learner:
-		return err
-	case status.ClusterVersion == version.V1:
-		return errors.New("it is a learner, which no upgraded leader promotes before the cluster version rises; " +
-			"finish the upgrade, or remove it")
-	default:
+	if err == nil && member.Learner {
 		return errors.New("it is still a learner")
 	}
+	return err
 }

@@ -172,7 +172,7 @@ func (i *instance) createTransport() (err error) {
 		PrivateKey: i.privateKey, ClusterID: config.ClusterID, BootID: identity.NewBootID(), Role: config.Role,
 		ListenAddress: config.ListenAddress, AdvertiseAddresses: config.AdvertiseAddresses, RelayOnly: config.RelayOnly,
 		MaxClusterVersion: i.getMaxClusterVersion(), PeerCache: peerCache{i.directory},
-		MaxSockets: i.sockets.peer, Limits: &i.limits,
+		MaxSockets: i.sockets.peer, Limits: &i.limits, IsListCurrent: i.isListCurrent,
 		MaxClientStreams: 2 * service.GetMaxWatchCount(config.getMemoryBytes()),
 		MaxUnreadBytes:   config.getMaxUnreadBytes(),
 		Seeds:            config.Seeds, Network: network, Logger: i.logger, Registerer: i.registry,

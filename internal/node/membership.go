@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -34,6 +35,17 @@ func (i *instance) publishMembers(members *membership.List) error {
 	}
 	i.transport.SetAppliedLinks(links)
 	return nil
+}
+
+// maxListStaleness exceeds the staleness of a read-only node that follows a quorum.
+const maxListStaleness = 3 * time.Second
+
+// isListCurrent reports whether the node follows a quorum, so that its member list lacks no earlier addition.
+func (i *instance) isListCurrent() bool {
+	if i.consensus == nil {
+		return i.subscriber.GetStaleness() <= maxListStaleness
+	}
+	return i.isCurrent() && !i.consensus.GetStatus().Leader.IsZero()
 }
 
 // isBehindVoterList reports whether a link proves a voter change that this node has not applied.

@@ -137,7 +137,20 @@ func (m *Member) validate() (field string, err error) {
 	return "", nil
 }
 
-// Version increases by 1 with each change.
+// minRecoveryStep is half of the fewest terms that a forced recovery skips.
+const minRecoveryStep = 500_000
+
+// IsRecoveryBetween reports whether a forced recovery separates a list version from a later version or term.
+func IsRecoveryBetween(version, later uint64) bool {
+	return later > version && later-version >= minRecoveryStep
+}
+
+// WithVersion returns the same members at version.
+func (l *List) WithVersion(version uint64) *List {
+	return &List{version: version, lastRaftID: l.lastRaftID, members: l.members, byKey: l.byKey, byName: l.byName}
+}
+
+// Version increases by 1 with each change, and rises to the term after a forced recovery.
 func (l *List) Version() uint64 { return l.version }
 
 // Members returns every member, in the order of addition.

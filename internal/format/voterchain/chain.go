@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const (
@@ -145,7 +146,8 @@ func (c Chain) Extend(offered []Link, source Source) (Chain, error) {
 		earlier, later := extended.links[index-1], extended.links[index]
 		_, isEarlierHeld := c.FindLink(earlier.Version)
 		_, isLaterHeld := c.FindLink(later.Version)
-		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) {
+		isEarlierLost := isEarlierHeld && membership.IsRecoveryBetween(earlier.Version, later.Version)
+		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) && !isEarlierLost {
 			return c, newConflictError(later)
 		}
 	}
@@ -202,6 +204,8 @@ func (c Chain) relateLink(link Link, source Source) relation {
 		if isNewer && 2*link.countSigners(head.Keys) >= len(head.Keys) {
 			return relationFollows
 		}
+	case membership.IsRecoveryBetween(link.Version, c.base.Version) && link.Previous.Equal(c.base.Keys):
+		// The voters are those from before the change, so the recovery may have lost it.
 	case source.IsTrusted || index > 0 && link.Previous.Equal(c.links[index-1].Next):
 		// The link is history, which admits no key.
 		return relationFollows

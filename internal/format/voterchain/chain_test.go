@@ -291,3 +291,19 @@ func FuzzExtend(f *testing.F) {
 		require.Contains(t, h.lists, chain.GetHead())
 	})
 }
+
+func TestLinkThatAForcedRecoveryLostBlocksNoLaterLink(t *testing.T) {
+	h := newHistory(3)
+	lostLink := h.fork().removeVoter(2)
+	recovered := VoterList{Version: 1_000_001, Keys: h.lists[0].Keys}
+	h.lists = append(h.lists, recovered)
+	laterLink := h.addVoter()
+	trusted := Source{IsTrusted: true}
+
+	healthy := requireExtension(t, h.startChain(0).WithBase(recovered), trusted, lostLink)
+	require.Empty(t, healthy.GetLinks())
+
+	misled := requireExtension(t, h.startChain(0), trusted, lostLink).WithBase(recovered)
+	require.Equal(t, recovered, misled.GetHead())
+	require.Equal(t, h.getLast(), requireExtension(t, misled, trusted, laterLink).GetHead())
+}

@@ -39,6 +39,8 @@ type Config struct {
 	Seeds     []Seed
 	// OfflineNode, on a client, is a seed that stays dialable if a member list lacks it, until DropOfflineNode.
 	OfflineNode identity.Key
+	// IsListCurrent, if not nil, reports whether the node follows a quorum, and so has the newest member list.
+	IsListCurrent func() bool
 	// PeerCache may be nil.
 	PeerCache PeerCache
 	// MaxVersion replaces version.Current, so that a test can act as an older build.

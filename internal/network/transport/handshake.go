@@ -287,7 +287,7 @@ func (t *Transport) acceptHandshake(raw net.Conn, relay identity.Key) (*connecti
 		cancel()
 	}
 	if err != nil {
-		t.writeRefusal(link, received.memberState, err)
+		t.writeRefusal(link, received.memberState, t.qualifyRefusal(link, &received, err))
 		return nil, err
 	}
 	t.learnOwnerRecord(conn, received.record)

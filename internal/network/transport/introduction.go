@@ -134,6 +134,18 @@ func (t *Transport) requestLinks(link *link, received *hello) error {
 	return t.handleLinkFrame(link, payload)
 }
 
+// qualifyRefusal replaces ErrNotMember for a new client if this node may have missed the client's addition.
+// A client that has seen a list with its key can tell that by itself.
+func (t *Transport) qualifyRefusal(link *link, received *hello, refusal error) error {
+	isNewClient := received.role == membership.RoleClient && received.listedVersion == 0
+	if !isNewClient || !errors.Is(refusal, ErrNotMember) || t.config.IsListCurrent == nil || t.config.IsListCurrent() {
+		return refusal
+	}
+	return newRefusal(ErrUnreachable, getRetryAfter(refusal),
+		"this node is not in contact with a quorum, and its member list, which may be outdated, lacks key %s",
+		link.peerKey)
+}
+
 // writeRefusal ends a handshake with refusal. A key that is not a member learns only whether it was
 // removed, and if it was a voter, the links that prove it. The dialer sees a close if a write fails.
 func (t *Transport) writeRefusal(link *link, dialer memberState, refusal error) {

@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -66,8 +67,15 @@ func TestVoterWithLostHistoryStopsBeforeItAnswers(t *testing.T) {
 }
 
 func TestTermBoundariesContradictTheLostHistory(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+		t.Run(fmt.Sprint("version=", clusterVersion), func(t *testing.T) { checkTermBoundaries(t, clusterVersion) })
+	}
+}
+
+func checkTermBoundaries(t *testing.T, clusterVersion version.Protocol) {
 	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
+		c.initialVersion = clusterVersion
 		_, leader, lostPosition := forceSecondHistory(c, 10)
 		var boundaries []record.TermBoundary
 		start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
@@ -123,4 +131,32 @@ func TestLaterForcedRecoveryHasTheHigherTerm(t *testing.T) {
 			recovered[0].dataFS, recovered[1].dataFS = firstDisk, secondDisk
 		}
 	})
+}
+
+// The recovery quorum needs the holder, so each leader resigns sooner than one term's conflict would stop it.
+func TestVoterWithLostHistoryStopsAlthoughItsLeadersResign(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+		t.Run(fmt.Sprint("version=", clusterVersion), func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, 3, 1, func(c *testCluster) {
+				c.initialVersion = clusterVersion
+				holder, leader, _ := forceSecondHistory(c, 10)
+				leader.commitWrites(1)
+				others := exclude(c.voters, holder)
+				for _, v := range others {
+					v.kill()
+				}
+				for _, v := range c.voters {
+					v.markerFS, v.isForced = vfs.NewCrashableMem(), false
+				}
+				startVoters(c.voters)
+				c.waitUntil("the holder stops", func() bool { return holder.node.Err() != nil })
+				require.Regexp(c.t, fmt.Sprint(ErrDiverged, "|", feed.ErrDiverged), holder.node.Err().Error())
+				holder.kill()
+				c.waitUntil("the others advise a forced recovery", func() bool {
+					return strings.Contains(others[0].node.GetStatus().Problem, "--force-recovery")
+				})
+			})
+		})
+	}
 }

@@ -102,6 +102,9 @@ func (l *leader) run(ctx context.Context) {
 		refuseReplies(l.replies, notLeader)
 		l.waiting.refuseAll(notLeader)
 	}()
+	if l.evaluator.SupersedeLostMembers(l.leadership.Term()); l.evaluator.IsBatchFull() {
+		l.propose()
+	}
 	arrived := l.arrived // nil while batchTimer runs: a wake-up per write costs more than its evaluation
 	for {
 		// An apply matters only if writes wait for the window, or if it lets the open batch skip batchTimer.

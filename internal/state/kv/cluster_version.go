@@ -30,7 +30,7 @@ func (e *Evaluator) RaiseClusterVersion() {
 
 // checkVoterChangeDuringUpgrade refuses a voter change below the current cluster version, where it
 // would get no link. The exceptions are the removal of a voter that keeps the version from rising,
-// and that of a learner, which cannot be promoted meanwhile.
+// and that of a learner, which is in no link.
 func (e *Evaluator) checkVoterChangeDuringUpgrade(next *membership.List) error {
 	if e.ClusterVersion() >= version.Current {
 		return nil

@@ -63,3 +63,22 @@ func TestLearnerCanBeRemovedDuringAnUpgrade(t *testing.T) {
 	f.commit()
 	f.mustEvaluate(makeMemberChange(protocol.MemberChange{Remove: []string{learner.Name}}))
 }
+
+func TestLearnerIsPromotedDuringAnUpgradeUnlessTheVersionIsRising(t *testing.T) {
+	for _, isRising := range []bool{false, true} {
+		f := newUpgradingFixture(t)
+		learner := membership.Member{Name: "voter4", Key: identity.Key{4}, Role: membership.RoleVoter}
+		added, err := applyMemberChange(f.evaluator.members, &protocol.MemberChange{Add: []membership.Member{learner}})
+		require.NoError(t, err)
+		f.evaluator.members, f.evaluator.newMembers = added, added // as a leader of version 1 would
+		f.commit()
+		f.maxClusterVersions[learner.Key] = version.Current
+		if isRising {
+			f.maxClusterVersions[identity.Key{3}] = version.Current
+		}
+		f.evaluator.RaiseClusterVersion()
+		f.evaluator.PromoteLearner()
+		f.commit()
+		require.Equal(t, isRising, f.replica.Members().FindByName(learner.Name).Learner)
+	}
+}

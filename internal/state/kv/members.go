@@ -64,9 +64,20 @@ func (e *Evaluator) hasUnappliedMembers() bool {
 	return e.state.Members().Version() != e.members.Version()
 }
 
-// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch.
+// SupersedeLostMembers adds the member list to the current batch with term as its version, if a forced recovery
+// has raised the term since the list was logged. Every process trusts the highest version that it has seen,
+// and the recovery may have lost lists that some of them hold.
+func (e *Evaluator) SupersedeLostMembers(term uint64) {
+	if membership.IsRecoveryBetween(e.members.Version(), term) {
+		e.members = e.members.WithVersion(term)
+		e.newMembers = e.members
+	}
+}
+
+// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch. At cluster version 1
+// it completes what a leader of that version began, with no link. While the version rises, it waits to get one.
 func (e *Evaluator) PromoteLearner() {
-	if e.hasUnappliedMembers() || e.ClusterVersion() < version.Current {
+	if e.hasUnappliedMembers() || e.proposedVersion > e.ClusterVersion() {
 		return
 	}
 	index := slices.IndexFunc(e.members.Members(), func(member membership.Member) bool {

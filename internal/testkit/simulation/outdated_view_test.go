@@ -167,3 +167,26 @@ func TestFirstBatchOfALaggingNodeIsEmpty(t *testing.T) {
 		require.Equal(t, []int{0, 1}, eventCounts)
 	})
 }
+
+func TestOutdatedSeedWithoutQuorumDoesNotDenyANewClient(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		outdated := exclude(c.listVoters(), c.getLeader())[0]
+		heal := c.network.partition(getHosts(outdated), getHosts(exclude(c.listVoters(), outdated)...))
+		_, config := c.addGuest("app/")
+		seed := outdated.member
+		config.Seeds = []client.Seed{{Key: seed.Key, Role: seed.Role, Addresses: seed.Addresses}}
+		guest := c.openClient("guest", "A", config)
+		_, err := guest.Get(t.Context(), "app/key")
+		require.ErrorIs(t, err, client.ErrUnavailable)
+		require.NotContains(t, err.Error(), "not a member")
+
+		heal()
+		c.requireWithin(progressTimeout, "read of the guest", func(ctx context.Context) error {
+			_, err := guest.GetLogIndex(ctx)
+			return err
+		})
+		config.KeyFile, _ = c.createKeyFile("stranger")
+		_, err = c.openClient("stranger", "A", config).Get(t.Context(), "app/key")
+		require.ErrorIs(t, err, client.ErrPermissionDenied)
+	})
+}

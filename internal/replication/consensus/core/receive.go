@@ -9,7 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 )
 
-// A voter stops once one leader has contradicted its committed entries for divergenceTicks.
+// A voter stops once its leaders have contradicted its committed entries for divergenceTicks.
 const divergenceTicks = 10 * ElectionTicks
 
 // handleRaftMessage steps message unless the rules forbid it or it would
@@ -127,8 +127,11 @@ func (r *replica) hasCommittedConflict(message *Message) bool {
 func (m *Machine) handleConflict(message *Message) {
 	r := m.replica
 	m.host.CountEvent(DropInvalid)
-	if r.conflictTerm != message.Term {
-		r.conflictTerm, r.conflictTick = message.Term, m.now
+	// Leaders that need this voter for a quorum resign in turn, so the wait spans their terms.
+	isContinued := r.conflictTerm != 0 && r.conflictCommit == r.state.Commit
+	r.conflictTerm = message.Term
+	if !isContinued {
+		r.conflictTick, r.conflictCommit = m.now, r.state.Commit
 	} else if m.now-r.conflictTick > divergenceTicks {
 		m.host.Fail(fmt.Errorf("%w (the leader of term %d contradicts the entries through %v)",
 			ErrDiverged, message.Term, r.getCommitted()))

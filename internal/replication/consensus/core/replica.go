@@ -39,9 +39,11 @@ type replica struct {
 	writeCount, applyCount         int
 	writeWaitTicks, applyWaitTicks int64
 	disk                           diskState
-	// conflictTerm is the last term whose leader contradicted a committed entry, first at conflictTick.
+	// conflictTerm is the last term whose leader contradicted a committed entry.
 	conflictTerm uint64
-	conflictTick int64
+	// conflictTick is when a leader first did so while the commit index was conflictCommit.
+	conflictTick   int64
+	conflictCommit uint64
 	// ackLimit is the last index that the append in the current step has compared, or nil if that is no limit.
 	ackLimit *uint64
 }

@@ -110,11 +110,15 @@ func (m *Machine) handleStartRequest(sender *peer, bootID identity.BootID) {
 	}
 }
 
-// proposeStarts logs the process startBootID of each of voters and, from cluster version 2 on, boundaries.
+// proposeStarts logs the process startBootID of each of voters, and boundaries.
 func (m *Machine) proposeStarts(voters []*peer, boundaries []record.TermBoundary) {
 	r := m.replica
 	var entries []*raftpb.Entry
 	var starts []Start
+	if r.applied.ClusterVersion < version.V2 && len(boundaries) > 0 {
+		// Voters of version 1 refuse a start entry, but store the system keys of an ordinary batch.
+		entries = append(entries, &raftpb.Entry{Data: encodeStartBatch(nil, boundaries, r.findLogIndex())})
+	}
 	for _, voter := range voters {
 		voter.startTick = m.now
 		voter.responseTrust = min(voter.responseTrust, TrustUnverified)

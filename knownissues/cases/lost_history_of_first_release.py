@@ -1,6 +1,6 @@
-"""At cluster version 1, a voter with the writes that a forced recovery lost returns after the new log was compacted.
+"""A voter with the writes that the first release's forced recovery lost returns after the new log was compacted.
 
-Control: the cluster is at version 2.
+Control: this release makes the recovery.
 """
 
 import os
@@ -14,13 +14,10 @@ from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters
 
 def run_case(is_control: bool) -> Outcome:
     cluster = Cluster(make_voters(3), RELEASED_PEERLOG)
-    cluster.start_nodes()
-    cluster.executable = PEERLOG
-    flags = ["--retention-bytes", "4194304"] + ([] if is_control else ["--hold-cluster-version"])
+    flags = ["--retention-bytes", "4194304"]
     for name in cluster.node_names:
-        cluster.stop_node(name)
         cluster.start_node(name, *flags)
-        cluster.require_cli("wait", "--timeout", "30s")
+    cluster.wait_for_readiness()
     cluster.require_cli("member", "move-leader", "voter-1")
     cluster.put_key("job/41/owner", "truck-1")
     cluster.require_cli("wait", "--timeout", "30s")
@@ -39,7 +36,8 @@ def run_case(is_control: bool) -> Outcome:
         marker_path.unlink()
     shutil.rmtree("cluster/voter-2/data")
     os.rename("old-copy", "cluster/voter-2/data")
-    cluster.start_node("voter-2", *flags)
+    cluster.executable = PEERLOG if is_control else RELEASED_PEERLOG
+    cluster.start_node("voter-2", *flags, "--force-recovery")
     cluster.start_node("voter-3", *flags, "--force-recovery")
     cluster.wait_for_readiness()
     cluster.put_key("job/42/owner", "truck-8")
@@ -47,6 +45,11 @@ def run_case(is_control: bool) -> Outcome:
         cluster.put_key(f"map/{number % 2}", os.urandom(250_000).hex())
     time.sleep(3)  # Retention compacts the log.
 
+    cluster.executable = PEERLOG
+    for name in ("voter-2", "voter-3"):
+        cluster.stop_node(name)
+        cluster.start_node(name, *flags)
+    cluster.wait_for_readiness()
     cluster.start_node("voter-1", *flags)
     if not cluster.wait_for_exit_or_readiness("voter-1"):
         return Outcome(True, f"voter-1 exited: {cluster.get_last_log_line('voter-1')}")

@@ -1,0 +1,17 @@
+# A member removal that a forced recovery had lost stopped the healthy member
+
+**Found by** an independent model tester. A voter that had applied the lost removal returned, and the removed voter, now part of the only quorum, exited with status 7.
+
+**Cause.** Nodes, relays and clients trust the highest version of the member list, and the lost list had a higher one than the recovered cluster.
+For the same reason, a client with the lost list ignored the recovered voters as outdated.
+
+**Fix.** A leader whose term is far above the list's version, which only a forced recovery causes, first logs the same list with its term as the version.
+Every comparison of versions is then right again. A link of the lost history no longer conflicts with the next real one.
+
+Checking a refusal against the refuser's history was rejected: relays and clients have no history, and each comparison would need its own check.
+
+**Cost.** Versions are large numbers after a forced recovery. The entry takes no log index, and nodes of the first release accept it.
+
+**Limit.** Until the recovery has committed, the lost removal is the cluster's newest state, and a running follower that holds it can stop the removed member.
+
+**Tests.** `TestRemovalThatAForcedRecoveryLostStopsNoMember` in the simulation, and `TestLinkThatAForcedRecoveryLostBlocksNoLaterLink` in `voterchain`.
