@@ -11,4 +11,4 @@ if the start fails, and refuses a new key without `--replace-data`. The runbook 
 **Left.** A SIGHUP that is sent directly, before the Go runtime has run `main`, still ends the process. The unit then restarts it.
 No real systemd has run the new unit.
 
-**Tests.** `TestDeployFailsIfTheNodeExitsAtOnce`, and "Change a node's key" in `TestDeploymentAndRunbook`. Nothing tests the early SIGHUP.
+**Tests.** `TestDeployFailsIfTheNodeExitsAtOnce`, and "Change a node's key" in `TestDeploymentAndRunbook`.

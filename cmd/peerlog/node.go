@@ -2,6 +2,9 @@ package main
 
 import (
 	"fmt"
+	"os"
+	"os/signal"
+	"syscall"
 
 	"github.com/pelletier/go-toml/v2"
 	"github.com/spf13/cobra"
@@ -43,6 +46,10 @@ SIGTERM stops the node, after a handover if it leads. SIGHUP reloads advertise_a
 	printsConfig := command.Flags().Bool("print-config", false, "validate the settings, print those that are set, and exit")
 	options.Overrides = addNodeSettings(command)
 	command.RunE = func(command *cobra.Command, _ []string) error {
+		if !*printsConfig {
+			// RunFile reads the config after it has its own handler, so an earlier reload needs no action.
+			signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP)
+		}
 		path, err := getConfigPath(*configFlag, "node")
 		if err != nil {
 			return err

@@ -84,6 +84,7 @@ func (c *Client) tickLocked() {
 		c.minorityDuration = 0
 	}
 	if c.clock.now >= c.clock.sweepAt {
+		c.releaseCircuitsLocked()
 		visitedCount := c.sweepCallsLocked()
 		c.overload.sampleBacklog(visitedCount, c.clock.now)
 		c.clock.sweepAt = c.clock.now + max(sweepInterval, time.Duration(visitedCount)*sweepIntervalPerCall)

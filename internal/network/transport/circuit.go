@@ -112,6 +112,9 @@ func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key,
 			return nil, err
 		}
 		raw, token, err := t.requestCircuit(ctx, control, query{queryCircuit, target, lane})
+		if errors.Is(err, ErrRelayLimit) {
+			t.recordRelayLimit(target)
+		}
 		if errors.Is(err, ErrConnectionLost) { // after an address change, it dies at about the same time as the lane
 			continue
 		} else if err != nil {
@@ -122,6 +125,7 @@ func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key,
 }
 
 func (t *Transport) authenticateCircuit(ctx context.Context, raw net.Conn, token Token, relay, target identity.Key) (*link, error) {
+	defer t.watchHandshake(raw)()
 	link, err := t.authenticate(ctx, raw, preamble{true, token}.encode(), target)
 	if err == nil {
 		link.relay = relay

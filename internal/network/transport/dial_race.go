@@ -176,7 +176,9 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 		return nil, err
 	}
 	syncutil.Notify(r.progressed)
+	stopWatching := r.watchHandshake(raw)
 	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
+	stopWatching()
 	if err != nil {
 		r.querySuccessor(ctx, address, err)
 		return nil, err

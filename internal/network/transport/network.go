@@ -26,18 +26,24 @@ type interfaceLister interface {
 }
 
 // tcpNetwork disables TCP keep-alives, because pings detect a silent path sooner.
-type tcpNetwork struct{ resolver *hostResolver }
+type tcpNetwork struct {
+	resolver   *hostResolver
+	blackHoles *blackHoleSet
+}
 
 func newTCPNetwork() tcpNetwork {
-	return tcpNetwork{resolver: &hostResolver{lookUpHost: net.DefaultResolver.LookupHost}}
+	return tcpNetwork{resolver: &hostResolver{lookUpHost: net.DefaultResolver.LookupHost}, blackHoles: &blackHoleSet{}}
 }
 
 func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	return n.resolver.dialHost(ctx, address, dialTCP)
+	return n.resolver.dialHost(ctx, address, n.dialTCP)
 }
 
-func dialTCP(ctx context.Context, address string) (net.Conn, error) {
+func (n tcpNetwork) dialTCP(ctx context.Context, address string) (net.Conn, error) {
 	dialer := net.Dialer{KeepAlive: -1, Control: configureSocket}
+	if n.blackHoles.containsAddress(address) {
+		dialer.Control = configureReducedSocket
+	}
 	return dialer.DialContext(ctx, "tcp", address)
 }
 

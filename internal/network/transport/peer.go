@@ -29,6 +29,7 @@ type peer struct {
 	lastMessageTime time.Time
 	lastContactTime time.Time
 	lastErr         error
+	relayLimitTime  time.Time        // when a relay last refused a circuit with ErrRelayLimit
 	lastProofTime   time.Time        // when the peer last proved its key to a dial
 	version         version.Protocol // of the latest connection
 

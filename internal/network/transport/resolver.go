@@ -11,6 +11,9 @@ import (
 const (
 	// resolveTimeout exceeds dialTimeout, because the system's resolver waits 5 s for each silent nameserver.
 	resolveTimeout = time.Minute
+	// repeatLookupInterval spaces the queries of one lookup. A query keeps the nameservers with which it began,
+	// so only a new one finds those of another network.
+	repeatLookupInterval = 3 * time.Second
 	// cachedAddressDelay is how long a lookup may run before dials use the result of the previous one.
 	cachedAddressDelay = 500 * time.Millisecond
 	// addressStagger separates the connects to the IP addresses of one host, as in RFC 8305.
@@ -19,9 +22,11 @@ const (
 	maxResolvedHosts = 1024
 )
 
+type lookupFunc func(ctx context.Context, host string) ([]string, error)
+
 // hostResolver runs DNS lookups that outlive the dials that wait for them, and keeps each host's last result.
 type hostResolver struct {
-	lookUpHost func(ctx context.Context, host string) ([]string, error)
+	lookUpHost lookupFunc
 
 	mutex   sync.Mutex
 	lookups map[string]*hostLookup // the latest of each host
@@ -71,17 +76,37 @@ func (r *hostResolver) startLookup(host string) *hostLookup {
 		r.lookups = map[string]*hostLookup{}
 	}
 	r.lookups[host] = lookup
+	lookUpHost := r.lookUpHost
 	go func() {
 		defer close(lookup.done)
-		ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
-		defer cancel()
-		lookup.ips, lookup.err = r.lookUpHost(ctx, host)
+		lookup.ips, lookup.err = raceQueries(host, lookUpHost)
 		var failure *net.DNSError
 		if errors.As(lookup.err, &failure) && !failure.IsNotFound {
 			lookup.ips = lookup.cachedIPs
 		}
 	}()
 	return lookup
+}
+
+// raceQueries starts a query after each repeatLookupInterval, and returns the first result.
+func raceQueries(host string, lookUpHost lookupFunc) ([]string, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), resolveTimeout)
+	defer cancel()
+	results := make(chan hostLookup, 1)
+	for {
+		go func() {
+			ips, err := lookUpHost(ctx, host)
+			select {
+			case results <- hostLookup{ips: ips, err: err}:
+			default: // another query has ended first
+			}
+		}()
+		select {
+		case result := <-results:
+			return result.ips, result.err
+		case <-time.After(repeatLookupInterval):
+		}
+	}
 }
 
 type dialFunc func(ctx context.Context, address string) (net.Conn, error)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"net"
 	"syscall"
@@ -68,6 +69,26 @@ func TestDialSucceedsAfterLookupSlowerThanDialTimeout(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDialDoesNotWaitForThePreviousNameserver(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		changeTime := time.Now().Add(2 * dialTimeout)
+		resolver := &hostResolver{lookUpHost: func(ctx context.Context, _ string) ([]string, error) {
+			if time.Now().Before(changeTime) {
+				return nil, cmp.Or[error](syncutil.Sleep(ctx, 40*time.Second), &net.DNSError{IsTimeout: true})
+			}
+			return []string{acceptingIP}, nil
+		}}
+		for range 2 {
+			_, err := measureDial(t, resolver)
+			require.ErrorIs(t, err, context.DeadlineExceeded)
+		}
+		duration, err := measureDial(t, resolver)
+		time.Sleep(resolveTimeout) // ends the last lookup
+		require.NoError(t, err)
+		require.LessOrEqual(t, duration, repeatLookupInterval)
+	})
 }
 
 func TestCachedAddressIsUsedOnlyWithoutDNSReply(t *testing.T) {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -27,6 +28,13 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
 	})
+}
+
+// configureReducedSocket is configureSocket for a path that drops large packets.
+func configureReducedSocket(network, address string, socket syscall.RawConn) error {
+	return errors.Join(configureSocket(network, address, socket), socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, reducedSegmentBytes)
+	}))
 }
 
 // checkBBR returns the reason why sockets cannot use BBR, or nil.
@@ -58,6 +66,15 @@ func getTCPState(conn net.Conn) (state tcpState) {
 		}
 	})
 	return state
+}
+
+// isMissingPackets reports whether conn has retransmitted one packet repeatedly, or has received one after a gap.
+func isMissingPackets(conn net.Conn) (isMissing bool) {
+	controlSocket(conn, func(descriptor int) {
+		info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+		isMissing = err == nil && (info.Retransmits > 1 || info.Rcv_ooopack > 0)
+	})
+	return isMissing
 }
 
 // restartBBR selects Reno for an instant, because selecting the current algorithm has no effect.

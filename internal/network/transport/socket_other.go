@@ -10,8 +10,12 @@ import (
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
+func configureReducedSocket(_, _ string, _ syscall.RawConn) error { return nil }
+
 func checkBBR() error { return errors.ErrUnsupported }
 
 func getTCPState(net.Conn) tcpState { return tcpState{} }
+
+func isMissingPackets(net.Conn) bool { return false }
 
 func restartBBR(net.Conn) {}
