@@ -6,7 +6,9 @@
 
 **Fix.** A follower with no setting accepts gRPC requests up to the highest configurable limit, and reports the leader's refusal as etcd does.
 
-**Not fixed.** A leaf and the JSON gateway keep their own limit, and refuse with an explicit error. Both reserve memory by that limit, and
-a leaf's 10 MB for requests could then end the connections of ordinary clients.
+The JSON gateway and a leaf at first kept their own limit. They now leave it to the leader too, up to the size that fits the node's memory
+for requests: 3.2% of `memory_bytes`, which is 3.2 MB on a default leaf. A larger request could end the connections of ordinary clients.
 
-**Test.** `TestFollowerLeavesTheRequestLimitToTheLeader` in the simulation.
+**Cost.** A default leaf receives one request at a time on each gRPC connection, instead of two.
+
+**Tests.** `TestFollowerLeavesTheRequestLimitToTheLeader` in the simulation, and `TestFollowerAndLeafLeaveTheJSONRequestLimitToTheLeader` in `internal/server/etcdapi`.

@@ -73,6 +73,7 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 		}
 		readyNames = append(readyNames, member.Name)
 	}
+	waitForReports(ctx, members, in.collectView)
 	in.printResult(map[string]any{"log_index": logIndex, "nodes": readyNames}, "ready at log index %d: %s", logIndex, strings.Join(readyNames, ", "))
 	return nil
 }

@@ -276,9 +276,8 @@ func (i *instance) startForwarder(local *service.Service) service.Forwarder {
 func (i *instance) startFrontEnds() error {
 	config, self := &i.config, i.privateKey.Public()
 	maxRequestBytes := config.MaxRequestBytes
-	// The leader applies the voters' limit. A leaf keeps its own, because it has no memory for the largest requests.
-	if maxRequestBytes == 0 && config.Role == membership.RoleFollower {
-		maxRequestBytes = protocol.MaxRequestBytesCeiling
+	if maxRequestBytes == 0 && config.Role != membership.RoleVoter { // the leader applies the voters' limit
+		maxRequestBytes = service.GetMaxForwardedBytes(config.getMemoryBytes())
 	}
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,

@@ -115,7 +115,7 @@ func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, 
 
 func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	client := getGatewayClient(request.Context())
-	maxBodyBytes := int64(jsonExpansion * (g.server.config.MaxRequestBytes + messageOverheadBytes))
+	maxBodyBytes := int64(jsonExpansion * (g.server.config.MaxAcceptedBytes + messageOverheadBytes))
 	bodyBytes := max(request.ContentLength, 0) // a chunked body is reserved as it arrives
 	if bodyBytes > maxBodyBytes {
 		g.writeError(writer, request, convertError(protocol.Errorf(protocol.CodeTooLarge,
@@ -130,11 +130,11 @@ func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	body := &reservedBody{
-		ReadCloser: http.MaxBytesReader(writer, request.Body, maxBodyBytes), reservation: reservation, cancelCall: cancel,
+		ReadCloser: request.Body, maxMessageBytes: maxBodyBytes, reservation: reservation, cancelCall: cancel,
 	}
 	defer body.releaseReservation()
 	defer client.replaceHold(nil)
-	request = request.WithContext(ctx)
+	request = request.WithContext(context.WithValue(ctx, reservedBodyKey{}, body))
 	request.Body = body
 	// A watch or a renewal may send further requests after its first response.
 	_ = http.NewResponseController(writer).EnableFullDuplex() // an HTTP/1 server supports it

@@ -1,27 +1,31 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"io"
 	"net/http"
 	"sync"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/internal/base/share"
 )
 
-// reservedBody is a request body whose reservation covers the bytes read so far.
+// reservedBody is a request body whose reservation, like the decoder's buffer, covers its largest message so far.
 // If the caller's share does not allow that, it cancels the call with the refusal as the cause.
 type reservedBody struct {
 	io.ReadCloser
-	cancelCall context.CancelCauseFunc
+	cancelCall      context.CancelCauseFunc
+	maxMessageBytes int64
 
 	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
 	reservation *share.Reservation // nil once released
-	readBytes   int64
+	// readBytes bounds what the decoder holds, and lastReadBytes what it has read beyond a complete message.
+	readBytes, lastReadBytes int64
 }
 
 func (b *reservedBody) Read(buffer []byte) (int, error) {
@@ -31,12 +35,44 @@ func (b *reservedBody) Read(buffer []byte) (int, error) {
 	if b.reservation == nil {
 		return 0, http.ErrBodyReadAfterClose
 	}
-	b.readBytes += int64(byteCount)
+	b.readBytes, b.lastReadBytes = b.readBytes+int64(byteCount), int64(byteCount)
+	if b.readBytes > b.maxMessageBytes {
+		return 0, &http.MaxBytesError{Limit: b.maxMessageBytes}
+	}
 	if refusal := b.reservation.Grow(b.readBytes); refusal != nil {
 		b.cancelCall(convertOverload(refusal))
 		return 0, refusal
 	}
 	return byteCount, err
+}
+
+// finishMessage stops counting a message of a streaming call, which the decoder has returned.
+func (b *reservedBody) finishMessage() {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	b.readBytes = b.lastReadBytes
+}
+
+type reservedBodyKey struct{}
+
+// bodyStream is the gRPC stream of a call whose requests come from body.
+type bodyStream struct {
+	grpc.ClientStream
+	ctx  context.Context
+	body *reservedBody
+}
+
+func (s bodyStream) SendMsg(message any) error {
+	s.body.finishMessage()
+	return s.ClientStream.SendMsg(message)
+}
+
+func (s bodyStream) RecvMsg(message any) error {
+	err := s.ClientStream.RecvMsg(message)
+	if err != nil {
+		return cmp.Or(getBodyRefusal(s.ctx), err)
+	}
+	return nil
 }
 
 func (b *reservedBody) releaseReservation() {

@@ -2,6 +2,8 @@ package etcdapi_test
 
 import (
 	"bufio"
+	"encoding/base64"
+	"encoding/json"
 	"fmt"
 	"net"
 	"net/http"
@@ -69,4 +71,45 @@ func TestChunkedBodyReservesWhatHasArrived(t *testing.T) {
 		socket.Close()
 	}
 	waitForUse(t, voter, "receive_bytes", isZero)
+}
+
+func TestChunkedStreamOutlastsTheLimitsOfOneMessage(t *testing.T) {
+	const messageCount = 100 // of 100 kB, which is above the share of 8 MB and the limit of a body
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters:        1,
+		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
+	})
+	messages := strings.Repeat(strings.Repeat(" ", 100_000)+`{"ID": "7"}`, messageCount)
+	socket := startChunkedCall(t, cluster.Nodes[0].EtcdAddress, "/v3/lease/keepalive", messages, false)
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil) //nolint:bodyclose // Close would wait for the stream
+	require.NoError(t, err)
+	decoder := json.NewDecoder(response.Body)
+	for range messageCount {
+		var renewal map[string]any
+		require.NoError(t, decoder.Decode(&renewal))
+		require.Contains(t, renewal, "result")
+	}
+}
+
+func TestFollowerAndLeafLeaveTheJSONRequestLimitToTheLeader(t *testing.T) {
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters: 1, Followers: 1, Leaves: 1,
+		ConfigureNode: func(member *membership.Member, config *node.Config) {
+			if member.Role == membership.RoleVoter {
+				config.MaxRequestBytes = 5_000_000
+			} else {
+				member.Write = []string{"truck/1/"}
+			}
+		},
+	})
+	client := &http.Client{Transport: &http.Transport{}}
+	defer client.CloseIdleConnections()
+	put := func(name string, valueBytes int) string {
+		encode := base64.StdEncoding.EncodeToString
+		body := fmt.Sprintf(`{"key": %q, "value": %q}`, encode([]byte("truck/1/map")), encode(make([]byte, valueBytes)))
+		return sendJSON(t, client, "POST", "http://"+cluster.FindByName(name).EtcdAddress+"/v3/kv/put", body)
+	}
+	require.Contains(t, put("leaf-1", 3_000_000), "200 OK")
+	require.Contains(t, put("follower-1", 4_000_000), "200 OK")
+	require.Contains(t, put("follower-1", 5_000_000), "request is too large")
 }

@@ -78,7 +78,11 @@ func (callRouter) Invoke(ctx context.Context, method string, request, response a
 func (callRouter) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	return getGatewayClient(ctx).calls.NewStream(ctx, description, method, options...)
+	stream, err := getGatewayClient(ctx).calls.NewStream(ctx, description, method, options...)
+	if body, hasBody := ctx.Value(reservedBodyKey{}).(*reservedBody); hasBody && err == nil {
+		return bodyStream{ClientStream: stream, ctx: ctx, body: body}, nil
+	}
+	return stream, err
 }
 
 // queueListener accepts the connections that push gives it.

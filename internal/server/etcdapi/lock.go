@@ -118,40 +118,38 @@ func (s *Server) serveLock(ctx context.Context, request *acquireRequest) (*lockR
 }
 
 func (s *Server) serveUnlock(ctx context.Context, request *unlockRequest) (*lockResponse, error) {
+	return s.releaseHold(ctx, request.Key, lock.NewDeleteTxn(request.Key))
+}
+
+// releaseHold serves an Unlock or Resign, whose transaction is release.
+func (s *Server) releaseHold(ctx context.Context, key []byte, release *protocol.Txn) (*lockResponse, error) {
 	requestID, err := getRequestID(ctx)
 	if err != nil {
 		return nil, err
-	}
-	if requestID != "" {
-		return s.serveNamedUnlock(ctx, request)
 	}
 	caller, err := s.admit(ctx)
 	if err != nil {
 		return nil, err
 	}
-	logIndex, err := lock.ReleaseCurrent(ctx, s.service.Bind(caller), request.Key)
+	response, err := lock.ReleaseCurrent(ctx, s.service.Bind(caller), key, release, requestID)
 	if err != nil {
 		return nil, s.convertRequestError(err)
 	}
-	if err := s.makeVisible(ctx, logIndex); err != nil {
-		return nil, err
+	if response.IsReplay {
+		markReplay(ctx)
 	}
-	return &lockResponse{Header: s.newHeader(logIndex)}, nil
-}
-
-// serveNamedUnlock reads no token, because every attempt with the request ID must have the same payload.
-func (s *Server) serveNamedUnlock(ctx context.Context, request *unlockRequest) (*lockResponse, error) {
-	release := protocol.Operation{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: request.Key}}
-	response, err := s.execute(ctx, newOperationRequest(release, protocol.ReadOptions{}))
-	if err != nil {
+	if err := s.makeVisible(ctx, response.LogIndex); err != nil {
 		return nil, err
 	}
 	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
 }
 
 func (s *Server) serveProclaim(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
+	if request.Leader == nil {
+		return nil, errMissingLeaderKey
+	}
 	put := protocol.Operation{Kind: protocol.OperationPut, Value: request.Value, KeepLease: true}
-	response, err := s.executeAsLeader(ctx, request.Leader, put)
+	response, err := s.execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: newLeaderTxn(request.Leader, put)})
 	if err != nil {
 		return nil, err
 	}
@@ -162,23 +160,17 @@ func (s *Server) serveProclaim(ctx context.Context, request *leaderKeyRequest) (
 }
 
 func (s *Server) serveResign(ctx context.Context, request *leaderKeyRequest) (*lockResponse, error) {
-	response, err := s.executeAsLeader(ctx, request.Leader, protocol.Operation{Kind: protocol.OperationDelete})
-	if err != nil {
-		return nil, err
-	}
-	return &lockResponse{Header: s.newHeader(response.LogIndex)}, nil
-}
-
-// executeAsLeader applies operation to the key of an election's leader, if it still leads.
-func (s *Server) executeAsLeader(
-	ctx context.Context, leader *leaderKey, operation protocol.Operation,
-) (*protocol.Response, error) {
-	if leader == nil {
+	if request.Leader == nil {
 		return nil, errMissingLeaderKey
 	}
+	release := newLeaderTxn(request.Leader, protocol.Operation{Kind: protocol.OperationDelete})
+	return s.releaseHold(ctx, request.Leader.Key, release)
+}
+
+// newLeaderTxn applies operation to the key of an election's leader, if it still leads.
+func newLeaderTxn(leader *leaderKey, operation protocol.Operation) *protocol.Txn {
 	operation.Key = leader.Key
-	txn := lock.NewGuardedTxn(&protocol.Lock{Key: leader.Key, Token: clampToUnsigned(leader.Revision)}, operation)
-	return s.execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
+	return lock.NewGuardedTxn(&protocol.Lock{Key: leader.Key, Token: clampToUnsigned(leader.Revision)}, operation)
 }
 
 func (s *Server) serveLeader(ctx context.Context, request *nameRequest) (*leaderResponse, error) {

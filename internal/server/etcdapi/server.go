@@ -65,7 +65,7 @@ type Config struct {
 	ClusterID       identity.ClusterID
 	MaxRequestBytes int
 	Logger          *slog.Logger
-	// MaxAcceptedBytes, if it is higher, replaces MaxRequestBytes as the limit of a gRPC request.
+	// MaxAcceptedBytes, if it is higher, replaces MaxRequestBytes as the limit of a request.
 	MaxAcceptedBytes int
 	// MaxConnections is the capacity of which each member has a share. Limits reports it, and may be nil.
 	MaxConnections int64

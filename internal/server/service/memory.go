@@ -13,6 +13,8 @@ const (
 	maxSmallResponseBytes = 1 << 20
 	// keyMemoryBytes is the memory of one key of a result besides its content, with a front end's conversion.
 	keyMemoryBytes = 256
+	// receiveMemoryDivisor gives the part of the memory that is for requests that have arrived in part.
+	receiveMemoryDivisor = 10
 )
 
 // Memory lets a front end keep a response counted until its client has taken it. The service counts a read's
@@ -115,4 +117,11 @@ func (s *ResponseSize) addTxn(txn *protocol.TxnResult) {
 			s.contentBytes += len(result.KeyValues[index].Key) + len(result.KeyValues[index].Value)
 		}
 	}
+}
+
+// GetMaxForwardedBytes returns the largest request that a node with memoryBytes can pass on to the leader. A JSON
+// request takes 7/3 of its size from the member's share of receive_bytes: as base64, and as a gRPC message.
+func GetMaxForwardedBytes(memoryBytes int64) int {
+	fittingBytes := share.GetShare(memoryBytes/receiveMemoryDivisor, 0) * 2 / 5
+	return int(min(max(fittingBytes, protocol.DefaultMaxRequestBytes), protocol.MaxRequestBytesCeiling))
 }

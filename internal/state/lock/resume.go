@@ -135,28 +135,6 @@ func (a *attempt) withdrawSharedKey() (isGone bool) {
 	return len(results[len(results)-1].KeyValues) == 0
 }
 
-// ReleaseCurrent deletes key, whose token the caller does not know, and returns the log index after that. It reads
-// the token first, so a deletion that applies after the end of ctx cannot free a later hold.
-func ReleaseCurrent(ctx context.Context, backend Backend, key []byte) (logIndex uint64, err error) {
-	// The deletion never runs. It takes the read to the leader, so that a node that lags does not delay it.
-	read := NewGuardedTxn(&protocol.Lock{Key: key}, newDeleteOperation(key))
-	read.Else = []protocol.Operation{newMetadataOperation(key)}
-	response, err := executeTxn(ctx, backend, read)
-	if err != nil {
-		return 0, err
-	}
-	if keys := response.Txn.Results[0].KeyValues; len(keys) > 0 {
-		if err := ctx.Err(); err != nil {
-			return 0, err
-		}
-		held := &protocol.Lock{Key: key, Token: keys[0].CreateIndex}
-		if response, err = executeTxn(ctx, backend, NewGuardedTxn(held, newDeleteOperation(key))); err != nil {
-			return 0, err
-		}
-	}
-	return response.LogIndex, nil
-}
-
 func newUnchangedCompare(key []byte, modIndex uint64) protocol.Compare {
 	return protocol.Compare{KeyRange: protocol.KeyRange{Key: key}, Field: protocol.FieldModIndex, Number: int64(modIndex)}
 }

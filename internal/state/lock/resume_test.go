@@ -212,18 +212,46 @@ func TestGrantThatIsStoredIsNeverWithdrawn(t *testing.T) {
 }
 
 func TestDelayedReleaseKeepsALaterHold(t *testing.T) {
-	for delayedNumber := 1; delayedNumber <= 2; delayedNumber++ {
-		runTest(t, func(t *testing.T, b *backend) {
-			key, delaying := startAttempt(t, b, 1).lock.Key, b.delayRequest(delayedNumber)
-			ctx, cancel := context.WithCancel(t.Context())
-			go func() { _, _ = lock.ReleaseCurrent(ctx, delaying, key) }()
+	for _, requestID := range []string{"", "unlock"} {
+		for _, isResumed := range []bool{false, true} {
+			for delayedNumber := 1; delayedNumber <= 2; delayedNumber++ {
+				runTest(t, func(t *testing.T, b *backend) {
+					key, delaying := startAttempt(t, b, 1).lock.Key, b.delayRequest(delayedNumber)
+					ctx, cancel := context.WithCancel(t.Context())
+					go func() { _, _ = lock.ReleaseCurrent(ctx, delaying, key, lock.NewDeleteTxn(key), requestID) }()
+					synctest.Wait()
+					cancel()
+					if !isResumed {
+						_, err := lock.ReleaseCurrent(t.Context(), b, key, lock.NewDeleteTxn(key), "")
+						require.NoError(t, err)
+						require.Empty(t, b.getHolderValue())
+					}
+					later := startAttempt(t, b, 1)
+					delaying.endDelay()
+					require.True(t, b.release(later.lock))
+				})
+			}
+		}
+	}
+}
+
+func TestLiveReleaseOutlastsAPutAndReplaysItsRequestID(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBackend(t, clusterVersion)
+			held, delaying := startAttempt(t, b, 1).lock, b.delayRequest(2)
+			release := lock.NewDeleteTxn(held.Key)
+			var first *protocol.Response
+			go func() { first, _ = lock.ReleaseCurrent(t.Context(), delaying, held.Key, release, "unlock") }()
 			synctest.Wait()
-			cancel()
-			_, err := lock.ReleaseCurrent(t.Context(), b, key)
-			require.NoError(t, err)
-			require.Empty(t, b.getHolderValue())
-			later := startAttempt(t, b, 1)
+			b.proclaim(held, "serving")
 			delaying.endDelay()
+			require.Empty(t, b.getHolderValue())
+
+			later := startAttempt(t, b, 1)
+			replay, err := lock.ReleaseCurrent(t.Context(), b, held.Key, release, "unlock")
+			require.NoError(t, err)
+			require.Equal(t, first.LogIndex, replay.LogIndex)
 			require.True(t, b.release(later.lock))
 		})
 	}
