@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -21,7 +22,6 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
-	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -29,6 +29,7 @@ import (
 
 type backupOptions struct {
 	configPath, nodeName          string
+	nodeConfigPath                string
 	isLocal, isVerifyOnly, isJSON bool
 	omitsEvents                   bool
 }
@@ -65,6 +66,10 @@ and every appended event that the log retains. The client needs the admin grant.
 	flags.StringVar(&options.nodeName, "node", "", "`name` of the voter or follower to copy from (default any voter)")
 	flags.BoolVar(&options.isLocal, "local", false, "copy the node's own state, which may lag; works without a quorum")
 	flags.BoolVar(&options.omitsEvents, "no-events", false, "omit the appended events, which take a scan of the log")
+	flags.StringVar(&options.nodeConfigPath, "from-node", "", "copy the data of the stopped node with this `CONFIG` file")
+	for _, other := range []string{"node", "no-events"} {
+		command.MarkFlagsMutuallyExclusive("from-node", other)
+	}
 	flags.BoolVar(&options.isVerifyOnly, "verify", false, "only verify an existing FILE")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return command
@@ -100,15 +105,22 @@ func runBackup(ctx context.Context, options *backupOptions, path string, progres
 }
 
 func saveBackup(ctx context.Context, options *backupOptions, path string, progress *progressReporter) error {
-	config, err := loadClientConfig(options.configPath)
-	if err != nil {
-		return err
-	}
 	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s already exists", path))
 	}
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("directory of %s: %w", path, err)
+	}
+	if options.nodeConfigPath != "" {
+		progress.setStage("copying from %s", options.nodeConfigPath)
+		_, err := useStoppedNode(options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
+			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
+		})
+		return err
+	}
+	config, err := loadClientConfig(options.configPath)
+	if err != nil {
+		return err
 	}
 	if options.isLocal {
 		addNamedNode(&config, options.nodeName)
@@ -149,7 +161,10 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 			_, err = requester.OnNode(source.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers})
 		}
 		if err == nil || options.isLocal {
-			err = downloadBackup(ctx, keyed, request, path)
+			err = writeBackupFile(path, func(file io.Writer) error {
+				_, err := backup.Download(ctx, keyed, request, file)
+				return err
+			})
 		}
 		if err == nil {
 			return nil
@@ -235,14 +250,14 @@ func sortByOldestIndex(nodes []identity.Key, oldestIndexes map[identity.Key]uint
 	})
 }
 
-// downloadBackup gives the file its name only once it is complete and durable.
-func downloadBackup(ctx context.Context, keyed *transport.Transport, request backup.Request, path string) error {
+// writeBackupFile gives the file its name only once it is complete and durable.
+func writeBackupFile(path string, write func(io.Writer) error) error {
 	file, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*"+disk.TemporarySuffix)
 	if err != nil {
 		return err
 	}
 	defer os.Remove(file.Name())
-	_, err = backup.Download(ctx, keyed, request, file)
+	err = write(file)
 	if err == nil {
 		err = file.Sync()
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"io"
 	"os"
 	"path/filepath"
 	"testing"
@@ -23,7 +24,10 @@ func TestBackupKeepsAFileThatAppearsDuringTheDownload(t *testing.T) {
 	request := backup.Request{ClusterID: config.ClusterID, Node: seeds[0]}
 	request.OnProgress = func(int64, int64) { require.NoError(t, os.WriteFile(path, []byte("newer"), 0o600)) }
 
-	require.ErrorIs(t, downloadBackup(t.Context(), keyed, request, path), os.ErrExist)
+	require.ErrorIs(t, writeBackupFile(path, func(file io.Writer) error {
+		_, err := backup.Download(t.Context(), keyed, request, file)
+		return err
+	}), os.ErrExist)
 	content, err := os.ReadFile(path)
 	require.NoError(t, err)
 	require.Equal(t, "newer", string(content))

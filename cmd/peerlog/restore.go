@@ -92,7 +92,7 @@ members from the newest old node that --config reaches, or from another flag.`,
 	flags.StringVar(&options.backupPath, "from", "", "backup `FILE`")
 	flags.StringVar(&options.nodeConfigPath, "from-node", "", "`CONFIG` file of a stopped voter or follower")
 	flags.BoolVar(&options.ignoresOtherSurvivors, "ignore-other-survivors", false,
-		"with --from-node, do not ask the running nodes whether one has a newer log")
+		"with --from-node, do not ask the running nodes whether one has a newer or longer log")
 	flags.StringVar(&options.eventsPath, "events-from", "",
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
 	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
@@ -154,7 +154,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if options.membersPath == "" {
 		progress.setStage("looking for the newest member list")
 		restored := memberSource{list: source.Store.Members(), origin: cmp.Or(options.backupPath, options.nodeConfigPath)}
-		newest, err := findNewestMembers(ctx, options, oldClusterID, restored)
+		newest, err := findNewestMembers(ctx, options, oldClusterID, restored, source.Store.Position())
 		if err != nil {
 			return result, err
 		}
@@ -203,7 +203,7 @@ func loadRestoreSource(
 		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
 			if !options.ignoresOtherSurvivors {
 				progress.setStage("comparing the logs of the other survivors")
-				if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
+				if result.Survivors, err = compareSurvivors(ctx, config, survivor, options.eventsPath != ""); err != nil {
 					return err
 				}
 			}

@@ -19,6 +19,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // memberQueryTimeout is how long a restore waits for the nodes of the old cluster, most of which may be down.
@@ -50,13 +51,14 @@ func (o *restoreOptions) checkMemberChoice() error {
 
 // findNewestMembers returns the newest list among restored and those that options lead to.
 func findNewestMembers(
-	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID, restored memberSource,
+	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID,
+	restored memberSource, position store.Position,
 ) (memberSource, error) {
 	var found memberSource
 	var err error
 	switch {
 	case options.membersNodeConfigPath != "":
-		found, err = readStoppedMembers(options.membersNodeConfigPath, clusterID)
+		found, err = readStoppedMembers(options.membersNodeConfigPath, clusterID, position)
 	case options.keepsBackupMembers || options.backupPath == "" && options.clientConfigPath == "":
 		return restored, nil
 	default:
@@ -86,10 +88,19 @@ func checkSameCluster(actual, expected identity.ClusterID) error {
 	return nil
 }
 
-func readStoppedMembers(configPath string, clusterID identity.ClusterID) (memberSource, error) {
+// readStoppedMembers ignores the node's unapplied entries if its log is older than restored,
+// because a later leader may have given their version of the list to another change.
+func readStoppedMembers(
+	configPath string, clusterID identity.ClusterID, restored store.Position,
+) (memberSource, error) {
 	found := memberSource{origin: configPath}
 	stoppedID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) (err error) {
-		found.list, err = replica.ReadNewestMembers()
+		var end logEnd
+		end.index, end.term = replica.Log.Last()
+		found.list = replica.Store.Members()
+		if compareLogEnds(end, logEnd{term: restored.Term, index: restored.RaftIndex}) >= 0 {
+			found.list, err = replica.ReadNewestMembers()
+		}
 		return err
 	})
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -14,7 +15,11 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
@@ -82,12 +87,11 @@ func TestRestoreNamesARestartedVoterWithANewerMemberList(t *testing.T) {
 		"restore", "--from", file, "--config", c.configPath, "--dir", file+".restored")
 }
 
-// waitForMembersVersion waits until the status of member reports version.
-func waitForMembersVersion(t *testing.T, member *devcluster.Node, version uint64) {
+func waitForNodeStatus(t *testing.T, member *devcluster.Node, isExpected func(node.Status) bool) {
 	require.Eventually(t, func() bool {
 		status, err := member.Fetch(t.Context(), "/status")
 		var decoded node.Status
-		return err == nil && json.Unmarshal(status, &decoded) == nil && decoded.MembersVersion == version
+		return err == nil && json.Unmarshal(status, &decoded) == nil && isExpected(decoded)
 	}, time.Minute, 20*time.Millisecond)
 }
 
@@ -100,7 +104,8 @@ func TestRestoreRefusesAListThatIsOlderThanThatOfARelay(t *testing.T) {
 	var list client.MemberList
 	key := identity.GeneratePrivateKey().Public().String()
 	c.runJSON(0, &list, "member", "add", "added", "--role=client", "--key", key)
-	waitForMembersVersion(t, c.cluster.FindByName("relay-1"), list.Version)
+	relay := c.cluster.FindByName("relay-1")
+	waitForNodeStatus(t, relay, func(status node.Status) bool { return status.MembersVersion == list.Version })
 	c.cluster.FindByName("voter-1").Kill()
 	require.NoError(t, follower.Start())
 
@@ -118,4 +123,32 @@ func TestRestoreRefusesAListThatIsOlderThanThatOfAFollower(t *testing.T) {
 	require.Equal(t, "voter", selectMembers(answers).origin)
 	require.ErrorContains(t, checkNoNewerMembers(older.Version(), answers, 0), "depot has the newest member list")
 	require.NoError(t, checkNoNewerMembers(older.Version(), answers[1:], older.Version()))
+}
+
+func TestRestoreIgnoresAMemberChangeThatALaterLeaderReplaced(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c.run(0, "put", "job", "done")
+	stopNodes(t, c.cluster)
+	configPath := c.cluster.Nodes[0].ConfigPath
+	var last store.Position
+	var appliedVersion uint64
+	clusterID, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) error {
+		applied := replica.Store.Members()
+		added := membership.Member{Name: "added", Key: identity.Key{1}, Role: membership.RoleClient}
+		uncommitted, err := applied.Replace(append(slices.Clone(applied.Members()), added))
+		require.NoError(t, err)
+		appliedVersion = applied.Version()
+		commitIndex, term := replica.Log.Last()
+		last = store.Position{RaftIndex: commitIndex + 1, Term: term}
+		entry := wal.Entry{Index: last.RaftIndex, Term: term, Data: (&record.Batch{Members: uncommitted}).Encode()}
+		require.NoError(t, replica.Log.Append([]wal.Entry{entry}, wal.HardState{Term: term, Commit: commitIndex}))
+		return replica.Log.Sync()
+	})
+	require.NoError(t, err)
+
+	for backupTerm, expected := range map[uint64]uint64{last.Term: appliedVersion + 1, last.Term + 1: appliedVersion} {
+		found, err := readStoppedMembers(configPath, clusterID, store.Position{RaftIndex: last.RaftIndex, Term: backupTerm})
+		require.NoError(t, err)
+		require.Equal(t, expected, found.list.Version())
+	}
 }

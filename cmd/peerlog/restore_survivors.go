@@ -25,6 +25,8 @@ type logEnd struct {
 	term, index uint64
 	// isLowerBound is set for a node of protocol version 1, which reports only its applied index.
 	isLowerBound bool
+	// oldestLogIndex begins the log, or is 0 if the node does not report it.
+	oldestLogIndex uint64
 }
 
 func (e logEnd) String() string {
@@ -62,9 +64,12 @@ func (c *survivorComparison) formatReport() string {
 	return text.String()
 }
 
-// compareSurvivors fails if a running voter or follower has a newer log than survivor.
+// compareSurvivors fails if a running voter or follower has a newer log than survivor, or, unless
+// hasEventsFile is set, a part of the log that survivor lacks.
 // It connects with the key of config, whose node must be stopped.
-func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup.Replica) (*survivorComparison, error) {
+func compareSurvivors(
+	ctx context.Context, config *node.Config, survivor *backup.Replica, hasEventsFile bool,
+) (*survivorComparison, error) {
 	members, err := survivor.ReadNewestMembers()
 	if err != nil {
 		return nil, err
@@ -111,7 +116,28 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 		return nil, fmt.Errorf("%v has a newer log than %v. Stop %s and restore from it, "+
 			"or pass --ignore-other-survivors to lose its later writes", newest, own, newest.nodeName)
 	}
-	return comparison, ctx.Err()
+	if !hasEventsFile {
+		err = checkNoOlderEvents(survivor, ends)
+	}
+	return comparison, cmp.Or(err, ctx.Err())
+}
+
+// checkNoOlderEvents fails if one of ends reaches back into a part of the log that survivor lacks.
+func checkNoOlderEvents(survivor *backup.Replica, ends []*logEnd) error {
+	var longest *logEnd
+	for _, end := range ends {
+		if end != nil && end.oldestLogIndex > 0 && (longest == nil || end.oldestLogIndex < longest.oldestLogIndex) {
+			longest = end
+		}
+	}
+	missingIndex, err := survivor.FindLastMissingIndex()
+	if err != nil || longest == nil || missingIndex < longest.oldestLogIndex {
+		return err
+	}
+	return fmt.Errorf("this node has the newest log, but lacks events up to log index %d, "+
+		"and the log of %s begins at %d. Stop %[2]s, save its events with `peerlog backup --from-node CONFIG FILE` "+
+		"on its machine, and pass that file as --events-from, or pass --ignore-other-survivors to lose them",
+		missingIndex, longest.nodeName, longest.oldestLogIndex)
 }
 
 // queryLogEnd returns nil if the node does not answer.
@@ -125,7 +151,9 @@ func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membe
 	if status.LastEntry == nil {
 		return &logEnd{nodeName: name, index: status.RaftIndex, isLowerBound: true}
 	}
-	return &logEnd{nodeName: name, term: status.LastEntry.Term, index: status.LastEntry.RaftIndex}
+	return &logEnd{
+		nodeName: name, term: status.LastEntry.Term, index: status.LastEntry.RaftIndex, oldestLogIndex: status.OldestLogIndex,
+	}
 }
 
 // queryRelayMembers returns the newest of known and the relays' lists, which name the nodes that were added while the

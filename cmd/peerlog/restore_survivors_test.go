@@ -81,10 +81,36 @@ func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
 	var list client.MemberList
 	key := identity.GeneratePrivateKey().Public().String()
 	c.runJSON(0, &list, "member", "add", "added", "--role=follower", "--key", key)
-	waitForMembersVersion(t, relay, list.Version)
+	waitForNodeStatus(t, relay, func(status node.Status) bool { return status.MembersVersion == list.Version })
 	c.cluster.FindByName("voter-1").Kill()
 
 	var result restoreResult
 	c.runJSON(0, &result, "restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
 	require.Contains(t, result.Survivors.NotCompared, "added")
+}
+
+func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
+	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")
+	require.NoError(t, follower.Stop())
+	config, err := node.LoadConfig(follower.ConfigPath)
+	require.NoError(t, err)
+	require.NoError(t, os.RemoveAll(config.DataDirectory))
+	for range 3 {
+		c.run(0, "log", "append", "job", "done")
+	}
+	require.NoError(t, follower.Start())
+	c.run(0, "wait", follower.Name)
+	require.NoError(t, follower.Stop())
+	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
+	directory := t.TempDir()
+	file := filepath.Join(directory, "file.backup")
+	restore := []string{"restore", "--from-node", follower.ConfigPath, "--dir", filepath.Join(directory, "restored")}
+
+	c.requireFailure(exitFailure, "the log of voter-1 begins at", restore...)
+	require.NoError(t, voter.Stop())
+	c.run(0, "backup", "--from-node", voter.ConfigPath, file)
+	var result restoreResult
+	c.runJSON(0, &result, append(restore, "--events-from", file)...)
+	require.EqualValues(t, 3, result.Events.Count)
 }

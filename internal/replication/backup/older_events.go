@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -15,7 +19,7 @@ import (
 // A follower lacks the events from before it joined. The backup must be of clusterID, which is
 // source's cluster, or the one that this cluster was restored from.
 func (r *Replica) CopyWithOlderEvents(
-	ctx context.Context, source *Replica, clusterID identity.ClusterID, input io.Reader,
+	ctx context.Context, source *Replica, clusterID identity.ClusterID, input io.ReadSeeker,
 ) error {
 	file := newFileReader(input)
 	if err := file.readChunks(func([]byte) error { return ctx.Err() }); err != nil {
@@ -29,16 +33,22 @@ func (r *Replica) CopyWithOlderEvents(
 	case file.summary.ClusterID != clusterID && !isFoundingBackup:
 		return fmt.Errorf("the backup is of cluster %s, and the node's cluster %s was not restored from it",
 			file.summary.ClusterID, clusterID)
-	case end.RaftIndex > position.RaftIndex:
-		return fmt.Errorf("the backup at log index %d is newer than the node at %d; restore from the backup",
-			end.LogIndex, position.LogIndex)
 	}
-	err := r.copySnapshotAndEvents(ctx, source, func(add func(wal.Entry) error) error {
-		if err := file.readEvents(add); err != nil {
-			return err
+	err := source.checkHistoryIncludes(end)
+	switch {
+	case err != nil:
+	case end.RaftIndex > position.RaftIndex: // source has not applied that far, so the state comes from the backup too
+		if _, err = input.Seek(0, io.SeekStart); err == nil {
+			_, err = r.LoadFile(ctx, input)
 		}
-		return exportEvents(ctx, source.Store, end.RaftIndex, position, add)
-	})
+	default:
+		err = r.copySnapshotAndEvents(ctx, source, func(add func(wal.Entry) error) error {
+			if err := file.readEvents(add); err != nil {
+				return err
+			}
+			return exportEvents(ctx, source.Store, end.RaftIndex, position, add)
+		})
+	}
 	if err != nil {
 		return err
 	}
@@ -57,9 +67,75 @@ func (r *Replica) CopyWithOlderEvents(
 	return r.copyLogTail(source)
 }
 
+// checkHistoryIncludes fails unless the position of a backup is in the replica's history or its unapplied log.
+func (r *Replica) checkHistoryIncludes(end store.Position) error {
+	var hasDiverged bool
+	var err error
+	switch lastIndex, _ := r.Log.Last(); {
+	case end.RaftIndex > lastIndex:
+		return fmt.Errorf("the backup at log index %d is newer than the node at %d; restore from the backup",
+			end.LogIndex, r.Store.Position().LogIndex)
+	case end.RaftIndex > r.Store.Position().RaftIndex:
+		var term uint64
+		term, err = r.Log.Term(end.RaftIndex)
+		hasDiverged = term != end.Term
+	default:
+		hasDiverged, err = feed.HasDiverged(r.Store, end)
+	}
+	if err == nil && hasDiverged {
+		return fmt.Errorf("the backup ends at Raft index %d in term %d, which is not in the node's history; "+
+			"after a forced recovery, use a backup from before the lost writes", end.RaftIndex, end.Term)
+	}
+	return err
+}
+
+// FindLastMissingIndex returns the highest log index whose events the replica lacks, or 0.
+// The indexes that a restore has skipped do not count.
+func (r *Replica) FindLastMissingIndex() (uint64, error) {
+	r.Store.EnableBackfill(false)
+	gaps, err := r.Store.ListGaps()
+	if err != nil {
+		return 0, err
+	}
+	for _, gap := range slices.Backward(gaps) {
+		if !gap.IsOldest && gap.Through.LogIndex > gap.After.LogIndex {
+			return gap.Through.LogIndex, nil
+		}
+	}
+	oldestIndex, err := r.Store.GetOldestLogIndex()
+	if err != nil || oldestIndex <= record.InitialLogIndex+1 {
+		return 0, err
+	}
+	return oldestIndex - 1, nil
+}
+
 // SummarizeEvents describes the events that the replica holds.
 func (r *Replica) SummarizeEvents(ctx context.Context) (*EventSummary, error) {
 	events := newEventSequence(r.Store.Position())
 	err := exportEvents(ctx, r.Store, 0, events.snapshot, events.addEntry)
 	return &events.summary, err
+}
+
+// Save writes a backup file with the applied state and the events of the replica.
+func (r *Replica) Save(ctx context.Context, clusterID identity.ClusterID, output io.Writer) error {
+	position := r.Store.Position()
+	if position.RaftIndex == 0 {
+		return ErrNoData
+	}
+	writer, err := newFileWriter(output, clusterID, time.Now(), true)
+	if err != nil {
+		return err
+	}
+	if err := exportChunks(ctx, r.Store, writer.addChunk); err != nil {
+		return err
+	}
+	if err := writer.startEvents(); err != nil {
+		return err
+	}
+	addEvents := func(entry wal.Entry) error { return writer.addEvents(encodeEventEntry(entry)) }
+	if err := exportEvents(ctx, r.Store, 0, position, addEvents); err != nil {
+		return err
+	}
+	_, err = writer.finish()
+	return err
 }

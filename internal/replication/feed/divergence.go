@@ -95,6 +95,12 @@ func describeUncommittedIndex(appliedIndex, readIndex uint64) string {
 	return fmt.Sprintf("the child has applied raft index %d, but the cluster's log ends at %d", appliedIndex, readIndex)
 }
 
+// HasDiverged reports whether the history of source contradicts position, which source has reached.
+func HasDiverged(source *store.Store, position store.Position) (bool, error) {
+	text, err := describeDivergence(source, position)
+	return text != "", err
+}
+
 // describeDivergence returns how the history of source contradicts position, or "" if it agrees or no longer tells.
 func describeDivergence(source *store.Store, position store.Position) (text string, err error) {
 	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(source) {

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+func saveReplica(t *testing.T, replica *Replica) *bytes.Reader {
+	var file bytes.Buffer
+	require.NoError(t, replica.Save(t.Context(), identity.ClusterID{}, &file))
+	return bytes.NewReader(file.Bytes())
+}
+
+func TestBackupOfALostHistoryDoesNotReplaceTheSurvivorsEvents(t *testing.T) {
+	lost, survivor := openMemoryReplica(t), openMemoryReplica(t)
+	appendEvents(t, lost, 8, nil)
+	appendEvents(t, survivor, 3, nil)
+	require.NoError(t, survivor.commitEntries(wal.Entry{Index: 4, Term: 9}))
+	appendEvents(t, survivor, 12, nil)
+
+	err := openMemoryReplica(t).CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, saveReplica(t, lost))
+	require.ErrorContains(t, err, "not in the node's history")
+}
+
+func TestSurvivorGetsItsGapFromABackupThatItHasNotApplied(t *testing.T) {
+	complete, survivor := openMemoryReplica(t), openMemoryReplica(t)
+	expected := appendEvents(t, complete, 10, nil)
+	require.NoError(t, survivor.installSnapshot(func(addChunk func([]byte) error) error {
+		return exportChunks(t.Context(), complete.Store, addChunk)
+	}))
+	expected = append(expected, appendEvents(t, complete, 2, nil)...)
+	file := saveReplica(t, complete)
+	expected = append(expected, appendEvents(t, complete, 1, nil)...)
+	tail, err := complete.Log.Read(11, 13, logReadBytes)
+	require.NoError(t, err)
+	require.NoError(t, survivor.Log.Append(tail, wal.HardState{Term: 1, Commit: 10}))
+
+	for replica, expectedIndex := range map[*Replica]uint64{complete: 0, survivor: 11} {
+		missingIndex, err := replica.FindLastMissingIndex()
+		require.NoError(t, err)
+		require.Equal(t, expectedIndex, missingIndex)
+	}
+	copied := openMemoryReplica(t)
+	require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, file))
+	require.Equal(t, expected, listEvents(t, copied))
+}
