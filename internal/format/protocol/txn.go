@@ -210,3 +210,18 @@ func (t *Txn) GetSize() int {
 	}
 	return size
 }
+
+// GetMaxAtIndex returns the highest AtIndex among the ranges of both branches, or 0.
+func (t *Txn) GetMaxAtIndex() (maxIndex uint64) {
+	for _, branch := range [][]Operation{t.Then, t.Else} {
+		for index := range branch {
+			switch operation := &branch[index]; {
+			case operation.Kind == OperationTxn:
+				maxIndex = max(maxIndex, operation.Txn.GetMaxAtIndex())
+			case operation.Kind == OperationRange && operation.Range != nil:
+				maxIndex = max(maxIndex, operation.Range.AtIndex)
+			}
+		}
+	}
+	return maxIndex
+}

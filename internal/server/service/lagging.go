@@ -114,7 +114,7 @@ func (s *Service) shouldForwardRead(request *protocol.Request) bool {
 	if request.Kind != protocol.KindTxn || !isPointRead(request.Txn) {
 		return false
 	}
-	mustWait := !request.Read.Local || request.Read.MinIndex > s.GetLogIndex()
+	mustWait := !request.Read.Local || request.Read.MinIndex > s.GetLogIndex() || s.isAheadOfStore(request.Txn)
 	return mustWait && s.isLagging() && !s.GetView().IsInMinority
 }
 

@@ -186,6 +186,28 @@ func (s *Service) waitUntilCurrent(ctx context.Context, options protocol.ReadOpt
 	return s.waitForMinIndexes(ctx, options)
 }
 
+// isAheadOfStore reports whether txn reads at a log index that this node has not applied.
+func (s *Service) isAheadOfStore(txn *protocol.Txn) bool {
+	atIndex := txn.GetMaxAtIndex()
+	return atIndex != 0 && atIndex > s.GetLogIndex()
+}
+
+// isUnconfirmedFutureIndex reports whether err, the result of request, may only mean that this node lags.
+func isUnconfirmedFutureIndex(request *protocol.Request, err error) bool {
+	mayBeStale := request.Read.Local || request.Read.MaxStaleness > 0
+	return request.Kind == protocol.KindTxn && mayBeStale && protocol.GetCode(err) == protocol.CodeFutureIndex
+}
+
+// waitForAtIndexes returns nil once the store has every AtIndex of request that the cluster had reached at the call.
+func (s *Service) waitForAtIndexes(ctx context.Context, request *protocol.Request) error {
+	options := protocol.ReadOptions{Local: true, MinIndex: request.Txn.GetMaxAtIndex(), MaxWait: request.Read.MaxWait}
+	err := s.waitUntilCurrent(ctx, options)
+	if protocol.GetCode(err) == protocol.CodeFutureIndex { // that range may be in a branch that is not taken
+		return nil
+	}
+	return err
+}
+
 func getReadTimeout(options protocol.ReadOptions) time.Duration {
 	if options.MaxWait > 0 {
 		return min(catchUpTimeout, options.MaxWait)

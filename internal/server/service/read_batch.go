@@ -59,7 +59,7 @@ func (b *readBatcher) accepts(request *protocol.Request) bool {
 		return false
 	}
 	if b.options.Local {
-		return request.Read.Local && b.service.isCurrent(request.Read)
+		return request.Read.Local && b.service.isCurrent(request.Read) && !b.service.isAheadOfStore(request.Txn)
 	}
 	return request.Read == b.options
 }

@@ -100,14 +100,28 @@ func (s *Service) startRead(ctx context.Context, read pendingRead, isCurrent boo
 				return nil, err
 			}
 		}
-		for {
-			response, err := s.readAuthorized(ctx, read.caller, read.request, &memory)
-			if !errors.Is(err, errMemoryShort) {
-				return response, err
-			}
-			if err := memory.waitForNeeded(ctx); err != nil {
-				return nil, err
-			}
+		response, err := s.readWithinMemory(ctx, read, &memory)
+		if !isUnconfirmedFutureIndex(read.request, err) {
+			return response, err
 		}
+		if err := s.waitForAtIndexes(ctx, read.request); err != nil {
+			return nil, err
+		}
+		return s.readWithinMemory(ctx, read, &memory)
 	})
+}
+
+// readWithinMemory repeats read until memory covers its response.
+func (s *Service) readWithinMemory(
+	ctx context.Context, read pendingRead, memory *readMemory,
+) (*protocol.Response, error) {
+	for {
+		response, err := s.readAuthorized(ctx, read.caller, read.request, memory)
+		if !errors.Is(err, errMemoryShort) {
+			return response, err
+		}
+		if err := memory.waitForNeeded(ctx); err != nil {
+			return nil, err
+		}
+	}
 }

@@ -361,6 +361,9 @@ func (b boundService) Execute(ctx context.Context, request *protocol.Request) (*
 }
 
 func (b boundService) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
-	// After a compaction error a lock reads its queue again, which is sooner than the backfill.
-	return b.service.watchForLock(watch.WithoutBackfillWait(ctx), b.caller, request, send)
+	if !lock.NeedsHistory(ctx) {
+		// After a compaction error a lock reads its queue again, which is sooner than the backfill.
+		ctx = watch.WithoutBackfillWait(ctx)
+	}
+	return b.service.watchForLock(ctx, b.caller, request, send)
 }

@@ -1,8 +1,11 @@
 package lock
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"maps"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -30,40 +33,62 @@ func readHolder(ctx context.Context, backend Backend, name []byte, atIndex uint6
 	return nil, logIndex, nil
 }
 
+type needsHistoryKey struct{}
+
+// NeedsHistory reports whether a Backend's watch with ctx must wait for history that its node is still copying.
+// The other watches of this package can read the current state instead.
+func NeedsHistory(ctx context.Context) bool { return ctx.Value(needsHistoryKey{}) != nil }
+
+// holderChange is the log index at which a holder ended, or a free lock got one. Its zero value means now.
+type holderChange struct {
+	logIndex uint64
+	// minCreateIndex is at most the create index of every contender at logIndex.
+	minCreateIndex uint64
+}
+
 // Observe sends the holder of the lock name, each new value of that holder, and then the next holder, until ctx ends
-// or send fails. It omits a holder only if it falls behind the node's history.
+// or send fails. It omits a holder only if it needs events that the node's log lacks.
 func Observe(
 	ctx context.Context, backend Backend, name []byte, send func(holder *record.KeyValue, logIndex uint64) error,
 ) error {
-	var changeIndex uint64
+	ctx = context.WithValue(ctx, needsHistoryKey{}, true)
+	var change holderChange
 	for {
 		var err error
-		changeIndex, err = observeHolder(ctx, backend, name, changeIndex, send)
+		change, err = observeHolder(ctx, backend, name, change, send)
 		if err != nil && protocol.GetCode(err) != protocol.CodeCompacted {
 			return err
 		}
 	}
 }
 
-// observeHolder follows the holder at atIndex. It returns the log index at which the holder changed, or else 0.
+// observeHolder follows the holder after change. It returns the next change, or else the zero value.
 func observeHolder(
-	ctx context.Context, backend Backend, name []byte, atIndex uint64, send func(*record.KeyValue, uint64) error,
-) (changeIndex uint64, _ error) {
-	holder, logIndex, err := readHolder(ctx, backend, name, atIndex)
+	ctx context.Context, backend Backend, name []byte, change holderChange, send func(*record.KeyValue, uint64) error,
+) (next holderChange, _ error) {
+	holder, logIndex, err := readHolder(ctx, backend, name, change.logIndex)
+	if change.logIndex != 0 && protocol.GetCode(err) == protocol.CodeCompacted {
+		logIndex = change.logIndex
+		holder, err = replayHolder(ctx, backend, name, change)
+	}
 	if err != nil {
-		return 0, err
+		return next, err
 	}
 	request := &protocol.WatchRequest{KeyRange: newQueueRange(name), StartIndex: logIndex + 1}
 	if holder != nil {
 		if err := send(holder, logIndex); err != nil {
-			return 0, err
+			return next, err
 		}
 		request.KeyRange = protocol.KeyRange{Key: holder.Key}
 	}
 	err = backend.Watch(ctx, request, func(response *protocol.WatchResponse) error {
 		for _, event := range response.Events {
-			if holder == nil || event.Kind == record.KindDelete {
-				changeIndex = event.ModIndex
+			switch {
+			case holder == nil:
+				next = holderChange{logIndex: event.ModIndex, minCreateIndex: event.ModIndex}
+				return errStopWatch
+			case event.Kind == record.KindDelete:
+				next = holderChange{logIndex: event.ModIndex, minCreateIndex: holder.CreateIndex}
 				return errStopWatch
 			}
 			if err := send(&event.KeyValue, event.ModIndex); err != nil {
@@ -72,5 +97,32 @@ func observeHolder(
 		}
 		return nil
 	})
-	return changeIndex, ignoreStop(err)
+	return next, ignoreStop(err)
+}
+
+// replayHolder returns the holder after change, or nil, from the log. The log reaches further back than reads do,
+// whose history window also ends at each snapshot install.
+func replayHolder(ctx context.Context, backend Backend, name []byte, change holderChange) (*record.KeyValue, error) {
+	contenders := map[string]record.KeyValue{}
+	request := &protocol.WatchRequest{
+		KeyRange: newQueueRange(name), StartIndex: change.minCreateIndex, EndIndex: change.logIndex,
+	}
+	err := backend.Watch(ctx, request, func(response *protocol.WatchResponse) error {
+		for _, event := range response.Events {
+			if event.Kind == record.KindDelete {
+				delete(contenders, string(event.Key))
+				continue
+			}
+			contender := event.KeyValue // whose slices would retain the whole response
+			contender.Key, contender.Value = slices.Clone(event.Key), slices.Clone(event.Value)
+			contenders[string(event.Key)] = contender
+		}
+		return nil
+	})
+	if err != nil || len(contenders) == 0 {
+		return nil, err
+	}
+	return new(slices.MinFunc(slices.Collect(maps.Values(contenders)), func(a, b record.KeyValue) int {
+		return cmp.Or(cmp.Compare(a.CreateIndex, b.CreateIndex), bytes.Compare(a.Key, b.Key))
+	})), nil
 }
