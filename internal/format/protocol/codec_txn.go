@@ -125,7 +125,7 @@ func readTxn(decoder *wire.Decoder, budget *txnBudget, txn *Txn, thenStorage []O
 			Number:   decoder.ReadInt(),
 			Value:    decoder.ReadBytes(),
 		}
-		if compare.Field > FieldUnadoptedLease || compare.Relation > RelationNotEqual {
+		if compare.Field > FieldDeletionBound || compare.Relation > RelationNotEqual {
 			decoder.Failf("compare has field %d and relation %d", compare.Field, compare.Relation)
 		}
 		txn.Compares[index] = compare

@@ -87,6 +87,9 @@ const (
 	// FieldUnadoptedLease, of version 2, is for comparing one key in a write, with RelationEqual. It is the key's lease,
 	// unless a lock recipe of etcd's client has adopted the key as its own.
 	FieldUnadoptedLease
+	// FieldDeletionBound, of version 2, is for comparing one key in a write, with RelationLess. It is at least the log
+	// index at which a transaction last deleted the key from a lease, and at most the current log index.
+	FieldDeletionBound
 )
 
 // Relation is the operator of a Compare.

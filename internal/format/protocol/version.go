@@ -29,7 +29,7 @@ func (r *Request) GetMinClusterVersion() version.Protocol {
 	return version.V1
 }
 
-func isOfVersion2(compare Compare) bool { return compare.Field == FieldUnadoptedLease }
+func isOfVersion2(compare Compare) bool { return compare.Field >= FieldUnadoptedLease }
 
 // GetMinVersion returns the lowest version of a node that can serve the watch.
 func (r *WatchRequest) GetMinVersion() version.Protocol {

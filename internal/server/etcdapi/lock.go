@@ -58,7 +58,7 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 	defer cancel(nil)
 	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go}, lock.Request{
 		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume,
-		RequestID: requestID, PrepareJoin: prepareJoin, PrepareGrant: s.makeVisible,
+		RequestID: requestID, PrepareJoin: prepareJoin, PrepareGrant: s.makeVisible, KnownIndex: s.service.GetLogIndex(),
 	})
 	if err == nil {
 		if grant.IsReplay {

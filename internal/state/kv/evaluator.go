@@ -45,6 +45,7 @@ type Evaluator struct {
 	members         *membership.List
 	sessions        map[uint64]*session
 	lastFence       fence
+	deletions       deletionTable
 	proposedVersion version.Protocol // the cluster version after the unapplied batches
 	restoreTime     *time.Duration   // nil until getRestoreTime has read it
 
@@ -82,6 +83,7 @@ func NewEvaluator(state State, health VoterHealth, maxNamedRequests int) *Evalua
 		members: state.Members(), health: health, sessions: map[uint64]*session{},
 		proposedVersion: state.ClusterVersion(),
 		getWallTime:     time.Now,
+		deletions:       deletionTable{startIndex: position.LogIndex},
 		attributor:      newAttributor(state),
 	}
 }

@@ -108,6 +108,9 @@ func (t *txnExecution) evaluateCompare(compare *protocol.Compare) (bool, error) 
 	if compare.Field == protocol.FieldUnadoptedLease {
 		return isUnadopted(t.source, compare)
 	}
+	if compare.Field == protocol.FieldDeletionBound {
+		return int64(t.evaluator.deletions.getBound(compare.Key, t.baseIndex)) < compare.Number, nil
+	}
 	comparesValue := compare.Field == protocol.FieldValue
 	isEmpty, holds := true, true
 	err := scanRange(t.source, compare.KeyRange, store.Query{AtIndex: t.readIndex, KeysOnly: !comparesValue},
@@ -277,6 +280,9 @@ func (t *txnExecution) executeDelete(operation *protocol.Operation, result *prot
 			return err
 		}
 		t.addChange(record.KindDelete, record.KeyValue{Key: keyValue.Key})
+		if keyValue.Lease != 0 {
+			t.evaluator.deletions.recordDeletion(keyValue.Key, t.logIndex)
+		}
 	}
 	result.Count = uint64(len(deleted))
 	return t.evaluator.checkEffectSize(0)

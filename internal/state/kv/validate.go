@@ -91,6 +91,9 @@ func (v *txnValidator) validateTxn(txn *protocol.Txn, depth int) error {
 		if compare.Field == protocol.FieldUnadoptedLease {
 			isValid = depth == 1 && txn.HasWrite() && compare.IsSingleKey() && compare.Relation == protocol.RelationEqual
 		}
+		if compare.Field == protocol.FieldDeletionBound {
+			isValid = depth == 1 && txn.HasWrite() && compare.IsSingleKey() && compare.Relation == protocol.RelationLess
+		}
 		if !isValid || compare.Relation > protocol.RelationNotEqual {
 			return protocol.Errorf(protocol.CodeInvalidArgument, "compare has the invalid field %d or relation %d", compare.Field, compare.Relation)
 		}

@@ -43,6 +43,9 @@ type Request struct {
 	Mode  Mode
 	// RequestID, in ModeResume, names the grant. A later attempt with it returns that grant, and changes nothing.
 	RequestID string
+	// KnownIndex, in ModeResume, is 0 or a log index from before the call. A delayed join then cannot put the key
+	// again after a later call has released it.
+	KnownIndex uint64
 	// OwnsLease withdraws the key by revoking Lease, so that one write leaves nothing behind.
 	OwnsLease bool
 	// GetWaitDeadline, if set, returns the end of the wait for a predecessor. Unlike the deadline of the call, that

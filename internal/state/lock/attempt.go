@@ -125,8 +125,15 @@ func (a *attempt) newJoinTxn() *protocol.Txn {
 	readNewest := newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true, Descending: true})
 	switch a.Mode {
 	case ModeResume, ModeReplace:
+		compares := []protocol.Compare{newEmptyCompare(key)}
+		if a.KnownIndex != 0 {
+			compares = append(compares, protocol.Compare{
+				KeyRange: key, Field: protocol.FieldDeletionBound,
+				Relation: protocol.RelationLess, Number: int64(a.KnownIndex + 1),
+			})
+		}
 		return &protocol.Txn{
-			Compares: []protocol.Compare{newEmptyCompare(key)},
+			Compares: compares,
 			Then:     a.appendPlainHolderRead([]protocol.Operation{readNewest, put}, 0),
 			Else:     []protocol.Operation{newMetadataOperation(a.key)},
 		}
@@ -145,6 +152,10 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 		if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
 			a.state = keyUnknown
 		}
+		if protocol.GetCode(err) == protocol.CodeUnsupported && a.KnownIndex != 0 { // at cluster version 1
+			a.KnownIndex = 0
+			continue
+		}
 		if protocol.GetCode(err) == protocol.CodePermissionDenied && a.readsPlainHolder {
 			a.readsPlainHolder = false
 			continue
@@ -158,6 +169,12 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 				return position{}, &BusyError{HolderKey: reached.predecessor.Key}
 			}
 			return reached, nil
+		}
+		if a.KnownIndex != 0 {
+			a.KnownIndex = response.LogIndex // the loop continues only if the call is alive after that index
+		}
+		if len(response.Txn.Results[0].KeyValues) == 0 {
+			continue
 		}
 		existing := response.Txn.Results[0].KeyValues[0]
 		if a.Mode == ModeTry {

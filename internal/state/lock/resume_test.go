@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/state/lock"
 )
 
@@ -84,6 +85,36 @@ func TestDelayedJoinKeepsThePositionOfItsRetry(t *testing.T) {
 		require.NotNil(t, retry.lock)
 		require.Nil(t, last.lock)
 	})
+}
+
+func TestDelayedJoinOfAStoppedNodeDoesNotTakeAReleasedLock(t *testing.T) {
+	for _, changesLeader := range []bool{false, true} {
+		runTest(t, func(t *testing.T, b *backend) {
+			request := lock.Request{Name: name, Lease: 1, Value: []byte("late"), KnownIndex: b.replica.Position().LogIndex}
+			runner, delaying := newRunner(t), b.delayRequest(1)
+			var stopNode context.CancelFunc
+			runner.Context, stopNode = context.WithCancel(runner.Context)
+			startRequest(t, delaying, runner, request).cancel()
+			stopNode()
+			require.True(t, b.release(startAttempt(t, b, 1).lock))
+			if changesLeader {
+				b.evaluator = kv.NewEvaluator(b.replica.Store, nil, 8)
+			}
+			delaying.endDelay()
+			require.Empty(t, b.getHolderValue())
+		})
+	}
+}
+
+func TestLiveCallJoinsThroughANodeThatLags(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBackend(t, clusterVersion)
+			request := lock.Request{Name: name, Lease: 1, KnownIndex: b.replica.Position().LogIndex}
+			require.True(t, b.release(startAttempt(t, b, 1).lock))
+			require.NotNil(t, startRequest(t, b, newRunner(t), request).lock)
+		})
+	}
 }
 
 // joinAsClientv3 sends the transaction of clientv3's Mutex and Election, and reports whether it created the key.
