@@ -13,7 +13,7 @@
 **Rejected.** The ID could name the first put, but then the retry of a timed-out call would get a lock whose key was withdrawn.
 A withdrawal could spare every holder, but a call that is cancelled during an outage would then hold the lock for nobody.
 
-**Not fixable on the server.** A client that itself repeats `Unlock` with no `request-id`, after it has locked again, sends the same bytes as a real `Unlock`.
+**Not fixable on the server.** A client that itself repeats `Unlock` with no `request-id`, after it has locked again, sends [the same bytes as a real `Unlock`](bug-repeated-unlock.md).
 
 **Cost.** A call with a `request-id` takes two more commits, and a resumed wait or an `Unlock` one more. `Unlock` needs a read grant, as `Lock` does.
 Protocol version 2 has a new compare field and a new request flag, so the mark and the ID wait for cluster version 2.

@@ -22,5 +22,7 @@ An etcd request has no client identity, so one that is delayed before it reaches
 **Cost.** Protocol version 2 has a new request field of 11 to 17 bytes, and a new system key with the quota `write_fences`. The leader does one lookup
 whenever the next write is from another client. For an hour after a command's unknown outcome, a command of that key with no such file takes one more round trip.
 
+On real processes, a proxy delivered one command's put after the next command's. That overwrote the key in 3 of 3 runs before the fix, and in none after it.
+
 **Tests.** `TestTimedOutWriteCannotOverwriteTheNextWriteOfItsClient` and `TestSharedFenceCoversTheNextClientAndRefusesNoLiveWrite` in the simulation,
 and `internal/state/kv/fence_test.go`.

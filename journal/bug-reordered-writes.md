@@ -8,5 +8,6 @@ and a timed-out put overwrote a later one.
 **Fix.** With `InOrder`, each attempt names the pending write before it. See [client-order](client-order.md#writes).
 
 **Cost.** It needs protocol version 2. Writes outside an order are still unordered, so that a stuck write delays no other goroutine.
+A [fence](bug-late-write.md) now covers those that time out.
 
 **Tests.** `TestOrderedWritesKeepTheirOrderThroughFaults` and `TestTimedOutWriteCannotOvertakeALaterOne`.
