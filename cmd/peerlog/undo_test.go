@@ -209,6 +209,20 @@ func TestUndoOfAPutRestoresTheJobThatItSuperseded(t *testing.T) {
 	require.Empty(t, listValues(t, opened), "the job is complete")
 }
 
+func TestJobReturnsAfterTheUndoOfAPutDuringItsClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	for _, isDeleted := range []bool{false, true} {
+		claim := claimJob(t, opened)
+		mistake := commitOperations(t, opened, client.OpPut(claim.JobKey, []byte("wrong")))
+		if isDeleted {
+			commitOperations(t, opened, client.OpDelete(claim.JobKey))
+		}
+		c.requireOutput("reverted 1, skipped 0\n", "undo", claim.JobKey, "--from-index", mistake)
+		require.NoError(t, claim.GetLease().Revoke(t.Context()))
+		require.Equal(t, queuedJob, listValues(t, opened))
+	}
+}
+
 func TestUndoFailsIfAClaimEndsAfterThePlan(t *testing.T) {
 	_, opened := startWithShortHistory(t)
 	claim := claimJob(t, opened)

@@ -48,6 +48,7 @@ type Evaluator struct {
 	deletions       deletionTable
 	proposedVersion version.Protocol // the cluster version after the unapplied batches
 	restoreTime     *time.Duration   // nil until getRestoreTime has read it
+	mayHaveClaims   *bool            // nil until known; false saves a lookup for each new key
 
 	// The batch under construction.
 	baseLogIndex  uint64

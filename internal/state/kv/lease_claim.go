@@ -130,31 +130,32 @@ func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue
 	e.putLease(holder)
 	e.putSystem(makeClaimKey(id, claimedKey), value)
 	e.putSystem(makeLatestClaimKey(job.Key), makeClaimKey(id, claimedKey))
+	e.mayHaveClaims = new(true)
 	return nil
 }
 
-// deleteClaim deletes the claim record stored, and returns its job. isLatest is false
+// deleteClaim deletes the claim record stored, and returns its job. latest is the zero value
 // if the job's key was enqueued and claimed again since, under another prefix.
-func (e *Evaluator) deleteClaim(stored record.KeyValue) (job record.KeyValue, isLatest bool, err error) {
+func (e *Evaluator) deleteClaim(stored record.KeyValue) (job record.KeyValue, latest latestClaim, err error) {
 	err = decodeSystemValue(stored, func(decoder *wire.Decoder) {
 		job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
 	})
 	if err != nil {
-		return job, false, err
+		return job, latestClaim{}, err
 	}
-	latest, _, err := e.overlay.Get(makeLatestClaimKey(job.Key), systemQuery)
-	if err != nil {
-		return job, false, err
-	}
-	if isLatest = bytes.Equal(latest.Value, stored.Key); isLatest {
-		e.deleteSystem(makeLatestClaimKey(job.Key))
+	if latest, err = e.loadLatestClaim(job.Key); err != nil {
+		return job, latestClaim{}, err
 	}
 	e.deleteSystem(stored.Key)
-	return job, isLatest, nil
+	if !bytes.Equal(latest.recordKey, stored.Key) {
+		return job, latestClaim{}, nil
+	}
+	e.deleteSystem(makeLatestClaimKey(job.Key))
+	return job, latest, nil
 }
 
 // moveClaim moves the claim record of key, if it has one, from holder to the lease targetID, whose end then returns
-// the job. It only deletes the record if targetID is 0 or the job is superseded. The caller stores holder.
+// the job. It only deletes the record if targetID is 0 or the job has a newer claim. The caller stores holder.
 func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	if holder.attachedBytes == 0 { // a record counts toward it
 		return nil
@@ -164,15 +165,18 @@ func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 		return err
 	}
 	holder.attachedBytes -= getReturnBytes(key, stored.Value)
-	job, isLatest, err := e.deleteClaim(stored)
-	if err != nil || !isLatest || targetID == 0 {
+	job, latest, err := e.deleteClaim(stored)
+	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err
 	}
-	return e.recordClaim(targetID, key, job)
+	if err := e.recordClaim(targetID, key, job); err != nil || !latest.isSuperseded {
+		return err
+	}
+	return e.supersedeClaim(job.Key)
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
-// A key that was enqueued again since keeps its newer value, also while that is claimed.
+// A job whose key was enqueued again since does not return, whatever became of the newer job.
 func (e *Evaluator) returnJobs(id int64) error {
 	var records []record.KeyValue
 	err := scanSystemPrefix(e.overlay, makeClaimKey(id, nil), systemQuery, func(stored record.KeyValue) bool {
@@ -183,7 +187,7 @@ func (e *Evaluator) returnJobs(id int64) error {
 		return err
 	}
 	for _, stored := range records {
-		job, isLatest, err := e.deleteClaim(stored)
+		job, claim, err := e.deleteClaim(stored)
 		if err != nil {
 			return err
 		}
@@ -194,7 +198,8 @@ func (e *Evaluator) returnJobs(id int64) error {
 		}
 		// A restore ends several leases at one log index, which holds at most one change of a key.
 		latest := e.overlay.getSpace(false).latest[string(job.Key)]
-		if isLatest && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
+		isCurrent := claim.recordKey != nil && !claim.isSuperseded
+		if isCurrent && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
 		}
 		e.attributor.hasReturnedJob = true

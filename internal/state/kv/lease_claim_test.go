@@ -152,6 +152,52 @@ func TestSupersededJobDoesNotReturn(t *testing.T) {
 	}
 }
 
+func TestJobDoesNotReturnAfterItsSuccessorIsGone(t *testing.T) {
+	revoke := func(lease int64) *protocol.Request {
+		return &protocol.Request{Kind: protocol.KindRevokeLease, Lease: lease}
+	}
+	deleteIfCreatedAt := func(key string, createIndex uint64) *protocol.Request {
+		request := makeTxn(makeDelete(makeKey("job/1")))
+		request.Txn.Compares = []protocol.Compare{
+			{KeyRange: makeKey(key), Field: protocol.FieldCreateIndex, Number: int64(createIndex)},
+		}
+		return request
+	}
+	for _, ending := range []string{"delete", "revocation", "conditional delete", "guarded delete"} {
+		for _, isMoved := range []bool{false, true} {
+			f := newFixture(t)
+			f.mustEvaluate(makeTxn(makePut("job/1", "old")))
+			claimIndex := f.mustEvaluate(makeClaim("job/", "run/", 7, time.Minute)).LogIndex
+			for _, lease := range []int64{8, 9} {
+				f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: lease, TTL: time.Minute})
+			}
+			f.commit()
+			f.changeLeader()
+			// The new leader first looks for claims within a request that deletes the only one, and then fails.
+			f.requireRefusal(protocol.CodeLeaseNotFound,
+				makeTxn(makeDelete(makeKey("run/1")), makePut("a", ""), makeLeasedPut("b", 404)))
+
+			putIndex := f.mustEvaluate(makeTxn(makeLeasedPut("job/1", 8))).LogIndex
+			if isMoved {
+				f.mustEvaluate(makeTxn(makeLeasedPut("run/1", 9)))
+			}
+			f.mustEvaluate(map[string]*protocol.Request{
+				"delete":             makeTxn(makeDelete(makeKey("job/1"))),
+				"revocation":         revoke(8),
+				"conditional delete": deleteIfCreatedAt("job/1", putIndex),
+				"guarded delete":     deleteIfCreatedAt("run/1", claimIndex),
+			}[ending])
+			f.advanceClock(time.Hour)
+			if ending == "guarded delete" {
+				require.Equal(t, "old", f.getValue("job/1"))
+			} else {
+				require.Empty(t, f.listKeys(store.SpaceUser), ending)
+			}
+			require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+		}
+	}
+}
+
 func TestClaimMovesWithItsKeyToAnotherLease(t *testing.T) {
 	for _, isCompleted := range []bool{false, true} {
 		f := newFixture(t)

@@ -68,6 +68,9 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	if err == nil && t.evaluator != nil {
 		err = t.evaluator.recordAdoption(txn)
 	}
+	if err == nil && t.evaluator != nil && result.Succeeded {
+		err = t.evaluator.reinstateClaims(txn)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -245,6 +248,11 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 	}
 	if !exists && (operation.KeepValue || operation.KeepLease) { // after the lease check, as in etcd
 		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
+	}
+	if !exists {
+		if err := t.evaluator.supersedeClaim(operation.Key); err != nil {
+			return err
+		}
 	}
 	t.addChange(record.KindPut, next)
 	if exists && operation.PreviousValue {

@@ -45,7 +45,7 @@ type Step struct {
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
 	modIndex uint64
 	lease    client.LeaseID
-	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
+	// liveClaim is the claim of the job whose key the step deletes. Only a delete under its guard lets the job return.
 	liveClaim *client.KeyValue
 }
 
@@ -84,7 +84,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		if step.Earlier != nil {
 			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
 		}
-		return !step.IsUnresolved && step.modIndex == 0 // created and deleted again
+		return !step.IsUnresolved && step.modIndex == 0 && step.liveClaim == nil // created and deleted again
 	})
 	return p, nil
 }

@@ -1,0 +1,17 @@
+# A superseded job returned once its successor was gone
+
+**Found by** an independent model tester, with no fault. A job was claimed, put again, and then deleted or expired. When the claim's lease ended,
+the queue had the old value again.
+
+**Cause.** A returning job gave way only to a key that existed, or to a newer claim. A put left no trace.
+
+**Fix.** A put that creates the key marks its newest claim as superseded. A delete of that key under the claim's guard removes the mark, and `undo` sends one.
+
+**Rejected.** The put could simply delete the record of the newest claim. `undo` of a wrong put would then lose the job if its worker crashed afterwards.
+
+**Left.** If `undo` [does not find the claim](bug-undo-loses-claimed-job.md), its delete counts as a cancellation. If it finds one, it also lets a job return
+that an earlier put and delete had cancelled, because the log does not tell those from an earlier `undo`.
+
+**Cost.** Once a leader has seen a claim, each new key takes one more lookup in the key index. That was not measured.
+
+**Tests.** `TestJobDoesNotReturnAfterItsSuccessorIsGone` in `internal/state/kv`, and `TestJobReturnsAfterTheUndoOfAPutDuringItsClaim` in `cmd/peerlog`.
