@@ -1,6 +1,7 @@
 package main
 
 import (
+	"crypto/rand"
 	"fmt"
 	"strings"
 	"testing"
@@ -131,4 +132,30 @@ func TestLogReadExplainsWaitOnce(t *testing.T) {
 		printer.noteStall(client.Batch{LogIndex: 6})
 	}
 	require.Equal(t, "peerlog: waiting for log index 7, which the node has yet to copy from a peer\n", stderr.String())
+}
+
+func TestLogReadPrintsTheEventsAfterAGapAndFails(t *testing.T) {
+	configure := func(member *membership.Member, config *node.Config) {
+		if member.Role == membership.RoleVoter {
+			config.RetentionBytes = 16 << 20
+		}
+	}
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1, ConfigureNode: configure})
+	voter, leaf := c.cluster.FindByName("voter-1"), c.cluster.FindByName("leaf-1")
+	c.run(0, "log", "append", "truck/1/event", "before")
+	c.run(0, "wait", leaf.Name)
+	require.NoError(t, leaf.Stop())
+	value := make([]byte, 1<<20)
+	_, _ = rand.Read(value)
+	for range 60 {
+		c.withStdin(string(value)).run(0, "put", "positions")
+	}
+	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 4 })
+	require.NoError(t, leaf.Start())
+	c.run(0, "log", "append", "truck/1/event", "after")
+	c.run(0, "wait", leaf.Name)
+
+	stdout, stderr := c.run(exitFailure, "log", "read", "truck/1/", "--node", leaf.Name)
+	require.Regexp(t, `(?s)before.*after`, stdout)
+	require.Contains(t, stderr, "log index 3 is compacted")
 }

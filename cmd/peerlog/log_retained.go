@@ -10,30 +10,34 @@ import (
 // printRetained prints everything that the log still has, and says on standard error where that starts.
 //
 // Before the first complete log index there may be appended events alone, which a restore kept, with gaps
-// between them. After it, a gap is an error.
+// between them. After it, a gap is an error, which is returned once the rest of the log is printed.
 func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) error {
 	endIndex := p.flags.throughIndex
 	if isEventsOnly {
 		return p.printRetainedEvents(ctx, 1, endIndex)
 	}
+	var gapErrors error
 	for startIndex := uint64(1); startIndex <= endIndex; {
-		if startIndex > 1 {
+		if startIndex > 1 && gapErrors == nil {
 			p.onStart = func() { p.printNote("the log starts at index %d; earlier changes are not retained", startIndex) }
 		}
 		err := p.printRange(ctx, startIndex, endIndex, client.WithAppended())
-		availableIndex, isMissing := getAvailableIndex(err, startIndex)
-		if !isMissing || p.nextIndex > startIndex {
-			return err
+		availableIndex, isMissing := getAvailableIndex(err, p.nextIndex)
+		if !isMissing {
+			return errors.Join(gapErrors, err)
+		}
+		if p.nextIndex > startIndex {
+			gapErrors, startIndex = errors.Join(gapErrors, err), p.nextIndex
 		}
 		p.onStart = nil
 		if err := p.printRetainedEvents(ctx, startIndex, min(availableIndex-1, endIndex)); err != nil {
-			return err
+			return errors.Join(gapErrors, err)
 		}
-		if startIndex = availableIndex; startIndex > endIndex {
+		if startIndex = availableIndex; startIndex > endIndex && gapErrors == nil {
 			p.printNote("the log starts at index %d; earlier changes are not retained", startIndex)
 		}
 	}
-	return nil
+	return gapErrors
 }
 
 // printRetainedEvents prints the appended events in [startIndex, endIndex], and names each gap between them.

@@ -114,7 +114,11 @@ func (s *Service) shouldForwardRead(request *protocol.Request) bool {
 	if request.Kind != protocol.KindTxn || !isPointRead(request.Txn) {
 		return false
 	}
-	mustWait := !request.Read.Local || request.Read.MinIndex > s.GetLogIndex() || s.isAheadOfStore(request.Txn)
+	mustWait := !request.Read.Local || request.Read.MinIndex > s.GetLogIndex()
+	if request.Txn.GetMaxAtIndex() != 0 {
+		// The other voter does not get HonorsCompaction. Only a local read may miss a Compact that this node lacks.
+		mustWait = request.Read.Local && s.isAheadOfStore(request.Txn)
+	}
 	return mustWait && s.isLagging() && !s.GetView().IsInMinority
 }
 
