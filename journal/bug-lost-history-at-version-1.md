@@ -8,8 +8,12 @@ that are older than the receiver's log index, so the voter kept its own.
 **Fix.** At version 1 the leader logs the boundaries as an ordinary batch of system keys, before its boot entries. Nodes of the first release store, copy and ignore them,
 which was run with released voters, a follower, a leaf and a relay.
 
-**Cost.** One more entry for each recovery election at version 1.
+A recovery that the first release leads logs no boundary and skips no term. So the leader records the position at which the cluster version rises (`Y`).
+A snapshot omits no value for a node whose position is before that one, is compacted, and has an earlier term than the upstream's log.
 
-**Not fixed.** A recovery that the first release leads logs no boundary and skips no term, and an upstream of that release checks none (`lost_history_of_first_release`).
+**Cost.** One more entry for each recovery election at version 1. A node that returns from cluster version 1 after retention usually copies all of its values.
 
-**Test.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.
+**Not fixed.** After a recovery by the first release, that node does not exit, and its older log keeps the lost changes (`lost_history_of_first_release`).
+Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events. An upstream of the first release checks nothing.
+
+**Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions, and `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.

@@ -54,4 +54,7 @@ def run_case(is_control: bool) -> Outcome:
     if not cluster.wait_for_exit_or_readiness("voter-1"):
         return Outcome(True, f"voter-1 exited: {cluster.get_last_log_line('voter-1')}")
     owner = cluster.require_cli("get", "job/42/owner", "--node", "voter-1")
-    return Outcome(owner == "truck-8", f"a linearizable read on voter-1 returned {owner}")
+    if owner != "truck-8":
+        raise RuntimeError(f"a linearizable read on voter-1 returned {owner}, expected truck-8")
+    changes = cluster.run_cli("log", "read", "job/42/", "--node", "voter-1").stdout.strip()
+    return Outcome("truck-7" not in changes, f"the log of voter-1 has {changes!r}")

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -65,6 +66,29 @@ func (s *sender) checkStagedHistory(ctx context.Context, cursor []byte) ([]byte,
 		return nil, err
 	}
 	return cursor, nil
+}
+
+// checkHeldValues returns cursor, or one that asks for every value if the child at position may hold
+// those of a lost history. A recovery by the first release leaves no term boundary that would show it.
+func (s *sender) checkHeldValues(cursor []byte, position store.Position) ([]byte, error) {
+	base := getReplayBase(s.store)
+	if position.RaftIndex == 0 || position.RaftIndex >= base {
+		return cursor, nil
+	}
+	if term, err := s.store.GetHistoryTerm(base); err == nil && term == position.Term {
+		return cursor, nil // no election has followed position
+	}
+	stored, isUpgraded, err := s.store.Get(record.UpgradeKey, store.Query{Space: store.SpaceSystem})
+	isCovered := s.store.ClusterVersion() > version.V1
+	if isUpgraded {
+		var upgrade record.TermBoundary
+		upgrade, err = record.DecodeUpgrade(stored.Value)
+		isCovered = position.RaftIndex >= upgrade.RaftIndex && position.Term >= upgrade.Term
+	}
+	if err != nil || isCovered {
+		return cursor, err
+	}
+	return store.ClearHeldValues(cursor)
 }
 
 func (s *sender) reportDivergence(text string) error {

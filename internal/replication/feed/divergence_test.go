@@ -7,7 +7,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // rollBack gives children lostCount entries and stops them. It then restarts source without those, in a later term.
@@ -77,6 +79,39 @@ func TestLostHistoryIsReportedAfterCompaction(t *testing.T) {
 		absent.start()
 		c.checkConverges(20*time.Second, absent)
 	})
+}
+
+// A recovery by the first release logs no term boundary.
+func TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory(t *testing.T) {
+	for _, isUpgraded := range []bool{false, true} {
+		t.Run(fmt.Sprint("upgraded=", isUpgraded), func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				source := c.addNode(voter, "")
+				children := []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
+				source.retentionBytes = 64 << 10
+				c.start()
+				c.rollBack(source, 1, children...)
+				c.put(20, "key/lost") // at the log index of the lost put
+				if isUpgraded {
+					upgrade := record.TermBoundary{RaftIndex: uint64(len(c.entries)), Term: c.term}
+					c.commit(&record.Batch{Changes: []record.Change{
+						store.NewClusterVersionChange(version.V2, 0),
+						{Kind: record.KindSystemPut, KeyValue: upgrade.EncodeAsUpgrade()},
+					}})
+				}
+				lastIndex := uint64(len(c.entries))
+				time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+				for index := range 16 {
+					c.put(1<<16, fmt.Sprint("big", index%2))
+				}
+				require.Greater(t, source.compactLog(), lastIndex)
+				for _, child := range children {
+					child.start()
+				}
+				c.checkConverges(20*time.Second, children...)
+			})
+		})
+	}
 }
 
 func TestStagedSnapshotOfLostHistoryIsNotResumed(t *testing.T) {

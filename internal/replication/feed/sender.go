@@ -91,7 +91,7 @@ func (s *sender) serveStart(ctx context.Context, start startRequest) (senderStat
 		refused := newRefusal(refusedResume, "a %s at raft index %d must catch up from its upstream", s.role, raftIndex)
 		return 0, s.server.sendRefusal(s.child, refused)
 	case needsSnapshot:
-		return senderWaiting, s.sendSnapshot(ctx)
+		return senderWaiting, s.sendSnapshot(ctx, start.position)
 	case s.role == membership.RoleRelay:
 		return 0, s.sendMemberLists(ctx, start.position, start.membersVersion)
 	}
@@ -188,13 +188,16 @@ func (s *sender) sendChecked(messageType uint8, parts ...[]byte) error {
 	return s.conn.WriteMessage(messageType, parts...)
 }
 
-func (s *sender) sendSnapshot(ctx context.Context) error {
+func (s *sender) sendSnapshot(ctx context.Context, position store.Position) error {
 	if err := s.conn.WriteMessage(messageSnapshotOffer, s.filter.Append(nil)); err != nil {
 		return err
 	}
 	cursor, err := s.waitForCursor(ctx)
 	if err == nil {
 		cursor, err = s.checkStagedHistory(ctx, cursor)
+	}
+	if err == nil {
+		cursor, err = s.checkHeldValues(cursor, position)
 	}
 	if err != nil {
 		return err
