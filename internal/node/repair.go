@@ -16,7 +16,6 @@ import (
 )
 
 const (
-	probeFileName       = "probe"
 	leaderQueryTimeout  = 2 * time.Second
 	leaderQueryInterval = time.Second
 )
@@ -33,10 +32,8 @@ func (d *DataDirectory) checkUnreadableFile(previous error) error {
 	if !d.isUnreadable(failedRead.Path) {
 		return nil
 	}
-	if err := disk.ReplaceFile(d.fs, d.join(probeFileName), []byte(probeFileName)); err != nil {
-		return err
-	}
-	if err := d.fs.Remove(d.join(probeFileName)); err != nil {
+	// The file's own directory is probed, because it may be a mount point.
+	if err := disk.ProbeDirectory(d.fs, d.fs.PathDir(failedRead.Path)); err != nil {
 		return err
 	}
 	if !d.isUnreadable(failedRead.Path) { // the outage may have ended just before the probe

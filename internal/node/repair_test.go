@@ -75,6 +75,29 @@ func TestDiskOutageIsNotTakenForAnUnreadableSector(t *testing.T) {
 	})
 }
 
+func TestOutageOfReadsIsNotTakenForAnUnreadableSector(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		v := c.listOthers(c.waitForLeader(c.voters))[0]
+		require.NoError(t, c.putRandom("key"))
+		require.NoError(t, v.stop())
+		logPath := (&DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}).GetLogPath()
+		var hasEnded atomic.Bool
+		v.dataFS = errorfs.Wrap(v.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isRead := operation.Kind == errorfs.OpFileRead || operation.Kind == errorfs.OpFileReadAt
+			if isRead && strings.HasPrefix(operation.Path, logPath) && !hasEnded.Load() {
+				return &fs.PathError{Op: "read", Path: operation.Path, Err: syscall.EIO}
+			}
+			return nil
+		}))
+		c.start(v)
+		time.Sleep(10 * reopenDelay)
+		require.Contains(t, v.readLog(), "storage failed")
+		hasEnded.Store(true)
+		c.waitForLeader(c.voters)
+		require.NotContains(t, v.readLog(), "damaged")
+	})
+}
+
 func TestRepairTakesTheSpaceOfTheDamagedReplicaOnlyUnderALeader(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const diskBytes, keyCount = 20 << 20, 88

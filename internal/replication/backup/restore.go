@@ -50,7 +50,7 @@ type rebase struct {
 
 // OpenReplica opens or creates a log and a store.
 func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Replica, error) {
-	log, err := wal.Open(wal.Options{FS: fileSystem, Directory: logDirectory})
+	log, err := wal.Open(wal.Options{FS: fileSystem, Directory: logDirectory, FailsOnUnreadableHistory: true})
 	if err != nil {
 		return nil, err
 	}
@@ -62,7 +62,11 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 	if err != nil {
 		return nil, errors.Join(err, log.Close())
 	}
-	return &Replica{Log: log, Store: state}, nil
+	replica := &Replica{Log: log, Store: state}
+	if err := state.RecoverUnreadableHistory(); err != nil {
+		return nil, errors.Join(err, replica.Close())
+	}
+	return replica, nil
 }
 
 // Close closes the store and the log.

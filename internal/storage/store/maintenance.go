@@ -50,6 +50,7 @@ func (s *Store) startMaintenance() {
 		})
 	}
 	s.goroutines.Go(s.runScrubber)
+	s.goroutines.Go(s.runHistoryRecovery)
 	s.goroutines.Go(s.monitorCleaning)
 	s.goroutines.Go(func() {
 		for delay := maintenanceInterval; syncutil.Sleep(s.lifetime, delay) == nil; {

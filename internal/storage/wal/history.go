@@ -21,6 +21,8 @@ type history struct {
 	start    entryID
 	hasStart bool
 	segments []historySegment // ascending and disjoint
+	// unreadable has the segments that failed with EIO. They count as gaps, and may overlap any other segment.
+	unreadable []historySegment
 }
 
 // historySegment covers the indexes in (base.index, last.index], and has an entry at last.index.
@@ -100,7 +102,7 @@ func (l *Log) NotifyHistoryChanged() {
 // publishHistoryLocked replaces the history, and schedules the removal of the segments that next omits.
 func (l *Log) publishHistoryLocked(next history) {
 	kept := next.getSegmentSet()
-	for _, listed := range l.history.segments {
+	for _, listed := range l.history.listAllSegments() {
 		if !kept[listed.segment] {
 			l.discardLocked(listed.segment)
 		}
@@ -119,9 +121,11 @@ func (l *Log) publishHistoryLocked(next history) {
 	l.historyChanged = make(chan struct{})
 }
 
+func (h history) listAllSegments() []historySegment { return slices.Concat(h.segments, h.unreadable) }
+
 func (h history) getSegmentSet() map[*segment]bool {
 	set := make(map[*segment]bool, len(h.segments))
-	for _, listed := range h.segments {
+	for _, listed := range h.listAllSegments() {
 		set[listed.segment] = true
 	}
 	return set
@@ -184,7 +188,8 @@ func (l *Log) dropHistorySegments(shouldDrop func(historySegment) bool) error {
 	defer l.manifestMutex.Unlock()
 	next := l.history
 	next.segments = slices.DeleteFunc(slices.Clone(next.segments), shouldDrop)
-	if len(next.segments) == len(l.history.segments) {
+	next.unreadable = slices.DeleteFunc(slices.Clone(next.unreadable), shouldDrop)
+	if len(next.listAllSegments()) == len(l.history.listAllSegments()) {
 		return nil
 	}
 	next.start.term = 0 // the term may be what the caller found to be wrong
@@ -221,7 +226,7 @@ func (l *Log) retainCommitted(index uint64) (history, error) {
 	if !next.hasStart {
 		return next, nil
 	}
-	next.segments = l.history.segments
+	next.segments, next.unreadable = l.history.segments, l.history.unreadable
 	if l.writer.count > 0 {
 		// The next segment stays empty, and a large one might not fit before retention has run.
 		if err := l.rotateWith(0, minSegmentBytes); err != nil {

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"sync"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,10 +19,12 @@ import (
 // history, and a segment below the live log that it does not list is garbage. Integers are varints.
 //
 //	manifest: magic (8 bytes) | version | log ID | filter | has start (1 byte) | start index | start term
-//	          | count | segment... | checksum of all before it (4 bytes)
+//	          | count | segment... | [count | unreadable segment...] | checksum of all before it (4 bytes)
 //	segment:  sequence | base index | base term | last index | is events only (1 byte)
 const (
-	historyManifestName  = "history"
+	historyManifestName = "history"
+	// historyCopyName has the same content, so that one bad sector does not cost the whole history.
+	historyCopyName      = "history-copy"
 	historyMagic         = "PLOGHIST"
 	historyFormatVersion = 1
 	minListedBytes       = 5
@@ -31,6 +34,10 @@ func (l *Log) getHistoryManifestPath() string {
 	return l.options.FS.PathJoin(l.options.Directory, historyManifestName)
 }
 
+func (l *Log) getHistoryCopyPath() string {
+	return l.options.FS.PathJoin(l.options.Directory, historyCopyName)
+}
+
 func (l *Log) writeHistoryManifest(written history) error {
 	buffer := wire.AppendUint([]byte(historyMagic), historyFormatVersion)
 	buffer = wire.AppendUint(buffer, l.id)
@@ -38,19 +45,41 @@ func (l *Log) writeHistoryManifest(written history) error {
 	buffer = wire.AppendBool(buffer, written.hasStart)
 	buffer = wire.AppendUint(buffer, written.start.index)
 	buffer = wire.AppendUint(buffer, written.start.term)
-	buffer = wire.AppendUint(buffer, uint64(len(written.segments)))
-	for _, listed := range written.segments {
+	buffer = appendHistorySegments(buffer, written.segments)
+	if len(written.unreadable) > 0 {
+		buffer = appendHistorySegments(buffer, written.unreadable)
+	}
+	buffer = wire.AppendChecksum(buffer, 0)
+	if err := disk.ReplaceFile(l.options.FS, l.getHistoryCopyPath(), buffer); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(l.options.FS, l.getHistoryManifestPath(), buffer)
+}
+
+func appendHistorySegments(buffer []byte, segments []historySegment) []byte {
+	buffer = wire.AppendUint(buffer, uint64(len(segments)))
+	for _, listed := range segments {
 		for _, field := range [...]uint64{listed.sequence, listed.base.index, listed.base.term, listed.last.index} {
 			buffer = wire.AppendUint(buffer, field)
 		}
 		buffer = wire.AppendBool(buffer, listed.isEventsOnly)
 	}
-	return disk.ReplaceFile(l.options.FS, l.getHistoryManifestPath(), wire.AppendChecksum(buffer, 0))
+	return buffer
+}
+
+func (l *Log) decodeHistorySegments(decoder *wire.Decoder) (segments []historySegment) {
+	for range decoder.ReadCount(minListedBytes) {
+		listed := historySegment{view: view{segment: l.newSegment(decoder.ReadUint(), 0)}}
+		listed.base = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
+		listed.last.index = decoder.ReadUint()
+		listed.isEventsOnly = decoder.ReadBool()
+		segments = append(segments, listed)
+	}
+	return segments
 }
 
 // decodeHistoryManifest returns a history whose views have only their segment and last index.
-func (l *Log) decodeHistoryManifest(data []byte) (history, error) {
-	path := l.getHistoryManifestPath()
+func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
 	content, hasChecksum := wire.StripChecksum(data)
 	content, hasMagic := bytes.CutPrefix(content, []byte(historyMagic))
 	if !hasChecksum || !hasMagic {
@@ -67,15 +96,15 @@ func (l *Log) decodeHistoryManifest(data []byte) (history, error) {
 	decoded := history{filter: decoder.ReadBytes(), hasStart: decoder.ReadBool()}
 	decoded.start = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
 	previousIndex := decoded.start.index
-	for range decoder.ReadCount(minListedBytes) {
-		listed := historySegment{view: view{segment: l.newSegment(decoder.ReadUint(), 0)}}
-		listed.base = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
-		listed.last.index = decoder.ReadUint()
-		listed.isEventsOnly = decoder.ReadBool()
+	decoded.segments = l.decodeHistorySegments(decoder)
+	for _, listed := range decoded.segments {
 		if !decoded.hasStart || listed.base.index < previousIndex || listed.last.index <= listed.base.index {
 			decoder.Failf("indexes after %d through %d cannot follow %d", listed.base.index, listed.last.index, previousIndex)
 		}
-		decoded.segments, previousIndex = append(decoded.segments, listed), listed.last.index
+		previousIndex = listed.last.index
+	}
+	if decoder.Len() > 0 {
+		decoded.unreadable = l.decodeHistorySegments(decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return history{}, newCorruptionError(path, "%v", err)
@@ -83,17 +112,42 @@ func (l *Log) decodeHistoryManifest(data []byte) (history, error) {
 	return decoded, nil
 }
 
-// loadHistory sets l.history, without the segments that are damaged, missing or still live.
-func (l *Log) loadHistory() error {
-	var data []byte
-	err := l.retryHistoryRead(func() (err error) {
-		data, err = disk.ReadFile(l.options.FS, l.getHistoryManifestPath())
+func (l *Log) readHistoryFile(path string) (loaded history, data []byte, err error) {
+	err = l.retryHistoryRead(func() (err error) {
+		data, err = disk.ReadFile(l.options.FS, path)
 		return err
 	})
-	var loaded history
 	if err == nil {
-		loaded, err = l.decodeHistoryManifest(data)
+		loaded, err = l.decodeHistoryManifest(path, data)
 	}
+	return loaded, data, err
+}
+
+// readHistoryManifest replaces a damaged or unreadable manifest by its copy. It returns ErrCorrupt only if no
+// later attempt can succeed, because the caller then deletes every segment.
+func (l *Log) readHistoryManifest() (history, error) {
+	path := l.getHistoryManifestPath()
+	loaded, _, err := l.readHistoryFile(path)
+	if !errors.Is(err, ErrCorrupt) && !errors.Is(err, errUnreadableSector) {
+		return loaded, err
+	}
+	loaded, data, copyErr := l.readHistoryFile(l.getHistoryCopyPath())
+	switch {
+	case copyErr == nil:
+		l.options.Logger.Warn("replacing the history manifest by its copy", "error", err)
+		_ = disk.ReplaceFile(l.options.FS, path, data) // after a failure, the next start reads the copy again
+		return loaded, nil
+	case errors.Is(err, ErrCorrupt) && (errors.Is(copyErr, ErrCorrupt) || errors.Is(copyErr, fs.ErrNotExist)):
+		return history{}, err
+	default: // no cause is wrapped, because the live log is intact
+		return history{}, fmt.Errorf("%s; %s; if that persists, delete %s to continue without the history",
+			err.Error(), copyErr.Error(), path)
+	}
+}
+
+// loadHistory sets l.history, without the segments that are damaged, missing or still live.
+func (l *Log) loadHistory() error {
+	loaded, err := l.readHistoryManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
@@ -103,7 +157,7 @@ func (l *Log) loadHistory() error {
 	case err != nil:
 		return err
 	}
-	for _, listed := range loaded.segments {
+	for _, listed := range loaded.listAllSegments() {
 		l.reserveSequence(listed.sequence) // a new file must not take the name of a missing one
 	}
 	// A reset lists the live segments before it moves the base, and may have stopped in between.
@@ -111,11 +165,20 @@ func (l *Log) loadHistory() error {
 		return listed.last.index > l.base.index
 	})
 	var group errgroup.Group
+	var unreadableMutex sync.Mutex
 	group.SetLimit(summaryReadConcurrency)
 	for position := range loaded.segments {
 		group.Go(func() error {
 			listed := &loaded.segments[position]
 			err := l.retryHistoryRead(func() error { return l.loadHistorySegment(listed) })
+			if errors.Is(err, errUnreadableSector) {
+				l.reportUnreadable(listed.segment, err)
+				unreadableMutex.Lock()
+				defer unreadableMutex.Unlock()
+				loaded.unreadable = append(loaded.unreadable, *listed)
+				listed.segment = nil
+				return nil
+			}
 			if errors.Is(err, ErrCorrupt) {
 				l.options.Logger.Warn("dropping a damaged or missing history segment", "file", listed.path, "error", err)
 				l.metrics.damagedSegments.Inc()
@@ -156,7 +219,7 @@ func (l *Log) loadHistorySegment(listed *historySegment) error {
 func (l *Log) renameHistorySegments(listed history) {
 	var failure error
 	hasRenamed := false
-	for _, retained := range listed.segments {
+	for _, retained := range listed.listAllSegments() {
 		if _, err := l.options.FS.Stat(retained.path); err == nil && retained.path != retained.historyPath {
 			hasRenamed, failure = true, cmp.Or(failure, l.options.FS.Rename(retained.path, retained.historyPath))
 		}
@@ -172,7 +235,7 @@ func (l *Log) renameHistorySegments(listed history) {
 // discardUnlisted schedules the removal of the files with these sequences that the history does not list.
 func (l *Log) discardUnlisted(sequences []uint64) {
 	isListed := make(map[uint64]bool, len(l.history.segments))
-	for _, listed := range l.history.segments {
+	for _, listed := range l.history.listAllSegments() {
 		isListed[listed.sequence] = true
 	}
 	for _, sequence := range sequences {

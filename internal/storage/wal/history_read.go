@@ -5,15 +5,19 @@ import (
 	"fmt"
 	"sort"
 	"syscall"
+	"time"
 
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 const (
-	probeName = "probe"
-	// diskProbeCount is 2, so that one failed read lies between two writes that worked.
-	diskProbeCount = 2
+	// diskProbeCount is 2, so that one failed read lies between two probes that worked.
+	diskProbeCount        = 2
+	historyReadRetryDelay = time.Second
 )
+
+var errUnreadableSector = errors.New("the disk works, but a sector is unreadable")
 
 // ReadHistory is like Read, and also reads at and below the base. The entries come from one segment there, and
 // isEventsOnly describes all of them. The error is ErrGap if from is in a gap, and ErrCompacted if it is before
@@ -39,6 +43,11 @@ func (l *Log) ReadHistory(from, through uint64, maxBytes int) (entries []Entry, 
 	case errors.Is(err, ErrCorrupt):
 		l.dropDamaged(listed.segment, err)
 		return nil, false, fmt.Errorf("%w: the segment with index %d was damaged", ErrGap, from)
+	case errors.Is(err, errUnreadableSector) && l.options.FailsOnUnreadableHistory:
+		return nil, false, newUnreadableError(listed.segment, err)
+	case errors.Is(err, errUnreadableSector):
+		l.markUnreadable(listed.segment, err)
+		return nil, false, fmt.Errorf("%w: the segment with index %d is unreadable", ErrGap, from)
 	case errors.Is(err, syscall.EIO):
 		// err is not wrapped, because callers take EIO for a failure of the live log.
 		return nil, false, fmt.Errorf("read the history at index %d: %s", from, err.Error())
@@ -68,8 +77,8 @@ func (l *Log) pinHistory(index uint64) (historySegment, error) {
 	return segments[position], nil
 }
 
-// retryHistoryRead repeats read after EIO. It returns ErrCorrupt for a bad sector, which fails again after each of
-// diskProbeCount synced writes. An outage of the device must not count, as it may hit every voter at once.
+// retryHistoryRead repeats read after EIO. It returns errUnreadableSector if read fails again after each of
+// diskProbeCount probes. An outage of the device must not count, as it may hit every voter at once.
 func (l *Log) retryHistoryRead(read func() error) error {
 	for probeCount := 0; ; probeCount++ {
 		err := read()
@@ -77,10 +86,13 @@ func (l *Log) retryHistoryRead(read func() error) error {
 			return err
 		}
 		if probeCount == diskProbeCount {
-			return fmt.Errorf("%w: the disk works, but a sector is unreadable: %w", ErrCorrupt, err)
+			return fmt.Errorf("%w: %w", errUnreadableSector, err)
 		}
 		if probeErr := l.probeDisk(); probeErr != nil {
-			return fmt.Errorf("%w; the disk also fails a write: %w", err, probeErr)
+			return fmt.Errorf("%w; the disk also fails a probe: %w", err, probeErr)
+		}
+		if syncutil.Sleep(l.ctx, historyReadRetryDelay) != nil {
+			return ErrClosed
 		}
 	}
 }
@@ -91,11 +103,7 @@ func (l *Log) probeDisk() error {
 	if l.ctx.Err() != nil {
 		return ErrClosed
 	}
-	path := l.options.FS.PathJoin(l.options.Directory, probeName)
-	if err := disk.ReplaceFile(l.options.FS, path, []byte(probeName)); err != nil {
-		return err
-	}
-	return l.options.FS.Remove(path)
+	return disk.ProbeDirectory(l.options.FS, l.options.Directory)
 }
 
 func (l *Log) dropDamaged(damaged *segment, cause error) {

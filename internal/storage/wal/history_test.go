@@ -292,6 +292,7 @@ func TestDamagedHistoryManifestDropsOnlyHistory(t *testing.T) {
 		log, options := newLogWithHistory(t)
 		require.NoError(t, log.Close())
 		require.NoError(t, disk.ReplaceFile(options.FS, log.getHistoryManifestPath(), []byte("damaged")))
+		require.NoError(t, disk.ReplaceFile(options.FS, log.getHistoryCopyPath(), []byte("damaged")))
 		log = openLog(t, options)
 		require.Equal(t, "(200,210]", formatRanges(log))
 		requireNoOrphan(t, log)
@@ -302,7 +303,7 @@ func FuzzDecodeHistoryManifest(f *testing.F) {
 	log := &Log{id: 1, options: Options{FS: vfs.NewMem()}}
 	f.Add([]byte{1, 1, 1, 'f', 1, 0, 0, 2, 1, 0, 0, 5, 0, 2, 7, 1, 9, 1})
 	f.Fuzz(func(t *testing.T, content []byte) {
-		decoded, err := log.decodeHistoryManifest(wire.AppendChecksum(append([]byte(historyMagic), content...), 0))
+		decoded, err := log.decodeHistoryManifest("", wire.AppendChecksum(append([]byte(historyMagic), content...), 0))
 		if err != nil {
 			require.True(t, errors.Is(err, ErrCorrupt) || strings.Contains(err.Error(), "format version"), "%v", err)
 			return

@@ -69,7 +69,10 @@ type Options struct {
 	// 2 MiB if Sparse is set. A negative value disables the cache.
 	CacheBytes int64
 	// Sparse lets indexes skip, as they do on leaves and relays.
-	Sparse     bool
+	Sparse bool
+	// FailsOnUnreadableHistory makes a read that meets a bad sector fail, where it would leave a gap for a peer to fill.
+	FailsOnUnreadableHistory bool
+
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
 }
@@ -94,6 +97,7 @@ type Log struct {
 
 	manifestMutex syncutil.Mutex // held by whoever drops or truncates sealed segments, or changes the history
 	probeMutex    syncutil.Mutex // guards the file of probeDisk
+	recoveryMutex syncutil.Mutex // serializes RecoverUnreadableHistory; taken before the others
 	copiedCount   atomic.Uint64  // numbers the copied segments; no existing file has a higher number
 
 	mutex      sync.RWMutex // guards the fields below; never held during I/O

@@ -65,7 +65,7 @@ func (l *Log) listFiles() (sequences []uint64, temporaryNames []string, err erro
 	for _, name := range names {
 		name, isTemporary := strings.CutSuffix(name, disk.TemporarySuffix)
 		sequence, isSegment := parseSegmentName(name)
-		if isTemporary && (isSegment || name == manifestName || name == historyManifestName) {
+		if isTemporary && (isSegment || name == manifestName || name == historyManifestName || name == historyCopyName) {
 			temporaryNames = append(temporaryNames, name+disk.TemporarySuffix)
 		} else if isSegment {
 			sequences = append(sequences, sequence)

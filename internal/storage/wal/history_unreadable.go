@@ -1,0 +1,126 @@
+package wal
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+)
+
+// A history segment that fails with EIO may have a bad sector, or may be readable again later, and it may be
+// the last copy of its entries. So it becomes a gap, but its file stays until other segments cover its range.
+
+const recoveryReadBytes = 1 << 20
+
+// HistoryAppender is a HistoryWriter of the caller, which also checks the content of the entries.
+type HistoryAppender interface {
+	Append(entries []Entry) error
+	Commit() error
+	Close()
+}
+
+// NewAppenderFunc takes the arguments of NewHistoryWriter.
+type NewAppenderFunc func(afterIndex, afterTerm uint64, isEventsOnly bool) (HistoryAppender, error)
+
+// markUnreadable turns failed into a gap, and keeps its file.
+func (l *Log) markUnreadable(failed *segment, cause error) {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	next := l.history
+	position := slices.IndexFunc(next.segments, func(listed historySegment) bool { return listed.segment == failed })
+	if position < 0 {
+		return
+	}
+	l.reportUnreadable(failed, cause)
+	next.unreadable = append(slices.Clip(next.unreadable), next.segments[position])
+	next.segments = slices.Delete(slices.Clone(next.segments), position, position+1)
+	_ = l.shrinkHistory(next) // the previous manifest lists the file too
+}
+
+func (l *Log) reportUnreadable(failed *segment, cause error) {
+	l.options.Logger.Warn("a history segment is unreadable; keeping its file until its entries are copied",
+		"file", failed.historyPath, "error", cause)
+	l.metrics.damagedSegments.Inc()
+}
+
+// RecoverUnreadableHistory copies what it can read of the unreadable segments into the gaps, and drops those
+// that are no longer needed. After an error a later call may succeed.
+func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr error) {
+	l.recoveryMutex.Lock()
+	defer l.recoveryMutex.Unlock()
+	for _, listed := range l.getHistory().unreadable {
+		var err error
+		for _, gap := range l.getHistory().listGaps(listed) {
+			err = cmp.Or(err, l.copyUnreadable(listed, gap, newAppender))
+		}
+		switch {
+		case len(l.getHistory().listGaps(listed)) == 0:
+			err = l.dropHistorySegments(func(other historySegment) bool { return other.segment == listed.segment })
+		case errors.Is(err, ErrCorrupt):
+			l.dropDamaged(listed.segment, err)
+			err = nil
+		case err != nil:
+			err = newUnreadableError(listed.segment, err)
+		}
+		firstErr = cmp.Or(firstErr, err)
+	}
+	return firstErr
+}
+
+// newUnreadableError does not wrap cause, because callers take EIO for a failure of the live log.
+func newUnreadableError(failed *segment, cause error) error {
+	return fmt.Errorf("%s; if %s stays unreadable, delete it to continue without its events", cause.Error(), failed.historyPath)
+}
+
+func (l *Log) getHistory() history {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	return l.history
+}
+
+// listGaps returns the parts of the range of listed that are after the start, and that no readable segment covers.
+func (h history) listGaps(listed historySegment) (gaps []Range) {
+	if !h.hasStart {
+		return nil
+	}
+	afterIndex := max(listed.base.index, h.start.index)
+	addGap := func(throughIndex uint64) {
+		if throughIndex = min(throughIndex, listed.last.index); afterIndex < throughIndex {
+			gaps = append(gaps, Range{AfterIndex: afterIndex, ThroughIndex: throughIndex})
+		}
+	}
+	for _, readable := range h.segments {
+		addGap(readable.base.index)
+		afterIndex = max(afterIndex, readable.last.index)
+	}
+	addGap(listed.last.index)
+	return gaps
+}
+
+// copyUnreadable keeps the entries before the first failed read.
+func (l *Log) copyUnreadable(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
+	listed.segment = l.newSegment(listed.sequence, 0) // the remover may close the listed one at any time
+	defer l.files.closeSegment(listed.segment)
+	if err := l.loadHistorySegment(&listed); err != nil {
+		return err
+	}
+	if gap.AfterIndex == listed.base.index {
+		gap.AfterTerm = listed.base.term
+	}
+	appender, err := newAppender(gap.AfterIndex, gap.AfterTerm, listed.isEventsOnly)
+	if err != nil {
+		return err
+	}
+	defer appender.Close()
+	for from := gap.AfterIndex + 1; from <= gap.ThroughIndex && l.ctx.Err() == nil; {
+		request := readRequest{next: from, through: gap.ThroughIndex, remainingBytes: recoveryReadBytes}
+		if err := l.readEntries(&listed.view, &request); err != nil || len(request.entries) == 0 {
+			return cmp.Or(appender.Commit(), err)
+		}
+		if err := appender.Append(request.entries); err != nil {
+			return err
+		}
+		from = request.entries[len(request.entries)-1].Index + 1
+	}
+	return appender.Commit()
+}
