@@ -38,6 +38,9 @@ func findLeasedCreation(txn *protocol.Txn) *protocol.Operation {
 
 // recordAdoption takes a transaction whose branch has been executed.
 func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
+	if err := e.unmarkContenders(txn); err != nil {
+		return err
+	}
 	put := findContenderPut(txn)
 	if put == nil || e.ClusterVersion() < version.V2 {
 		return nil

@@ -196,7 +196,7 @@ func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) e
 			return err
 		}
 		e.putLease(target)
-		e.putSystem(makeAttachmentKey(to, key), nil)
+		e.putSystem(makeAttachmentKey(to, key), e.getAttachmentValue(key, to, access))
 	}
 	if from != 0 {
 		source, err := loadLease(e.overlay, from, nil)

@@ -18,9 +18,9 @@ import (
 // ListRestoreChanges returns the changes that start a restored history with members at logIndex.
 func ListRestoreChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
 	var lockLeases []int64
-	err := scanSystemPrefix(state, []byte{tagAttachment}, systemKeysQuery, func(attachment record.KeyValue) bool {
+	err := scanSystemPrefix(state, []byte{tagAttachment}, systemQuery, func(attachment record.KeyValue) bool {
 		id := int64(getKeyNumber(attachment.Key))
-		if isContenderKey(attachment.Key[taggedKeyBytes:], id) {
+		if isContenderKey(attachment.Key[taggedKeyBytes:], id) && !isPlainKey(attachment) {
 			lockLeases = append(lockLeases, id)
 		}
 		return true

@@ -17,7 +17,7 @@ import (
 //
 //	key                        value
 //	'l' lease ID               owner key | TTL | deadline | attached bytes
-//	'a' lease ID | user key    (empty), or 1 once a lock recipe has adopted it: the key is attached to the lease
+//	'a' lease ID | user key    the key is attached: (empty), 1 once a lock recipe has adopted it, or 2 if it is no lock
 //	'j' lease ID | user key    key | value of the job that the user key claims
 //	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job
 //	'u' session ID             the client's time of a session that a write has opened recently

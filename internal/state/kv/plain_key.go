@@ -1,0 +1,56 @@
+package kv
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// With a small chosen lease ID, an ordinary key such as truck/7 can have the form NAME/LEASE by coincidence. A restore
+// must not take it for a lock, so its attachment is marked as plain until a transaction joins a queue with it.
+
+var plainKeyValue = []byte{2}
+
+func isAmbiguousKey(key []byte, id int64) bool {
+	return id != 0 && id < protocol.MinRandomLeaseID && isContenderKey(key, id)
+}
+
+func isPlainKey(attachment record.KeyValue) bool { return bytes.Equal(attachment.Value, plainKeyValue) }
+
+// getAttachmentValue takes a nil access for an import, whose keys may be locks.
+func (e *Evaluator) getAttachmentValue(key []byte, id int64, access *Access) []byte {
+	if access != nil && isAmbiguousKey(key, id) && e.ClusterVersion() >= version.V2 {
+		return plainKeyValue
+	}
+	return nil
+}
+
+func isExistenceCompare(compare protocol.Compare) bool {
+	return compare.Field == protocol.FieldVersion || compare.Field == protocol.FieldCreateIndex
+}
+
+// unmarkContenders takes a transaction whose branch has been executed. Package lock and clientv3 join a queue with
+// a compare of a version or create index, a put if that holds, and a read if it does not.
+func (e *Evaluator) unmarkContenders(txn *protocol.Txn) error {
+	if len(txn.Else) == 0 || !slices.ContainsFunc(txn.Compares, isExistenceCompare) {
+		return nil
+	}
+	for index := range txn.Then {
+		put := &txn.Then[index]
+		if put.Kind != protocol.OperationPut || !isAmbiguousKey(put.Key, put.Lease) {
+			continue
+		}
+		key := makeAttachmentKey(put.Lease, put.Key)
+		attachment, _, err := e.overlay.Get(key, systemQuery)
+		if err != nil {
+			return err
+		}
+		if isPlainKey(attachment) {
+			e.putSystem(key, nil)
+		}
+	}
+	return nil
+}
