@@ -11,20 +11,21 @@ import (
 )
 
 func TestRestoreEndsASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
+	type operations = []protocol.Operation
 	put, key := makeLeasedPut("truck/7", 7), protocol.KeyRange{Key: []byte("truck/7")}
 	read := protocol.Operation{Kind: protocol.OperationRange, KeyRange: key}
-	makeCreation := func(field protocol.Field, then []protocol.Operation, otherwise ...protocol.Operation) *protocol.Request {
+	makeCreation := func(field protocol.Field, then operations, otherwise ...protocol.Operation) *protocol.Request {
 		compares := []protocol.Compare{{KeyRange: key, Field: field}}
 		return &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Compares: compares, Then: then, Else: otherwise}}
 	}
-	campaign := makeCreation(protocol.FieldCreateIndex, []protocol.Operation{put}, read)
+	campaign := makeCreation(protocol.FieldCreateIndex, operations{put}, read)
 	for name, test := range map[string]struct {
 		requests []*protocol.Request
 		isLock   bool
 	}{
 		"put":                {[]*protocol.Request{makeTxn(put), makeTxn(put)}, false},
-		"creation":           {[]*protocol.Request{makeCreation(protocol.FieldCreateIndex, []protocol.Operation{put})}, false},
-		"package lock":       {[]*protocol.Request{makeCreation(protocol.FieldVersion, []protocol.Operation{read, put}, read)}, true},
+		"creation":           {[]*protocol.Request{makeCreation(protocol.FieldCreateIndex, operations{put})}, false},
+		"package lock":       {[]*protocol.Request{makeCreation(protocol.FieldVersion, operations{read, put}, read)}, true},
 		"campaign, then put": {[]*protocol.Request{campaign, makeTxn(put)}, true},
 		"put, then campaign": {[]*protocol.Request{makeTxn(put), campaign}, true},
 	} {

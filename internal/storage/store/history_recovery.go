@@ -15,9 +15,10 @@ const (
 
 // RecoverUnreadableHistory fills the gaps that read errors have made from the node's own files.
 func (s *Store) RecoverUnreadableHistory() error {
-	return s.log.RecoverUnreadableHistory(func(afterIndex, afterTerm uint64, isEventsOnly bool) (wal.HistoryAppender, error) {
+	newAppender := func(afterIndex, afterTerm uint64, isEventsOnly bool) (wal.HistoryAppender, error) {
 		return s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
-	})
+	}
+	return s.log.RecoverUnreadableHistory(newAppender)
 }
 
 func (s *Store) runHistoryRecovery() {

@@ -69,7 +69,8 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 
 // newUnreadableError does not wrap cause, because callers take EIO for a failure of the live log.
 func newUnreadableError(failed *segment, cause error) error {
-	return fmt.Errorf("%s; if %s stays unreadable, delete it to continue without its events", cause.Error(), failed.historyPath)
+	return fmt.Errorf("%s; if %s stays unreadable, delete it to continue without its events",
+		cause.Error(), failed.historyPath)
 }
 
 func (l *Log) getHistory() history {
