@@ -88,7 +88,8 @@ const (
 	// unless a lock recipe of etcd's client has adopted the key as its own.
 	FieldUnadoptedLease
 	// FieldDeletionBound, of version 2, is for comparing one key in a write, with RelationLess. It is at least the log
-	// index at which a transaction last deleted the key from a lease, and at most the current log index.
+	// index at which a transaction last deleted the key from a lease, or passed this compare and changed a key.
+	// It is at most the current log index.
 	FieldDeletionBound
 )
 

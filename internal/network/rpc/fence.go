@@ -13,6 +13,14 @@ func (c *Client) raiseFenceLocked() {
 	c.isFenceRaised = true
 }
 
+// RaiseFence is for a caller of Submit that stops waiting when its context ends. Each such write then applies before
+// the writes that start after RaiseFence, or never.
+func (c *Client) RaiseFence() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.raiseFenceLocked()
+}
+
 // GetFence returns the fence for the Config of a client that continues the writes of c, and whether c has raised it.
 func (c *Client) GetFence() (_ protocol.Fence, isRaised bool) {
 	c.mutex.Lock()

@@ -136,6 +136,11 @@ func (c *Client) takeAttemptsLocked(link *link, attempts []attempt) []attempt {
 		if call == nil {
 			break
 		}
+		// The next sweep is too late for a write whose caller has gone on: this attempt would have the current epoch.
+		if write := cmp.Or(call.original, call); write.effect == effectOnce && write.ctx.Err() != nil {
+			c.abandonLocked(write, write.ctx.Err())
+			continue
+		}
 		if err := call.checkRequestWindow(); err != nil {
 			c.finishLocked(call, nil, err)
 			continue

@@ -31,6 +31,10 @@ var (
 )
 
 func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*campaignResponse, error) {
+	return s.acquireHold(ctx, request, true)
+}
+
+func (s *Server) acquireHold(ctx context.Context, request *acquireRequest, isCampaign bool) (*campaignResponse, error) {
 	caller, err := s.admit(ctx)
 	if err != nil {
 		return nil, err
@@ -57,7 +61,7 @@ func (s *Server) serveCampaign(ctx context.Context, request *acquireRequest) (*c
 	waitCtx, cancel := s.newWaitContext(ctx)
 	defer cancel(nil)
 	grant, err := lock.Acquire(waitCtx, backend, lock.Runner{Context: s.ctx, Go: s.workers.Go}, lock.Request{
-		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume,
+		Name: request.Name, Lease: lease, Value: request.Value, Mode: lock.ModeResume, IsCampaign: isCampaign,
 		RequestID: requestID, PrepareJoin: prepareJoin, PrepareGrant: s.makeVisible, KnownIndex: s.service.GetLogIndex(),
 	})
 	if err == nil {
@@ -110,7 +114,7 @@ func (s *Server) convertAcquireError(ctx context.Context, err error) error {
 }
 
 func (s *Server) serveLock(ctx context.Context, request *acquireRequest) (*lockResponse, error) {
-	response, err := s.serveCampaign(ctx, request)
+	response, err := s.acquireHold(ctx, request, false)
 	if err != nil {
 		return nil, err
 	}

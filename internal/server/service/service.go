@@ -54,6 +54,8 @@ type Replica interface {
 // Forwarder sends requests to the leader and retries them with a request ID.
 type Forwarder interface {
 	Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error))
+	// RaiseFence keeps the writes whose contexts have ended from applying after later ones.
+	RaiseFence()
 }
 
 // Config holds the parts of a node that the service uses.
@@ -266,6 +268,9 @@ func (s *Service) Execute(ctx context.Context, caller Caller, request *protocol.
 	case finished := <-result:
 		return finished.response, finished.err
 	case <-cancelled:
+		if caller.Forward {
+			s.forwarder.RaiseFence()
+		}
 		return nil, protocol.Errorf(protocol.CodeUnknownOutcome, "write is still in progress: %v", ctx.Err())
 	}
 }

@@ -1,6 +1,10 @@
 package kv
 
-import "hash/crc32"
+import (
+	"hash/crc32"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
 
 // deletionBucketCount makes about 1% of the keys share a bucket with one of 600 recent deletions.
 const deletionBucketCount = 1 << 16
@@ -27,4 +31,17 @@ func (d *deletionTable) getBound(key []byte, currentIndex uint64) uint64 {
 		return d.startIndex
 	}
 	return min(max(d.buckets[getDeletionBucket(key)], d.startIndex), currentIndex)
+}
+
+// recordBoundCompares raises the bound of each key whose bound txn has compared. So a lock call that resumes
+// a key ends the earlier hold as a deletion does, and an ordinary put of that key does not.
+func (t *txnExecution) recordBoundCompares(txn *protocol.Txn, result *protocol.TxnResult) {
+	if !result.Succeeded || t.logIndex == t.baseIndex {
+		return
+	}
+	for index := range txn.Compares {
+		if compare := &txn.Compares[index]; compare.Field == protocol.FieldDeletionBound {
+			t.evaluator.deletions.recordDeletion(compare.Key, t.logIndex)
+		}
+	}
 }

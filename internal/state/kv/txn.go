@@ -66,6 +66,7 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 		err = t.executeBranch(txn, result)
 	}
 	if err == nil && t.evaluator != nil {
+		t.recordBoundCompares(txn, result)
 		err = t.evaluator.recordAdoption(txn)
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {

@@ -46,6 +46,8 @@ type Request struct {
 	// KnownIndex, in ModeResume, is 0 or a log index from before the call. A delayed join then cannot put the key
 	// again after a later call has released it.
 	KnownIndex uint64
+	// IsCampaign ignores a plain holder, because the observers of an election see only its queue.
+	IsCampaign bool
 	// OwnsLease withdraws the key by revoking Lease, so that one write leaves nothing behind.
 	OwnsLease bool
 	// GetWaitDeadline, if set, returns the end of the wait for a predecessor. Unlike the deadline of the call, that

@@ -45,7 +45,7 @@ func newAttempt(backend Backend, writeCtx context.Context, request Request) *att
 	key := makeContenderKey(queue, request.Lease)
 	return &attempt{
 		Request: request, backend: backend, writeCtx: writeCtx, queue: queue, key: key,
-		readsPlainHolder: len(request.Name) > 0,
+		readsPlainHolder: len(request.Name) > 0 && !request.IsCampaign,
 	}
 }
 
@@ -125,15 +125,8 @@ func (a *attempt) newJoinTxn() *protocol.Txn {
 	readNewest := newFirstKeyOperation(a.queue, protocol.RangeOptions{KeysOnly: true, Descending: true})
 	switch a.Mode {
 	case ModeResume, ModeReplace:
-		compares := []protocol.Compare{newEmptyCompare(key)}
-		if a.KnownIndex != 0 {
-			compares = append(compares, protocol.Compare{
-				KeyRange: key, Field: protocol.FieldDeletionBound,
-				Relation: protocol.RelationLess, Number: int64(a.KnownIndex + 1),
-			})
-		}
 		return &protocol.Txn{
-			Compares: compares,
+			Compares: a.addBoundCompare(newEmptyCompare(key)),
 			Then:     a.appendPlainHolderRead([]protocol.Operation{readNewest, put}, 0),
 			Else:     []protocol.Operation{newMetadataOperation(a.key)},
 		}

@@ -42,6 +42,13 @@ func TestContendersWaitForAPlainHolder(t *testing.T) {
 	})
 }
 
+func TestCampaignIgnoresAPlainHolder(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		require.True(t, b.createKey("dock", "", 1))
+		require.NotNil(t, startRequest(t, b, newRunner(t), lock.Request{Name: name, Lease: 2, IsCampaign: true}).lock)
+	})
+}
+
 func TestPlainLockFailsWhileTheLockHasAContender(t *testing.T) {
 	runTest(t, func(t *testing.T, b *backend) {
 		require.True(t, b.createKey("dock/nested", "", 3))

@@ -8,15 +8,16 @@ import (
 )
 
 // ReleaseCurrent runs release, which deletes key, for a caller that may lock again with the same lease, and so with
-// the same key and even token. It reads the key first, and release runs only while that is unchanged. So a release
-// that applies after the end of ctx cannot free a later hold. requestID may be empty.
+// the same key and even token. It reads the key first, and release runs only until a call resumes or
+// deletes it. So a release that applies after the end of ctx cannot free a later hold. requestID may be empty.
 func ReleaseCurrent(
 	ctx context.Context, backend Backend, key []byte, release *protocol.Txn, requestID string,
 ) (*protocol.Response, error) {
 	// The deletion never runs. It takes the read to the leader, so that a node that lags does not delay it.
 	read := NewGuardedTxn(&protocol.Lock{Key: key}, newDeleteOperation(key))
 	read.Else = []protocol.Operation{newMetadataOperation(key)}
-	for token := uint64(0); ; {
+	// An unrelated key can keep raising the bound, and a Proclaim the mod index, so the two conditions take turns.
+	for token, usesBound := uint64(0), true; ; usesBound = !usesBound {
 		response, err := executeTxn(ctx, backend, read)
 		if err != nil {
 			return nil, err
@@ -33,8 +34,20 @@ func ReleaseCurrent(
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		isUnchanged := newUnchangedCompare(key, current.ModIndex)
-		response, isDone, err := releaseUnchanged(ctx, backend, isUnchanged, release, requestID)
+		conditions := []protocol.Compare{newUnchangedCompare(key, current.ModIndex)}
+		hasToken := newTokenCompare(&protocol.Lock{Key: key, Token: current.CreateIndex})
+		if usesBound {
+			conditions = []protocol.Compare{hasToken, newBoundCompare(key, response.LogIndex)}
+		}
+		response, isDone, err := releaseUnchanged(ctx, backend, conditions, release, requestID)
+		if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 has no bound or conditional request
+			if requestID == "" {
+				response, _, err = releaseUnchanged(ctx, backend, []protocol.Compare{hasToken}, release, "")
+				return response, err
+			}
+			id := protocol.RequestID{Name: requestID}
+			return backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, ID: id, Txn: release})
+		}
 		if err != nil || isDone {
 			return response, err
 		}
@@ -42,22 +55,14 @@ func ReleaseCurrent(
 	}
 }
 
-// releaseUnchanged uses up requestID only if condition holds, and keeps condition out of its payload.
+// releaseUnchanged uses up requestID only if conditions hold, and keeps them out of its payload.
 func releaseUnchanged(
-	ctx context.Context, backend Backend, condition protocol.Compare, release *protocol.Txn, requestID string,
+	ctx context.Context, backend Backend, conditions []protocol.Compare, release *protocol.Txn, requestID string,
 ) (_ *protocol.Response, isDone bool, _ error) {
-	id := protocol.RequestID{Name: requestID}
 	response, err := backend.Execute(ctx, &protocol.Request{
-		Kind: protocol.KindTxn, ID: id, IsConditional: requestID != "",
-		Txn: &protocol.Txn{
-			Compares: []protocol.Compare{condition},
-			Then:     []protocol.Operation{{Kind: protocol.OperationTxn, Txn: release}},
-		},
+		Kind: protocol.KindTxn, ID: protocol.RequestID{Name: requestID}, IsConditional: requestID != "",
+		Txn: &protocol.Txn{Compares: conditions, Then: []protocol.Operation{{Kind: protocol.OperationTxn, Txn: release}}},
 	})
-	if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 has no conditional request
-		response, err = backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, ID: id, Txn: release})
-		return response, true, err
-	}
 	return response, err == nil && response.Txn.Succeeded, err
 }
 

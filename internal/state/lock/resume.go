@@ -28,7 +28,7 @@ func (a *attempt) resumeKey(ctx context.Context, existing *record.KeyValue) (_ p
 		return position{}, false, err
 	}
 	response, err := executeTxn(a.writeCtx, a.backend, &protocol.Txn{
-		Compares: []protocol.Compare{newUnchangedCompare(a.key, existing.ModIndex)},
+		Compares: a.addBoundCompare(newUnchangedCompare(a.key, existing.ModIndex)),
 		Then:     []protocol.Operation{a.newPutOperation(), newMetadataOperation(a.key)},
 	})
 	if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
@@ -137,4 +137,19 @@ func (a *attempt) withdrawSharedKey() (isGone bool) {
 
 func newUnchangedCompare(key []byte, modIndex uint64) protocol.Compare {
 	return protocol.Compare{KeyRange: protocol.KeyRange{Key: key}, Field: protocol.FieldModIndex, Number: int64(modIndex)}
+}
+
+// newBoundCompare holds only if no call has joined with key, resumed it or deleted it after logIndex.
+func newBoundCompare(key []byte, logIndex uint64) protocol.Compare {
+	return protocol.Compare{
+		KeyRange: protocol.KeyRange{Key: key}, Field: protocol.FieldDeletionBound,
+		Relation: protocol.RelationLess, Number: int64(logIndex + 1),
+	}
+}
+
+func (a *attempt) addBoundCompare(condition protocol.Compare) []protocol.Compare {
+	if a.KnownIndex == 0 {
+		return []protocol.Compare{condition}
+	}
+	return []protocol.Compare{condition, newBoundCompare(a.key, a.KnownIndex)}
 }

@@ -257,11 +257,31 @@ func TestDelayedReleaseKeepsALaterHold(t *testing.T) {
 						require.NoError(t, err)
 						require.Empty(t, b.getHolderValue())
 					}
-					later := startAttempt(t, b, 1)
+					request := lock.Request{Name: name, Lease: 1, KnownIndex: b.replica.Position().LogIndex}
+					later := startRequest(t, b, newRunner(t), request)
 					delaying.endDelay()
 					require.True(t, b.release(later.lock))
 				})
 			}
+		}
+	}
+}
+
+func TestReleaseEndsWhileItsKeyIsPutInEveryRoundTrip(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+		for _, requestID := range []string{"", "unlock"} {
+			synctest.Test(t, func(t *testing.T) {
+				b := newBackend(t, clusterVersion)
+				held, requestCount := startAttempt(t, b, 1).lock, 0
+				proclaiming := hookedBackend{b, func(*protocol.Request) {
+					requestCount++
+					require.LessOrEqual(t, requestCount, 3)
+					b.proclaim(held, "serving")
+				}}
+				_, err := lock.ReleaseCurrent(t.Context(), proclaiming, held.Key, lock.NewDeleteTxn(held.Key), requestID)
+				require.NoError(t, err)
+				require.Empty(t, b.getHolderValue())
+			})
 		}
 	}
 }
