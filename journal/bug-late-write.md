@@ -10,14 +10,17 @@ The leader logs the highest epoch for an hour, and refuses an attempt with a low
 A node is such a client for the etcd writes that it forwards. Each `peerlog` command is a new client, so all commands of a key share one
 fence, and a command with an unknown outcome leaves the epoch in a file for the next.
 
+A second tester found that a node answered a timed-out etcd write up to 50 ms before its forwarder abandoned it, and meanwhile resent it with the
+current epoch. The node now raises the fence before it answers, and sends no write whose context has ended (`TestCancelledWriteIsNotResentWithTheRaisedFence`).
+
 | Rejected | Reason |
 |---|---|
 | Resend the abandoned write until it has an outcome | It applies a write that its caller has cancelled, and delays the next one. |
 | Store a refusal under its request ID | The caller's retry with that ID must apply. |
 | One epoch for each key | Under overload, the processes of one key would keep refusing each other's writes. |
 
-**Limits.** Nothing orders two independent clients, so a command that is killed with SIGKILL, or runs on another machine, passes on no epoch.
-An etcd request has no client identity, so one that is delayed before it reaches a node can apply late, as in etcd. Cluster version 1 ignores the fence.
+**Limits.** Nothing orders two independent clients, so a command that SIGKILL or SIGHUP ends, or runs on another machine, passes on no epoch.
+An etcd request has no client identity, so it [can still apply after one through another node](bug-late-etcd-calls.md). Cluster version 1 ignores the fence.
 
 **Cost.** Protocol version 2 has a new request field of 11 to 17 bytes, and a new system key with the quota `write_fences`. The leader does one lookup
 whenever the next write is from another client. For an hour after a command's unknown outcome, a command of that key with no such file takes one more round trip.

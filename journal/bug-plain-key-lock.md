@@ -13,6 +13,7 @@ The leader gives `etcd3`'s exact transaction its failure branch while another le
 | `etcd3`'s transaction also puts a contender | Lists and watches of `NAME/` would show a key that no client wrote. |
 
 **Limits.** clientv3's `Mutex` and the Go client of version 1 run their own recipe, which does not read `NAME`. Nor can a caller whose grant starts at `NAME/`.
+`Campaign` at first waited too. A second tester found that `Leader` then reported the waiting candidate, so elections ignore the key. `GetLockHolder` still names the first waiter.
 
 **Cost.** Two listed differences from etcd. A join reads one more key, and with a grant of exactly `NAME/` it takes one refused attempt more.
 
