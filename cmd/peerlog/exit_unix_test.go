@@ -4,6 +4,8 @@ package main
 
 import (
 	"context"
+	"os"
+	"os/signal"
 	"strings"
 	"syscall"
 	"testing"
@@ -24,6 +26,18 @@ func TestInterruptedWatchFailsOnlyIfItHasABound(t *testing.T) {
 		_ = watcher.Wait()
 		require.Equal(t, expectedCode, watcher.ProcessState.ExitCode(), flag)
 	}
+}
+
+func TestSIGHUPCancelsAClientCommand(t *testing.T) {
+	if signal.Ignored(syscall.SIGHUP) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // otherwise the command would inherit that
+	}
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c.run(0, "put", "dock", "busy")
+	watcher, readLine := c.start("watch", "dock", "--from-index=1", "--limit=2")
+	require.Contains(t, readLine(), "busy")
+	require.NoError(t, watcher.Process.Signal(syscall.SIGHUP))
+	require.EqualError(t, watcher.Wait(), "exit status 1")
 }
 
 func TestSignalEndsACommandWithAFullOutputPipe(t *testing.T) {

@@ -29,7 +29,7 @@ var isClientCommand atomic.Bool
 func main() {
 	runLockSupervisor(os.Args[1:])
 	// The first signal cancels the command's context; a second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	ctx, stop := signal.NotifyContext(context.Background(), listCancelSignals(os.Args[1:])...)
 	context.AfterFunc(ctx, func() {
 		stop()
 		time.Sleep(clientExitTimeout)
@@ -38,6 +38,15 @@ func main() {
 		}
 	})
 	os.Exit(runCommand(ctx, os.Args[1:], os.Stdin, os.Stdout, os.Stderr))
+}
+
+// listCancelSignals includes SIGHUP, so that a write whose terminal closes still saves its fence. A node reloads on it.
+func listCancelSignals(arguments []string) []os.Signal {
+	command, _, _ := newRootCommand().Find(arguments)
+	if name := command.Name(); name == "node" || name == "relay" || signal.Ignored(syscall.SIGHUP) {
+		return []os.Signal{os.Interrupt, syscall.SIGTERM}
+	}
+	return []os.Signal{os.Interrupt, syscall.SIGTERM, syscall.SIGHUP}
 }
 
 func newRootCommand() *cobra.Command {
