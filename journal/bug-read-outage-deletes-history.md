@@ -20,7 +20,10 @@ so an unreadable history segment is no longer deleted. It becomes a gap, and the
 The file goes once other segments cover its whole range. Dropping it at the first copied piece was rejected: voters that can each read only a part would delete each other's rest.
 The history manifest has a second copy. `restore --from-node` fails on an unreadable segment, where it would have omitted its events.
 
-**Left.** While no node can read a range, readers are told that it is not retained. A live file that alone is unreadable for a second still moves the replica to `damaged/`.
+At first, readers were told that such a range was not retained, so `log read` exited with 0 and a backup omitted it. Now a reader waits or moves to another node,
+and the node refuses to send a backup's events, until the file is readable, copied or deleted (`TestUnreadableHistoryIsNotReportedAsCompacted`).
+
+**Left.** A live file that alone is unreadable for a second still moves the replica to `damaged/`.
 A failed checksum still drops its whole segment.
 
 **Cost.** Each change of the history writes one more small file, with two syncs. A read that meets a bad sector takes 2 s longer. A node whose two history manifests

@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"math"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -218,6 +220,9 @@ func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
 	}
 	if len(gaps) > 0 {
 		return fmt.Errorf("it is still copying the log through index %d from its peers", gaps[len(gaps)-1].Through.LogIndex)
+	}
+	if s.source.Log.HasUnreadableEntries(0, math.MaxUint64) {
+		return errors.New("a part of its log is unreadable")
 	}
 	if err := state.GetWithheldError(); err != nil {
 		return err

@@ -245,6 +245,9 @@ func (s *Store) findLogIndexes(gap *Gap, ranges []wal.Range, position Position) 
 
 // isBackfillPending reports whether a gap within (afterIndex, next.RaftIndex] may still yield logIndex.
 func (s *Store) isBackfillPending(ranges []wal.Range, afterIndex uint64, next HistoryBound, logIndex uint64) bool {
+	if s.log.HasUnreadableEntries(afterIndex, next.RaftIndex) { // the file may be readable again later
+		return true
+	}
 	gaps, isLimited := s.listPendingGaps(ranges)
 	return slices.ContainsFunc(gaps, func(gap Gap) bool {
 		isNeeded := !gap.IsOldest || !isLimited || logIndex == next.LogIndex

@@ -14,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -128,5 +129,22 @@ func TestOfflineReaderFailsOnUnreadableHistory(t *testing.T) {
 		require.ErrorContains(t, err, "delete it to continue")
 		fault.pattern.Store("")
 		r.requireOwnHistory()
+	})
+}
+
+func TestUnreadableHistoryIsNotReportedAsCompacted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newGappedReplica(t, 1)
+		fault := newHistoryReadFault(cloneDisk(r.Replica))
+		fault.pattern.Store(formerLiveSegments)
+		r.Reopen(t, fault)
+		logIndex := r.getBound(100).LogIndex
+		_, err := r.FindRaftIndex(logIndex)
+		require.ErrorIs(t, err, store.ErrBackfillPending)
+
+		fault.pattern.Store("")
+		time.Sleep(time.Minute)
+		_, err = r.FindRaftIndex(logIndex)
+		require.NoError(t, err)
 	})
 }

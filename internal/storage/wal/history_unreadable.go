@@ -67,6 +67,19 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 	return firstErr
 }
 
+// HasUnreadableEntries reports whether only an unreadable segment holds some entry in (afterIndex, throughIndex].
+func (l *Log) HasUnreadableEntries(afterIndex, throughIndex uint64) bool {
+	current := l.getHistory()
+	for _, listed := range current.unreadable {
+		for _, gap := range current.listGaps(listed) {
+			if max(gap.AfterIndex, afterIndex) < min(gap.ThroughIndex, throughIndex) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // newUnreadableError does not wrap cause, because callers take EIO for a failure of the live log.
 func newUnreadableError(failed *segment, cause error) error {
 	return fmt.Errorf("%s; if %s stays unreadable, delete it to continue without its events",
