@@ -80,6 +80,15 @@ fi
 if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
 	refuse_install "$conflict. Check the directory, or pass --replace-data to move the old key and data aside."
 fi
+# A move would carry such a mount along, and the next boot would put the old files over the new ones.
+if [ -n "$replaces_data" ] && [ -z "$is_data_current" ]; then
+	for nested in "$data/replica" "$data/replica/log" "$data/replica/state"; do
+		if mountpoint -q "$nested"; then
+			refuse_install "$nested is a mount point, which --replace-data cannot replace." \
+				"Stop the node, unmount it and remove it from fstab first."
+		fi
+	done
+fi
 
 id peerlog >/dev/null 2>&1 || useradd --system --user-group --home-dir /var/lib/peerlog --shell /usr/sbin/nologin peerlog
 executable=${DESTDIR-}/usr/local/bin/peerlog

@@ -73,6 +73,20 @@ func TestDeployReplacesDataOnAMountPoint(t *testing.T) {
 		peerlog restore --from-node $STATE/data/old-*/node.toml --dir rescued`)
 }
 
+func TestDeployRefusesToMoveAMountPointWithinTheData(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog backup monday.backup
+		peerlog put job second
+		peerlog restore --from monday.backup --dir restored
+		cp -p cluster/voter-1/key.pem restored/voter-1/
+		mkdir mounted
+		printf '#!/bin/sh\n[ "$2" = %s ]\n' $STATE/data/replica/log > mounted/mountpoint
+		chmod +x mounted/mountpoint
+		PATH="$PWD/mounted:$PATH" ./deploy.sh host restored/voter-1 --replace-data 2> refusal && exit 1
+		grep -q 'replica/log is a mount point' refusal
+		test "$(peerlog get job)" = second`)
+}
+
 func TestDeployInstallsNothingAfterTarFailed(t *testing.T) {
 	w := startDeployedVoter(t)
 	// Like tar with an unreadable file, this writes a valid archive and then fails.

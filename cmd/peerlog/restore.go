@@ -151,6 +151,9 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if result.Events, err = source.SummarizeEvents(ctx); err != nil {
 		return result, err
 	}
+	if err := result.Survivors.checkNoOlderEvents(result.Events.Ranges); err != nil {
+		return result, err
+	}
 	if options.membersPath == "" {
 		progress.setStage("looking for the newest member list")
 		restored := memberSource{list: source.Store.Members(), origin: cmp.Or(options.backupPath, options.nodeConfigPath)}
@@ -203,12 +206,15 @@ func loadRestoreSource(
 		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
 			if !options.ignoresOtherSurvivors {
 				progress.setStage("comparing the logs of the other survivors")
-				if result.Survivors, err = compareSurvivors(ctx, config, survivor, options.eventsPath != ""); err != nil {
+				if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
 					return err
 				}
 			}
 			progress.setStage("copying from %s", options.nodeConfigPath)
 			if options.eventsPath == "" {
+				if err := result.Survivors.checkNoOlderEvents(nil); err != nil { // before the long copy
+					return err
+				}
 				return destination.CopyFrom(ctx, survivor)
 			}
 			file, err := os.Open(options.eventsPath)

@@ -49,6 +49,11 @@ func compareLogEnds(a, b logEnd) int {
 type survivorComparison struct {
 	Compared    []string `json:"compared"`
 	NotCompared []string `json:"not_compared"`
+
+	// longest is the running node whose log reaches furthest back, or nil.
+	longest *logEnd
+	// missingIndex is the result of FindLastMissingIndex for the survivor.
+	missingIndex uint64
 }
 
 func (c *survivorComparison) formatReport() string {
@@ -64,12 +69,9 @@ func (c *survivorComparison) formatReport() string {
 	return text.String()
 }
 
-// compareSurvivors fails if a running voter or follower has a newer log than survivor, or, unless
-// hasEventsFile is set, a part of the log that survivor lacks.
+// compareSurvivors fails if a running voter or follower has a newer log than survivor.
 // It connects with the key of config, whose node must be stopped.
-func compareSurvivors(
-	ctx context.Context, config *node.Config, survivor *backup.Replica, hasEventsFile bool,
-) (*survivorComparison, error) {
+func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup.Replica) (*survivorComparison, error) {
 	members, err := survivor.ReadNewestMembers()
 	if err != nil {
 		return nil, err
@@ -106,6 +108,10 @@ func compareSurvivors(
 		if end != nil && compareLogEnds(*end, own) > 0 && compareLogEnds(*end, newest) > 0 {
 			newest = *end
 		}
+		if end != nil && end.oldestLogIndex > 0 &&
+			(comparison.longest == nil || end.oldestLogIndex < comparison.longest.oldestLogIndex) {
+			comparison.longest = end
+		}
 		if end != nil && !end.isLowerBound {
 			comparison.Compared = append(comparison.Compared, end.nodeName)
 		} else if member := members.FindByKey(others[index].Key); member != nil {
@@ -116,28 +122,22 @@ func compareSurvivors(
 		return nil, fmt.Errorf("%v has a newer log than %v. Stop %s and restore from it, "+
 			"or pass --ignore-other-survivors to lose its later writes", newest, own, newest.nodeName)
 	}
-	if !hasEventsFile {
-		err = checkNoOlderEvents(survivor, ends)
-	}
+	comparison.missingIndex, err = survivor.FindLastMissingIndex()
 	return comparison, cmp.Or(err, ctx.Err())
 }
 
-// checkNoOlderEvents fails if one of ends reaches back into a part of the log that survivor lacks.
-func checkNoOlderEvents(survivor *backup.Replica, ends []*logEnd) error {
-	var longest *logEnd
-	for _, end := range ends {
-		if end != nil && end.oldestLogIndex > 0 && (longest == nil || end.oldestLogIndex < longest.oldestLogIndex) {
-			longest = end
-		}
-	}
-	missingIndex, err := survivor.FindLastMissingIndex()
-	if err != nil || longest == nil || missingIndex < longest.oldestLogIndex {
-		return err
+// checkNoOlderEvents fails if a running node reaches back into a part of the log that the survivor lacks,
+// unless restored covers the end of that part.
+func (c *survivorComparison) checkNoOlderEvents(restored []backup.IndexRange) error {
+	isCovering := func(held backup.IndexRange) bool { return held.First <= c.missingIndex && c.missingIndex <= held.Last }
+	if c == nil || c.longest == nil || c.missingIndex < c.longest.oldestLogIndex ||
+		slices.ContainsFunc(restored, isCovering) {
+		return nil
 	}
 	return fmt.Errorf("this node has the newest log, but lacks events up to log index %d, "+
 		"and the log of %s begins at %d. Stop %[2]s, save its events with `peerlog backup --from-node CONFIG FILE` "+
 		"on its machine, and pass that file as --events-from, or pass --ignore-other-survivors to lose them",
-		missingIndex, longest.nodeName, longest.oldestLogIndex)
+		c.missingIndex, c.longest.nodeName, c.longest.oldestLogIndex)
 }
 
 // queryLogEnd returns nil if the node does not answer.

@@ -96,6 +96,9 @@ func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
 	config, err := node.LoadConfig(follower.ConfigPath)
 	require.NoError(t, err)
 	require.NoError(t, os.RemoveAll(config.DataDirectory))
+	directory := t.TempDir()
+	file, oldFile := filepath.Join(directory, "file.backup"), filepath.Join(directory, "old.backup")
+	c.run(0, "backup", oldFile)
 	for range 3 {
 		c.run(0, "log", "append", "job", "done")
 	}
@@ -103,11 +106,10 @@ func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
 	c.run(0, "wait", follower.Name)
 	require.NoError(t, follower.Stop())
 	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
-	directory := t.TempDir()
-	file := filepath.Join(directory, "file.backup")
 	restore := []string{"restore", "--from-node", follower.ConfigPath, "--dir", filepath.Join(directory, "restored")}
 
 	c.requireFailure(exitFailure, "the log of voter-1 begins at", restore...)
+	c.requireFailure(exitFailure, "the log of voter-1 begins at", append(restore, "--events-from", oldFile)...)
 	require.NoError(t, voter.Stop())
 	c.run(0, "backup", "--from-node", voter.ConfigPath, file)
 	var result restoreResult
