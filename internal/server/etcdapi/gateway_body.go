@@ -6,6 +6,7 @@ import (
 	"io"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
@@ -21,6 +22,7 @@ type reservedBody struct {
 	io.ReadCloser
 	cancelCall      context.CancelCauseFunc
 	maxMessageBytes int64
+	hasReachedEOF   atomic.Bool
 
 	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
 	reservation *share.Reservation // nil once released
@@ -30,6 +32,9 @@ type reservedBody struct {
 
 func (b *reservedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.ReadCloser.Read(buffer)
+	if err == io.EOF {
+		b.hasReachedEOF.Store(true)
+	}
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.reservation == nil {
@@ -97,6 +102,11 @@ func handleCallError(
 ) {
 	if refusal := getBodyRefusal(request.Context()); refusal != nil {
 		err = refusal
+	}
+	// In full-duplex mode net/http drops a connection whose body is unread, without telling the client.
+	body, isReserved := request.Context().Value(reservedBodyKey{}).(*reservedBody)
+	if isReserved && request.ContentLength != 0 && !body.hasReachedEOF.Load() {
+		writer.Header().Set("Connection", "close")
 	}
 	runtime.DefaultHTTPErrorHandler(ctx, routes, marshaler, writer, request, err)
 }

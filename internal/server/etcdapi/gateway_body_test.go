@@ -113,3 +113,40 @@ func TestFollowerAndLeafLeaveTheJSONRequestLimitToTheLeader(t *testing.T) {
 	require.Contains(t, put("follower-1", 4_000_000), "200 OK")
 	require.Contains(t, put("follower-1", 5_000_000), "request is too large")
 }
+
+func TestErrorResponseAnnouncesWhetherItsConnectionCloses(t *testing.T) {
+	address := clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress
+	for name, test := range map[string]struct {
+		path, body   string
+		expectedCode int
+		isReusable   bool
+	}{
+		"unread body":      {"/v3/kv/missing", `{}`, http.StatusNotFound, false},
+		"partly read body": {"/v3/kv/put", "malformed" + strings.Repeat(" ", 10_000), http.StatusBadRequest, false},
+		"read body":        {"/v3/kv/put", `{"key": "YQ==", "lease": 7}`, http.StatusNotFound, true},
+		"no body":          {"/v3/kv/missing", "", http.StatusNotFound, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			socket, err := net.Dial("tcp", address)
+			require.NoError(t, err)
+			defer socket.Close()
+			require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+			reader := bufio.NewReader(socket)
+			sendPost := func(path, body string, expectedCode int) (isReusable bool) {
+				const format = "POST %s HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n%s"
+				_, err := fmt.Fprintf(socket, format, path, len(body), body)
+				require.NoError(t, err)
+				response, err := http.ReadResponse(reader, nil)
+				require.NoError(t, err)
+				require.NoError(t, response.Body.Close())
+				require.Equal(t, expectedCode, response.StatusCode)
+				return !response.Close
+			}
+			isReusable := sendPost(test.path, test.body, test.expectedCode)
+			if isReusable {
+				sendPost("/v3/kv/put", putBody, http.StatusOK)
+			}
+			require.Equal(t, test.isReusable, isReusable)
+		})
+	}
+}
