@@ -9,9 +9,10 @@ that are older than the receiver's log index, so the voter kept its own.
 which was run with released voters, a follower, a leaf and a relay.
 
 A recovery that the first release leads logs no boundary and skips no term. So the leader records the position at which the cluster version rises (`Y`).
-A snapshot omits no value for a node whose position is before that one, is compacted, and has an earlier term than the upstream's log.
+A snapshot omits no value for a node whose position is compacted and before that one. A first version exempted a node with the upstream's term.
+A second tester showed that the first release repeats terms, so that node kept its lost values.
 
-**Cost.** One more entry for each recovery election at version 1. A node that returns from cluster version 1 after retention usually copies all of its values.
+**Cost.** One more entry for each recovery election at version 1. A node that returns from cluster version 1 after retention copies all of its values.
 
 **Not fixed.** After a recovery by the first release, that node does not exit, and its older log keeps the lost changes (`lost_history_of_first_release`).
 Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events. An upstream of the first release checks nothing.

@@ -6,12 +6,18 @@
 For the same reason, a client with the lost list ignored the recovered voters as outdated.
 
 **Fix.** A leader whose term is far above the list's version, which only a forced recovery causes, first logs the same list with its term as the version.
-Every comparison of versions is then right again. A link of the lost history no longer conflicts with the next real one.
+Every comparison of versions is then right again.
+
+That left the lost voter links in circulation. A second tester showed that a client's cache spread one, which stranded the trucks that returned after every voter
+was replaced. A process now drops the links before a recovery that lead away from the voters with which the cluster went on.
 
 Checking a refusal against the refuser's history was rejected: relays and clients have no history, and each comparison would need its own check.
 
 **Cost.** Versions are large numbers after a forced recovery. The entry takes no log index, and nodes of the first release accept it.
 
 **Limit.** Until the recovery has committed, the lost removal is the cluster's newest state, and a running follower that holds it can stop the removed member.
+A process that adopted a lost link, and stays away until every voter is replaced, needs new seeds and an empty cache. A link from a list that it has already left
+cannot replace a held one, because the keys of any retired list could then take it over.
 
-**Tests.** `TestRemovalThatAForcedRecoveryLostStopsNoMember` in the simulation, and `TestLinkThatAForcedRecoveryLostBlocksNoLaterLink` in `voterchain`.
+**Tests.** `TestRemovalThatAForcedRecoveryLostStopsNoMember` in the simulation, and `TestLinkThatAForcedRecoveryLostBlocksNoLaterLink` and
+`TestLostLinksAreDroppedAndStrandNoOutdatedProcess` in `voterchain`.

@@ -4,8 +4,8 @@
 
 **Cause.** That leader has no removal guard. It also refused `--force`, which needs protocol version 2.
 
-**Fix.** Unless an upgraded voter leads, `member remove` makes the check itself. One remaining upgraded voter must be complete, or the remaining old voters must
-serve a watch from as far back as the removed one. `--force` skips the check, and is not sent to such a leader.
+**Fix.** Unless an upgraded voter leads, `member remove` makes the check itself. A remaining voter's log must reach as far back as the removed one's,
+which a watch shows for an old voter. Of the remaining upgraded voters, if there are any, one must be complete. `--force` skips the check, and is not sent to such a leader.
 
 **Cost.** At cluster version 1, a silent voter delays a removal by 2 s. The removal of a silent voter needs `--force` if no other has shown the whole log.
 

@@ -9,8 +9,13 @@ although such a voter may lack the log.
 **Fix.** A silent voter that has never denied a gap withholds it at cluster version 1. So it does at version 2, while no voter that answers is complete.
 The guard counts a voter of version 1 only while the leader is complete.
 
+A second tester then lost 20 of 20 events in two ways. A leader with `hold_cluster_version`, the only holder, accepted its own removal; voters of version 1 now count only
+if the leader remains, so such a leader must first hand over. Consecutive removals passed on a count of the holders that was up to 2 s old; a node with a withheld gap
+is now incomplete from each member change until it has counted again.
+
 **Cost.** While such a voter is down, a backup with events is refused, `wait` fails for the voters with the gap, and its removal needs `--force`.
 `backup --local` still saves what there is.
 
 **Tests.** `TestGapIsWithheldWhileItsOnlyHolderHasNeverAnswered`, `TestVoterThatHasDeniedAGapDoesNotWithholdItWhileSilent` and
-`TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog` in `internal/replication/backfill`.
+`TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog` in `internal/replication/backfill`, and there
+`TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader` and `TestRemovalOfAHolderEndsTheCompletenessAtOnce`.

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -53,6 +54,9 @@ func prepareRemoval(ctx context.Context, in *invocation, names []string, isForce
 			if log.status = queryStatus(ctx, in.client, voter.Key); log.status.LogIndex > 0 && !log.isUpgraded() {
 				log.oldestIndex = probeOldestIndex(ctx, in.config, voter.Name)
 			}
+			if log.isUpgraded() && log.status.MembersVersion < list.Version {
+				log.status.Backfill.IsComplete = false // it has not counted the holders in this list
+			}
 			logs[index] = log
 		})
 	}
@@ -72,13 +76,16 @@ func prepareRemoval(ctx context.Context, in *invocation, names []string, isForce
 func checkRemainingLogs(logs []voterLog) error {
 	var removed voterLog
 	var incompleteName string
+	hasComplete := false
 	remainingIndex := uint64(math.MaxUint64)
 	for _, log := range logs {
 		switch {
 		case log.isRemoved:
 			removed = log
 		case log.isUpgraded() && log.status.Backfill.IsComplete:
-			return nil // it has the log, or has found it on a majority
+			// It may have found the log only on a majority, of which the removed voter can be the last by now.
+			hasComplete = true
+			remainingIndex = min(remainingIndex, cmp.Or(log.status.OldestLogIndex, math.MaxUint64))
 		case log.isUpgraded():
 			incompleteName = log.name
 		case log.oldestIndex > 0:
@@ -89,13 +96,13 @@ func checkRemainingLogs(logs []voterLog) error {
 	switch {
 	case remainingIndex <= record.InitialLogIndex+1 || len(logs) == 1: // the leader refuses to remove the last voter
 		return nil
-	case incompleteName != "":
+	case incompleteName != "" && !hasComplete:
 		return fmt.Errorf("%s has not confirmed that it holds the whole log; run `peerlog wait %s` first",
 			incompleteName, incompleteName)
-	case removedIndex == 0:
+	case removedIndex == 0 && !hasComplete:
 		return fmt.Errorf("%s does not answer, and no other voter has shown the whole log; start it",
 			removed.name)
-	case removedIndex < remainingIndex:
+	case removedIndex > 0 && removedIndex < remainingIndex:
 		return fmt.Errorf("only %s has the log from index %d; upgrade it and another voter, and run `peerlog wait` first",
 			removed.name, removedIndex)
 	default:

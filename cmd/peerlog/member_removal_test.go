@@ -11,8 +11,11 @@ import (
 
 func TestRemovalUnderAReleasedLeaderKeepsTheOlderLog(t *testing.T) {
 	newUpgraded := func(isComplete bool) voterLog {
-		return voterLog{name: "upgraded", status: node.Status{Backfill: &backfill.Status{IsComplete: isComplete}}}
+		status := node.Status{OldestLogIndex: 2, Backfill: &backfill.Status{IsComplete: isComplete}}
+		return voterLog{name: "upgraded", status: status}
 	}
+	lacking := newUpgraded(true)
+	lacking.status.OldestLogIndex = 40
 	holder := voterLog{name: "holder", isRemoved: true, oldestIndex: 2}
 	silent := voterLog{name: "silent", isRemoved: true}
 	whole, short := voterLog{oldestIndex: 2}, voterLog{oldestIndex: 40}
@@ -20,14 +23,16 @@ func TestRemovalUnderAReleasedLeaderKeepsTheOlderLog(t *testing.T) {
 		logs          []voterLog
 		expectedError string
 	}{
-		"only holder":             {[]voterLog{holder, short, short}, "only holder has the log from index 2"},
-		"second holder":           {[]voterLog{holder, whole, short}, ""},
-		"equal logs":              {[]voterLog{{isRemoved: true, oldestIndex: 40}, short, short}, ""},
-		"silent remaining voter":  {[]voterLog{holder, {}, short}, "only holder has"},
-		"incomplete upgraded":     {[]voterLog{holder, short, newUpgraded(false)}, "run `peerlog wait upgraded`"},
-		"complete upgraded":       {[]voterLog{holder, short, newUpgraded(true)}, ""},
-		"silent, short remaining": {[]voterLog{silent, short, short}, "silent does not answer"},
-		"silent, whole remaining": {[]voterLog{silent, whole, short}, ""},
+		"only holder":                {[]voterLog{holder, short, short}, "only holder has the log from index 2"},
+		"second holder":              {[]voterLog{holder, whole, short}, ""},
+		"equal logs":                 {[]voterLog{{isRemoved: true, oldestIndex: 40}, short, short}, ""},
+		"silent remaining voter":     {[]voterLog{holder, {}, short}, "only holder has"},
+		"incomplete upgraded":        {[]voterLog{holder, short, newUpgraded(false)}, "run `peerlog wait upgraded`"},
+		"complete upgraded":          {[]voterLog{holder, short, newUpgraded(true)}, ""},
+		"complete but lacking":       {[]voterLog{holder, short, lacking}, "only holder has"},
+		"silent, complete remaining": {[]voterLog{silent, short, lacking}, ""},
+		"silent, short remaining":    {[]voterLog{silent, short, short}, "silent does not answer"},
+		"silent, whole remaining":    {[]voterLog{silent, whole, short}, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if err := checkRemainingLogs(test.logs); test.expectedError == "" {

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const (
@@ -83,6 +82,7 @@ func (c Chain) searchLinks(version uint64) (index int, isFound bool) {
 func (c Chain) WithBase(list VoterList) Chain {
 	if list.Version > c.base.Version {
 		c.base = list
+		c.links = c.dropLostLinks(c.links)
 	}
 	return c
 }
@@ -100,6 +100,7 @@ func (c Chain) WithApplied(links ...Link) Chain {
 		}
 		c = c.withLink(link)
 	}
+	c.links = c.dropLostLinks(c.links)
 	return c
 }
 
@@ -135,19 +136,19 @@ func (c Chain) withLink(link Link) Chain {
 // ignores the others. After an invalid signature or ErrConflict it returns c unchanged.
 func (c Chain) Extend(offered []Link, source Source) (Chain, error) {
 	extended := c
-	for _, link := range offered {
+	for _, link := range c.dropLostLinks(offered) {
 		var err error
 		if extended, err = extended.addOffered(link, source); err != nil {
 			return c, err
 		}
 	}
+	extended.links = extended.dropLostLinks(extended.links)
 	// Only the whole result shows this fork, because a later link may return to an earlier list.
 	for index := 1; index < len(extended.links); index++ {
 		earlier, later := extended.links[index-1], extended.links[index]
 		_, isEarlierHeld := c.FindLink(earlier.Version)
 		_, isLaterHeld := c.FindLink(later.Version)
-		isEarlierLost := isEarlierHeld && membership.IsRecoveryBetween(earlier.Version, later.Version)
-		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) && !isEarlierLost {
+		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) {
 			return c, newConflictError(later)
 		}
 	}
@@ -204,8 +205,6 @@ func (c Chain) relateLink(link Link, source Source) relation {
 		if isNewer && 2*link.countSigners(head.Keys) >= len(head.Keys) {
 			return relationFollows
 		}
-	case membership.IsRecoveryBetween(link.Version, c.base.Version) && link.Previous.Equal(c.base.Keys):
-		// The voters are those from before the change, so the recovery may have lost it.
 	case source.IsTrusted || index > 0 && link.Previous.Equal(c.links[index-1].Next):
 		// The link is history, which admits no key.
 		return relationFollows

@@ -307,3 +307,30 @@ func TestLinkThatAForcedRecoveryLostBlocksNoLaterLink(t *testing.T) {
 	require.Equal(t, recovered, misled.GetHead())
 	require.Equal(t, h.getLast(), requireExtension(t, misled, trusted, laterLink).GetHead())
 }
+
+func TestLostLinksAreDroppedAndStrandNoOutdatedProcess(t *testing.T) {
+	h := newHistory(3)
+	h.addVoter()
+	h.removeVoter(0)
+	lost := h.fork()
+	lostLinks := []Link{lost.removeVoter(2), lost.addVoter()}
+	recovered := VoterList{Version: 1_000_001, Keys: h.getLast().Keys}
+	h.lists = append(h.lists, recovered)
+	h.addVoter()
+	h.removeVoter(0)
+	mixed := slices.Concat(h.links[:2], lostLinks, h.links[2:])
+	trusted := Source{IsTrusted: true}
+
+	outdated := requireExtension(t, h.startChain(0), Source{}, mixed...)
+	require.Equal(t, h.getLast(), outdated.GetHead())
+	require.Equal(t, h.links, outdated.GetLinks())
+	require.Equal(t, h.links, requireExtension(t, outdated, trusted, lostLinks...).GetLinks())
+
+	misled := requireExtension(t, New(h.clusterID), trusted, lost.links...)
+	require.Equal(t, h.links[:2], misled.WithBase(recovered).GetLinks())
+	require.Equal(t, h.links, misled.WithApplied(h.links...).GetLinks())
+
+	// The keys of a retired list cannot replace a held link by claiming a recovery.
+	_, err := misled.Extend(h.links[2:], Source{})
+	require.ErrorIs(t, err, ErrConflict)
+}

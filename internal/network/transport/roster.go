@@ -37,7 +37,7 @@ func (t *Transport) SetMembers(list *membership.List) {
 	}
 	if chain := t.getChain(); list.Version() >= chain.GetBase().Version {
 		t.updateRemovedSeedsLocked(list)
-		t.chain.Store(&chainState{Chain: chain.WithBase(voterchain.NewVoterList(list)), summary: chain.summary})
+		t.chain.Store(newChainState(chain.WithBase(voterchain.NewVoterList(list))))
 		t.knownRelays = voterchain.ListKeys(list.FilterByRole(membership.RoleRelay))
 	}
 	t.isStranded = false

@@ -268,7 +268,7 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 			clear(f.recheckedGaps)
 			f.config.Store.ClearUnavailable()
 			clear(f.holders)
-			f.publishHolders()
+			f.publishHolders(planned.members)
 			return
 		default:
 			f.updateHolders(ctx, planned)

@@ -39,15 +39,16 @@ func NewGuard(filler *Filler) *Guard {
 
 // SurveyVoters asks which of voters have applied what this node has, and have nothing left to copy. It
 // stops once they are a majority. A voter of protocol version 1 does not know what it lacks, so it counts
-// as complete only while this node is: the log is then on this node, or on a majority.
+// as complete only while this node is, and is among voters: the log then stays on this node, or is on a majority.
 func (g *Guard) SurveyVoters(ctx context.Context, voters []identity.Key) {
 	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
 	defer cancel()
 	raftIndex := g.store.Position().RaftIndex
 	request := survey{span: span{afterIndex: raftIndex, throughIndex: raftIndex}}
+	keepsLog := slices.Contains(voters, g.transport.Self()) && g.filler.GetStatus().IsComplete
 	var complete []identity.Key
 	for reply := range surveySources(ctx, g.transport, voters, request) {
-		if reply.err == nil && reply.isComplete && (!reply.isUnsupported || g.filler.GetStatus().IsComplete) {
+		if reply.err == nil && reply.isComplete && (!reply.isUnsupported || keepsLog) {
 			complete = append(complete, reply.source)
 		}
 		if len(complete) > len(voters)/2 {

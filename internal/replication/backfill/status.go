@@ -31,8 +31,10 @@ type progress struct {
 	changed <-chan struct{}
 	source  identity.Key
 	err     error
-	// minorityWithheld describes a withheld gap that no majority of the voters holds.
-	minorityWithheld error
+	// withheld describes a withheld gap, and minorityWithheld one that no majority of the voters holds.
+	withheld, minorityWithheld error
+	// membersVersion is that of the list in which the holders were counted.
+	membersVersion uint64
 }
 
 // updateProgress is called only by the Filler's loop.
@@ -54,8 +56,12 @@ func (f *Filler) GetStatus() Status {
 	if current.err != nil {
 		status.Error = current.err.Error()
 	}
-	if current.minorityWithheld != nil {
-		status.IsComplete, status.Error = false, current.minorityWithheld.Error()
+	blocking := current.minorityWithheld
+	if current.withheld != nil && current.membersVersion != f.config.Store.Members().Version() {
+		blocking = current.withheld // a holder may have been removed, which the next recheck shows
+	}
+	if blocking != nil {
+		status.IsComplete, status.Error = false, blocking.Error()
 		status.GapCount++
 	}
 	return status

@@ -63,7 +63,7 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 		}
 	}
 	f.holders[gap] = holders
-	f.publishHolders()
+	f.publishHolders(planned.members)
 }
 
 // mayHaveSingleCopy reports whether a silent voter may hold the gap of planned although a majority lacks it.
@@ -76,8 +76,7 @@ func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
 	return planned.getVerdict() == verdictLikely && planned.gap.Through.RaftIndex > local.FoundingIndex()
 }
 
-func (f *Filler) publishHolders() {
-	members := f.config.Store.Members()
+func (f *Filler) publishHolders(members *membership.List) {
 	voterCount := len(members.FilterByRole(membership.RoleVoter))
 	self := members.FindByKey(f.config.Transport.Self())
 	isVoter := self != nil && self.Role == membership.RoleVoter
@@ -92,7 +91,9 @@ func (f *Filler) publishHolders() {
 		}
 	}
 	f.config.Store.SetWithheldError(withheld)
-	f.updateProgress(func(current *progress) { current.minorityWithheld = minorityWithheld })
+	f.updateProgress(func(current *progress) {
+		current.withheld, current.minorityWithheld, current.membersVersion = withheld, minorityWithheld, members.Version()
+	})
 }
 
 func newWithheldError(gap store.Gap, holders gapHolders) error {

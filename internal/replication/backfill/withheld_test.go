@@ -48,7 +48,7 @@ func (n *testNode) startReleased() {
 
 func (c *testCluster) isCompleteForGuard(n *testNode) bool {
 	guard := NewGuard(c.voters[0].filler)
-	guard.SurveyVoters(c.t.Context(), []identity.Key{n.member.Key})
+	guard.SurveyVoters(c.t.Context(), []identity.Key{c.voters[0].member.Key, n.member.Key})
 	return guard.IsComplete(n.member.Key)
 }
 
@@ -167,5 +167,42 @@ func TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog(t *testing.T) 
 		c.startNodes(holder)
 		leader.waitUntilComplete(time.Minute)
 		require.True(t, c.isCompleteForGuard(lacking))
+	})
+}
+
+func TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader := c.voters[0]
+		c.appendEvents(20, leader)
+		var remaining []identity.Key
+		for _, voter := range c.voters[1:] {
+			voter.installFrom(leader)
+			voter.startReleased()
+			remaining = append(remaining, voter.member.Key)
+		}
+		c.startNodes(leader)
+		leader.waitUntilComplete(time.Minute)
+		guard := NewGuard(leader.filler)
+		guard.SurveyVoters(t.Context(), remaining)
+		require.False(t, guard.IsComplete(remaining[0]) || guard.IsComplete(remaining[1]))
+	})
+}
+
+func TestRemovalOfAHolderEndsTheCompletenessAtOnce(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		lacking, holders := c.voters[0], c.voters[1:]
+		c.appendEvents(20, holders...)
+		lacking.installFrom(holders[0])
+		for _, holder := range holders {
+			holder.startReleased()
+		}
+		c.startNodes(lacking)
+		lacking.waitUntilComplete(time.Minute)
+
+		members, err := c.members.Replace(c.members.Members()[:len(c.members.Members())-1])
+		require.NoError(t, err)
+		c.addEntry(&record.Batch{Members: members})
+		c.appendEvents(0, lacking)
+		require.False(t, lacking.filler.GetStatus().IsComplete)
 	})
 }

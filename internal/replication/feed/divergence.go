@@ -69,14 +69,10 @@ func (s *sender) checkStagedHistory(ctx context.Context, cursor []byte) ([]byte,
 }
 
 // checkHeldValues returns cursor, or one that asks for every value if the child at position may hold
-// those of a lost history. A recovery by the first release leaves no term boundary that would show it.
+// those of a lost history. A recovery by the first release leaves no term boundary, and can repeat a term.
 func (s *sender) checkHeldValues(cursor []byte, position store.Position) ([]byte, error) {
-	base := getReplayBase(s.store)
-	if position.RaftIndex == 0 || position.RaftIndex >= base {
+	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(s.store) {
 		return cursor, nil
-	}
-	if term, err := s.store.GetHistoryTerm(base); err == nil && term == position.Term {
-		return cursor, nil // no election has followed position
 	}
 	stored, isUpgraded, err := s.store.Get(record.UpgradeKey, store.Query{Space: store.SpaceSystem})
 	isCovered := s.store.ClusterVersion() > version.V1

@@ -91,8 +91,11 @@ func TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory(t *testing.T) {
 				source.retentionBytes = 64 << 10
 				c.start()
 				c.rollBack(source, 1, children...)
+				c.term--              // the first release can repeat the lost term
 				c.put(20, "key/lost") // at the log index of the lost put
 				if isUpgraded {
+					c.term++ // an upgraded voter is elected
+					c.put(10, "other")
 					upgrade := record.TermBoundary{RaftIndex: uint64(len(c.entries)), Term: c.term}
 					c.commit(&record.Batch{Changes: []record.Change{
 						store.NewClusterVersionChange(version.V2, 0),

@@ -10,8 +10,10 @@ import (
 	dto "github.com/prometheus/client_model/go"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -162,6 +164,8 @@ func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
 		c.useFastDisks()
 		c.start()
+		// At cluster version 1, a node beyond the log gets every value.
+		c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(version.V2, 0)}})
 		c.preload("cold", 4<<20)
 		c.checkConverges(10*time.Second, depot)
 		checkReturn := func(expectedSnapshots int, maxBytes uint64, write func()) {
