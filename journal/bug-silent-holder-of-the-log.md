@@ -13,9 +13,13 @@ A second tester then lost 20 of 20 events in two ways. A leader with `hold_clust
 if the leader remains, so such a leader must first hand over. Consecutive removals passed on a count of the holders that was up to 2 s old; a node with a withheld gap
 is now incomplete from each member change until it has counted again.
 
+That tester found two more. Old voters that held only the end of a gap counted as a majority of holders, so only those whose log reaches back furthest count now.
+And a first version exempted the log from before a restore, which a founder with a new disk lacks like any other.
+
 **Cost.** While such a voter is down, a backup with events is refused, `wait` fails for the voters with the gap, and its removal needs `--force`.
 `backup --local` still saves what there is.
 
 **Tests.** `TestGapIsWithheldWhileItsOnlyHolderHasNeverAnswered`, `TestVoterThatHasDeniedAGapDoesNotWithholdItWhileSilent` and
 `TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog` in `internal/replication/backfill`, and there
-`TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader` and `TestRemovalOfAHolderEndsTheCompletenessAtOnce`.
+`TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader` and `TestRemovalOfAHolderEndsTheCompletenessAtOnce`,
+and `TestVoterWithOnlyTheEndOfAGapIsNoHolder`.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -32,7 +33,9 @@ const (
 // gapHolders describes the voters that may withhold one gap.
 type gapHolders struct {
 	holdings map[identity.Key]holding
-	// confirmedNames hold the gap, and silentNames have never answered.
+	// oldestIndexes has the first log index of the gap that each confirmed voter holds.
+	oldestIndexes map[identity.Key]uint64
+	// confirmedNames hold the most of the gap, and silentNames have never answered.
 	confirmedNames, silentNames []string
 }
 
@@ -45,17 +48,23 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 	if !isNeeded || gap.Through.LogIndex <= max(gap.After.LogIndex, record.InitialLogIndex) {
 		return
 	}
-	holders := gapHolders{holdings: map[identity.Key]holding{}}
+	holders := gapHolders{holdings: map[identity.Key]holding{}, oldestIndexes: map[identity.Key]uint64{}}
+	lowestIndex := uint64(math.MaxUint64)
 	for _, voter := range planned.members.FilterByRole(membership.RoleVoter) {
-		state := holdingDenied
+		state, oldestIndex := holdingDenied, uint64(0)
 		switch reply := planned.answers[voter.Key]; {
 		case reply.err != nil: // a holder is silent while it restarts for its upgrade
-			state = f.holders[gap].holdings[voter.Key]
+			state, oldestIndex = f.holders[gap].holdings[voter.Key], f.holders[gap].oldestIndexes[voter.Key]
 		case reply.isUnsupported && !f.lacksGap(ctx, planned, voter.Key):
+			firstIndex := max(gap.After.LogIndex, record.InitialLogIndex) + 1
 			state = holdingConfirmed
+			oldestIndex = max(firstIndex, probeCompaction(ctx, f.config.Transport, voter.Key, firstIndex))
 		}
-		holders.holdings[voter.Key] = state
-		if state == holdingConfirmed {
+		holders.holdings[voter.Key], holders.oldestIndexes[voter.Key] = state, oldestIndex
+		if state == holdingConfirmed && oldestIndex < lowestIndex {
+			lowestIndex, holders.confirmedNames = oldestIndex, nil
+		}
+		if state == holdingConfirmed && oldestIndex == lowestIndex {
 			holders.confirmedNames = append(holders.confirmedNames, voter.Name)
 		}
 		if state == holdingUnknown && !voter.Learner && f.mayHaveSingleCopy(planned) {
@@ -67,13 +76,9 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 }
 
 // mayHaveSingleCopy reports whether a silent voter may hold the gap of planned although a majority lacks it.
+// Voters of protocol version 1 do not copy the log from each other.
 func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
-	local := f.config.Store
-	if local.ClusterVersion() == version.V1 {
-		return true // voters of protocol version 1 do not copy the log from each other
-	}
-	// Every founder of a restored cluster began with the same log.
-	return planned.getVerdict() == verdictLikely && planned.gap.Through.RaftIndex > local.FoundingIndex()
+	return f.config.Store.ClusterVersion() == version.V1 || planned.getVerdict() == verdictLikely
 }
 
 func (f *Filler) publishHolders(members *membership.List) {
@@ -109,7 +114,7 @@ func newWithheldError(gap store.Gap, holders gapHolders) error {
 // lacksGap reports whether voter denies having the end of the gap of planned.
 func (f *Filler) lacksGap(ctx context.Context, planned *plan, voter identity.Key) bool {
 	through, role := planned.gap.Through, planned.self.Role
-	if !lacksLogIndex(ctx, f.config.Transport, voter, through.LogIndex) {
+	if probeCompaction(ctx, f.config.Transport, voter, through.LogIndex) == 0 {
 		return false
 	}
 	// Version 1 also refuses a watch below an etcd Compact, so its feed must confirm the denial.
@@ -123,14 +128,14 @@ func (f *Filler) lacksGap(ctx context.Context, planned *plan, voter identity.Key
 	return feed.LacksLogAfter(ctx, f.config.Transport, role, voter, through.RaftIndex-1)
 }
 
-// lacksLogIndex reports whether voter refuses a watch of logIndex as compacted. A log of version 1 has no gaps,
-// so it then has no earlier index either.
-func lacksLogIndex(ctx context.Context, t *transport.Transport, voter identity.Key, logIndex uint64) bool {
+// probeCompaction returns the oldest available log index of voter if it refuses a watch of logIndex as compacted,
+// and otherwise 0. A log of version 1 has no gaps, so it then has no earlier index either.
+func probeCompaction(ctx context.Context, t *transport.Transport, voter identity.Key, logIndex uint64) uint64 {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
 	stream, err := t.OpenStream(ctx, voter, transport.StreamWatch)
 	if err != nil {
-		return false
+		return 0
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
@@ -145,11 +150,14 @@ func lacksLogIndex(ctx context.Context, t *transport.Transport, voter identity.K
 		frameType, message, err = stream.ReadFrame()
 	}
 	if err != nil || frameType != protocol.FrameError {
-		return false
+		return 0
 	}
 	if _, message, err = protocol.SplitCallID(message); err != nil {
-		return false
+		return 0
 	}
 	refusal, err := protocol.DecodeError(message)
-	return err == nil && refusal.Code == protocol.CodeCompacted
+	if err != nil || refusal.Code != protocol.CodeCompacted {
+		return 0
+	}
+	return refusal.Index
 }

@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"context"
-	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -21,6 +20,11 @@ import (
 
 // startReleased starts n with protocol version 1, and with a feed. It refuses every watch, as after an etcd Compact.
 func (n *testNode) startReleased() {
+	n.startReleasedFrom(n.Position().LogIndex)
+}
+
+// startReleasedFrom is startReleased for a node whose refusals name oldestIndex.
+func (n *testNode) startReleasedFrom(oldestIndex uint64) {
 	n.maxVersion = version.V1
 	n.cluster.startNodes(n)
 	feedServer := feed.NewServer(feed.ServerConfig{
@@ -39,7 +43,7 @@ func (n *testNode) startReleased() {
 		if _, _, err := stream.ReadFrame(); err != nil {
 			return
 		}
-		message := protocol.AppendError([]byte{0}, version.V1, protocol.NewCompactedError(1, n.Position().LogIndex))
+		message := protocol.AppendError([]byte{0}, version.V1, protocol.NewCompactedError(1, oldestIndex))
 		_ = stream.WriteFrame(protocol.FrameError, message) // the requester may have left
 		_ = stream.Flush()
 		_, _, _ = stream.ReadFrame()
@@ -105,11 +109,14 @@ func TestGapThatReleasedVotersLackDoesNotBlockTheUpgrade(t *testing.T) {
 }
 
 func TestGapIsWithheldWhileItsOnlyHolderHasNeverAnswered(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V1, version.V2} {
-		t.Run(fmt.Sprint("version=", clusterVersion), func(t *testing.T) {
+	for name, change := range map[string]record.Change{
+		"version 1": store.NewClusterVersionChange(version.V1, 0),
+		"version 2": store.NewClusterVersionChange(version.V2, 0),
+		"restored":  store.NewClusterVersionChange(version.V2, 22),
+	} {
+		t.Run(name, func(t *testing.T) {
 			runCluster(t, func(t *testing.T, c *testCluster) {
 				holder, others := c.voters[2], c.voters[:2]
-				change := store.NewClusterVersionChange(clusterVersion, 0)
 				batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: []record.Change{change}}
 				c.entries = append(c.entries, wal.Entry{Index: 2, Term: c.term, Data: batch.Encode()})
 				c.appendEvents(20, holder)
@@ -204,5 +211,22 @@ func TestRemovalOfAHolderEndsTheCompletenessAtOnce(t *testing.T) {
 		c.addEntry(&record.Batch{Members: members})
 		c.appendEvents(0, lacking)
 		require.False(t, lacking.filler.GetStatus().IsComplete)
+	})
+}
+
+func TestVoterWithOnlyTheEndOfAGapIsNoHolder(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		erased, partial, holder := c.voters[0], c.voters[1], c.voters[2]
+		c.appendEvents(20, holder)
+		partial.installFrom(holder)
+		partialIndex := c.logIndex + 1
+		c.appendEvents(5, partial, holder)
+		erased.installFrom(holder)
+		partial.startReleasedFrom(partialIndex)
+		holder.startReleasedFrom(record.InitialLogIndex + 1)
+		c.startNodes(erased)
+		time.Sleep(time.Minute)
+		require.False(t, erased.filler.GetStatus().IsComplete)
+		require.Contains(t, erased.filler.GetStatus().Error, "only the voters voter-2,")
 	})
 }
