@@ -13,7 +13,8 @@ with another token. With a `request-id` the deletion is a conditional request, w
 A second tester found that the mod index alone starved the release of a key that was proclaimed in every round trip. So the first condition is now the
 [leader's bound](bug-late-join.md), which a resume raises and a plain put does not. The mod index takes every second turn, in case another key keeps raising the bound.
 
-**Limits.** Below cluster version 2 both causes remain. The node must [see the call end](bug-late-etcd-calls.md). clientv3's `Mutex` adopts a key with no put, so do not mix it with `Unlock` on one lease.
+**Limits.** Cluster version 1 has no bound, so a call with an ID has no condition there. One with no ID uses the mod index, and after two failures the token.
+Using the token at once brought the second bug back (`TestDelayedReleaseKeepsAResumedHoldAtVersion1`). The node must [see the call end](bug-late-etcd-calls.md). clientv3's `Mutex` adopts a key with no put, so do not mix it with `Unlock` on one lease.
 
 **Cost.** `Resign`, and an `Unlock` with an ID, take one more commit, and the latter needs a read grant. If the cluster version rises between
 two attempts with one ID, the second gets `AlreadyExists`.

@@ -209,6 +209,18 @@ func TestUndoOfAPutRestoresTheJobThatItSuperseded(t *testing.T) {
 	require.Empty(t, listValues(t, opened), "the job is complete")
 }
 
+func TestJobReturnsAfterAnUndoWithNoGrantForItsClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	directory := t.TempDir()
+	c.run(0, "member", "add", "producer", "--role=client", "--dir", directory, "--read=job/", "--write=job/")
+	producer := "--config=" + filepath.Join(directory, "producer", node.ClientConfigName)
+	claim := claimJob(t, opened)
+	mistake := commitOperations(t, opened, client.OpPut(claim.JobKey, []byte("wrong")))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", producer, claim.JobKey, "--index", mistake)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	require.Equal(t, queuedJob, listValues(t, opened))
+}
+
 func TestJobReturnsAfterTheUndoOfAPutDuringItsClaim(t *testing.T) {
 	c, opened := startWithShortHistory(t)
 	for _, isDeleted := range []bool{false, true} {

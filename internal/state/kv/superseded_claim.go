@@ -2,6 +2,7 @@ package kv
 
 import (
 	"bytes"
+	"math"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -9,7 +10,8 @@ import (
 )
 
 // A put of a claimed job's key supersedes the job, which then does not return, even if that key is gone again.
-// A delete of the key under the claim's guard reverts that, so undo can revert a wrong put while the job runs.
+// A delete of the key under the claim's guard, or with undo's marker, reverts that. So undo can revert a wrong put
+// while the job runs.
 
 // supersededPrefix precedes the value of a makeLatestClaimKey whose job is superseded. No system key starts with it.
 var supersededPrefix = []byte{0}
@@ -62,11 +64,19 @@ func (e *Evaluator) reinstateClaims(txn *protocol.Txn) error {
 		if err != nil {
 			return err
 		}
-		if latest.isSuperseded && hasGuard(txn, latest.recordKey[taggedKeyBytes:]) {
+		if latest.isSuperseded && (hasUndoMarker(txn) || hasGuard(txn, latest.recordKey[taggedKeyBytes:])) {
 			e.putSystem(makeLatestClaimKey(operation.Key), latest.recordKey)
 		}
 	}
 	return nil
+}
+
+// hasUndoMarker reports whether the last compare of txn is the one that undo adds, which always holds.
+// It needs no grant for the claimed key, and a leader of version 1 accepts it.
+func hasUndoMarker(txn *protocol.Txn) bool {
+	last := &txn.Compares[len(txn.Compares)-1]
+	isLess := last.Field == protocol.FieldCreateIndex && last.Relation == protocol.RelationLess
+	return isLess && last.Number == math.MaxInt64
 }
 
 // hasGuard reports whether txn requires key to exist with a certain create index.

@@ -34,19 +34,24 @@ func ReleaseCurrent(
 		if err := ctx.Err(); err != nil {
 			return nil, err
 		}
-		conditions := []protocol.Compare{newUnchangedCompare(key, current.ModIndex)}
+		isUnchanged := newUnchangedCompare(key, current.ModIndex)
+		conditions := []protocol.Compare{isUnchanged}
 		hasToken := newTokenCompare(&protocol.Lock{Key: key, Token: current.CreateIndex})
 		if usesBound {
 			conditions = []protocol.Compare{hasToken, newBoundCompare(key, response.LogIndex)}
 		}
 		response, isDone, err := releaseUnchanged(ctx, backend, conditions, release, requestID)
 		if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 has no bound or conditional request
-			if requestID == "" {
-				response, _, err = releaseUnchanged(ctx, backend, []protocol.Compare{hasToken}, release, "")
-				return response, err
+			if requestID != "" {
+				id := protocol.RequestID{Name: requestID}
+				return backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, ID: id, Txn: release})
 			}
-			id := protocol.RequestID{Name: requestID}
-			return backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, ID: id, Txn: release})
+			// The token alone, which a resume keeps, is only for a key whose puts have defeated the mod index twice.
+			conditions = []protocol.Compare{isUnchanged}
+			if token != 0 {
+				conditions[0] = hasToken
+			}
+			response, isDone, err = releaseUnchanged(ctx, backend, conditions, release, "")
 		}
 		if err != nil || isDone {
 			return response, err

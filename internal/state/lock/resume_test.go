@@ -267,15 +267,31 @@ func TestDelayedReleaseKeepsALaterHold(t *testing.T) {
 	}
 }
 
+func TestDelayedReleaseKeepsAResumedHoldAtVersion1(t *testing.T) {
+	for delayedNumber := 1; delayedNumber <= 3; delayedNumber++ {
+		synctest.Test(t, func(t *testing.T) {
+			b := newBackend(t, version.V1)
+			key, delaying := startAttempt(t, b, 1).lock.Key, b.delayRequest(delayedNumber)
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { _, _ = lock.ReleaseCurrent(ctx, delaying, key, lock.NewDeleteTxn(key), "") }()
+			synctest.Wait()
+			cancel()
+			later := startAttempt(t, b, 1)
+			delaying.endDelay()
+			require.True(t, b.release(later.lock))
+		})
+	}
+}
+
 func TestReleaseEndsWhileItsKeyIsPutInEveryRoundTrip(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+	for clusterVersion, maxRequestCount := range map[version.Protocol]int{version.V1: 8, version.Current: 2} {
 		for _, requestID := range []string{"", "unlock"} {
 			synctest.Test(t, func(t *testing.T) {
 				b := newBackend(t, clusterVersion)
 				held, requestCount := startAttempt(t, b, 1).lock, 0
 				proclaiming := hookedBackend{b, func(*protocol.Request) {
 					requestCount++
-					require.LessOrEqual(t, requestCount, 3)
+					require.LessOrEqual(t, requestCount, maxRequestCount)
 					b.proclaim(held, "serving")
 				}}
 				_, err := lock.ReleaseCurrent(t.Context(), proclaiming, held.Key, lock.NewDeleteTxn(held.Key), requestID)

@@ -3,6 +3,7 @@ package undo
 import (
 	"context"
 	"fmt"
+	"math"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/invariants"
@@ -54,5 +55,7 @@ func newTxn(steps []*Step) (txn client.Txn) {
 		txn.If = append(txn.If, compares...)
 		txn.Then = append(txn.Then, operation)
 	}
+	// This marker always holds. It tells the leader that the deletes cancel no claimed job, also one that was not found.
+	txn.If = append(txn.If, client.CreateIndex(steps[0].Key).Less(math.MaxInt64))
 	return txn
 }

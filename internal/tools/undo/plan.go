@@ -45,7 +45,7 @@ type Step struct {
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
 	modIndex uint64
 	lease    client.LeaseID
-	// liveClaim is the claim of the job whose key the step deletes. Only a delete under its guard lets the job return.
+	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
 	liveClaim *client.KeyValue
 }
 
