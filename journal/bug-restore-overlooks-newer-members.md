@@ -7,7 +7,9 @@ took the list of an older depot that had been offline. In the second, the voters
 By the code, it also did not ask the followers once a voter had answered, although that voter might have been cut off.
 
 **Fix.** It takes further nodes from the relays' lists, asks every voter and follower, and reads the version of the last list in each log.
-It still prefers a voter's list, and exits with 2 if any node has a newer one.
+It still prefers a voter's list, and exits with 2 if the node with the newest log has a newer one.
+The first version named the node with the highest version. A second model tester made that a former leader with an uncommitted change, and the advice readmitted
+a revoked key (`TestRestoreDoesNotAdviseAMemberListThatNeverCommitted`).
 
 **Rejected.** The status could have reported that version, but then every poll of a restarted voter would scan its unapplied log.
 

@@ -35,7 +35,8 @@ const memberChoices = `A key that was revoked after the backup would be a member
 type memberSource struct {
 	list   *membership.List
 	origin string
-	// role and lastVersion describe a running node. Its log may have a newer version than the list that it serves.
+	// The rest describes a running node. Its log may have a newer version than the list that it serves.
+	end         logEnd
 	role        membership.Role
 	lastVersion uint64
 }
@@ -165,10 +166,11 @@ func selectMembers(answers []memberSource) (newest memberSource) {
 	return newest
 }
 
+// checkNoNewerMembers looks only at the newest log, because an older one may end with changes that never committed.
 func checkNoNewerMembers(usedVersion uint64, answers []memberSource, relayVersion uint64) error {
 	var last memberSource
 	for _, answer := range answers {
-		if answer.lastVersion > last.lastVersion {
+		if cmp.Or(compareLogEnds(answer.end, last.end), cmp.Compare(answer.lastVersion, last.lastVersion)) > 0 {
 			last = answer
 		}
 	}
@@ -241,7 +243,7 @@ func queryNodeMembers(ctx context.Context, keyed *transport.Transport, seed clie
 	logVersion, _ := backup.QueryMembersVersion(ctx, keyed, seed.Key)
 	answer := memberSource{
 		origin: cmp.Or(status.Name, seed.Key.ShortString()), role: seed.Role,
-		lastVersion: max(status.MembersVersion, logVersion),
+		lastVersion: max(status.MembersVersion, logVersion), end: *newLogEnd(status.Name, &status),
 	}
 	// A node that has restarted serves no read until it has caught up.
 	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}

@@ -152,3 +152,12 @@ func TestRestoreIgnoresAMemberChangeThatALaterLeaderReplaced(t *testing.T) {
 		require.Equal(t, expected, found.list.Version())
 	}
 }
+
+func TestRestoreDoesNotAdviseAMemberListThatNeverCommitted(t *testing.T) {
+	answers := []memberSource{
+		{origin: "former-leader", lastVersion: 3, end: logEnd{term: 1, index: 9}},
+		{origin: "depot", lastVersion: 2, end: logEnd{term: 2, index: 8}},
+	}
+	require.ErrorContains(t, checkNoNewerMembers(1, answers, 0), "depot has the newest member list")
+	require.NoError(t, checkNoNewerMembers(2, answers, 0))
+}

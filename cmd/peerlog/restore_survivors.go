@@ -147,7 +147,10 @@ func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membe
 	if err != nil || json.Unmarshal(response.Status, &status) != nil {
 		return nil
 	}
-	name := fleet.GetName(members, seed.Key)
+	return newLogEnd(fleet.GetName(members, seed.Key), &status)
+}
+
+func newLogEnd(name string, status *node.Status) *logEnd {
 	if status.LastEntry == nil {
 		return &logEnd{nodeName: name, index: status.RaftIndex, isLowerBound: true}
 	}
