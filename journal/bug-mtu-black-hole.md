@@ -9,8 +9,11 @@ a smaller size only if `net.ipv4.tcp_mtu_probing` is set, and no socket option e
 1,200 bytes, which limits both directions. A paused peer does not cause that, because its kernel acknowledges everything. A leaf now catches up in a few seconds, with drops in
 either direction or both.
 
+A later tester began the drops after a relayed node had connected. Its control connection survived, and its end of each circuit was not watched, so it stayed unreachable.
+That end is now watched too.
+
 **Limit.** It works on Linux, and for paths that carry 1,280 bytes.
 
 **Cost.** Heavy loss during a handshake has the same effect, and the process keeps the smaller segments for that address until it restarts.
 
-**Tests.** `TestDialPassesAnMTUBlackHole` and `TestSilentPeerIsNotTakenForAnMTUBlackHole`.
+**Tests.** `TestDialPassesAnMTUBlackHole`, `TestCircuitTargetPassesAnMTUBlackHoleThatBeginsLater` and `TestSilentPeerIsNotTakenForAnMTUBlackHole`.

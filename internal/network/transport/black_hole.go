@@ -17,7 +17,7 @@ const (
 )
 
 // blackHoleSet holds the IP addresses to which a handshake has stalled on lost packets. A nil set is empty.
-// Entries do not expire, because the target of a circuit relies on what its control connection has found.
+// Entries do not expire, because finding the black hole again would stall another handshake.
 type blackHoleSet struct {
 	mutex sync.Mutex
 	ips   map[string]bool

@@ -13,15 +13,16 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
-// dropLargePackets makes the sockets that listener accepts drop each TCP segment above maxBytes.
-func dropLargePackets(t *testing.T, listener net.Listener, maxBytes uint32) {
+// DropLargePackets makes the sockets that target accepts from now on drop each TCP segment above 1,260 bytes.
+func DropLargePackets(t *testing.T, target *Transport) {
+	const maxBytes = 1260
 	filter := []unix.SockFilter{
 		{Code: unix.BPF_LD | unix.BPF_W | unix.BPF_LEN},
 		{Code: unix.BPF_JMP | unix.BPF_JGT | unix.BPF_K, K: maxBytes, Jf: 1},
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: maxBytes},
 	}
-	raw, err := listener.(*net.TCPListener).SyscallConn()
+	raw, err := target.listener.(*net.TCPListener).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
 		program := &unix.SockFprog{Len: uint16(len(filter)), Filter: &filter[0]}
@@ -44,7 +45,7 @@ func TestDialPassesAnMTUBlackHole(t *testing.T) {
 		PrivateKey: voterKey, Role: membership.RoleVoter, ListenAddress: "127.0.0.1:0",
 		Seeds: []Seed{{Key: clientKey.Public(), Role: membership.RoleClient}},
 	})
-	dropLargePackets(t, voter.listener, 1260)
+	DropLargePackets(t, voter)
 	client := start(Config{
 		PrivateKey: clientKey, Role: membership.RoleClient,
 		Seeds: []Seed{{Key: voterKey.Public(), Role: membership.RoleVoter, Addresses: []string{voter.ListenAddress()}}},

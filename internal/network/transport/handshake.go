@@ -193,7 +193,12 @@ func (t *Transport) runListener() {
 func (t *Transport) serveSocket(raw net.Conn, relay identity.Key) {
 	defer raw.Close()
 	stopClosing := context.AfterFunc(t.ctx, func() { raw.Close() })
+	stopWatching := func() {}
+	if !relay.IsZero() { // this process has dialed the socket
+		stopWatching = t.watchHandshake(raw)
+	}
 	conn, err := t.accept(raw, relay)
+	stopWatching()
 	stopClosing()
 	if conn != nil {
 		t.runConnection(conn)
