@@ -11,10 +11,13 @@ which was run with released voters, a follower, a leaf and a relay.
 A recovery that the first release leads logs no boundary and skips no term. So the leader records the position at which the cluster version rises (`Y`).
 A snapshot omits no value for a node whose position is compacted and before that one. A first version exempted a node with the upstream's term.
 A second tester showed that the first release repeats terms, so that node kept its lost values.
+A lost history can also be longer than the real one at that position, so a voter or follower whose own store is at version 1 asks for every value.
 
-**Cost.** One more entry for each recovery election at version 1. A node that returns from cluster version 1 after retention copies all of its values.
+**Cost.** One more entry for each recovery election at version 1. A snapshot for a voter or follower at cluster version 1 has all values, as has one for a leaf that returns from that version after retention.
 
 **Not fixed.** After a recovery by the first release, that node does not exit, and its older log keeps the lost changes (`lost_history_of_first_release`).
-Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events. An upstream of the first release checks nothing.
+Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events. A leaf does not know its cluster version, so it keeps
+lost values if its upstream is of the first release, or if its lost history has more entries and terms than the real one at the upgrade.
 
-**Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions, and `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.
+**Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions, and `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` and
+`TestFollowerAtVersion1KeepsNoValueOfALongerLostHistory` in `feed`.

@@ -117,6 +117,29 @@ func TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory(t *testing.T) {
 	}
 }
 
+func TestFollowerAtVersion1KeepsNoValueOfALongerLostHistory(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
+		source.retentionBytes = 64 << 10
+		c.start()
+		c.rollBack(source, 10, depot)
+		c.term--
+		c.put(20, "key/lost")
+		upgrade := record.TermBoundary{RaftIndex: uint64(len(c.entries)), Term: c.term}
+		c.commit(&record.Batch{Changes: []record.Change{
+			store.NewClusterVersionChange(version.V2, 0),
+			{Kind: record.KindSystemPut, KeyValue: upgrade.EncodeAsUpgrade()},
+		}})
+		time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+		for index := range 32 {
+			c.put(1<<16, fmt.Sprint("big", index%2))
+		}
+		require.Greater(t, source.compactLog(), upgrade.RaftIndex+10)
+		depot.start()
+		c.checkConverges(20*time.Second, depot)
+	})
+}
+
 func TestStagedSnapshotOfLostHistoryIsNotResumed(t *testing.T) {
 	for name, newCount := range map[string]int{"ahead": 1, "behind": 10} {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
@@ -47,7 +48,15 @@ func (i *importer) acceptOffer(payload []byte) error {
 		return i.reportError(err)
 	}
 	i.progress.setPhase(phaseSnapshot)
-	return i.link.conn.WriteMessage(messageCursor, i.staged.Cursor())
+	cursor := i.staged.Cursor()
+	// The upstream infers this from a position, which a long lost history can pass; see checkHeldValues.
+	// A leaf's store does not show the cluster version.
+	if filter.IncludeSystem && r.replica.store.ClusterVersion() == version.V1 {
+		if cursor, err = store.ClearHeldValues(cursor); err != nil {
+			return err
+		}
+	}
+	return i.link.conn.WriteMessage(messageCursor, cursor)
 }
 
 func (i *importer) addChunk(payload []byte) error {
