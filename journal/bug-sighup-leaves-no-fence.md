@@ -7,6 +7,8 @@ and overwrote the next command's write in 4 of 6 tries.
 
 **Fix.** SIGHUP cancels every command except `node` and `relay`, unless the process has inherited it as ignored.
 
+A second model tester closed a real terminal, which sends SIGHUP twice, and the second one killed the process in 6 of 10 tries. It now stays caught.
+
 **Cost.** After SIGHUP such a command has the exit code that SIGTERM gives.
 
 **Test.** `TestSIGHUPCancelsAClientCommand` shows the cancellation. The tester's case was repeated by hand.

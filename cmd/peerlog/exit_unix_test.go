@@ -4,6 +4,7 @@ package main
 
 import (
 	"context"
+	"io"
 	"os"
 	"os/signal"
 	"strings"
@@ -33,11 +34,20 @@ func TestSIGHUPCancelsAClientCommand(t *testing.T) {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // otherwise the command would inherit that
 	}
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
-	c.run(0, "put", "dock", "busy")
-	watcher, readLine := c.start("watch", "dock", "--from-index=1", "--limit=2")
-	require.Contains(t, readLine(), "busy")
-	require.NoError(t, watcher.Process.Signal(syscall.SIGHUP))
-	require.EqualError(t, watcher.Wait(), "exit status 1")
+	c.withStdin(strings.Repeat("\x00", 400_000)).run(0, "log", "append", "map") // fills the output pipe
+	follower := c.newCommand(t.Context(), "log", "follow", "map", "--from-index=1", "--limit=2")
+	stdout, err := follower.StdoutPipe()
+	require.NoError(t, err)
+	require.NoError(t, follower.Start())
+	_, err = stdout.Read(make([]byte, 1))
+	require.NoError(t, err)
+	for range 5 { // a terminal that closes sends it more than once
+		require.NoError(t, follower.Process.Signal(syscall.SIGHUP))
+		time.Sleep(50 * time.Millisecond)
+	}
+	_, err = io.Copy(io.Discard, stdout)
+	require.NoError(t, err)
+	require.EqualError(t, follower.Wait(), "exit status 1")
 }
 
 func TestSignalEndsACommandWithAFullOutputPipe(t *testing.T) {

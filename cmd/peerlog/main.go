@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"runtime"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -29,7 +30,11 @@ var isClientCommand atomic.Bool
 func main() {
 	runLockSupervisor(os.Args[1:])
 	// The first signal cancels the command's context; a second one ends the process.
-	ctx, stop := signal.NotifyContext(context.Background(), listCancelSignals(os.Args[1:])...)
+	cancelSignals := listCancelSignals(os.Args[1:])
+	if slices.Contains(cancelSignals, os.Signal(syscall.SIGHUP)) {
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a terminal that closes sends it twice
+	}
+	ctx, stop := signal.NotifyContext(context.Background(), cancelSignals...)
 	context.AfterFunc(ctx, func() {
 		stop()
 		time.Sleep(clientExitTimeout)

@@ -247,3 +247,18 @@ func TestUndoFailsIfAClaimEndsAfterThePlan(t *testing.T) {
 	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
 	require.ErrorIs(t, err, client.ErrCompareFailed)
 }
+
+func TestUndoFailsOnALeafThatMayLackAClaim(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1})
+	c.run(0, "put", "truck/1/job/1", "work")
+	c.run(0, "claim", "truck/1/job/", "truck/1/running/", "--ttl", "1h")
+	var wrong struct {
+		LogIndex uint64 `json:"log_index"`
+	}
+	c.runJSON(0, &wrong, "put", "truck/1/job/1", "wrong")
+	c.run(0, "wait", "leaf-1")
+
+	c.requireFailure(exitNotApplied, "may have claimed a job",
+		"undo", "truck/1/job/1", "--index", fmt.Sprint(wrong.LogIndex), "--node", "leaf-1")
+	c.requireOutput("wrong\n", "get", "truck/1/job/1")
+}

@@ -3,6 +3,7 @@ package undo
 import (
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"slices"
 
@@ -80,7 +81,8 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 	for _, prefix := range prefixes {
 		for event, err := range c.Watch(ctx, client.Prefix(prefix), client.FromIndex(index), client.ThroughIndex(index)) {
 			if errors.Is(err, client.ErrNotHeld) {
-				break
+				return nil, fmt.Errorf("log index %d may have claimed a job under the prefix %q; "+
+					"run undo on a node that holds all of your read prefixes: %w", index, prefix, err)
 			}
 			if err != nil {
 				return nil, err
