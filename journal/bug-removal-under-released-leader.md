@@ -4,9 +4,12 @@
 
 **Cause.** That leader has no removal guard. It also refused `--force`, which needs protocol version 2.
 
-**Fix.** Unless an upgraded voter leads, `member remove` makes the check itself. A remaining voter's log must reach as far back as the removed one's,
+**Fix.** At cluster version 1, `member remove` makes the check itself. A remaining voter's log must reach as far back as the removed one's,
 which a watch shows for an old voter. Of the remaining upgraded voters, if there are any, one must be complete
 and have the current member list, because a voter with an empty disk has no gap yet. `--force` skips the check, and is not sent to such a leader.
+
+At first the check was skipped while an upgraded voter led. A second model tester moved the leadership to an old voter during the command, and lost all 20 events
+(`TestRemovalIsCheckedUnderAnUpgradedLeaderToo`).
 
 **Cost.** At cluster version 1, a silent voter delays a removal by 2 s. The removal of a silent voter needs `--force` if no other has shown the whole log.
 

@@ -61,14 +61,17 @@ func prepareRemoval(ctx context.Context, in *invocation, names []string, isForce
 		})
 	}
 	queries.Wait()
-	if slices.ContainsFunc(logs, func(log voterLog) bool { return log.status.IsLeader && log.isUpgraded() }) {
-		return change, nil
-	}
-	change.Force = false // a leader of version 1 refuses the field
-	if err := checkRemainingLogs(logs); err != nil && !isForced {
+	return checkRemoval(change, logs)
+}
+
+// checkRemoval also checks under an upgraded leader, because a voter of version 1 may lead when change arrives.
+func checkRemoval(change client.MemberChange, logs []voterLog) (client.MemberChange, error) {
+	if err := checkRemainingLogs(logs); err != nil && !change.Force {
 		return change, &exitError{exitNotApplied,
 			fmt.Errorf("the removal could lose appended events: %w, or accept the loss with --force", err)}
 	}
+	isUpgradedLeader := func(log voterLog) bool { return log.status.IsLeader && log.isUpgraded() }
+	change.Force = change.Force && slices.ContainsFunc(logs, isUpgradedLeader) // version 1 refuses the field
 	return change, nil
 }
 

@@ -155,5 +155,10 @@ func TestVoterRepairsALogOnItsOwnMount(t *testing.T) {
 		require.Contains(t, c.readModIndexes(v), "key")
 		require.False(t, directory.isRepairing())
 		require.False(t, directory.exists(filepath.Join(replicaName, logName, damagedName)))
+
+		require.NoError(t, v.stop())
+		c.start(v)
+		c.waitForLeader(c.voters)
+		require.Contains(t, c.readModIndexes(v), "key", "after a restart")
 	})
 }

@@ -160,12 +160,16 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 
 func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 	skipUnderRace(t)
+	t.Run("version 1", func(t *testing.T) { checkReturningNode(t, version.V1) })
+	t.Run("version 2", func(t *testing.T) { checkReturningNode(t, version.V2) })
+}
+
+func checkReturningNode(t *testing.T, clusterVersion version.Protocol) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
 		c.useFastDisks()
 		c.start()
-		// At cluster version 1, a node beyond the log gets every value.
-		c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(version.V2, 0)}})
+		c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(clusterVersion, 0)}})
 		c.preload("cold", 4<<20)
 		c.checkConverges(10*time.Second, depot)
 		checkReturn := func(expectedSnapshots int, maxBytes uint64, write func()) {
@@ -178,6 +182,9 @@ func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 			require.Less(t, depot.getReceivedBytes(), maxBytes)
 		}
 		checkReturn(0, 2<<20, func() { c.preload("hot", 1<<20) })
+		if clusterVersion == version.V1 { // its snapshots have every value, in case the follower holds a lost history
+			return
+		}
 		checkReturn(1, 2<<20, func() {
 			c.deleteKey("cold0")
 			for range 18 {
