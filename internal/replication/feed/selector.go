@@ -3,6 +3,7 @@ package feed
 import (
 	"cmp"
 	"context"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -312,10 +313,15 @@ func (s *sourceSelector) chooseBacklogSourceLocked(own store.Position, alternati
 	}
 	backlog := alternatives[0].announced.clusterTime - own.ClusterTime
 	isSlow := s.meter.observe(selected, backlog, selected.receivedIndex <= own.RaftIndex, now)
+	// A rate that still grows is not recorded yet, but the source can deliver at least that.
+	minRate := minRateGain * max(selected.rate, s.meter.previousRate)
+	if minRate == 0 && !isSlow { // the first window must end before a measured source can be called better
+		minRate = math.Inf(1)
+	}
 	for _, candidate := range alternatives {
 		isIdler := candidate.announced.load < selected.announced.load && !now.Before(s.rebalanceTime)
 		// If this node's own link is the limit, each source is tried once and the search ends.
-		if (isIdler || isSlow) && !candidate.isRateBelow(minRateGain*selected.rate, now) {
+		if (isIdler || isSlow) && !candidate.isRateBelow(minRate, now) {
 			// The jitter separates two followers that chose the same neighbor at the same time.
 			s.rebalanceTime = now.Add(addJitter(rebalanceDelay))
 			return candidate
