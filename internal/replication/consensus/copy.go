@@ -33,11 +33,8 @@ func (l *loop) StartCopy() {
 func (l *loop) StopCopy() { l.cancelCopy() }
 
 // GetCopyProgress implements core.Host.
-func (l *loop) GetCopyProgress() (applied core.Applied, snapshotBytes int64) {
-	if progress := l.config.CatchUp.GetStatus().CatchUp; progress != nil {
-		snapshotBytes = progress.DoneBytes
-	}
-	return getApplied(l.config.Store), snapshotBytes
+func (l *loop) GetCopyProgress() (applied core.Applied, transferProgress int64) {
+	return getApplied(l.config.Store), l.config.CatchUp.GetTransferProgress()
 }
 
 func (n *Node) runCopy(ctx context.Context, cancel context.CancelFunc) error {

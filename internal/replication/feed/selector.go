@@ -179,6 +179,16 @@ func (s *sourceSelector) isSelected(candidate *source) bool {
 	return s.selected == candidate
 }
 
+// getUpstreamBytes returns the bytes received on the upstream's stream, or 0 if there is none.
+func (s *sourceSelector) getUpstreamBytes() int64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.upstream == nil {
+		return 0
+	}
+	return s.upstream.getReceivedBytes()
+}
+
 // getPulledBytes returns the bytes received from all neighbors since the start.
 func (s *sourceSelector) getPulledBytes() int64 {
 	s.mutex.Lock()

@@ -15,9 +15,9 @@ type copyState struct {
 	targetIndex uint64
 	startTick   int64
 
-	applied       Applied
-	snapshotBytes int64
-	progressTick  int64
+	applied          Applied
+	transferProgress int64
+	progressTick     int64
 	// followTick is when a leader last sent a message that this voter could follow.
 	followTick int64
 }
@@ -55,7 +55,7 @@ func (m *Machine) enterCopyMode(term uint64, last EntryID, targetIndex uint64) {
 	m.mode, m.replica, m.copy = modeCopy, nil, c
 	m.config.Logger.Info("catching up", "raft_index", last.Index, "disk", m.trust.String())
 	m.host.StartCopy()
-	c.applied, c.snapshotBytes = m.host.GetCopyProgress()
+	c.applied, c.transferProgress = m.host.GetCopyProgress()
 }
 
 // FinishCopy reports that the copy has ended, and that Storage.Load then returned loaded.
@@ -115,11 +115,11 @@ func (m *Machine) isNearHead() bool {
 
 func (m *Machine) tickCopy() {
 	c := m.copy
-	applied, snapshotBytes := m.host.GetCopyProgress()
-	if applied.Index != c.applied.Index || snapshotBytes != c.snapshotBytes {
+	applied, transferProgress := m.host.GetCopyProgress()
+	if applied.Index != c.applied.Index || transferProgress != c.transferProgress {
 		c.progressTick = m.now
 	}
-	c.applied, c.snapshotBytes = applied, snapshotBytes
+	c.applied, c.transferProgress = applied, transferProgress
 	m.setMembers(applied.Members)
 	// Only Storage.RecordCopy ends the copy of a lost voter.
 	if m.self.id != 0 && m.trust != TrustLost && m.checkCopyEnd() {

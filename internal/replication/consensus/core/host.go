@@ -18,8 +18,8 @@ type Host interface {
 	// StopCopy may be called repeatedly until Machine.FinishCopy.
 	StopCopy()
 	// GetCopyProgress returns the applied state without its Starts, and a
-	// value that changes while a snapshot is being received.
-	GetCopyProgress() (applied Applied, snapshotBytes int64)
+	// value that changes while a snapshot or a long entry is being received.
+	GetCopyProgress() (applied Applied, transferProgress int64)
 
 	// BeginProposals starts a run of proposals, which must carry epoch. It ends at EndProposals.
 	BeginProposals(term, epoch uint64)
