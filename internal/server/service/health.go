@@ -21,6 +21,12 @@ func (h voterHealth) IsActive(key identity.Key) bool {
 	})
 }
 
+func (h voterHealth) IsVerifying(key identity.Key) bool {
+	return slices.ContainsFunc(h.config.Consensus.GetStatus().Peers, func(peer consensus.PeerProgress) bool {
+		return peer.Key == key && peer.IsVerifying
+	})
+}
+
 func (h voterHealth) IsStalled(key identity.Key) bool {
 	return slices.ContainsFunc(h.config.Consensus.GetStatus().Peers, func(peer consensus.PeerProgress) bool {
 		return peer.Key == key && peer.IsStalled

@@ -33,6 +33,7 @@ type fixture struct {
 	inactive    map[identity.Key]bool
 	backfilling []identity.Key
 	stalled     []identity.Key
+	verifying   []identity.Key
 	// isLinkIncomplete means that the last voter change still lacks signatures.
 	isLinkIncomplete bool
 	signers          []identity.PrivateKey // of the voters that addVoter has added
@@ -62,6 +63,8 @@ func newFixtureAtVersion(t testing.TB, clusterVersion version.Protocol) *fixture
 func (f *fixture) IsActive(key identity.Key) bool   { return !f.inactive[key] }
 func (f *fixture) IsStalled(key identity.Key) bool  { return slices.Contains(f.stalled, key) }
 func (f *fixture) IsCaughtUp(key identity.Key) bool { return !f.inactive[key] }
+
+func (f *fixture) IsVerifying(key identity.Key) bool { return slices.Contains(f.verifying, key) }
 
 func (f *fixture) IsBackfillComplete(key identity.Key) bool {
 	return !slices.Contains(f.backfilling, key)

@@ -17,6 +17,8 @@ import (
 type VoterHealth interface {
 	// IsActive reports whether the voter is the leader or has answered it recently.
 	IsActive(identity.Key) bool
+	// IsVerifying reports whether the voter answers the leader, and is inactive only until it counts as verified.
+	IsVerifying(identity.Key) bool
 	// IsStalled reports whether the voter's storage fails to acknowledge entries in time.
 	IsStalled(identity.Key) bool
 	// IsCaughtUp reports whether the voter is active and near the end of the log.
@@ -40,7 +42,7 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
 	}
-	if errors.Is(err, errStalledVoters) { // a short stall passes, so the client retries
+	if errors.Is(err, errStalledVoters) || errors.Is(err, errVerifyingVoters) { // both may end soon, so the client retries
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "%v", err)
 	}
 	if err == nil {
@@ -144,10 +146,13 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 	return current.Replace(members)
 }
 
-var errStalledVoters = errors.New("the change would lose the quorum, because of stalled storage")
+var (
+	errStalledVoters   = errors.New("the change would lose the quorum, because of stalled storage")
+	errVerifyingVoters = errors.New("the change would lose the quorum, because voters are not verified yet")
+)
 
 func checkVoterChange(current, next *membership.List, health VoterHealth) error {
-	changeCount, voterCount, activeCount := 0, 0, 0
+	changeCount, voterCount, activeCount, verifyingCount := 0, 0, 0, 0
 	var stalledNames []string
 	for _, voter := range current.FilterByRole(membership.RoleVoter) {
 		if after := next.FindByKey(voter.Key); after == nil || after.Role != membership.RoleVoter {
@@ -160,11 +165,14 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 		}
 		if !voter.Learner {
 			voterCount++
+			isVerifying := health.IsVerifying(voter.Key) // first, since the voter may become active between the two calls
 			if health.IsActive(voter.Key) {
 				activeCount++
 				if health.IsStalled(voter.Key) {
 					stalledNames = append(stalledNames, voter.Name)
 				}
+			} else if isVerifying {
+				verifyingCount++
 			}
 		}
 	}
@@ -172,6 +180,9 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 		return fmt.Errorf("the change adds or removes %d voters; change one voter at a time", changeCount)
 	}
 	if changeCount == 1 && activeCount <= voterCount/2 {
+		if activeCount+verifyingCount > voterCount/2 {
+			return fmt.Errorf("%w: only %d of the resulting %d voters count", errVerifyingVoters, activeCount, voterCount)
+		}
 		return fmt.Errorf("the change would lose the quorum: only %d of the resulting %d voters are reachable", activeCount, voterCount)
 	}
 	if workingCount := activeCount - len(stalledNames); changeCount == 1 && workingCount <= voterCount/2 {

@@ -49,6 +49,14 @@ func TestUnsafeMemberChangesAreRefused(t *testing.T) {
 	require.Nil(t, f.mustEvaluate(makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}})).Members.FindByName("voter3"))
 }
 
+func TestVoterChangeIsRetriedOnlyIfVerifyingVotersCompleteItsQuorum(t *testing.T) {
+	f := newFixture(t)
+	f.inactive[identity.Key{2}], f.inactive[identity.Key{3}] = true, true
+	f.verifying = []identity.Key{{3}}
+	f.requireRefusal(protocol.CodeOverloaded, makeMemberChange(protocol.MemberChange{Remove: []string{"voter2"}}))
+	f.requireRefusal(protocol.CodeMembershipRefused, makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}}))
+}
+
 func TestAuthorizeChecksEveryBranch(t *testing.T) {
 	f := newFixture(t)
 	inElse := makeTxn()

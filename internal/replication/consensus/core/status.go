@@ -58,8 +58,10 @@ type PeerProgress struct {
 	Key        identity.Key
 	MatchIndex uint64
 	// IsActive is set if the voter counts as verified, and took part in Raft within the last election timeout.
-	IsActive  bool
-	IsLearner bool
+	IsActive bool
+	// IsVerifying is set if the voter took part in Raft as recently, but no response has shown it as verified yet.
+	IsVerifying bool
+	IsLearner   bool
 	// IsStalled is set if the voter's storage has not completed its last write in time, or is a learner's and untested.
 	IsStalled bool
 }
@@ -120,7 +122,7 @@ func (m *Machine) describeReplica(status *Status) {
 				isActive := m.isActive(p) && p.responseTrust == TrustVerified
 				status.Peers = append(status.Peers, PeerProgress{
 					Key: p.key, MatchIndex: progress.Match, IsActive: isActive, IsLearner: p.isLearner,
-					IsStalled: m.isPeerStalled(p),
+					IsVerifying: m.isActive(p) && !isActive, IsStalled: m.isPeerStalled(p),
 				})
 			}
 		})
