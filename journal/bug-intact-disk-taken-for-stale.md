@@ -11,3 +11,7 @@
 **Cost.** The marker has more fields, and a replacement writes it once more.
 
 **Tests.** `TestVoterStaysVerifiedAfterInterruptedCopyOfLowerTerm` in the simulation, and `core/testdata/r1_replaced_suffix.txt`.
+
+**On real processes.** A voter won ten elections whose entries reached nobody, and was killed while it copied an earlier leader's entries over them.
+With one of the other two voters down, the first release then took no write for 30 s and advised a restore. A restart with `--force-recovery` did help there,
+after the copy had finished. With the fix, a write succeeded within 2.1 s. The first release needed 0.5 s if the voter was killed after its copy.

@@ -11,3 +11,7 @@ read of leases or watch event.
 
 **Tests.** `TestLocalReadReflectsEarlierReadInWriteTransaction`, `TestLocalLeaseReadReflectsEarlierResults` and
 `TestLocalReadReflectsEarlierWatchEvent`.
+
+**On real processes.** A proxy cut a follower off from three voters. A Go client of that follower made 16 local reads after each of a transaction,
+a list of the leases, a list of the members and a watch event. All 64 went backwards in the first release, and none did without the cut.
+With the fix none went backwards or failed.

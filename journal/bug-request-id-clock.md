@@ -12,3 +12,7 @@ can use a sequence, which is valid for weeks.
 also on its first use.
 
 **Tests.** `TestClockThatWasAheadBlocksNoLaterUUID` and `TestProducerRetriesAfterAWeekAndNeverAfterItsExpiry`.
+
+**On real processes.** A debugger added offsets to the clocks of a sole voter. Its wall clock was a year ahead for one write, both clocks then advanced by 25 hours,
+and the wall clock was corrected. The first release refused a new UUIDv7, and accepted it if the clock had never been ahead.
+With the fix that ID applied once, and retries of the two expired IDs had unknown outcomes and changed nothing.
