@@ -15,23 +15,23 @@ const maxLearnerLag = 500
 // voterHealth implements kv.VoterHealth on the leader.
 type voterHealth struct{ config *Config }
 
+// findPeer returns the zero value if key is not that of another voter.
+func (h voterHealth) findPeer(key identity.Key) consensus.PeerProgress {
+	for _, peer := range h.config.Consensus.GetStatus().Peers {
+		if peer.Key == key {
+			return peer
+		}
+	}
+	return consensus.PeerProgress{}
+}
+
 func (h voterHealth) IsActive(key identity.Key) bool {
-	return key == h.config.Self || slices.ContainsFunc(h.config.Consensus.GetStatus().Peers, func(peer consensus.PeerProgress) bool {
-		return peer.Key == key && peer.IsActive
-	})
+	return key == h.config.Self || h.findPeer(key).IsActive
 }
 
-func (h voterHealth) IsVerifying(key identity.Key) bool {
-	return slices.ContainsFunc(h.config.Consensus.GetStatus().Peers, func(peer consensus.PeerProgress) bool {
-		return peer.Key == key && peer.IsVerifying
-	})
-}
+func (h voterHealth) IsVerifying(key identity.Key) bool { return h.findPeer(key).IsVerifying }
 
-func (h voterHealth) IsStalled(key identity.Key) bool {
-	return slices.ContainsFunc(h.config.Consensus.GetStatus().Peers, func(peer consensus.PeerProgress) bool {
-		return peer.Key == key && peer.IsStalled
-	})
-}
+func (h voterHealth) IsStalled(key identity.Key) bool { return h.findPeer(key).IsStalled }
 
 func (h voterHealth) GetMaxClusterVersion(key identity.Key) version.Protocol {
 	return h.config.GetMaxClusterVersion(key)
