@@ -128,6 +128,9 @@ func (f *Filler) run(ctx context.Context) {
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		if recheckDue == nil && len(f.recheckedGaps) > 0 {
+			if f.config.Store.GetWithheldError() != nil {
+				f.recheckDelay = minRecheckDelay
+			}
 			recheckDue = time.After(f.recheckDelay)
 		}
 		select {
@@ -254,9 +257,7 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 
 // recheckGaps reopens the unavailable gaps if a voter that has returned, or been upgraded, offers one.
 func (f *Filler) recheckGaps(ctx context.Context) {
-	if f.config.Store.GetWithheldError() == nil {
-		f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
-	}
+	f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
 	if !f.config.IsCurrent() {
 		return
 	}

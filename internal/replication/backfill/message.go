@@ -21,7 +21,8 @@ import (
 // Numbers are varints. A span holds the Raft indexes above its first number, through its second.
 //
 //	survey:    span | start log index
-//	inventory: is complete | is leader | after term | through term | count | (span | is events only)...
+//	inventory: is complete | is leader | retention | after term | through term | count | (span | is events only)...
+//	retention: configured bytes | limit bytes
 //	fetch:     span | is events only | filter
 //	start:     after term
 //	entries:   count | wal.Entry...
@@ -98,6 +99,7 @@ type inventory struct {
 	// isComplete means that the source has nothing left to copy.
 	isComplete bool
 	isLeader   bool
+	retention  store.Retention
 	// The source's terms at the two ends of the survey's span; 0 where it has none.
 	afterTerm, throughTerm uint64
 	pieces                 []piece // oldest first
@@ -105,6 +107,7 @@ type inventory struct {
 
 func (m inventory) encode() []byte {
 	buffer := wire.AppendBool(wire.AppendBool(nil, m.isComplete), m.isLeader)
+	buffer = wire.AppendInt(wire.AppendInt(buffer, m.retention.ConfiguredBytes), m.retention.LimitBytes)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.afterTerm), m.throughTerm)
 	buffer = wire.AppendUint(buffer, uint64(len(m.pieces)))
 	for _, held := range m.pieces {
@@ -117,6 +120,7 @@ func readInventory(decoder *wire.Decoder) inventory {
 	decoded := inventory{
 		isComplete:  decoder.ReadBool(),
 		isLeader:    decoder.ReadBool(),
+		retention:   store.Retention{ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt()},
 		afterTerm:   decoder.ReadUint(),
 		throughTerm: decoder.ReadUint(),
 	}

@@ -174,6 +174,27 @@ func (p *plan) getVerdict() verdict {
 	}
 }
 
+// isBeyondRetention reports whether the complete voters, which lack the gap, show that a voter with own need not
+// hold it. A voter with a shorter retention shows nothing: it is complete without entries that the others keep.
+func (p *plan) isBeyondRetention(own store.Retention) bool {
+	otherCount, smallerDiskCount := 0, 0
+	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
+		if voter.Learner || voter.Key == p.self.Key {
+			continue
+		}
+		otherCount++
+		switch reply := p.answers[voter.Key]; {
+		case reply.err != nil || !reply.isComplete || reply.retention.ConfiguredBytes < own.ConfiguredBytes:
+		case own.HasBudgetBeyond(reply.retention):
+			smallerDiskCount++
+		default:
+			return true
+		}
+	}
+	// Otherwise a dead voter would block its replacement on a larger disk.
+	return smallerDiskCount > otherCount/2
+}
+
 // describeSilence names the voters whose answers are missing.
 func (p *plan) describeSilence() error {
 	var names []string

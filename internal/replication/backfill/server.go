@@ -147,6 +147,7 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 	reply := inventory{
 		isComplete:  len(gaps) == 0 && local.GetWithheldError() == nil,
 		isLeader:    s.config.IsLeader(),
+		retention:   local.GetRetention(),
 		afterTerm:   s.getTerm(request.afterIndex),
 		throughTerm: s.getTerm(request.throughIndex),
 	}

@@ -78,7 +78,11 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 // mayHaveSingleCopy reports whether a silent voter may hold the gap of planned although a majority lacks it.
 // Voters of protocol version 1 do not copy the log from each other.
 func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
-	return f.config.Store.ClusterVersion() == version.V1 || planned.getVerdict() == verdictLikely
+	local := f.config.Store
+	if local.ClusterVersion() == version.V1 || planned.getVerdict() == verdictLikely {
+		return true
+	}
+	return planned.self.Role == membership.RoleVoter && !planned.isBeyondRetention(local.GetRetention())
 }
 
 func (f *Filler) publishHolders(members *membership.List) {

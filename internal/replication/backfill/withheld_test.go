@@ -230,3 +230,63 @@ func TestVoterWithOnlyTheEndOfAGapIsNoHolder(t *testing.T) {
 		require.Contains(t, erased.filler.GetStatus().Error, "only the voters voter-2,")
 	})
 }
+
+// startWithSilentHolder starts voters[0] with trimmedBytes of retention, and voters[1] with erasedBytes and a new disk.
+// Only voters[2], which stays down, has the oldest entries.
+func (c *testCluster) startWithSilentHolder(trimmedBytes, erasedBytes int64) {
+	changes := []record.Change{store.NewClusterVersionChange(version.V2, 0)}
+	batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: changes}
+	c.entries = append(c.entries, wal.Entry{Index: 2, Term: c.term, Data: batch.Encode()})
+	trimmed, erased, holder := c.voters[0], c.voters[1], c.voters[2]
+	c.appendEvents(int(4*trimmedBytes/eventBytes), holder)
+	for voter, retentionBytes := range map[*testNode]int64{trimmed: trimmedBytes, erased: erasedBytes} {
+		voter.Options.RetentionBytes = retentionBytes
+		voter.Reopen(c.t, voter.Options.FS)
+		voter.installFrom(holder)
+	}
+	c.startNodes(trimmed, holder)
+	trimmed.waitUntilComplete(time.Minute)
+	holder.stop()
+	c.startNodes(erased)
+}
+
+func TestVoterWithAShorterRetentionDoesNotHideASilentHolder(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		erased, holder := c.voters[1], c.voters[2]
+		c.startWithSilentHolder(256<<10, 64<<20)
+		time.Sleep(3 * time.Minute)
+		require.ErrorContains(t, erased.GetWithheldError(), "only the voters voter-2, which do not answer")
+		require.False(t, erased.filler.GetStatus().IsComplete)
+		require.False(t, c.isCompleteForGuard(erased))
+
+		c.startNodes(holder)
+		erased.waitUntilComplete(15 * time.Second)
+		erased.requireEventsFrom(0)
+	})
+}
+
+func TestSilentVoterWithholdsNothingBeyondAnEqualRetention(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.startWithSilentHolder(256<<10, 256<<10)
+		c.voters[1].waitUntilComplete(time.Minute)
+		require.NoError(t, c.voters[1].GetWithheldError())
+	})
+}
+
+func TestSmallerDisksLimitTheRetentionOnlyAsAMajority(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		own := store.Retention{ConfiguredBytes: 4000, LimitBytes: 1000}
+		isBeyondRetention := func(limits ...int64) bool {
+			planned := &plan{members: c.members, self: &c.voters[2].member}
+			for index, limit := range limits {
+				retention := store.Retention{ConfiguredBytes: own.ConfiguredBytes, LimitBytes: limit}
+				reply := inventory{isComplete: true, retention: retention}
+				planned.addAnswer(answer{source: c.voters[index].member.Key, inventory: reply})
+			}
+			return planned.isBeyondRetention(own)
+		}
+		require.True(t, isBeyondRetention(990), "equal disks never have exactly equal free space")
+		require.False(t, isBeyondRetention(500))
+		require.True(t, isBeyondRetention(500, 500))
+	})
+}

@@ -104,6 +104,24 @@ func (s *Store) GetHistoryBudget() int64 {
 	return s.getBudget(limit)
 }
 
+// Retention describes how much log a node keeps.
+type Retention struct {
+	ConfiguredBytes int64
+	// LimitBytes is ConfiguredBytes, or less if the disk has no space for that.
+	LimitBytes int64
+}
+
+// GetRetention returns the current limits of the log's size.
+func (s *Store) GetRetention() Retention {
+	limit, _ := s.getRetentionLimits()
+	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit}
+}
+
+// HasBudgetBeyond reports whether a node with r would copy more log after it has all that other allows.
+func (r Retention) HasBudgetBeyond(other Retention) bool {
+	return r.LimitBytes-other.LimitBytes > r.LimitBytes/minBudgetShare
+}
+
 func (s *Store) getBudget(limit int64) int64 {
 	return max(0, limit-s.log.Size()-s.log.GetHistoryBytes())
 }
