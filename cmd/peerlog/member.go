@@ -252,10 +252,7 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
-		change, err := prepareRemoval(ctx, in, names, *isForced)
-		if err == nil {
-			_, err = changeMembers(ctx, in, "removed", change)
-		}
+		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names, Force: *isForced})
 		return err
 	})
 }

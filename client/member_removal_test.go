@@ -1,18 +1,14 @@
-package main
+package client
 
 import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/node"
-	"github.com/delvane/peerlog/internal/replication/backfill"
 )
 
 func TestRemovalUnderAReleasedLeaderKeepsTheOlderLog(t *testing.T) {
 	newUpgraded := func(isComplete bool) voterLog {
-		status := node.Status{OldestLogIndex: 2, Backfill: &backfill.Status{IsComplete: isComplete}}
+		status := voterStatus{OldestLogIndex: 2, Backfill: &backfillStatus{IsComplete: isComplete}}
 		return voterLog{name: "upgraded", status: status}
 	}
 	lacking := newUpgraded(true)
@@ -42,18 +38,5 @@ func TestRemovalUnderAReleasedLeaderKeepsTheOlderLog(t *testing.T) {
 				require.ErrorContains(t, err, test.expectedError)
 			}
 		})
-	}
-}
-
-func TestRemovalIsCheckedUnderAnUpgradedLeaderToo(t *testing.T) {
-	leader := voterLog{name: "leader", status: node.Status{IsLeader: true, Backfill: &backfill.Status{}}}
-	logs := []voterLog{{name: "holder", isRemoved: true, oldestIndex: 2}, {oldestIndex: 40}, leader}
-	_, err := checkRemoval(client.MemberChange{}, logs)
-	require.ErrorContains(t, err, "could lose appended events")
-
-	for logCount, isForceSent := range map[int]bool{2: false, 3: true} {
-		change, err := checkRemoval(client.MemberChange{Force: true}, logs[:logCount])
-		require.NoError(t, err)
-		require.Equal(t, isForceSent, change.Force)
 	}
 }

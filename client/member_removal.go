@@ -1,0 +1,184 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/rpc"
+)
+
+// A leader of protocol version 1 does not check who holds the older log, so the client does that for it.
+
+// voterQueryTimeout is how long a silent voter delays the removal of a voter at cluster version 1.
+const voterQueryTimeout = 2 * time.Second
+
+// voterStatus has the fields of a node's status that the check needs.
+type voterStatus struct {
+	ClusterVersion version.Protocol `json:"cluster_version"`
+	LogIndex       uint64           `json:"log_index"`
+	OldestLogIndex uint64           `json:"oldest_log_index"`
+	MembersVersion uint64           `json:"members_version"`
+	Backfill       *backfillStatus  `json:"backfill"`
+}
+
+type backfillStatus struct {
+	IsComplete bool `json:"complete"`
+}
+
+// isUpgraded relies on the first release, whose status has no backfill.
+func (s voterStatus) isUpgraded() bool { return s.Backfill != nil }
+
+// voterLog is what one voter says about its log.
+type voterLog struct {
+	name      string
+	isRemoved bool // by the change that is checked
+	// status is zero if the voter has not answered.
+	status voterStatus
+	// oldestIndex is the first log index that a voter of protocol version 1 serves, or 0 if that is unknown.
+	oldestIndex uint64
+}
+
+// prepareRemoval returns the change to send, or an error if a leader of version 1 would lose events by it.
+// It also checks under an upgraded leader, because a voter of version 1 may lead when change arrives.
+func (c *Client) prepareRemoval(ctx context.Context, change MemberChange) (MemberChange, error) {
+	if len(change.Remove) == 0 || c.rpc.GetKnownClusterVersion() > version.V1 {
+		return change, nil
+	}
+	leader, err := queryStatus(ctx, c.rpc.OnLeader())
+	if err != nil || leader.ClusterVersion > version.V1 {
+		return change, err
+	}
+	if change.Force {
+		change.Force = leader.isUpgraded() // version 1 refuses the field
+		return change, nil
+	}
+	logs, err := c.queryVoterLogs(ctx, change.Remove)
+	if err != nil || len(logs) == 0 {
+		return change, err
+	}
+	if err := checkRemainingLogs(logs); err != nil {
+		return change, protocol.Errorf(protocol.CodeMembershipRefused,
+			"the removal could lose appended events: %v, or accept the loss with --force", err)
+	}
+	return change, nil
+}
+
+// queryVoterLogs returns nothing if removedNames has no voter, or if the leader will deny this client the change.
+func (c *Client) queryVoterLogs(ctx context.Context, removedNames []string) ([]voterLog, error) {
+	request := &protocol.Request{Kind: protocol.KindListMembers}
+	response, err := c.rpc.OnLeader().Execute(ctx, request)
+	if err == nil {
+		err = checkResponse(request, response)
+	}
+	if err != nil {
+		return nil, err
+	}
+	list := response.Members
+	voters := slices.DeleteFunc(list.FilterByRole(RoleVoter), func(voter *Member) bool { return voter.Learner })
+	isRemoved := func(voter *Member) bool { return slices.Contains(removedNames, voter.Name) }
+	self := list.FindByKey(c.transport.Self())
+	if self == nil || !self.IsAdmin() || !slices.ContainsFunc(voters, isRemoved) {
+		return nil, nil
+	}
+	logs := make([]voterLog, len(voters))
+	var queries sync.WaitGroup
+	for index, voter := range voters {
+		queries.Go(func() {
+			log, target := voterLog{name: voter.Name, isRemoved: isRemoved(voter)}, c.rpc.OnNode(voter.Key)
+			statusCtx, cancel := context.WithTimeout(ctx, voterQueryTimeout)
+			defer cancel()
+			log.status, _ = queryStatus(statusCtx, target) // the zero status stands for a silent voter
+			if log.status.LogIndex > 0 && !log.status.isUpgraded() {
+				log.oldestIndex = probeOldestIndex(ctx, target, self.GetReadPrefixes())
+			}
+			if log.status.isUpgraded() && log.status.MembersVersion < list.Version() {
+				log.status.Backfill.IsComplete = false // it has not counted the holders in this list
+			}
+			logs[index] = log
+		})
+	}
+	queries.Wait()
+	return logs, cmp.Or(ctx.Err(), context.Cause(c.ctx))
+}
+
+// checkRemainingLogs fails if the removed voter may have events that no other voter has.
+func checkRemainingLogs(logs []voterLog) error {
+	var removed voterLog
+	var incompleteName string
+	hasComplete := false
+	remainingIndex := uint64(math.MaxUint64)
+	for _, log := range logs {
+		switch {
+		case log.isRemoved:
+			removed = log
+		case log.status.isUpgraded() && log.status.Backfill.IsComplete:
+			// It may have found the log only on a majority, of which the removed voter can be the last by now.
+			hasComplete = true
+			remainingIndex = min(remainingIndex, cmp.Or(log.status.OldestLogIndex, math.MaxUint64))
+		case log.status.isUpgraded():
+			incompleteName = log.name
+		case log.oldestIndex > 0:
+			remainingIndex = min(remainingIndex, log.oldestIndex)
+		}
+	}
+	removedIndex := max(removed.oldestIndex, removed.status.OldestLogIndex)
+	switch {
+	case remainingIndex <= record.InitialLogIndex+1 || len(logs) == 1: // the leader refuses to remove the last voter
+		return nil
+	case incompleteName != "" && !hasComplete:
+		return fmt.Errorf("%s has not confirmed that it holds the whole log; run `peerlog wait %s` first",
+			incompleteName, incompleteName)
+	case removedIndex == 0 && !hasComplete && removed.status.LogIndex > 0:
+		return fmt.Errorf("%s has not shown its log to a watch; try again with a read grant", removed.name)
+	case removedIndex == 0 && !hasComplete:
+		return fmt.Errorf("%s does not answer, and no other voter has shown the whole log; start it",
+			removed.name)
+	case removedIndex > 0 && removedIndex < remainingIndex:
+		return fmt.Errorf("only %s has the log from index %d; upgrade it and another voter, and run `peerlog wait` first",
+			removed.name, removedIndex)
+	default:
+		return nil
+	}
+}
+
+func queryStatus(ctx context.Context, target rpc.Target) (status voterStatus, err error) {
+	response, err := target.Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
+		return voterStatus{}, err
+	}
+	if err := json.Unmarshal(response.Status, &status); err != nil {
+		return voterStatus{}, fmt.Errorf("decode a voter's status: %w", err)
+	}
+	return status, nil
+}
+
+// probeOldestIndex returns the first log index that target serves to a watch of readPrefixes, or 0 if that is unknown.
+func probeOldestIndex(ctx context.Context, target rpc.Target, readPrefixes Prefixes) uint64 {
+	if len(readPrefixes) == 0 {
+		return 0
+	}
+	ctx, cancel := context.WithTimeout(ctx, voterQueryTimeout)
+	defer cancel()
+	request := &protocol.WatchRequest{
+		KeyRange:   protocol.NewPrefixRange([]byte(readPrefixes[0])),
+		StartIndex: record.InitialLogIndex, EndIndex: record.InitialLogIndex,
+	}
+	err := target.Watch(ctx, request, func(*protocol.WatchResponse) error { return nil })
+	if err == nil {
+		return record.InitialLogIndex + 1
+	}
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == protocol.CodeCompacted {
+		return refusal.Index
+	}
+	return 0
+}
