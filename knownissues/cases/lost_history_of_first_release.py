@@ -40,6 +40,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_node("voter-2", *flags, "--force-recovery")
     cluster.start_node("voter-3", *flags, "--force-recovery")
     cluster.wait_for_readiness()
+    cluster.put_key("job/42/owner", "nobody")  # The next put leaves no value at the lost log index to compare.
     cluster.put_key("job/42/owner", "truck-8")
     for number in range(60):
         cluster.put_key(f"map/{number % 2}", os.urandom(250_000).hex())

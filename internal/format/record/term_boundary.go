@@ -35,21 +35,3 @@ func DecodeTermBoundary(pair KeyValue) (TermBoundary, error) {
 	}
 	return TermBoundary{RaftIndex: binary.BigEndian.Uint64(pair.Key[1:]), Term: binary.BigEndian.Uint64(pair.Value)}, nil
 }
-
-// UpgradeKey is the system key that holds the last entry which the leader had applied when it raised the cluster
-// version from 1. Recoveries before that entry may have logged no term boundary.
-//
-//	'Y'    the key and the value of a TermBoundary
-var UpgradeKey = []byte{'Y'}
-
-// EncodeAsUpgrade returns UpgradeKey with b as its value.
-func (b TermBoundary) EncodeAsUpgrade() KeyValue {
-	pair := b.Encode()
-	return KeyValue{Key: UpgradeKey, Value: append(pair.Key, pair.Value...)}
-}
-
-// DecodeUpgrade decodes the value of UpgradeKey.
-func DecodeUpgrade(value []byte) (TermBoundary, error) {
-	keyLength := min(len(value), 9)
-	return DecodeTermBoundary(KeyValue{Key: value[:keyLength], Value: value[keyLength:]})
-}

@@ -68,21 +68,11 @@ func (s *sender) checkStagedHistory(ctx context.Context, cursor []byte) ([]byte,
 	return cursor, nil
 }
 
-// checkHeldValues returns cursor, or one that asks for every value if the child at position may hold
-// those of a lost history. A recovery by the first release leaves no term boundary, and can repeat a term.
+// checkHeldValues returns cursor, or one that asks for every value if nothing can show that the child at position
+// holds those of a lost history: the log no longer has position, and a child of protocol version 1 checks no hash.
 func (s *sender) checkHeldValues(cursor []byte, position store.Position) ([]byte, error) {
-	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(s.store) {
+	if s.stream.Version() >= version.V2 || position.RaftIndex >= getReplayBase(s.store) {
 		return cursor, nil
-	}
-	stored, isUpgraded, err := s.store.Get(record.UpgradeKey, store.Query{Space: store.SpaceSystem})
-	isCovered := s.store.ClusterVersion() > version.V1
-	if isUpgraded {
-		var upgrade record.TermBoundary
-		upgrade, err = record.DecodeUpgrade(stored.Value)
-		isCovered = position.RaftIndex >= upgrade.RaftIndex && position.Term >= upgrade.Term
-	}
-	if err != nil || isCovered {
-		return cursor, err
 	}
 	return store.ClearHeldValues(cursor)
 }

@@ -81,63 +81,88 @@ func TestLostHistoryIsReportedAfterCompaction(t *testing.T) {
 	})
 }
 
-// A recovery by the first release logs no term boundary.
+// repeatLostTerm gives children a lost write of "key/lost". It then restarts source in the same term and with no term
+// boundary, writes newKey at the lost log index, and compacts the log. Two old disks or the first release can do that.
+func (c *testCluster) repeatLostTerm(source *testNode, newKey string, children ...*testNode) {
+	c.rollBack(source, 1, children...)
+	c.term--
+	delete(c.expected, "key/lost")
+	lastIndex := c.put(10, newKey)
+	time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+	for index := range 16 {
+		c.put(1<<16, fmt.Sprint("big", index%2))
+	}
+	require.Greater(c.t, source.compactLog(), lastIndex)
+}
+
+func TestSnapshotRevealsALostHistoryWithRepeatedTerms(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V1, version.V2} {
+		for _, newKey := range []string{"key/lost", "key/other"} {
+			t.Run(fmt.Sprintf("version=%d/%s", clusterVersion, newKey), func(t *testing.T) {
+				runTest(t, func(_ *testing.T, c *testCluster) {
+					source := c.addNode(voter, "")
+					children := []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
+					source.retentionBytes = 64 << 10
+					c.start()
+					c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(clusterVersion, 0)}})
+					c.repeatLostTerm(source, newKey, children...)
+					for _, child := range children {
+						child.start()
+						c.waitUntil(30*time.Second, "the child fails", func() bool { return child.subscriber.Err() != nil })
+						require.ErrorIs(c.t, child.subscriber.Err(), ErrDiverged)
+						// So it has reached no ReadIndex.
+						require.Less(c.t, child.store.Position().RaftIndex, getReplayBase(source.store))
+					}
+				})
+			})
+		}
+	}
+}
+
 func TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory(t *testing.T) {
-	for _, isUpgraded := range []bool{false, true} {
-		t.Run(fmt.Sprint("upgraded=", isUpgraded), func(t *testing.T) {
-			runTest(t, func(t *testing.T, c *testCluster) {
+	for _, isUpstreamOlder := range []bool{false, true} {
+		t.Run(fmt.Sprint("older upstream=", isUpstreamOlder), func(t *testing.T) {
+			runTest(t, func(_ *testing.T, c *testCluster) {
 				source := c.addNode(voter, "")
 				children := []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
 				source.retentionBytes = 64 << 10
+				for _, node := range c.nodes {
+					if (node == source) == isUpstreamOlder {
+						node.maxVersion = version.V1
+					}
+				}
 				c.start()
-				c.rollBack(source, 1, children...)
-				c.term--              // the first release can repeat the lost term
-				c.put(20, "key/lost") // at the log index of the lost put
-				if isUpgraded {
-					c.term++ // an upgraded voter is elected
-					c.put(10, "other")
-					upgrade := record.TermBoundary{RaftIndex: uint64(len(c.entries)), Term: c.term}
-					c.commit(&record.Batch{Changes: []record.Change{
-						store.NewClusterVersionChange(version.V2, 0),
-						{Kind: record.KindSystemPut, KeyValue: upgrade.EncodeAsUpgrade()},
-					}})
-				}
-				lastIndex := uint64(len(c.entries))
-				time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
-				for index := range 16 {
-					c.put(1<<16, fmt.Sprint("big", index%2))
-				}
-				require.Greater(t, source.compactLog(), lastIndex)
+				c.repeatLostTerm(source, "key/lost", children...)
 				for _, child := range children {
 					child.start()
+					c.checkConverges(20*time.Second, child)
+					child.stop()
 				}
-				c.checkConverges(20*time.Second, children...)
 			})
 		})
 	}
 }
 
-func TestFollowerAtVersion1KeepsNoValueOfALongerLostHistory(t *testing.T) {
-	runTest(t, func(t *testing.T, c *testCluster) {
-		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
-		source.retentionBytes = 64 << 10
-		c.start()
-		c.rollBack(source, 10, depot)
-		c.term--
-		c.put(20, "key/lost")
-		upgrade := record.TermBoundary{RaftIndex: uint64(len(c.entries)), Term: c.term}
-		c.commit(&record.Batch{Changes: []record.Change{
-			store.NewClusterVersionChange(version.V2, 0),
-			{Kind: record.KindSystemPut, KeyValue: upgrade.EncodeAsUpgrade()},
-		}})
-		time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
-		for index := range 32 {
-			c.put(1<<16, fmt.Sprint("big", index%2))
-		}
-		require.Greater(t, source.compactLog(), upgrade.RaftIndex+10)
-		depot.start()
-		c.checkConverges(20*time.Second, depot)
-	})
+// The log has the leaf's position, so the upstream omits what the cursor allows, as the first release always does.
+func TestLeafAsksAnOlderUpstreamForEveryValue(t *testing.T) {
+	for _, upstreamVersion := range []version.Protocol{version.V1, version.V2} {
+		t.Run(fmt.Sprint("version=", upstreamVersion), func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				const heldBytes = 256 << 10
+				source, truck := c.addNode(voter, ""), c.addNode(leaf, "", "key/")
+				source.maxVersion = upstreamVersion
+				c.start()
+				c.preload("key/", heldBytes)
+				c.checkConverges(5*time.Second, truck)
+				truck.stop()
+				truck.Read = []string{"key/", "other/"}
+				c.commitMembers(c.listMembers())
+				truck.start()
+				c.checkConverges(5*time.Second, truck)
+				require.Equal(t, upstreamVersion == version.V1, truck.getReceivedBytes() > heldBytes)
+			})
+		})
+	}
 }
 
 func TestStagedSnapshotOfLostHistoryIsNotResumed(t *testing.T) {

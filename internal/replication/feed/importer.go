@@ -49,9 +49,8 @@ func (i *importer) acceptOffer(payload []byte) error {
 	}
 	i.progress.setPhase(phaseSnapshot)
 	cursor := i.staged.Cursor()
-	// The upstream infers this from a position, which a long lost history can pass; see checkHeldValues.
-	// A leaf's store does not show the cluster version.
-	if filter.IncludeSystem && r.replica.store.ClusterVersion() == version.V1 {
+	// An upstream of protocol version 1 sends no hash, so a value of a lost history would go unnoticed.
+	if i.link.stream.Version() < version.V2 {
 		if cursor, err = store.ClearHeldValues(cursor); err != nil {
 			return err
 		}
@@ -93,6 +92,9 @@ func (i *importer) close() {
 }
 
 func (i *importer) reportError(err error) error {
+	if errors.Is(err, store.ErrHeldValuesDiffer) {
+		return markFatal(fmt.Errorf("%w: upstream %s: %w", ErrDiverged, i.link.getKey().ShortString(), err))
+	}
 	i.link.receiver.logger.Warn("cannot store a snapshot", "upstream", i.link.getKey().ShortString(), "error", err)
 	if !errors.Is(err, syscall.ENOSPC) && !errors.Is(err, syscall.EDQUOT) {
 		return fmt.Errorf("store snapshot: %w", err)

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -208,6 +209,9 @@ func (s *sender) sendSnapshot(ctx context.Context, position store.Position) erro
 	}
 	defer export.Close()
 	export.StartWithSmallChunks()
+	if s.stream.Version() >= version.V2 {
+		export.HashOmittedValues()
+	}
 	s.isRecovering = true
 	s.advanceHold(export.RaftIndex())
 	s.server.idleHolds.Release(s.key)

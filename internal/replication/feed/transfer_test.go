@@ -182,9 +182,6 @@ func checkReturningNode(t *testing.T, clusterVersion version.Protocol) {
 			require.Less(t, depot.getReceivedBytes(), maxBytes)
 		}
 		checkReturn(0, 2<<20, func() { c.preload("hot", 1<<20) })
-		if clusterVersion == version.V1 { // its snapshots have every value, in case the follower holds a lost history
-			return
-		}
 		checkReturn(1, 2<<20, func() {
 			c.deleteKey("cold0")
 			for range 18 {

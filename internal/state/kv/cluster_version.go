@@ -5,7 +5,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -25,9 +24,6 @@ func (e *Evaluator) RaiseClusterVersion() {
 	if accepted > e.proposedVersion {
 		change := store.NewClusterVersionChange(accepted, e.state.FoundingIndex())
 		e.addChange(change.Kind, change.KeyValue)
-		position := e.state.Position()
-		upgrade := record.TermBoundary{RaftIndex: position.RaftIndex, Term: position.Term}
-		e.addChange(record.KindSystemPut, upgrade.EncodeAsUpgrade())
 		e.proposedVersion = accepted
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // newUpgradingFixture returns a cluster at version 1 in which only voter3 is not upgraded.
@@ -35,9 +34,6 @@ func TestClusterVersionRisesOnceEveryVoterAcceptsIt(t *testing.T) {
 	f.commit()
 	require.Equal(t, version.Current, f.evaluator.ClusterVersion())
 	require.EqualValues(t, 1, f.replica.Position().LogIndex)
-	_, isFound, err := f.replica.Get(record.UpgradeKey, systemQuery)
-	require.NoError(t, err)
-	require.True(t, isFound, "the position of the upgrade is logged")
 }
 
 func TestOnlyAnOlderVoterCanBeRemovedDuringAnUpgrade(t *testing.T) {

@@ -44,7 +44,6 @@ import (
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
-//	'Y'                        the last entry before the rise from cluster version 1, as package record encodes it
 //	'V'                        the cluster version, as package store encodes it
 const (
 	tagLease       = 'l'

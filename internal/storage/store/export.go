@@ -10,6 +10,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -45,6 +47,7 @@ type Export struct {
 	nextChunkBytes int  // the target size
 	hold           *wal.Hold
 	err            error
+	hashesOmitted  bool
 	isBackground   bool
 	maxWorkers     int // 0 unless isBackground
 
@@ -137,6 +140,10 @@ func (e *Export) RunInBackground() { e.isBackground = true }
 // chunk, so it would otherwise make no progress on connections that carry less than one before they break.
 func (e *Export) StartWithSmallChunks() { e.nextChunkBytes = firstChunkBytes }
 
+// HashOmittedValues adds the hash of its omitted values to each chunk, which protocol version 1 cannot decode.
+// A recovery that loses writes reuses their log indexes and can reuse their terms, so a position identifies no value.
+func (e *Export) HashOmittedValues() { e.hashesOmitted = true }
+
 // Next returns the next chunk, or io.EOF after the last. An error is final, and
 // wraps wal.ErrCompacted if the transfer was too slow for the log's retention.
 func (e *Export) Next(ctx context.Context) (chunk []byte, err error) {
@@ -174,7 +181,11 @@ func (e *Export) buildChunk(ctx context.Context) ([]byte, error) {
 		e.progress.totalBytes, e.err = e.progress.doneBytes, io.EOF
 	}
 	e.hold.Advance(e.progress.tailIndex)
-	return encodeChunk(&e.progress, changes, blocks), nil
+	var omittedHash []byte
+	if builder.omittedHasher != nil {
+		omittedHash = builder.omittedHasher.Sum(nil)
+	}
+	return encodeChunk(&e.progress, changes, blocks, omittedHash), nil
 }
 
 // packValuesInParallel is datafile.PackValues on several cores, because
@@ -208,6 +219,7 @@ type chunkBuilder struct {
 	changes                 []datafile.Change
 	inputBytes, outputBytes int
 	targetBytes             int
+	omittedHasher           *xxh3.Hasher // nil until omitValue
 }
 
 func (b *chunkBuilder) isFull() bool {
@@ -218,6 +230,14 @@ func (b *chunkBuilder) add(change record.Change, valueLength uint32) {
 	b.changes = append(b.changes, datafile.Change{Change: change, Location: datafile.Location{ValueLocation: record.ValueLocation{Length: valueLength}}})
 	b.inputBytes += int(valueLength)
 	b.outputBytes += len(change.Key) + len(change.Value) + changeOverheadBytes
+}
+
+func (b *chunkBuilder) omitValue(change *record.Change) {
+	if b.omittedHasher == nil {
+		b.omittedHasher = xxh3.New()
+	}
+	_, _ = b.omittedHasher.Write(change.Value) // never fails
+	change.Value = nil
 }
 
 func (e *Export) fillChunk(ctx context.Context, builder *chunkBuilder) error {
@@ -297,6 +317,10 @@ func (e *Export) addKeys(builder *chunkBuilder) error {
 	}
 	request.MaxItems, request.MaxBytes = maxPageItems, builder.targetBytes-builder.outputBytes
 	request.MaxWorkers = e.maxWorkers
+	var hashThrough uint64
+	if e.hashesOmitted {
+		hashThrough, request.OmitThrough = request.OmitThrough, 0
+	}
 	page, err := Reader{Store: e.store}.readPage(request)
 	if err != nil {
 		return err
@@ -306,6 +330,9 @@ func (e *Export) addKeys(builder *chunkBuilder) error {
 		if builder.isFull() {
 			e.progress.nextKey = item.Key
 			return nil
+		}
+		if hashThrough > 0 && item.ModIndex <= hashThrough {
+			builder.omitValue(&item.Change)
 		}
 		builder.add(item.Change, item.Location.Length)
 	}

@@ -1,11 +1,14 @@
 package store
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/zeebo/xxh3"
 
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/storage/store/datafile"
@@ -176,6 +179,9 @@ func (i *Import) writeChunk(next *chunk) error {
 		if err := i.loadOmittedValues(next.changes); err != nil {
 			return err
 		}
+		if err := checkOmittedHash(next); err != nil {
+			return err
+		}
 		next.blocks = packValuesInParallel(next.blocks, next.changes, 0)
 	}
 	if err := i.values.WriteValues(next.blocks, next.changes); err != nil {
@@ -202,11 +208,29 @@ func (i *Import) loadOmittedValues(changes []datafile.Change) error {
 		}
 		held, _, err := i.store.Get(change.Key, Query{})
 		if err == nil && (held.ModIndex != change.ModIndex || len(held.Value) != int(change.Location.Length)) {
-			err = fmt.Errorf("%w: the value of key %q at log index %d is omitted, but this store does not hold it", ErrInvalidSnapshot, change.Key, change.ModIndex)
+			err = fmt.Errorf("%w: the value of key %q at log index %d is omitted, but this store does not hold it",
+				ErrHeldValuesDiffer, change.Key, change.ModIndex)
 		}
 		change.Value = held.Value
 		return err
 	})
+}
+
+// checkOmittedHash compares the values that loadOmittedValues has put into next with those of the sender.
+func checkOmittedHash(next *chunk) error {
+	if len(next.omittedHash) == 0 {
+		return nil
+	}
+	hasher := xxh3.New()
+	for index := range next.changes {
+		if change := &next.changes[index]; isValueOmitted(change) {
+			_, _ = hasher.Write(change.Value) // never fails
+		}
+	}
+	if !bytes.Equal(hasher.Sum(nil), next.omittedHash) {
+		return fmt.Errorf("%w: a key has another value for the same log index", ErrHeldValuesDiffer)
+	}
+	return nil
 }
 
 // rollBack returns to the durable progress.

@@ -19,13 +19,14 @@ import (
 //
 // Format version 1. Numbers are varints, and "bytes" is a length and the content.
 //
-//	chunk:    version (1 byte) | progress | changes (bytes) | value blocks (bytes) | CRC32C of all before it
+//	chunk:    version (1 byte) | progress | changes (bytes) | value blocks (bytes) | [omitted hash] | CRC32C of all
 //	cursor:   version (1 byte) | Raft index | log index | prefixes | progress | CRC32C of all before it
 //	progress: chunk count | phase (1 byte) | next key (bytes) | tail index | tail offset | done bytes | total bytes | state
 //
 // Package datafile describes the changes and blocks; block offsets are relative
 // to the chunk's blocks. A change with a value length but no block length has
-// its value omitted: the receiver already holds that version.
+// its value omitted: the receiver already holds that version. Only for a receiver of protocol version 2,
+// a chunk that omits values ends with the 64-bit XXH3 of their concatenation (bytes).
 const (
 	snapshotVersion = 1
 
@@ -36,6 +37,10 @@ const (
 
 // ErrInvalidSnapshot is wrapped by the errors for a damaged or misplaced chunk or cursor.
 var ErrInvalidSnapshot = errors.New("invalid snapshot")
+
+// ErrHeldValuesDiffer is wrapped by the error for a chunk that omits a value which the receiver does not hold.
+// The two stores then have different histories.
+var ErrHeldValuesDiffer = errors.New("the snapshot contradicts the values of this store")
 
 type snapshotPhase uint8
 
@@ -111,15 +116,21 @@ type chunk struct {
 	progress progress // after this chunk
 	changes  []datafile.Change
 	blocks   []byte
+	// omittedHash is empty if the chunk has none.
+	omittedHash []byte
 }
 
 func isValueOmitted(change *datafile.Change) bool {
 	return change.Location.Length > 0 && change.Location.BlockLength == 0
 }
 
-func encodeChunk(after *progress, changes, blocks []byte) []byte {
+func encodeChunk(after *progress, changes, blocks, omittedHash []byte) []byte {
 	buffer := after.append(append(make([]byte, 0, len(changes)+len(blocks)+1024), snapshotVersion))
-	return wire.AppendChecksum(wire.AppendBytes(wire.AppendBytes(buffer, changes), blocks), 0)
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, changes), blocks)
+	if len(omittedHash) > 0 {
+		buffer = wire.AppendBytes(buffer, omittedHash)
+	}
+	return wire.AppendChecksum(buffer, 0)
 }
 
 // decodeChunk returns a chunk that aliases data.
@@ -131,6 +142,9 @@ func decodeChunk(data []byte) (c chunk, err error) {
 			decoder.Failf("%v", err)
 		}
 		c.blocks = decoder.ReadBytes()
+		if decoder.Len() > 0 {
+			c.omittedHash = decoder.ReadBytes()
+		}
 		state := &c.progress.state
 		if state.LogIndex < record.InitialLogIndex {
 			decoder.Failf("state has log index %d", state.LogIndex)

@@ -34,7 +34,8 @@ func FuzzDecodeSnapshot(f *testing.F) {
 			require.ErrorIs(t, err, ErrInvalidSnapshot)
 			return
 		}
-		again, err := decodeChunk(encodeChunk(&decoded.progress, datafile.AppendChanges(nil, decoded.changes), decoded.blocks))
+		changes := datafile.AppendChanges(nil, decoded.changes)
+		again, err := decodeChunk(encodeChunk(&decoded.progress, changes, decoded.blocks, decoded.omittedHash))
 		require.NoError(t, err)
 		require.Equal(t, decoded, again)
 	})
