@@ -46,6 +46,8 @@ type voterLog struct {
 	status voterStatus
 	// oldestIndex is the first log index that a voter of protocol version 1 serves, or 0 if that is unknown.
 	oldestIndex uint64
+	// isStartHidden means that oldestIndex is that of an etcd Compact, so the log may reach further back.
+	isStartHidden bool
 }
 
 // prepareRemoval returns the change to send, or an error if a leader of version 1 would lose events by it.
@@ -99,7 +101,8 @@ func (c *Client) queryVoterLogs(ctx context.Context, removedNames []string) ([]v
 			defer cancel()
 			log.status, _ = queryStatus(statusCtx, target) // the zero status stands for a silent voter
 			if log.status.LogIndex > 0 && !log.status.isUpgraded() {
-				log.oldestIndex = probeOldestIndex(ctx, target, self.GetReadPrefixes())
+				prefixes := self.GetReadPrefixes()
+				log.oldestIndex, log.isStartHidden = probeOldestIndex(ctx, target, prefixes, log.status.LogIndex)
 			}
 			if log.status.isUpgraded() && log.status.MembersVersion < list.Version() {
 				log.status.Backfill.IsComplete = false // it has not counted the holders in this list
@@ -138,6 +141,9 @@ func checkRemainingLogs(logs []voterLog) error {
 	case incompleteName != "" && !hasComplete:
 		return fmt.Errorf("%s has not confirmed that it holds the whole log; run `peerlog wait %s` first",
 			incompleteName, incompleteName)
+	case removed.isStartHidden && !hasComplete:
+		return fmt.Errorf("an etcd Compact hides how far back the log of %s reaches; "+
+			"upgrade another voter and run `peerlog wait` first", removed.name)
 	case removedIndex == 0 && !hasComplete && removed.status.LogIndex > 0:
 		return fmt.Errorf("%s has not shown its log to a watch; try again with a read grant", removed.name)
 	case removedIndex == 0 && !hasComplete:
@@ -162,20 +168,51 @@ func queryStatus(ctx context.Context, target rpc.Target) (status voterStatus, er
 	return status, nil
 }
 
-// probeOldestIndex returns the first log index that target serves to a watch of readPrefixes, or 0 if that is unknown.
-func probeOldestIndex(ctx context.Context, target rpc.Target, readPrefixes Prefixes) uint64 {
+// probeOldestIndex returns the fields of voterLog with the same names, for a voter of protocol version 1.
+func probeOldestIndex(
+	ctx context.Context, target rpc.Target, readPrefixes Prefixes, lastIndex uint64,
+) (oldestIndex uint64, isStartHidden bool) {
 	if len(readPrefixes) == 0 {
-		return 0
+		return 0, false
+	}
+	keys := protocol.NewPrefixRange([]byte(readPrefixes[0]))
+	firstIndex := probeWatch(ctx, target, keys, record.InitialLogIndex+1, lastIndex)
+	if firstIndex <= record.InitialLogIndex+1 {
+		return firstIndex, false
+	}
+	// A refusal names the index of an etcd Compact even if the log starts later.
+	if laterIndex := probeWatch(ctx, target, keys, firstIndex, lastIndex); laterIndex != firstIndex {
+		return laterIndex, false
+	}
+	// After a Compact, the refusal of a read names the same index. Otherwise it names the start of the history window.
+	ctx, cancel := context.WithTimeout(ctx, voterQueryTimeout)
+	defer cancel()
+	read := protocol.Operation{
+		Kind: protocol.OperationRange, KeyRange: keys,
+		Range: &protocol.RangeOptions{AtIndex: record.InitialLogIndex, CountOnly: true},
+	}
+	txn := &protocol.Txn{Then: []protocol.Operation{read}}
+	_, err := target.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
+	readIndex := getAvailableIndex(err, record.InitialLogIndex)
+	return firstIndex, readIndex == firstIndex || readIndex == 0
+}
+
+// probeWatch returns getAvailableIndex for a watch from startIndex.
+func probeWatch(ctx context.Context, target rpc.Target, keys protocol.KeyRange, startIndex, lastIndex uint64) uint64 {
+	if startIndex > lastIndex { // the watch would wait for the next write
+		return startIndex
 	}
 	ctx, cancel := context.WithTimeout(ctx, voterQueryTimeout)
 	defer cancel()
-	request := &protocol.WatchRequest{
-		KeyRange:   protocol.NewPrefixRange([]byte(readPrefixes[0])),
-		StartIndex: record.InitialLogIndex, EndIndex: record.InitialLogIndex,
-	}
+	request := &protocol.WatchRequest{KeyRange: keys, StartIndex: startIndex, EndIndex: startIndex}
 	err := target.Watch(ctx, request, func(*protocol.WatchResponse) error { return nil })
+	return getAvailableIndex(err, startIndex)
+}
+
+// getAvailableIndex returns requestedIndex if err is nil, the index that a refusal as compacted names, or else 0.
+func getAvailableIndex(err error, requestedIndex uint64) uint64 {
 	if err == nil {
-		return record.InitialLogIndex + 1
+		return requestedIndex
 	}
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.Code == protocol.CodeCompacted {
 		return refusal.Index

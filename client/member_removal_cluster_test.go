@@ -1,6 +1,7 @@
 package client_test
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"fmt"
@@ -34,7 +35,9 @@ type unguardedVoter struct {
 	members     *membership.List
 	isUpgraded  bool
 	oldestIndex uint64
-	lastChange  atomic.Pointer[protocol.MemberChange]
+	// compactedIndex is that of an etcd Compact, or 0.
+	compactedIndex uint64
+	lastChange     atomic.Pointer[protocol.MemberChange]
 }
 
 func (v *unguardedVoter) Submit(
@@ -44,6 +47,10 @@ func (v *unguardedVoter) Submit(
 	if v.isUpgraded {
 		status = `{"log_index": 50, "members_version": 1, "cluster_version": 1, "backfill": {"complete": false}}`
 	}
+	if request.Kind == protocol.KindTxn {
+		done(nil, protocol.NewCompactedError(1, cmp.Or(v.compactedIndex, v.oldestIndex-1)))
+		return
+	}
 	if request.Kind == protocol.KindChangeMembers {
 		v.lastChange.Store(request.MemberChange)
 	}
@@ -51,12 +58,17 @@ func (v *unguardedVoter) Submit(
 }
 
 func (v *unguardedVoter) Watch(
-	_ context.Context, _ service.Caller, request *protocol.WatchRequest, _ func(*protocol.WatchResponse) error,
+	_ context.Context, _ service.Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
 ) error {
 	if !v.members.FindByName("admin").Read.ContainsKey(request.Key) {
 		return protocol.Errorf(protocol.CodePermissionDenied, "no read grant for %q", request.Key)
 	}
-	return protocol.NewCompactedError(request.StartIndex, v.oldestIndex)
+	for _, minIndex := range []uint64{v.compactedIndex, v.oldestIndex} {
+		if request.StartIndex < minIndex {
+			return protocol.NewCompactedError(request.StartIndex, minIndex)
+		}
+	}
+	return send(&protocol.WatchResponse{LogIndex: request.EndIndex})
 }
 
 func (v *unguardedVoter) GetView() protocol.View {
@@ -70,7 +82,9 @@ func (v *unguardedVoter) GetAppliedEntry() (protocol.EntryID, <-chan struct{}) {
 func (v *unguardedVoter) Members() *membership.List { return v.members }
 
 // startUnguardedVoters starts the voters leader, other and holder. Only the last has the log before index 40.
-func startUnguardedVoters(t *testing.T, isLeaderUpgraded bool) (admin *client.Client, leader *unguardedVoter) {
+func startUnguardedVoters(
+	t *testing.T, isLeaderUpgraded bool, compactedIndex uint64,
+) (admin *client.Client, leader *unguardedVoter) {
 	publicKey, privateKey, err := ed25519.GenerateKey(nil)
 	require.NoError(t, err)
 	network := simnet.New()
@@ -87,7 +101,7 @@ func startUnguardedVoters(t *testing.T, isLeaderUpgraded bool) (admin *client.Cl
 	}
 	list := must(membership.NewList(members))
 	for name, voterKey := range voterKeys {
-		voter, maxVersion := &unguardedVoter{members: list, oldestIndex: 40}, version.V1
+		voter, maxVersion := &unguardedVoter{members: list, oldestIndex: 40, compactedIndex: compactedIndex}, version.V1
 		switch name {
 		case "leader":
 			leader, voter.isUpgraded = voter, isLeaderUpgraded
@@ -118,7 +132,7 @@ func TestChangeMembersProtectsTheOlderLogAtClusterVersion1(t *testing.T) {
 	for _, isLeaderUpgraded := range []bool{false, true} {
 		t.Run(fmt.Sprint("upgraded leader=", isLeaderUpgraded), func(t *testing.T) {
 			runSimulated(t, func(t *testing.T) {
-				admin, leader := startUnguardedVoters(t, isLeaderUpgraded)
+				admin, leader := startUnguardedVoters(t, isLeaderUpgraded, 0)
 				change := client.MemberChange{Remove: []string{"holder"}}
 				_, err := admin.ChangeMembers(t.Context(), change)
 				require.ErrorIs(t, err, client.ErrMembershipRefused)
@@ -135,8 +149,19 @@ func TestChangeMembersProtectsTheOlderLogAtClusterVersion1(t *testing.T) {
 
 func TestChangeMembersRemovesAReleasedVoterWithAShorterLog(t *testing.T) {
 	runSimulated(t, func(t *testing.T) {
-		admin, leader := startUnguardedVoters(t, false)
+		admin, leader := startUnguardedVoters(t, false, 0)
 		must(admin.ChangeMembers(t.Context(), client.MemberChange{Remove: []string{"other"}}))
 		require.Equal(t, []string{"other"}, leader.lastChange.Load().Remove)
 	})
+}
+
+func TestEtcdCompactDoesNotHideTheOnlyHolderFromChangeMembers(t *testing.T) {
+	for compactedIndex, expectedError := range map[uint64]string{3: "only holder has", 20: "Compact", 45: "Compact"} {
+		runSimulated(t, func(t *testing.T) {
+			admin, _ := startUnguardedVoters(t, false, compactedIndex)
+			_, err := admin.ChangeMembers(t.Context(), client.MemberChange{Remove: []string{"holder"}})
+			require.ErrorIs(t, err, client.ErrMembershipRefused)
+			require.ErrorContains(t, err, expectedError)
+		})
+	}
 }
