@@ -16,6 +16,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -128,7 +129,7 @@ func (f *Filler) run(ctx context.Context) {
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		if recheckDue == nil && len(f.recheckedGaps) > 0 {
-			if f.config.Store.GetWithheldError() != nil {
+			if f.isOfferExpected() {
 				f.recheckDelay = minRecheckDelay
 			}
 			recheckDue = time.After(f.recheckDelay)
@@ -142,6 +143,14 @@ func (f *Filler) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
+}
+
+// isOfferExpected reports whether the start or the upgrade of a voter may make an unavailable gap available.
+func (f *Filler) isOfferExpected() bool {
+	local := f.config.Store
+	self := local.Members().FindByKey(f.config.Transport.Self())
+	isVoter := self != nil && self.Role == membership.RoleVoter
+	return local.GetWithheldError() != nil || (isVoter && local.ClusterVersion() == version.V1)
 }
 
 // chooseGap returns the oldest gap between two ranges, or else the one before them all.

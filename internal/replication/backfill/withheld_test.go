@@ -234,9 +234,7 @@ func TestVoterWithOnlyTheEndOfAGapIsNoHolder(t *testing.T) {
 // startWithSilentHolder starts voters[0] with trimmedBytes of retention, and voters[1] with erasedBytes and a new disk.
 // Only voters[2], which stays down, has the oldest entries.
 func (c *testCluster) startWithSilentHolder(trimmedBytes, erasedBytes int64) {
-	changes := []record.Change{store.NewClusterVersionChange(version.V2, 0)}
-	batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: changes}
-	c.entries = append(c.entries, wal.Entry{Index: 2, Term: c.term, Data: batch.Encode()})
+	c.addVersion2Entry()
 	trimmed, erased, holder := c.voters[0], c.voters[1], c.voters[2]
 	c.appendEvents(int(4*trimmedBytes/eventBytes), holder)
 	for voter, retentionBytes := range map[*testNode]int64{trimmed: trimmedBytes, erased: erasedBytes} {
@@ -289,4 +287,49 @@ func TestSmallerDisksLimitTheRetentionOnlyAsAMajority(t *testing.T) {
 		require.False(t, isBeyondRetention(500))
 		require.True(t, isBeyondRetention(500, 500))
 	})
+}
+
+// startWithRolledBackHolder starts three voters that deny the oldest entries. upgrade restarts the last one with them.
+func (c *testCluster) startWithRolledBackHolder() (upgrade func()) {
+	holder := c.voters[2]
+	c.appendEvents(20, holder)
+	rolledBack := c.newNode(holder.member.Name, holder.member.Role)
+	rolledBack.member, rolledBack.privateKey = holder.member, holder.privateKey
+	for _, voter := range []*testNode{c.voters[0], c.voters[1], rolledBack} {
+		voter.installFrom(holder)
+	}
+	rolledBack.startReleased()
+	c.startNodes(c.voters[:2]...)
+	time.Sleep(70 * time.Second)
+	require.True(c.t, c.isCompleteForGuard(c.voters[1]))
+	return func() {
+		rolledBack.stop()
+		c.startNodes(holder)
+	}
+}
+
+func TestLogOfARolledBackVoterIsCopiedSoonAfterItsUpgrade(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		upgrade := c.startWithRolledBackHolder()
+		upgrade()
+		time.Sleep(15 * time.Second)
+		c.voters[1].requireEventsFrom(0)
+	})
+}
+
+func TestRiseOfTheClusterVersionReopensTheGapsAtOnce(t *testing.T) {
+	runCluster(t, func(_ *testing.T, c *testCluster) {
+		upgrade := c.startWithRolledBackHolder()
+		upgrade()
+		c.addVersion2Entry()
+		c.appendEvents(0, c.voters...)
+		c.voters[1].waitUntilComplete(time.Minute)
+		require.Zero(c.t, c.voters[1].ListRanges()[0].AfterIndex)
+	})
+}
+
+func (c *testCluster) addVersion2Entry() {
+	changes := []record.Change{store.NewClusterVersionChange(version.V2, 0)}
+	batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: changes}
+	c.entries = append(c.entries, wal.Entry{Index: uint64(len(c.entries) + 1), Term: c.term, Data: batch.Encode()})
 }

@@ -60,6 +60,10 @@ func (s *Store) loadClusterVersion() error {
 			return fmt.Errorf("%w: decode the cluster version: %w", ErrCorrupt, err)
 		}
 	}
+	if previous := s.clusterVersion.Load(); previous != nil && previous.version < loaded.version {
+		// A voter that was rolled back to protocol version 1 has denied the history segments that it now offers.
+		s.ClearUnavailable()
+	}
 	s.clusterVersion.Store(&loaded)
 	return nil
 }
