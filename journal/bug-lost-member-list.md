@@ -16,7 +16,7 @@ Checking a refusal against the refuser's history was rejected: relays and client
 **Cost.** Versions are large numbers after a forced recovery. The entry takes no log index, and nodes of the first release accept it.
 
 **Limit.** Until the recovery has committed, the lost removal is the cluster's newest state, and a running relay that holds it can stop the removed member (`lost_removal_before_recovery`).
-A process that adopted a lost link, and stays away until every voter is replaced, needs new seeds and an empty cache. A link from a list that it has already left
+A process that adopted a lost link, and stays away until every voter is replaced, needs new seeds and an empty cache (`lost_voter_change`). A link from a list that it has already left
 cannot replace a held one, because the keys of any retired list could then take it over.
 
 **Tests.** `TestRemovalThatAForcedRecoveryLostStopsNoMember` in the simulation, and `TestLinkThatAForcedRecoveryLostBlocksNoLaterLink` and

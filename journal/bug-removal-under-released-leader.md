@@ -9,11 +9,12 @@ which a watch shows for an old voter. Of the remaining upgraded voters, if there
 and have the current member list, because a voter with an empty disk has no gap yet. `--force` skips the check, and is not sent to such a leader.
 
 At first the check was skipped while an upgraded voter led. A second model tester moved the leadership to an old voter during the command, and lost all 20 events
-(`TestRemovalIsCheckedUnderAnUpgradedLeaderToo`).
+(`TestChangeMembersProtectsTheOlderLogAtClusterVersion1`).
 
 **Cost.** At cluster version 1, a silent voter delays a removal by 2 s. The removal of a silent voter needs `--force` if no other has shown the whole log.
 
-**Not fixed.** The first release's command and the Go client's `ChangeMembers` make no such check, and no new code is on the path of the former
-(`removal_by_first_release`). While no voter is upgraded, an etcd Compact hides how far back each log reaches. The runbook says to upgrade first.
+The check is now [in the Go client](bug-client-removal-unchecked.md), and allows for [an etcd Compact](bug-compact-hides-only-holder.md).
+
+**Not fixed.** The first release's command and Go client make no such check, and no new code is on their path (`removal_by_first_release`).
 
 **Test.** `TestRemovalUnderAReleasedLeaderKeepsTheOlderLog` covers the decision. The control of the case above runs it against the first release.

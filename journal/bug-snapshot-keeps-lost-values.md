@@ -19,4 +19,5 @@ The hash does not say which end is wrong. So an upstream with [misplaced data](b
 **Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values and does not exit.
 Its older log keeps the lost changes (`lost_history_of_first_release`). In the first case the cluster holds nothing that tells it from a healthy node.
 
-**Tests.** `TestSnapshotRevealsALostHistoryWithRepeatedTerms` and `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.
+**Tests.** `TestSnapshotRevealsALostHistoryWithRepeatedTerms`, `TestLeafAsksAnOlderUpstreamForEveryValue` and
+`TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.
