@@ -15,7 +15,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_nodes()
     cluster.put_key("job/1", "initial")
     cluster.require_cli("wait", "--timeout", "30s")
-    for name in ["voter-2", "voter-3"] + (["leaf-1"] if is_control else []):
+    for name in ["relay-1", "voter-2", "voter-3"] + (["leaf-1"] if is_control else []):
         cluster.stop_node(name)
     shutil.copytree("cluster/voter-2", "saved")
     cluster.start_nodes(["voter-2"])
