@@ -68,6 +68,7 @@ func (c *Client) loadCursor(ctx context.Context, key string) (*storedCursor, err
 func (s *storedCursor) overrideStart(request *watchOptions) {
 	hasOwnStart := request.StartIndex != 0 || request.SinceUnixMillis != 0
 	if s.modIndex == 0 && hasOwnStart {
+		s.cursor = request.cursor // so that the first, empty batch does not save the start of its transaction
 		return
 	}
 	FromCursor(s.cursor)(request)

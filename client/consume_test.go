@@ -83,3 +83,26 @@ func TestStoredCursorOverridesTheStartOptions(t *testing.T) {
 	require.Equal(t, []string{"second"}, consume(secondIndex, client.Since(time.Now().Add(time.Hour))))
 	require.Empty(t, consume(secondIndex, client.FromIndex(firstIndex)), "the cursor is after the end index")
 }
+
+func TestConsumerKeepsAStartWithinATransaction(t *testing.T) {
+	c, prefix := openClient(t), newPrefix()
+	input := client.Key(prefix + "in")
+	appends := []client.Op{client.OpAppend(prefix+"in", []byte("first")), client.OpAppend(prefix+"in", []byte("second"))}
+	logIndex := must(c.Txn(t.Context(), client.Txn{Then: appends})).LogIndex
+	var start client.Cursor
+	for event, err := range c.FollowLog(t.Context(), input, logIndex) {
+		require.NoError(t, err)
+		start = event.Cursor
+		break
+	}
+	var values []string
+	for _, expectedError := range []error{errors.New("crash"), nil} {
+		handle := func(event client.Event) ([]client.Op, error) {
+			values = append(values, string(event.Value))
+			return nil, expectedError
+		}
+		options := []client.WatchOption{client.FromCursor(start), client.ThroughIndex(logIndex)}
+		require.ErrorIs(t, c.ConsumeLog(t.Context(), prefix+"cursor", input, handle, options...), expectedError)
+	}
+	require.Equal(t, []string{"second", "second"}, values)
+}

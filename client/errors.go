@@ -73,7 +73,8 @@ var causesByCode = map[protocol.Code]error{
 
 // Error is the type of the errors of requests. Test it with [errors.Is].
 type Error struct {
-	// OldestIndex is the oldest available log index, with [ErrCompacted].
+	// OldestIndex is the oldest available log index, with [ErrCompacted]. With [ErrUnavailable], it is that of the
+	// node, if a watch needs an earlier one and reaches no voter.
 	OldestIndex uint64
 	// MinIndex is the log index that the read needed, and NodeIndex that of the node, with [ErrBehind].
 	MinIndex, NodeIndex uint64

@@ -146,6 +146,9 @@ type Lease struct {
 	ttl    time.Duration
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	// holderCtx ends with ctx, or when a revocation is requested: the cluster may apply it long before it replies.
+	holderCtx    context.Context
+	cancelHolder context.CancelCauseFunc
 
 	revocation *release
 
@@ -191,6 +194,7 @@ func (c *Client) keepLease(info LeaseInfo, renewedAt time.Time) *Lease {
 func (c *Client) newLease(id LeaseID, ttl time.Duration) *Lease {
 	lease := &Lease{client: c, id: id, ttl: ttl, revocation: newRelease(), lockClaims: map[string][]*nameClaim{}}
 	lease.ctx, lease.cancel = context.WithCancelCause(c.ctx)
+	lease.holderCtx, lease.cancelHolder = context.WithCancelCause(lease.ctx)
 	return lease
 }
 
@@ -220,23 +224,24 @@ func (l *Lease) GetRemainingTime() time.Duration {
 // Done is closed before the cluster can expire the lease, so possibly while it is
 // still alive, and by [Lease.Revoke]. A revocation by another client is noticed at
 // the next renewal. A paused process notices nothing, so guard writes with [Lock.Guard].
-func (l *Lease) Done() <-chan struct{} { return l.ctx.Done() }
+func (l *Lease) Done() <-chan struct{} { return l.holderCtx.Done() }
 
-// Context returns a context that ends with Done. Its cause is Err.
-func (l *Lease) Context() context.Context { return l.ctx }
+// Context returns a context that ends with Done. Its cause is Err at that time.
+func (l *Lease) Context() context.Context { return l.holderCtx }
 
 // Err returns nil while the lease is renewed in time, and then the reason that it ended.
 func (l *Lease) Err() error {
 	if l.getAge() >= l.getSafeLifetime() {
 		l.cancel(ErrLeaseNotRenewed)
 	}
-	return context.Cause(l.ctx)
+	return cmp.Or(context.Cause(l.ctx), context.Cause(l.holderCtx))
 }
 
 // Revoke ends the lease, deletes its keys and stops the renewals. A lease that has already ended is not an error.
 // It works with a context that has already ended, and then waits for at most 2 s. After [ErrUnknownOutcome], the
 // client repeats the revocation until it succeeds or the client is closed.
 func (l *Lease) Revoke(ctx context.Context) error {
+	l.cancelHolder(ErrLeaseRevoked)
 	l.startRevocation()
 	isFinished, err := l.revocation.wait(ctx, l.client)
 	if err != nil {

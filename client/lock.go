@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,7 +18,7 @@ const lossWatchDelay = 10 * time.Millisecond
 
 // The reasons for which a [Lock] ends, besides those of its [Lease] and [ErrReleasePending].
 var (
-	// ErrUnlocked means that [Lock.Unlock] has released the lock.
+	// ErrUnlocked means that [Lock.Unlock] is releasing the lock, or has released it.
 	ErrUnlocked = errors.New("lock was released")
 	// ErrLockLost means that the key of the lock was deleted: directly, with its lease, or by another process
 	// that resumed the lease and asked for the lock.
@@ -31,8 +32,11 @@ type Lock struct {
 	ownsLease bool
 	grant     lock.Grant
 	claim     *nameClaim
-	ctx       context.Context
-	cancel    context.CancelCauseFunc
+
+	// ctx ends once the reason is known. holderCtx ends before a release is sent, because the next
+	// holder may be granted long before the reply arrives.
+	ctx, holderCtx            context.Context
+	cancelState, cancelHolder context.CancelCauseFunc
 
 	// watchTimer runs startWatch. Whoever stops it, or else that watch, calls finish.
 	watchTimer *time.Timer
@@ -41,6 +45,11 @@ type Lock struct {
 	mutex             sync.Mutex
 	stopWatch         context.CancelFunc // nil until startWatch
 	isReleaseReported bool
+}
+
+func (l *Lock) cancel(cause error) {
+	l.cancelHolder(cause)
+	l.cancelState(cause)
 }
 
 // startWatch reports the loss of the key, and deletes the key once the lock has ended for any other reason.
@@ -65,6 +74,10 @@ func (l *Lock) startWatch() {
 }
 
 func (l *Lock) startRelease() {
+	l.cancelHolder(ErrUnlocked)
+	if l.ownsLease {
+		l.lease.cancelHolder(ErrLeaseRevoked)
+	}
 	l.release.request()
 	if l.watchTimer.Stop() {
 		l.lease.client.startGoroutine(l.leaveQueue)
@@ -141,17 +154,17 @@ func (l *Lock) GetLease() *Lease { return l.lease }
 // Guard returns a compare that holds only while the lock is held.
 func (l *Lock) Guard() Compare { return CreateIndex(l.Key()).Equal(l.Token()) }
 
-// Done is closed by Unlock, when the lease is done (see [Lease.Done]), and within a round trip of the deletion of
-// the lock's key while the client is connected.
-func (l *Lock) Done() <-chan struct{} { return l.ctx.Done() }
+// Done is closed before Unlock sends its request, when the lease is done (see [Lease.Done]), and within a round trip
+// of the deletion of the lock's key while the client is connected.
+func (l *Lock) Done() <-chan struct{} { return l.holderCtx.Done() }
 
-// Context returns a context that ends with Done. Its cause is Err.
-func (l *Lock) Context() context.Context { return l.ctx }
+// Context returns a context that ends with Done. Its cause is Err at that time.
+func (l *Lock) Context() context.Context { return l.holderCtx }
 
-// Err returns nil until Done is closed, and then the reason.
+// Err returns nil until Done is closed, and then the reason. An Unlock that fails replaces [ErrUnlocked] by its own.
 func (l *Lock) Err() error {
 	_ = l.lease.Err() // checks the clocks
-	return context.Cause(l.ctx)
+	return cmp.Or(context.Cause(l.ctx), context.Cause(l.holderCtx))
 }
 
 // SetValue replaces the value that [Client.GetLockHolder] reports. If the lock is no longer held, the error is

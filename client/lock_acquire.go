@@ -144,7 +144,8 @@ func (l *Lease) acquireLock(parent context.Context, request lock.Request, granti
 		return nil, convertAcquireError(parent, err)
 	}
 	acquired := &Lock{lease: l, ownsLease: granting != nil, grant: grant, claim: claim, release: newRelease()}
-	acquired.ctx, acquired.cancel = context.WithCancelCause(l.ctx)
+	acquired.ctx, acquired.cancelState = context.WithCancelCause(l.ctx)
+	acquired.holderCtx, acquired.cancelHolder = context.WithCancelCause(l.holderCtx)
 	acquired.watchTimer = time.AfterFunc(lossWatchDelay, acquired.startWatch)
 	if err := l.Err(); err != nil { // startWatch deletes the key
 		return nil, convertAcquireError(parent, &lock.PendingError{Cause: err})

@@ -67,7 +67,7 @@ func (b releaseBackend) Execute(ctx context.Context, request *protocol.Request) 
 
 // wait returns the result of the release, or else the reason that it stopped waiting.
 func (r *release) wait(ctx context.Context, client *Client) (isFinished bool, err error) {
-	hadEnded := ctx.Err() != nil
+	hadEnded := ctx.Err() != nil // as the context of the handle itself has
 	if hadEnded {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(context.WithoutCancel(ctx), expiredReleaseWait)

@@ -7,6 +7,6 @@ said that it was released while the key stayed.
 
 **Fix.** The release runs in the background until it is confirmed, whatever the context.
 
-**Cost.** `Done` closes only after the cluster's answer, or with `ErrReleasePending`.
+**Cost.** After a release that is not confirmed, `Err` is `ErrReleasePending`. The first version also [closed `Done` too late](bug-done-after-release.md).
 
 **Tests.** `TestUnlockAndRevokeWorkWithTheirOwnOrAnExpiredContext` and `TestReleaseWithoutConnectionIsPendingAndCompletesLater`.

@@ -43,7 +43,7 @@ deadline; the goroutine goes on withdrawing. Only "absent" is reported as not ap
 |---|---|---|
 | A second Go handle on one lease | Delete the key and join the end of the queue. That is three commits, and works on nodes of version 1. | Keeping a waiter's position, with the mod index as the owner: a released client does not check it, and would share the token. A delete in the `Else` branch of the join saves a commit, but a delayed join would delete a later attempt's key. |
 | An exact deadline and a known outcome | Leave the queue shortly before the deadline | Withdrawing at the deadline makes every timeout an unknown outcome. My first version applied the margin to the whole call, and so gave up a free lock that it would have got in time. |
-| When `Unlock` closes `Done` | After the cluster's answer, or with `ErrReleasePending` | Before it, the cause must be chosen before it is known. The first version of "after" still had a race: a caller that passed the handle's own context woke on that context before the result was stored. |
+| When `Unlock` closes `Done` | Before the request | After the answer, the cause is known, but [two handles were valid at once](bug-done-after-release.md). |
 | A delayed etcd attempt withdraws its own retry | The retry fails, and can be repeated. At first it joined again, which [was a bug](bug-cancelled-lock-rejoins.md). | The delayed attempt cannot tell a live retry from a dead node's key. If it never withdrew, a cancelled retry would block the lock. |
 | An etcd put with an unknown outcome | Leave the key, and report "unknown" | The key may be that of a retry that has returned the lock. A named request ID would settle it, but would store 24 hours of state for each lock. |
 | A plain put on a lock's key | It keeps the lease, if the cluster chose the lease's ID | With any ID, the differential test against etcd failed at once, on the key `a/1` with the lease 1. |

@@ -39,10 +39,13 @@ type interruption struct{ error }
 var errBetterNode = errors.New("another node is preferred or more current")
 
 // Watch is like Client.Watch.
-func (t Target) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+func (t Target) Watch(
+	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
 	c := t.client
 	if size := max(len(request.Key), len(request.End)); size > protocol.MaxKeyBytes+1 {
-		return protocol.Errorf(protocol.CodeTooLarge, "watch key has %d bytes, above the limit of %d", size, protocol.MaxKeyBytes)
+		return protocol.Errorf(protocol.CodeTooLarge,
+			"watch key has %d bytes, above the limit of %d", size, protocol.MaxKeyBytes)
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
@@ -67,7 +70,7 @@ func (t Target) Watch(ctx context.Context, request *protocol.WatchRequest, send 
 func (w *watch) run(ctx context.Context) error {
 	c, startedAt := w.client, time.Now()
 	route := w.route
-	var compacted error    // a leaf's log is short, so the leader gets one try after it
+	var search *logSearch  // not nil from a refusal as compacted until the watch advances
 	var returnIndex uint64 // if not 0, the configured leaf has the log from there on
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRedialBackoff), maxRedialBackoff) {
 		select {
@@ -78,29 +81,49 @@ func (w *watch) run(ctx context.Context) error {
 		node, err := c.selectNode(ctx, route)
 		if err != nil {
 			isTemporary := protocol.GetCode(err) == protocol.CodeUnavailable && !errors.Is(err, ErrClosed)
-			if !w.isAccepted || compacted != nil || !isTemporary {
-				return cmp.Or(compacted, err)
+			if search != nil && isTemporary {
+				route, err = search.selectNextRoute(ctx)
+			} else if w.isAccepted && isTemporary {
+				err = nil
+			}
+			if err != nil {
+				return err
 			}
 			continue
 		}
 		startIndex := w.request.StartIndex
 		err = w.follow(ctx, route, node, returnIndex)
 		if w.request.StartIndex != startIndex {
-			backoff, route, compacted, returnIndex = 0, w.route, nil, 0
+			backoff, route, search, returnIndex = 0, w.route, nil, 0
 		}
 		cause, isInterrupted := errors.AsType[interruption](err)
-		switch {
-		case !isInterrupted || ctx.Err() != nil: // a watch that its caller ends says nothing about its node
-			return err
-		case protocol.GetCode(cause.error) == protocol.CodeCompacted:
+		isCompacted := isInterrupted && protocol.GetCode(cause.error) == protocol.CodeCompacted
+		if isCompacted && search == nil {
 			if route.isLeader || !route.node.IsZero() || c.config.NodeOnly && !route.isOnVoter {
-				return selectLowerCompaction(cause.error, compacted)
+				return cause.error
 			}
-			route.isLeader, compacted = true, cause.error
+			search = &logSearch{client: c}
 			if c.isConfiguredLeaf(node) {
 				// Events beyond the leaf's own would be newer than the client's local reads.
-				returnIndex = max(protocol.ConvertError(compacted, 0).Index, w.request.StartIndex+1)
+				returnIndex = max(protocol.ConvertError(cause.error, 0).Index, w.request.StartIndex+1)
 			}
+		}
+		if isCompacted {
+			search.recordRefusal(node, cause.error)
+		}
+		// A voter that cannot serve the watch must not hold up the search.
+		isVoterUnfit := search != nil && !route.node.IsZero() &&
+			(isInterrupted || protocol.GetCode(err) == protocol.CodeUnsupported)
+		switch {
+		case ctx.Err() != nil: // a watch that its caller ends says nothing about its node
+			return err
+		case isCompacted || isVoterUnfit:
+			if route, err = search.selectNextRoute(ctx); err != nil {
+				return err
+			}
+			backoff = 0
+		case !isInterrupted:
+			return err
 		case !w.isAccepted && time.Since(startedAt) >= c.config.RetryTimeout:
 			return protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %v", c.config.RetryTimeout, cause)
 		case !errors.Is(cause.error, errBetterNode) && !errors.Is(cause.error, errDraining):
@@ -206,7 +229,8 @@ func (w *watch) deliver(node identity.Key, message []byte) error {
 		return err
 	}
 	if len(response.Events) > 0 && response.Events[0].ModIndex < w.request.StartIndex {
-		return fmt.Errorf("the node sent an event at log index %d to a watch that resumes at %d", response.Events[0].ModIndex, w.request.StartIndex)
+		return fmt.Errorf("the node sent an event at log index %d to a watch that resumes at %d",
+			response.Events[0].ModIndex, w.request.StartIndex)
 	}
 	w.isAccepted = true
 	if w.sentAt.IsZero() && response.LogIndex+1 < w.request.StartIndex {

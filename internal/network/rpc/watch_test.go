@@ -112,3 +112,40 @@ func TestCompactedWatchNamesTheLowestAvailableIndex(t *testing.T) {
 		require.Equal(t, protocol.NewCompactedError(10, 20), err)
 	})
 }
+
+func TestWatchIsCompactedOnlyIfTheVotersLackItsStart(t *testing.T) {
+	for name, test := range map[string]struct {
+		unreachableNodes []string
+		isServed         bool
+	}{
+		"the leader has a short log": {isServed: true},
+		"the leader is unreachable":  {unreachableNodes: []string{"v0"}, isServed: true},
+		"no voter is reachable":      {unreachableNodes: []string{"v0", "v1", "v2"}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+				requireSuccess(t, client, newRead(true))
+				cluster.network.Partition([]string{"client"}, test.unreachableNodes)
+				var hasReachedLeaf atomic.Bool // the watch has advanced to the start of the leaf's log
+				cluster.update(func() {
+					cluster.serveWatch = func(node *fakeNode, send sendFunc) error {
+						switch {
+						case node == cluster.voters[2]:
+							hasReachedLeaf.Store(true)
+							return send(&protocol.WatchResponse{LogIndex: 19})
+						case node == cluster.leaf && hasReachedLeaf.Load():
+							return nil
+						}
+						return protocol.NewCompactedError(10, 20)
+					}
+				})
+				_, err := listResponses(t, client)
+				if test.isServed {
+					require.NoError(t, err)
+				} else {
+					require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(err), "%v", err)
+				}
+			})
+		})
+	}
+}

@@ -82,7 +82,12 @@ func (g *gateway) forwardLockCall(writer http.ResponseWriter, request *http.Requ
 		return nil
 	}
 	response, err := receive()
+	if err != nil {
+		return err
+	}
+	header, err := stream.Header()
 	if err == nil {
+		ctx = runtime.NewServerMetadataContext(ctx, runtime.ServerMetadata{HeaderMD: header})
 		runtime.ForwardResponseMessage(ctx, g.routes, marshaler, writer, request, response, g.holdResponse)
 	}
 	return err

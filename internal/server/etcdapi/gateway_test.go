@@ -76,3 +76,20 @@ func TestReplicasHaveOneHashForEachRevision(t *testing.T) {
 	_, err = follower.HashKV(ctx, &pb.HashKVRequest{Revision: after.Header.Revision + 1})
 	require.ErrorIs(t, err, rpctypes.ErrGRPCFutureRev)
 }
+
+func TestGatewayMarksAReplayedLock(t *testing.T) {
+	url := "http://" + clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress + "/v3/lock/lock"
+	client := &http.Client{Transport: &http.Transport{}}
+	defer client.CloseIdleConnections()
+	for _, expectedHeader := range []string{"", "true"} {
+		body := strings.NewReader(`{"name": "YQ=="}`)
+		request, err := http.NewRequestWithContext(newContext(t), http.MethodPost, url, body)
+		require.NoError(t, err)
+		request.Header.Set("Grpc-Metadata-Request-Id", "lock-1")
+		response, err := client.Do(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusOK, response.StatusCode)
+		require.Equal(t, expectedHeader, response.Header.Get("Grpc-Metadata-Request-Id-Replay"))
+	}
+}

@@ -56,3 +56,24 @@ func TestUnlockWithAnExpiredContextOutlastsAStalledCluster(t *testing.T) {
 		c.assertLockIsFree("dock")
 	})
 }
+
+func TestHandleEndsBeforeItsReleaseIsSent(t *testing.T) {
+	runInThreeSites(t, func(t *testing.T, c *cluster) {
+		truck := c.openClient("truck", "C", c.clientConfig)
+		for name, release := range map[string]func(*client.Lock) error{
+			"unlocked": func(held *client.Lock) error { return held.Unlock(t.Context()) },
+			"revoked":  func(held *client.Lock) error { return held.GetLease().Revoke(t.Context()) },
+		} {
+			held, err := truck.Lock(t.Context(), name, time.Minute)
+			require.NoError(t, err)
+			result := make(chan error, 1)
+			go func() { result <- release(held) }()
+			time.Sleep(time.Millisecond)
+			require.Empty(t, result, "the reply takes a wide-area round trip")
+			require.Error(t, held.Err(), name)
+			require.Error(t, held.Context().Err(), name)
+			require.Error(t, held.GetLease().Context().Err(), name)
+			require.NoError(t, <-result)
+		}
+	})
+}
