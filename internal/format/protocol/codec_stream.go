@@ -2,9 +2,11 @@ package protocol
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 )
@@ -36,6 +38,11 @@ const (
 	FramePing          // empty; asks for a FramePong
 	FramePong          // empty
 	FrameTunnel        // key; the first frame of a tunnel names the leader, and that of its exit the client
+
+	// The frames below are of version 2, and belong to both streams. See package resume.
+
+	FrameChunkOffer     // offer; on a watch stream it precedes the request
+	FrameChunkReference // reference; stands for a FramePart with that chunk
 )
 
 // HeartbeatInterval is the longest that a node stays silent on a request stream with pending requests.
@@ -120,11 +127,15 @@ type FrameWriter interface {
 // MessageWriter splits messages into frames.
 type MessageWriter struct {
 	Stream FrameWriter
-	parts  [2][]byte // a variadic call through an interface would allocate
+	Offer  *resume.Offer // may be nil
+	parts  [2][]byte     // a variadic call through an interface would allocate
 }
 
 // Write writes the concatenation of head, which must be short, and body.
 func (w *MessageWriter) Write(frameType uint8, head, body []byte) error {
+	if len(body) > maxPartBytes && w.Offer.IsActive() {
+		return w.writeChunks(frameType, head, body)
+	}
 	for len(body) > maxPartBytes {
 		if err := w.writeFrame(FramePart, head, body[:maxPartBytes]); err != nil {
 			return err
@@ -132,6 +143,24 @@ func (w *MessageWriter) Write(frameType uint8, head, body []byte) error {
 		head, body = nil, body[maxPartBytes:]
 	}
 	return w.writeFrame(frameType, head, body)
+}
+
+func (w *MessageWriter) writeChunks(messageType uint8, head, body []byte) error {
+	if len(head) > 0 { // the receiver's chunks include it
+		body = slices.Concat(head, body)
+	}
+	for part := range w.Offer.SplitMessage(body) {
+		frameType := uint8(FramePart)
+		if part.IsLast {
+			frameType = messageType
+		} else if part.IsReference {
+			frameType = FrameChunkReference
+		}
+		if err := w.writeFrame(frameType, nil, part.Payload); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (w *MessageWriter) writeFrame(frameType uint8, head, body []byte) error {
@@ -146,6 +175,18 @@ type MessageAssembler struct {
 	MaxBytes int
 	partial  []byte
 }
+
+// ResolveFrame turns a FrameChunkReference into its FramePart, and returns any other frame as it is.
+func ResolveFrame(chunks *resume.Cache, frameType uint8, payload []byte) (uint8, []byte, error) {
+	if frameType != FrameChunkReference {
+		return frameType, payload, nil
+	}
+	chunk, err := chunks.GetChunk(payload)
+	return FramePart, chunk, err
+}
+
+// SavePartial adds an incomplete message to chunks. It follows the end of the stream.
+func (a *MessageAssembler) SavePartial(chunks *resume.Cache) { chunks.AddPartial(a.partial) }
 
 // Add takes one frame. It returns the whole message unless frameType is FramePart.
 func (a *MessageAssembler) Add(frameType uint8, payload []byte) ([]byte, error) {

@@ -5,9 +5,11 @@ package fragment
 
 import (
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
 )
@@ -17,11 +19,14 @@ import (
 //
 //	header:  message type (1 byte) | message length (varint)
 //	content: 1 to MaxFrameBytes bytes of the message
+//
+// After SetOffer, a content frame of type frameReference stands for a chunk that the reader has.
 const (
 	MaxFrameBytes = 32 << 10
 
-	frameFragment = 0
-	writeTimeout  = time.Minute
+	frameFragment  = 0
+	frameReference = 1
+	writeTimeout   = time.Minute
 )
 
 // Stream is the part of transport.Stream that a Conn uses.
@@ -37,10 +42,20 @@ type Conn struct {
 	stream        Stream
 	receivedBytes atomic.Int64
 	writeMutex    syncutil.Mutex
+	chunks        *resume.Cache // may be nil
+	offer         resume.Offer
 }
 
 // NewConn returns a Conn on stream. The caller still closes the stream.
 func NewConn(stream Stream) *Conn { return &Conn{stream: stream} }
+
+// NewResumingConn is NewConn for a reader that keeps an interrupted message in chunks. The caller sends their offer.
+func NewResumingConn(stream Stream, chunks *resume.Cache) *Conn {
+	return &Conn{stream: stream, chunks: chunks}
+}
+
+// SetOffer takes the offer of the reader's cache. Long messages then omit those chunks.
+func (c *Conn) SetOffer(encoded []byte) error { return c.offer.SetHashes(encoded) }
 
 // GetReceivedBytes returns the payload bytes of every frame read so far.
 func (c *Conn) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
@@ -69,6 +84,9 @@ func (c *Conn) writeFragmentsLocked(messageType uint8, length int, parts [][]byt
 	if err := c.writeFrameLocked(frameFragment, wire.AppendUint([]byte{messageType}, uint64(length))); err != nil {
 		return err
 	}
+	if c.offer.IsActive() {
+		return c.writeChunksLocked(slices.Concat(parts...))
+	}
 	var frame [][]byte
 	frameBytes := 0
 	for _, part := range parts {
@@ -83,6 +101,19 @@ func (c *Conn) writeFragmentsLocked(messageType uint8, length int, parts [][]byt
 				}
 				frame, frameBytes = frame[:0], 0
 			}
+		}
+	}
+	return nil
+}
+
+func (c *Conn) writeChunksLocked(message []byte) error {
+	for part := range c.offer.SplitMessage(message) {
+		frameType := uint8(frameFragment)
+		if part.IsReference {
+			frameType = frameReference
+		}
+		if err := c.writeFrameLocked(frameType, part.Payload); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -124,7 +155,14 @@ func (c *Conn) readFragments(length int, frameTimeout time.Duration) ([]byte, er
 	message := make([]byte, 0, length)
 	for len(message) < length {
 		frameType, content, err := c.readFrame(frameTimeout)
+		if err == nil && frameType == frameReference && c.chunks != nil {
+			frameType = frameFragment
+			content, err = c.chunks.GetChunk(content)
+		}
 		if err != nil {
+			if c.chunks != nil {
+				c.chunks.AddPartial(message)
+			}
 			return nil, err
 		}
 		if missing := length - len(message); frameType != frameFragment || len(content) == 0 || len(content) > missing {

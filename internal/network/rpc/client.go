@@ -31,6 +31,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -96,6 +97,7 @@ type Client struct {
 	errOverloaded   error // formatted once, so that a refusal costs less than a request
 	wakeTicker      chan struct{}
 	intake          intake
+	chunks          resume.Cache // see getChunkCache
 	// membersMutex orders the calls of OnMembers. It is taken before mutex.
 	membersMutex sync.Mutex
 
@@ -273,5 +275,6 @@ func (c *Client) Close() {
 		}
 		c.cancel()
 		c.goroutines.Wait()
+		c.clearChunkCaches()
 	})
 }

@@ -47,8 +47,9 @@ func (c *Client) serveStream(ctx context.Context, link *link) error {
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return c.readResponses(link, stream) })
-	group.Go(func() error { return c.writeRequests(ctx, link, stream) })
+	resumed := &resumeState{chunks: c.getChunkCache(link)}
+	group.Go(func() error { return c.readResponses(link, stream, resumed) })
+	group.Go(func() error { return c.writeRequests(ctx, link, stream, resumed) })
 	<-ctx.Done()
 	stream.Close()
 	return group.Wait()
@@ -61,8 +62,8 @@ type attempt struct {
 	message
 }
 
-func (c *Client) writeRequests(ctx context.Context, link *link, stream *transport.Stream) error {
-	writer := protocol.MessageWriter{Stream: stream}
+func (c *Client) writeRequests(ctx context.Context, link *link, stream *transport.Stream, resumed *resumeState) error {
+	writer := protocol.MessageWriter{Stream: stream, Offer: &resumed.offer}
 	var attempts []attempt
 	var head []byte
 	if link.isTunnel() {
@@ -87,6 +88,9 @@ func (c *Client) writeRequests(ctx context.Context, link *link, stream *transpor
 		var err error
 		if needsPing {
 			err = writer.Write(protocol.FramePing, nil, nil)
+		}
+		if (needsMembers || len(attempts) > 0) && err == nil {
+			err = resumed.writeOffer(stream)
 		}
 		if needsMembers && err == nil {
 			err = writer.Write(protocol.FrameGetMembers, nil, nil)
@@ -197,8 +201,9 @@ func hasEntryID(frameType uint8) bool {
 		frameType == protocol.FrameCommitted
 }
 
-func (c *Client) readResponses(link *link, stream *transport.Stream) error {
+func (c *Client) readResponses(link *link, stream *transport.Stream, resumed *resumeState) error {
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
+	defer assembler.SavePartial(resumed.chunks)
 	var results []result
 	// Results that arrived before a failure are still valid.
 	defer func() { c.handleResults(link, results) }()
@@ -208,6 +213,12 @@ func (c *Client) readResponses(link *link, stream *transport.Stream) error {
 	}
 	for readLaterFrame := stream.ReadFrame; ; readFrame = readLaterFrame {
 		frameType, payload, err := readFrame()
+		if err == nil {
+			frameType, payload, err = protocol.ResolveFrame(resumed.chunks, frameType, payload)
+		}
+		if err == nil && frameType == protocol.FrameChunkOffer {
+			err = resumed.offer.SetHashes(payload)
+		}
 		if err != nil {
 			return err
 		}
@@ -293,7 +304,7 @@ func (c *Client) endAttemptLocked(call *call, final result) {
 
 func (c *Client) handleControlMessage(link *link, stream *transport.Stream, frameType uint8, message []byte) error {
 	switch frameType {
-	case protocol.FramePart:
+	case protocol.FramePart, protocol.FrameChunkOffer:
 	case protocol.FramePong:
 		c.mutex.Lock()
 		link.probe.recordPong()

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -31,6 +32,7 @@ type watch struct {
 	// partialCount is the number of events at request.StartIndex that send has seen, and repeatCount is
 	// how many of them the current stream has yet to repeat. Every node sends them in the same order.
 	partialCount, repeatCount int
+	chunks                    resume.Cache // of its interrupted responses
 }
 
 // interruption is a failure of one stream, after which the watch resumes.
@@ -55,6 +57,7 @@ func (t Target) Watch(
 		defer c.addWatchCount(t.route, -1)
 	}
 	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
+	defer w.chunks.Clear()
 	w.route.isLocal = true
 	w.request.ProgressInterval = min(cmp.Or(request.ProgressInterval, watchProgressInterval), watchProgressInterval)
 	err := w.run(ctx)
@@ -161,14 +164,17 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 	if endsEarly {
 		request.EndIndex = returnIndex - 1
 	}
-	encoded := protocol.AppendWatchRequest(nil, stream.Version(), &request)
-	if err := errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush()); err != nil {
+	if err := w.writeRequest(stream, &request); err != nil {
 		return interruption{err}
 	}
 	w.repeatCount = w.partialCount
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
+	defer assembler.SavePartial(&w.chunks)
 	for checkedAt := time.Now(); ; {
 		frameType, message, err := stream.ReadFrameWithin(watchSilenceTimeout)
+		if err == nil {
+			frameType, message, err = protocol.ResolveFrame(&w.chunks, frameType, message)
+		}
 		if err != nil {
 			return interruption{err}
 		}
@@ -208,6 +214,14 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 			}
 		}
 	}
+}
+
+func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRequest) error {
+	if err := writeChunkOffer(stream, &w.chunks); err != nil {
+		return err
+	}
+	encoded := protocol.AppendWatchRequest(nil, stream.Version(), request)
+	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }
 
 func decodeWatchError(message []byte) error {

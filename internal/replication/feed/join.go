@@ -66,6 +66,9 @@ func (a *attachment) exchangeJoin(join joinRequest, replyTimeout time.Duration) 
 	join.version, join.role, join.pinnedName = min(a.stream.Version(), version.V2), r.role, r.pinnedName
 	join.membersVersion, join.raftIndex = getVersion(r.getMembers()), r.replica.store.Position().RaftIndex
 	join.clock = r.freshness.getClock()
+	if err := a.sendChunkOffer(); err != nil {
+		return acceptance{}, err
+	}
 	if err := a.conn.WriteMessage(messageJoin, join.encode()); err != nil {
 		return acceptance{}, err
 	}

@@ -36,7 +36,7 @@ type link struct {
 }
 
 func newLink(r *receiver, stream *transport.Stream) *link {
-	conn := fragment.NewConn(stream)
+	conn := fragment.NewResumingConn(stream, &r.chunks)
 	view := newSource(stream.Peer(), canPauseStream(r.role, stream), conn.GetReceivedBytes)
 	return &link{receiver: r, stream: stream, conn: conn, source: view}
 }
@@ -47,6 +47,15 @@ func canPauseStream(role membership.Role, stream *transport.Stream) bool {
 }
 
 func (l *link) getKey() identity.Key { return l.stream.Peer() }
+
+// sendChunkOffer precedes the first message of the stream.
+func (l *link) sendChunkOffer() error {
+	offer := l.receiver.chunks.EncodeOffer()
+	if len(offer) == 0 || l.stream.Version() < version.V2 {
+		return nil
+	}
+	return l.conn.WriteMessage(messageChunkOffer, offer)
+}
 
 // sendStart asks for the entries after the store's position.
 func (l *link) sendStart() error {

@@ -60,6 +60,8 @@ import (
 //	join:          the fields of version 1 | member name of the pinned upstream (bytes)
 //	announcement:  raft index | cluster time | load | is available | is fed through a relay
 //	busy:          is busy
+//
+// In version 2, a chunkOffer (see package resume) precedes the join or the neighborHello after an interrupted message.
 
 const (
 	messageJoin uint8 = iota + 1
@@ -80,6 +82,7 @@ const (
 	messagePause
 	messageAnnouncement
 	messageBusy
+	messageChunkOffer
 )
 
 const (

@@ -211,6 +211,9 @@ func (l *neighborLink) run(ctx context.Context) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	context.AfterFunc(ctx, func() { l.stream.Close() })
+	if err := l.sendChunkOffer(); err != nil {
+		return err
+	}
 	if err := l.conn.WriteMessage(messageNeighborHello); err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -87,6 +88,7 @@ type receiver struct {
 	isBusy     atomic.Bool // see busyWindow
 	// joiningStreams has each *transport.Stream that awaits the reply to a join.
 	joiningStreams sync.Map
+	chunks         resume.Cache // of the interrupted messages of every stream
 
 	mutex          sync.Mutex
 	status         Status

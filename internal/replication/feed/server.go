@@ -177,6 +177,11 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
 
 func (s *Server) serveStream(ctx context.Context, c *child) error {
 	messageType, payload, err := c.conn.ReadMessage(maxUpwardBytes, pingTimeout)
+	if err == nil && messageType == messageChunkOffer {
+		if err = c.conn.SetOffer(payload); err == nil {
+			messageType, payload, err = c.conn.ReadMessage(maxUpwardBytes, pingTimeout)
+		}
+	}
 	switch {
 	case err != nil:
 		return err

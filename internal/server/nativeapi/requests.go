@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
@@ -70,6 +71,8 @@ type requestStream struct {
 	stream        *transport.Stream
 	caller        service.Caller
 	disconnect    func()
+	chunks        *resume.Cache // of the member's interrupted requests
+	offer         resume.Offer  // of the client's interrupted responses
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
 	allowsEarly   bool             // the reader's
@@ -100,6 +103,7 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 	}
 	defer r.releaseMemory()
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
+	r.chunks = s.getChunkCache(client)
 	s.addStream(r)
 	defer s.removeStream(r)
 	defer context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(flushTimeout)) })()
@@ -118,10 +122,18 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 func (r *requestStream) readRequests(ctx context.Context) error {
 	assembler := r.newAssembler()
 	defer assembler.reservation.Release()
+	if r.stream.Version() >= version.V2 {
+		defer assembler.assembler.SavePartial(r.chunks)
+	}
+	offerReservation := r.server.getMemory().NewResumeReservation(r.caller.Key)
+	defer offerReservation.Release()
 	refuse := func(callID uint64, err error) { r.refuseUnread(ctx, callID, err) }
 	for {
 		assembler.releaseComplete()
 		frameType, payload, err := r.stream.ReadFrame()
+		if err == nil {
+			frameType, payload, err = protocol.ResolveFrame(r.chunks, frameType, payload)
+		}
 		if err != nil {
 			return err
 		}
@@ -134,6 +146,8 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 			err = r.submitRequest(ctx, message)
 		case protocol.FrameCancel:
 			err = r.cancelRequest(message)
+		case protocol.FrameChunkOffer:
+			err = acceptOffer(&r.offer, offerReservation, message)
 		case protocol.FrameAllowEarly:
 			r.allowsEarly = true
 		case protocol.FrameAwaitEntry:
@@ -184,6 +198,9 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 		return nil
 	}
 	isWrite := request.NeedsLeader()
+	if !isWrite && r.offer.IsActive() {
+		shortenFirstPage(request)
+	}
 	done := func(response *protocol.Response, err error) {
 		r.addReply(reply{callID: callID}, requestBytes, isWrite, response, err)
 	}
@@ -310,7 +327,13 @@ func (r *requestStream) notify(view protocol.View, isHeartbeatDue bool) {
 
 // writeReplies returns once ctx has ended and the replies until then are written.
 func (r *requestStream) writeReplies(ctx context.Context) error {
-	writer := protocol.MessageWriter{Stream: r.stream}
+	writer := protocol.MessageWriter{Stream: r.stream, Offer: &r.offer}
+	// The offer precedes the first view, which a client awaits before it repeats a request.
+	if offer := r.chunks.EncodeOffer(); len(offer) > 0 && r.stream.Version() >= version.V2 {
+		if err := writer.Write(protocol.FrameChunkOffer, nil, offer); err != nil {
+			return err
+		}
+	}
 	var replies []reply
 	defer func() { releaseHolds(replies) }()
 	var buffer []byte

@@ -55,6 +55,7 @@ func newLimits(config *Config) limits {
 			largeResponses: newPool("large_response_bytes", memoryBytes/6),
 			streams:        newPool("stream_bytes", memoryBytes/10),
 			receives:       newPool("receive_bytes", memoryBytes/receiveMemoryDivisor),
+			resumes:        newPool("resume_bytes", memoryBytes/25),
 		},
 	}
 }

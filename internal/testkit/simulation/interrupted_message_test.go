@@ -1,0 +1,152 @@
+package simulation
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+)
+
+// longMessageBytes take 25 s at slowLinkRate, so no connection of resetRegularly carries them.
+const longMessageBytes = 400_000
+
+// openResettingClient returns a client on a slow link that resets, and a context for its requests.
+func (c *cluster) openResettingClient(config client.Config) (context.Context, *siteClient) {
+	truck := c.openClient("truck", "B", config)
+	c.limitAccessLink(truck.host, slowLinkRate)
+	c.resetRegularly(truck.host)
+	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
+	c.t.Cleanup(cancel)
+	return ctx, truck
+}
+
+func TestInterruptedReadAndWatchResume(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		value := newIncompressibleValue(longMessageBytes)
+		writtenIndex, err := c.admin.Put(t.Context(), "photo", value)
+		require.NoError(t, err)
+		ctx, truck := c.openResettingClient(c.clientConfig)
+
+		changed := bytes.Clone(value)
+		changed[50_000]++ // within the part that the first connection carries
+		putResult := make(chan error, 1)
+		time.AfterFunc(10*time.Second, func() {
+			_, err := c.admin.Put(ctx, "photo", changed)
+			putResult <- err
+		})
+		result, err := truck.Get(ctx, "photo")
+		require.NoError(t, err)
+		require.NoError(t, <-putResult)
+		require.True(t, bytes.Equal(changed, result.Value))
+
+		eventCount := 0
+		for event, err := range truck.FollowLog(ctx, client.Key("photo"), writtenIndex, client.ThroughIndex(writtenIndex)) {
+			require.NoError(t, err)
+			require.True(t, bytes.Equal(value, event.Value))
+			eventCount++
+		}
+		require.Equal(t, 1, eventCount)
+	})
+}
+
+func TestInterruptedWriteResumesAndAppliesOnce(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		value := newIncompressibleValue(longMessageBytes)
+		ctx, truck := c.openResettingClient(c.clientConfig)
+		_, err := truck.Put(ctx, "photo", value)
+		require.NoError(t, err)
+		result, err := c.admin.Get(ctx, "photo")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, result.Value))
+		require.EqualValues(t, 1, result.Version)
+	})
+}
+
+func TestInterruptedMemberListResumes(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		const clientCount = 6000 // about 20 s of the link
+		c.addClients(clientCount)
+		time.Sleep(time.Second)
+		config := c.clientConfig
+		config.Node = c.listVoters()[0].name // which only the list resolves
+		ctx, truck := c.openResettingClient(config)
+		list, err := truck.ListMembers(ctx)
+		require.NoError(t, err)
+		require.Greater(t, len(list.Members), clientCount)
+	})
+}
+
+func TestInterruptedScanEndsWhileEveryValueChanges(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		const keyCount = longMessageBytes / 1000
+		replaceValues := func(ctx context.Context) error {
+			var txn client.Txn
+			for number := range keyCount {
+				value := make([]byte, 1000)
+				_, _ = rand.Read(value) // never fails
+				txn.Then = append(txn.Then, client.OpPut(fmt.Sprint("position/", number), value))
+			}
+			_, err := c.admin.Txn(ctx, txn)
+			return err
+		}
+		require.NoError(t, replaceValues(t.Context()))
+		ctx, truck := c.openResettingClient(c.clientConfig)
+		ctx, cancel := context.WithCancel(ctx)
+		var writer sync.WaitGroup
+		defer writer.Wait()
+		defer cancel()
+		writer.Go(func() {
+			for replaceValues(ctx) == nil {
+				time.Sleep(5 * time.Second)
+			}
+		})
+		page, err := truck.List(ctx, client.Prefix("position/"))
+		require.NoError(t, err)
+		require.Len(t, page.KeyValues, keyCount)
+		for _, keyValue := range page.KeyValues {
+			require.Equal(t, page.KeyValues[0].ModIndex, keyValue.ModIndex)
+		}
+	})
+}
+
+func TestInterruptedFeedResumes(t *testing.T) {
+	spec := describeNode("leaf", membership.RoleLeaf, "B")
+	spec.Member.Read = membership.Prefixes{leafPrefix}
+	for name, needsSnapshot := range map[string]bool{"log": false, "snapshot": true} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings{VoterCount: 3}, []node.MemberSpec{spec}, func(t *testing.T, c *cluster) {
+				leaf := c.listMachines(membership.RoleLeaf)[0]
+				c.limitAccessLink(leaf.host, slowLinkRate)
+				time.Sleep(5 * time.Second)
+				if needsSnapshot {
+					leaf.kill()
+					leaf.replaceDisk(vfs.NewMem(), false)
+				}
+				writtenIndex, err := c.admin.Put(t.Context(), leafPrefix+"photo", newIncompressibleValue(longMessageBytes))
+				require.NoError(t, err)
+				if needsSnapshot {
+					leaf.restart()
+				}
+				c.resetRegularly(leaf.host)
+				c.requireWithin(3*time.Minute, "catch-up of the leaf", func(ctx context.Context) error {
+					time.Sleep(time.Second)
+					status, err := c.fetchStatus(ctx, leaf)
+					if err == nil && status.LogIndex < writtenIndex {
+						return fmt.Errorf("the leaf is at log index %d, expected %d", status.LogIndex, writtenIndex)
+					}
+					return err
+				})
+			})
+		})
+	}
+}
