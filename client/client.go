@@ -95,10 +95,9 @@ func New(config Config) (*Client, error) {
 	if rpcConfig.Node, err = identity.ParseKey(config.Node); err != nil { // a name is shorter than a key
 		rpcConfig.Node, rpcConfig.NodeName = identity.Key{}, config.Node
 	}
-	for name, node := range config.Nodes {
-		if (name == rpcConfig.NodeName || node.Key == rpcConfig.Node) && !slices.Contains(rpcConfig.Seeds, node.Key) {
-			rpcConfig.OfflineNode, transportConfig.Seeds = node.Key, append(transportConfig.Seeds, transport.Seed(node))
-		}
+	node, isListed := config.findOfflineNode(rpcConfig.NodeName, rpcConfig.Node)
+	if isListed && !slices.Contains(rpcConfig.Seeds, node.Key) {
+		rpcConfig.OfflineNode, transportConfig.Seeds = node.Key, append(transportConfig.Seeds, transport.Seed(node))
 	}
 	transportConfig.OfflineNode = rpcConfig.OfflineNode
 	rpcConfig.IsNodeLeaf = config.isLeaf(cmp.Or(rpcConfig.OfflineNode, rpcConfig.Node))

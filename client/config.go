@@ -9,6 +9,7 @@ import (
 	"maps"
 	"net"
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -57,6 +58,10 @@ type Seed struct {
 	// Addresses are host:port dial hints. A seed without any is reached through a relay.
 	Addresses []string `toml:"addresses"`
 }
+
+// LocalNodePrefix and the name of a leaf form the name of its entry in [Config.Nodes] in a generated file.
+// No member name has a colon, so the file can be extended by an entry with the plain name, which takes precedence.
+const LocalNodePrefix = "local:"
 
 // Config is the content of a client configuration file.
 type Config struct {
@@ -116,6 +121,17 @@ func LoadConfig(path string) (Config, error) {
 		return Config{}, err
 	}
 	return config, nil
+}
+
+// findOfflineNode returns the entry of Nodes for name, or for key if name is empty.
+func (c *Config) findOfflineNode(name string, key PublicKey) (selected Seed, isFound bool) {
+	for entryName, node := range c.Nodes {
+		nodeName, isGenerated := strings.CutPrefix(entryName, LocalNodePrefix)
+		if (nodeName == name || node.Key == key) && (!isFound || !isGenerated) {
+			selected, isFound = node, true
+		}
+	}
+	return selected, isFound
 }
 
 // isLeaf reports whether Seeds or Nodes describes key as a leaf.

@@ -174,6 +174,7 @@ func (i *instance) createTransport() (err error) {
 		MaxClusterVersion: i.getMaxClusterVersion(), PeerCache: peerCache{i.directory},
 		MaxSockets: i.sockets.peer, Limits: &i.limits, IsListCurrent: i.isListCurrent,
 		MaxClientStreams: 2 * service.GetMaxWatchCount(config.getMemoryBytes()),
+		ListensLocally:   config.Role == membership.RoleLeaf && i.options.Network == nil,
 		MaxUnreadBytes:   config.getMaxUnreadBytes(),
 		Seeds:            config.Seeds, Network: network, Logger: i.logger, Registerer: i.registry,
 	})

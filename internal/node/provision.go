@@ -141,24 +141,28 @@ func writeMember(directory string, member *membership.Member, config Config, mem
 			return err
 		}
 	}
-	return configfile.Save(GetConfigPath(directory, member), newFileContent(config))
+	return configfile.Save(GetConfigPath(directory, member), newFileContent(config, member, members))
 }
 
 // EncodeJoiningConfig returns the config file of a member of a cluster that already exists.
 func EncodeJoiningConfig(clusterID identity.ClusterID, member membership.Member, members []membership.Member) ([]byte, error) {
 	config := NewMemberSpec(member).Config
 	config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, listSeeds(members)
-	return toml.Marshal(newFileContent(config))
+	return toml.Marshal(newFileContent(config, &member, members))
 }
 
 // newFileContent returns a Config or a client.Config, with the paths of a member's directory.
-func newFileContent(config Config) any {
+func newFileContent(config Config, member *membership.Member, members []membership.Member) any {
 	if config.Role != membership.RoleClient {
 		config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
 		return config
 	}
 	config.KeyFile = KeyFileName
-	return config.GetClientConfig()
+	clientConfig := config.GetClientConfig()
+	if leaf := member.FindOwnLeaf(members); leaf != nil {
+		clientConfig.Nodes = map[string]client.Seed{client.LocalNodePrefix + leaf.Name: {Key: leaf.Key, Role: leaf.Role}}
+	}
+	return clientConfig
 }
 
 // GetClientConfig returns the config of a client with the node's cluster, key and seeds.

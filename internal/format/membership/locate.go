@@ -2,6 +2,7 @@ package membership
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 )
@@ -37,6 +38,30 @@ func (l *List) isUsefulLeaf(leaf *Member, granted Prefixes) bool {
 	return !slices.ContainsFunc(l.FilterByRole(RoleLeaf), func(other *Member) bool {
 		return other.Read.covers(served) && !served.covers(granted.intersect(other.Read))
 	})
+}
+
+// FindOwnLeaf returns the leaf among members on whose machine the client m probably runs, or nil. Of the leaves
+// that hold keys which m may read, that is the one after which m is named, as in truck-7-app, or else the only one.
+// An admin, or a client that reads everything, must have such a name.
+func (m *Member) FindOwnLeaf(members []Member) *Member {
+	var named, last *Member
+	leafCount := 0
+	for index := range members {
+		leaf := &members[index]
+		if leaf.Role != RoleLeaf || len(m.Read.intersect(leaf.Read)) == 0 {
+			continue
+		}
+		last = leaf
+		leafCount++
+		suffix, hasPrefix := strings.CutPrefix(m.Name, leaf.Name)
+		if hasPrefix && strings.IndexAny(suffix, "-_.") == 0 && (named == nil || len(leaf.Name) > len(named.Name)) {
+			named = leaf
+		}
+	}
+	if named == nil && leafCount == 1 && !m.IsAdmin() && !m.Read.covers(AllPrefixes) {
+		return last
+	}
+	return named
 }
 
 // covers reports whether p matches every key that other matches.

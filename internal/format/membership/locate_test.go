@@ -38,3 +38,26 @@ func TestOnlyMembersThatNeedALeafMayLocateIt(t *testing.T) {
 		require.False(t, list.MayLocate(identity.Key{9}, truck7))
 	}
 }
+
+func TestOwnLeafFollowsTheNameOrTheGrants(t *testing.T) {
+	members := []Member{
+		{Name: "voter", Role: RoleVoter},
+		{Name: "truck-7", Role: RoleLeaf, Read: Prefixes{"maps/", "truck/7/"}},
+		{Name: "truck-70", Role: RoleLeaf, Read: Prefixes{"maps/", "truck/70/"}},
+	}
+	for _, test := range []struct {
+		client   Member
+		expected *Member
+	}{
+		{client: Member{Name: "truck-7-app", Read: Prefixes{"maps/", "truck/7/"}}, expected: &members[1]},
+		{client: Member{Name: "truck-70.gps", Read: AllPrefixes}, expected: &members[2]},
+		{client: Member{Name: "navigator", Read: Prefixes{"truck/70/route"}}, expected: &members[2]},
+		{client: Member{Name: "truck-700-app", Read: Prefixes{"maps/"}}},
+		{client: Member{Name: "truck-7-billing", Read: Prefixes{"billing/"}}},
+		{client: Member{Name: "dispatch", Read: Prefixes{"truck/"}}},
+	} {
+		require.Equal(t, test.expected, test.client.FindOwnLeaf(members), test.client.Name)
+	}
+	admin := Member{Name: "admin", Role: RoleClient, Admin: true, Read: AllPrefixes}
+	require.Nil(t, admin.FindOwnLeaf(members[:2]))
+}

@@ -32,6 +32,8 @@ type Config struct {
 	Role   membership.Role
 	// ListenAddress is empty for a process that accepts no direct connection.
 	ListenAddress string
+	// ListensLocally opens the local socket, which a client tries first for its OfflineNode.
+	ListensLocally bool
 	// AdvertiseAddresses default to the addresses of the listener.
 	AdvertiseAddresses []string
 	// RelayOnly disables the listener and every direct dial except to relays.

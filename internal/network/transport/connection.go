@@ -163,7 +163,7 @@ func (t *Transport) install(ctx context.Context, link *link, received *hello) (*
 	peer.exit = exitEvidence{}
 	if link.isOutbound {
 		peer.lastRTT, peer.wasRelayed = link.rtt, !conn.isDirect()
-		if conn.isDirect() {
+		if conn.isDirect() && !conn.isLocal() {
 			peer.lastAddress = link.address
 			t.rememberWorkingAddressLocked(id.key, link.address)
 		}

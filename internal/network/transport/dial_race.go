@@ -91,7 +91,8 @@ func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, er
 			failures.record(next, context.DeadlineExceeded)
 			attempts.Go(func() { r.runAttempt(ctx, next) })
 			// A lookup is cheap, so it holds up the rest only when it is the first route.
-			if next.kind == routeRelayed || next.kind == routeDirect && !wasRelayed || next.kind == routeLookup && index == 0 {
+			isLikely := next.kind == routeRelayed || next.kind == routeLocal || next.kind == routeDirect && !wasRelayed
+			if isLikely || next.kind == routeLookup && index == 0 {
 				stagger = time.After(r.delay)
 			}
 			continue
@@ -150,6 +151,8 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 		result.link, result.err = r.attemptDirect(ctx, attempted.address)
 	case routeRelayed:
 		result.link, result.err = r.attemptCircuit(ctx, attempted.relay)
+	case routeLocal:
+		result.link, result.err = r.attemptLocal(ctx)
 	case routeLookup:
 		r.lookUpAddresses(ctx, r.peer.id.key)
 	case routeDialBack:

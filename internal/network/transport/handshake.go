@@ -171,9 +171,9 @@ func (t *Transport) completeDial(link *link, lane lane) (err error) {
 	return nil
 }
 
-func (t *Transport) runListener() {
+func (t *Transport) runListener(listener net.Listener) {
 	for {
-		raw, err := t.listener.Accept()
+		raw, err := listener.Accept()
 		t.isAcceptFailing.Store(err != nil)
 		if err == nil {
 			t.tasks.Go(func() { t.serveSocket(raw, identity.Key{}) })

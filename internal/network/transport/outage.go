@@ -44,7 +44,7 @@ func (t *Transport) announceNetworkChangeLocked() {
 func (t *Transport) hasWorkingConnectionLocked() bool {
 	for _, peer := range t.peers {
 		for conn := range peer.allConnections {
-			if !conn.isStalled.Load() && !conn.isSuspect() {
+			if !conn.isStalled.Load() && !conn.isSuspect() && !conn.isLocal() { // a local one survives an outage
 				return true
 			}
 		}

@@ -19,6 +19,7 @@ const (
 	routeRelayed            // a circuit; it also asks the peer to dial back
 	routeLookup             // yields no connection, but may add direct routes
 	routeDialBack           // asks, on the other lane, to be dialed
+	routeLocal              // the local socket of a leaf on this machine
 )
 
 type route struct {
@@ -28,7 +29,7 @@ type route struct {
 }
 
 func (r route) String() string {
-	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back"}[r.kind]
+	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back", "local socket"}[r.kind]
 }
 
 // listRoutesLocked returns the ways to reach peer, most promising first.
@@ -68,12 +69,16 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 	if t.listener != nil && peer.selectAnyConnection() != nil {
 		fallback = append(fallback, route{kind: routeDialBack})
 	}
+	var local []route
+	if t.hasLocalRouteLocked(key) {
+		local = []route{{kind: routeLocal}}
+	}
 	if len(direct) == 0 && t.records[key] == nil {
-		return slices.Concat(fallback, relayed)
+		return slices.Concat(local, fallback, relayed)
 	}
 	// A relay comes second, so that a long list of dead addresses does not delay it.
 	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
-	return slices.Concat(direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
+	return slices.Concat(local, direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
 }
 
 // isRelayNearerLocked ignores a small difference, so that equally near relays share the load.
@@ -107,7 +112,11 @@ func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
 type dialError struct{ failures []attemptResult }
 
 func (e *dialError) record(failed route, err error) {
-	if failed.kind != routeDirect && failed.kind != routeRelayed {
+	if errors.Is(err, errNoLocalSocket) { // most clients are on another machine
+		e.failures = slices.DeleteFunc(e.failures, func(failure attemptResult) bool { return failure.route == failed })
+		return
+	}
+	if failed.kind == routeLookup || failed.kind == routeDialBack {
 		return
 	}
 	if errors.Is(err, context.DeadlineExceeded) {

@@ -66,6 +66,7 @@ type Transport struct {
 	isStarted         bool
 	isClosed          bool
 	listener          net.Listener
+	localListener     net.Listener // may be nil
 	broker            CircuitBroker
 	reservations      reservationTable
 	peers             map[peerID]*peer
@@ -142,8 +143,9 @@ func (t *Transport) Start() error {
 			return fmt.Errorf("listen for peers: %w", err)
 		}
 		t.listener = listener
-		t.tasks.Go(t.runListener)
+		t.tasks.Go(func() { t.runListener(listener) })
 	}
+	t.listenLocallyLocked()
 	sendsBulkData := t.config.Role.IsFullReplica() || t.hasRole(membership.RoleRelay)
 	if _, isTCP := t.config.Network.(tcpNetwork); isTCP && sendsBulkData {
 		if err := checkBBR(); err != nil {
@@ -174,6 +176,9 @@ func (t *Transport) Close() error {
 		t.isClosed = true
 		if t.listener != nil {
 			t.listener.Close()
+		}
+		if t.localListener != nil {
+			t.localListener.Close()
 		}
 		reason := encodeRefusal(errPeerShutdown)
 		for _, peer := range t.peers {
