@@ -162,13 +162,20 @@ func (s *Store) allocateReserve(sizeBytes int64) error {
 }
 
 // growReserve makes the reserve file large enough for one pass of cleaning and its checkpoint, if there is room.
+// A small log needs only the space to open after a copy with hard links.
 func (s *Store) growReserve() error {
 	space, currentBytes := s.GetDiskSpace(), s.diskSpace.reserveBytes.Load()
-	if space.CapacityBytes == UnlimitedBytes || s.log.Size() < minLogBytesForReserve {
+	if space.CapacityBytes == UnlimitedBytes {
 		return nil
 	}
 	segments := s.log.Segments() // a start copies the last one if it has another hard link
 	neededBytes := max(segments[0].Bytes, segments[len(segments)-1].Bytes) + space.checkpointBytes + reserveSlackBytes
+	if s.log.Size() < minLogBytesForReserve {
+		neededBytes = 0
+		for _, segment := range segments[max(len(segments)-2, 0):] { // just after a rotation, a start copies both
+			neededBytes += segment.Bytes
+		}
+	}
 	grownBytes := neededBytes + neededBytes/4 // so that it grows rarely
 	if neededBytes <= currentBytes || space.GetHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
 		return nil

@@ -29,12 +29,22 @@ func sumFileBytes(t *testing.T) (totalBytes int64) {
 }
 
 func TestStoreWithAHardLinkedCopyOpensWithinItsReserve(t *testing.T) {
+	checkOpeningWithinReserve(t, 32) // over half of a full-sized segment, so that a spare exists
+}
+
+func TestSmallStoreWithAHardLinkedCopyOpensWithinItsReserve(t *testing.T) {
+	for _, putCount := range []int{0, 1, 2, 5} {
+		t.Run(strconv.Itoa(putCount), func(t *testing.T) { checkOpeningWithinReserve(t, putCount) })
+	}
+}
+
+func checkOpeningWithinReserve(t *testing.T, putCount int) {
 	t.Chdir(t.TempDir())
 	runInBubble(t, func(t *testing.T) { // no background round changes the files
 		replica := newReplica(t, store.Options{})
 		replica.LogOptions.SegmentBytes = 4 << 20
 		replica.Reopen(t, vfs.Default)
-		for index := range 32 { // over half of a full-sized segment, so that a spare exists
+		for index := range putCount {
 			require.NoError(t, commitChanges(replica, newRandomPut(strconv.Itoa(index), 128<<10)))
 		}
 		require.NoError(t, replica.Maintain(t.Context()))
