@@ -11,9 +11,12 @@ copy failed. In another run the follower sealed the shared active segment, whose
 
 **On a full disk** that copy failed, so the node did not open its storage. Deleting `RESERVE` freed nothing, because the other link kept it. The node now truncates that file,
 which holds no data, and sizes it for the active segment too. It unlinks a linked spare instead of copying it.
+A log under 2 MiB had no reserve, and now has one for its last two segments, which takes 320 to 640 KiB with small entries.
 
-**Left.** A node without a reserve, such as one whose log is under 2 MiB, still waits for free space. It cannot write without changing the copy, and nothing that it deletes frees space.
+**Left.** A node without a reserve, because a full disk has used it up or the first release wrote its files, still waits for free space (`hard_links_on_full_disk`).
+It cannot write without changing the copy, and nothing that it deletes frees space. A log that opens read-only would not help a sole voter, which must store a new term before it serves a read.
 
 **Cost.** That start copies one segment, or two just after a rotation. A copy of a running node is still not consistent.
 
-**Tests.** `TestHardLinkedCopyOfAClosedLogStaysUnchanged`, `TestRemovalDoesNotTruncateAnotherHardLink` and `TestStoreWithAHardLinkedCopyOpensWithinItsReserve`.
+**Tests.** `TestHardLinkedCopyOfAClosedLogStaysUnchanged`, `TestRemovalDoesNotTruncateAnotherHardLink`, `TestStoreWithAHardLinkedCopyOpensWithinItsReserve` and
+`TestSmallStoreWithAHardLinkedCopyOpensWithinItsReserve`.

@@ -1,6 +1,8 @@
-"""A stopped voter with a small log gets a hard-linked copy, and its disk fills. Control: it gets no copy."""
+"""A voter whose reserve a full disk has used up is stopped, and gets a hard-linked copy. Control: it gets no copy."""
 
-from harness import Cluster, Outcome, make_voters, run_shell, wait_until
+from pathlib import Path
+
+from harness import Cluster, Outcome, make_voters, require_condition, run_shell, wait_until
 
 
 def run_case(is_control: bool) -> Outcome:
@@ -8,6 +10,10 @@ def run_case(is_control: bool) -> Outcome:
     cluster = Cluster(make_voters(1))
     cluster.start_nodes()
     cluster.put_key("route", "Lyon")
+    reserve = Path("cluster/voter-1/data/replica/state/RESERVE")
+    require_condition(reserve.exists, "the reserve file")
+    run_shell("! cat /dev/zero > cluster/first-filler")
+    require_condition(lambda: not reserve.exists(), "the release of the reserve file")
     cluster.stop_node("voter-1")
     if not is_control:
         run_shell("cp -al cluster/voter-1/data cluster/copy")

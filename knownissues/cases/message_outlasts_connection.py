@@ -1,4 +1,4 @@
-"""Every connection breaks after half of the bytes of one response. Control: none breaks."""
+"""Every connection breaks after half of one value, which is then replaced. Control: the value stays."""
 
 import os
 
@@ -8,10 +8,21 @@ CONNECTION_BYTES = 200_000
 
 
 def run_case(is_control: bool) -> Outcome:
-    cluster, value = Cluster(make_voters(1)), os.urandom(CONNECTION_BYTES).hex()
+    cluster = Cluster(make_voters(1))
+    values: list[str] = []
+
+    def replace_value() -> None:
+        values.append(os.urandom(CONNECTION_BYTES).hex())
+        cluster.call_etcd("voter-1", "kv/put", key=encode_base64("map"), value=encode_base64(values[-1]))
+
+    def should_forward(byte_count: int) -> bool:
+        if byte_count >= CONNECTION_BYTES and not is_control:
+            replace_value()
+        return byte_count < CONNECTION_BYTES
+
     cluster.start_node("voter-1", "--listen-address", "127.0.0.1:7201", "--advertise-addresses", "127.0.0.1:7101")
     cluster.wait_for_readiness()
-    cluster.call_etcd("voter-1", "kv/put", key=encode_base64("map"), value=encode_base64(value))
-    start_proxy(7101, 7201, lambda byte_count: is_control or byte_count < CONNECTION_BYTES)
+    replace_value()
+    start_proxy(7101, 7201, should_forward)
     result = cluster.run_cli("get", "map")
-    return Outcome(result.stdout.strip() == value, f"get gave {describe_result(result)[:200]}")
+    return Outcome(result.stdout.strip() in values, f"get gave {describe_result(result)[:200]}")
