@@ -62,6 +62,8 @@ func checkOpeningWithinReserve(t *testing.T, putCount int) {
 		require.NoError(t, replica.Open())
 		require.Equal(t, expected, replica.Position())
 		require.NoError(t, replica.Close())
+		// This disk has free space, so a small store has allocated a new reserve.
+		require.NoError(t, store.ReleaseReserve(vfs.Default, "data/state"))
 		require.LessOrEqual(t, sumFileBytes(t), fullBytes)
 	})
 }

@@ -41,6 +41,9 @@ func (s *Store) startMaintenance() {
 	capacityBytes := s.GetDiskSpace().CapacityBytes
 	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(capacityBytes))
 	s.log.SetDiskCapacity(capacityBytes)
+	if s.log.Size() < minLogBytesForReserve {
+		_ = s.growReserve() // a new store may close before its first round, which repeats this and reports the error
+	}
 	if s.log.Size() > s.retentionBytes { // it was held before the restart
 		baseIndex, _ := s.log.Base()
 		hold := s.log.Hold(baseIndex)

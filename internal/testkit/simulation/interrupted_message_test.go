@@ -23,7 +23,7 @@ const longMessageBytes = 400_000
 // openResettingClient returns a client on a slow link that resets, and a context for its requests.
 func (c *cluster) openResettingClient(config client.Config) (context.Context, *siteClient) {
 	truck := c.openClient("truck", "B", config)
-	c.limitAccessLink(truck.host, slowLinkRate)
+	c.limitConnections(truck.host, slowLinkRate)
 	c.resetRegularly(truck.host)
 	ctx, cancel := context.WithTimeout(c.t.Context(), 2*time.Minute)
 	c.t.Cleanup(cancel)
