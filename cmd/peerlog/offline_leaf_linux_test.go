@@ -17,9 +17,10 @@ func TestGeneratedClientReadsItsOfflineLeaf(t *testing.T) {
 	leaf, _ := c.start("node", "--config", filepath.Join(directory, "truck-7", node.NodeConfigName),
 		"--http-address", "off", "--marker-file", filepath.Join(directory, "marker"))
 	t.Cleanup(func() { _ = leaf.Wait() })
-	c.run(0, "wait", "truck-7", "--timeout", "2m")
-	stopNodes(t, c.cluster)
-
 	c.configPath = filepath.Join(directory, "truck-7-app", node.ClientConfigName)
-	c.run(0, "get", "truck/7/route", "--node", "truck-7", "--local", "--retry-timeout", "30s")
+	localRead := []string{"get", "truck/7/route", "--node", "truck-7", "--local", "--retry-timeout", "30s"}
+	c.run(0, localRead...) // waits until the leaf has caught up
+
+	stopNodes(t, c.cluster)
+	c.run(0, localRead...)
 }
