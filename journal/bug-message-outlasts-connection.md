@@ -10,6 +10,8 @@
 messages as usual, and sends a hash in place of each offered chunk. The receiver so gets exactly the bytes of the new attempt. No rule for consistency, grants
 or request IDs changes, and a read can continue on another node. After an interruption the first page of a scan has 64 KiB, because it has no fixed index yet.
 
+On real processes behind such a link, a read, a write and a watch of 500 KB each took about 70 s, and a write of 1.4 MB took 149 s.
+
 | Option | Why not |
 |---|---|
 | Smaller pages alone | They do not help one large value, a write or a member list. |

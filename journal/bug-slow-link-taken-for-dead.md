@@ -12,7 +12,7 @@ for its own copy of the member list. A snapshot resumed only after a chunk of 1 
 reports it with receipts. Counting all bytes instead would let a peer's pings hide a one-way failure. Only one member list is downloaded at a time, and the
 chunks of snapshots and watches start at 32 KiB.
 
-**Left.** A single message that needs longer than its connection lasts never arrives. An abandoned response is not cancelled, though a slow link no longer causes one.
+**Left.** A single message that needs longer than its connection lasts has [its own entry](bug-message-outlasts-connection.md). An abandoned response is not cancelled, though a slow link no longer causes one.
 
 **Cost.** One message kind in protocol version 2. A connection that dies within a slow transfer is reported as stalled up to 500 ms later.
 It is closed after the same silence as before.

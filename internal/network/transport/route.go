@@ -78,7 +78,8 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 	}
 	// A relay comes second, so that a long list of dead addresses does not delay it.
 	firstDirect, firstRelayed := min(len(direct), 1), min(len(relayed), 1)
-	return slices.Concat(local, direct[:firstDirect], relayed[:firstRelayed], fallback, direct[firstDirect:], relayed[firstRelayed:])
+	return slices.Concat(local, direct[:firstDirect], relayed[:firstRelayed], fallback,
+		direct[firstDirect:], relayed[firstRelayed:])
 }
 
 // isRelayNearerLocked ignores a small difference, so that equally near relays share the load.
