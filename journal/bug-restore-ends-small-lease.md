@@ -8,9 +8,9 @@
 Ignoring all small IDs was rejected, because a real lock with such a lease would survive, with its old token.
 
 **Left.** A transaction that puts the missing key, and otherwise reads, is the request of etcd's `Campaign`, so it counts as a lock. So does a key that was put
-at cluster version 1 or imported from etcd, because nothing records how it was made.
+at cluster version 1 or imported from etcd, because nothing records how it was made. [A later fix](bug-restore-deletes-unmarked-keys.md) narrows both.
 
 **Cost.** One byte for each such key.
 
-**Tests.** `TestRestoreEndsASmallLeaseOnlyIfItJoinedAQueue`. My first version expected exactly one compare in a join, and a real lock then survived a restore
+**Tests.** `TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue`. My first version expected exactly one compare in a join, and a real lock then survived a restore
 on a real node. `TestRestoreReleasesTheLockOfEveryMode` therefore uses the requests of package `lock` itself.

@@ -47,7 +47,7 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 	}
 	key := makeAttachmentKey(put.Lease, put.Key)
 	attachment, isAttached, err := e.overlay.Get(key, systemQuery)
-	if isAttached && len(attachment.Value) == 0 {
+	if isAttached && isAdoptable(attachment.Value) {
 		e.putSystem(key, adoptedValue)
 	}
 	return err
@@ -56,5 +56,9 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 // isUnadopted evaluates a compare of protocol.FieldUnadoptedLease.
 func isUnadopted(source view, compare *protocol.Compare) (bool, error) {
 	attachment, isAttached, err := source.Get(makeAttachmentKey(compare.Number, compare.Key), systemQuery)
-	return isAttached && len(attachment.Value) == 0, err
+	return isAttached && isAdoptable(attachment.Value), err
+}
+
+func isAdoptable(attachmentValue []byte) bool {
+	return len(attachmentValue) == 0 || bytes.Equal(attachmentValue, joinedKeyValue)
 }

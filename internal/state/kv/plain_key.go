@@ -11,8 +11,15 @@ import (
 
 // With a small chosen lease ID, an ordinary key such as truck/7 can have the form NAME/LEASE by coincidence. A restore
 // must not take it for a lock, so its attachment is marked as plain until a transaction joins a queue with it.
+// An attachment from cluster version 1 or from an import has no mark, so its key may be either.
 
-var plainKeyValue = []byte{2}
+var (
+	plainKeyValue  = []byte{2}
+	joinedKeyValue = []byte{3}
+)
+
+// minGeneratedLeaseID is below the lease IDs that peerlog and etcd generate, which end no key by coincidence.
+const minGeneratedLeaseID = 1 << 48
 
 func isAmbiguousKey(key []byte, id int64) bool {
 	return id != 0 && id < protocol.MinRandomLeaseID && isContenderKey(key, id)
@@ -49,7 +56,7 @@ func (e *Evaluator) unmarkContenders(txn *protocol.Txn) error {
 			return err
 		}
 		if isPlainKey(attachment) {
-			e.putSystem(key, nil)
+			e.putSystem(key, joinedKeyValue)
 		}
 	}
 	return nil

@@ -8,11 +8,14 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-func TestRestoreEndsASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
+func TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 	type operations = []protocol.Operation
 	put, key := makeLeasedPut("truck/7", 7), protocol.KeyRange{Key: []byte("truck/7")}
+	put.Value = []byte("Lyon")
 	read := protocol.Operation{Kind: protocol.OperationRange, KeyRange: key}
 	makeCreation := func(field protocol.Field, then operations, otherwise ...protocol.Operation) *protocol.Request {
 		compares := []protocol.Compare{{KeyRange: key, Field: field}}
@@ -47,9 +50,53 @@ func TestRestoreEndsASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 				}
 			}
 			if test.isLock {
-				expectedKeys = []string{"route", "truck/7"}
+				expectedKeys = []string{"truck/7"}
 			}
 			require.ElementsMatch(t, expectedKeys, deletedKeys)
 		})
 	}
+}
+
+// An import writes the same attachments as cluster version 1.
+func TestRestoreKeepsUnmarkedValuesWithNewTokens(t *testing.T) {
+	const importIndex, restoreIndex = 100, 1000
+	f := newFixture(t)
+	commitChanges := func(changes []record.Change, logIndex uint64) {
+		old := f.replica.Position()
+		batch := record.Batch{BaseLogIndex: old.LogIndex, LastLogIndex: logIndex, Changes: changes}
+		require.NoError(t, f.replica.Commit([]wal.Entry{{Index: old.RaftIndex + 1, Term: 1, Data: batch.Encode()}}))
+	}
+	keyValues := []record.KeyValue{
+		{Key: []byte("truck/8"), Lease: 8, Value: []byte("Nice")},
+		{Key: []byte("truck/7"), Lease: 7, Value: []byte("Lyon")},
+		{Key: []byte("route"), Lease: 7},
+		{Key: []byte("lock/7"), Lease: 7},
+		{Key: []byte("election/1000000000000"), Lease: minGeneratedLeaseID, Value: []byte("leader")},
+	}
+	for index := range keyValues {
+		keyValue := &keyValues[index]
+		keyValue.CreateIndex, keyValue.ModIndex, keyValue.Version = uint64(50+index), importIndex, 2
+	}
+	leases := []ImportedLease{{ID: 7, TTL: time.Hour}, {ID: 8, TTL: time.Hour}, {ID: minGeneratedLeaseID, TTL: time.Hour}}
+	changes, err := ListImportChanges(f.replica.Store, leases, keyValues)
+	require.NoError(t, err)
+	commitChanges(changes, importIndex)
+
+	changes, err = ListRestoreChanges(f.replica.Store, f.replica.Members(), restoreIndex)
+	require.NoError(t, err)
+	commitChanges(changes, restoreIndex)
+	f.changeLeader()
+	require.Equal(t, []string{"route", "truck/7", "truck/8"}, f.listKeys(store.SpaceUser))
+	for index, expected := range keyValues[:2] {
+		expected.CreateIndex, expected.ModIndex, expected.Version = uint64(restoreIndex-2+index), restoreIndex, 3
+		actual, _, err := f.replica.Store.Get(expected.Key, store.Query{})
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
+	_, err = ListRestoreChanges(f.replica.Store, f.replica.Members(), restoreIndex+2)
+	require.ErrorContains(t, err, "must be at least 1003")
+
+	f.requireRefusal(protocol.CodeLeaseNotFound, makeRenewal(7))
+	f.commit()
+	require.Equal(t, []string{"truck/8"}, f.listKeys(store.SpaceUser))
 }

@@ -1,12 +1,15 @@
 package kv
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // A restored lease may lack keys that its holder put after the backup, and may have locks that were passed on since.
@@ -14,26 +17,15 @@ import (
 //
 //   - A lease with the key of a lock or an election ends in the restore, so the old tokens guard nothing.
 //   - Any other lease keeps its keys until its deadline or its first renewal, which ends it.
+//
+// Below minGeneratedLeaseID, a key of the form NAME/LEASE may be data. Its lease then counts as any other, and only
+// the key's token is invalidated.
 
 // ListRestoreChanges returns the changes that start a restored history with members at logIndex.
 func ListRestoreChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
-	var lockLeases []int64
-	err := scanSystemPrefix(state, []byte{tagAttachment}, systemQuery, func(attachment record.KeyValue) bool {
-		id := int64(getKeyNumber(attachment.Key))
-		if isContenderKey(attachment.Key[taggedKeyBytes:], id) && !isPlainKey(attachment) {
-			lockLeases = append(lockLeases, id)
-		}
-		return true
-	})
-	if err != nil {
-		return nil, err
-	}
 	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	for _, id := range slices.Compact(lockLeases) {
-		e.logIndex = logIndex - 1 // every key is deleted at logIndex
-		if err := e.revokeLease(id, nil); err != nil {
-			return nil, err
-		}
+	if err := e.invalidateLocks(logIndex); err != nil {
+		return nil, err
 	}
 	if err := e.scheduleLeaseSweep(state.Members(), members); err != nil {
 		return nil, err
@@ -43,6 +35,67 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 	}
 	e.putSystemNumber(uint64(state.Position().ClusterTime+LeaseSlack+1), tagRestoreTime)
 	return e.listChanges(), nil
+}
+
+// invalidateLocks deletes each key of a lock or an election at logIndex, or gives it a new create index.
+func (e *Evaluator) invalidateLocks(logIndex uint64) error {
+	var attachments []record.KeyValue
+	err := scanSystemPrefix(e.state, []byte{tagAttachment}, systemQuery, func(attachment record.KeyValue) bool {
+		id := int64(getKeyNumber(attachment.Key))
+		if isContenderKey(attachment.Key[taggedKeyBytes:], id) && !isPlainKey(attachment) {
+			attachments = append(attachments, attachment)
+		}
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	var retained []record.KeyValue
+	for _, attachment := range attachments {
+		contender, exists, err := e.overlay.Get(attachment.Key[taggedKeyBytes:], store.Query{})
+		if err != nil {
+			return err
+		}
+		isClaimed, err := hasClaim(e.overlay, contender.Lease, contender.Key)
+		switch {
+		case err != nil || !exists: // another contender has ended the lease
+		case contender.Lease >= minGeneratedLeaseID:
+			e.logIndex = logIndex - 1 // every key is deleted at logIndex
+			err = e.revokeLease(contender.Lease, nil)
+		case isClaimed || len(attachment.Value) == 0 && len(contender.Value) > 0:
+			// The locks of version 1 and of etcd have no value, so this is data or the candidate of an election.
+			retained = append(retained, contender)
+		default:
+			e.addChange(record.KindDelete, record.KeyValue{Key: contender.Key, ModIndex: logIndex})
+			err = e.moveAttachment(contender.Key, contender.Lease, 0, nil)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return e.replaceTokens(retained, logIndex)
+}
+
+// replaceTokens puts contenders again at logIndex, with create indexes just below it. They are distinct and keep their
+// order, because two candidates with one create index would both lead.
+func (e *Evaluator) replaceTokens(contenders []record.KeyValue, logIndex uint64) error {
+	keyCount := uint64(len(contenders))
+	if minIndex := e.state.Position().LogIndex + keyCount + 1; keyCount > 0 && logIndex < minIndex {
+		return fmt.Errorf("the new log index %d must be at least %d, because %d keys need new create indexes",
+			logIndex, minIndex, keyCount)
+	}
+	slices.SortStableFunc(contenders, func(a, b record.KeyValue) int { return cmp.Compare(a.CreateIndex, b.CreateIndex) })
+	valueBytes := 0
+	for index, contender := range contenders {
+		if valueBytes += len(contender.Value); valueBytes > record.MaxValueBytes/2 {
+			return fmt.Errorf("the %d keys of the form NAME/LEASE, such as %q, exceed the limit of %d bytes of values",
+				keyCount, contender.Key, record.MaxValueBytes/2)
+		}
+		contender.CreateIndex, contender.ModIndex = logIndex-keyCount+uint64(index), logIndex
+		contender.Version++
+		e.addChange(record.KindPut, contender)
+	}
+	return nil
 }
 
 // getRestoreTime returns a cluster time after the start of every TTL of the history that was restored, or 0.
