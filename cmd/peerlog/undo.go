@@ -63,26 +63,26 @@ Nothing is written if such a value is missing, or if a later write has changed o
 		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
 			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
 		}
-		if selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
+		if selection.CallerName, selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
 			return &exitError{exitNotApplied, err}
 		}
 		return runUndo(ctx, in, options)
 	})
 }
 
-// getReadablePrefixes returns the read grants of the member that in uses.
-func getReadablePrefixes(ctx context.Context, in *invocation) ([]string, error) {
+// getReadablePrefixes returns the name and the read grants of the member that in uses.
+func getReadablePrefixes(ctx context.Context, in *invocation) (string, []string, error) {
 	privateKey, err := identity.LoadPrivateKey(in.config.KeyFile)
 	if err != nil {
-		return nil, err
+		return "", nil, err
 	}
 	list, err := in.client.ListMembers(ctx)
 	for _, member := range list.Members {
 		if member.Key == privateKey.Public() {
-			return member.GetReadPrefixes(), nil
+			return member.Name, member.GetReadPrefixes(), nil
 		}
 	}
-	return nil, err
+	return "", nil, err
 }
 
 func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
@@ -105,7 +105,9 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	}
 	keyCount := len(steps)
 	if options.skipsChanged {
-		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool { return step.IsChangedLater || step.IsLeaseBound })
+		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool {
+			return step.IsChangedLater || step.IsLeaseBound || step.IsClaimUnknown()
+		})
 	}
 	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
 		return err
@@ -134,6 +136,8 @@ func describeUndoStep(step *undo.Step) string {
 		return "value-missing"
 	case step.IsLeaseBound:
 		return "lease-bound"
+	case step.IsClaimUnknown():
+		return "claim-unknown"
 	case step.HasLostLease:
 		return "lease-ended"
 	case step.Earlier == nil:
@@ -151,6 +155,8 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 				"all such keys, and --skip-changed reverts the others", step.Key)}
 		case step.IsLeaseBound:
 			return &exitError{exitNotApplied, newLeaseBoundError(step)}
+		case step.IsClaimUnknown():
+			return &exitError{exitNotApplied, newUnknownClaimError(step)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
 				"with a backup whose log index is from %d to %d", step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}
@@ -167,6 +173,17 @@ func newLeaseBoundError(step *undo.Step) error {
 	}
 	return fmt.Errorf("key %q has or had a lease, so it may be a lock or a claim, %s; "+
 		"--dry-run lists all such keys, and --skip-changed reverts the others", step.Key, remedy)
+}
+
+func newUnknownClaimError(step *undo.Step) error {
+	const advice = "--dry-run lists all such keys, and --skip-changed reverts the others"
+	if step.HiddenClaimIndex != 0 {
+		return fmt.Errorf("log index %d may have claimed key %q as a job, outside your read prefixes; "+
+			"run undo as a member that may read every key, or use del if the key is no job; %s",
+			step.HiddenClaimIndex, step.Key, advice)
+	}
+	return fmt.Errorf("the job of key %q may have been cancelled before the selected writes, and its claim has ended; "+
+		"delete the key, or put the value that log index %d claimed; %s", step.Key, step.AmbiguousClaimIndex, advice)
 }
 
 // resolveFromBackup unpacks the backup beside its file, where there is more likely room for it than in /tmp.

@@ -197,6 +197,10 @@ func TestUndoOfAPutRestoresTheJobThatItSuperseded(t *testing.T) {
 	claim := claimJob(t, opened)
 	undo(putWrongValue())
 	require.Empty(t, listValues(t, opened), "the claim is live")
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	require.Equal(t, queuedJob, listValues(t, opened))
+
+	claim = claimJob(t, opened)
 	mistake := putWrongValue()
 	require.NoError(t, claim.GetLease().Revoke(t.Context()))
 	undo(mistake)
@@ -209,16 +213,43 @@ func TestUndoOfAPutRestoresTheJobThatItSuperseded(t *testing.T) {
 	require.Empty(t, listValues(t, opened), "the job is complete")
 }
 
-func TestJobReturnsAfterAnUndoWithNoGrantForItsClaim(t *testing.T) {
+func TestUndoRefusesAKeyWhoseClaimMayBeUnreadable(t *testing.T) {
 	c, opened := startWithShortHistory(t)
 	directory := t.TempDir()
 	c.run(0, "member", "add", "producer", "--role=client", "--dir", directory, "--read=job/", "--write=job/")
 	producer := "--config=" + filepath.Join(directory, "producer", node.ClientConfigName)
 	claim := claimJob(t, opened)
 	mistake := commitOperations(t, opened, client.OpPut(claim.JobKey, []byte("wrong")))
-	c.requireOutput("reverted 1, skipped 0\n", "undo", producer, claim.JobKey, "--index", mistake)
 	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	undo := []string{"undo", claim.JobKey, "--index", mistake}
+	c.requireFailure(exitNotApplied, "outside your read prefixes", append(undo, producer)...)
+	c.requireOutput("claim-unknown\tjob/1\n", append(undo, producer, "--skip-changed", "--dry-run")...)
+	c.requireOutput("reverted 0, skipped 1\n", append(undo, producer, "--skip-changed")...)
+	c.requireOutput("reverted 1, skipped 0\n", undo...)
 	require.Equal(t, queuedJob, listValues(t, opened))
+
+	commitOperations(t, opened, client.OpPut("job/2", nil))
+	c.run(0, "del", producer, "job/2") // the caller's own delete hides no claim
+	mistake = commitOperations(t, opened, client.OpPut("job/2", nil))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", producer, "job/2", "--index", mistake)
+}
+
+func TestUndoRevivesNoCancelledJob(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	for _, isClaimLive := range []bool{true, false} {
+		claim := claimJob(t, opened)
+		commitOperations(t, opened, client.OpPut(claim.JobKey, []byte("replacement")))
+		commitOperations(t, opened, client.OpDelete(claim.JobKey))
+		undo := []string{"undo", claim.JobKey, "--index", commitOperations(t, opened, client.OpPut(claim.JobKey, nil))}
+		if isClaimLive {
+			c.requireOutput("reverted 1, skipped 0\n", undo...)
+			require.NoError(t, claim.GetLease().Revoke(t.Context()))
+			require.Empty(t, listValues(t, opened))
+		} else {
+			require.NoError(t, claim.GetLease().Revoke(t.Context()))
+			c.requireFailure(exitNotApplied, "may have been cancelled", undo...)
+		}
+	}
 }
 
 func TestJobReturnsAfterTheUndoOfAPutDuringItsClaim(t *testing.T) {
@@ -246,6 +277,26 @@ func TestUndoFailsIfAClaimEndsAfterThePlan(t *testing.T) {
 	require.NoError(t, claim.GetLease().Revoke(t.Context()))
 	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
 	require.ErrorIs(t, err, client.ErrCompareFailed)
+}
+
+func TestJobReturnsAfterAnUndoThatMissesItsLiveClaim(t *testing.T) {
+	_, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	mistake, err := opened.Put(t.Context(), claim.JobKey, []byte("wrong"))
+	require.NoError(t, err)
+	// With no ReadablePrefixes the caller's own claim is missed, like one that has left the log.
+	selection := undo.Selection{Keys: client.Key(claim.JobKey), FirstIndex: mistake}
+	for event, err := range opened.Watch(t.Context(), selection.Keys, client.FromIndex(mistake)) {
+		require.NoError(t, err)
+		selection.CallerName = event.Writer
+		break
+	}
+	plan, err := undo.NewPlan(t.Context(), opened, selection)
+	require.NoError(t, err)
+	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
+	require.NoError(t, err)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	require.Equal(t, queuedJob, listValues(t, opened))
 }
 
 func TestUndoFailsOnALeafThatMayLackAClaim(t *testing.T) {

@@ -169,10 +169,10 @@ func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err
 	}
-	if err := e.recordClaim(targetID, key, job); err != nil || !latest.isSuperseded {
+	if err := e.recordClaim(targetID, key, job); err != nil || latest.supersededIndex == 0 {
 		return err
 	}
-	return e.supersedeClaim(job.Key)
+	return e.supersedeClaim(job.Key, latest.supersededIndex)
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
@@ -198,7 +198,7 @@ func (e *Evaluator) returnJobs(id int64) error {
 		}
 		// A restore ends several leases at one log index, which holds at most one change of a key.
 		latest := e.overlay.getSpace(false).latest[string(job.Key)]
-		isCurrent := claim.recordKey != nil && !claim.isSuperseded
+		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
 		if isCurrent && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
 		}

@@ -2,7 +2,6 @@ package kv
 
 import (
 	"bytes"
-	"math"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -10,16 +9,17 @@ import (
 )
 
 // A put of a claimed job's key supersedes the job, which then does not return, even if that key is gone again.
-// A delete of the key under the claim's guard, or with undo's marker, reverts that. So undo can revert a wrong put
-// while the job runs.
+// A delete of the key under the claim's guard reverts that, and so does a write of undo that reverts that very put.
 
-// supersededPrefix precedes the value of a makeLatestClaimKey whose job is superseded. No system key starts with it.
-var supersededPrefix = []byte{0}
+// supersededTag and the log index of the put precede the value of a makeLatestClaimKey whose job is superseded.
+// No system key starts with it.
+const supersededTag = 0
 
 // latestClaim is the newest claim of a job's key.
 type latestClaim struct {
-	recordKey    []byte // nil if there is none
-	isSuperseded bool
+	recordKey []byte // nil if there is none
+	// supersededIndex is the log index of the put that superseded the job, or 0.
+	supersededIndex uint64
 }
 
 func (e *Evaluator) loadLatestClaim(jobKey []byte) (latest latestClaim, err error) {
@@ -39,15 +39,18 @@ func (e *Evaluator) loadLatestClaim(jobKey []byte) (latest latestClaim, err erro
 		return latest, nil
 	}
 	stored, _, err := e.overlay.Get(makeLatestClaimKey(jobKey), systemQuery)
-	latest.recordKey, latest.isSuperseded = bytes.CutPrefix(stored.Value, supersededPrefix)
+	latest.recordKey = stored.Value
+	if len(stored.Value) > taggedKeyBytes && stored.Value[0] == supersededTag {
+		latest.recordKey, latest.supersededIndex = stored.Value[taggedKeyBytes:], getKeyNumber(stored.Value)
+	}
 	return latest, err
 }
 
-// supersedeClaim precedes the creation of key, which may be that of a claimed job.
-func (e *Evaluator) supersedeClaim(key []byte) error {
+// supersedeClaim precedes the creation of key at logIndex. The key may be that of a claimed job.
+func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
 	latest, err := e.loadLatestClaim(key)
-	if latest.recordKey != nil && !latest.isSuperseded {
-		e.putSystem(makeLatestClaimKey(key), slices.Concat(supersededPrefix, latest.recordKey))
+	if latest.recordKey != nil && latest.supersededIndex == 0 {
+		e.putSystem(makeLatestClaimKey(key), makeSystemKey(supersededTag, logIndex, latest.recordKey))
 	}
 	return err
 }
@@ -64,19 +67,19 @@ func (e *Evaluator) reinstateClaims(txn *protocol.Txn) error {
 		if err != nil {
 			return err
 		}
-		if latest.isSuperseded && (hasUndoMarker(txn) || hasGuard(txn, latest.recordKey[taggedKeyBytes:])) {
+		if latest.supersededIndex != 0 && latest.isReinstatedBy(txn) {
 			e.putSystem(makeLatestClaimKey(operation.Key), latest.recordKey)
 		}
 	}
 	return nil
 }
 
-// hasUndoMarker reports whether the last compare of txn is the one that undo adds, which always holds.
-// It needs no grant for the claimed key, and a leader of version 1 accepts it.
-func hasUndoMarker(txn *protocol.Txn) bool {
-	last := &txn.Compares[len(txn.Compares)-1]
-	isLess := last.Field == protocol.FieldCreateIndex && last.Relation == protocol.RelationLess
-	return isLess && last.Number == math.MaxInt64
+// isReinstatedBy takes a transaction that deletes the key of the superseded job.
+func (c latestClaim) isReinstatedBy(txn *protocol.Txn) bool {
+	if firstIndex := protocol.DecodeUndoMarker(txn); firstIndex != 0 {
+		return c.supersededIndex >= firstIndex // otherwise the job was cancelled before the reverted writes
+	}
+	return hasGuard(txn, c.recordKey[taggedKeyBytes:])
 }
 
 // hasGuard reports whether txn requires key to exist with a certain create index.

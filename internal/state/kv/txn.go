@@ -251,7 +251,7 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
 	}
 	if !exists {
-		if err := t.evaluator.supersedeClaim(operation.Key); err != nil {
+		if err := t.evaluator.supersedeClaim(operation.Key, next.CreateIndex); err != nil {
 			return err
 		}
 	}

@@ -3,10 +3,10 @@ package undo
 import (
 	"context"
 	"fmt"
-	"math"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // A transaction has a compare and an operation for each step. The compare of a live claim counts as another step.
@@ -55,7 +55,7 @@ func newTxn(steps []*Step) (txn client.Txn) {
 		txn.If = append(txn.If, compares...)
 		txn.Then = append(txn.Then, operation)
 	}
-	// This marker always holds. It tells the leader that the deletes cancel no claimed job, also one that was not found.
-	txn.If = append(txn.If, client.CreateIndex(steps[0].Key).Less(math.MaxInt64))
+	// The marker tells the leader that the reverted puts cancel no claimed job, also one that was not found.
+	txn.If = append(txn.If, client.Version(steps[0].Key).Less(protocol.EncodeUndoBound(steps[0].selectionIndex)))
 	return txn
 }

@@ -21,6 +21,8 @@ type Selection struct {
 	Since                 time.Time
 	// ReadablePrefixes are the caller's read grants, within which the claims of the selected keys are searched.
 	ReadablePrefixes []string
+	// CallerName is the name of the caller's member.
+	CallerName string
 }
 
 // Step returns one key to its state before the first selected change of it.
@@ -37,9 +39,14 @@ type Step struct {
 	// IsLeaseBound means that the step would recreate, delete or replace a key of a lease. That may be a lock or a claim,
 	// which a put cannot restore and a delete destroys: the create index is its token, and the claim holds a job.
 	IsLeaseBound bool
+	// HiddenClaimIndex, unless 0, is an earlier delete of the key that may be a claim outside ReadablePrefixes.
+	HiddenClaimIndex uint64
+	// AmbiguousClaimIndex, unless 0, is an ended claim whose job may have been cancelled before the selection.
+	AmbiguousClaimIndex uint64
 
-	firstIndex uint64 // of the first selected change
-	wasDeleted bool
+	selectionIndex uint64 // the FirstIndex of the plan
+	firstIndex     uint64 // of the first selected change
+	wasDeleted     bool
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
 	wasExpired bool
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
@@ -51,6 +58,9 @@ type Step struct {
 
 // IsNoOp reports whether the key is absent, and stays so because the lease of Earlier has ended.
 func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
+
+// IsClaimUnknown reports whether the log leaves open if the key must be deleted or get a claimed job.
+func (s *Step) IsClaimUnknown() bool { return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 }
 
 // Plan has one step for each key that the selected changes left different, or may have.
 type Plan struct {
@@ -84,8 +94,12 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		if step.Earlier != nil {
 			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
 		}
-		return !step.IsUnresolved && step.modIndex == 0 && step.liveClaim == nil // created and deleted again
+		mayHaveJob := step.liveClaim != nil || step.IsClaimUnknown()
+		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob // created and deleted again
 	})
+	for _, step := range p.steps {
+		step.selectionIndex = p.FirstIndex
+	}
 	return p, nil
 }
 

@@ -17,42 +17,62 @@ import (
 // maxSearchedDeletes bounds how many of a key's last deletes are checked for being a claim, as each takes a request.
 const maxSearchedDeletes = 8
 
-// findSupersededJobs sets Earlier, or liveClaim, of the steps that created the key of a claimed job.
+// deletion is a delete of a key before the selection.
+type deletion struct {
+	logIndex uint64
+	writer   string
+}
+
+// findSupersededJobs completes the steps that created the key of a claimed job, or may have.
 func (p *Plan) findSupersededJobs(
 	ctx context.Context, c *client.Client, selection Selection, currentIndex uint64,
 ) error {
-	deleteIndexes, err := p.findEarlierDeletes(ctx, c, selection.Keys)
+	deletions, err := p.findEarlierDeletes(ctx, c, selection.Keys)
 	if err != nil {
 		return err
 	}
 	claims := map[uint64]*client.KeyValue{} // by log index; nil for another write
-	for key, indexes := range deleteIndexes {
-		for _, index := range slices.Backward(indexes) {
+	for key, keyDeletions := range deletions {
+		step := p.steps[key]
+		for position, deleted := range slices.Backward(keyDeletions) {
+			index := deleted.logIndex
 			if _, isKnown := claims[index]; !isKnown {
 				if claims[index], err = readClaim(ctx, c, selection.ReadablePrefixes, index); err != nil {
 					return err
 				}
 			}
 			if claims[index] != nil {
-				if err := p.steps[key].resolveClaim(ctx, c, claims[index], currentIndex); err != nil {
+				mayBeCancelled := position < len(keyDeletions)-1
+				if err := step.resolveClaim(ctx, c, claims[index], currentIndex, mayBeCancelled); err != nil {
 					return err
 				}
 				break // only the latest claim of a job returns it
+			}
+			if selection.mayHideClaim(deleted.writer) {
+				step.HiddenClaimIndex = index
+				break
 			}
 		}
 	}
 	return nil
 }
 
-// findEarlierDeletes returns the log indexes of the last deletes before FirstIndex of each key that did not exist then.
+// mayHideClaim reports whether a claim by writer can be outside ReadablePrefixes. A claim needs the read grant for
+// its key, so the caller's own are visible.
+func (s *Selection) mayHideClaim(writer string) bool {
+	isCaller := writer != "" && writer == s.CallerName
+	return !isCaller && writer != client.ClusterWriter && !slices.Contains(s.ReadablePrefixes, "")
+}
+
+// findEarlierDeletes returns the last deletes before FirstIndex of each key that did not exist then.
 func (p *Plan) findEarlierDeletes(
 	ctx context.Context, c *client.Client, keys client.Range,
-) (map[string][]uint64, error) {
+) (map[string][]deletion, error) {
 	isCreated := func(step *Step) bool { return step != nil && step.Earlier == nil && !step.IsUnresolved }
 	if !slices.ContainsFunc(slices.Collect(maps.Values(p.steps)), isCreated) {
 		return nil, nil
 	}
-	deleteIndexes := map[string][]uint64{}
+	deletions := map[string][]deletion{}
 	for startIndex := uint64(1); startIndex < p.FirstIndex; {
 		events := c.Watch(ctx, keys, client.FromIndex(startIndex), client.ThroughIndex(p.FirstIndex-1))
 		oldestIndex := p.FirstIndex
@@ -62,14 +82,14 @@ func (p *Plan) findEarlierDeletes(
 					return nil, err
 				}
 			} else if event.Type == client.EventDelete && isCreated(p.steps[event.Key]) {
-				indexes := deleteIndexes[event.Key]
-				indexes = append(indexes, event.ModIndex)
-				deleteIndexes[event.Key] = indexes[max(0, len(indexes)-maxSearchedDeletes):]
+				recent := deletions[event.Key]
+				recent = append(recent, deletion{logIndex: event.ModIndex, writer: event.Writer})
+				deletions[event.Key] = recent[max(0, len(recent)-maxSearchedDeletes):]
 			}
 		}
 		startIndex = oldestIndex
 	}
-	return deleteIndexes, nil
+	return deletions, nil
 }
 
 // readClaim returns the key that the write at index has claimed, or nil if it is not a claim within prefixes.
@@ -99,7 +119,11 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 }
 
 // resolveClaim finds how claim, the last one of the step's key before the selection, has ended.
-func (s *Step) resolveClaim(ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64) error {
+// mayBeCancelled means that the key was put and deleted between the two. The log does not tell whether that delete
+// cancelled the job or was an undo. The leader knows, but only while the claim lasts.
+func (s *Step) resolveClaim(
+	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64, mayBeCancelled bool,
+) error {
 	events := c.Watch(ctx, client.Key(claim.Key), client.FromIndex(claim.CreateIndex), client.ThroughIndex(currentIndex))
 	for event, err := range events {
 		if err != nil {
@@ -109,7 +133,12 @@ func (s *Step) resolveClaim(ctx context.Context, c *client.Client, claim *client
 			continue
 		}
 		// A delete by a member completes the job, and one by the cluster is the end of the lease.
-		if event.Writer == client.ClusterWriter && event.ModIndex > s.firstIndex {
+		if event.Writer != client.ClusterWriter || event.ModIndex <= s.firstIndex {
+			return nil
+		}
+		if mayBeCancelled {
+			s.AmbiguousClaimIndex = claim.CreateIndex
+		} else {
 			s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
 		}
 		return nil

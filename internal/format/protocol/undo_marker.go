@@ -1,0 +1,21 @@
+package protocol
+
+import "math"
+
+// The last compare of a write of undo is its marker: a version is less than a bound that no key reaches.
+// So it always holds, needs no further grant, and is valid at version 1. The bound encodes the first reverted index.
+
+// EncodeUndoBound returns the bound of the marker of a write that reverts the changes from firstIndex on.
+func EncodeUndoBound(firstIndex uint64) uint64 { return math.MaxInt64 - firstIndex }
+
+// DecodeUndoMarker returns the firstIndex of the marker of txn, or 0 if txn has none.
+func DecodeUndoMarker(txn *Txn) (firstIndex uint64) {
+	if len(txn.Compares) == 0 {
+		return 0
+	}
+	last := &txn.Compares[len(txn.Compares)-1]
+	if last.Field != FieldVersion || last.Relation != RelationLess || last.Number <= math.MaxInt64/4 {
+		return 0
+	}
+	return uint64(math.MaxInt64 - last.Number)
+}
