@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/signal"
 	"strconv"
 	"strings"
 	"syscall"
@@ -139,6 +140,46 @@ func TestCommandOfANestedLockGetsOneSIGTERM(t *testing.T) {
 	require.NoError(t, holder.Process.Signal(syscall.SIGTERM))
 	require.Equal(t, "cleaned", readLine())
 	require.EqualError(t, holder.Wait(), "exit status 143")
+}
+
+func TestSignalOnATerminalDeliversOneSIGTERM(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const innerLock = `"$PEERLOG" lock inner --ttl 1h -- `
+	// A second SIGTERM ends the cleanup. The loop forks nothing, so that no process can miss the first one.
+	const command = `trap '' HUP; trap 'trap - TERM; sleep 0.2 && echo cleaned; exit' TERM
+		echo $LOCK_ID; while :; do :; done`
+	for name, test := range map[string]struct {
+		launcher  string
+		signal    syscall.Signal
+		isToGroup bool
+	}{
+		"job":                {"", syscall.SIGTERM, true},
+		"lock":               {"", syscall.SIGTERM, false},
+		"job, other session": {"setsid -w ", syscall.SIGTERM, true},
+		"nested job":         {innerLock, syscall.SIGTERM, true},
+		"nested job, SIGHUP": {innerLock, syscall.SIGHUP, true},
+		"outer lock":         {innerLock, syscall.SIGTERM, false},
+	} {
+		t.Log(name)
+		_, terminal := openPseudoTerminal(t)
+		script := `LOCK_ID=$$ exec "$PEERLOG" lock outer --ttl 1h -- ` + test.launcher + `sh -c "$1"`
+		// Unlike an ignored SIGHUP, as under nohup, a handled one is not inherited.
+		hangups := make(chan os.Signal, 1)
+		signal.Notify(hangups, syscall.SIGHUP)
+		stdout := startSession(c, terminal, script, command)
+		signal.Stop(hangups)
+		var targetID int
+		_, err := fmt.Fscanln(stdout, &targetID)
+		require.NoError(t, err)
+		if test.isToGroup {
+			targetID = -targetID
+		}
+		require.NoError(t, syscall.Kill(targetID, test.signal))
+		output, err := io.ReadAll(stdout)
+		require.NoError(t, err)
+		require.Equal(t, "cleaned\n", string(output))
+		c.requireOutput("", "lease", "list")
+	}
 }
 
 func TestSuspendedLockReturnsTheTerminalAndResumes(t *testing.T) {

@@ -80,7 +80,7 @@ func runLockSupervisor(arguments []string) {
 	}
 	s.leaseDeadline = first.LeaseDeadline
 	tree := newProcessTree()
-	tree.rootID, err = s.startCommand()
+	tree.rootID, err = s.startCommand(tree)
 	_ = encoder.Encode(tree.rootID) // if "peerlog lock" is gone, receiveUpdates reports that
 	if err != nil {
 		s.result.StartError = err.Error()
@@ -116,7 +116,7 @@ type lockSupervisor struct {
 	hasTerminated                bool
 }
 
-func (s *lockSupervisor) startCommand() (rootID int, err error) {
+func (s *lockSupervisor) startCommand(tree *processTree) (rootID int, err error) {
 	for _, fatal := range []os.Signal{syscall.SIGHUP, syscall.SIGINT, syscall.SIGQUIT, syscall.SIGTERM} {
 		if !signal.Ignored(fatal) { // the command inherits that, as under nohup
 			signal.Notify(s.signals, fatal)
@@ -130,6 +130,9 @@ func (s *lockSupervisor) startCommand() (rootID int, err error) {
 	}
 	runtime.LockOSThread() // the parent of setParentDeathSignal is a thread
 	setParentDeathSignal(attributes)
+	if s.config.HasTerminal {
+		tree.probe = startSignalProbe(attributes)
+	}
 	command := &exec.Cmd{
 		Path: s.config.Path, Args: s.config.Arguments, SysProcAttr: attributes,
 		Stdin: os.Stdin, Stdout: os.Stdout, Stderr: os.Stderr,
@@ -159,7 +162,7 @@ func (s *lockSupervisor) supervise(tree *processTree, updates <-chan supervisorU
 		hasChildren := tree.reapChildren()
 		if tree.rootStatus != nil && !hasRootExited {
 			hasRootExited, s.result.Status = true, *tree.rootStatus
-			s.scheduleTermination(isEndedByInterrupt(s.result.Status))
+			s.scheduleTermination(tree, isEndedByInterrupt(s.result.Status))
 		}
 		if !hasChildren && (tree.isSubreaper || tree.isEmpty()) {
 			return
@@ -175,13 +178,13 @@ func (s *lockSupervisor) supervise(tree *processTree, updates <-chan supervisorU
 		case <-exits:
 		case <-time.After(delay):
 		case received := <-s.signals:
-			s.scheduleTermination(received == syscall.SIGINT)
+			s.scheduleTermination(tree, received == syscall.SIGINT)
 		case update, isOpen := <-updates:
 			if !isOpen {
 				tree.kill()
 				return
 			}
-			s.applyUpdate(update)
+			s.applyUpdate(tree, update)
 		}
 	}
 	tree.kill()
@@ -192,21 +195,22 @@ func isEndedByInterrupt(status syscall.WaitStatus) bool {
 	return status.Signal() == syscall.SIGINT || status.ExitStatus() == exitSignalBase+int(syscall.SIGINT)
 }
 
-func (s *lockSupervisor) applyUpdate(update supervisorUpdate) {
+func (s *lockSupervisor) applyUpdate(tree *processTree, update supervisorUpdate) {
 	if !s.result.HasLeaseEnded {
 		s.leaseDeadline = update.LeaseDeadline
 	}
 	if update.IsCancelled {
-		s.scheduleTermination(update.IsInterrupted)
+		s.scheduleTermination(tree, update.IsInterrupted)
 	}
 }
 
 // scheduleTermination sets terminateTime for the first reason to stop. Ctrl-C has reached the command too,
 // and a SIGTERM at once would abort the cleanup that it has started.
-func (s *lockSupervisor) scheduleTermination(isInterrupt bool) {
+func (s *lockSupervisor) scheduleTermination(tree *processTree, isInterrupt bool) {
 	if s.terminateTime != noDeadline {
 		return
 	}
+	tree.probe.stopProcess()
 	s.terminateTime = readMonotonicClock()
 	if isInterrupt && s.config.HasTerminal {
 		s.terminateTime += commandInterruptDelay

@@ -35,6 +35,10 @@ func main() {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGHUP) // a terminal that closes sends it twice
 	}
 	ctx, stop := signal.NotifyContext(context.Background(), cancelSignals...)
+	if os.Getenv("PEERLOG_LOCK_GUARD") != "" {
+		// The supervisor of the enclosing lock adds SIGTERM to a signal that the whole job got. SIGKILL follows it.
+		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
+	}
 	context.AfterFunc(ctx, func() {
 		stop()
 		time.Sleep(clientExitTimeout)

@@ -25,6 +25,7 @@ type processTree struct {
 	isSubreaper bool
 	// members has parents before their children, so that a shell does not continue after its child is signaled.
 	members []processEntry
+	probe   *signalProbe // nil without a terminal
 }
 
 // newProcessTree must precede the start of the command.
@@ -41,6 +42,9 @@ func (t *processTree) reapChildren() (hasChildren bool) {
 		if id == t.rootID && t.rootStatus == nil {
 			t.rootStatus = &status
 		}
+		if t.probe != nil && id == t.probe.id && t.probe.status == nil {
+			t.probe.status = &status
+		}
 	}
 }
 
@@ -51,10 +55,13 @@ func (t *processTree) isEmpty() bool {
 
 // terminate sends SIGTERM, and SIGCONT so that a stopped member can act on it.
 func (t *processTree) terminate() {
+	t.probe.stopProcess()
 	t.refreshMembers()
 	// The supervisor of a nested lock forwards SIGTERM. A second one would abort its command's cleanup.
-	isSupervised := func(member processEntry) bool { return member.isSupervised }
-	t.sendSignal(slices.DeleteFunc(slices.Clone(t.members), isSupervised), syscall.SIGTERM)
+	hasOtherSender := func(member processEntry) bool {
+		return member.isSupervised || t.probe.hasReceivedSIGTERM(member.groupID)
+	}
+	t.sendSignal(slices.DeleteFunc(slices.Clone(t.members), hasOtherSender), syscall.SIGTERM)
 	t.sendSignal(t.members, syscall.SIGCONT)
 }
 
@@ -74,6 +81,7 @@ func (t *processTree) sendSignal(members []processEntry, signal syscall.Signal) 
 
 // kill returns once the tree is empty, so the lock stays held for a member that cannot be killed.
 func (t *processTree) kill() {
+	t.probe.stopProcess() // without a process table, it would never be found
 	start, hasReported := time.Now(), false
 	for hasChildren := t.reapChildren(); !t.isEmpty() || hasChildren; hasChildren = t.reapChildren() {
 		t.sendSignal(t.members, syscall.SIGKILL)
