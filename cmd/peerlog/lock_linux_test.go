@@ -97,6 +97,22 @@ func TestProcessesOutsideTheGroupOfTheCommandAreStopped(t *testing.T) {
 	}
 }
 
+func TestGroupOfTheCommandEndsIfLockAndSupervisorAreKilled(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	// The supervisor reaps the orphan only after its setup. SIGSTOP keeps "peerlog lock" from acting on its death.
+	const command = `orphan=$(sh -c 'sleep 0.01 & echo $!'); while kill -0 $orphan; do sleep 0.01; done
+		sleep 90 & echo $LOCK_ID $PPID; wait`
+	stdout := startSession(c, nil, `LOCK_ID=$$ exec "$PEERLOG" lock dock -- sh -c "$1"`, command)
+	var lockID, supervisorID int
+	_, err := fmt.Fscanln(stdout, &lockID, &supervisorID)
+	require.NoError(t, err)
+	require.NoError(t, syscall.Kill(lockID, syscall.SIGSTOP))
+	require.NoError(t, syscall.Kill(supervisorID, syscall.SIGKILL))
+	require.NoError(t, syscall.Kill(lockID, syscall.SIGKILL))
+	_, err = io.ReadAll(stdout)
+	require.NoError(t, err)
+}
+
 func requireLine(t *testing.T, stdout *bufio.Reader, expected string) {
 	t.Helper()
 	line, err := stdout.ReadString('\n')

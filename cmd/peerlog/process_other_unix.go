@@ -11,6 +11,7 @@ import (
 
 func becomeSubreaper() bool                     { return false }
 func setParentDeathSignal(*syscall.SysProcAttr) {}
+func killGroupOnExit(int)                       {}
 func setProcessName(string)                     {}
 
 func getOwnExecutable() (string, error) { return os.Executable() }
