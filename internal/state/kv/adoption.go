@@ -5,6 +5,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // clientv3's Mutex and Election put the key NAME/LEASE only if it is missing, and otherwise adopt it with no write.
@@ -47,7 +48,7 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 	}
 	key := makeAttachmentKey(put.Lease, put.Key)
 	attachment, isAttached, err := e.overlay.Get(key, systemQuery)
-	if isAttached && isAdoptable(attachment.Value) {
+	if isAttached && isAdoptable(attachment) {
 		e.putSystem(key, adoptedValue)
 	}
 	return err
@@ -56,9 +57,9 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 // isUnadopted evaluates a compare of protocol.FieldUnadoptedLease.
 func isUnadopted(source view, compare *protocol.Compare) (bool, error) {
 	attachment, isAttached, err := source.Get(makeAttachmentKey(compare.Number, compare.Key), systemQuery)
-	return isAttached && isAdoptable(attachment.Value), err
+	return isAttached && isAdoptable(attachment), err
 }
 
-func isAdoptable(attachmentValue []byte) bool {
-	return len(attachmentValue) == 0 || bytes.Equal(attachmentValue, joinedKeyValue)
+func isAdoptable(attachment record.KeyValue) bool {
+	return len(attachment.Value) == 0 || isJoinedKey(attachment)
 }

@@ -27,6 +27,10 @@ func isAmbiguousKey(key []byte, id int64) bool {
 
 func isPlainKey(attachment record.KeyValue) bool { return bytes.Equal(attachment.Value, plainKeyValue) }
 
+func isJoinedKey(attachment record.KeyValue) bool {
+	return bytes.Equal(attachment.Value, joinedKeyValue)
+}
+
 // getAttachmentValue takes a nil access for an import, whose keys may be locks.
 func (e *Evaluator) getAttachmentValue(key []byte, id int64, access *Access) []byte {
 	if access != nil && isAmbiguousKey(key, id) && e.ClusterVersion() >= version.V2 {
@@ -35,14 +39,29 @@ func (e *Evaluator) getAttachmentValue(key []byte, id int64, access *Access) []b
 	return nil
 }
 
-func isExistenceCompare(compare protocol.Compare) bool {
-	return compare.Field == protocol.FieldVersion || compare.Field == protocol.FieldCreateIndex
+func isCreateIndexCompare(compare protocol.Compare) bool {
+	return compare.Field == protocol.FieldCreateIndex
 }
 
-// unmarkContenders takes a transaction whose branch has been executed. Package lock and clientv3 join a queue with
-// a compare of a version or create index, a put if that holds, and a read if it does not.
+// hasQueueRead reports whether txn reads the oldest or newest key of the queue that key would be in.
+func hasQueueRead(txn *protocol.Txn, key []byte) bool {
+	queue := key[:bytes.LastIndexByte(key, '/')+1]
+	isQueueRead := func(operation protocol.Operation) bool {
+		if operation.Range == nil || !bytes.Equal(operation.Key, queue) {
+			return false
+		}
+		_, isByCreation := getCreationQuery(operation.KeyRange, operation.Range)
+		return isByCreation
+	}
+	return slices.ContainsFunc(txn.Then, isQueueRead) || slices.ContainsFunc(txn.Else, isQueueRead)
+}
+
+// unmarkContenders takes a transaction whose branch has been executed. Package lock, of every version, and clientv3's
+// Mutex read the queue as they join it. clientv3's Campaign only creates its key or else reads it, as any program may,
+// so such a key gets no mark.
 func (e *Evaluator) unmarkContenders(txn *protocol.Txn) error {
-	if len(txn.Else) == 0 || !slices.ContainsFunc(txn.Compares, isExistenceCompare) {
+	const maxJoinOperations = 4
+	if len(txn.Then) > maxJoinOperations {
 		return nil
 	}
 	for index := range txn.Then {
@@ -55,8 +74,12 @@ func (e *Evaluator) unmarkContenders(txn *protocol.Txn) error {
 		if err != nil {
 			return err
 		}
-		if isPlainKey(attachment) {
+		switch {
+		case !isPlainKey(attachment):
+		case hasQueueRead(txn, put.Key):
 			e.putSystem(key, joinedKeyValue)
+		case len(txn.Else) > 0 && slices.ContainsFunc(txn.Compares, isCreateIndexCompare):
+			e.putSystem(key, nil)
 		}
 	}
 	return nil

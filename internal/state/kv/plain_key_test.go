@@ -22,15 +22,24 @@ func TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 		return &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Compares: compares, Then: then, Else: otherwise}}
 	}
 	campaign := makeCreation(protocol.FieldCreateIndex, operations{put}, read)
+	emptyPut := protocol.Operation{Kind: protocol.OperationPut, KeyRange: key, Lease: 7}
+	readQueue := protocol.Operation{
+		Kind: protocol.OperationRange, KeyRange: protocol.NewPrefixRange([]byte("truck/")),
+		Range: &protocol.RangeOptions{SortField: protocol.FieldCreateIndex, Limit: 1},
+	}
+	join := makeCreation(protocol.FieldVersion, operations{readQueue, put}, read)
 	for name, test := range map[string]struct {
 		requests []*protocol.Request
 		isLock   bool
 	}{
-		"put":                {[]*protocol.Request{makeTxn(put), makeTxn(put)}, false},
-		"creation":           {[]*protocol.Request{makeCreation(protocol.FieldCreateIndex, operations{put})}, false},
-		"package lock":       {[]*protocol.Request{makeCreation(protocol.FieldVersion, operations{read, put}, read)}, true},
-		"campaign, then put": {[]*protocol.Request{campaign, makeTxn(put)}, true},
-		"put, then campaign": {[]*protocol.Request{makeTxn(put), campaign}, true},
+		"put":              {[]*protocol.Request{makeTxn(put), makeTxn(put)}, false},
+		"creation":         {[]*protocol.Request{makeCreation(protocol.FieldCreateIndex, operations{put})}, false},
+		"creation or read": {[]*protocol.Request{makeCreation(protocol.FieldVersion, operations{emptyPut}, read)}, false},
+		"campaign":         {[]*protocol.Request{campaign}, false},
+		"empty campaign":   {[]*protocol.Request{campaign, makeTxn(emptyPut)}, true},
+		"version 1 client": {[]*protocol.Request{makeTxn(emptyPut, read, readQueue)}, true},
+		"join, then put":   {[]*protocol.Request{join, makeTxn(put)}, true},
+		"put, then join":   {[]*protocol.Request{makeTxn(put), join}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			f := newFixture(t)

@@ -62,7 +62,7 @@ func (e *Evaluator) invalidateLocks(logIndex uint64) error {
 		case contender.Lease >= minGeneratedLeaseID:
 			e.logIndex = logIndex - 1 // every key is deleted at logIndex
 			err = e.revokeLease(contender.Lease, nil)
-		case isClaimed || len(attachment.Value) == 0 && len(contender.Value) > 0:
+		case isClaimed || !isJoinedKey(attachment) && len(contender.Value) > 0:
 			// The locks of version 1 and of etcd have no value, so this is data or the candidate of an election.
 			retained = append(retained, contender)
 		default:
