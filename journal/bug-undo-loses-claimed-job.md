@@ -11,7 +11,7 @@
 The leader could have marked a superseded job by putting its key again. That was rejected, because the newer value is not reserved in the size of the revocation.
 
 **Left.** The claim is not found if it has left the log, or if the job's key was deleted 8 more times before the selection.
-A transaction that only deletes one key and creates a leased one is taken for a claim.
+A transaction that only deletes one key and creates a leased one [was taken for a claim](bug-undo-writes-foreign-value.md).
 
 **Cost.** To delete a key, `undo` has the node read its whole log. It no longer reverts the creation of a leased key; `del` does that.
 Every revocation of a lease with a claim has the writer `(cluster)`.

@@ -182,8 +182,9 @@ func newUnknownClaimError(step *undo.Step) error {
 			"run undo as a member that may read every key, or use del if the key is no job; %s",
 			step.HiddenClaimIndex, step.Key, advice)
 	}
-	return fmt.Errorf("the job of key %q may have been cancelled before the selected writes, and its claim has ended; "+
-		"delete the key, or put the value that log index %d claimed; %s", step.Key, step.AmbiguousClaimIndex, advice)
+	return fmt.Errorf("key %q seems to have an ended claim, but its job may have been cancelled or is older "+
+		"than the log; delete the key, or put the value that log index %d claimed; %s",
+		step.Key, step.AmbiguousClaimIndex, advice)
 }
 
 // resolveFromBackup unpacks the backup beside its file, where there is more likely room for it than in /tmp.

@@ -313,3 +313,24 @@ func TestUndoFailsOnALeafThatMayLackAClaim(t *testing.T) {
 		"undo", "truck/1/job/1", "--index", fmt.Sprint(wrong.LogIndex), "--node", "leaf-1")
 	c.requireOutput("wrong\n", "get", "truck/1/job/1")
 }
+
+func TestUndoTakesNoOtherTransactionForAClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	for _, isDeleteFirst := range []bool{true, false} {
+		commitOperations(t, opened, client.OpPut("job/1", []byte("work")))
+		// The revocation of a lease with a claim has the same writer as an expiry.
+		commitOperations(t, opened, client.OpPut("queue/1", nil))
+		claim, err := opened.Claim(t.Context(), "queue/", "running/", time.Hour)
+		require.NoError(t, err)
+		deletion := client.OpDelete("job/1")
+		if isDeleteFirst {
+			commitOperations(t, opened, deletion, client.OpPut("owner/1", []byte("truck-7")).WithLease(claim.Lease))
+		} else {
+			commitOperations(t, opened, client.OpPut("owner/1", []byte("work")).WithLease(claim.Lease), deletion)
+		}
+		mistake := commitOperations(t, opened, client.OpPut("job/1", []byte("wrong")))
+		require.NoError(t, claim.GetLease().Revoke(t.Context()))
+		c.requireOutput("reverted 1, skipped 0\n", "undo", "job/1", "--index", mistake)
+		require.Empty(t, listValues(t, opened))
+	}
+}

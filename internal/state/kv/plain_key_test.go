@@ -98,7 +98,7 @@ func TestRestoreKeepsUnmarkedValuesWithNewTokens(t *testing.T) {
 	require.Equal(t, []string{"route", "truck/7", "truck/8"}, f.listKeys(store.SpaceUser))
 	for index, expected := range keyValues[:2] {
 		expected.CreateIndex, expected.ModIndex, expected.Version = uint64(restoreIndex-2+index), restoreIndex, 3
-		actual, _, err := f.replica.Store.Get(expected.Key, store.Query{})
+		actual, _, err := f.replica.Get(expected.Key, store.Query{})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}

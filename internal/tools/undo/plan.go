@@ -41,7 +41,8 @@ type Step struct {
 	IsLeaseBound bool
 	// HiddenClaimIndex, unless 0, is an earlier delete of the key that may be a claim outside ReadablePrefixes.
 	HiddenClaimIndex uint64
-	// AmbiguousClaimIndex, unless 0, is an ended claim whose job may have been cancelled before the selection.
+	// AmbiguousClaimIndex, unless 0, is an ended claim whose job may have been cancelled before the selection,
+	// or whose value cannot be compared with that of the job.
 	AmbiguousClaimIndex uint64
 
 	selectionIndex uint64 // the FirstIndex of the plan

@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,7 +13,7 @@ import (
 
 // A job does not return from its claim if its key has been put again meanwhile. So if that put is the mistake, the key
 // must get the job's value, although it did not exist before the put. Only the log shows the claim: it is a write that
-// deletes the job's key, and creates one key with a lease.
+// deletes the job's key, and then creates one key with a lease and the same value.
 
 // maxSearchedDeletes bounds how many of a key's last deletes are checked for being a claim, as each takes a request.
 const maxSearchedDeletes = 8
@@ -21,6 +22,12 @@ const maxSearchedDeletes = 8
 type deletion struct {
 	logIndex uint64
 	writer   string
+	// valueHash is that of the deleted value, or nil if its put has left the log.
+	valueHash *[sha256.Size]byte
+}
+
+func (d *deletion) mayHaveValue(value []byte) bool {
+	return d.valueHash == nil || *d.valueHash == sha256.Sum256(value)
 }
 
 // findSupersededJobs completes the steps that created the key of a claimed job, or may have.
@@ -41,9 +48,9 @@ func (p *Plan) findSupersededJobs(
 					return err
 				}
 			}
-			if claims[index] != nil {
-				mayBeCancelled := position < len(keyDeletions)-1
-				if err := step.resolveClaim(ctx, c, claims[index], currentIndex, mayBeCancelled); err != nil {
+			if claims[index] != nil && deleted.mayHaveValue(claims[index].Value) {
+				isAmbiguous := position < len(keyDeletions)-1 || deleted.valueHash == nil
+				if err := step.resolveClaim(ctx, c, claims[index], currentIndex, isAmbiguous); err != nil {
 					return err
 				}
 				break // only the latest claim of a job returns it
@@ -76,14 +83,19 @@ func (p *Plan) findEarlierDeletes(
 	for startIndex := uint64(1); startIndex < p.FirstIndex; {
 		events := c.Watch(ctx, keys, client.FromIndex(startIndex), client.ThroughIndex(p.FirstIndex-1))
 		oldestIndex := p.FirstIndex
+		valueHashes := map[string]*[sha256.Size]byte{}
 		for event, err := range events {
-			if err != nil {
+			switch {
+			case err != nil:
 				if oldestIndex = getOldestIndex(err); oldestIndex <= startIndex {
 					return nil, err
 				}
-			} else if event.Type == client.EventDelete && isCreated(p.steps[event.Key]) {
+			case !isCreated(p.steps[event.Key]):
+			case event.Type == client.EventPut:
+				valueHashes[event.Key] = new(sha256.Sum256(event.Value))
+			case event.Type == client.EventDelete:
 				recent := deletions[event.Key]
-				recent = append(recent, deletion{logIndex: event.ModIndex, writer: event.Writer})
+				recent = append(recent, deletion{logIndex: event.ModIndex, writer: event.Writer, valueHash: valueHashes[event.Key]})
 				deletions[event.Key] = recent[max(0, len(recent)-maxSearchedDeletes):]
 			}
 		}
@@ -99,6 +111,7 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 	var claim *client.KeyValue
 	changedKeys := map[string]bool{} // prefixes may overlap
 	for _, prefix := range prefixes {
+		hasPut := false
 		for event, err := range c.Watch(ctx, client.Prefix(prefix), client.FromIndex(index), client.ThroughIndex(index)) {
 			if errors.Is(err, client.ErrNotHeld) {
 				return nil, fmt.Errorf("log index %d may have claimed a job under the prefix %q; "+
@@ -107,9 +120,10 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 			if err != nil {
 				return nil, err
 			}
-			if changedKeys[event.Key] = true; len(changedKeys) > claimEventCount {
+			if changedKeys[event.Key] = true; len(changedKeys) > claimEventCount || hasPut {
 				return nil, nil
 			}
+			hasPut = event.Type == client.EventPut // the last event of a claim
 			if event.Type == client.EventPut && event.Lease != 0 && event.CreateIndex == index {
 				claim = cloneKeyValue(&event.KeyValue)
 			}
@@ -119,10 +133,10 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 }
 
 // resolveClaim finds how claim, the last one of the step's key before the selection, has ended.
-// mayBeCancelled means that the key was put and deleted between the two. The log does not tell whether that delete
-// cancelled the job or was an undo. The leader knows, but only while the claim lasts.
+// isAmbiguous means that the value of claim is unverified, or that the key was put and deleted between the two.
+// The log does not tell whether that delete cancelled the job or was an undo. The leader knows while the claim lasts.
 func (s *Step) resolveClaim(
-	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64, mayBeCancelled bool,
+	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64, isAmbiguous bool,
 ) error {
 	events := c.Watch(ctx, client.Key(claim.Key), client.FromIndex(claim.CreateIndex), client.ThroughIndex(currentIndex))
 	for event, err := range events {
@@ -136,7 +150,7 @@ func (s *Step) resolveClaim(
 		if event.Writer != client.ClusterWriter || event.ModIndex <= s.firstIndex {
 			return nil
 		}
-		if mayBeCancelled {
+		if isAmbiguous {
 			s.AmbiguousClaimIndex = claim.CreateIndex
 		} else {
 			s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
