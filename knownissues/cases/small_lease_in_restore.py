@@ -1,4 +1,4 @@
-"""At cluster version 1, truck/7 gets the chosen lease ID 7. A restore follows. Control: the key is truck/x."""
+"""At cluster version 1, the empty key truck/7 gets the lease 7. A restore follows. Control: the key is truck/x."""
 
 import os
 import shutil
@@ -14,7 +14,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_node("voter-1", "--hold-cluster-version", executable=PEERLOG)
     cluster.wait_for_readiness()
     cluster.call_etcd("voter-1", "lease/grant", ID=7, TTL=3600)
-    cluster.call_etcd("voter-1", "kv/put", key=encode_base64(key), value=encode_base64("Lyon"), lease=7)
+    cluster.call_etcd("voter-1", "kv/put", key=encode_base64(key), lease=7)
     cluster.require_cli("backup", "file.backup")
     cluster.stop_node("voter-1")
     cluster.require_cli("restore", "--from", "file.backup", "--members", "members.toml", "--dir", "restored")
