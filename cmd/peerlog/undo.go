@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -87,6 +88,9 @@ func getReadablePrefixes(ctx context.Context, in *invocation) (string, []string,
 
 func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	plan, err := undo.NewPlan(ctx, in.client, options.selection)
+	if err == nil && plan.IsClaimSearchPartial && in.hasFlag("node") {
+		err = errors.New("the log of that node is incomplete, so it may lack the claim of a job; omit --node")
+	}
 	if err == nil && options.backupPath != "" && plan.CountUnresolved() > 0 {
 		err = resolveFromBackup(ctx, in, plan, options.backupPath)
 	}

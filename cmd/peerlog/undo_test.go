@@ -121,6 +121,7 @@ func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
 	c.requireFailure(exitNotApplied, `the earlier value of key "job/1" is older than the log`, undo...)
 	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
 	creation := commitOperations(t, opened, client.OpPut("job/2", nil))
+	c.requireFailure(exitNotApplied, "omit --node", "undo", "job/2", "--index", creation, "--node", "voter-1")
 	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/2", "--index", creation) // searches for a claim
 	require.Equal(t, expected, listValues(t, opened))
 }

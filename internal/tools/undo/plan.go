@@ -70,6 +70,8 @@ type Plan struct {
 	FirstIndex, LastIndex uint64
 	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until FirstIndex.
 	SearchedIndex uint64
+	// IsClaimSearchPartial means that a claim of a created key may be older than the log that was read.
+	IsClaimSearchPartial bool
 }
 
 // NewPlan reads the log, and changes nothing.

@@ -90,6 +90,7 @@ func (p *Plan) findEarlierDeletes(
 				if oldestIndex = getOldestIndex(err); oldestIndex <= startIndex {
 					return nil, err
 				}
+				p.IsClaimSearchPartial = true
 			case !isCreated(p.steps[event.Key]):
 			case event.Type == client.EventPut:
 				valueHashes[event.Key] = new(sha256.Sum256(event.Value))
