@@ -17,9 +17,11 @@ import (
 //
 //	key                        value
 //	'l' lease ID               owner key | TTL | deadline | attached bytes
-//	'a' lease ID | user key    the key is attached: (empty), 1 once a lock recipe has adopted it, or 2 if it is no lock
+//	'a' lease ID | user key    the key is attached: (empty), 1 once a lock recipe has adopted it, 2 if it is no lock,
+//	                           or 3 if it has joined a queue
 //	'j' lease ID | user key    key | value of the job that the user key claims
-//	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job
+//	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job;
+//	                           if a put has superseded the job, 0 and that put's log index (8 bytes) precede it
 //	'u' session ID             the client's time of a session that a write has opened recently
 //	'U'                        the latest time among the 'u' keys that have expired
 //	's' session ID             owner key | deadline
