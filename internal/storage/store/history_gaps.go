@@ -5,6 +5,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -27,6 +28,9 @@ type Gap struct {
 
 // backfillState says which gaps readers wait for. It is in memory only, so a restart asks the peers again.
 type backfillState struct {
+	// limitBytes is the latest measured retention limit. A measurement takes engineMutex, so its holders read this.
+	limitBytes atomic.Int64
+
 	mutex        sync.Mutex // guards the fields below
 	isEnabled    bool
 	copiesOldest bool
@@ -44,6 +48,7 @@ type backfillState struct {
 // With copiesOldest the node also copies the log from before it joined. Without, it copies only the
 // changes of its snapshot's log index, at which a watch may start.
 func (s *Store) EnableBackfill(copiesOldest bool) {
+	s.measureBackfillLimit()
 	s.backfill.mutex.Lock()
 	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
 	s.backfill.mutex.Unlock()
@@ -126,10 +131,17 @@ func (s *Store) getBudget(limit int64) int64 {
 	return max(0, limit-s.log.Size()-s.log.GetHistoryBytes())
 }
 
+// measureBackfillLimit must not be called with engineMutex held.
+func (s *Store) measureBackfillLimit() {
+	limit, _ := s.getRetentionLimits()
+	s.backfill.limitBytes.Store(limit)
+}
+
 // followLimit reopens the oldest gap once the retention limit has grown by a quarter, as it does when a
 // full disk is freed. The limit moves with the free space all the time, so a smaller growth must not.
 func (s *Store) followLimit(limit int64) {
 	state := &s.backfill
+	state.limitBytes.Store(limit)
 	state.mutex.Lock()
 	lowestLimit := cmp.Or(state.lowestLimit, limit)
 	hasGrown := limit-lowestLimit > lowestLimit/4
@@ -162,6 +174,7 @@ func (s *Store) trimHistory(limit int64) error {
 
 // ListGaps returns the gaps that are still to be filled, oldest first. It returns none before EnableBackfill.
 func (s *Store) ListGaps() (gaps []Gap, err error) {
+	s.measureBackfillLimit()
 	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
 		var isLimited bool
 		gaps, isLimited = s.listPendingGaps(ranges)
@@ -185,7 +198,7 @@ func (s *Store) ListGaps() (gaps []Gap, err error) {
 // listPendingGaps returns the gaps without their log indexes. If isLimited is set, the node needs only the last
 // log index of the oldest gap.
 func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
-	limit, _ := s.getRetentionLimits()
+	limit := s.backfill.limitBytes.Load()
 	budget := s.getBudget(limit)
 	hasBudget := budget > limit/minBudgetShare
 	state := &s.backfill

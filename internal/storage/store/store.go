@@ -102,6 +102,7 @@ type Store struct {
 	budget         *background.Budget
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
+	// A reader must not take engineMutex twice: a waiting Install blocks the second call.
 	importMutex      syncutil.Mutex   // guards staged and isImporting
 	maintenanceMutex syncutil.Mutex   // held while files are written, verified or removed
 	applyMutex       syncutil.Mutex   // held while the engine is ahead of the published state
