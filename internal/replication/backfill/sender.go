@@ -17,6 +17,9 @@ import (
 
 const (
 	maxReadBytes = 1 << 20
+	// The size of a message starts at firstMessageBytes and doubles each time it is reached.
+	// The requester keeps only whole messages, so a short-lived connection must carry the first ones.
+	firstMessageBytes = 16 << 10
 	// progressInterval is the longest time for which a leaf is not told of entries that were read for it.
 	progressInterval = time.Second
 )
@@ -32,6 +35,7 @@ type sender struct {
 	pending      *leaffilter.Batch // what a leaf lacks through scannedIndex; nil for a full replica
 	scannedIndex uint64
 	sendTime     time.Time
+	messageBytes int // the size at which the next message is full
 }
 
 func (s *sender) run(ctx context.Context) error {
@@ -46,7 +50,7 @@ func (s *sender) run(ctx context.Context) error {
 	if err := s.sendChecked(messageStart, wire.AppendUint(nil, afterTerm)); err != nil {
 		return err
 	}
-	s.scannedIndex = s.request.afterIndex
+	s.scannedIndex, s.messageBytes = s.request.afterIndex, firstMessageBytes
 	wasLeader := s.server.config.IsLeader()
 	for isLast := false; !isLast; {
 		var entries []wal.Entry
@@ -63,14 +67,31 @@ func (s *sender) run(ctx context.Context) error {
 		if hasUnsent && (isLast || time.Since(s.sendTime) >= progressInterval) {
 			entries = append(entries, s.pending.TakeEntry())
 		}
-		if len(entries) == 0 {
-			continue
-		}
-		if err := s.sendChecked(messageEntries, wal.EncodeEntries(entries)...); err != nil {
+		if err := s.sendEntries(entries); err != nil {
 			return err
 		}
 	}
 	return s.conn.WriteMessage(messageEnd)
+}
+
+// sendEntries splits entries into messages of at most s.messageBytes, or of one entry.
+func (s *sender) sendEntries(entries []wal.Entry) error {
+	for len(entries) > 0 {
+		entryCount, byteCount := 1, len(entries[0].Data)
+		for ; entryCount < len(entries); entryCount++ {
+			if byteCount += len(entries[entryCount].Data); byteCount > s.messageBytes {
+				break
+			}
+		}
+		if err := s.sendChecked(messageEntries, wal.EncodeEntries(entries[:entryCount])...); err != nil {
+			return err
+		}
+		if byteCount >= s.messageBytes {
+			s.messageBytes = min(2*s.messageBytes, maxReadBytes)
+		}
+		entries = entries[entryCount:]
+	}
+	return nil
 }
 
 // scanLog reads the next entries, and returns those that are due. A leaf's may stay in s.pending.

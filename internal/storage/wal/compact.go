@@ -59,6 +59,7 @@ func (l *Log) Compact(through uint64) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.compactionCount++
 	l.dropLocked(count, newest.last, nil)
 	return nil
 }

@@ -19,6 +19,8 @@ type HistoryWriter struct {
 	filter       []byte
 	isEventsOnly bool
 	base         entryID // the entry before the uncommitted ones
+	// compactionCount is that of the log when the writer was created.
+	compactionCount uint64
 
 	// The uncommitted segment. records.file is nil if there is none.
 	records writer
@@ -30,7 +32,9 @@ func (l *Log) NewHistoryWriter(afterIndex, afterTerm uint64, isEventsOnly bool) 
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
 	base := entryID{index: afterIndex, term: afterTerm}
-	return &HistoryWriter{log: l, filter: l.history.filter, isEventsOnly: isEventsOnly, base: base}
+	return &HistoryWriter{
+		log: l, filter: l.history.filter, isEventsOnly: isEventsOnly, base: base, compactionCount: l.compactionCount,
+	}
 }
 
 // Append writes entry, and commits if that fills a segment. Indexes may skip if the log is sparse or the
@@ -98,7 +102,7 @@ func (w *HistoryWriter) Commit() error {
 		return err
 	}
 	added := historySegment{view: sealed, base: w.base, isEventsOnly: w.isEventsOnly}
-	if err := w.log.addHistorySegment(added, w.filter); err != nil {
+	if err := w.log.addHistorySegment(added, w.filter, w.compactionCount); err != nil {
 		return err
 	}
 	w.records.file.Close() // its content is synced
@@ -137,7 +141,7 @@ func (w *HistoryWriter) Close() {
 	w.records, w.output = writer{}, nil
 }
 
-func (l *Log) addHistorySegment(added historySegment, filter []byte) error {
+func (l *Log) addHistorySegment(added historySegment, filter []byte, compactionCount uint64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	if err := l.checkWritable(); err != nil {
@@ -146,6 +150,10 @@ func (l *Log) addHistorySegment(added historySegment, filter []byte) error {
 	next := l.history
 	if !bytes.Equal(filter, next.filter) {
 		return errors.New("the log's filter changed while history was copied")
+	}
+	if compactionCount != l.compactionCount {
+		// The segment would turn the compacted entries into a gap, which would be copied only to be dropped again.
+		return fmt.Errorf("the log was compacted through index %d while older history was copied", l.base.index)
 	}
 	position := sort.Search(len(next.segments), func(candidate int) bool {
 		return next.segments[candidate].last.index > added.base.index

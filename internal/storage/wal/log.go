@@ -100,6 +100,8 @@ type Log struct {
 	recoveryMutex syncutil.Mutex // serializes RecoverUnreadableHistory; taken before the others
 	copiedCount   atomic.Uint64  // numbers the copied segments; no existing file has a higher number
 
+	compactionCount uint64 // calls of Compact that dropped a segment; written under manifestMutex and mutex
+
 	mutex      sync.RWMutex // guards the fields below; never held during I/O
 	base       entryID
 	views      []view // oldest first; the last is the active segment
