@@ -134,6 +134,13 @@ func WithPartialBatches() WatchOption {
 	return func(request *watchOptions) { request.yieldsPartial = true }
 }
 
+// EndAtOfflineGap ends the watch after 5 s at a range that its node has yet to copy, if the node is cut off.
+// [Error.OldestIndex] then has the next index that the node holds. The cluster may still have the range,
+// even if the error is [ErrCompacted].
+func EndAtOfflineGap() WatchOption {
+	return func(request *watchOptions) { request.EndsAtOfflineGap = true }
+}
+
 // Watch iterates over the puts and deletes of keys, with no gap or duplicate.
 // Unless an option sets the start, the call waits for one read of the log index, so
 // the watch has every write that begins after the call returns. The iteration

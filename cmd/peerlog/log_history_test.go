@@ -134,23 +134,32 @@ func TestLogReadExplainsWaitOnce(t *testing.T) {
 	require.Equal(t, "peerlog: waiting for log index 7, which the node has yet to copy from a peer\n", stderr.String())
 }
 
-func TestLogReadPrintsTheEventsAfterAGapAndFails(t *testing.T) {
+func startShortRetentionCluster(t *testing.T) (c commandLine, voter, leaf *devcluster.Node) {
 	configure := func(member *membership.Member, config *node.Config) {
 		if member.Role == membership.RoleVoter {
 			config.RetentionBytes = 16 << 20
 		}
 	}
-	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1, ConfigureNode: configure})
-	voter, leaf := c.cluster.FindByName("voter-1"), c.cluster.FindByName("leaf-1")
-	c.run(0, "log", "append", "truck/1/event", "before")
-	c.run(0, "wait", leaf.Name)
-	require.NoError(t, leaf.Stop())
+	c = startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1, ConfigureNode: configure})
+	return c, c.cluster.FindByName("voter-1"), c.cluster.FindByName("leaf-1")
+}
+
+// exceedRetention writes until voter has dropped its first log indexes.
+func (c commandLine) exceedRetention(voter *devcluster.Node) {
 	value := make([]byte, 1<<20)
 	_, _ = rand.Read(value)
 	for range 60 {
 		c.withStdin(string(value)).run(0, "put", "positions")
 	}
-	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 4 })
+	waitForNodeStatus(c.t, voter, func(status node.Status) bool { return status.OldestLogIndex > 4 })
+}
+
+func TestLogReadPrintsTheEventsAfterAGapAndFails(t *testing.T) {
+	c, voter, leaf := startShortRetentionCluster(t)
+	c.run(0, "log", "append", "truck/1/event", "before")
+	c.run(0, "wait", leaf.Name)
+	require.NoError(t, leaf.Stop())
+	c.exceedRetention(voter)
 	require.NoError(t, leaf.Start())
 	c.run(0, "log", "append", "truck/1/event", "after")
 	c.run(0, "wait", leaf.Name)
@@ -158,4 +167,28 @@ func TestLogReadPrintsTheEventsAfterAGapAndFails(t *testing.T) {
 	stdout, stderr := c.run(exitFailure, "log", "read", "truck/1/", "--node", leaf.Name)
 	require.Regexp(t, `(?s)before.*after`, stdout)
 	require.Contains(t, stderr, "log index 3 is compacted")
+
+	_, stderr = c.run(exitFailure, "log", "read", "truck/1/unused", "--node", leaf.Name)
+	require.NotContains(t, stderr, "the log starts")
+	for _, prefix := range []string{"truck/1/", "truck/1/unused"} {
+		_, stderr = c.run(exitFailure, "log", "read", prefix, "--events-only", "--node", leaf.Name)
+		require.Contains(t, stderr, "the events of log indexes 3 to")
+	}
+}
+
+func TestLocalLogReadPassesAGapThatAnOfflineLeafCannotCopy(t *testing.T) {
+	c, voter, leaf := startShortRetentionCluster(t)
+	c.run(0, "put", "truck/1/route", "north")
+	c.run(0, "wait", leaf.Name)
+	c.exceedRetention(voter)
+	c.run(0, "member", "update", leaf.Name, "--read", "truck/1/", "--read", "map/")
+	c.run(0, "log", "append", "truck/1/event", "retained")
+	c.run(0, "wait", leaf.Name)
+	require.NoError(t, voter.Stop())
+	require.NoError(t, leaf.Restart())
+
+	stdout, stderr := c.run(0, "log", "read", "truck/1/", "--node", leaf.Name, "--local")
+	require.Contains(t, stdout, "retained")
+	require.Contains(t, stderr, "cannot check log indexes 1 to")
+	require.NotContains(t, stderr, "not retained")
 }

@@ -5,7 +5,18 @@ import (
 	"errors"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/record"
 )
+
+// logGap is the missing range at which a watch has ended.
+type logGap struct {
+	cause          error
+	availableIndex uint64 // the first log index after it
+	// isAfterStart is set if a complete log index precedes it, which makes it an error.
+	isAfterStart bool
+	// isUnchecked is set if the node is offline, so that the cluster may still have the range.
+	isUnchecked bool
+}
 
 // printRetained prints everything that the log still has, and says on standard error where that starts.
 //
@@ -14,48 +25,132 @@ import (
 func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) error {
 	endIndex := p.flags.throughIndex
 	if isEventsOnly {
-		return p.printRetainedEvents(ctx, 1, endIndex)
+		gapErrors, err := p.printRetainedEvents(ctx, 1, endIndex)
+		return errors.Join(gapErrors, err)
 	}
 	var gapErrors error
 	for startIndex := uint64(1); startIndex <= endIndex; {
-		if startIndex > 1 && gapErrors == nil {
-			p.onStart = func() { p.printNote("the log starts at index %d; earlier changes are not retained", startIndex) }
-		}
-		err := p.printRange(ctx, startIndex, endIndex, client.WithAppended())
-		availableIndex, isMissing := getAvailableIndex(err, p.nextIndex)
-		if !isMissing {
+		gap, err := p.printUntilGap(ctx, startIndex, endIndex, false)
+		if gap.cause == nil {
 			return errors.Join(gapErrors, err)
 		}
-		if p.nextIndex > startIndex {
-			gapErrors, startIndex = errors.Join(gapErrors, err), p.nextIndex
+		if gap.isAfterStart {
+			gapErrors = errors.Join(gapErrors, gap.cause)
+			p.reportStart()
 		}
 		p.onStart = nil
-		if err := p.printRetainedEvents(ctx, startIndex, min(availableIndex-1, endIndex)); err != nil {
+		eventGapErrors, err := p.printRetainedEvents(ctx, p.nextIndex, min(gap.availableIndex-1, endIndex))
+		if gapErrors == nil {
+			gapErrors = eventGapErrors
+		}
+		if err != nil {
 			return errors.Join(gapErrors, err)
 		}
-		if startIndex = availableIndex; startIndex > endIndex && gapErrors == nil {
-			p.printNote("the log starts at index %d; earlier changes are not retained", startIndex)
+		if startIndex = gap.availableIndex; gapErrors == nil && !gap.isUnchecked {
+			p.onStart = func() {
+				p.printNote("the log starts at index %d; earlier changes are not retained", gap.availableIndex)
+			}
 		}
 	}
+	p.reportStart()
 	return gapErrors
 }
 
 // printRetainedEvents prints the appended events in [startIndex, endIndex], and names each gap between them.
-func (p *eventPrinter) printRetainedEvents(ctx context.Context, startIndex, endIndex uint64) error {
+// gapErrors has the gaps after the start of the log.
+func (p *eventPrinter) printRetainedEvents(ctx context.Context, startIndex, endIndex uint64) (gapErrors, err error) {
 	for startIndex <= endIndex {
-		err := p.printRange(ctx, startIndex, endIndex, client.OnlyAppended())
-		availableIndex, isMissing := getAvailableIndex(err, p.nextIndex)
-		if !isMissing {
-			return err
+		gap, err := p.printUntilGap(ctx, startIndex, endIndex, true)
+		if gap.cause == nil {
+			return gapErrors, err
+		}
+		if gap.isAfterStart {
+			gapErrors = errors.Join(gapErrors, gap.cause)
 		}
 		// The caller names a missing range that reaches from its start to its end.
-		isWholeRange := p.nextIndex == startIndex && availableIndex > endIndex
-		if !isWholeRange || endIndex == p.flags.throughIndex {
-			p.printNote("the events of log indexes %d to %d are not retained", p.nextIndex, availableIndex-1)
+		isWholeRange := p.nextIndex == startIndex && gap.availableIndex > endIndex
+		if gap.isUnchecked {
+			p.printNote("cannot check log indexes %d to %d: the node lacks them, and is cut off from the cluster",
+				p.nextIndex, gap.availableIndex-1)
+		} else if !isWholeRange || endIndex == p.flags.throughIndex {
+			p.printNote("the events of log indexes %d to %d are not retained", p.nextIndex, gap.availableIndex-1)
 		}
-		startIndex = availableIndex
+		startIndex = gap.availableIndex
 	}
-	return nil
+	return gapErrors, nil
+}
+
+// printUntilGap prints [startIndex, endIndex] up to its first gap, which then starts at p.nextIndex.
+// The gap is zero if there is none, or with an error.
+func (p *eventPrinter) printUntilGap(
+	ctx context.Context, startIndex, endIndex uint64, isEventsOnly bool,
+) (logGap, error) {
+	kinds := kindFlag{isEventsOnly: isEventsOnly}
+	err := p.printRange(ctx, startIndex, endIndex, p.addOfflineOption(kinds.getOption())...)
+	availableIndex, isMissing := p.getResumeIndex(err, p.nextIndex)
+	if !isMissing {
+		return logGap{}, err
+	}
+	hasWaited := p.stalledCount > 1 // the confirmation counts as one
+	gap := logGap{
+		cause: err, availableIndex: availableIndex, isAfterStart: p.nextIndex > startIndex,
+		isUnchecked: errors.Is(err, client.ErrUnavailable) || (hasWaited && p.isStale),
+	}
+	if gap.isAfterStart && isEventsOnly {
+		if gap.isAfterStart, err = p.hasCompleteIndex(ctx, p.nextIndex-1); err != nil {
+			return logGap{}, err
+		}
+	}
+	if !p.isConfirmed || hasWaited {
+		return gap, nil
+	}
+	// A watch reports no progress between its last event and the gap, so a binary search finds where that starts.
+	lowIndex := max(p.nextIndex, record.InitialLogIndex+1)
+	for logIndex, highIndex := lowIndex, availableIndex-1; lowIndex < highIndex; logIndex = (lowIndex + highIndex) / 2 {
+		switch isComplete, err := p.hasCompleteIndex(ctx, logIndex); {
+		case err != nil:
+			return logGap{}, err
+		case isComplete:
+			lowIndex, p.nextIndex, gap.isAfterStart = logIndex+1, logIndex+1, true
+		default:
+			highIndex = logIndex
+		}
+	}
+	return gap, nil
+}
+
+// hasCompleteIndex reports whether the log has logIndex with its puts and deletes.
+func (p *eventPrinter) hasCompleteIndex(ctx context.Context, logIndex uint64) (bool, error) {
+	options := p.addOfflineOption(client.FromIndex(logIndex), client.ThroughIndex(logIndex), client.WithPartialBatches())
+	for _, err := range p.in.client.WatchBatches(ctx, p.keys, options...) {
+		if _, isMissing := p.getResumeIndex(err, logIndex); isMissing {
+			return false, nil
+		}
+		// A reader of member changes needs no grant for any key.
+		if p.flags.isForMembers && errors.Is(err, client.ErrPermissionDenied) {
+			return false, nil
+		}
+		if err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// addOfflineOption keeps a local read from waiting for a range that an offline node cannot copy.
+func (p *eventPrinter) addOfflineOption(options ...client.WatchOption) []client.WatchOption {
+	if p.in.isLocal {
+		return append(options, client.EndAtOfflineGap())
+	}
+	return options
+}
+
+// getResumeIndex is getAvailableIndex, except that a local read also continues if no voter could be asked.
+func (p *eventPrinter) getResumeIndex(err error, missingIndex uint64) (availableIndex uint64, isMissing bool) {
+	if typed, ok := errors.AsType[*client.Error](err); ok && p.in.isLocal && errors.Is(err, client.ErrUnavailable) {
+		return typed.OldestIndex, typed.OldestIndex > missingIndex
+	}
+	return getAvailableIndex(err, missingIndex)
 }
 
 // getAvailableIndex returns the next available log index, if err says that the log lacks missingIndex.

@@ -23,6 +23,7 @@ const (
 	watchSince
 	watchAllowsPartial // from protocol version 2
 	watchMemberChanges
+	watchEndsAtOfflineGap
 	watchFieldsEnd
 )
 
@@ -39,6 +40,7 @@ func AppendWatchRequest(buffer []byte, readerVersion version.Protocol, request *
 		bitIf(request.OmitDeletes, watchOmitDeletes)|bitIf(request.PreviousValue, watchPreviousValue)|
 		bitIf(request.SinceUnixMillis != 0, watchSince)|
 		bitIf(request.IncludeMemberChanges && readerVersion >= version.V2, watchMemberChanges)|
+		bitIf(request.EndsAtOfflineGap && readerVersion >= version.V2, watchEndsAtOfflineGap)|
 		bitIf(request.AllowsPartial && readerVersion >= version.V2, watchAllowsPartial))
 	buffer = wire.AppendBytes(buffer, request.Key)
 	buffer = wire.AppendBytes(buffer, request.End)
@@ -68,6 +70,7 @@ func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
 		ProgressInterval: time.Duration(decoder.ReadInt()),
 	}
 	request.IncludeMemberChanges = fields.has(watchMemberChanges)
+	request.EndsAtOfflineGap = fields.has(watchEndsAtOfflineGap)
 	if fields.has(watchSince) {
 		request.SinceUnixMillis = decoder.ReadInt()
 	}

@@ -201,6 +201,8 @@ type WatchRequest struct {
 	PreviousValue bool
 	// AllowsPartial lets the node split one log index over several responses. A node of version 1 never does.
 	AllowsPartial bool
+	// EndsAtOfflineGap, of version 2, makes a node with no leader report a gap that it has yet to copy as compacted.
+	EndsAtOfflineGap bool
 	// ProgressInterval, if positive, sends an empty response when idle for that long.
 	ProgressInterval time.Duration
 }

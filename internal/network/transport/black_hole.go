@@ -2,6 +2,7 @@ package transport
 
 import (
 	"net"
+	"net/netip"
 	"sync"
 	"time"
 )
@@ -10,6 +11,8 @@ import (
 // whose first flights each exceed 1,400 bytes. Later connections to that IP address announce a smaller maximum
 // segment size, which limits both directions. Linux's own probing is off by default, and has no socket option.
 const (
+	// standardSegmentBytes fits an MTU of 1,500 bytes. A handshake does not show whether a path carries jumbo frames.
+	standardSegmentBytes = 1460
 	// reducedSegmentBytes fits the minimum MTU of IPv6, 1,280 bytes.
 	reducedSegmentBytes    = 1200
 	blackHoleCheckInterval = time.Second
@@ -41,6 +44,17 @@ func (s *blackHoleSet) addAddress(address string) {
 		s.ips = map[string]bool{}
 	}
 	s.ips[ip] = true
+}
+
+// chooseSegmentBytes returns the maximum segment size for address, or 0 for the default of loopback.
+func (n tcpNetwork) chooseSegmentBytes(address string) int {
+	if n.blackHoles.containsAddress(address) {
+		return reducedSegmentBytes
+	}
+	if parsed, err := netip.ParseAddrPort(address); err == nil && parsed.Addr().IsLoopback() {
+		return 0
+	}
+	return standardSegmentBytes
 }
 
 // handshakeWatcher is a Network that adapts its later dials to a handshake that stalls.

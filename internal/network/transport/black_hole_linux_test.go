@@ -73,3 +73,27 @@ func TestSilentPeerIsNotTakenForAnMTUBlackHole(t *testing.T) {
 	time.Sleep(blackHoleCheckInterval * 3 / 2)
 	require.False(t, network.blackHoles.containsAddress(dialed.RemoteAddr().String()))
 }
+
+func TestRemoteConnectionUsesNoJumboFrames(t *testing.T) {
+	t.Parallel()
+	network := newTCPNetwork()
+	listener, err := network.Listen("127.0.0.1:0")
+	require.NoError(t, err)
+	defer listener.Close()
+	// The remote address only selects the options. Loopback stands for an interface with a large MTU.
+	dialed, err := network.newDialer("192.0.2.1:7100").DialContext(t.Context(), "tcp", listener.Addr().String())
+	require.NoError(t, err)
+	defer dialed.Close()
+	accepted, err := listener.Accept()
+	require.NoError(t, err)
+	defer accepted.Close()
+	for _, conn := range []net.Conn{dialed, accepted} {
+		var segmentBytes int
+		controlSocket(conn, func(descriptor int) {
+			segmentBytes, err = unix.GetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG)
+		})
+		require.NoError(t, err)
+		require.Greater(t, segmentBytes, reducedSegmentBytes)
+		require.LessOrEqual(t, segmentBytes, 1460)
+	}
+}

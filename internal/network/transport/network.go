@@ -40,11 +40,17 @@ func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) 
 }
 
 func (n tcpNetwork) dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	dialer := net.Dialer{KeepAlive: -1, Control: configureSocket}
-	if n.blackHoles.containsAddress(address) {
-		dialer.Control = configureReducedSocket
+	return n.newDialer(address).DialContext(ctx, "tcp", address)
+}
+
+func (n tcpNetwork) newDialer(address string) *net.Dialer {
+	dialer := &net.Dialer{KeepAlive: -1, Control: configureSocket}
+	if segmentBytes := n.chooseSegmentBytes(address); segmentBytes != 0 {
+		dialer.Control = func(network, address string, socket syscall.RawConn) error {
+			return errors.Join(configureSocket(network, address, socket), limitSegmentBytes(socket, segmentBytes))
+		}
 	}
-	return dialer.DialContext(ctx, "tcp", address)
+	return dialer
 }
 
 // Listen sets the socket options on the listener; accepted sockets inherit them.

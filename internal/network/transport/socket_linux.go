@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"errors"
 	"net"
 	"syscall"
 	"time"
@@ -30,11 +29,11 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	})
 }
 
-// configureReducedSocket is configureSocket for a path that drops large packets.
-func configureReducedSocket(network, address string, socket syscall.RawConn) error {
-	return errors.Join(configureSocket(network, address, socket), socket.Control(func(descriptor uintptr) {
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, reducedSegmentBytes)
-	}))
+// limitSegmentBytes sets the maximum segment size of both directions, before socket connects.
+func limitSegmentBytes(socket syscall.RawConn, segmentBytes int) error {
+	return socket.Control(func(descriptor uintptr) {
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_MAXSEG, segmentBytes)
+	})
 }
 
 // checkBBR returns the reason why sockets cannot use BBR, or nil.

@@ -10,7 +10,7 @@ import (
 
 func configureSocket(_, _ string, _ syscall.RawConn) error { return nil }
 
-func configureReducedSocket(_, _ string, _ syscall.RawConn) error { return nil }
+func limitSegmentBytes(syscall.RawConn, int) error { return nil }
 
 func checkBBR() error { return errors.ErrUnsupported }
 

@@ -28,6 +28,9 @@ func (s *Service) Watch(
 		return err
 	}
 	defer s.limits.watches.Release(caller.Key, 1)
+	if request.EndsAtOfflineGap {
+		ctx = watch.WithLeaderCheck(ctx, s.HasLeader)
+	}
 	return s.watchLog(ctx, caller, request, func(response *protocol.WatchResponse) error {
 		if len(response.Events) == 0 && !s.HasLeader() {
 			response = &protocol.WatchResponse{LogIndex: response.LogIndex, IsStale: true}

@@ -50,6 +50,10 @@ func (w *watcher) waitForRaftIndex(ctx context.Context) (uint64, error) {
 				return 0, err
 			}
 		case <-timeout.C:
+			gap, hasBounds := errors.AsType[store.PendingGapError](err)
+			if hasLeader, isSet := ctx.Value(leaderCheckKey{}).(func() bool); hasBounds && isSet && !hasLeader() {
+				return 0, protocol.NewCompactedError(gap.FirstIndex, gap.LastIndex+1)
+			}
 			return 0, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 		case <-ctx.Done():
 			return 0, context.Cause(ctx)

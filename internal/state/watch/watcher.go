@@ -29,6 +29,14 @@ func WithoutBackfillWait(ctx context.Context) context.Context {
 	return context.WithValue(ctx, gapKey{}, true)
 }
 
+type leaderCheckKey struct{}
+
+// WithLeaderCheck returns a context for Watch. A wait for the backfill that times out while
+// hasLeader returns false ends the watch with CodeCompacted, instead of CodeUnavailable.
+func WithLeaderCheck(ctx context.Context, hasLeader func() bool) context.Context {
+	return context.WithValue(ctx, leaderCheckKey{}, hasLeader)
+}
+
 // watcher is the state of one call of Watch, used by the caller's goroutine only.
 type watcher struct {
 	hub     *Hub

@@ -12,6 +12,15 @@ import (
 // ErrBackfillPending reports a log index that this node lacks, and expects to copy from a peer.
 var ErrBackfillPending = errors.New("this node is still copying that part of the log")
 
+// PendingGapError wraps ErrBackfillPending, and names the log indexes from the requested one to the end of its gap.
+type PendingGapError struct{ FirstIndex, LastIndex uint64 }
+
+func (e PendingGapError) Error() string {
+	return fmt.Sprintf("log indexes %d to %d are not readable yet: %v", e.FirstIndex, e.LastIndex, ErrBackfillPending)
+}
+
+func (PendingGapError) Unwrap() error { return ErrBackfillPending }
+
 // ListRanges returns the Raft indexes that the history and the applied log hold; see wal.Log.ListRanges.
 func (s *Store) ListRanges() []wal.Range {
 	s.engineMutex.RLock() // an install resets the log before it moves the position
@@ -139,7 +148,7 @@ func (s *Store) searchRanges(
 		}
 	}
 	if s.isBackfillPending(ranges, afterIndex, next, logIndex) {
-		return 0, fmt.Errorf("log indexes %d to %d are not readable yet: %w", logIndex, next.LogIndex, ErrBackfillPending)
+		return 0, PendingGapError{FirstIndex: logIndex, LastIndex: next.LogIndex}
 	}
 	return 0, protocol.NewCompactedError(logIndex, next.LogIndex+1)
 }
