@@ -12,8 +12,12 @@ either direction or both.
 A later tester began the drops after a relayed node had connected. Its control connection survived, and its end of each circuit was not watched, so it stayed unreachable.
 That end is now watched too.
 
+Another tester used hosts with jumbo frames and a path of 8,500 bytes. The handshake fitted, and the first large value stopped the feed for good.
+Every connection outside loopback now announces at most 1,460 bytes, so its handshake already sends the largest packet that it will use.
+
 **Limit.** It works on Linux, and for paths that carry 1,280 bytes.
 
 **Cost.** Heavy loss during a handshake has the same effect, and the process keeps the smaller segments for that address until it restarts.
+A network with jumbo frames carries up to six times as many packets for large transfers; the effect on throughput was not measured.
 
-**Tests.** `TestDialPassesAnMTUBlackHole`, `TestCircuitTargetPassesAnMTUBlackHoleThatBeginsLater` and `TestSilentPeerIsNotTakenForAnMTUBlackHole`.
+**Tests.** `TestRemoteConnectionUsesNoJumboFrames`, `TestDialPassesAnMTUBlackHole`, `TestCircuitTargetPassesAnMTUBlackHoleThatBeginsLater` and `TestSilentPeerIsNotTakenForAnMTUBlackHole`.
