@@ -187,8 +187,8 @@ func TestLocalLogReadPassesAGapThatAnOfflineLeafCannotCopy(t *testing.T) {
 	require.NoError(t, voter.Stop())
 	require.NoError(t, leaf.Restart())
 
-	stdout, stderr := c.run(0, "log", "read", "truck/1/", "--node", leaf.Name, "--local")
+	stdout, stderr := c.run(exitFailure, "log", "read", "truck/1/", "--node", leaf.Name, "--local")
 	require.Contains(t, stdout, "retained")
-	require.Contains(t, stderr, "cannot check log indexes 1 to")
+	require.Contains(t, stderr, "cannot check the range before log index")
 	require.NotContains(t, stderr, "not retained")
 }

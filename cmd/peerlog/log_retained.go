@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -14,7 +15,7 @@ type logGap struct {
 	availableIndex uint64 // the first log index after it
 	// isAfterStart is set if a complete log index precedes it, which makes it an error.
 	isAfterStart bool
-	// isUnchecked is set if the node is offline, so that the cluster may still have the range.
+	// isUnchecked is set if the node is offline, so that the cluster may still have the range. That is an error too.
 	isUnchecked bool
 }
 
@@ -34,7 +35,7 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 		if gap.cause == nil {
 			return errors.Join(gapErrors, err)
 		}
-		if gap.isAfterStart {
+		if gap.isAfterStart || gap.isUnchecked {
 			gapErrors = errors.Join(gapErrors, gap.cause)
 			p.reportStart()
 		}
@@ -46,7 +47,7 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 		if err != nil {
 			return errors.Join(gapErrors, err)
 		}
-		if startIndex = gap.availableIndex; gapErrors == nil && !gap.isUnchecked {
+		if startIndex = gap.availableIndex; gapErrors == nil {
 			p.onStart = func() {
 				p.printNote("the log starts at index %d; earlier changes are not retained", gap.availableIndex)
 			}
@@ -64,15 +65,12 @@ func (p *eventPrinter) printRetainedEvents(ctx context.Context, startIndex, endI
 		if gap.cause == nil {
 			return gapErrors, err
 		}
-		if gap.isAfterStart {
+		if gap.isAfterStart || gap.isUnchecked {
 			gapErrors = errors.Join(gapErrors, gap.cause)
 		}
 		// The caller names a missing range that reaches from its start to its end.
 		isWholeRange := p.nextIndex == startIndex && gap.availableIndex > endIndex
-		if gap.isUnchecked {
-			p.printNote("cannot check log indexes %d to %d: the node lacks them, and is cut off from the cluster",
-				p.nextIndex, gap.availableIndex-1)
-		} else if !isWholeRange || endIndex == p.flags.throughIndex {
+		if !gap.isUnchecked && (!isWholeRange || endIndex == p.flags.throughIndex) {
 			p.printNote("the events of log indexes %d to %d are not retained", p.nextIndex, gap.availableIndex-1)
 		}
 		startIndex = gap.availableIndex
@@ -95,6 +93,11 @@ func (p *eventPrinter) printUntilGap(
 	gap := logGap{
 		cause: err, availableIndex: availableIndex, isAfterStart: p.nextIndex > startIndex,
 		isUnchecked: errors.Is(err, client.ErrUnavailable) || (hasWaited && p.isStale),
+	}
+	if gap.isUnchecked {
+		gap.cause = fmt.Errorf("cannot check the range before log index %d: the node lacks it, and is offline",
+			availableIndex)
+		return gap, nil
 	}
 	if gap.isAfterStart && isEventsOnly {
 		if gap.isAfterStart, err = p.hasCompleteIndex(ctx, p.nextIndex-1); err != nil {

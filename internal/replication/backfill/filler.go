@@ -116,8 +116,15 @@ func (f *Filler) run(ctx context.Context) {
 		case err == nil && !f.config.IsCurrent():
 			retryDue = time.After(currentPollInterval)
 		default:
+			receivedBytes := f.receivedBytes.Load()
 			if err == nil {
 				err = f.fillGap(ctx, chooseGap(gaps))
+			}
+			// A link that breaks often still makes progress. A local failure, such as a full disk, changes no gap.
+			if err != nil && f.receivedBytes.Load() > receivedBytes {
+				if remaining, _ := f.config.Store.ListGaps(); !slices.Equal(remaining, gaps) {
+					retryDelay = minRetryDelay
+				}
 			}
 			if err == nil {
 				retryDelay = minRetryDelay

@@ -40,7 +40,7 @@ const (
 	UnlimitedBytes = math.MaxInt64 / 4
 )
 
-// DiskSpace is the state of a store's disk.
+// DiskSpace is the state of a store's disk. If the log has its own file system, the fields describe the other one.
 type DiskSpace struct {
 	// CapacityBytes is the store's files plus the free space, so it leaves out what other programs use.
 	CapacityBytes int64
@@ -50,13 +50,29 @@ type DiskSpace struct {
 	WorkingBytes int64
 
 	totalBytes, checkpointBytes int64
+	usedBytes                   int64      // by the log and the state together
+	logSpace                    *DiskSpace // nil unless the log has its own file system
 }
 
 // GetHeadroomBytes returns how much the store may still grow. It may be negative.
-func (d DiskSpace) GetHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
+func (d DiskSpace) GetHeadroomBytes() int64 {
+	return min(d.getOwnHeadroomBytes(), d.getLogSpace().getOwnHeadroomBytes())
+}
+
+func (d DiskSpace) getOwnHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
+
+// getLogSpace returns the state of the file system that holds the log.
+func (d DiskSpace) getLogSpace() DiskSpace {
+	if d.logSpace != nil {
+		return *d.logSpace
+	}
+	return d
+}
 
 // isLow starts above the working space, so that garbage is collected before it causes a refusal.
-func (d DiskSpace) isLow() bool { return d.GetHeadroomBytes() < d.WorkingBytes/2 }
+func (d DiskSpace) isLow() bool {
+	return d.getOwnHeadroomBytes() < d.WorkingBytes/2 || (d.logSpace != nil && d.logSpace.isLow())
+}
 
 type diskSpaceState struct {
 	// quotaBytes, if not 0, is the size at which the store exceeded a quota that the file system does not report.
@@ -84,19 +100,43 @@ func (s *Store) GetDiskSpace() DiskSpace {
 	if err != nil { // not every file system reports its usage
 		return space
 	}
-	usedBytes := s.log.Size() + s.log.GetHistoryBytes() + statistics.FileBytes + s.diskSpace.reserveBytes.Load()
-	space.totalBytes, space.FreeBytes = int64(usage.TotalBytes), int64(usage.AvailBytes)+s.log.GetObsoleteBytes()
-	if quotaBytes := s.diskSpace.quotaBytes.Load(); quotaBytes != 0 {
-		space.totalBytes, space.FreeBytes = quotaBytes, min(space.FreeBytes, max(quotaBytes-usedBytes, 0))
+	logBytes, stateBytes := s.log.Size()+s.log.GetHistoryBytes(), statistics.FileBytes+s.diskSpace.reserveBytes.Load()
+	measureSpace := func(usage vfs.DiskUsage, fileBytes, obsoleteBytes int64) DiskSpace {
+		d := DiskSpace{totalBytes: int64(usage.TotalBytes), usedBytes: logBytes + stateBytes}
+		d.FreeBytes = int64(usage.AvailBytes) + obsoleteBytes
+		if quotaBytes := s.diskSpace.quotaBytes.Load(); quotaBytes != 0 {
+			d.totalBytes, d.FreeBytes = quotaBytes, min(d.FreeBytes, max(quotaBytes-d.usedBytes, 0))
+		}
+		d.CapacityBytes = fileBytes + d.FreeBytes
+		cleaningBytes := max(d.CapacityBytes/capacityToWorkingSpaceRatio, min(minWorkingBytes, d.CapacityBytes/8))
+		d.WorkingBytes = min(cleaningBytes, maxWorkingBytes)
+		return d
 	}
-	space.CapacityBytes = usedBytes + space.FreeBytes
+	if logUsage, isSeparate := s.getSeparateLogUsage(usage); isSeparate {
+		space = measureSpace(usage, stateBytes, 0)
+		space.logSpace = new(measureSpace(logUsage, logBytes, s.log.GetObsoleteBytes()))
+	} else {
+		space = measureSpace(usage, logBytes+stateBytes, s.log.GetObsoleteBytes())
+	}
 	// A checkpoint is written beside the previous one. The estimate has the user keys; the rest is for
 	// the location of each value, and for the system keys, which are short.
 	const extraBytesPerKey = 32
 	space.checkpointBytes = s.diskSpace.userKeyBytes.Load() + statistics.KeyCount*extraBytesPerKey
-	cleaningBytes := max(space.CapacityBytes/capacityToWorkingSpaceRatio, min(minWorkingBytes, space.CapacityBytes/8))
-	space.WorkingBytes = min(cleaningBytes, maxWorkingBytes) + space.checkpointBytes
+	space.WorkingBytes += space.checkpointBytes
 	return space
+}
+
+// getSeparateLogUsage returns the usage of the log's file system, if that is not the one with stateUsage.
+func (s *Store) getSeparateLogUsage(stateUsage vfs.DiskUsage) (usage vfs.DiskUsage, isSeparate bool) {
+	usage, err := s.directory.FS.GetDiskUsage(s.log.GetDirectory())
+	if err != nil {
+		return usage, false
+	}
+	if usage.TotalBytes != stateUsage.TotalBytes { // a project quota has its own size on a shared device
+		return usage, true
+	}
+	info, err := s.directory.FS.Stat(s.log.GetDirectory())
+	return usage, err == nil && info.DeviceID() != s.directoryInfo.DeviceID()
 }
 
 // LacksSpaceForCatchUp reports whether a peer has begun to fill the store, and the rest does not fit.
@@ -111,7 +151,8 @@ func (s *Store) LacksSpaceForCatchUp() bool {
 	}
 	s.importMutex.Unlock()
 	hasBegun := staged.chunkCount > 0 || s.Position().RaftIndex > 0
-	return hasBegun && s.GetDiskSpace().GetHeadroomBytes() < staged.totalBytes-staged.doneBytes
+	space := s.GetDiskSpace()
+	return hasBegun && (space.GetHeadroomBytes() < 0 || space.getOwnHeadroomBytes() < staged.totalBytes-staged.doneBytes)
 }
 
 // estimateKeyBytes samples the index, which is too slow for every GetDiskSpace. It needs maintenanceMutex.
@@ -177,7 +218,7 @@ func (s *Store) growReserve() error {
 		}
 	}
 	grownBytes := neededBytes + neededBytes/4 // so that it grows rarely
-	if neededBytes <= currentBytes || space.GetHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
+	if neededBytes <= currentBytes || space.getOwnHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
 		return nil
 	}
 	if err := s.allocateReserve(grownBytes); err != nil {
@@ -202,8 +243,7 @@ func ReleaseReserve(fileSystem vfs.FS, directory string) error {
 // handleFullDisk responds to cause, for which disk.IsFull holds. It needs maintenanceMutex.
 func (s *Store) handleFullDisk(cause error) error {
 	if errors.Is(cause, syscall.EDQUOT) {
-		space := s.GetDiskSpace()
-		s.diskSpace.quotaBytes.Store(max(space.CapacityBytes-space.FreeBytes, 1))
+		s.diskSpace.quotaBytes.Store(max(s.GetDiskSpace().usedBytes, 1))
 		s.diskSpace.quotaExpiry = time.Now().Add(quotaLifetime)
 	}
 	return s.releaseReserve()

@@ -38,9 +38,9 @@ type maintenanceState struct {
 }
 
 func (s *Store) startMaintenance() {
-	capacityBytes := s.GetDiskSpace().CapacityBytes
-	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(capacityBytes))
-	s.log.SetDiskCapacity(capacityBytes)
+	space := s.GetDiskSpace()
+	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(space.CapacityBytes))
+	s.log.SetDiskCapacity(space.getLogSpace().CapacityBytes)
 	if s.log.Size() < minLogBytesForReserve {
 		_ = s.growReserve() // a new store may close before its first round, which repeats this and reports the error
 	}
@@ -118,7 +118,7 @@ func (s *Store) failUnlessDetached(err error) error {
 
 func (s *Store) runRound(ctx context.Context) error {
 	space := s.GetDiskSpace()
-	s.log.SetDiskCapacity(space.CapacityBytes)
+	s.log.SetDiskCapacity(space.getLogSpace().CapacityBytes)
 	if err := s.releaseReserveIfFull(space); err != nil {
 		return err
 	}
@@ -275,7 +275,7 @@ func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
 		const unlimitedBytes = 1 << 60 // sums of limits do not overflow
 		return unlimitedBytes, unlimitedBytes
 	}
-	space := s.GetDiskSpace()
+	space := s.GetDiskSpace().getLogSpace()
 	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
 	// With half of the reserve free, as under a hold, space must not count as low.
 	reserve := max(min(space.totalBytes/10, maxFreeReserveBytes), 3*space.WorkingBytes)

@@ -314,3 +314,6 @@ func (l *Log) Segments() []Segment {
 func newCorruptionError(path, format string, arguments ...any) error {
 	return fmt.Errorf("%w: %s: %s", ErrCorrupt, path, fmt.Sprintf(format, arguments...))
 }
+
+// GetDirectory returns the path of the log's directory.
+func (l *Log) GetDirectory() string { return l.options.Directory }

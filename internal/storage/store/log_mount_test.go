@@ -1,0 +1,48 @@
+package store_test
+
+import (
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// mountedDisks reports each directory of totalBytes as a file system of that size.
+type mountedDisks struct {
+	vfs.FS
+	totalBytes map[string]int64
+}
+
+func (d mountedDisks) GetDiskUsage(path string) (vfs.DiskUsage, error) {
+	names, err := d.List(path)
+	freeBytes := d.totalBytes[path]
+	for _, name := range names {
+		if info, err := d.Stat(d.PathJoin(path, name)); err == nil {
+			freeBytes -= info.Size()
+		}
+	}
+	return vfs.DiskUsage{TotalBytes: uint64(d.totalBytes[path]), AvailBytes: uint64(max(freeBytes, 0))}, err
+}
+
+func TestRetentionMeasuresTheFileSystemOfTheLog(t *testing.T) {
+	const smallBytes, writtenBytes, largeBytes, valueBytes = 8 << 20, 12 << 20, 1 << 30, 32 << 10
+	for logBytes, stateBytes := range map[int64]int64{smallBytes: largeBytes, largeBytes: smallBytes} {
+		runInBubble(t, func(t *testing.T) {
+			disks := &mountedDisks{vfs.NewMem(), map[string]int64{"data/log": logBytes, "data/state": stateBytes}}
+			replica := newReplica(t, store.Options{FS: disks})
+			for index := range writtenBytes / valueBytes {
+				require.NoError(t, commitChanges(replica, newRandomPut(strconv.Itoa(index%10), valueBytes)))
+				time.Sleep(20 * time.Millisecond)
+			}
+			time.Sleep(10 * time.Second)
+			require.Equal(t, logBytes > writtenBytes, replica.Log.Size() > writtenBytes, "log disk of %d bytes", logBytes)
+			headroomBytes := replica.GetDiskSpace().GetHeadroomBytes()
+			require.Positive(t, headroomBytes)
+			require.Less(t, headroomBytes, int64(smallBytes))
+		})
+	}
+}
