@@ -5,6 +5,7 @@
 **Cause.** The source sent each read of 1 MiB as one message, and the requester keeps only whole messages. Followers and voters had the same problem.
 
 **Fix.** The messages of a fetch start at 16 KiB and double up to 1 MiB, as those of snapshots and watches do.
+The delay between attempts also grew to 5 s although each made progress, so an attempt that shortens a gap now resets it.
 
 **Cost.** A fetch has about six more messages. A single entry is still never split.
 
