@@ -17,7 +17,11 @@ import (
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
-const waitPollInterval = 200 * time.Millisecond
+const (
+	waitPollInterval = 200 * time.Millisecond
+	// initialMaxPassDuration limits the age of the voters' answers when wait returns.
+	initialMaxPassDuration = time.Second
+)
 
 func newWaitCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -65,17 +69,42 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	if err != nil {
 		return err
 	}
+	waitForMember := func(member client.Member) error {
+		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, list.Version) }
+		return pollUntilReady(ctx, progress, member.Name, check)
+	}
 	var readyNames []string
 	for _, member := range members {
-		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, list.Version) }
-		if err := pollUntilReady(ctx, progress, member.Name, check); err != nil {
+		if err := waitForMember(member); err != nil {
 			return err
 		}
 		readyNames = append(readyNames, member.Name)
 	}
 	waitForReports(ctx, members, in.collectView)
+	if err := recheckVoters(members, waitForMember); err != nil {
+		return err
+	}
 	in.printResult(map[string]any{"log_index": logIndex, "nodes": readyNames}, "ready at log index %d: %s", logIndex, strings.Join(readyNames, ", "))
 	return nil
+}
+
+// recheckVoters calls waitForMember for the voters of members until one pass is short, because a voter may fail
+// during the wait for another node. The limit doubles with each pass, so that a slow link also meets it.
+func recheckVoters(members []client.Member, waitForMember func(client.Member) error) error {
+	for maxDuration := initialMaxPassDuration; ; maxDuration *= 2 {
+		startTime := time.Now()
+		for _, member := range members {
+			if member.Role != client.RoleVoter {
+				continue
+			}
+			if err := waitForMember(member); err != nil {
+				return err
+			}
+		}
+		if time.Since(startTime) <= maxDuration {
+			return nil
+		}
+	}
 }
 
 // selectReplicas returns the members with names, or with no names the voters.

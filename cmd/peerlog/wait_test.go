@@ -2,6 +2,8 @@ package main
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -24,4 +26,29 @@ func TestWaitCoversMemberChanges(t *testing.T) {
 	defer in.client.Close()
 	err = checkCaughtUp(t.Context(), in, c.cluster.FindByName("leaf-1").Member, 0, 3)
 	require.EqualError(t, err, "it has version 2 of the member list, expected 3")
+}
+
+func TestWaitNoticesAVoterThatFailsAfterItsCheck(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	first, last := c.cluster.Nodes[0], c.cluster.Nodes[2]
+	require.NoError(t, last.Stop())
+	c.run(0, "wait", first.Name)
+	wait, _ := c.start("wait", first.Name, last.Name, "--timeout", "8s")
+	time.Sleep(time.Second) // for the check of first; if that comes later, the command fails as well
+	first.Kill()
+	require.NoError(t, last.Start())
+	require.Error(t, wait.Wait())
+	require.Equal(t, exitFailure, wait.ProcessState.ExitCode())
+}
+
+func TestRecheckOfVotersEndsOnASlowLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		checkCount := 0
+		require.NoError(t, recheckVoters([]client.Member{{Role: client.RoleVoter}}, func(client.Member) error {
+			checkCount++
+			time.Sleep(3 * initialMaxPassDuration)
+			return nil
+		}))
+		require.Equal(t, 3, checkCount)
+	})
 }
