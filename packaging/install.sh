@@ -21,21 +21,35 @@ refuse_install() {
 	exit 1
 }
 
-get_setting() { printf '%s\n' "$settings" | sed -n "s/^$1 = .\(.*\).\$/\1/p"; }
+# Prints setting $1 from the output $2 of --print-config.
+get_setting() { printf '%s\n' "$2" | sed -n "s/^$1 = .\(.*\).\$/\1/p"; }
 
-# Prints where a path of the configuration leads once that is installed.
-get_installed_path() {
-	case $1 in
-	"$directory"/*) echo "$state${1#"$directory"}" ;;
-	*) echo "$1" ;;
-	esac
-}
+# Prints where the path of setting $1 leads once the configuration is installed. A relative path may lead out of
+# $directory, so it is resolved from a copy of node.toml at $state below a temporary root.
+get_installed_path() (
+	temporary_root=$(mktemp -d)
+	trap 'rm -rf "$temporary_root"' EXIT
+	temporary_root=$(realpath "$temporary_root")
+	config_copy=$temporary_root$(realpath -ms "$state")/node.toml
+	install -D "$directory/node.toml" "$config_copy"
+	installed_settings=$("$release/peerlog" node --config "$config_copy" --print-config)
+	path=$(get_setting "$1" "$installed_settings")
+	echo "${path#"$temporary_root"}"
+)
 
 # Installs file $2 as $3 with mode $1. A power loss leaves the old file or the new one.
 replace_file() {
 	install -D -m "$1" "$2" "$3.installing"
 	sync "$3.installing"
 	mv -f "$3.installing" "$3"
+}
+
+# Runs find, with the arguments after $1, on the entries of the data directory $1 other than owner.json.
+find_data_entries() {
+	data_directory=$1
+	shift
+	find "$data_directory/" -mindepth 1 -maxdepth 1 \
+		! -name 'old-*' ! -name .installing ! -name lost+found ! -name owner.json "$@"
 }
 
 # Moves the data directory $1 to $2. If $data is a mount point, it moves the entries. owner.json goes last:
@@ -46,8 +60,7 @@ move_data() {
 		return
 	fi
 	mkdir -p "$2"
-	find "$1/" -mindepth 1 -maxdepth 1 ! -name 'old-*' ! -name .installing ! -name lost+found ! -name owner.json \
-		-exec mv -t "$2" {} +
+	find_data_entries "$1" -exec mv -t "$2" {} +
 	sync --file-system "$2"
 	[ ! -e "$1/owner.json" ] || mv "$1/owner.json" "$2/"
 	[ "$1" = "$data" ] || rmdir "$1"
@@ -55,9 +68,9 @@ move_data() {
 
 # Every check precedes the first change, so that a refusal leaves the old process running.
 settings=$("$release/peerlog" node --config "$directory/node.toml" --print-config)
-data=$(get_installed_path "$(get_setting data_dir)")
-key_file=$(get_setting key_file)
-installed_key_file=$(get_installed_path "$key_file")
+data=$(get_installed_path data_dir)
+key_file=$(get_setting key_file "$settings")
+installed_key_file=$(get_installed_path key_file)
 [ -e "$key_file" ] || key_file=$installed_key_file
 key=$("$release/peerlog" keygen --show "$key_file")
 
@@ -69,7 +82,7 @@ is_data_current=
 owner_file=$data/owner.json
 [ -e "$owner_file" ] || owner_file=$data/restored/owner.json
 if [ -e "$owner_file" ]; then
-	if grep -q "$(get_setting cluster_id)" "$owner_file" && grep -q "$key" "$owner_file"; then
+	if grep -q "$(get_setting cluster_id "$settings")" "$owner_file" && grep -q "$key" "$owner_file"; then
 		is_data_current=yes
 	else
 		conflict="$data belongs to another cluster or key"
@@ -79,6 +92,14 @@ elif [ -e "$directory/data" ] && [ -z "$replaces_data" ]; then
 fi
 if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
 	refuse_install "$conflict. Check the directory, or pass --replace-data to move the old key and data aside."
+fi
+# A symbolic link stays, and its target is replaced, so that the new data is on the same disk.
+# The node's user can change the link, so root must not move a target with unrelated files.
+if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
+	data=$(realpath -m "$data")
+	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data")" ]; }; then
+		refuse_install "data_dir is a symbolic link to $data, which is neither empty nor the data of a node."
+	fi
 fi
 # A move would carry such a mount along, and the next boot would put the old files over the new ones.
 if [ -n "$replaces_data" ] && [ -z "$is_data_current" ]; then
@@ -111,6 +132,8 @@ if mountpoint -q "$data"; then
 	staged=$data/.installing
 fi
 if [ -n "$replaces_data" ] && [ -e "$directory/data" ]; then
+	# Elsewhere, a missing parent may be a disk that is not mounted.
+	case $data in "$(dirname "$state")"/*) (umask 022 && mkdir -p "$old_parent") ;; esac
 	rm -rf "$staged"
 	cp -r "$directory/data" "$staged"
 	sync --file-system "$staged"

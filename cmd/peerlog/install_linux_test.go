@@ -124,3 +124,35 @@ func TestDeployFailsIfTheNodeExitsAtOnce(t *testing.T) {
 	w.requireFailure(`./deploy.sh host second/voter-2`, "did not start")
 	w.run(`grep "address already in use" $HOSTS/voter-2.log; test ! -e second/voter-2/permit.toml`)
 }
+
+func TestDeployReplacesDataOutsideTheNodeDirectory(t *testing.T) {
+	for layout, command := range map[string]string{
+		"relative": `sed -i "s#^data_dir.*#data_dir = '../disk/data'#" restored/voter-1/node.toml`,
+		"symlink":  `ln -s ../disk/data $STATE/data`,
+	} {
+		t.Run(layout, func(t *testing.T) {
+			w := startDeployedVoter(t)
+			w.run(`peerlog backup monday.backup
+				peerlog put job second
+				peerlog restore --from monday.backup --dir restored
+				for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
+				ssh host systemctl stop peerlog@voter-1
+				mkdir $STATE/../disk
+				mv $STATE/data $STATE/../disk/
+				` + command + `
+				./deploy.sh host restored/voter-1 --replace-data
+				test "$(peerlog get job --config restored/admin/client.toml)" = first
+				test -e $STATE/../disk/old-*/data/owner.json
+				test -e $STATE/../disk/data/owner.json`)
+		})
+	}
+}
+
+func TestDeployRefusesToReplaceUnrelatedFilesBehindALink(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`ssh host systemctl stop peerlog@voter-1
+		mkdir unrelated; touch unrelated/file
+		rm -r $STATE/data; ln -s "$PWD/unrelated" $STATE/data`)
+	w.requireFailure(`./deploy.sh host cluster/voter-1 --replace-data`, "neither empty nor the data of a node")
+	w.run(`test -e unrelated/file`)
+}
