@@ -1,6 +1,8 @@
 package client
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"os"
 	"strconv"
@@ -36,6 +38,19 @@ func (c *Client) saveFence() error {
 	}
 	if err := configfile.Replace(c.fenceFile, fmt.Appendln(nil, fence.Epoch), 0o644); err != nil {
 		return fmt.Errorf("the write can apply after those of the next process; use a writable peer_cache_file: %w", err)
+	}
+	return nil
+}
+
+// FenceAbandonedWrites returns once each earlier write with an unknown outcome has applied or can no longer apply.
+// Every write has that effect, so this is for a caller that decides from a read whether to write at all.
+func (c *Client) FenceAbandonedWrites(ctx context.Context) error {
+	if fence, _ := c.rpc.GetFence(); fence.Epoch == 0 {
+		return nil
+	}
+	// No lease has the ID 0, so this write, which needs no grant, only records the epoch.
+	if err := c.RevokeLease(ctx, 0); !errors.Is(err, ErrLeaseNotFound) {
+		return err
 	}
 	return nil
 }

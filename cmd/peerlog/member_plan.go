@@ -19,6 +19,9 @@ func addDryRunFlag(command *cobra.Command) *bool {
 }
 
 func listMembersBeforeChange(ctx context.Context, in *invocation) (client.MemberList, error) {
+	if err := in.client.FenceAbandonedWrites(ctx); err != nil { // a command that finds no diff sends no other write
+		return client.MemberList{}, &exitError{exitNotApplied, err}
+	}
 	list, err := in.client.ListMembers(ctx)
 	if err != nil {
 		return list, &exitError{exitNotApplied, err}

@@ -6,10 +6,17 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -69,4 +76,45 @@ func TestLastAdminIsKeptUnlessForced(t *testing.T) {
 	c.requireFailure(exitNotApplied, "would leave no admin", "member", "remove", "client-a")
 	c.requireFailure(exitNotApplied, "would leave no admin", "member", "update", "client-a", "--admin=false")
 	c.run(0, "member", "update", "client-a", "--admin=false", "--force")
+}
+
+// listFenceEpochs returns the epochs of the write fences in a backup of the cluster, which are its 'g' system keys.
+func (c commandLine) listFenceEpochs() (epochs []uint64) {
+	path := filepath.Join(c.t.TempDir(), "file.backup")
+	c.run(0, "backup", path)
+	file, err := os.Open(path)
+	require.NoError(c.t, err)
+	defer file.Close()
+	replica, err := backup.OpenReplica(vfs.NewMem(), "log", "state")
+	require.NoError(c.t, err)
+	defer replica.Close()
+	_, err = replica.LoadFile(c.t.Context(), file)
+	require.NoError(c.t, err)
+	query := store.Query{Space: store.SpaceSystem}
+	require.NoError(c.t, replica.Store.Scan([]byte("g"), []byte("h"), query, func(fence record.KeyValue) bool {
+		epochs = append(epochs, wire.NewDecoder(fence.Value).ReadUint())
+		return true
+	}))
+	return epochs
+}
+
+func TestCommandsThatChangeNothingFenceAnInterruptedWrite(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	config, err := client.LoadConfig(c.configPath)
+	require.NoError(t, err)
+	fencePath := string(transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)) + ".fence"
+	path, key := filepath.Join(t.TempDir(), "members.toml"), identity.GeneratePrivateKey().Public()
+	content := fmt.Appendf(nil, `members = [{name = "app", role = "client", key = "%s", read = ["t/"]}]`, key)
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	c.run(0, "member", "add", "--file", path)
+
+	for index, arguments := range [][]string{
+		{"member", "update", "app", "--clear", "write"},
+		{"member", "add", "--file", path},
+	} {
+		epoch := uint64(index + 1)
+		require.NoError(t, os.WriteFile(fencePath, fmt.Appendln(nil, epoch), 0o600))
+		c.run(0, arguments...)
+		require.Equal(t, []uint64{epoch}, c.listFenceEpochs(), "peerlog %q", arguments)
+	}
 }
