@@ -255,9 +255,14 @@ func queryNodeMembers(ctx context.Context, keyed *transport.Transport, seed clie
 
 // formatMemberSource says which list a restore uses, and how it differs from the restored one.
 func formatMemberSource(used memberSource, restored *membership.List) string {
+	return fmt.Sprintf("The members are version %d of the old list, from %s.\n%s",
+		used.list.Version(), used.origin, formatMemberDiffs(restored, used.list))
+}
+
+// formatMemberDiffs returns one indented line for each member that differs between before and after.
+func formatMemberDiffs(before, after *membership.List) string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "The members are version %d of the old list, from %s.\n", used.list.Version(), used.origin)
-	for _, diff := range membership.ListDiffs(restored, used.list) {
+	for _, diff := range membership.ListDiffs(before, after) {
 		action, name, details := describeMemberDiff(diff)
 		fmt.Fprintf(&text, "  %s %s: %s\n", action, name, details)
 	}

@@ -52,8 +52,10 @@ type survivorComparison struct {
 
 	// longest is the running node whose log reaches furthest back, or nil.
 	longest *logEnd
-	// missingIndex is the result of FindLastMissingIndex for the survivor.
-	missingIndex uint64
+	// missing is the part of the log that the survivor lacks.
+	missing backup.MissingEvents
+	// newestMembers is the newest of the survivor's list and those of the running relays.
+	newestMembers *membership.List
 }
 
 func (c *survivorComparison) formatReport() string {
@@ -103,7 +105,7 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 	own := logEnd{nodeName: "this node"}
 	own.index, own.term = survivor.Log.Last()
 	newest := own
-	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}}
+	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}, newestMembers: members}
 	for index, end := range ends {
 		if end != nil && compareLogEnds(*end, own) > 0 && compareLogEnds(*end, newest) > 0 {
 			newest = *end
@@ -122,22 +124,30 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 		return nil, fmt.Errorf("%v has a newer log than %v. Stop %s and restore from it, "+
 			"or pass --ignore-other-survivors to lose its later writes", newest, own, newest.nodeName)
 	}
-	comparison.missingIndex, err = survivor.FindLastMissingIndex()
+	comparison.missing, err = survivor.FindMissingEvents()
 	return comparison, cmp.Or(err, ctx.Err())
 }
 
 // checkNoOlderEvents fails if a running node reaches back into a part of the log that the survivor lacks,
-// unless restored covers the end of that part.
+// unless restored covers that part.
 func (c *survivorComparison) checkNoOlderEvents(restored []backup.IndexRange) error {
-	isCovering := func(held backup.IndexRange) bool { return held.First <= c.missingIndex && c.missingIndex <= held.Last }
-	if c == nil || c.longest == nil || c.missingIndex < c.longest.oldestLogIndex ||
-		slices.ContainsFunc(restored, isCovering) {
+	if c == nil || c.longest == nil || c.missing.IsCoveredBy(restored, c.longest.oldestLogIndex) {
 		return nil
 	}
 	return fmt.Errorf("this node has the newest log, but lacks events up to log index %d, "+
 		"and the log of %s begins at %d. Stop %[2]s, save its events with `peerlog backup --from-node CONFIG FILE` "+
 		"on its machine, and pass that file as --events-from, or pass --ignore-other-survivors to lose them",
-		c.missingIndex, c.longest.nodeName, c.longest.oldestLogIndex)
+		c.missing.LastIndex, c.longest.nodeName, c.longest.oldestLogIndex)
+}
+
+// checkNoNewerRelayMembers fails if a running relay has a newer member list than used.
+func (c *survivorComparison) checkNoNewerRelayMembers(used memberSource) error {
+	if c == nil || c.newestMembers.Version() <= used.list.Version() {
+		return nil
+	}
+	return newUsageError("a relay has version %d of the member list, and %s has version %d, without these changes:\n%s"+
+		"List the members in a file and pass it as --members, or pass --keep-backup-members and repeat the changes",
+		c.newestMembers.Version(), used.origin, used.list.Version(), formatMemberDiffs(used.list, c.newestMembers))
 }
 
 // queryLogEnd returns nil if the node does not answer.

@@ -84,8 +84,9 @@ func TestRestoreLearnsOfALaterFollowerFromARelay(t *testing.T) {
 	waitForNodeStatus(t, relay, func(status node.Status) bool { return status.MembersVersion == list.Version })
 	c.cluster.FindByName("voter-1").Kill()
 
+	restore := []string{"restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored")}
 	var result restoreResult
-	c.runJSON(0, &result, "restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
+	c.runJSON(0, &result, append(restore, "--keep-backup-members")...)
 	require.Contains(t, result.Survivors.NotCompared, "added")
 }
 
@@ -115,4 +116,48 @@ func TestRestoreNamesASurvivorWithOlderEvents(t *testing.T) {
 	var result restoreResult
 	c.runJSON(0, &result, append(restore, "--events-from", file)...)
 	require.EqualValues(t, 3, result.Events.Count)
+}
+
+func TestRestoreFromASurvivorDoesNotReadmitARevokedKey(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	survivor, relay := c.cluster.FindByName("follower-1"), c.cluster.FindByName("relay-1")
+	c.run(0, "wait", survivor.Name)
+	require.NoError(t, survivor.Stop())
+	var list client.MemberList
+	c.runJSON(0, &list, "member", "remove", "client-b")
+	waitForNodeStatus(t, relay, func(status node.Status) bool { return status.MembersVersion == list.Version })
+	c.cluster.FindByName("voter-1").Kill()
+
+	c.requireFailure(exitUsage, "remove client-b",
+		"restore", "--from-node", survivor.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
+}
+
+func TestRestoreRefusesAFileWithOnlySomeOlderEvents(t *testing.T) {
+	c, directory := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1}), t.TempDir()
+	voter, follower := c.cluster.FindByName("voter-1"), c.cluster.FindByName("follower-1")
+	require.NoError(t, follower.Stop())
+	config, err := node.LoadConfig(follower.ConfigPath)
+	require.NoError(t, err)
+	appendEvents := func() {
+		for range 3 {
+			c.run(0, "log", "append", "job", "done")
+		}
+	}
+	rejoinAndAppendEvents := func() {
+		require.NoError(t, os.RemoveAll(config.DataDirectory))
+		require.NoError(t, follower.Start())
+		c.run(0, "wait", follower.Name)
+		appendEvents()
+		c.run(0, "wait", follower.Name)
+		require.NoError(t, follower.Stop())
+	}
+	file := filepath.Join(directory, "partial.backup")
+	appendEvents()
+	rejoinAndAppendEvents()
+	c.run(0, "backup", "--from-node", follower.ConfigPath, file)
+	rejoinAndAppendEvents()
+	waitForNodeStatus(t, voter, func(status node.Status) bool { return status.OldestLogIndex > 0 })
+
+	c.requireFailure(exitFailure, "the log of voter-1 begins at 2",
+		"restore", "--from-node", follower.ConfigPath, "--events-from", file, "--dir", filepath.Join(directory, "restored"))
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -26,15 +27,17 @@ func (r *Replica) CopyWithOlderEvents(
 		return err
 	}
 	end, position := file.chunks.last.Position, source.Store.Position()
-	isFoundingBackup := source.Store.FoundingIndex() == end.RaftIndex+1
+	isFoundingBackup, err := kv.IsRestoredFrom(source.Store, end)
 	switch {
+	case err != nil:
+		return err
 	case !file.hasEvents:
 		return errors.New("the backup has no events")
 	case file.summary.ClusterID != clusterID && !isFoundingBackup:
 		return fmt.Errorf("the backup is of cluster %s, and the node's cluster %s was not restored from it",
 			file.summary.ClusterID, clusterID)
 	}
-	err := source.checkHistoryIncludes(end)
+	err = source.checkHistoryIncludes(end)
 	switch {
 	case err != nil:
 	case end.RaftIndex > position.RaftIndex: // source has not applied that far, so the state comes from the backup too
@@ -89,24 +92,61 @@ func (r *Replica) checkHistoryIncludes(end store.Position) error {
 	return err
 }
 
-// FindLastMissingIndex returns the highest log index whose events the replica lacks, or 0.
-// The indexes that a restore has skipped do not count.
-func (r *Replica) FindLastMissingIndex() (uint64, error) {
+// MissingEvents describes the part of the log that a replica lacks.
+type MissingEvents struct {
+	// LastIndex is the highest log index that the replica lacks, or 0.
+	LastIndex uint64
+
+	// isRestored is set if the cluster is from a restore, which has skipped some log indexes.
+	isRestored bool
+	// endsAtRestore is set if that restore has skipped or written LastIndex, which therefore has no appended event.
+	endsAtRestore bool
+}
+
+// FindMissingEvents returns the part of the log that the replica lacks.
+func (r *Replica) FindMissingEvents() (MissingEvents, error) {
+	last, err := r.findLastMissingEntry()
+	foundingIndex := r.Store.FoundingIndex()
+	return MissingEvents{
+		LastIndex: last.LogIndex, isRestored: foundingIndex > 0, endsAtRestore: last.RaftIndex+1 == foundingIndex,
+	}, err
+}
+
+// findLastMissingEntry returns the zero value if the replica has the whole log.
+func (r *Replica) findLastMissingEntry() (store.HistoryBound, error) {
 	r.Store.EnableBackfill(false)
 	gaps, err := r.Store.ListGaps()
 	if err != nil {
-		return 0, err
+		return store.HistoryBound{}, err
 	}
 	for _, gap := range slices.Backward(gaps) {
 		if !gap.IsOldest && gap.Through.LogIndex > gap.After.LogIndex {
-			return gap.Through.LogIndex, nil
+			return gap.Through, nil
 		}
 	}
 	oldestIndex, err := r.Store.GetOldestLogIndex()
 	if err != nil || oldestIndex <= record.InitialLogIndex+1 {
-		return 0, err
+		return store.HistoryBound{}, err
 	}
-	return oldestIndex - 1, nil
+	return store.HistoryBound{RaftIndex: r.Store.ListRanges()[0].AfterIndex, LogIndex: oldestIndex - 1}, nil
+}
+
+// IsCoveredBy reports whether ranges hold the missing events from the log index firstIndex on.
+func (m MissingEvents) IsCoveredBy(ranges []IndexRange, firstIndex uint64) bool {
+	findRange := func(logIndex uint64) int {
+		return slices.IndexFunc(ranges, func(held IndexRange) bool { return held.First <= logIndex && logIndex <= held.Last })
+	}
+	firstRange, lastRange := findRange(firstIndex), findRange(m.LastIndex)
+	switch {
+	case m.LastIndex < firstIndex:
+		return true
+	case firstRange < 0:
+		return false
+	case m.isRestored: // a gap between two ranges may be the indexes that a restore has skipped
+		return m.endsAtRestore || lastRange >= 0
+	default:
+		return firstRange == lastRange
+	}
 }
 
 // SummarizeEvents describes the events that the replica holds.

@@ -41,11 +41,22 @@ func TestSurvivorGetsItsGapFromABackupThatItHasNotApplied(t *testing.T) {
 	require.NoError(t, survivor.Log.Append(tail, wal.HardState{Term: 1, Commit: 10}))
 
 	for replica, expectedIndex := range map[*Replica]uint64{complete: 0, survivor: 11} {
-		missingIndex, err := replica.FindLastMissingIndex()
+		missing, err := replica.FindMissingEvents()
 		require.NoError(t, err)
-		require.Equal(t, expectedIndex, missingIndex)
+		require.Equal(t, expectedIndex, missing.LastIndex)
 	}
 	copied := openMemoryReplica(t)
 	require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, file))
 	require.Equal(t, expected, listEvents(t, copied))
+}
+
+func TestMissingEventsMustBeCoveredFromTheFirstIndex(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		missing := MissingEvents{LastIndex: 12, isRestored: isRestored}
+		require.True(t, missing.IsCoveredBy(nil, 13))
+		require.True(t, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 18}}, 2))
+		require.False(t, missing.IsCoveredBy([]IndexRange{{First: 7, Last: 18}}, 2))
+		require.False(t, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 13, Last: 18}}, 2))
+		require.Equal(t, isRestored, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 9, Last: 18}}, 2))
+	}
 }

@@ -44,8 +44,8 @@ type Replica struct {
 // rebase is the step from an old history to a new one.
 type rebase struct {
 	oldPosition store.Position
-	// historyEntry is the entry of that step, with a batch that covers only the new log index.
-	historyEntry wal.Entry
+	// historyEntries are the entries of that step, each with a batch that covers only one new log index.
+	historyEntries []wal.Entry
 }
 
 // OpenReplica opens or creates a log and a store.
@@ -124,7 +124,12 @@ func (r *Replica) CopyRebased(ctx context.Context, source *Replica) error {
 		return err
 	}
 	return r.writeHistory(ctx, source.rebase.oldPosition.RaftIndex, false, func(add func(wal.Entry) error) error {
-		return add(source.rebase.historyEntry)
+		for _, entry := range source.rebase.historyEntries {
+			if err := add(entry); err != nil {
+				return err
+			}
+		}
+		return nil
 	})
 }
 
@@ -224,27 +229,40 @@ func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 		}
 	}
 	old := r.Store.Position()
-	releases = append(releases, store.NewClusterVersionChange(version.Current, old.RaftIndex+1))
-	batch := record.Batch{
-		BaseLogIndex: old.LogIndex,
-		LastLogIndex: logIndex,
-		ClusterTime:  old.ClusterTime,
-		Members:      members,
-		Changes:      releases,
+	parts := kv.SplitRestoreChanges(releases, logIndex)
+	foundingIndex := old.RaftIndex + uint64(len(parts))
+	stamp := record.Stamp{Writer: record.ClusterWriter, UnixMillis: time.Now().UnixMilli()}
+	r.rebase = &rebase{oldPosition: old}
+	for partIndex, changes := range parts {
+		previous := r.Store.Position()
+		batch := record.Batch{
+			BaseLogIndex: previous.LogIndex,
+			LastLogIndex: logIndex + uint64(partIndex),
+			ClusterTime:  old.ClusterTime,
+			Changes:      changes,
+		}
+		if partIndex == 0 {
+			batch.Members = members
+			batch.Changes = append(batch.Changes, store.NewClusterVersionChange(version.Current, foundingIndex))
+		}
+		entry := wal.Entry{Index: previous.RaftIndex + 1, Term: old.Term + 1, Data: batch.Encode()}
+		span := record.Span{Stamp: stamp, LastIndex: batch.LastLogIndex, ClockRunBase: logIndex - 1}
+		historyEntry := entry
+		historyEntry.Data = encodeRebaseForHistory(batch, r.Store.Members(), span)
+		r.rebase.historyEntries = append(r.rebase.historyEntries, historyEntry)
+		if err := r.commitEntries(entry); err != nil {
+			return err
+		}
 	}
-	entry := wal.Entry{Index: old.RaftIndex + 1, Term: old.Term + 1, Data: batch.Encode()}
-	historyEntry := entry
-	historyEntry.Data = encodeRebaseForHistory(batch, r.Store.Members())
-	r.rebase = &rebase{oldPosition: old, historyEntry: historyEntry}
-	return r.commitEntries(entry)
+	return nil
 }
 
 // encodeRebaseForHistory returns batch as readers of the log see it: one log index, with the member changes.
-func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List) []byte {
+func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List, span record.Span) []byte {
 	batch.BaseLogIndex = batch.LastLogIndex - 1
-	batch.Changes = slices.Concat(batch.Changes, record.ListMemberChanges(oldMembers, batch.Members, batch.LastLogIndex))
-	stamp := record.Stamp{Writer: record.ClusterWriter, UnixMillis: time.Now().UnixMilli()}
-	span := record.Span{Stamp: stamp, LastIndex: batch.LastLogIndex, ClockRunBase: batch.BaseLogIndex}
+	if batch.Members != nil {
+		batch.Changes = slices.Concat(batch.Changes, record.ListMemberChanges(oldMembers, batch.Members, batch.LastLogIndex))
+	}
 	batch.AddAttribution(record.Attribution{span})
 	return batch.Encode()
 }
