@@ -111,6 +111,7 @@ func TestCommandsThatChangeNothingFenceAnInterruptedWrite(t *testing.T) {
 	for index, arguments := range [][]string{
 		{"member", "update", "app", "--clear", "write"},
 		{"member", "add", "--file", path},
+		{"undo", "t/key", "--from-index", "2"},
 	} {
 		epoch := uint64(index + 1)
 		require.NoError(t, os.WriteFile(fencePath, fmt.Appendln(nil, epoch), 0o600))

@@ -87,6 +87,9 @@ func getReadablePrefixes(ctx context.Context, in *invocation) (string, []string,
 }
 
 func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
+	if err := in.client.FenceAbandonedWrites(ctx); err != nil { // the plan must include each that applies
+		return &exitError{exitNotApplied, err}
+	}
 	plan, err := undo.NewPlan(ctx, in.client, options.selection)
 	if err == nil && plan.IsClaimSearchPartial && in.hasFlag("node") {
 		err = errors.New("the log of that node is incomplete, so it may lack the claim of a job; omit --node")

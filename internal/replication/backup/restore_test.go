@@ -53,7 +53,8 @@ func commitLockLease(t *testing.T, replica *Replica, lease int64, keyCount int) 
 		require.NoError(t, err)
 	}
 	data := evaluator.FinishBatch().Encode(record.CompressionNone)
-	require.NoError(t, replica.commitEntries(wal.Entry{Index: replica.Store.Position().RaftIndex + 1, Term: 1, Data: data}))
+	entry := wal.Entry{Index: replica.Store.Position().RaftIndex + 1, Term: 1, Data: data}
+	require.NoError(t, replica.commitEntries(entry))
 }
 
 func TestRestoreEndsLargeLeasesInBoundedEntries(t *testing.T) {

@@ -33,7 +33,7 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 	if err := e.deleteVoterLinks(); err != nil {
 		return nil, err
 	}
-	e.putSystemNumber(uint64(state.Position().ClusterTime+LeaseSlack+1), tagRestoreTime)
+	e.putSystemNumber(computeRestoreTime(state.Position()), tagRestoreTime)
 	return e.listChanges(), nil
 }
 
