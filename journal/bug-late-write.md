@@ -13,6 +13,8 @@ fence, and a command with an unknown outcome leaves the epoch in a file for the 
 A second tester found that a node answered a timed-out etcd write up to 50 ms before its forwarder abandoned it, and meanwhile resent it with the
 current epoch. The node now raises the fence before it answers, and sends no write whose context has ended (`TestCancelledWriteIsNotResentWithTheRaisedFence`).
 
+Later fixes cover [the next call of the same connection](bug-fence-handler-race.md) and [renewals](bug-late-revocation.md).
+
 | Rejected | Reason |
 |---|---|
 | Resend the abandoned write until it has an outcome | It applies a write that its caller has cancelled, and delays the next one. |

@@ -133,6 +133,9 @@ type Client struct {
 	writeSucceededAt time.Duration
 	fence            protocol.Fence
 	isFenceRaised    bool
+	// revocationEpoch excludes every abandoned revocation. It is 0 once a renewal with it has succeeded.
+	revocationEpoch        uint64
+	pendingRevocationCount int
 
 	overload overloadState
 	sessions sessionSlot
@@ -157,6 +160,7 @@ func New(config Config) *Client {
 		directory:       directory{seeds: config.Seeds, isNodeLeaf: config.IsNodeLeaf},
 		links:           map[identity.Key]*link{},
 		fence:           cmp.Or(config.Fence, protocol.Fence{ID: rand.Uint64() | 1}),
+		revocationEpoch: config.Fence.Epoch, // an earlier client may have abandoned a revocation
 	}
 	c.directory.wasNodeListed = config.NodeName != "" && config.Transport.RemembersNodeName(config.NodeName)
 	c.ctx, c.cancel = context.WithCancel(context.Background())
@@ -221,6 +225,7 @@ func (c *Client) startLocked(call *call) {
 	c.lastCallNumber++
 	call.number = c.lastCallNumber
 	c.pending.add(&call.pendingEntry, call)
+	c.startFencingLocked(call)
 	if call.order != nil {
 		call.order.pending.add(&call.orderEntry, call)
 	}

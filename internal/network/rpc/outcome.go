@@ -185,9 +185,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
 	call.setState(callFinished, nil)
 	call.response, call.err, call.body = response, err, nil
-	if call.effect == effectOnce && err != nil && call.retry.isUnknown {
-		c.raiseFenceLocked()
-	}
+	c.finishFencingLocked(call)
 	call.leaveSession()
 	if call.order != nil {
 		call.order.removeCall(call)

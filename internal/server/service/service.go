@@ -102,6 +102,7 @@ type Config struct {
 // Service executes requests on one node.
 type Service struct {
 	forwarder Forwarder
+	fence     fenceTracker
 	config    Config
 	hub       *watch.Hub
 	proposer  *proposer // nil unless the node is a voter
@@ -148,6 +149,7 @@ func New(config Config) *Service {
 	}
 	s.registerReadMetrics()
 	s.forwarder = config.NewForwarder(s)
+	s.fence.forwarder = s.forwarder
 	return s
 }
 
@@ -257,6 +259,10 @@ func (s *Service) Execute(ctx context.Context, caller Caller, request *protocol.
 	type outcome struct {
 		response *protocol.Response
 		err      error
+	}
+	if caller.Forward && request.IsWrite() {
+		write := s.fence.addWrite(ctx)
+		defer s.fence.removeWrite(write)
 	}
 	result := make(chan outcome, 1)
 	s.Submit(ctx, caller, request, func(response *protocol.Response, err error) { result <- outcome{response, err} })

@@ -25,6 +25,10 @@ func newNotLeaderError(config *Config) error {
 }
 
 func (s *Service) submitWrite(ctx context.Context, caller Caller, request *protocol.Request, access kv.Access, done func(*protocol.Response, error)) {
+	if caller.Forward && request.Kind == protocol.KindRenewLease {
+		s.forwardRenewal(ctx, caller, request, done)
+		return
+	}
 	if caller.Forward {
 		// The leader's own callers go through the forwarder too, so that their writes
 		// have a request ID when leadership moves.

@@ -47,6 +47,8 @@ func (e *Evaluator) checkFence(write *Write) error {
 	switch {
 	case err != nil || sent.Epoch == current.epoch:
 		return err
+	case sent.Epoch < current.epoch && write.Request.Kind == protocol.KindRenewLease:
+		return nil // a late renewal overwrites nothing
 	case sent.Epoch < current.epoch:
 		return protocol.NewFencedError(sent.Epoch, current.epoch)
 	case current.epoch != 0:

@@ -47,3 +47,13 @@ func TestFenceStoresNothingAtClusterVersion1(t *testing.T) {
 	f.commit()
 	require.Empty(t, f.listKeys(store.SpaceSystem))
 }
+
+func TestRenewalRaisesTheFenceAndIsNeverRefusedByIt(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: 3, TTL: time.Minute})
+	for _, epoch := range []uint64{7, 6} {
+		id := protocol.RequestID{Fence: protocol.Fence{ID: 5, Epoch: epoch}}
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindRenewLease, Lease: 3, ID: id})
+		f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(5, 6))
+	}
+}

@@ -95,3 +95,25 @@ func TestSharedFenceCoversTheNextClientAndRefusesNoLiveWrite(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestTimedOutRevocationCannotEndARenewedLease(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		holder := c.openClient("holder", "B", c.clientConfig)
+		lease, err := holder.GrantLease(t.Context(), time.Minute)
+		require.NoError(t, err)
+		oldLeader := c.getLeader()
+		heal := c.network.block([]*host{holder.host}, getHosts(oldLeader))
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		require.ErrorIs(t, holder.RevokeLease(ctx, lease.ID), client.ErrUnknownOutcome)
+		require.NoError(t, c.admin.MoveLeader(t.Context(), exclude(c.listVoters(), oldLeader)[0].name))
+		_, err = holder.RenewLease(t.Context(), lease.ID)
+		require.NoError(t, err)
+		require.NoError(t, c.admin.MoveLeader(t.Context(), oldLeader.name))
+		heal()
+		time.Sleep(3 * time.Second)
+
+		_, err = holder.GetLease(t.Context(), lease.ID)
+		require.NoError(t, err)
+	})
+}
