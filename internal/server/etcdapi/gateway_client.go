@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -22,20 +23,23 @@ type gatewayClient struct {
 	caller identity.Key
 	calls  *grpc.ClientConn
 	hold   *share.Hold // of the response that is being written
+	// requestCtx is the context of the latest HTTP request that has made a call.
+	requestCtx atomic.Pointer[context.Context]
 }
 
 // gatewayPipe is the server's end of gatewayClient.calls.
 type gatewayPipe struct {
 	net.Conn
-	caller identity.Key
+	client *gatewayClient
 }
 
 func newGatewayClient(
 	stream net.Conn, conn *connection, caller identity.Key, pipes *queueListener,
 ) (*gatewayClient, error) {
+	client := &gatewayClient{Conn: stream, conn: conn, caller: caller}
 	dial := func(context.Context, string) (net.Conn, error) {
 		clientEnd, serverEnd := net.Pipe()
-		return clientEnd, pipes.push(gatewayPipe{Conn: serverEnd, caller: caller})
+		return clientEnd, pipes.push(gatewayPipe{Conn: serverEnd, client: client})
 	}
 	calls, err := grpc.NewClient("passthrough:gateway",
 		grpc.WithContextDialer(dial),
@@ -47,7 +51,34 @@ func newGatewayClient(
 		return nil, err
 	}
 	context.AfterFunc(conn.ctx, func() { calls.Close() })
-	return &gatewayClient{Conn: stream, conn: conn, caller: caller, calls: calls}, nil
+	client.calls = calls
+	return client, nil
+}
+
+// startCall returns the connection for a call of the HTTP request with ctx.
+func (c *gatewayClient) startCall(ctx context.Context) *grpc.ClientConn {
+	c.requestCtx.Store(&ctx)
+	return c.calls
+}
+
+// gatewayCallContext is the context of a gateway's call in its gRPC handler. The end of requestCtx reaches that
+// handler through several goroutines, which a later write can overtake. Err, which the write fence uses, has no delay.
+type gatewayCallContext struct {
+	context.Context
+	cancel     context.CancelFunc
+	requestCtx context.Context
+}
+
+func (c *gatewayClient) newCallContext(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	return &gatewayCallContext{Context: ctx, cancel: cancel, requestCtx: *c.requestCtx.Load()}, cancel
+}
+
+func (c *gatewayCallContext) Err() error {
+	if c.requestCtx.Err() != nil {
+		c.cancel()
+	}
+	return c.Context.Err()
 }
 
 func (c *gatewayClient) replaceHold(hold *share.Hold) {
@@ -72,13 +103,13 @@ func (callRouter) Invoke(ctx context.Context, method string, request, response a
 	if refusal := getBodyRefusal(ctx); refusal != nil { // gRPC may still send a call whose context has ended
 		return refusal
 	}
-	return getGatewayClient(ctx).calls.Invoke(ctx, method, request, response, options...)
+	return getGatewayClient(ctx).startCall(ctx).Invoke(ctx, method, request, response, options...)
 }
 
 func (callRouter) NewStream(
 	ctx context.Context, description *grpc.StreamDesc, method string, options ...grpc.CallOption,
 ) (grpc.ClientStream, error) {
-	stream, err := getGatewayClient(ctx).calls.NewStream(ctx, description, method, options...)
+	stream, err := getGatewayClient(ctx).startCall(ctx).NewStream(ctx, description, method, options...)
 	if body, hasBody := ctx.Value(reservedBodyKey{}).(*reservedBody); hasBody && err == nil {
 		return bodyStream{ClientStream: stream, ctx: ctx, body: body}, nil
 	}

@@ -34,7 +34,7 @@ func (callerInfo) AuthType() string { return "peerlog" }
 func (h handshaker) ServerHandshake(raw net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	conn := raw.(*connection)
 	if pipe, isFromGateway := conn.Conn.(gatewayPipe); isFromGateway {
-		return conn, callerInfo{key: pipe.caller}, conn.setOwner(pipe.caller)
+		return conn, callerInfo{key: pipe.client.caller}, conn.setOwner(pipe.client.caller)
 	}
 	stream, key, err := h.authenticate(conn)
 	if err != nil {

@@ -41,6 +41,11 @@ func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 		if err != nil {
 			return nil, err
 		}
+		if pipe, isFromGateway := conn.Conn.(gatewayPipe); isFromGateway {
+			var cancel context.CancelFunc
+			ctx, cancel = pipe.client.newCallContext(ctx)
+			defer cancel()
+		}
 		metered := &meteredMessage{queue: &conn.responses}
 		receiveMetered := func(request any) error {
 			if err := conn.requests.begin(); err != nil {
