@@ -37,6 +37,7 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		// The largest requests of one connection leave half of a share to the waiting calls.
 		fittingCount := l.memory.GetReceivePool().GetMaxAmount() / 2 / max(l.maxMessageBytes, 1)
 		conn.requests.maxActiveCount = int(min(max(fittingCount, 1), maxReceivingCalls))
+		_, conn.requests.isFromGateway = raw.(gatewayPipe)
 		conn.setMemoryOwner(identity.Key{})
 		return conn, nil
 	}

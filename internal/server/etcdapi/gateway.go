@@ -113,24 +113,33 @@ func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, 
 	runtime.HTTPError(request.Context(), g.routes, marshaler, writer, request, err)
 }
 
+// refuseBody answers a request whose body is unread.
+func (g *gateway) refuseBody(writer http.ResponseWriter, request *http.Request, err error) {
+	if request.Header.Get("Expect") == "" { // otherwise the client sends the body only once it is read
+		discardBody(writer, request.Body)
+	}
+	g.writeError(writer, request, err)
+}
+
 func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	client := getGatewayClient(request.Context())
 	maxBodyBytes := int64(jsonExpansion * (g.server.config.MaxAcceptedBytes + messageOverheadBytes))
 	bodyBytes := max(request.ContentLength, 0) // a chunked body is reserved as it arrives
 	if bodyBytes > maxBodyBytes {
-		g.writeError(writer, request, convertError(protocol.Errorf(protocol.CodeTooLarge,
+		g.refuseBody(writer, request, convertError(protocol.Errorf(protocol.CodeTooLarge,
 			"request body has %d bytes, above the limit of %d", bodyBytes, maxBodyBytes)))
 		return
 	}
 	reservation := g.server.service.GetMemory().GetReceivePool().NewReservation(client.caller)
 	if err := reservation.Grow(bodyBytes); err != nil {
-		g.writeError(writer, request, convertOverload(err))
+		g.refuseBody(writer, request, convertOverload(err))
 		return
 	}
 	ctx, cancel := context.WithCancelCause(request.Context())
 	defer cancel(nil)
 	body := &reservedBody{
 		ReadCloser: request.Body, maxMessageBytes: maxBodyBytes, reservation: reservation, cancelCall: cancel,
+		writer: writer,
 	}
 	defer body.releaseReservation()
 	defer client.replaceHold(nil)
@@ -142,6 +151,12 @@ func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 		request.URL.Path = "/v3/" + path
 	}
 	g.routes.ServeHTTP(writer, request)
+	// A stream cannot announce that its connection closes, as handleCallError does, so the connection must stay usable.
+	hasUnreadStream := body.isStreaming.Load() && request.ContentLength > 0 && !body.hasReachedEOF.Load()
+	if hasUnreadStream && !discardBody(writer, body.ReadCloser) {
+		_ = http.NewResponseController(writer).Flush() // fails only if the client has left
+		client.conn.disconnect()
+	}
 }
 
 // holdResponse counts message until the next one of its call, or the end of the call.

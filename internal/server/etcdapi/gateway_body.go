@@ -3,10 +3,12 @@ package etcdapi
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/grpc-ecosystem/grpc-gateway/v2/runtime"
 	"google.golang.org/grpc"
@@ -16,6 +18,19 @@ import (
 	"github.com/delvane/peerlog/internal/base/share"
 )
 
+const discardTimeout = 5 * time.Second
+
+var errMalformedStream = status.Error(codes.InvalidArgument, "peerlog: the body does not start with a valid JSON request")
+
+// discardBody reads the rest of body, for at most discardTimeout. A client that sends all of its request before it
+// reads would otherwise get a connection reset instead of the refusal.
+func discardBody(writer http.ResponseWriter, body io.Reader) (isComplete bool) {
+	// The server sets a new deadline for the next request.
+	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
+	_, err := io.Copy(io.Discard, body)
+	return err == nil
+}
+
 // reservedBody is a request body whose reservation, like the decoder's buffer, covers its largest message so far.
 // If the caller's share does not allow that, it cancels the call with the refusal as the cause.
 type reservedBody struct {
@@ -23,6 +38,9 @@ type reservedBody struct {
 	cancelCall      context.CancelCauseFunc
 	maxMessageBytes int64
 	hasReachedEOF   atomic.Bool
+	writer          http.ResponseWriter
+	// isStreaming is set for a call that takes several requests, and hasSentMessage after the first of them.
+	isStreaming, hasSentMessage atomic.Bool
 
 	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
 	reservation *share.Reservation // nil once released
@@ -35,20 +53,36 @@ func (b *reservedBody) Read(buffer []byte) (int, error) {
 	if err == io.EOF {
 		b.hasReachedEOF.Store(true)
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.reservation == nil {
-		return 0, http.ErrBodyReadAfterClose
-	}
-	b.readBytes, b.lastReadBytes = b.readBytes+int64(byteCount), int64(byteCount)
-	if b.readBytes > b.maxMessageBytes {
-		return 0, &http.MaxBytesError{Limit: b.maxMessageBytes}
-	}
-	if refusal := b.reservation.Grow(b.readBytes); refusal != nil {
-		b.cancelCall(convertOverload(refusal))
+	if refusal := b.reserveBytes(byteCount); refusal != nil {
+		if err == nil && !b.isStreaming.Load() {
+			discardBody(b.writer, b.ReadCloser)
+		}
 		return 0, refusal
 	}
 	return byteCount, err
+}
+
+func (b *reservedBody) reserveBytes(byteCount int) error {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	if b.reservation == nil {
+		return http.ErrBodyReadAfterClose
+	}
+	b.readBytes, b.lastReadBytes = b.readBytes+int64(byteCount), int64(byteCount)
+	if b.readBytes > b.maxMessageBytes {
+		return &http.MaxBytesError{Limit: b.maxMessageBytes}
+	}
+	if refusal := b.reservation.Grow(b.readBytes); refusal != nil {
+		b.cancelCall(convertOverload(refusal))
+		return refusal
+	}
+	return nil
+}
+
+func (b *reservedBody) hasReadBytes() bool {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.readBytes > 0
 }
 
 // finishMessage stops counting a message of a streaming call, which the decoder has returned.
@@ -69,7 +103,17 @@ type bodyStream struct {
 
 func (s bodyStream) SendMsg(message any) error {
 	s.body.finishMessage()
+	s.body.hasSentMessage.Store(true)
 	return s.ClientStream.SendMsg(message)
+}
+
+// CloseSend fails a call whose first request is malformed. The routes treat that like the end of the body.
+func (s bodyStream) CloseSend() error {
+	if !s.body.hasSentMessage.Load() && s.body.hasReadBytes() {
+		s.body.cancelCall(errMalformedStream)
+		return nil
+	}
+	return s.ClientStream.CloseSend()
 }
 
 func (s bodyStream) RecvMsg(message any) error {
@@ -89,7 +133,7 @@ func (b *reservedBody) releaseReservation() {
 
 // getBodyRefusal returns the error with which a reservedBody has cancelled ctx, or nil.
 func getBodyRefusal(ctx context.Context) error {
-	if cause := context.Cause(ctx); status.Code(cause) == codes.ResourceExhausted {
+	if cause := context.Cause(ctx); status.Code(cause) == codes.ResourceExhausted || errors.Is(cause, errMalformedStream) {
 		return cause
 	}
 	return nil

@@ -150,3 +150,66 @@ func TestErrorResponseAnnouncesWhetherItsConnectionCloses(t *testing.T) {
 		})
 	}
 }
+
+// postWholeBody writes all of body before it reads the response, as Python's http.client does.
+func postWholeBody(t *testing.T, socket net.Conn, path, body string, isChunked bool) int {
+	request, err := http.NewRequestWithContext(t.Context(), "POST", "http://localhost"+path, strings.NewReader(body))
+	require.NoError(t, err)
+	if isChunked {
+		request.ContentLength = -1
+	}
+	require.NoError(t, request.Write(socket))
+	response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+	require.NoError(t, err)
+	require.NoError(t, response.Body.Close())
+	return response.StatusCode
+}
+
+func dialGateway(t *testing.T, address string) net.Conn {
+	socket, err := net.Dial("tcp", address)
+	require.NoError(t, err)
+	t.Cleanup(func() { socket.Close() })
+	require.NoError(t, socket.SetDeadline(time.Now().Add(waitTimeout)))
+	require.NoError(t, socket.(*net.TCPConn).SetWriteBuffer(128<<10)) // the kernel must not buffer a whole body
+	return socket
+}
+
+func TestJSONPutAtTheReceiveLimitHasADefiniteOutcome(t *testing.T) {
+	const stalledBytes, stalledCount = 3_000_000, 2 // they leave 2 MB of the share
+	voter := clustertest.Start(t, devcluster.Options{
+		Voters:        1,
+		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
+	}).Nodes[0]
+	for range stalledCount {
+		const format = "POST /v3/kv/put HTTP/1.1\r\nHost: localhost\r\nContent-Length: %d\r\n\r\n"
+		_, err := fmt.Fprintf(dialGateway(t, voter.EtcdAddress), format, stalledBytes)
+		require.NoError(t, err)
+	}
+	for name, test := range map[string]struct {
+		encodedBytes, expectedCode int
+		isChunked                  bool
+	}{
+		"within the share":         {encodedBytes: 1_800_000, expectedCode: http.StatusOK},
+		"above the share":          {encodedBytes: 4_000_000, expectedCode: http.StatusTooManyRequests},
+		"chunked, above the share": {encodedBytes: 12_000_000, expectedCode: http.StatusTooManyRequests, isChunked: true},
+		"above the body limit":     {encodedBytes: 12_000_000, expectedCode: http.StatusBadRequest},
+	} {
+		t.Run(name, func(t *testing.T) {
+			waitForUse(t, voter, "receive_bytes", func(used float64) bool { return used == stalledCount*stalledBytes })
+			body := `{"key": "YQ==", "value": "` + strings.Repeat("A", test.encodedBytes) + `"}`
+			socket := dialGateway(t, voter.EtcdAddress)
+			require.Equal(t, test.expectedCode, postWholeBody(t, socket, "/v3/kv/put", body, test.isChunked))
+		})
+	}
+}
+
+func TestMalformedJSONStreamIsRefusedAndKeepsItsConnection(t *testing.T) {
+	address := clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress
+	for _, path := range []string{"/v3/lease/keepalive", "/v3/watch"} {
+		for _, body := range []string{"{x", "{x" + strings.Repeat(" ", 20_000)} {
+			socket := dialGateway(t, address)
+			require.Equal(t, http.StatusBadRequest, postWholeBody(t, socket, path, body, false))
+			require.Equal(t, http.StatusOK, postWholeBody(t, socket, "/v3/kv/put", putBody, false))
+		}
+	}
+}

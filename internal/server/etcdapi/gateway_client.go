@@ -111,6 +111,7 @@ func (callRouter) NewStream(
 ) (grpc.ClientStream, error) {
 	stream, err := getGatewayClient(ctx).startCall(ctx).NewStream(ctx, description, method, options...)
 	if body, hasBody := ctx.Value(reservedBodyKey{}).(*reservedBody); hasBody && err == nil {
+		body.isStreaming.Store(description.ClientStreams)
 		return bodyStream{ClientStream: stream, ctx: ctx, body: body}, nil
 	}
 	return stream, err

@@ -26,6 +26,9 @@ type requestReceiver struct {
 	// maxActiveCount calls may receive their whole request. The others wait with at most a flow control window,
 	// and can be refused one by one.
 	maxActiveCount int
+	// isFromGateway exempts the active calls. The gateway has reserved their JSON bodies, and a refusal here would
+	// close the connection, which its caller must take for an unknown outcome.
+	isFromGateway bool
 
 	mutex         sync.Mutex // guards the fields below
 	reservation   *share.Reservation
@@ -111,7 +114,10 @@ func (r *requestReceiver) reserveLocked() error {
 // updateNeededLocked limits receivedBytes to what the incomplete calls can hold, and returns the bytes to reserve.
 func (r *requestReceiver) updateNeededLocked() int64 {
 	waitingCount := int64(len(r.waiters))
-	messageCount, windowCount := int64(r.activeCount)+r.streamCount, waitingCount+r.streamCount
+	messageCount, windowCount := r.streamCount, waitingCount+r.streamCount
+	if !r.isFromGateway {
+		messageCount += int64(r.activeCount)
+	}
 	r.receivedBytes = min(r.receivedBytes, messageCount*r.maxMessageBytes+windowCount*streamWindowBytes)
 	return max(r.receivedBytes+waitingCount*callBytes-unreservedBytes, 0)
 }

@@ -128,7 +128,7 @@ func (s *ResponseSize) addTxn(txn *protocol.TxnResult) {
 }
 
 // GetMaxForwardedBytes returns the largest request that a node with memoryBytes can pass on to the leader. A JSON
-// request takes 7/3 of its size from the member's share of receive_bytes: as base64, and as a gRPC message.
+// request takes 7/3 of its size, as base64 and as a gRPC message, which fits a member's share of receive_bytes.
 func GetMaxForwardedBytes(memoryBytes int64) int {
 	fittingBytes := share.GetShare(memoryBytes/receiveMemoryDivisor, 0) * 2 / 5
 	return int(min(max(fittingBytes, protocol.DefaultMaxRequestBytes), protocol.MaxRequestBytesCeiling))
