@@ -20,7 +20,7 @@ import (
 
 const discardTimeout = 5 * time.Second
 
-var errMalformedStream = status.Error(codes.InvalidArgument, "peerlog: the body does not start with a valid JSON request")
+var errMalformedStream = status.Error(codes.InvalidArgument, "peerlog: the first request of the body is malformed")
 
 // discardBody reads the rest of body, for at most discardTimeout. A client that sends all of its request before it
 // reads would otherwise get a connection reset instead of the refusal.

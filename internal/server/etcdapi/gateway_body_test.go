@@ -153,7 +153,8 @@ func TestErrorResponseAnnouncesWhetherItsConnectionCloses(t *testing.T) {
 
 // postWholeBody writes all of body before it reads the response, as Python's http.client does.
 func postWholeBody(t *testing.T, socket net.Conn, path, body string, isChunked bool) int {
-	request, err := http.NewRequestWithContext(t.Context(), "POST", "http://localhost"+path, strings.NewReader(body))
+	url := "http://localhost" + path
+	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, url, strings.NewReader(body))
 	require.NoError(t, err)
 	if isChunked {
 		request.ContentLength = -1

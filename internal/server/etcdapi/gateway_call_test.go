@@ -24,11 +24,11 @@ func TestGatewayCallEndsSynchronouslyWithItsHTTPRequest(t *testing.T) {
 	}.Accept()
 	require.NoError(t, err)
 	defer conn.Close()
-	handler := meterHandler(func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
+	handler := func(_ any, ctx context.Context, _ func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		require.NoError(t, ctx.Err())
 		cancelRequest()
 		return nil, ctx.Err()
-	})
-	_, err = handler(nil, peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}), nil, nil)
+	}
+	_, err = meterHandler(handler)(nil, peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}), nil, nil)
 	require.ErrorIs(t, err, context.Canceled)
 }
