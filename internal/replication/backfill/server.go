@@ -1,9 +1,11 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"time"
 
@@ -144,8 +146,12 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 	if err != nil {
 		return inventory{}, err
 	}
+	// An unreadable file may return, so its entries must not be denied. It may also return or fail during this call.
+	surveyed := request.span
+	checkReadable := func() error { return local.CheckHistoryReadable(surveyed.afterIndex, surveyed.throughIndex) }
+	unreadableErr := checkReadable()
 	reply := inventory{
-		isComplete:  len(gaps) == 0 && local.GetWithheldError() == nil,
+		isComplete:  len(gaps) == 0 && cmp.Or(local.GetWithheldError(), local.CheckHistoryReadable(0, math.MaxUint64)) == nil,
 		isLeader:    s.config.IsLeader(),
 		retention:   local.GetRetention(),
 		afterTerm:   s.getTerm(request.afterIndex),
@@ -153,6 +159,9 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 	}
 	if request.startLogIndex != 0 {
 		raftIndex, err := local.FindRaftIndex(request.startLogIndex)
+		if errors.Is(err, store.ErrBackfillPending) {
+			return reply, cmp.Or(unreadableErr, checkReadable())
+		}
 		if err != nil { // the source lacks that log index
 			return reply, local.Err()
 		}
@@ -163,6 +172,9 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 		if !shared.isEmpty() {
 			reply.pieces = append(reply.pieces, piece{span: shared, isEventsOnly: held.IsEventsOnly})
 		}
+	}
+	if len(reply.pieces) == 0 {
+		return reply, cmp.Or(unreadableErr, checkReadable())
 	}
 	return reply, nil
 }

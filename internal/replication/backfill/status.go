@@ -64,6 +64,9 @@ func (f *Filler) GetStatus() Status {
 		status.IsComplete, status.Error = false, blocking.Error()
 		status.GapCount++
 	}
+	if err := f.config.Store.CheckHistoryReadable(0, math.MaxUint64); err != nil {
+		status.IsComplete, status.Error, status.GapCount = false, err.Error(), max(status.GapCount, 1)
+	}
 	return status
 }
 

@@ -21,6 +21,11 @@ func (s *Store) RecoverUnreadableHistory() error {
 	return s.log.RecoverUnreadableHistory(newAppender)
 }
 
+// CheckHistoryReadable fails if only an unreadable file holds some Raft index in (afterIndex, throughIndex].
+func (s *Store) CheckHistoryReadable(afterIndex, throughIndex uint64) error {
+	return s.log.CheckReadable(afterIndex, throughIndex)
+}
+
 func (s *Store) runHistoryRecovery() {
 	for delay := minRecoveryDelay; s.lifetime.Err() == nil; {
 		changed := s.HistoryChanged()

@@ -69,15 +69,20 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 
 // HasUnreadableEntries reports whether only an unreadable segment holds some entry in (afterIndex, throughIndex].
 func (l *Log) HasUnreadableEntries(afterIndex, throughIndex uint64) bool {
+	return l.CheckReadable(afterIndex, throughIndex) != nil
+}
+
+// CheckReadable names a file for which HasUnreadableEntries holds, or returns nil.
+func (l *Log) CheckReadable(afterIndex, throughIndex uint64) error {
 	current := l.getHistory()
 	for _, listed := range current.unreadable {
 		for _, gap := range current.listGaps(listed) {
 			if max(gap.AfterIndex, afterIndex) < min(gap.ThroughIndex, throughIndex) {
-				return true
+				return newUnreadableError(listed.segment, errUnreadableSector)
 			}
 		}
 	}
-	return false
+	return nil
 }
 
 // newUnreadableError does not wrap cause, because callers take EIO for a failure of the live log.
