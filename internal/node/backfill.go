@@ -19,8 +19,12 @@ func (i *instance) startBackfill() {
 	}
 	i.loadJoinIndex()
 	i.store.EnableBackfill(i.config.Role == membership.RoleVoter)
+	// Until a repair ends, the node neither copies nor denies what it may find in its damaged log.
+	i.isSalvagePending.Store(i.consensus != nil && i.directory.isRepairing())
+	isCurrent := func() bool { return i.isCurrent() && !i.isSalvagePending.Load() }
+	isServing := func() bool { return i.isVerified() && !i.isSalvagePending.Load() }
 	config := backfill.Config{
-		Transport: i.transport, Store: i.store, IsCurrent: i.isCurrent, Logger: i.logger, Registerer: i.registry,
+		Transport: i.transport, Store: i.store, IsCurrent: isCurrent, Logger: i.logger, Registerer: i.registry,
 	}
 	if i.subscriber != nil {
 		config.GetUpstream = func() identity.Key { return i.subscriber.GetStatus().Upstream }
@@ -29,7 +33,7 @@ func (i *instance) startBackfill() {
 	i.onStop(i.filler.Close)
 	if i.config.Role.IsFullReplica() {
 		server := backfill.NewServer(backfill.ServerConfig{
-			Transport: i.transport, Store: i.store, IsServing: i.isVerified, IsLeader: i.isLeader, Registerer: i.registry,
+			Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
 		})
 		i.onStop(server.Close)
 	}

@@ -29,7 +29,7 @@ import (
 //	join-index  where the log of a follower or leaf first began
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
-//	damaged/    a replica that failed a checksum, kept until its replacement is readable
+//	damaged/    a replica that failed a checksum, kept until its replacement is readable and has its intact log
 //	discarded/  a replica that is being deleted
 const (
 	lockFileName  = "LOCK"
@@ -314,6 +314,11 @@ func (d *DataDirectory) isRepairing() bool { return d.exists(damagedName) }
 // quarantineReplica moves a damaged replica aside. During a repair the earlier one is
 // kept instead, because it may be the last copy of acknowledged writes.
 func (d *DataDirectory) quarantineReplica() error {
+	if d.isDamagedReplicaReplaced() {
+		if err := d.discard(damagedName); err != nil {
+			return err
+		}
+	}
 	if d.isRepairing() {
 		return d.discard(replicaName)
 	}

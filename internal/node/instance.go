@@ -80,6 +80,8 @@ type instance struct {
 	detachment        atomic.Pointer[error] // set on a voter whose data directory is gone
 
 	nextLeaderQueryTime time.Time // of freeSpaceForRepair
+	// isSalvagePending is set while the damaged replica of a voter may hold entries that the new one lacks.
+	isSalvagePending atomic.Bool
 
 	closers []func() error // run in reverse
 	// reportFailure, if not nil, runs just before the transport closes, so that it delays no failover.
@@ -363,6 +365,7 @@ func (i *instance) supervise(ctx context.Context) error {
 	ticker := time.NewTicker(superviseInterval)
 	defer ticker.Stop()
 	var members *membership.List
+	var repairFailed <-chan error
 	wasReady, readiness := false, readinessLog{instance: i}
 	for {
 		var storeChanged <-chan struct{}
@@ -380,6 +383,8 @@ func (i *instance) supervise(ctx context.Context) error {
 			return storageError{i.log.Err()}
 		case <-i.store.Failed():
 			return storageError{i.store.Err()}
+		case err := <-repairFailed:
+			return storageError{err}
 		case <-i.replica.Failed():
 			if err := i.replica.Err(); errors.Is(err, feed.ErrDiverged) && i.service != nil {
 				i.service.EndWatches(err)
@@ -418,9 +423,9 @@ func (i *instance) supervise(ctx context.Context) error {
 			i.logger.Info("ready", "log_index", i.store.Position().LogIndex)
 			i.recordJoinIndex()
 			if i.directory.isRepairing() {
-				if err := i.directory.discard(damagedName); err != nil {
-					return storageError{err}
-				}
+				repairFailed = i.finishRepair()
+			} else {
+				i.isSalvagePending.Store(false)
 			}
 		}
 	}

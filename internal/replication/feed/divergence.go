@@ -116,21 +116,14 @@ func describeDivergence(source *store.Store, position store.Position) (text stri
 	if position.RaftIndex == 0 || position.RaftIndex >= getReplayBase(source) {
 		return describeLogDivergence(source, position), nil
 	}
-	var decodeErr error
-	start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
-	err = source.Scan(start, end, store.Query{Space: store.SpaceSystem}, func(pair record.KeyValue) bool {
-		var boundary record.TermBoundary
-		boundary, decodeErr = record.DecodeTermBoundary(pair)
-		if decodeErr == nil && boundary.Contradicts(position.RaftIndex, position.Term) {
-			text = fmt.Sprintf("raft index %d has term %d on the child, and raft index %d has term %d on the upstream",
-				position.RaftIndex, position.Term, boundary.RaftIndex, boundary.Term)
+	boundaries, err := source.ListTermBoundaries()
+	for _, boundary := range boundaries {
+		if boundary.Contradicts(position.RaftIndex, position.Term) {
+			return fmt.Sprintf("raft index %d has term %d on the child, and raft index %d has term %d on the upstream",
+				position.RaftIndex, position.Term, boundary.RaftIndex, boundary.Term), nil
 		}
-		return decodeErr == nil && text == ""
-	})
-	if err := errors.Join(err, decodeErr); err != nil {
-		return "", fmt.Errorf("read the term boundaries: %w", err)
 	}
-	return text, nil
+	return "", err
 }
 
 // describeLogDivergence is describeDivergence for a position that the log of source still has.

@@ -1,0 +1,61 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// SalvageLog moves the intact entries of this full replica's former log in directory to the history.
+// It omits those that a recovery has lost. No backfill may run meanwhile.
+func (s *Store) SalvageLog(ctx context.Context, directory string) error {
+	if s.ClusterVersion() < version.V2 {
+		return errors.New("cluster version 1 may have no record of the entries that a recovery has lost")
+	}
+	boundaries, err := s.ListTermBoundaries()
+	if err != nil {
+		return err
+	}
+	newAppender := func(afterIndex, afterTerm uint64, isEventsOnly bool) (wal.HistoryAppender, error) {
+		writer, err := s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
+		return salvageAppender{HistoryWriter: writer, boundaries: boundaries}, err
+	}
+	return s.log.Salvage(ctx, directory, newAppender)
+}
+
+// salvageAppender drops the entries that contradict boundaries, which are a suffix of the former log.
+type salvageAppender struct {
+	*HistoryWriter
+	boundaries []record.TermBoundary
+}
+
+func (a salvageAppender) Append(entries []wal.Entry) error {
+	for _, boundary := range a.boundaries {
+		isLost := func(entry wal.Entry) bool { return boundary.Contradicts(entry.Index, entry.Term) }
+		if position := slices.IndexFunc(entries, isLost); position >= 0 {
+			entries = entries[:position]
+		}
+	}
+	return a.HistoryWriter.Append(entries)
+}
+
+// ListTermBoundaries returns the boundaries that the recovery elections have recorded.
+func (s *Store) ListTermBoundaries() (boundaries []record.TermBoundary, err error) {
+	var decodeErr error
+	start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
+	err = s.Scan(start, end, Query{Space: SpaceSystem}, func(pair record.KeyValue) bool {
+		var boundary record.TermBoundary
+		boundary, decodeErr = record.DecodeTermBoundary(pair)
+		boundaries = append(boundaries, boundary)
+		return decodeErr == nil
+	})
+	if err := errors.Join(err, decodeErr); err != nil {
+		return nil, fmt.Errorf("read the term boundaries: %w", err)
+	}
+	return boundaries, nil
+}

@@ -1,0 +1,121 @@
+package store_test
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/storetest"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+const formerLogPath = "former"
+
+func formatEventKey(raftIndex, term uint64) []byte {
+	return fmt.Appendf(nil, "event/%d/%d/", raftIndex, term)
+}
+
+func newEventEntries(firstIndex, lastIndex, term uint64) (entries []wal.Entry) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		event := record.KeyValue{Key: formatEventKey(index, term), ModIndex: index + 1}
+		batch := record.Batch{
+			BaseLogIndex: index, LastLogIndex: index + 1, Changes: []record.Change{{Kind: record.KindEvent, KeyValue: event}},
+		}
+		entries = append(entries, wal.Entry{Index: index, Term: term, Data: batch.Encode()})
+	}
+	return entries
+}
+
+// newReplacement returns a replica with only a snapshot at Raft index 31.
+func newReplacement(t *testing.T, boundary record.TermBoundary) *storetest.Replica {
+	source, replacement := newReplica(t, store.Options{}), newReplica(t, store.Options{})
+	batch := record.Batch{BaseLogIndex: 31, LastLogIndex: 31, Changes: []record.Change{
+		{Kind: record.KindSystemPut, KeyValue: boundary.Encode()}, store.NewClusterVersionChange(version.V2, 0),
+	}}
+	last := wal.Entry{Index: 31, Term: 9, Data: batch.Encode()}
+	require.NoError(t, source.Commit(append(newEventEntries(1, 30, 1), last)))
+	replacement.InstallFrom(t, source, fullFilter, nil)
+	return replacement
+}
+
+func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
+	// write appends entries, or resets the log to lastIndex if firstIndex is 0.
+	type write struct{ firstIndex, lastIndex, term, commitIndex uint64 }
+	for name, test := range map[string]struct {
+		writes      []write
+		damagedText []byte
+		boundary    record.TermBoundary
+		expected    []write
+	}{
+		"damaged entry": {
+			writes: []write{{1, 20, 1, 18}}, damagedText: formatEventKey(7, 1), expected: []write{{1, 6, 1, 0}, {8, 18, 1, 0}},
+		},
+		"damaged manifest": {
+			writes: []write{{1, 20, 1, 20}}, damagedText: []byte("PLOGMANI"), expected: []write{{1, 20, 1, 0}},
+		},
+		"replaced suffix": {
+			writes: []write{{1, 20, 1, 5}, {10, 12, 2, 12}}, expected: []write{{1, 9, 1, 0}, {10, 12, 2, 0}},
+		},
+		"damaged replacement": {
+			writes:      []write{{1, 20, 1, 5}, {10, 12, 2, 12}},
+			damagedText: formatEventKey(10, 2), expected: []write{{1, 5, 1, 0}, {11, 12, 2, 0}},
+		},
+		"history": {
+			writes:   []write{{1, 10, 1, 8}, {0, 15, 2, 0}, {16, 20, 2, 20}},
+			expected: []write{{1, 8, 1, 0}, {16, 20, 2, 0}},
+		},
+		"lost by a recovery": {
+			writes:   []write{{1, 20, 1, 20}},
+			boundary: record.TermBoundary{RaftIndex: 11, Term: 9}, expected: []write{{1, 10, 1, 0}},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplacement(t, test.boundary)
+			fileSystem := r.Options.FS
+			former, err := wal.Open(wal.Options{FS: fileSystem, Directory: formerLogPath, SegmentBytes: 32 << 10})
+			require.NoError(t, err)
+			for _, w := range test.writes {
+				if w.firstIndex == 0 {
+					require.NoError(t, former.ResetKeepingHistory(w.lastIndex, w.term, nil))
+					continue
+				}
+				state := wal.HardState{Term: w.term, Commit: w.commitIndex}
+				require.NoError(t, former.Append(newEventEntries(w.firstIndex, w.lastIndex, w.term), state))
+			}
+			require.NoError(t, former.Close())
+			names, err := fileSystem.List(formerLogPath)
+			require.NoError(t, err)
+			for _, name := range names {
+				path := fileSystem.PathJoin(formerLogPath, name)
+				content, err := disk.ReadFile(fileSystem, path)
+				require.NoError(t, err)
+				if offset := bytes.Index(content, test.damagedText); test.damagedText != nil && offset >= 0 {
+					content[offset] ^= 1
+					require.NoError(t, disk.ReplaceFile(fileSystem, path, content))
+				}
+			}
+
+			var expected, actual []wal.Entry
+			for _, w := range test.expected {
+				expected = append(expected, newEventEntries(w.firstIndex, w.lastIndex, w.term)...)
+			}
+			for range 2 { // a restart repeats the call
+				require.NoError(t, r.SalvageLog(t.Context(), formerLogPath))
+			}
+			for _, held := range r.ListRanges() {
+				for index := held.AfterIndex + 1; index <= held.ThroughIndex; index++ {
+					entries, _, err := r.ReadHistory(index, index, 1)
+					require.NoError(t, err)
+					actual = append(actual, entries...)
+				}
+			}
+			require.Equal(t, expected, actual)
+		})
+	}
+}

@@ -1,0 +1,203 @@
+package wal
+
+import (
+	"cmp"
+	"context"
+	"iter"
+	"slices"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// salvageReadBytes is how much of a segment one bad sector costs.
+const salvageReadBytes = 64 << 10
+
+// Salvage copies the intact committed entries of the damaged dense log in directory to the ranges that l lacks.
+// It deletes each segment that it has read, so it needs little space, and a later call resumes.
+func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
+	source := &Log{options: l.options, files: fileCache{fileSystem: l.options.FS, limit: maxOpenFiles}, ctx: ctx}
+	source.options.Directory = directory
+	sequences, _, err := source.listFiles()
+	if err != nil {
+		return err
+	}
+	source.id = source.findLogID(sequences)
+	held := l.ListRanges()
+	if err := source.salvageHistory(held, newAppender); err != nil {
+		return err
+	}
+	output := &salvageWriter{held: held, newAppender: newAppender}
+	defer output.close()
+	var replay commitReplay
+	for _, sequence := range sequences {
+		s := source.newSegment(sequence, 0)
+		data := source.readDamagedSegment(s)
+		if data == nil {
+			continue
+		}
+		for entry := range replay.scanSegment(s, data) {
+			if err := cmp.Or(ctx.Err(), output.appendEntry(entry)); err != nil {
+				return err
+			}
+		}
+		if err := output.commit(); err != nil {
+			return err
+		}
+		if err := disk.RemoveInSteps(ctx, l.options.FS, s.path); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// findLogID returns 0 if the manifest and every header are damaged. No record verifies then.
+func (l *Log) findLogID(sequences []uint64) uint64 {
+	if start, err := l.readManifest(); err == nil {
+		return start.LogID
+	}
+	for _, sequence := range sequences {
+		var header segmentHeader
+		prefix, _, err := l.readPrefix(l.newSegment(sequence, 0))
+		if err == nil && decodeBlock("", headerMagic, prefix, &header) == nil {
+			return header.LogID
+		}
+	}
+	return 0
+}
+
+// salvageHistory copies what held lacks of each history segment, up to that segment's first damage.
+func (l *Log) salvageHistory(held []Range, newAppender NewAppenderFunc) error {
+	loaded, _ := l.readHistoryManifest() // without it, nothing shows which entries are committed
+	for _, listed := range loaded.listAllSegments() {
+		afterIndex := listed.base.index
+		for _, next := range held {
+			gap := Range{AfterIndex: afterIndex, ThroughIndex: min(next.AfterIndex, listed.last.index)}
+			afterIndex = max(afterIndex, next.ThroughIndex)
+			if gap.AfterIndex >= gap.ThroughIndex {
+				continue
+			}
+			if err := l.copyUnreadable(listed, gap, newAppender); err != nil {
+				l.options.Logger.Warn("cannot copy a history segment of the damaged log", "file", listed.path, "error", err)
+			}
+		}
+		if err := l.ctx.Err(); err != nil {
+			return err
+		}
+		_ = disk.RemoveInSteps(l.ctx, l.options.FS, listed.historyPath) // the caller deletes the rest
+	}
+	return nil
+}
+
+// readDamagedSegment returns the content of a live segment, with zeros for its unreadable parts, or else nil.
+func (l *Log) readDamagedSegment(s *segment) []byte {
+	if s.sequence&copiedSequenceBit != 0 {
+		return nil
+	}
+	file, err := l.options.FS.Open(s.path)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	info, err := file.Stat()
+	if err != nil {
+		return nil
+	}
+	data := make([]byte, min(info.Size(), maxSegmentBytes))
+	for offset := 0; offset < len(data); offset += salvageReadBytes {
+		_, _ = file.ReadAt(data[offset:min(offset+salvageReadBytes, len(data))], int64(offset)) // checksums decide
+	}
+	return data
+}
+
+// commitReplay finds the committed entries in a sequence of records of which any may be missing.
+type commitReplay struct {
+	uncommitted []Entry
+	// hasMissedRecords means that a record which replaced some of uncommitted may be missing.
+	hasMissedRecords bool
+}
+
+// scanSegment yields the entries that the valid records in data commit, in ascending order.
+func (r *commitReplay) scanSegment(s *segment, data []byte) iter.Seq[Entry] {
+	return func(yield func(Entry) bool) {
+		r.hasMissedRecords = true // a reset between two segments leaves no record
+		for offset := int64(firstRecordOffset); offset < int64(len(data)); {
+			kind, payload, isValid := s.parseRecord(data[offset:], offset)
+			offset += getRecordBytes(int64(len(payload)))
+			r.hasMissedRecords = r.hasMissedRecords || !isValid
+			for _, entry := range r.applyRecord(kind, payload) {
+				if !yield(entry) {
+					return
+				}
+			}
+		}
+	}
+}
+
+func (r *commitReplay) applyRecord(kind recordKind, payload []byte) (committed []Entry) {
+	findPosition := func(index uint64) int {
+		position, _ := slices.BinarySearchFunc(r.uncommitted, index, func(entry Entry, index uint64) int {
+			return cmp.Compare(entry.Index, index)
+		})
+		return position
+	}
+	if entry, ok := parseEntryPayload(payload); ok && kind == kindEntry {
+		r.uncommitted = r.uncommitted[:findPosition(entry.Index)]
+		// One leader wrote all entries of a term, so a later one of them confirms the earlier ones and their prefix.
+		if count := len(r.uncommitted); r.hasMissedRecords && count > 0 && r.uncommitted[count-1].Term != entry.Term {
+			r.uncommitted = nil
+		}
+		r.uncommitted, r.hasMissedRecords = append(r.uncommitted, entry), false
+	}
+	if state, ok := parseStatePayload(payload); ok && kind == kindState && !r.hasMissedRecords {
+		count := findPosition(state.Commit + 1)
+		committed, r.uncommitted = r.uncommitted[:count], r.uncommitted[count:]
+	}
+	return committed
+}
+
+// salvageWriter appends the entries that held lacks, with one appender for each run of consecutive indexes.
+type salvageWriter struct {
+	held        []Range // without those before the last entry
+	newAppender NewAppenderFunc
+	appender    HistoryAppender
+	last        entryID
+}
+
+func (w *salvageWriter) appendEntry(entry Entry) error {
+	for len(w.held) > 0 && w.held[0].ThroughIndex < entry.Index {
+		w.held = w.held[1:]
+	}
+	if len(w.held) == 0 || entry.Index > w.held[0].AfterIndex || entry.Index <= w.last.index {
+		return nil
+	}
+	if entry.Index != w.last.index+1 {
+		if err := w.commit(); err != nil {
+			return err
+		}
+		w.last = entryID{index: entry.Index - 1}
+	}
+	if w.appender == nil {
+		appender, err := w.newAppender(w.last.index, w.last.term, false)
+		if err != nil {
+			return err
+		}
+		w.appender = appender
+	}
+	w.last = entryID{index: entry.Index, term: entry.Term}
+	return w.appender.Append([]Entry{entry})
+}
+
+func (w *salvageWriter) commit() error {
+	if w.appender == nil {
+		return nil
+	}
+	defer w.close()
+	return w.appender.Commit()
+}
+
+func (w *salvageWriter) close() {
+	if w.appender != nil {
+		w.appender.Close()
+		w.appender = nil
+	}
+}
