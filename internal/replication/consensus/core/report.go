@@ -1,12 +1,14 @@
 package core
 
 import (
+	"fmt"
+
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 )
 
 // report is a peer's answer to a poll. No rule of safety depends on one: reports
-// decide when to copy, when a voter change is complete, and what the status says.
+// decide when to copy or stop, when a voter change is complete, and what the status says.
 type report struct {
 	tick           int64
 	trust          Trust
@@ -15,17 +17,34 @@ type report struct {
 	appliedIndex   uint64 // Message.Commit
 	resumeIndex    uint64 // Message.Hint: a leader replicates from this index on
 	membersVersion uint64 // Message.Sequence
+	conflictCount  int64  // of consecutive reports that contradict this voter's log
 }
 
 func (m *Machine) handleReport(sender *peer, message *Message) {
 	sender.report = report{
 		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
+		conflictCount: sender.report.conflictCount + 1,
 	}
 	if message.Flags.Has(FlagIsLeader) {
 		m.observeLeader(message.Flags)
 	}
 	m.checkCompletion()
+	m.checkReportedHistory(sender, message)
+}
+
+// checkReportedHistory stops this voter if a peer has applied an entry of a later forced recovery in place of one of
+// its own. No leader may show the conflict, because the lost member list can lack the leader.
+func (m *Machine) checkReportedHistory(sender *peer, message *Message) {
+	applied, reported := m.getApplied(), message.getEntryID()
+	isApplied := message.Commit == reported.Index && !message.Flags.Has(FlagCopying)
+	isConflict := reported.Index <= applied.Index && reported.Term >= applied.Term+minTermSkip
+	if !isApplied || !isConflict || !message.Flags.Has(FlagHasLeader) || m.hasLiveLeader() {
+		sender.report.conflictCount = 0
+	} else if sender.report.conflictCount*PollTicks > divergenceTicks {
+		m.host.Fail(fmt.Errorf("%w (another voter has applied %v, which contradicts the entries through %v)",
+			ErrDiverged, reported, applied.EntryID))
+	}
 }
 
 func (m *Machine) buildReport() *Message {
