@@ -82,7 +82,8 @@ func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
 			require.NoError(t, err)
 			for _, w := range test.writes {
 				if w.firstIndex == 0 {
-					require.NoError(t, former.ResetKeepingHistory(w.lastIndex, w.term, nil))
+					require.NoError(t, former.SetHistoryFilter(fullFilter.Append(nil)))
+					require.NoError(t, former.ResetKeepingHistory(w.lastIndex, w.term, fullFilter.Append(nil)))
 					continue
 				}
 				state := wal.HardState{Term: w.term, Commit: w.commitIndex}
