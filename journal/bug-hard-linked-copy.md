@@ -14,6 +14,7 @@ which holds no data, and sizes it for the active segment too. It unlinks a linke
 A log under 2 MiB had no reserve, and now has one for its last two segments, which takes 320 to 640 KiB with small entries.
 
 **Left.** A node without a reserve, because a full disk has used it up or the first release wrote its files, still waits for free space (`hard_links_on_full_disk`).
+So does one that stopped just after a rotation, before the next maintenance had enlarged its reserve.
 It cannot write without changing the copy, and nothing that it deletes frees space. A log that opens read-only would not help a sole voter, which must store a new term before it serves a read.
 
 **Cost.** That start copies one segment, or two just after a rotation. A copy of a running node is still not consistent.

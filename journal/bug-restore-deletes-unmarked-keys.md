@@ -18,6 +18,6 @@ An unmarked key with a value is put again with a new create index, so no old tok
 
 **Left.** An empty key has the same bytes as a lock, and is deleted. A candidate has the same bytes as data, and delays its election until its lease ends.
 
-**Cost.** A kept key gets new indexes and its next version. A restore fails if such keys have over 128 MiB of values. The attachment of a key that joined has a new mark.
+**Cost.** A kept key gets new indexes and its next version. The attachment of a key that joined has a new mark.
 
 **Tests.** `TestRestoreKeepsUnmarkedValuesWithNewTokens` and `TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue`.

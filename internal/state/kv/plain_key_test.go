@@ -109,3 +109,20 @@ func TestRestoreKeepsUnmarkedValuesWithNewTokens(t *testing.T) {
 	f.commit()
 	require.Equal(t, []string{"truck/8"}, f.listKeys(store.SpaceUser))
 }
+
+func TestRestoreKeepsUnmarkedValuesOfAnyTotalSize(t *testing.T) {
+	const keyCount, restoreIndex = 200, 1000
+	state, value := newFixture(t).replica.Store, make([]byte, 1<<20)
+	var contenders []record.KeyValue
+	for number := range keyCount {
+		contenders = append(contenders, record.KeyValue{Key: []byte{byte(number), '/', '7'}, Lease: 7, Value: value})
+	}
+	evaluator := &Evaluator{state: state, overlay: newOverlay(state)}
+	require.NoError(t, evaluator.replaceTokens(contenders, restoreIndex))
+	putCount := 0
+	for _, part := range SplitRestoreChanges(evaluator.listChanges(), restoreIndex) {
+		require.LessOrEqual(t, len(part)*len(value), maxEffectBytes)
+		putCount += len(part)
+	}
+	require.Equal(t, keyCount, putCount)
+}

@@ -85,12 +85,7 @@ func (e *Evaluator) replaceTokens(contenders []record.KeyValue, logIndex uint64)
 			logIndex, minIndex, keyCount)
 	}
 	slices.SortStableFunc(contenders, func(a, b record.KeyValue) int { return cmp.Compare(a.CreateIndex, b.CreateIndex) })
-	valueBytes := 0
 	for index, contender := range contenders {
-		if valueBytes += len(contender.Value); valueBytes > record.MaxValueBytes/2 {
-			return fmt.Errorf("the %d keys of the form NAME/LEASE, such as %q, exceed the limit of %d bytes of values",
-				keyCount, contender.Key, record.MaxValueBytes/2)
-		}
 		contender.CreateIndex, contender.ModIndex = logIndex-keyCount+uint64(index), logIndex
 		contender.Version++
 		e.addChange(record.KindPut, contender)
