@@ -8,8 +8,11 @@ restore had skipped.
 
 **Fix.** The restored events must reach back as far as the longest running log, with no gap. A skipped index need not be covered.
 
-**Cost.** In a cluster that is itself from a restore, the check cannot tell a gap in the middle of the file from skipped indexes,
-and accepts it. Only `backup --local` or `--from-node` on a node that is still copying its log writes such a file.
+The first fix accepted every gap in the middle of a file of a restored cluster. The file of a follower that had been offline beyond the voters' retention
+then lost events. A gap that begins after the entries of the last restore is now refused (`TestGapAfterARestoreDoesNotCoverMissingEvents`).
+
+**Limit.** The check cannot tell a gap that begins before the last restore from skipped indexes, and accepts it. That needs `backup --local`
+or `--from-node` on a node that has copied only some of the events from before that restore. It was not reproduced.
 
 **Test.** `TestRestoreRefusesAFileWithOnlySomeOlderEvents`, `TestMissingEventsMustBeCoveredFromTheFirstIndex` and
 `TestIndexesThatARestoreSkippedAreNotMissingEvents`.

@@ -151,7 +151,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if result.Events, err = source.SummarizeEvents(ctx); err != nil {
 		return result, err
 	}
-	if err := result.Survivors.checkNoOlderEvents(result.Events.Ranges); err != nil {
+	if err := result.Survivors.checkNoOlderEvents(result.Events); err != nil {
 		return result, err
 	}
 	if options.membersPath == "" {
@@ -215,7 +215,7 @@ func loadRestoreSource(
 			}
 			progress.setStage("copying from %s", options.nodeConfigPath)
 			if options.eventsPath == "" {
-				if err := result.Survivors.checkNoOlderEvents(nil); err != nil { // before the long copy
+				if err := result.Survivors.checkNoOlderEvents(&backup.EventSummary{}); err != nil { // before the long copy
 					return err
 				}
 				return destination.CopyFrom(ctx, survivor)

@@ -130,7 +130,7 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 
 // checkNoOlderEvents fails if a running node reaches back into a part of the log that the survivor lacks,
 // unless restored covers that part.
-func (c *survivorComparison) checkNoOlderEvents(restored []backup.IndexRange) error {
+func (c *survivorComparison) checkNoOlderEvents(restored *backup.EventSummary) error {
 	if c == nil || c.longest == nil || c.missing.IsCoveredBy(restored, c.longest.oldestLogIndex) {
 		return nil
 	}

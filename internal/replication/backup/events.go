@@ -140,6 +140,9 @@ type EventSummary struct {
 	Count uint64 `json:"count"`
 	// Ranges are the log indexes whose events the backup holds. Retention or a restore removed the others.
 	Ranges []IndexRange `json:"ranges"`
+
+	// hasGapAfterRestore is set by SummarizeEvents if a gap between two of Ranges follows the cluster's last restore.
+	hasGapAfterRestore bool
 }
 
 // eventSequence checks that encoded entries are the events that belong to a snapshot.
@@ -147,6 +150,8 @@ type eventSequence struct {
 	snapshot  store.Position
 	raftIndex uint64 // of the last entry
 	summary   EventSummary
+	// lastGapRaftIndex is that of the entry before the last gap between two ranges, or 0.
+	lastGapRaftIndex uint64
 }
 
 func newEventSequence(snapshot store.Position) *eventSequence {
@@ -174,6 +179,7 @@ func (s *eventSequence) addEntry(entry wal.Entry) error {
 	if entry.Index == s.snapshot.RaftIndex && entry.Term != s.snapshot.Term {
 		return fmt.Errorf("entry %d has term %d, and the snapshot has term %d", entry.Index, entry.Term, s.snapshot.Term)
 	}
+	previousRaftIndex := s.raftIndex
 	s.raftIndex = entry.Index
 	if len(entry.Data) == 0 {
 		return nil
@@ -196,6 +202,9 @@ func (s *eventSequence) addEntry(entry wal.Entry) error {
 	case len(ranges) > 0 && ranges[len(ranges)-1].Last >= batch.BaseLogIndex:
 		ranges[len(ranges)-1].Last = batch.LastLogIndex
 	default:
+		if len(ranges) > 0 {
+			s.lastGapRaftIndex = previousRaftIndex
+		}
 		s.summary.Ranges = append(s.summary.Ranges, IndexRange{First: batch.BaseLogIndex + 1, Last: batch.LastLogIndex})
 	}
 	return nil

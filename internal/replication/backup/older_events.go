@@ -131,10 +131,12 @@ func (r *Replica) findLastMissingEntry() (store.HistoryBound, error) {
 	return store.HistoryBound{RaftIndex: r.Store.ListRanges()[0].AfterIndex, LogIndex: oldestIndex - 1}, nil
 }
 
-// IsCoveredBy reports whether ranges hold the missing events from the log index firstIndex on.
-func (m MissingEvents) IsCoveredBy(ranges []IndexRange, firstIndex uint64) bool {
+// IsCoveredBy reports whether events holds the missing events from the log index firstIndex on.
+func (m MissingEvents) IsCoveredBy(events *EventSummary, firstIndex uint64) bool {
 	findRange := func(logIndex uint64) int {
-		return slices.IndexFunc(ranges, func(held IndexRange) bool { return held.First <= logIndex && logIndex <= held.Last })
+		return slices.IndexFunc(events.Ranges, func(held IndexRange) bool {
+			return held.First <= logIndex && logIndex <= held.Last
+		})
 	}
 	firstRange, lastRange := findRange(firstIndex), findRange(m.LastIndex)
 	switch {
@@ -143,7 +145,7 @@ func (m MissingEvents) IsCoveredBy(ranges []IndexRange, firstIndex uint64) bool 
 	case firstRange < 0:
 		return false
 	case m.isRestored: // a gap between two ranges may be the indexes that a restore has skipped
-		return m.endsAtRestore || lastRange >= 0
+		return m.endsAtRestore || firstRange == lastRange || (lastRange >= 0 && !events.hasGapAfterRestore)
 	default:
 		return firstRange == lastRange
 	}
@@ -153,6 +155,8 @@ func (m MissingEvents) IsCoveredBy(ranges []IndexRange, firstIndex uint64) bool 
 func (r *Replica) SummarizeEvents(ctx context.Context) (*EventSummary, error) {
 	events := newEventSequence(r.Store.Position())
 	err := exportEvents(ctx, r.Store, 0, events.snapshot, events.addEntry)
+	foundingIndex := r.Store.FoundingIndex()
+	events.summary.hasGapAfterRestore = foundingIndex > 0 && events.lastGapRaftIndex >= foundingIndex
 	return &events.summary, err
 }
 

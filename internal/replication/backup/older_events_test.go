@@ -53,10 +53,35 @@ func TestSurvivorGetsItsGapFromABackupThatItHasNotApplied(t *testing.T) {
 func TestMissingEventsMustBeCoveredFromTheFirstIndex(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		missing := MissingEvents{LastIndex: 12, isRestored: isRestored}
-		require.True(t, missing.IsCoveredBy(nil, 13))
-		require.True(t, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 18}}, 2))
-		require.False(t, missing.IsCoveredBy([]IndexRange{{First: 7, Last: 18}}, 2))
-		require.False(t, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 13, Last: 18}}, 2))
-		require.Equal(t, isRestored, missing.IsCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 9, Last: 18}}, 2))
+		isCoveredBy := func(ranges []IndexRange) bool { return missing.IsCoveredBy(&EventSummary{Ranges: ranges}, 2) }
+		require.True(t, missing.IsCoveredBy(&EventSummary{}, 13))
+		require.True(t, isCoveredBy([]IndexRange{{First: 2, Last: 18}}))
+		require.False(t, isCoveredBy([]IndexRange{{First: 7, Last: 18}}))
+		require.False(t, isCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 13, Last: 18}}))
+		require.Equal(t, isRestored, isCoveredBy([]IndexRange{{First: 2, Last: 6}, {First: 9, Last: 18}}))
+	}
+}
+
+func TestGapAfterARestoreDoesNotCoverMissingEvents(t *testing.T) {
+	source, voter, members := openMemoryReplica(t), openMemoryReplica(t), makeSingleVoterList(t)
+	appendEvents(t, source, 3, members)
+	require.NoError(t, source.Rebase(members, 1000))
+	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	gapStart := voter.Store.Position()
+	appendEvents(t, voter, 2, nil)
+	partial := joinBySnapshot(t, voter)
+	require.NoError(t, partial.writeHistory(t.Context(), 0, true, voter.bindEventExport(t.Context(), gapStart)))
+	appendEvents(t, voter, 2, nil)
+	appendEvents(t, partial, 2, nil)
+
+	survivor := joinBySnapshot(t, voter)
+	missing, err := survivor.FindMissingEvents()
+	require.NoError(t, err)
+	for replica, isCovering := range map[*Replica]bool{voter: true, partial: false} {
+		copied := openMemoryReplica(t)
+		require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, saveReplica(t, replica)))
+		events, err := copied.SummarizeEvents(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, isCovering, missing.IsCoveredBy(events, 2), "ranges %v", events.Ranges)
 	}
 }

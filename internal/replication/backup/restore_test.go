@@ -108,6 +108,6 @@ func TestIndexesThatARestoreSkippedAreNotMissingEvents(t *testing.T) {
 	for replica, isCovering := range map[*Replica]bool{voter: true, follower: false} {
 		events, err := replica.SummarizeEvents(t.Context())
 		require.NoError(t, err)
-		require.Equal(t, isCovering, missing.IsCoveredBy(events.Ranges, 2))
+		require.Equal(t, isCovering, missing.IsCoveredBy(events, 2))
 	}
 }
