@@ -11,6 +11,7 @@ of one index finds where the gap starts. That needs nothing new from a node.
 
 **Cost.** Each such gap takes a few more requests.
 
-**Limit.** The search needs a read grant for the range. For an admin without one, `log read --members` names the gap and still exits with 0.
+**Member changes.** At first the search watched every key, so `log read --members` still exited with 0 for an admin without that read grant.
+It now watches only the empty topic, which a node accepts with `IncludeMemberChanges` (`TestMemberLogReadFailsAtAGapWithoutAReadGrant`).
 
 **Test.** `TestLogReadPrintsTheEventsAfterAGapAndFails`.

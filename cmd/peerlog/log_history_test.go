@@ -192,3 +192,21 @@ func TestLocalLogReadPassesAGapThatAnOfflineLeafCannotCopy(t *testing.T) {
 	require.Contains(t, stderr, "cannot check the range before log index")
 	require.NotContains(t, stderr, "not retained")
 }
+
+func TestMemberLogReadFailsAtAGapWithoutAReadGrant(t *testing.T) {
+	c, voter, _ := startShortRetentionCluster(t)
+	follower, err := c.cluster.AddNode(membership.Member{Name: "follower-1", Role: membership.RoleFollower, Site: "A"})
+	require.NoError(t, err)
+	c.run(0, "member", "add", follower.Name, "--role", "follower", "--key", follower.Key.String())
+	require.NoError(t, follower.Start())
+	c.run(0, "wait", follower.Name)
+	c.run(0, "member", "update", "client-a", "--read", "unused/")
+	c.run(0, "wait", follower.Name)
+	require.NoError(t, follower.Stop())
+	c.exceedRetention(voter)
+	require.NoError(t, follower.Start())
+	c.run(0, "wait", follower.Name)
+
+	_, stderr := c.run(exitFailure, "log", "read", "--members", "--node", follower.Name)
+	require.Contains(t, stderr, "is compacted")
+}

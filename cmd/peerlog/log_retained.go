@@ -125,12 +125,12 @@ func (p *eventPrinter) printUntilGap(
 // hasCompleteIndex reports whether the log has logIndex with its puts and deletes.
 func (p *eventPrinter) hasCompleteIndex(ctx context.Context, logIndex uint64) (bool, error) {
 	options := p.addOfflineOption(client.FromIndex(logIndex), client.ThroughIndex(logIndex), client.WithPartialBatches())
-	for _, err := range p.in.client.WatchBatches(ctx, p.keys, options...) {
+	keys := p.keys
+	if p.flags.isForMembers { // the empty topic needs no read grant
+		keys, options = client.Key(""), append(options, client.WithAppended(), client.WithMemberChanges())
+	}
+	for _, err := range p.in.client.WatchBatches(ctx, keys, options...) {
 		if _, isMissing := p.getResumeIndex(err, logIndex); isMissing {
-			return false, nil
-		}
-		// A reader of member changes needs no grant for any key.
-		if p.flags.isForMembers && errors.Is(err, client.ErrPermissionDenied) {
 			return false, nil
 		}
 		if err != nil {

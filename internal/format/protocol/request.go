@@ -208,6 +208,7 @@ type WatchRequest struct {
 }
 
 // IsForMemberChanges reports whether the watch selects the events with an empty topic, and nothing else.
+// Unless it omits puts and deletes, it cannot read the log from before a restore.
 func (r *WatchRequest) IsForMemberChanges() bool {
-	return len(r.Key) == 0 && r.IsSingleKey() && r.IncludeEvents && r.OmitPuts && r.OmitDeletes
+	return len(r.Key) == 0 && r.IsSingleKey() && r.IncludeEvents && (r.IncludeMemberChanges || r.OmitPuts && r.OmitDeletes)
 }
