@@ -10,7 +10,6 @@ follows that of the state. Each has its own working space, and the disk guard us
 
 **Cost.** Each measurement takes two more system calls.
 
-**Limit.** The reserve file is on the state's file system, so it cannot help a log mount that another program fills to the last block.
-The metrics `peerlog_disk_free_bytes` and `peerlog_disk_size_bytes` describe only the file system of `data_dir`.
+**Limit.** The metrics `peerlog_disk_free_bytes` and `peerlog_disk_size_bytes` describe only the file system of `data_dir`.
 
 **Test.** `TestRetentionMeasuresTheFileSystemOfTheLog`.

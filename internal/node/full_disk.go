@@ -24,7 +24,7 @@ func (i *instance) openStorageAndFreeSpace(ctx context.Context) error {
 	if !disk.IsFull(previous) {
 		return i.openStorage()
 	}
-	if err := store.ReleaseReserve(i.directory.fs, i.directory.GetStatePath()); err != nil {
+	if err := i.directory.releaseReserves(); err != nil {
 		return err
 	}
 	if err := i.openStorage(); err != nil {
@@ -35,6 +35,11 @@ func (i *instance) openStorageAndFreeSpace(ctx context.Context) error {
 		return err
 	}
 	return nil
+}
+
+// releaseReserves removes the reserve file of the state, and that of a log on its own file system.
+func (d *DataDirectory) releaseReserves() error {
+	return errors.Join(store.ReleaseReserve(d.fs, d.GetStatePath()), store.ReleaseReserve(d.fs, d.GetLogPath()))
 }
 
 func (i *instance) queryDiskHeadroom(ctx context.Context, voter identity.Key) (int64, error) {

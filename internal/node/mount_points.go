@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
-	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // A replica with a mount point is moved aside entry by entry, because the mount must stay at its path.
@@ -27,7 +26,7 @@ func (d *DataDirectory) moveReplica(targetName string) error {
 	if len(d.listMountPoints()) == 0 {
 		return d.renameSubdirectory(replicaName, targetName)
 	}
-	if err := store.ReleaseReserve(d.fs, d.GetStatePath()); err != nil { // a new directory needs space
+	if err := d.releaseReserves(); err != nil { // a new directory needs space
 		return err
 	}
 	if err := d.removeFromMounts(targetName); err != nil {

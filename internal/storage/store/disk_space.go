@@ -79,6 +79,8 @@ type diskSpaceState struct {
 	quotaBytes   atomic.Int64
 	reserveBytes atomic.Int64 // of the reserve file
 	userKeyBytes atomic.Int64 // see estimateKeyBytes
+	// logReserveBytes is the size of a second reserve file, which a log on its own file system has.
+	logReserveBytes atomic.Int64
 
 	// The fields below need maintenanceMutex.
 	quotaExpiry, nextReclaimTime time.Time
@@ -101,6 +103,7 @@ func (s *Store) GetDiskSpace() DiskSpace {
 		return space
 	}
 	logBytes, stateBytes := s.log.Size()+s.log.GetHistoryBytes(), statistics.FileBytes+s.diskSpace.reserveBytes.Load()
+	logBytes += s.diskSpace.logReserveBytes.Load()
 	measureSpace := func(usage vfs.DiskUsage, fileBytes, obsoleteBytes int64) DiskSpace {
 		d := DiskSpace{totalBytes: int64(usage.TotalBytes), usedBytes: logBytes + stateBytes}
 		d.FreeBytes = int64(usage.AvailBytes) + obsoleteBytes
@@ -192,9 +195,9 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) allocateReserve(sizeBytes int64) error {
+func (s *Store) allocateReserve(directory string, sizeBytes int64) error {
 	fileSystem := s.directory.FS
-	path := fileSystem.PathJoin(s.directory.Path, reserveFileName)
+	path := fileSystem.PathJoin(directory, reserveFileName)
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -205,10 +208,21 @@ func (s *Store) allocateReserve(sizeBytes int64) error {
 // growReserve makes the reserve file large enough for one pass of cleaning and its checkpoint, if there is room.
 // A small log needs only the space to open after a copy with hard links.
 func (s *Store) growReserve() error {
-	space, currentBytes := s.GetDiskSpace(), s.diskSpace.reserveBytes.Load()
+	space := s.GetDiskSpace()
 	if space.CapacityBytes == UnlimitedBytes {
 		return nil
 	}
+	if space.logSpace != nil {
+		if err := s.growReserveFile(s.log.GetDirectory(), *space.logSpace, &s.diskSpace.logReserveBytes); err != nil {
+			return err
+		}
+	}
+	return s.growReserveFile(s.directory.Path, space, &s.diskSpace.reserveBytes)
+}
+
+// growReserveFile is growReserve for one directory, whose file system has space.
+func (s *Store) growReserveFile(directory string, space DiskSpace, reserveBytes *atomic.Int64) error {
+	currentBytes := reserveBytes.Load()
 	segments := s.log.Segments() // a start copies the last one if it has another hard link
 	neededBytes := max(segments[0].Bytes, segments[len(segments)-1].Bytes) + space.checkpointBytes + reserveSlackBytes
 	if s.log.Size() < minLogBytesForReserve {
@@ -221,14 +235,14 @@ func (s *Store) growReserve() error {
 	if neededBytes <= currentBytes || space.getOwnHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
 		return nil
 	}
-	if err := s.allocateReserve(grownBytes); err != nil {
+	if err := s.allocateReserve(directory, grownBytes); err != nil {
 		return fmt.Errorf("allocate the reserve file: %w", err)
 	}
-	s.diskSpace.reserveBytes.Store(grownBytes)
+	reserveBytes.Store(grownBytes)
 	return nil
 }
 
-// ReleaseReserve removes the reserve file of the store in directory, so that its log can open on a full disk.
+// ReleaseReserve removes the reserve file in the directory of a store or a log, so that the log can open on a full disk.
 func ReleaseReserve(fileSystem vfs.FS, directory string) error {
 	path := fileSystem.PathJoin(directory, reserveFileName)
 	// Another hard link would keep the space. The file holds no data, so a copy of the store loses nothing.
@@ -251,12 +265,17 @@ func (s *Store) handleFullDisk(cause error) error {
 
 func (s *Store) releaseReserve() error {
 	s.diskSpace.reserveBytes.Store(0)
-	return ReleaseReserve(s.directory.FS, s.directory.Path)
+	err := ReleaseReserve(s.directory.FS, s.directory.Path)
+	if s.diskSpace.logReserveBytes.Swap(0) != 0 {
+		err = errors.Join(err, ReleaseReserve(s.directory.FS, s.log.GetDirectory()))
+	}
+	return err
 }
 
 // releaseReserveIfFull does not wait for a failure, because that of a manifest would stop the log.
 func (s *Store) releaseReserveIfFull(space DiskSpace) error {
-	if s.diskSpace.reserveBytes.Load() == 0 || space.FreeBytes >= reserveSlackBytes {
+	isLogFull := s.diskSpace.logReserveBytes.Load() != 0 && space.getLogSpace().FreeBytes < reserveSlackBytes
+	if !isLogFull && (s.diskSpace.reserveBytes.Load() == 0 || space.FreeBytes >= reserveSlackBytes) {
 		return nil
 	}
 	return s.releaseReserve()

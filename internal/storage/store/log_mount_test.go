@@ -46,3 +46,25 @@ func TestRetentionMeasuresTheFileSystemOfTheLog(t *testing.T) {
 		})
 	}
 }
+
+func TestLogOnItsOwnFileSystemHasAReserveUntilThatIsFull(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const logBytes = 16 << 20
+		disks := &mountedDisks{vfs.NewMem(), map[string]int64{"data/log": logBytes, "data/state": 1 << 30}}
+		replica := newReplica(t, store.Options{FS: disks})
+		require.NoError(t, commitChanges(replica, newRandomPut("key", 1<<10)))
+		require.NoError(t, replica.Maintain(t.Context()))
+		_, err := disks.Stat("data/log/RESERVE")
+		require.NoError(t, err)
+
+		filler, err := disks.Create("data/log/filler", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = filler.Write(make([]byte, logBytes))
+		require.NoError(t, err)
+		require.NoError(t, filler.Close())
+		require.NoError(t, replica.Maintain(t.Context()))
+		names, err := disks.List("data/log")
+		require.NoError(t, err)
+		require.NotContains(t, names, "RESERVE")
+	})
+}
