@@ -10,5 +10,7 @@ A voter at cluster version 1 also asks every 2 s, which serves the backups under
 **Cost.** Those questions. If a voter goes silent just as the version rises, readers of a lost gap wait for up to 10 s once more.
 
 **Not fixed.** While the holder runs the first release, nothing shows that it has those events (`events_after_rollback`).
+A backup then omits them, and the holder's removal is accepted (`removal_during_rollback`). It answers as does a voter of the first release that lost them in a snapshot.
+To distrust that answer would refuse the backups of every such cluster throughout its upgrade, so we rejected that.
 
 **Tests.** `TestRiseOfTheClusterVersionReopensTheGapsAtOnce` and `TestLogOfARolledBackVoterIsCopiedSoonAfterItsUpgrade` in `internal/replication/backfill`.
