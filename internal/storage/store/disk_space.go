@@ -242,7 +242,7 @@ func (s *Store) growReserveFile(directory string, space DiskSpace, reserveBytes 
 	return nil
 }
 
-// ReleaseReserve removes the reserve file in the directory of a store or a log, so that the log can open on a full disk.
+// ReleaseReserve removes the reserve file of the store or log in directory, so that the log can open on a full disk.
 func ReleaseReserve(fileSystem vfs.FS, directory string) error {
 	path := fileSystem.PathJoin(directory, reserveFileName)
 	// Another hard link would keep the space. The file holds no data, so a copy of the store loses nothing.
