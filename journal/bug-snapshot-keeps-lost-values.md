@@ -14,7 +14,7 @@ A long lost history passed that position, and a leaf does not know its cluster v
 Skipping terms in every recovery election was rejected, because it changes each recovery from a power loss and does not cover the first release.
 
 **Cost.** The sender reads the values that it omits; the time for that was not measured. A snapshot from an upstream of the first release has every value.
-The hash does not say which end is wrong. So an upstream with [misplaced data](bug-misplaced-block.md) stops a healthy child, which keeps its data and names the upstream.
+The hash does not say which end is wrong. A receiver therefore exits only after [current upstreams confirm the conflict](bug-snapshot-of-lost-history.md).
 
 **Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values and does not exit.
 Its older log keeps the lost changes (`lost_history_of_first_release`). In the first case the cluster holds nothing that tells it from a healthy node.

@@ -216,3 +216,79 @@ func TestReadIndexBelowTheAppliedIndexEndsTheSubscription(t *testing.T) {
 	require.ErrorContains(t, queue.handleReply(readReply{id: id, raftIndex: 99}), "has applied raft index 100")
 	require.NoError(t, queue.handleReply(readReply{id: id, raftIndex: 100}))
 }
+
+// isolateWithCompactedLog extends and compacts the log of source, which then gets no commit and confirms no read.
+func (c *testCluster) isolateWithCompactedLog(source *testNode) {
+	lastIndex := c.lastIndex.Load()
+	time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
+	for index := range 16 {
+		c.put(1<<16, fmt.Sprint("big", index%2))
+	}
+	require.Greater(c.t, source.compactLog(), lastIndex)
+	source.isCutOff.Store(true)
+}
+
+func TestHealthyChildSurvivesAContradictingSnapshot(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstLostKey    string
+		termIncrement   uint64
+		upstreamVersion version.Protocol
+		confirmsReads   bool
+	}{
+		"lower term":                 {"other", 1, version.V2, false},
+		"lower term, older upstream": {"other", 1, version.V1, false},
+		"lower term, another value":  {"key/a", 1, version.V2, false},
+		"same term, another value":   {"key/a", 0, version.V2, false},
+		"one current upstream":       {"key/a", 0, version.V2, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				healthy, wrong, child := c.addNode(voter, ""), c.addNode(voter, ""), c.addNode(leaf, "", "key/")
+				wrong.retentionBytes, wrong.maxVersion = 64<<10, test.upstreamVersion
+				c.start(child)
+				healthy.stop()
+				entryCount, logIndex := len(c.entries), c.logIndex
+				c.put(10, test.firstLostKey)
+				c.put(10, "key/lost")
+				c.isolateWithCompactedLog(wrong)
+				wrong.stop()
+				c.entries, c.logIndex, c.term = c.entries[:entryCount], logIndex, c.term+test.termIncrement
+				clear(c.expected)
+				healthy.start()
+				c.put(10, "key/a")
+				child.start()
+				c.checkConverges(20*time.Second, child)
+				expected := child.store.Position()
+
+				healthy.stop()
+				wrong.isCutOff.Store(!test.confirmsReads)
+				wrong.start()
+				time.Sleep(time.Minute)
+				require.NoError(t, child.subscriber.Err())
+				require.Equal(t, expected, child.store.Position())
+				require.Equal(t, wrong.Key, child.subscriber.GetStatus().LastUpstream)
+
+				wrong.isCutOff.Store(true)
+				healthy.start()
+				c.put(10, "key/b")
+				c.checkConverges(time.Minute, child)
+			})
+		})
+	}
+}
+
+func TestTwoCurrentUpstreamsRevealALostHistory(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		first, second, child := c.addNode(voter, ""), c.addNode(voter, ""), c.addNode(leaf, "", "key/")
+		first.retentionBytes = 64 << 10
+		c.start(second)
+		c.checkConverges(20*time.Second, child)
+		c.repeatLostTerm(first, "key/lost", child)
+		second.disk = first.copyDisk()
+		second.start()
+		child.start()
+		c.waitUntil(30*time.Second, "the child fails", func() bool { return child.subscriber.Err() != nil })
+		require.ErrorIs(t, child.subscriber.Err(), ErrDiverged)
+		require.ErrorIs(t, child.subscriber.Err(), store.ErrHeldValuesDiffer)
+	})
+}

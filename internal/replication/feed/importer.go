@@ -1,14 +1,17 @@
 package feed
 
 import (
+	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
@@ -20,14 +23,16 @@ type importer struct {
 
 	staged      *store.Import // nil outside a snapshot
 	resumeIndex atomic.Uint64 // see ping
+	// isUpstreamCurrent means that the upstream confirmed a ReadIndex after its offer. It is asked after a conflict.
+	isUpstreamCurrent bool
 }
 
 func (i *importer) isActive() bool { return i.staged != nil }
 
-func (i *importer) applyMessage(m message) error {
+func (i *importer) applyMessage(ctx context.Context, m message) error {
 	switch {
 	case m.messageType == messageSnapshotOffer && !i.isActive():
-		return i.acceptOffer(m.payload)
+		return i.acceptOffer(ctx, m.payload)
 	case m.messageType == messageChunk && i.isActive():
 		return i.addChunk(m.payload)
 	case m.messageType == messageSnapshotEnd && i.isActive() && i.staged.IsComplete():
@@ -36,7 +41,7 @@ func (i *importer) applyMessage(m message) error {
 	return newUnexpectedMessageError(m.messageType)
 }
 
-func (i *importer) acceptOffer(payload []byte) error {
+func (i *importer) acceptOffer(ctx context.Context, payload []byte) error {
 	r := i.link.receiver
 	filter, err := wire.Decode(payload, engine.ReadFilter)
 	if err != nil {
@@ -48,6 +53,13 @@ func (i *importer) acceptOffer(payload []byte) error {
 		return i.reportError(err)
 	}
 	i.progress.setPhase(phaseSnapshot)
+	// The reply must precede the chunks, which would block it in a full queue.
+	if r.conflicts.hasConflict(r.replica.store.Position().RaftIndex) {
+		readCtx, cancel := context.WithTimeout(ctx, joinTimeout)
+		_, err := r.reads.request(readCtx)
+		cancel()
+		i.isUpstreamCurrent = err == nil
+	}
 	cursor := i.staged.Cursor()
 	// An upstream of protocol version 1 sends no hash, so a value of a lost history would go unnoticed.
 	if i.link.stream.Version() < version.V2 {
@@ -91,8 +103,23 @@ func (i *importer) close() {
 	}
 }
 
+// recordConflict records that the upstream's snapshot contradicts the store, and reports whether the store is wrong.
+// An upstream that is not current may have a lost history, and a single current one may have damaged values.
+func (i *importer) recordConflict() (hasDiverged bool) {
+	r, key := i.link.receiver, i.link.getKey()
+	currentCount := r.conflicts.addConflict(key, r.replica.store.Position().RaftIndex, i.isUpstreamCurrent)
+	if currentCount == 0 || !i.isUpstreamCurrent {
+		return false
+	}
+	isOtherVoter := func(voter *membership.Member) bool {
+		return !voter.Learner && voter.Key != key && voter.Key != r.transport.Self()
+	}
+	return currentCount > 1 || !slices.ContainsFunc(r.getMembers().FilterByRole(membership.RoleVoter), isOtherVoter)
+}
+
 func (i *importer) reportError(err error) error {
-	if errors.Is(err, store.ErrHeldValuesDiffer) {
+	isConflict := errors.Is(err, store.ErrHeldValuesDiffer) || errors.Is(err, store.ErrSnapshotTermBehind)
+	if isConflict && i.recordConflict() {
 		return markFatal(fmt.Errorf("%w: upstream %s: %w", ErrDiverged, i.link.getKey().ShortString(), err))
 	}
 	i.link.receiver.logger.Warn("cannot store a snapshot", "upstream", i.link.getKey().ShortString(), "error", err)

@@ -31,6 +31,9 @@ func (a *attachment) close() {
 func (r *receiver) joinUpstream(
 	ctx context.Context, key identity.Key, join joinRequest, isImprovement bool,
 ) (*attachment, error) {
+	if r.conflicts.isExcluded(key, r.replica.store.Position().RaftIndex) {
+		return nil, errUpstreamExcluded
+	}
 	deadline := time.Now().Add(joinTimeout)
 	dialCtx, cancel := context.WithDeadline(ctx, deadline)
 	defer cancel()

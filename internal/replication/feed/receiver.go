@@ -68,6 +68,8 @@ type Status struct {
 
 // receiver keeps a replica subscribed to some upstream.
 type receiver struct {
+	conflicts snapshotConflicts
+
 	transport *transport.Transport
 	role      membership.Role
 	seeds     []identity.Key

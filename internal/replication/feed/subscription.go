@@ -233,10 +233,10 @@ func (s *subscription) applyMessages(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.queue.applyGroups(ctx, s.applyGroup)
+	return s.queue.applyGroups(ctx, func(group []queuedMessage) error { return s.applyGroup(ctx, group) })
 }
 
-func (s *subscription) applyGroup(group []queuedMessage) error {
+func (s *subscription) applyGroup(ctx context.Context, group []queuedMessage) error {
 	var entries []wal.Entry
 	var latest heartbeat
 	for _, next := range group {
@@ -251,7 +251,7 @@ func (s *subscription) applyGroup(group []queuedMessage) error {
 				return err
 			}
 			entries = nil
-			if err := s.importer.applyMessage(next.message); err != nil {
+			if err := s.importer.applyMessage(ctx, next.message); err != nil {
 				return err
 			}
 		}

@@ -99,7 +99,8 @@ func (s *Store) GetStagedProgress() (raftIndex uint64, doneBytes int64) {
 
 // isStagedObsolete reports whether the store has passed the staged snapshot by applying the log.
 func (s *Store) isStagedObsolete() bool {
-	return s.staged.progress.state.RaftIndex < s.Position().RaftIndex
+	staged, applied := s.staged.progress.state, s.Position()
+	return staged.RaftIndex < applied.RaftIndex || staged.Term < applied.Term
 }
 
 func (s *Store) discardStaged() error {
@@ -153,11 +154,15 @@ func (i *Import) Add(data []byte) error {
 		return err
 	}
 	next, err := decodeChunk(data)
+	offered, applied := next.progress.state.Position, i.store.Position()
 	switch {
 	case err != nil:
 		return err
 	case !next.progress.state.Filter.Equal(i.filter):
 		return fmt.Errorf("%w: chunk has filter %+v, expected %+v", ErrInvalidSnapshot, next.progress.state.Filter, i.filter)
+	case offered.RaftIndex >= applied.RaftIndex && offered.Term < applied.Term: // Install refuses a lower index
+		return fmt.Errorf("%w: it has term %d at Raft index %d, and this store has term %d at %d",
+			ErrSnapshotTermBehind, offered.Term, offered.RaftIndex, applied.Term, applied.RaftIndex)
 	case next.progress.chunkCount == 1:
 		err = i.store.discardStaged()
 		i.rollBack()
@@ -166,6 +171,9 @@ func (i *Import) Add(data []byte) error {
 	}
 	if err == nil {
 		err = i.writeChunk(&next)
+	}
+	if errors.Is(err, ErrHeldValuesDiffer) { // the sender may be the wrong one, so no other may resume its chunks
+		err = errors.Join(err, i.store.discardStaged())
 	}
 	if err != nil {
 		i.rollBack()

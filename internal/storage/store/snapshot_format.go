@@ -42,6 +42,10 @@ var ErrInvalidSnapshot = errors.New("invalid snapshot")
 // The two stores then have different histories.
 var ErrHeldValuesDiffer = errors.New("the snapshot contradicts the values of this store")
 
+// ErrSnapshotTermBehind is wrapped by the error for a chunk whose term is below that of the receiver's position.
+// The two stores then have different histories.
+var ErrSnapshotTermBehind = errors.New("the snapshot's term is below the applied term")
+
 type snapshotPhase uint8
 
 const (
