@@ -22,7 +22,7 @@ import (
 //
 //	survey:    span | start log index
 //	inventory: is complete | is leader | retention | after term | through term | count | (span | is events only)...
-//	retention: configured bytes | limit bytes
+//	retention: configured bytes | limit bytes | has dropped log
 //	fetch:     span | is events only | filter
 //	start:     after term
 //	entries:   count | wal.Entry...
@@ -108,6 +108,7 @@ type inventory struct {
 func (m inventory) encode() []byte {
 	buffer := wire.AppendBool(wire.AppendBool(nil, m.isComplete), m.isLeader)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.retention.ConfiguredBytes), m.retention.LimitBytes)
+	buffer = wire.AppendBool(buffer, m.retention.HasDroppedLog)
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.afterTerm), m.throughTerm)
 	buffer = wire.AppendUint(buffer, uint64(len(m.pieces)))
 	for _, held := range m.pieces {
@@ -118,9 +119,11 @@ func (m inventory) encode() []byte {
 
 func readInventory(decoder *wire.Decoder) inventory {
 	decoded := inventory{
-		isComplete:  decoder.ReadBool(),
-		isLeader:    decoder.ReadBool(),
-		retention:   store.Retention{ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt()},
+		isComplete: decoder.ReadBool(),
+		isLeader:   decoder.ReadBool(),
+		retention: store.Retention{
+			ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt(), HasDroppedLog: decoder.ReadBool(),
+		},
 		afterTerm:   decoder.ReadUint(),
 		throughTerm: decoder.ReadUint(),
 	}

@@ -195,6 +195,22 @@ func (p *plan) isBeyondRetention(own store.Retention) bool {
 	return smallerDiskCount > otherCount/2
 }
 
+// isDroppedByRetention reports whether the gap is the oldest, and at least half of the voters, among them this one
+// with own, have dropped the start of their logs. No majority then keeps it, whatever their retention is now.
+func (p *plan) isDroppedByRetention(own store.Retention) bool {
+	voterCount, droppedCount := 0, 0
+	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
+		if voter.Learner {
+			continue
+		}
+		voterCount++
+		if reply := p.answers[voter.Key]; voter.Key == p.self.Key || reply.err == nil && reply.retention.HasDroppedLog {
+			droppedCount++
+		}
+	}
+	return p.gap.IsOldest && own.HasDroppedLog && 2*droppedCount >= voterCount
+}
+
 // describeSilence names the voters whose answers are missing.
 func (p *plan) describeSilence() error {
 	var names []string

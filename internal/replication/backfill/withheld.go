@@ -79,10 +79,14 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 // Voters of protocol version 1 do not copy the log from each other.
 func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
 	local := f.config.Store
-	if local.ClusterVersion() == version.V1 || planned.getVerdict() == verdictLikely {
+	if local.ClusterVersion() == version.V1 {
 		return true
 	}
-	return planned.self.Role == membership.RoleVoter && !planned.isBeyondRetention(local.GetRetention())
+	isVoter, own := planned.self.Role == membership.RoleVoter, local.GetRetention()
+	if isVoter && planned.isDroppedByRetention(own) {
+		return false
+	}
+	return planned.getVerdict() == verdictLikely || isVoter && !planned.isBeyondRetention(own)
 }
 
 func (f *Filler) publishHolders(members *membership.List) {

@@ -271,6 +271,40 @@ func TestSilentVoterWithholdsNothingBeyondAnEqualRetention(t *testing.T) {
 	})
 }
 
+// restartWithRetention restarts voter with retentionBytes, and lets it survey its gaps.
+func (c *testCluster) restartWithRetention(voter *testNode, retentionBytes int64) {
+	voter.stop()
+	voter.Options.RetentionBytes = retentionBytes
+	voter.Reopen(c.t, voter.Options.FS)
+	c.startNodes(voter)
+	time.Sleep(3 * time.Minute)
+}
+
+func TestRaisedRetentionWaitsForNoSilentVoterIfMostHaveDroppedTheLog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.startWithSilentHolder(256<<10, 256<<10)
+		c.voters[1].waitUntilComplete(time.Minute)
+		for _, retentionBytes := range []int64{128 << 10, 64 << 20} {
+			c.restartWithRetention(c.voters[0], retentionBytes)
+			c.restartWithRetention(c.voters[1], retentionBytes)
+		}
+		for _, voter := range c.voters[:2] {
+			require.NoError(t, voter.GetWithheldError())
+			require.True(t, voter.filler.GetStatus().IsComplete)
+		}
+	})
+}
+
+func TestRaisedRetentionOfOneVoterDoesNotHideASilentHolder(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.startWithSilentHolder(256<<10, 64<<20)
+		c.restartWithRetention(c.voters[0], 128<<10)
+		c.restartWithRetention(c.voters[0], 64<<20)
+		require.True(t, c.voters[0].GetRetention().HasDroppedLog)
+		require.ErrorContains(t, c.voters[1].GetWithheldError(), "only the voters voter-2, which do not answer")
+	})
+}
+
 func TestSmallerDisksLimitTheRetentionOnlyAsAMajority(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		own := store.Retention{ConfiguredBytes: 4000, LimitBytes: 1000}

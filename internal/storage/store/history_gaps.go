@@ -30,6 +30,8 @@ type Gap struct {
 type backfillState struct {
 	// limitBytes is the latest measured retention limit. A measurement takes engineMutex, so its holders read this.
 	limitBytes atomic.Int64
+	// hasDroppedLog is Retention.HasDroppedLog, the only field that is also on disk.
+	hasDroppedLog atomic.Bool
 
 	mutex        sync.Mutex // guards the fields below
 	isEnabled    bool
@@ -48,6 +50,7 @@ type backfillState struct {
 // With copiesOldest the node also copies the log from before it joined. Without, it copies only the
 // changes of its snapshot's log index, at which a watch may start.
 func (s *Store) EnableBackfill(copiesOldest bool) {
+	s.loadDroppedLog()
 	s.measureBackfillLimit()
 	s.backfill.mutex.Lock()
 	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
@@ -114,12 +117,14 @@ type Retention struct {
 	ConfiguredBytes int64
 	// LimitBytes is ConfiguredBytes, or less if the disk has no space for that.
 	LimitBytes int64
+	// HasDroppedLog means that the log has exceeded these limits or earlier ones, and lost its oldest entries.
+	HasDroppedLog bool
 }
 
 // GetRetention returns the current limits of the log's size.
 func (s *Store) GetRetention() Retention {
 	limit, _ := s.getRetentionLimits()
-	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit}
+	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: s.backfill.hasDroppedLog.Load()}
 }
 
 // HasBudgetBeyond reports whether a node with r would copy more log after it has all that other allows.
@@ -169,6 +174,7 @@ func (s *Store) trimHistory(limit int64) error {
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
 	}
+	defer s.recordDroppedLog()
 	return s.log.TrimHistory(maxBytes)
 }
 
