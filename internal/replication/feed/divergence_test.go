@@ -87,12 +87,8 @@ func (c *testCluster) repeatLostTerm(source *testNode, newKey string, children .
 	c.rollBack(source, 1, children...)
 	c.term--
 	delete(c.expected, "key/lost")
-	lastIndex := c.put(10, newKey)
-	time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
-	for index := range 16 {
-		c.put(1<<16, fmt.Sprint("big", index%2))
-	}
-	require.Greater(c.t, source.compactLog(), lastIndex)
+	c.put(10, newKey)
+	c.extendAndCompactLog(source)
 }
 
 func TestSnapshotRevealsALostHistoryWithRepeatedTerms(t *testing.T) {
@@ -217,15 +213,14 @@ func TestReadIndexBelowTheAppliedIndexEndsTheSubscription(t *testing.T) {
 	require.NoError(t, queue.handleReply(readReply{id: id, raftIndex: 100}))
 }
 
-// isolateWithCompactedLog extends and compacts the log of source, which then gets no commit and confirms no read.
-func (c *testCluster) isolateWithCompactedLog(source *testNode) {
+// extendAndCompactLog makes source drop every entry that is committed so far.
+func (c *testCluster) extendAndCompactLog(source *testNode) {
 	lastIndex := c.lastIndex.Load()
 	time.Sleep(3 * time.Minute) // a restarted store holds its whole log for a while
 	for index := range 16 {
 		c.put(1<<16, fmt.Sprint("big", index%2))
 	}
 	require.Greater(c.t, source.compactLog(), lastIndex)
-	source.isCutOff.Store(true)
 }
 
 func TestHealthyChildSurvivesAContradictingSnapshot(t *testing.T) {
@@ -250,7 +245,7 @@ func TestHealthyChildSurvivesAContradictingSnapshot(t *testing.T) {
 				entryCount, logIndex := len(c.entries), c.logIndex
 				c.put(10, test.firstLostKey)
 				c.put(10, "key/lost")
-				c.isolateWithCompactedLog(wrong)
+				c.extendAndCompactLog(wrong)
 				wrong.stop()
 				c.entries, c.logIndex, c.term = c.entries[:entryCount], logIndex, c.term+test.termIncrement
 				clear(c.expected)
@@ -291,4 +286,34 @@ func TestTwoCurrentUpstreamsRevealALostHistory(t *testing.T) {
 		require.ErrorIs(t, child.subscriber.Err(), ErrDiverged)
 		require.ErrorIs(t, child.subscriber.Err(), store.ErrHeldValuesDiffer)
 	})
+}
+
+func TestSnapshotRevealsALostHistoryAfterAnUpgrade(t *testing.T) {
+	for _, lostCount := range []int{1, 10} {
+		for termIncrement := range uint64(2) {
+			t.Run(fmt.Sprintf("lost=%d/term increment=%d", lostCount, termIncrement), func(t *testing.T) {
+				runTest(t, func(t *testing.T, c *testCluster) {
+					source := c.addNode(voter, "")
+					children := []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
+					source.retentionBytes = 64 << 10
+					c.start()
+					c.rollBack(source, lostCount, children...)
+					c.term--
+					c.put(20, "key/lost")
+					c.term += termIncrement
+					c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(version.V2, 0)}})
+					for range lostCount {
+						c.put(10, "other")
+					}
+					c.extendAndCompactLog(source)
+					for _, child := range children {
+						child.start()
+						c.waitUntil(30*time.Second, "the child fails", func() bool { return child.subscriber.Err() != nil })
+						require.ErrorIs(t, child.subscriber.Err(), ErrDiverged)
+						require.Less(t, child.store.Position().RaftIndex, getReplayBase(source.store))
+					}
+				})
+			})
+		}
+	}
 }

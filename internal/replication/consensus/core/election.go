@@ -265,7 +265,8 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 	if !grants.isQuorum(isForced) || !grants.hasVerifiedMajority() && !m.checkRecoveryWait() {
 		return
 	}
-	if !grants.isQuorum(false) && !m.election.hasSkippedTerms {
+	// A small list is its own recovery quorum, so only the operator can tell that its disks have forgotten terms.
+	if (!grants.isQuorum(false) || isForced && m.hasUnverifiedSmallList()) && !m.election.hasSkippedTerms {
 		m.skipTerms()
 		return
 	}
@@ -280,6 +281,12 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 	m.clearGrants()
 }
 
+// hasUnverifiedSmallList reports whether this voter is unverified and lists fewer than 3 voters.
+// Such a list has no margin, and an old disk from before the cluster grew would hold one.
+func (m *Machine) hasUnverifiedSmallList() bool {
+	return len(m.voters) < 3 && m.trust == TrustUnverified
+}
+
 // checkRecoveryWait reports whether a quorum that needs unverified voters has waited long enough.
 // R6 tolerates one old disk without any wait, so each delay here is bounded.
 func (m *Machine) checkRecoveryWait() bool {
@@ -291,13 +298,11 @@ func (m *Machine) checkRecoveryWait() bool {
 	absentCount := m.countOtherVoters(func(p *peer) bool {
 		return p.grant == trustAbsent && (!m.hasReport(p) || p.report.trust != TrustLost)
 	})
-	// A list below 3 has no margin, and an old disk from before the cluster grew would hold one.
-	hasSmallList := len(m.voters) < 3 && m.trust == TrustUnverified
 	switch {
 	case m.hasUnlistedSource(), absentCount > 0 && m.now-e.rejectionTick <= RecoveryWaitTicks:
 		// Another voter has a better log, and gets the time to win with it.
 		return waitedTicks > 2*RecoveryWaitTicks
-	case absentCount > 0, hasSmallList:
+	case absentCount > 0, m.hasUnverifiedSmallList():
 		return waitedTicks > RecoveryWaitTicks
 	default:
 		return true
