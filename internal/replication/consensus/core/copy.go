@@ -78,8 +78,11 @@ func (m *Machine) handleUnlistedSender(message *Message) {
 func (m *Machine) hasUnlistedSource() bool { return m.now-m.source.unlistedTick <= reportTicks }
 
 // hasSource reports whether a reachable voter has applied more than index.
+// A longer log that ends in a term below the applied one is of another history, which the feed refuses.
 func (m *Machine) hasSource(index uint64) bool {
-	return m.hasUnlistedSource() || m.findReport(func(r report) bool { return r.appliedIndex > index }) != nil
+	return m.hasUnlistedSource() || m.findReport(func(r report) bool {
+		return r.appliedIndex > index && r.lastTerm >= m.getApplied().Term
+	}) != nil
 }
 
 // tickSource starts a copy if no leader reaches this voter and another voter has applied more.

@@ -14,6 +14,7 @@ type report struct {
 	trust          Trust
 	flags          Flags
 	term           uint64
+	lastTerm       uint64 // Message.LogTerm
 	appliedIndex   uint64 // Message.Commit
 	resumeIndex    uint64 // Message.Hint: a leader replicates from this index on
 	membersVersion uint64 // Message.Sequence
@@ -22,7 +23,7 @@ type report struct {
 
 func (m *Machine) handleReport(sender *peer, message *Message) {
 	sender.report = report{
-		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term,
+		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term, lastTerm: message.LogTerm,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
 		conflictCount: sender.report.conflictCount + 1,
 	}
