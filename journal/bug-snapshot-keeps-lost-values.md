@@ -13,7 +13,8 @@ It used to retry forever if it lacked one. If either end has protocol version 1 
 A long lost history passed that position, and a leaf does not know its cluster version. The hash replaces both rules.
 Skipping terms in every recovery election was rejected, because it changes each recovery from a power loss and does not cover the first release.
 
-**Cost.** The sender reads the values that it omits; the time for that was not measured. A snapshot from an upstream of the first release has every value.
+**Cost.** The sender reads the values that it omits. In one run for each build, with 1.5 GB of omitted 1 KB values, it read 12.3 GB, and its CPU time rose from 1.5 s to between 12 and 15 s.
+A follower's catch-up went from 8.0 to 9.3 s with a warm page cache and from 4.7 to 12.1 s with a cold one, and a voter's from 9.3 to 12.5 s. A snapshot from an upstream of the first release has every value.
 The hash does not say which end is wrong. A receiver therefore exits only after [current upstreams confirm the conflict](bug-snapshot-of-lost-history.md).
 
 **Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values and does not exit.

@@ -12,8 +12,13 @@ After either conflict, the node asks each upstream for a ReadIndex before its sn
 It exits only when two upstreams that confirmed a ReadIndex contradict it, because one may have [misplaced data](bug-misplaced-block.md). One suffices if it is the only other voter.
 Neighbors send only entries, whose terms were checked already, and backfill compares the terms at the ends of a gap.
 
+**Failed attempt.** The refusal alone was not enough on real processes. Healthy voters kept leaving Raft for the longer log, and elected nobody.
+A voter now ignores a source whose log ends in a term below its applied one. A leaf still installed the lost history, because the forced recovery of a sole voter repeated the lost term.
+A forced recovery of one or two voters now skips terms too.
+
 **Cost.** A node with lost values starts up to three snapshots before it exits. If it reaches only one of several upstreams, it stays behind and reports the conflict in its status.
 
 **Not fixed.** Two histories with the same terms and no conflicting value still look alike. Only [two old disks](bug-two-old-disks.md) or a recovery by the first release cause those.
 
-**Tests.** `TestHealthyChildSurvivesAContradictingSnapshot` and `TestTwoCurrentUpstreamsRevealALostHistory` in `feed`.
+**Tests.** `TestHealthyChildSurvivesAContradictingSnapshot` and `TestTwoCurrentUpstreamsRevealALostHistory` in `feed`,
+and `TestVoterDoesNotCopyFromALongerLostHistory` and `forced_sole_voter.txt` in `consensus/core`.

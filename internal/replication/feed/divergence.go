@@ -117,6 +117,9 @@ func describeDivergence(source *store.Store, position store.Position) (text stri
 		return describeLogDivergence(source, position), nil
 	}
 	boundaries, err := source.ListTermBoundaries()
+	// A source with a lost history has no boundary of the recovery, and a child of version 1 checks no term.
+	own := source.Position()
+	boundaries = append(boundaries, record.TermBoundary{RaftIndex: own.RaftIndex, Term: own.Term})
 	for _, boundary := range boundaries {
 		if boundary.Contradicts(position.RaftIndex, position.Term) {
 			return fmt.Sprintf("raft index %d has term %d on the child, and raft index %d has term %d on the upstream",
