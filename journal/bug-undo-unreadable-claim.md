@@ -12,7 +12,7 @@ A member that may read every key then gets the job back.
 and `--dry-run` could not show the result.
 
 **Left.** An ended claim that has left the log is not found. To refuse that too would refuse nearly every creation once the log is compacted.
-Nor is the caller's own claim found if its read grant was narrowed since.
+The caller's own claim under a narrowed read grant was [fixed later](bug-undo-after-narrowed-grant.md).
 
 **Cost.** Such a caller must use `del` for an ordinary key that another member once deleted. It is also refused while the claim lasts, where its `undo` had worked.
 

@@ -158,6 +158,25 @@ func TestCommandOfANestedLockGetsOneSIGTERM(t *testing.T) {
 	require.EqualError(t, holder.Wait(), "exit status 143")
 }
 
+func TestLockIgnoresADuplicateSIGTERM(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	const command = `trap 'sleep 0.2; exit 143' TERM; echo running; while :; do sleep 0.1; done`
+	holder, readLine := c.start("lock", "dock", "--ttl", "1h", "--", "sh", "-c", command)
+	require.Equal(t, "running", readLine())
+	startTime := time.Now()
+	for range 10 { // the pauses keep the kernel from merging the signals
+		_ = holder.Process.Signal(syscall.SIGTERM)
+		time.Sleep(time.Millisecond)
+	}
+	elapsed := time.Since(startTime)
+	err := holder.Wait()
+	if elapsed >= duplicateSignalInterval {
+		t.Skipf("sending the signals took %v, which exceeds duplicateSignalInterval", elapsed)
+	}
+	require.EqualError(t, err, "exit status 143")
+	c.requireOutput("", "lease", "list")
+}
+
 func TestSignalOnATerminalDeliversOneSIGTERM(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	const innerLock = `"$PEERLOG" lock inner --ttl 1h -- `

@@ -24,6 +24,10 @@ import (
 // It leaves a lock the time to stop its command and to be released.
 const clientExitTimeout = commandInterruptDelay + 2*commandKillDelay
 
+// duplicateSignalInterval is how long after the first signal another one is ignored.
+// timeout(1) signals its child and then its process group, so the child gets the signal twice.
+const duplicateSignalInterval = 250 * time.Millisecond
+
 // isClientCommand is set by a command that has nothing on disk to complete or remove before it exits.
 var isClientCommand atomic.Bool
 
@@ -40,7 +44,7 @@ func main() {
 		signal.Notify(make(chan os.Signal, 1), syscall.SIGTERM)
 	}
 	context.AfterFunc(ctx, func() {
-		stop()
+		time.AfterFunc(duplicateSignalInterval, stop)
 		time.Sleep(clientExitTimeout)
 		if isClientCommand.Load() {
 			os.Exit(exitFailure)

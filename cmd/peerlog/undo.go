@@ -64,26 +64,26 @@ Nothing is written if such a value is missing, or if a later write has changed o
 		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
 			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
 		}
-		if selection.CallerName, selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
+		if selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
 			return &exitError{exitNotApplied, err}
 		}
 		return runUndo(ctx, in, options)
 	})
 }
 
-// getReadablePrefixes returns the name and the read grants of the member that in uses.
-func getReadablePrefixes(ctx context.Context, in *invocation) (string, []string, error) {
+// getReadablePrefixes returns the read grants of the member that in uses.
+func getReadablePrefixes(ctx context.Context, in *invocation) ([]string, error) {
 	privateKey, err := identity.LoadPrivateKey(in.config.KeyFile)
 	if err != nil {
-		return "", nil, err
+		return nil, err
 	}
 	list, err := in.client.ListMembers(ctx)
 	for _, member := range list.Members {
 		if member.Key == privateKey.Public() {
-			return member.Name, member.GetReadPrefixes(), nil
+			return member.GetReadPrefixes(), nil
 		}
 	}
-	return "", nil, err
+	return nil, err
 }
 
 func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
@@ -91,8 +91,8 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		return &exitError{exitNotApplied, err}
 	}
 	plan, err := undo.NewPlan(ctx, in.client, options.selection)
-	if err == nil && plan.IsClaimSearchPartial && in.hasFlag("node") {
-		err = errors.New("the log of that node is incomplete, so it may lack the claim of a job; omit --node")
+	if err == nil && plan.IsClaimSearchPartial && in.config.NodeOnly {
+		err = errors.New("the log of that node is incomplete, so it may lack the claim of a job; omit --node and node_only")
 	}
 	if err == nil && options.backupPath != "" && plan.CountUnresolved() > 0 {
 		err = resolveFromBackup(ctx, in, plan, options.backupPath)
@@ -184,6 +184,10 @@ func newLeaseBoundError(step *undo.Step) error {
 
 func newUnknownClaimError(step *undo.Step) error {
 	const advice = "--dry-run lists all such keys, and --skip-changed reverts the others"
+	if step.SelectedClaimIndex != 0 {
+		return fmt.Errorf("log index %d seems to have claimed a selected put of key %q, which may return as a job; "+
+			"delete that claim, or run undo after it has ended; %s", step.SelectedClaimIndex, step.Key, advice)
+	}
 	if step.HiddenClaimIndex != 0 {
 		return fmt.Errorf("log index %d may have claimed key %q as a job, outside your read prefixes; "+
 			"run undo as a member that may read every key, or use del if the key is no job; %s",

@@ -122,6 +122,11 @@ func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
 	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
 	creation := commitOperations(t, opened, client.OpPut("job/2", nil))
 	c.requireFailure(exitNotApplied, "omit --node", "undo", "job/2", "--index", creation, "--node", "voter-1")
+	pinned := c.newCommand(t.Context(), "undo", "job/2", "--index", creation)
+	pinned.Env, pinned.Stderr = append(pinned.Env, "PEERLOG_NODE=voter-1", "PEERLOG_NODE_ONLY=true"), nil
+	output, err := pinned.CombinedOutput()
+	require.EqualError(t, err, fmt.Sprint("exit status ", exitNotApplied))
+	require.Contains(t, string(output), "omit --node and node_only")
 	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/2", "--index", creation) // searches for a claim
 	require.Equal(t, expected, listValues(t, opened))
 }
@@ -230,9 +235,9 @@ func TestUndoRefusesAKeyWhoseClaimMayBeUnreadable(t *testing.T) {
 	require.Equal(t, queuedJob, listValues(t, opened))
 
 	commitOperations(t, opened, client.OpPut("job/2", nil))
-	c.run(0, "del", producer, "job/2") // the caller's own delete hides no claim
+	c.run(0, "del", producer, "job/2") // looks like a claim under a read grant that was removed since
 	mistake = commitOperations(t, opened, client.OpPut("job/2", nil))
-	c.requireOutput("reverted 1, skipped 0\n", "undo", producer, "job/2", "--index", mistake)
+	c.requireFailure(exitNotApplied, "outside your read prefixes", "undo", producer, "job/2", "--index", mistake)
 }
 
 func TestUndoRevivesNoCancelledJob(t *testing.T) {
@@ -285,13 +290,8 @@ func TestJobReturnsAfterAnUndoThatMissesItsLiveClaim(t *testing.T) {
 	claim := claimJob(t, opened)
 	mistake, err := opened.Put(t.Context(), claim.JobKey, []byte("wrong"))
 	require.NoError(t, err)
-	// With no ReadablePrefixes the caller's own claim is missed, like one that has left the log.
+	// With no ReadablePrefixes the claim is missed, like one that has left the log.
 	selection := undo.Selection{Keys: client.Key(claim.JobKey), FirstIndex: mistake}
-	for event, err := range opened.Watch(t.Context(), selection.Keys, client.FromIndex(mistake)) {
-		require.NoError(t, err)
-		selection.CallerName = event.Writer
-		break
-	}
 	plan, err := undo.NewPlan(t.Context(), opened, selection)
 	require.NoError(t, err)
 	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
@@ -332,6 +332,37 @@ func TestUndoTakesNoOtherTransactionForAClaim(t *testing.T) {
 		mistake := commitOperations(t, opened, client.OpPut("job/1", []byte("wrong")))
 		require.NoError(t, claim.GetLease().Revoke(t.Context()))
 		c.requireOutput("reverted 1, skipped 0\n", "undo", "job/1", "--index", mistake)
+		require.Empty(t, listValues(t, opened))
+	}
+}
+
+func TestUndoFindsAClaimBeforeManyDeletes(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	for range 10 {
+		commitOperations(t, opened, client.OpPut(claim.JobKey, nil))
+		commitOperations(t, opened, client.OpDelete(claim.JobKey))
+	}
+	putIndex := commitOperations(t, opened, client.OpPut(claim.JobKey, nil))
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	c.requireFailure(exitNotApplied, "may have been cancelled", "undo", claim.JobKey, "--index", putIndex)
+}
+
+func TestUndoRefusesAPutThatALiveClaimHolds(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	for _, isPutAgain := range []bool{false, true} {
+		startIndex := commitOperations(t, opened, client.OpPut("other", nil))
+		claim := claimJob(t, opened)
+		if isPutAgain {
+			commitOperations(t, opened, client.OpPut(claim.JobKey, nil))
+		}
+		arguments := []string{"undo", claim.JobKey, "--from-index", startIndex}
+		c.requireFailure(exitNotApplied, "may return as a job", arguments...)
+		c.requireOutput("reverted 0, skipped 1\n", append(arguments, "--skip-changed")...)
+		require.NoError(t, claim.GetLease().Revoke(t.Context()))
+		c.requireFailure(exitNotApplied, "a later write",
+			append(arguments, "--through-index", fmt.Sprint(claim.CreateIndex))...)
+		c.requireOutput("reverted 1, skipped 0\n", arguments...)
 		require.Empty(t, listValues(t, opened))
 	}
 }

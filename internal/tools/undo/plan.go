@@ -21,8 +21,6 @@ type Selection struct {
 	Since                 time.Time
 	// ReadablePrefixes are the caller's read grants, within which the claims of the selected keys are searched.
 	ReadablePrefixes []string
-	// CallerName is the name of the caller's member.
-	CallerName string
 }
 
 // Step returns one key to its state before the first selected change of it.
@@ -44,6 +42,8 @@ type Step struct {
 	// AmbiguousClaimIndex, unless 0, is an ended claim whose job may have been cancelled before the selection,
 	// or whose value cannot be compared with that of the job.
 	AmbiguousClaimIndex uint64
+	// SelectedClaimIndex, unless 0, is a claim of a selected put, whose job can return after the selection.
+	SelectedClaimIndex uint64
 
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
@@ -55,13 +55,20 @@ type Step struct {
 	lease    client.LeaseID
 	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
 	liveClaim *client.KeyValue
+	// selectedDeletes are the members' deletes of a key that the selection created.
+	selectedDeletes []deletion
 }
+
+// isCreated reports whether the key of step, which may be nil, did not exist before the selection.
+func isCreated(step *Step) bool { return step != nil && step.Earlier == nil && !step.IsUnresolved }
 
 // IsNoOp reports whether the key is absent, and stays so because the lease of Earlier has ended.
 func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
-// IsClaimUnknown reports whether the log leaves open if the key must be deleted or get a claimed job.
-func (s *Step) IsClaimUnknown() bool { return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 }
+// IsClaimUnknown reports whether the log leaves open if the key ends up deleted or with a claimed job.
+func (s *Step) IsClaimUnknown() bool {
+	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0
+}
 
 // Plan has one step for each key that the selected changes left different, or may have.
 type Plan struct {
@@ -92,6 +99,11 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	}
 	if err := p.findSupersededJobs(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
+	}
+	for _, step := range p.steps {
+		if err := p.findSelectedClaim(ctx, c, selection, step, currentIndex); err != nil {
+			return nil, err
+		}
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
 		if step.Earlier != nil {
@@ -161,6 +173,9 @@ func (p *Plan) addChange(event *client.Event) {
 			step.Earlier = cloneKeyValue(event.Previous)
 		}
 		p.steps[event.Key] = step
+	}
+	if event.Type == client.EventDelete && event.Writer != client.ClusterWriter && isCreated(step) {
+		step.selectedDeletes = append(step.selectedDeletes, deletion{logIndex: event.ModIndex, writer: event.Writer})
 	}
 	step.modIndex, step.lease = 0, 0
 	if event.Type == client.EventPut {

@@ -15,10 +15,7 @@ import (
 // must get the job's value, although it did not exist before the put. Only the log shows the claim: it is a write that
 // deletes the job's key, and then creates one key with a lease and the same value.
 
-// maxSearchedDeletes bounds how many of a key's last deletes are checked for being a claim, as each takes a request.
-const maxSearchedDeletes = 8
-
-// deletion is a delete of a key before the selection.
+// deletion is a delete of a key, which may be a claim.
 type deletion struct {
 	logIndex uint64
 	writer   string
@@ -28,6 +25,11 @@ type deletion struct {
 
 func (d *deletion) mayHaveValue(value []byte) bool {
 	return d.valueHash == nil || *d.valueHash == sha256.Sum256(value)
+}
+
+// isExpiryAfter reports whether d is the end of a lease after logIndex. A member's delete of a claim completes its job.
+func (d *deletion) isExpiryAfter(logIndex uint64) bool {
+	return d.writer == client.ClusterWriter && d.logIndex > logIndex
 }
 
 // findSupersededJobs completes the steps that created the key of a claimed job, or may have.
@@ -64,18 +66,16 @@ func (p *Plan) findSupersededJobs(
 	return nil
 }
 
-// mayHideClaim reports whether a claim by writer can be outside ReadablePrefixes. A claim needs the read grant for
-// its key, so the caller's own are visible.
+// mayHideClaim reports whether a claim by writer can be outside ReadablePrefixes.
+// That includes the caller's own, because its read grants may have been narrowed since.
 func (s *Selection) mayHideClaim(writer string) bool {
-	isCaller := writer != "" && writer == s.CallerName
-	return !isCaller && writer != client.ClusterWriter && !slices.Contains(s.ReadablePrefixes, "")
+	return writer != client.ClusterWriter && !slices.Contains(s.ReadablePrefixes, "")
 }
 
-// findEarlierDeletes returns the last deletes before FirstIndex of each key that did not exist then.
+// findEarlierDeletes returns the deletes before FirstIndex of each key that did not exist then.
 func (p *Plan) findEarlierDeletes(
 	ctx context.Context, c *client.Client, keys client.Range,
 ) (map[string][]deletion, error) {
-	isCreated := func(step *Step) bool { return step != nil && step.Earlier == nil && !step.IsUnresolved }
 	if !slices.ContainsFunc(slices.Collect(maps.Values(p.steps)), isCreated) {
 		return nil, nil
 	}
@@ -95,9 +95,8 @@ func (p *Plan) findEarlierDeletes(
 			case event.Type == client.EventPut:
 				valueHashes[event.Key] = new(sha256.Sum256(event.Value))
 			case event.Type == client.EventDelete:
-				recent := deletions[event.Key]
-				recent = append(recent, deletion{logIndex: event.ModIndex, writer: event.Writer, valueHash: valueHashes[event.Key]})
-				deletions[event.Key] = recent[max(0, len(recent)-maxSearchedDeletes):]
+				deleted := deletion{logIndex: event.ModIndex, writer: event.Writer, valueHash: valueHashes[event.Key]}
+				deletions[event.Key] = append(deletions[event.Key], deleted)
 			}
 		}
 		startIndex = oldestIndex
@@ -139,25 +138,33 @@ func readClaim(ctx context.Context, c *client.Client, prefixes []string, index u
 func (s *Step) resolveClaim(
 	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64, isAmbiguous bool,
 ) error {
+	end, err := findClaimEnd(ctx, c, claim, currentIndex)
+	switch {
+	case err != nil:
+		return err
+	case end == nil:
+		s.liveClaim = claim
+	case !end.isExpiryAfter(s.firstIndex):
+	case isAmbiguous:
+		s.AmbiguousClaimIndex = claim.CreateIndex
+	default:
+		s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
+	}
+	return nil
+}
+
+// findClaimEnd returns the delete of claim, or nil if claim is live at currentIndex.
+func findClaimEnd(
+	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64,
+) (*deletion, error) {
 	events := c.Watch(ctx, client.Key(claim.Key), client.FromIndex(claim.CreateIndex), client.ThroughIndex(currentIndex))
 	for event, err := range events {
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if event.Type != client.EventDelete {
-			continue
+		if event.Type == client.EventDelete {
+			return &deletion{logIndex: event.ModIndex, writer: event.Writer}, nil
 		}
-		// A delete by a member completes the job, and one by the cluster is the end of the lease.
-		if event.Writer != client.ClusterWriter || event.ModIndex <= s.firstIndex {
-			return nil
-		}
-		if isAmbiguous {
-			s.AmbiguousClaimIndex = claim.CreateIndex
-		} else {
-			s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
-		}
-		return nil
 	}
-	s.liveClaim = claim
-	return nil
+	return nil, nil
 }
