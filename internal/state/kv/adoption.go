@@ -49,7 +49,11 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 	key := makeAttachmentKey(put.Lease, put.Key)
 	attachment, isAttached, err := e.overlay.Get(key, systemQuery)
 	if isAttached && isAdoptable(attachment) {
-		e.putSystem(key, adoptedValue)
+		value := adoptedValue
+		if isJoinedKey(attachment) {
+			value = adoptedJoinedKeyValue
+		}
+		e.putSystem(key, value)
 	}
 	return err
 }
@@ -61,5 +65,5 @@ func isUnadopted(source view, compare *protocol.Compare) (bool, error) {
 }
 
 func isAdoptable(attachment record.KeyValue) bool {
-	return len(attachment.Value) == 0 || isJoinedKey(attachment)
+	return len(attachment.Value) == 0 || bytes.Equal(attachment.Value, joinedKeyValue)
 }

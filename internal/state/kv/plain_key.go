@@ -16,6 +16,8 @@ import (
 var (
 	plainKeyValue  = []byte{2}
 	joinedKeyValue = []byte{3}
+	// adoptedJoinedKeyValue is joinedKeyValue after an adoption.
+	adoptedJoinedKeyValue = []byte{4}
 )
 
 // minGeneratedLeaseID is below the lease IDs that peerlog and etcd generate, which end no key by coincidence.
@@ -28,7 +30,7 @@ func isAmbiguousKey(key []byte, id int64) bool {
 func isPlainKey(attachment record.KeyValue) bool { return bytes.Equal(attachment.Value, plainKeyValue) }
 
 func isJoinedKey(attachment record.KeyValue) bool {
-	return bytes.Equal(attachment.Value, joinedKeyValue)
+	return bytes.Equal(attachment.Value, joinedKeyValue) || bytes.Equal(attachment.Value, adoptedJoinedKeyValue)
 }
 
 // getAttachmentValue takes a nil access for an import, whose keys may be locks.

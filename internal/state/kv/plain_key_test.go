@@ -39,6 +39,7 @@ func TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 		"empty campaign":   {[]*protocol.Request{campaign, makeTxn(emptyPut)}, true},
 		"version 1 client": {[]*protocol.Request{makeTxn(emptyPut, read, readQueue)}, true},
 		"join, then put":   {[]*protocol.Request{join, makeTxn(put)}, true},
+		"join, then adopt": {[]*protocol.Request{join, campaign}, true},
 		"put, then join":   {[]*protocol.Request{makeTxn(put), join}, true},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -50,18 +51,11 @@ func TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 			}
 			f.commit()
 
-			changes, err := ListRestoreChanges(f.replica.Store, f.replica.Members(), 1000)
-			require.NoError(t, err)
-			var deletedKeys, expectedKeys []string
-			for _, change := range changes {
-				if change.Kind == record.KindDelete {
-					deletedKeys = append(deletedKeys, string(change.Key))
-				}
-			}
+			var expectedKeys []string
 			if test.isLock {
 				expectedKeys = []string{"truck/7"}
 			}
-			require.ElementsMatch(t, expectedKeys, deletedKeys)
+			require.ElementsMatch(t, expectedKeys, listRestoreDeletions(t, f))
 		})
 	}
 }
@@ -125,4 +119,35 @@ func TestRestoreKeepsUnmarkedValuesOfAnyTotalSize(t *testing.T) {
 		putCount += len(part)
 	}
 	require.Equal(t, keyCount, putCount)
+}
+
+func TestRestoreEndsElectionsOfNpmEtcd3(t *testing.T) {
+	const generatedID = protocol.MinRandomLeaseID
+	f := newFixture(t)
+	expectedKeys := []string{"election/a/4611686018427387904", "app/election/a/4611686018427387905"}
+	for key, id := range map[string]int64{
+		expectedKeys[0]:                   generatedID,
+		expectedKeys[1]:                   generatedID + 1,
+		"services/a/4611686018427387906":  generatedID + 2,
+		"selection/a/4611686018427387907": generatedID + 3,
+		"election/a/1":                    generatedID + 4,
+		"election/a/12":                   12,
+	} {
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: id, TTL: time.Hour})
+		f.mustEvaluate(makeTxn(makeLeasedPut(key, id)))
+	}
+	f.commit()
+
+	require.ElementsMatch(t, expectedKeys, listRestoreDeletions(t, f))
+}
+
+func listRestoreDeletions(t *testing.T, f *fixture) (deletedKeys []string) {
+	changes, err := ListRestoreChanges(f.replica.Store, f.replica.Members(), 1000)
+	require.NoError(t, err)
+	for _, change := range changes {
+		if change.Kind == record.KindDelete {
+			deletedKeys = append(deletedKeys, string(change.Key))
+		}
+	}
+	return deletedKeys
 }

@@ -1,8 +1,10 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 	"fmt"
+	"regexp"
 	"slices"
 	"time"
 
@@ -37,12 +39,20 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 	return e.listChanges(), nil
 }
 
+var npmElectionPattern = regexp.MustCompile(`(^|[^a-zA-Z])election/.*/`)
+
+// isNpmCandidateKey reports whether key is election/NAME/LEASE, after an optional namespace, with the lease id in decimal.
+// The npm package etcd3 campaigns with that key. The suffix alone would also match the keys of service registries.
+func isNpmCandidateKey(key []byte, id int64) bool {
+	return id >= minGeneratedLeaseID && bytes.HasSuffix(key, fmt.Appendf(nil, "/%d", id)) && npmElectionPattern.Match(key)
+}
+
 // invalidateLocks deletes each key of a lock or an election at logIndex, or gives it a new create index.
 func (e *Evaluator) invalidateLocks(logIndex uint64) error {
 	var attachments []record.KeyValue
 	err := scanSystemPrefix(e.state, []byte{tagAttachment}, systemQuery, func(attachment record.KeyValue) bool {
-		id := int64(getKeyNumber(attachment.Key))
-		if isContenderKey(attachment.Key[taggedKeyBytes:], id) && !isPlainKey(attachment) {
+		key, id := attachment.Key[taggedKeyBytes:], int64(getKeyNumber(attachment.Key))
+		if isContenderKey(key, id) && !isPlainKey(attachment) || isNpmCandidateKey(key, id) {
 			attachments = append(attachments, attachment)
 		}
 		return true
