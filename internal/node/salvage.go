@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -41,7 +42,7 @@ func (i *instance) finishRepair() <-chan error {
 		worker.Wait()
 	})
 	worker.Go(func() {
-		if err := i.salvageLog(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		if err := i.salvageLogWithRetries(ctx); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			if ctx.Err() != nil || i.log.Err() != nil || i.store.Err() != nil {
 				return // the next instance resumes
 			}
@@ -53,6 +54,21 @@ func (i *instance) finishRepair() <-chan error {
 		}
 	})
 	return failure
+}
+
+// salvageLogWithRetries waits for space only until fullDiskTimeout, because the damaged log may be what fills the disk.
+func (i *instance) salvageLogWithRetries(ctx context.Context) error {
+	const fullDiskTimeout, retryInterval = 30 * time.Second, time.Second
+	err := i.salvageLog(ctx)
+	for waited := time.Duration(0); disk.IsFull(err) && waited < fullDiskTimeout; waited += retryInterval {
+		select {
+		case <-time.After(retryInterval):
+			err = i.salvageLog(ctx)
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return err
 }
 
 func (i *instance) salvageLog(ctx context.Context) error {

@@ -3,10 +3,14 @@ package node
 import (
 	"bytes"
 	"crypto/rand"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -31,6 +35,21 @@ func (v *testVoter) damageLog(t *testing.T, text string) {
 }
 
 func TestRepairNeedsOnlyTheDamagedEntriesFromPeers(t *testing.T) {
+	checkRepairKeepsLog(t, func(errorfs.Op) error { return nil })
+}
+
+func TestSalvageRetriesAfterAFullDisk(t *testing.T) {
+	var attemptCount atomic.Int64
+	checkRepairKeepsLog(t, func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName) && attemptCount.Add(1) <= 3 {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+	require.EqualValues(t, 4, attemptCount.Load())
+}
+
+func checkRepairKeepsLog(t *testing.T, injector errorfs.InjectorFunc) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const entryCount, valueBytes = 20, 4000
 		leader := c.waitForLeader(c.voters)
@@ -44,6 +63,7 @@ func TestRepairNeedsOnlyTheDamagedEntriesFromPeers(t *testing.T) {
 		damaged := c.listOthers(leader)[0]
 		require.NoError(t, damaged.stop())
 		damaged.damageLog(t, "key/5")
+		damaged.dataFS = errorfs.Wrap(damaged.dataFS, injector)
 		c.start(damaged)
 		c.waitForLeader(c.voters)
 		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {

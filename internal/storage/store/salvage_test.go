@@ -2,6 +2,8 @@ package store_test
 
 import (
 	"bytes"
+	"context"
+	"crypto/rand"
 	"fmt"
 	"testing"
 
@@ -119,4 +121,45 @@ func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
 			require.Equal(t, expected, actual)
 		})
 	}
+}
+
+// conditionalContext reports a cancellation as soon as isCanceled returns true.
+type conditionalContext struct {
+	context.Context
+	isCanceled func() bool
+}
+
+func (c conditionalContext) Err() error {
+	if c.isCanceled() {
+		return context.Canceled
+	}
+	return nil
+}
+
+func TestResumedSalvageKeepsEntriesCommittedInALaterSegment(t *testing.T) {
+	const lastIndex, commitLag = 30, 8
+	r := newReplacement(t, record.TermBoundary{})
+	former, err := wal.Open(wal.Options{FS: r.Options.FS, Directory: formerLogPath, SegmentBytes: 32 << 10})
+	require.NoError(t, err)
+	for index := uint64(1); index <= lastIndex; index++ {
+		event := record.KeyValue{Key: formatEventKey(index, 1), Value: make([]byte, 8<<10), ModIndex: index + 1}
+		_, _ = rand.Read(event.Value) // incompressible, so the entries fill several segments
+		batch := record.Batch{
+			BaseLogIndex: index, LastLogIndex: index + 1, Changes: []record.Change{{Kind: record.KindEvent, KeyValue: event}},
+		}
+		state := wal.HardState{Term: 1, Commit: index - min(index, commitLag)}
+		require.NoError(t, former.Append([]wal.Entry{{Index: index, Term: 1, Data: batch.Encode()}}, state))
+	}
+	require.NoError(t, former.Close())
+
+	countEntries := func() (entryCount uint64) {
+		for _, held := range r.ListRanges() {
+			entryCount += held.ThroughIndex - held.AfterIndex
+		}
+		return entryCount
+	}
+	ctx := conditionalContext{Context: t.Context(), isCanceled: func() bool { return countEntries() > commitLag }}
+	require.ErrorIs(t, r.SalvageLog(ctx, formerLogPath), context.Canceled)
+	require.NoError(t, r.SalvageLog(t.Context(), formerLogPath))
+	require.EqualValues(t, lastIndex-commitLag, countEntries())
 }

@@ -13,7 +13,7 @@ import (
 const salvageReadBytes = 64 << 10
 
 // Salvage copies the intact committed entries of the damaged dense log in directory to the ranges that l lacks.
-// It deletes each segment that it has read, so it needs little space, and a later call resumes.
+// It deletes each segment whose entries it has copied, so it needs little space, and a later call resumes.
 func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
 	source := &Log{options: l.options, files: fileCache{fileSystem: l.options.FS, limit: maxOpenFiles}, ctx: ctx}
 	source.options.Directory = directory
@@ -29,6 +29,7 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 	output := &salvageWriter{held: held, newAppender: newAppender}
 	defer output.close()
 	var replay commitReplay
+	var scanned []scannedSegment
 	for _, sequence := range sequences {
 		s := source.newSegment(sequence, 0)
 		data := source.readDamagedSegment(s)
@@ -43,11 +44,21 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 		if err := output.commit(); err != nil {
 			return err
 		}
-		if err := disk.RemoveInSteps(ctx, l.options.FS, s.path); err != nil {
-			return err
+		scanned = append(scanned, scannedSegment{path: s.path, lastIndex: replay.lastIndex})
+		for len(scanned) > 0 && !replay.hasUncommittedThrough(scanned[0].lastIndex) {
+			if err := disk.RemoveInSteps(ctx, l.options.FS, scanned[0].path); err != nil {
+				return err
+			}
+			scanned = scanned[1:]
 		}
 	}
 	return nil
+}
+
+// scannedSegment stays on disk while a later segment may commit its last entries, because a resumed call needs them.
+type scannedSegment struct {
+	path      string
+	lastIndex uint64
 }
 
 // findLogID returns 0 if the manifest and every header are damaged. No record verifies then.
@@ -76,7 +87,9 @@ func (l *Log) salvageHistory(held []Range, newAppender NewAppenderFunc) error {
 			if gap.AfterIndex >= gap.ThroughIndex {
 				continue
 			}
-			if err := l.copyUnreadable(listed, gap, newAppender); err != nil {
+			if err := l.copyUnreadable(listed, gap, newAppender); disk.IsFull(err) {
+				return err
+			} else if err != nil {
 				l.options.Logger.Warn("cannot copy a history segment of the damaged log", "file", listed.path, "error", err)
 			}
 		}
@@ -112,8 +125,13 @@ func (l *Log) readDamagedSegment(s *segment) []byte {
 // commitReplay finds the committed entries in a sequence of records of which any may be missing.
 type commitReplay struct {
 	uncommitted []Entry
+	lastIndex   uint64 // of the last entry record
 	// hasMissedRecords means that a record which replaced some of uncommitted may be missing.
 	hasMissedRecords bool
+}
+
+func (r *commitReplay) hasUncommittedThrough(index uint64) bool {
+	return len(r.uncommitted) > 0 && r.uncommitted[0].Index <= index
 }
 
 // scanSegment yields the entries that the valid records in data commit, in ascending order.
@@ -147,6 +165,7 @@ func (r *commitReplay) applyRecord(kind recordKind, payload []byte) (committed [
 			r.uncommitted = nil
 		}
 		r.uncommitted, r.hasMissedRecords = append(r.uncommitted, entry), false
+		r.lastIndex = entry.Index
 	}
 	if state, ok := parseStatePayload(payload); ok && kind == kindState && !r.hasMissedRecords {
 		count := findPosition(state.Commit + 1)
