@@ -41,7 +41,7 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 
 var npmElectionPattern = regexp.MustCompile(`(^|[^a-zA-Z])election/.*/`)
 
-// isNpmCandidateKey reports whether key is election/NAME/LEASE, after an optional namespace, with the lease id in decimal.
+// isNpmCandidateKey reports whether key is election/NAME/LEASE, after an optional namespace, with id in decimal.
 // The npm package etcd3 campaigns with that key. The suffix alone would also match the keys of service registries.
 func isNpmCandidateKey(key []byte, id int64) bool {
 	return id >= minGeneratedLeaseID && bytes.HasSuffix(key, fmt.Appendf(nil, "/%d", id)) && npmElectionPattern.Match(key)
