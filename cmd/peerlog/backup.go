@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"os"
@@ -19,6 +20,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
@@ -154,7 +156,11 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 			request.EventSources = listEventSources(response.Members, source)
 		}
 		if !options.isLocal {
-			oldestIndexes, votersOldestIndex := queryOldestIndexes(ctx, requester, request.EventSources)
+			statuses, waitErr := waitForSalvages(ctx, requester, request.EventSources)
+			if waitErr != nil {
+				return waitErr
+			}
+			oldestIndexes, votersOldestIndex := getOldestIndexes(statuses)
 			request.VotersOldestIndex = votersOldestIndex
 			sortByOldestIndex(request.EventSources, oldestIndexes)
 			// A node of protocol version 1 waits only for MinLogIndex. This read makes it apply everything acknowledged.
@@ -214,14 +220,33 @@ func listEventSources(members *membership.List, source *membership.Member) []ide
 // oldestIndexTimeout is how long a silent voter delays a backup.
 const oldestIndexTimeout = 2 * time.Second
 
-// queryOldestIndexes returns the oldest log index of each of nodes that reports one,
-// and the lowest among the voters whose log is complete, or 0.
-func queryOldestIndexes(
+// waitForSalvages returns the statuses of nodes once no ready voter is copying entries from its damaged log,
+// which may have the only copy of some events.
+func waitForSalvages(
 	ctx context.Context, requester *rpc.Client, nodes []identity.Key,
-) (indexes map[identity.Key]uint64, votersOldestIndex uint64) {
+) (map[identity.Key]node.Status, error) {
+	const salvageTimeout, pollInterval = time.Minute, 200 * time.Millisecond
+	isSalvaging := func(status node.Status) bool { return status.IsReady && status.IsSalvagePending }
+	for deadline := time.Now().Add(salvageTimeout); time.Now().Before(deadline); {
+		statuses := querySourceStatuses(ctx, requester, nodes)
+		if !slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isSalvaging) {
+			return statuses, nil
+		}
+		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
+			return nil, err
+		}
+	}
+	return nil, fmt.Errorf("a voter is still copying events from its damaged log after %v\n"+
+		"Try again later, or pass --no-events", salvageTimeout)
+}
+
+// querySourceStatuses returns the status of each of nodes that answers within oldestIndexTimeout.
+func querySourceStatuses(
+	ctx context.Context, requester *rpc.Client, nodes []identity.Key,
+) map[identity.Key]node.Status {
 	ctx, cancel := context.WithTimeout(ctx, oldestIndexTimeout)
 	defer cancel()
-	indexes = map[identity.Key]uint64{}
+	statuses := map[identity.Key]node.Status{}
 	var mutex sync.Mutex
 	var queries sync.WaitGroup
 	for _, key := range nodes {
@@ -231,14 +256,26 @@ func queryOldestIndexes(
 			if err == nil && json.Unmarshal(response.Status, &status) == nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				indexes[key] = status.OldestLogIndex
-				if status.Role == membership.RoleVoter && status.Backfill != nil && status.Backfill.IsComplete {
-					votersOldestIndex = min(cmp.Or(votersOldestIndex, status.OldestLogIndex), status.OldestLogIndex)
-				}
+				statuses[key] = status
 			}
 		})
 	}
 	queries.Wait()
+	return statuses
+}
+
+// getOldestIndexes returns the oldest log index of each node in statuses,
+// and the lowest among the voters whose log is complete, or 0.
+func getOldestIndexes(
+	statuses map[identity.Key]node.Status,
+) (indexes map[identity.Key]uint64, votersOldestIndex uint64) {
+	indexes = map[identity.Key]uint64{}
+	for key, status := range statuses {
+		indexes[key] = status.OldestLogIndex
+		if status.Role == membership.RoleVoter && status.Backfill != nil && status.Backfill.IsComplete {
+			votersOldestIndex = min(cmp.Or(votersOldestIndex, status.OldestLogIndex), status.OldestLogIndex)
+		}
+	}
 	return indexes, votersOldestIndex
 }
 

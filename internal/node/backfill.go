@@ -59,6 +59,7 @@ func (i *instance) addBackfillStatus(status *Status) {
 	if i.filler == nil {
 		return
 	}
+	status.IsSalvagePending = i.isSalvagePending.Load()
 	oldest := i.filler.GetOldest()
 	status.OldestLogIndex, status.OldestTime = oldest.LogIndex, oldest.Time
 	status.Backfill = new(i.filler.GetStatus())

@@ -1,0 +1,15 @@
+# A backup during a salvage omitted events
+
+**Found by** an independent model tester. The voter with the longest retention was ready again after a repair, and still copying its damaged log.
+A backup then held 4 of 31 events, and exited with 0.
+
+**Cause.** The backup chose the source of its events by the oldest log index, which does not count the entries of a damaged log.
+
+**Fix.** The status has the field `salvage_pending`. The backup waits while a ready voter reports it, and fails after a minute.
+
+**Cost.** A backup can be delayed or fail even if other voters have all of the events. `--no-events` and `--local` do not wait.
+
+**Limit.** A voter that is not ready yet is ignored, like one that is down. `--from-node` reads only the new log of a stopped voter.
+A salvage by that command was rejected: the stopped state may lack the records that tell which entries a recovery has lost.
+
+**Test.** `TestBackupWaitsForTheSalvageOfAReadyVoter` in `cmd/peerlog`.
