@@ -6,7 +6,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/network/fragment"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -69,9 +68,9 @@ func (c *CatchUp) Run(ctx context.Context, hooks CatchUpHooks) error {
 func (c *CatchUp) GetStatus() Status { return c.receiver.getStatus() }
 
 // GetTransferProgress returns a value that changes while data arrives, also within one message, and while
-// a snapshot is written. It counts whole frames, because a source with a hung disk still sends heartbeats.
+// a snapshot is written.
 func (c *CatchUp) GetTransferProgress() int64 {
-	progress := c.receiver.sources.getUpstreamBytes() / fragment.MaxFrameBytes
+	progress := countWholeFrames(c.receiver.sources.getUpstreamBytes())
 	if snapshot := c.GetStatus().CatchUp; snapshot != nil {
 		progress += snapshot.DoneBytes
 	}

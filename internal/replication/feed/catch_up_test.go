@@ -31,8 +31,47 @@ func TestVoterLeavesExhaustedUpstreamAmongUnreachableVoters(t *testing.T) {
 			cancel()
 			require.ErrorIs(t, <-result, context.Canceled)
 		}()
-		c.waitUntil(10*time.Second, "the voter follows a lagging one", func() bool { return !catchUp.GetStatus().Upstream.IsZero() })
+		c.waitUntil(10*time.Second, "the voter follows a lagging one", func() bool {
+			return !catchUp.GetStatus().Upstream.IsZero()
+		})
 		current.start()
 		c.checkConverges(20*time.Second, node)
+	})
+}
+
+// A voter with no leader cancels its copy after 1.5 s without progress, which is less than minResumeDelay.
+func TestRestartedCopyGivesUpASnapshotThatNoVoterCanResume(t *testing.T) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		leader, sender, node := c.addNode(voter, "A"), c.addNode(voter, "B"), c.addNode(voter, "B")
+		leader.retentionBytes, sender.retentionBytes = 1<<20, 1<<20
+		c.useFastDisks()
+		c.start()
+		node.isCutOff.Store(true)
+		c.preload("big", 6<<20)
+		sender.compactLog()
+		leader.compactLog()
+		c.limitDownlink(node, 2<<20)
+		catchUp := NewCatchUp(CatchUpConfig{Transport: node.transport, Log: node.log, Store: node.store, Logger: quietLogger})
+		copyBriefly := func() {
+			ctx, cancel := context.WithTimeout(t.Context(), 1500*time.Millisecond)
+			defer cancel()
+			require.ErrorIs(t, catchUp.Run(ctx, CatchUpHooks{}), context.DeadlineExceeded)
+		}
+		var stagedIndex uint64
+		c.waitUntil(10*time.Second, "a snapshot is staged", func() bool {
+			copyBriefly()
+			stagedIndex, _ = node.store.GetStagedProgress()
+			return stagedIndex > 0
+		})
+		sender.stop()
+		leader.stop() // which ends any hold of its log
+		leader.start()
+		c.preload("big", 2<<20)
+		require.Greater(t, leader.compactLog(), stagedIndex)
+		c.waitUntil(time.Minute, "the voter catches up", func() bool {
+			copyBriefly()
+			return node.store.Position().RaftIndex == c.lastIndex.Load()
+		})
 	})
 }

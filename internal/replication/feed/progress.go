@@ -78,6 +78,12 @@ func (p *progressTracker) update(change func()) {
 	}
 }
 
+func (p *progressTracker) isAwaitingData(isUpstreamAhead bool) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return (isUpstreamAhead || p.getStateLocked() != StateLive) && p.phase != phaseInstall
+}
+
 func (p *progressTracker) getStateLocked() State {
 	switch {
 	case p.phase != phaseEntries:

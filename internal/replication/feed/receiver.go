@@ -90,6 +90,9 @@ type receiver struct {
 	isBusy     atomic.Bool // see busyWindow
 	// joiningStreams has each *transport.Stream that awaits the reply to a join.
 	joiningStreams sync.Map
+	// resumeDeadline is when findUpstream gives up the staged snapshot, or zero before the first refusedResume.
+	// It outlives a cancelled search, because a voter with no leader restarts its copy sooner.
+	resumeDeadline time.Time
 	chunks         resume.Cache // of the interrupted messages of every stream
 
 	mutex          sync.Mutex

@@ -54,7 +54,11 @@ func (r *receiver) findUpstream(ctx context.Context, previous *previousUpstream)
 		}
 		candidates.insertCandidate(first)
 	}
-	return runSearch(ctx, candidates, policy)
+	attached, err := runSearch(ctx, candidates, policy)
+	if err == nil {
+		r.resumeDeadline = time.Time{}
+	}
+	return attached, err
 }
 
 // attachPolicy is the searchPolicy of a node that has no upstream.
@@ -64,7 +68,6 @@ type attachPolicy struct {
 	startTime         time.Time
 	lastResortTime    time.Time // when the limit rises to maxCost
 	networkChangeTime time.Time
-	resumeDeadline    time.Time // when the staged snapshot is given up; zero before the first refusedResume
 }
 
 func (*attachPolicy) isImprovement() bool             { return false }
@@ -81,7 +84,7 @@ func (p *attachPolicy) getLimit(now time.Time) int {
 // getResumeIndex returns 0 once the staged snapshot may be given up. With a short
 // retention only its sender has the log for it, and that node may be restarting.
 func (p *attachPolicy) getResumeIndex() uint64 {
-	if !p.resumeDeadline.IsZero() && !time.Now().Before(p.resumeDeadline) {
+	if !p.receiver.resumeDeadline.IsZero() && !time.Now().Before(p.receiver.resumeDeadline) {
 		return 0
 	}
 	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()
@@ -129,12 +132,12 @@ func (p *attachPolicy) handleNetworkChange() {
 
 // deferUntilResumeDeadline leaves the attempts to the candidates that may still have the log, which c never regains.
 func (p *attachPolicy) deferUntilResumeDeadline(c *candidate) {
-	if p.resumeDeadline.IsZero() {
+	if p.receiver.resumeDeadline.IsZero() {
 		_, stagedBytes := p.receiver.replica.store.GetStagedProgress()
 		transferTime := time.Duration(float64(stagedBytes) / resumeBytesPerSecond * float64(time.Second))
-		p.resumeDeadline = time.Now().Add(min(minResumeDelay+transferTime, maxResumeDelay))
+		p.receiver.resumeDeadline = time.Now().Add(min(minResumeDelay+transferTime, maxResumeDelay))
 	}
-	c.retryTime = p.resumeDeadline
+	c.retryTime = p.receiver.resumeDeadline
 }
 
 // checkCluster fails once most voters say that they belong to another cluster,

@@ -40,6 +40,7 @@ type subscription struct {
 	currentCost atomic.Int64
 	costChanged chan struct{}
 	silence     *time.Timer // reset by each message
+	stall       stallDetector
 }
 
 // subscriptionEnd tells why a subscription ended.
@@ -58,6 +59,7 @@ func newSubscription(a *attachment) *subscription {
 		attachment: a, queue: newMessageQueue(a.receiver.role),
 		progress: progress, importer: &importer{link: a.link, progress: progress},
 		costChanged: make(chan struct{}, 1), silence: time.NewTimer(stallDelay),
+		stall: stallDetector{stalled: make(chan struct{}, 1)},
 	}
 	s.currentCost.Store(int64(a.cost))
 	return s
@@ -167,6 +169,11 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 	}
 	s.receiver.sources.observeHeartbeat(s.source, beat)
 	s.progress.observeHeartbeat(beat)
+	if s.receiver.role == membership.RoleVoter {
+		position := s.receiver.replica.store.Position()
+		progress := countWholeFrames(s.conn.GetReceivedBytes()) + int64(position.RaftIndex)
+		s.stall.observeHeartbeat(s.progress.isAwaitingData(position.LogIndex < beat.logIndex), progress)
+	}
 	return beat, nil
 }
 
@@ -201,6 +208,10 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 				if successor, err := s.receiver.findBetterUpstream(ctx, s.getKey(), limit); err == nil {
 					return successor
 				}
+			}
+		case <-s.stall.stalled:
+			if successor, err := s.receiver.findBetterUpstream(ctx, s.getKey(), costExhausted-1); err == nil {
+				return successor
 			}
 		case <-s.costChanged:
 		case <-ctx.Done():
