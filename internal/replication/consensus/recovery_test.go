@@ -119,7 +119,14 @@ func TestRecoveryQuorumElectsTheBestLog(t *testing.T) {
 			v.markerFS = vfs.NewCrashableMem()
 		}
 		startVoters(append(slices.Clone(lagging), damaged, holders[1]))
-		require.Equal(c.t, holders[1].name, c.waitForLeader(c.voters).name)
+		acknowledgedIndex := c.history.getAcknowledgedLogIndex()
+		c.waitUntil("the holder has applied its log", func() bool {
+			return holders[1].store.Position().LogIndex == acknowledgedIndex
+		})
+		require.Nil(c.t, findLeader(c.voters))
+		bestLog := readLogIndexes(c.t, holders[1].store)
+		// The others copy that log during the recovery wait (R8), after which any of them may win.
+		require.Equal(c.t, bestLog, readLogIndexes(c.t, c.waitForLeader(c.voters).store))
 		holders[0].start()
 		c.verify()
 	})
