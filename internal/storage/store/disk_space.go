@@ -52,11 +52,13 @@ type DiskSpace struct {
 	totalBytes, checkpointBytes int64
 	usedBytes                   int64      // by the log and the state together
 	logSpace                    *DiskSpace // nil unless the log has its own file system
+	// unreleasedBytes bounds the values that cleaning has yet to copy from the log. It is 0 if logSpace is nil.
+	unreleasedBytes int64
 }
 
 // GetHeadroomBytes returns how much the store may still grow. It may be negative.
 func (d DiskSpace) GetHeadroomBytes() int64 {
-	return min(d.getOwnHeadroomBytes(), d.getLogSpace().getOwnHeadroomBytes())
+	return min(d.getOwnHeadroomBytes()-d.unreleasedBytes, d.getLogSpace().getOwnHeadroomBytes())
 }
 
 func (d DiskSpace) getOwnHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
@@ -70,8 +72,9 @@ func (d DiskSpace) getLogSpace() DiskSpace {
 }
 
 // isLow starts above the working space, so that garbage is collected before it causes a refusal.
+// For the same reason, unreleasedBytes may take only half of the headroom.
 func (d DiskSpace) isLow() bool {
-	return d.getOwnHeadroomBytes() < d.WorkingBytes/2 || (d.logSpace != nil && d.logSpace.isLow())
+	return d.getOwnHeadroomBytes()-2*d.unreleasedBytes < d.WorkingBytes/2 || (d.logSpace != nil && d.logSpace.isLow())
 }
 
 type diskSpaceState struct {
@@ -118,6 +121,7 @@ func (s *Store) GetDiskSpace() DiskSpace {
 	if logUsage, isSeparate := s.getSeparateLogUsage(usage); isSeparate {
 		space = measureSpace(usage, stateBytes, 0)
 		space.logSpace = new(measureSpace(logUsage, logBytes, s.log.GetObsoleteBytes()))
+		space.unreleasedBytes = s.log.EstimateBytesAfter(statistics.ReleasedIndex)
 	} else {
 		space = measureSpace(usage, logBytes+stateBytes, s.log.GetObsoleteBytes())
 	}
@@ -155,6 +159,7 @@ func (s *Store) LacksSpaceForCatchUp() bool {
 	s.importMutex.Unlock()
 	hasBegun := staged.chunkCount > 0 || s.Position().RaftIndex > 0
 	space := s.GetDiskSpace()
+	space.unreleasedBytes = 0 // an upper bound does not prove that the rest does not fit
 	return hasBegun && (space.GetHeadroomBytes() < 0 || space.getOwnHeadroomBytes() < staged.totalBytes-staged.doneBytes)
 }
 

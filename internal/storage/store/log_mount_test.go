@@ -68,3 +68,25 @@ func TestLogOnItsOwnFileSystemHasAReserveUntilThatIsFull(t *testing.T) {
 		require.NotContains(t, names, "RESERVE")
 	})
 }
+
+func TestHeadroomCountsValuesThatMustMoveToTheStateDisk(t *testing.T) {
+	const stateBytes, valueBytes = 8 << 20, 32 << 10
+	const maxPutCount = 2 * stateBytes / valueBytes
+	for keyCount, expectsRefusal := range map[int]bool{10: false, maxPutCount: true} {
+		runInBubble(t, func(t *testing.T) {
+			disks := &mountedDisks{vfs.NewMem(), map[string]int64{"data/log": 1 << 30, "data/state": stateBytes}}
+			replica := newReplica(t, store.Options{FS: disks})
+			putCount := 0
+			for ; putCount < maxPutCount && replica.GetDiskSpace().GetHeadroomBytes() > valueBytes; putCount++ {
+				require.NoError(t, commitChanges(replica, newRandomPut(strconv.Itoa(putCount%keyCount), valueBytes)))
+				time.Sleep(20 * time.Millisecond)
+			}
+			if expectsRefusal {
+				require.Less(t, putCount*valueBytes, stateBytes)
+				require.Greater(t, putCount*valueBytes, stateBytes/2)
+			} else {
+				require.Equal(t, maxPutCount, putCount)
+			}
+		})
+	}
+}
