@@ -164,7 +164,7 @@ func (d *DataDirectory) checkOwner(expected owner) error {
 		return d.writeOwner(actual)
 	case !errors.Is(err, errNoOwner):
 		return err
-	case d.exists(replicaName):
+	case d.exists(replicaName) && !d.hasOnlyEmptyMounts():
 		return fmt.Errorf("data_dir %s has data but no %s; move the data aside to copy it from the cluster",
 			d.path, ownerFileName)
 	default:

@@ -13,12 +13,30 @@ import (
 // The move is not atomic, so its target has movingSuffix until it ends, and each opening resumes it.
 const movingSuffix = ".moving"
 
+const lostAndFoundName = "lost+found"
+
 // unmovedNames are the entries of a mount that are no part of the replica.
-var unmovedNames = []string{damagedName, discardedName, "lost+found"}
+var unmovedNames = []string{damagedName, discardedName, lostAndFoundName}
 
 func (d *DataDirectory) listMountPoints() []string {
 	return slices.DeleteFunc([]string{d.join(replicaName), d.GetLogPath(), d.GetStatePath()},
 		func(path string) bool { return !disk.IsMountPoint(d.fs, path) })
+}
+
+// hasOnlyEmptyMounts reports whether the replica's directory has a mount point and no data.
+func (d *DataDirectory) hasOnlyEmptyMounts() bool {
+	return len(d.listMountPoints()) > 0 && d.isEmptyTree(d.join(replicaName))
+}
+
+// isEmptyTree reports whether path is a readable directory with no file below it, except in lost+found.
+func (d *DataDirectory) isEmptyTree(path string) bool {
+	if info, err := d.fs.Stat(path); err != nil || !info.IsDir() {
+		return false
+	}
+	names, err := d.fs.List(path)
+	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
+		return name != lostAndFoundName && !d.isEmptyTree(d.fs.PathJoin(path, name))
+	})
 }
 
 // moveReplica empties or removes the replica's directory. targetName is damagedName or discardedName.

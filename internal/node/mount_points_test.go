@@ -162,3 +162,22 @@ func TestVoterRepairsALogOnItsOwnMount(t *testing.T) {
 		require.Contains(t, c.readModIndexes(v), "key", "after a restart")
 	})
 }
+
+func TestDirectoryWithoutOwnerOpensOnlyIfItsMountIsEmpty(t *testing.T) {
+	for _, mountPoint := range []string{"data/replica", "data/replica/log", "data/replica/state"} {
+		for _, filePath := range []string{"", "data/replica/trust", mountPoint + "/manifest"} {
+			mounted, config := newMountedFS(t, mountPoint), &Config{DataDirectory: "data", Role: membership.RoleVoter}
+			require.NoError(t, mounted.MkdirAll(mountPoint+"/lost+found", 0o700))
+			if filePath != "" {
+				require.NoError(t, disk.ReplaceFile(mounted, filePath, nil))
+			}
+			directory, err := OpenDataDirectory(mounted, config, identity.Key{1})
+			if filePath != "" {
+				require.ErrorContains(t, err, "has data but no", filePath)
+				continue
+			}
+			require.NoError(t, err, mountPoint)
+			require.NoError(t, directory.Close())
+		}
+	}
+}

@@ -85,6 +85,10 @@ func (p *process) convertPermit() error {
 	isStaged := slices.Contains(names, foundingName) || members != nil
 	switch {
 	case members == nil:
+	case !directory.isRepairing() && directory.hasOnlyEmptyMounts(): // no rename can install the staged replica
+		return fmt.Errorf("cannot convert permit_file while %s has a mount point; "+
+			"unmount and remove that directory, start this voter once, then move its files to the mount",
+			directory.join(replicaName))
 	case hasData:
 		p.logger.Warn("deleting a permit, because this voter has run before", "permit_file", p.config.PermitFile)
 	default:

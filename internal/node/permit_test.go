@@ -109,3 +109,14 @@ func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 		}
 	}
 }
+
+func TestEmptyMountDoesNotConsumeThePermit(t *testing.T) {
+	config, err := LoadConfig(writeSingleVoter(t))
+	require.NoError(t, err)
+	mounted := newMountedFS(t, config.DataDirectory+"/replica/log")
+	require.NoError(t, mounted.MkdirAll(mounted.mountPoint, 0o700))
+	for range 2 { // the second start finds an owner file
+		require.ErrorContains(t, convertPermitOn(t, mounted, config), "has a mount point")
+		require.FileExists(t, config.PermitFile)
+	}
+}
