@@ -70,7 +70,7 @@ func TestLogOnItsOwnFileSystemHasAReserveUntilThatIsFull(t *testing.T) {
 }
 
 func TestHeadroomCountsValuesThatMustMoveToTheStateDisk(t *testing.T) {
-	const stateBytes, valueBytes = 2 << 20, 8 << 10
+	const stateBytes, valueBytes = 8 << 20, 32 << 10
 	const maxPutCount = 2 * stateBytes / valueBytes
 	for keyCount, expectsRefusal := range map[int]bool{10: false, maxPutCount: true} {
 		runInBubble(t, func(t *testing.T) {
