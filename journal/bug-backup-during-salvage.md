@@ -6,6 +6,8 @@ A backup then held 4 of 31 events, and exited with 0.
 **Cause.** The backup chose the source of its events by the oldest log index, which does not count the entries of a damaged log.
 
 **Fix.** The status has the field `salvage_pending`. The backup waits while a ready voter reports it, and fails after a minute.
+That alone was not enough: the voter then still had to copy the damaged entry, so a voter with a shorter log sent the events.
+The backup therefore also waits up to 5 s while the longest log has a gap. After that it takes the shorter log, as before.
 
 **Cost.** A backup can be delayed or fail even if other voters have all of the events. `--no-events` and `--local` do not wait.
 

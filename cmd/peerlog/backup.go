@@ -221,15 +221,19 @@ func listEventSources(members *membership.List, source *membership.Member) []ide
 const oldestIndexTimeout = 2 * time.Second
 
 // waitForSalvages returns the statuses of nodes once no ready voter is copying entries from its damaged log,
-// which may have the only copy of some events.
+// which may have the only copy of some events. That voter then refuses to send events until it has copied the damaged
+// entries from a peer, which gets gapTimeout.
 func waitForSalvages(
 	ctx context.Context, requester *rpc.Client, nodes []identity.Key,
 ) (map[identity.Key]node.Status, error) {
-	const salvageTimeout, pollInterval = time.Minute, 200 * time.Millisecond
+	const salvageTimeout, gapTimeout, pollInterval = time.Minute, 5 * time.Second, 200 * time.Millisecond
+	gapDeadline := time.Now().Add(gapTimeout)
 	isSalvaging := func(status node.Status) bool { return status.IsReady && status.IsSalvagePending }
 	for deadline := time.Now().Add(salvageTimeout); time.Now().Before(deadline); {
 		statuses := querySourceStatuses(ctx, requester, nodes)
-		if !slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isSalvaging) {
+		if slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isSalvaging) {
+			gapDeadline = time.Now().Add(gapTimeout)
+		} else if !hasLongerIncompleteLog(statuses) || time.Now().After(gapDeadline) {
 			return statuses, nil
 		}
 		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
@@ -238,6 +242,18 @@ func waitForSalvages(
 	}
 	return nil, fmt.Errorf("a voter is still copying events from its damaged log after %v\n"+
 		"Try again later, or pass --no-events", salvageTimeout)
+}
+
+// hasLongerIncompleteLog reports whether the log of a ready voter begins before that of every complete voter.
+func hasLongerIncompleteLog(statuses map[identity.Key]node.Status) bool {
+	_, votersOldestIndex := getOldestIndexes(statuses)
+	for _, status := range statuses {
+		isLonger := status.OldestLogIndex > 0 && status.OldestLogIndex < votersOldestIndex
+		if isLonger && status.IsReady && status.Role == membership.RoleVoter {
+			return true
+		}
+	}
+	return false
 }
 
 // querySourceStatuses returns the status of each of nodes that answers within oldestIndexTimeout.

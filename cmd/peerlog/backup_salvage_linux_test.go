@@ -10,7 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -37,4 +40,19 @@ func TestBackupWaitsForTheSalvageOfAReadyVoter(t *testing.T) {
 	require.NoError(t, manifest.Close())
 	require.NoError(t, command.Wait())
 	require.FileExists(t, backupPath)
+}
+
+func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
+	makeStatus := func(oldestIndex uint64, isComplete bool) (status node.Status) {
+		status.Role, status.IsReady = membership.RoleVoter, true
+		status.OldestLogIndex, status.Backfill = oldestIndex, &backfill.Status{IsComplete: isComplete}
+		return status
+	}
+	isDetected := func(other node.Status) bool {
+		return hasLongerIncompleteLog(map[identity.Key]node.Status{{1}: makeStatus(500, true), {2}: other})
+	}
+	require.True(t, isDetected(makeStatus(2, false)))
+	require.False(t, isDetected(makeStatus(2, true)))
+	require.False(t, isDetected(makeStatus(500, false)))
+	require.False(t, isDetected(makeStatus(0, false)))
 }
