@@ -9,6 +9,9 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
+// errLogGrew means that a range which was refused has become available with its puts and deletes.
+var errLogGrew = errors.New("an older part of the log became available during the read; repeat the command")
+
 // logGap is the missing range at which a watch has ended.
 type logGap struct {
 	cause          error
@@ -26,10 +29,19 @@ type logGap struct {
 func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) error {
 	endIndex := p.flags.throughIndex
 	if isEventsOnly {
-		gapErrors, err := p.printRetainedEvents(ctx, 1, endIndex)
+		gapErrors, err := p.printRetainedEvents(ctx, 1, endIndex, nil)
 		return errors.Join(gapErrors, err)
 	}
+	// A voter with a longer log may return between two watches, and its events alone would be parts of transactions.
+	checkIncomplete := func(logIndex uint64) error {
+		isComplete, err := p.hasCompleteIndex(ctx, logIndex)
+		if isComplete {
+			return errLogGrew
+		}
+		return err
+	}
 	var gapErrors error
+	var restartIndex uint64
 	for startIndex := uint64(1); startIndex <= endIndex; {
 		gap, err := p.printUntilGap(ctx, startIndex, endIndex, false)
 		if gap.cause == nil {
@@ -40,9 +52,13 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 			p.reportStart()
 		}
 		p.onStart = nil
-		eventGapErrors, err := p.printRetainedEvents(ctx, p.nextIndex, min(gap.availableIndex-1, endIndex))
+		eventGapErrors, err := p.printRetainedEvents(ctx, p.nextIndex, min(gap.availableIndex-1, endIndex), checkIncomplete)
 		if gapErrors == nil {
 			gapErrors = eventGapErrors
+		}
+		if errors.Is(err, errLogGrew) && p.nextIndex > restartIndex {
+			startIndex, restartIndex = p.nextIndex, p.nextIndex
+			continue
 		}
 		if err != nil {
 			return errors.Join(gapErrors, err)
@@ -58,10 +74,17 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 }
 
 // printRetainedEvents prints the appended events in [startIndex, endIndex], and names each gap between them.
-// gapErrors has the gaps after the start of the log.
-func (p *eventPrinter) printRetainedEvents(ctx context.Context, startIndex, endIndex uint64) (gapErrors, err error) {
+// gapErrors has the gaps after the start of the log. checkFirstEvent, which may be nil, applies to each watch.
+func (p *eventPrinter) printRetainedEvents(
+	ctx context.Context, startIndex, endIndex uint64, checkFirstEvent func(logIndex uint64) error,
+) (gapErrors, err error) {
 	for startIndex <= endIndex {
+		p.checkFirstEvent = checkFirstEvent
 		gap, err := p.printUntilGap(ctx, startIndex, endIndex, true)
+		p.checkFirstEvent = nil
+		if errors.Is(err, errLogGrew) {
+			p.nextIndex = startIndex // the watch has printed nothing, but may have passed puts and deletes
+		}
 		if gap.cause == nil {
 			return gapErrors, err
 		}

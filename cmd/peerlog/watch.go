@@ -80,6 +80,8 @@ type eventPrinter struct {
 	keys  client.Range
 	// onStart, if set, runs when a watch has passed its start index for the first time.
 	onStart func()
+	// checkFirstEvent, if set, gets the log index of the next event before that is printed. An error ends the watch.
+	checkFirstEvent func(logIndex uint64) error
 
 	nextIndex           uint64 // the first log index that the last watch has not covered
 	printedCount        uint64
@@ -122,6 +124,12 @@ func (p *eventPrinter) printRange(ctx context.Context, startIndex, endIndex uint
 	for batch, err := range p.in.client.WatchBatches(ctx, p.keys, append(options, extra...)...) {
 		if err != nil {
 			return err
+		}
+		if check := p.checkFirstEvent; check != nil && len(batch.Events) > 0 {
+			p.checkFirstEvent = nil
+			if err := check(batch.Events[0].ModIndex); err != nil {
+				return err
+			}
 		}
 		p.isConfirmed, p.isStale = true, batch.IsStale
 		p.noteStall(batch)

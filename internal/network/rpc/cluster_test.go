@@ -40,6 +40,8 @@ type fakeCluster struct {
 	leaf      *fakeNode
 	// clientVersion, if set, limits the connections of new clients to that version.
 	clientVersion version.Protocol
+	// memberListDelay is how long a client takes to receive a member list.
+	memberListDelay time.Duration
 
 	mutex       sync.Mutex                   // guards the fields below and those of the nodes
 	log         [][]byte                     // the key of each applied write; the first has log index 2
@@ -143,7 +145,10 @@ func (c *fakeCluster) newSeededClient(config rpc.Config, nodes ...*fakeNode) *rp
 	})
 	require.NoError(c.t, err)
 	require.NoError(c.t, keyed.Start())
-	config.Transport, config.OnMembers = keyed, keyed.SetMembers
+	config.Transport, config.OnMembers = keyed, func(members *membership.List) {
+		time.Sleep(c.memberListDelay)
+		keyed.SetMembers(members)
+	}
 	client := rpc.New(config)
 	c.t.Cleanup(func() {
 		client.Close()

@@ -107,6 +107,8 @@ type link struct {
 	// endWatches ends watchContext, and with it the streams of the watches that can move. Both may be nil.
 	watchContext context.Context
 	endWatches   context.CancelFunc
+	// missedSearchAt is when a logSearch last gave up on the node.
+	missedSearchAt time.Time
 
 	early        []result         // the outcomes that this node has sent ahead, in log order
 	awaitedEntry protocol.EntryID // for the writer's next FrameAwaitEntry, or zero

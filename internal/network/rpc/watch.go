@@ -29,6 +29,7 @@ type watch struct {
 	progressInterval time.Duration // the caller's
 	sentAt           time.Time     // zero before the first call of send
 	isAccepted       bool          // a node has answered with a response
+	isConfirmed      bool          // so has the node of the last stream
 	// partialCount is the number of events at request.StartIndex that send has seen, and repeatCount is
 	// how many of them the current stream has yet to repeat. Every node sends them in the same order.
 	partialCount, repeatCount int
@@ -95,6 +96,7 @@ func (w *watch) run(ctx context.Context) error {
 			continue
 		}
 		startIndex := w.request.StartIndex
+		w.isConfirmed = false
 		err = w.follow(ctx, route, node, returnIndex)
 		if w.request.StartIndex != startIndex {
 			backoff, route, search, returnIndex = 0, w.route, nil, 0
@@ -111,12 +113,17 @@ func (w *watch) run(ctx context.Context) error {
 				returnIndex = max(protocol.ConvertError(cause.error, 0).Index, w.request.StartIndex+1)
 			}
 		}
-		if isCompacted {
-			search.recordRefusal(node, cause.error)
-		}
 		// A voter that cannot serve the watch must not hold up the search.
 		isVoterUnfit := search != nil && !route.node.IsZero() &&
 			(isInterrupted || protocol.GetCode(err) == protocol.CodeUnsupported)
+		switch {
+		case isCompacted:
+			search.recordRefusal(node, cause.error)
+		case isVoterUnfit && isInterrupted:
+			search.recordFailure(w.isConfirmed)
+		case isVoterUnfit:
+			search.removeCandidate(node)
+		}
 		switch {
 		case ctx.Err() != nil: // a watch that its caller ends says nothing about its node
 			return err
@@ -124,7 +131,9 @@ func (w *watch) run(ctx context.Context) error {
 			if route, err = search.selectNextRoute(ctx); err != nil {
 				return err
 			}
-			backoff = 0
+			if isCompacted {
+				backoff = 0
+			}
 		case !isInterrupted:
 			return err
 		case !w.isAccepted && time.Since(startedAt) >= c.config.RetryTimeout:
@@ -246,7 +255,7 @@ func (w *watch) deliver(node identity.Key, message []byte) error {
 		return fmt.Errorf("the node sent an event at log index %d to a watch that resumes at %d",
 			response.Events[0].ModIndex, w.request.StartIndex)
 	}
-	w.isAccepted = true
+	w.isAccepted, w.isConfirmed = true, true
 	if w.sentAt.IsZero() && response.LogIndex+1 < w.request.StartIndex {
 		return nil // the start may be in the future, so no index is known to be reached
 	}

@@ -3,31 +3,58 @@ package rpc
 import (
 	"context"
 	"slices"
-	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// voterSearchTimeout bounds how long a voter that is down delays the report of a compaction.
-const voterSearchTimeout = time.Second
+const (
+	// voterSearchTimeout bounds how long a voter that is down delays the report of a compaction.
+	voterSearchTimeout = DefaultRetryTimeout
+	// repeatedSearchTimeout replaces it for a voter that has just missed a search. One command may need many.
+	repeatedSearchTimeout = time.Second
+	// voterSelectionTimeout is how long a search waits for the connection to one voter before it tries the next.
+	voterSelectionTimeout = 50 * time.Millisecond
+)
 
 // logSearch looks for a node that has the log which another node has refused as compacted. Each node has its own
-// retention, so it asks the leader and then every other reachable voter.
+// retention, so it asks the leader, and then the other voters in turn until each has refused or timed out.
 type logSearch struct {
 	client          *Client
 	compacted       error // the refusal with the lowest available index
 	refusers        []identity.Key
-	hasVoterRefused bool
 	hasTriedLeader  bool
 	hasListedVoters bool
-	remainingVoters []identity.Key
+	// candidates ends with the voter of the last attempt.
+	candidates []searchCandidate
+}
+
+type searchCandidate struct {
+	voter    identity.Key
+	deadline time.Time
 }
 
 func (s *logSearch) recordRefusal(node identity.Key, refusal error) {
 	s.compacted, s.refusers = selectLowerCompaction(refusal, s.compacted), append(s.refusers, node)
-	s.hasVoterRefused = s.hasVoterRefused || s.hasTriedLeader || slices.Contains(s.client.listVoterKeys(), node)
+	s.removeCandidate(node)
+}
+
+func (s *logSearch) removeCandidate(voter identity.Key) {
+	s.candidates = slices.DeleteFunc(s.candidates, func(other searchCandidate) bool { return other.voter == voter })
+}
+
+// recordFailure follows an attempt on a candidate that has ended with no refusal.
+// A voter that has confirmed the watch has the log or is copying it, so its timeout starts again.
+func (s *logSearch) recordFailure(isConfirmed bool) {
+	last := &s.candidates[len(s.candidates)-1]
+	if isConfirmed {
+		last.deadline = time.Now().Add(voterSearchTimeout)
+	} else if time.Now().After(last.deadline) {
+		s.client.recordMissedSearch(last.voter)
+		s.removeCandidate(last.voter)
+	}
 }
 
 // selectNextRoute returns the route of the next attempt, or else the error of the watch.
@@ -37,46 +64,95 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 		return route{isLeader: true, isLocal: true}, nil
 	}
 	if !s.hasListedVoters {
-		s.hasListedVoters, s.remainingVoters = true, s.listReachableVoters(ctx)
+		timeout := repeatedSearchTimeout // the wait for an unreachable leader has dialed every voter
+		if hasLeaderRefused := len(s.refusers) > 1; hasLeaderRefused {
+			timeout = voterSearchTimeout
+			s.client.waitForMembers(ctx)
+		}
+		s.hasListedVoters, s.candidates = true, s.client.listSearchCandidates(s.refusers, timeout)
 	}
-	switch {
-	case len(s.remainingVoters) > 0:
-		next := route{node: s.remainingVoters[0], isLocal: true}
-		s.remainingVoters = s.remainingVoters[1:]
-		return next, nil
-	case s.hasVoterRefused:
+	for len(s.candidates) > 0 && ctx.Err() == nil {
+		next := route{node: s.candidates[0].voter, isLocal: true}
+		s.candidates = append(s.candidates[1:], s.candidates[0])
+		selectionCtx, cancel := context.WithTimeout(ctx, voterSelectionTimeout)
+		_, err := s.client.selectNode(selectionCtx, next)
+		cancel()
+		if err == nil {
+			return next, nil
+		}
+		s.recordFailure(false)
+	}
+	if s.client.areRefusalsConclusive(s.refusers) {
 		return route{}, s.compacted
-	default:
-		// A consumer that is told "compacted" skips the range, which the voters may still have.
-		availableIndex := protocol.ConvertError(s.compacted, 0).Index
-		err := protocol.Errorf(protocol.CodeUnavailable,
-			"the node's log continues only at index %d, and no voter is reachable for the part before it", availableIndex)
-		err.Index = availableIndex
-		return route{}, err
 	}
+	// A consumer that is told "compacted" skips the range, which the voters may still have.
+	availableIndex := protocol.ConvertError(s.compacted, 0).Index
+	err := protocol.Errorf(protocol.CodeUnavailable,
+		"the node's log continues only at index %d, and too few voters are reachable for the part before it", availableIndex)
+	err.Index = availableIndex
+	return route{}, err
 }
 
-// listReachableVoters omits the voters that have refused.
-func (s *logSearch) listReachableVoters(ctx context.Context) []identity.Key {
+// waitForMembers lets the download of the first member list finish, because the seeds need not be all voters.
+func (c *Client) waitForMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
 	defer cancel()
-	voters := slices.DeleteFunc(s.client.listVoterKeys(), func(key identity.Key) bool {
-		return slices.Contains(s.refusers, key)
-	})
-	var selections sync.WaitGroup
-	for index, key := range voters {
-		selections.Go(func() {
-			if _, err := s.client.selectNode(ctx, route{node: key, isLocal: true}); err != nil {
-				voters[index] = identity.Key{}
-			}
-		})
+	for {
+		c.mutex.Lock()
+		hasMembers := c.directory.members != nil
+		c.mutex.Unlock()
+		if hasMembers || syncutil.Sleep(ctx, tickInterval) != nil {
+			return
+		}
 	}
-	selections.Wait()
-	return slices.DeleteFunc(voters, identity.Key.IsZero)
 }
 
-func (c *Client) listVoterKeys() []identity.Key {
+// listSearchCandidates returns the voters that are not in refusers.
+func (c *Client) listSearchCandidates(refusers []identity.Key, maxTimeout time.Duration) []searchCandidate {
+	var candidates []searchCandidate
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return slices.Clone(c.directory.listPresumedVoters())
+	for _, voter := range c.directory.listPresumedVoters() {
+		timeout := maxTimeout
+		if link := c.links[voter]; link != nil && time.Since(link.missedSearchAt) < voterSearchTimeout {
+			timeout = repeatedSearchTimeout
+		}
+		if !slices.Contains(refusers, voter) {
+			candidates = append(candidates, searchCandidate{voter: voter, deadline: time.Now().Add(timeout)})
+		}
+	}
+	return candidates
+}
+
+func (c *Client) recordMissedSearch(voter identity.Key) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if link := c.links[voter]; link != nil {
+		link.missedSearchAt = time.Now()
+	}
+}
+
+// areRefusalsConclusive reports whether refusers has every voter, or else the leader or a majority that the client
+// still reaches. Otherwise the silence of the other voters may be an outage of the client's own link.
+func (c *Client) areRefusalsConclusive(refusers []identity.Key) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.directory.members == nil {
+		return false
+	}
+	voters := c.directory.voters
+	refusedCount, reachableCount := 0, 0
+	for _, voter := range voters {
+		if !slices.Contains(refusers, voter) {
+			continue
+		}
+		refusedCount++
+		if link := c.links[voter]; link != nil && link.isUsable() && !link.isStalled() {
+			if link == c.leader {
+				return true
+			}
+			reachableCount++
+		}
+	}
+	return refusedCount == len(voters) || reachableCount > len(voters)/2
 }
