@@ -8,7 +8,7 @@
 | A body above the limit or the share got a connection reset. | The gateway replied and closed while the client was still sending. | It first discards the body, for at most 5 s. |
 | A malformed keep-alive got status 200 and broke the next call. A malformed watch got no reply. | etcd's generated routes treat a malformed request like the end of the body, which [stayed unread](bug-json-unread-body.md). | A malformed first request gets status 400, and the gateway discards the rest of a body of known length. |
 
-A malformed request after a valid one still only ends the stream's input, because the routes are etcd's.
+A malformed request after a valid one was [fixed later](bug-json-malformed-later-request.md).
 
 **Cost.** The gRPC copy of a JSON request, about three quarters of its body, is no longer counted while it is decoded.
 

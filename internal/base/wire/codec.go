@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // ErrMalformed is wrapped by every decoding error.
@@ -35,6 +36,8 @@ func AppendBytes[T ~[]byte | ~string](buffer []byte, value T) []byte {
 type Decoder struct {
 	remaining []byte
 	err       error
+	// stringCount counts the elements that ReadStrings has read. A maxStringCount of 0 means no limit.
+	stringCount, maxStringCount int
 }
 
 // NewDecoder returns a decoder whose byte slices alias buffer.
@@ -141,10 +144,22 @@ func AppendStrings(buffer []byte, values []string) []byte {
 	return buffer
 }
 
+// LimitStrings bounds the memory of all string lists by the size of the input, for a message of an untrusted peer.
+// An empty string has 1 encoded byte and 16 decoded ones. Only thousands of strings below 3 bytes exceed the limit.
+func (d *Decoder) LimitStrings() {
+	const baseStringCount, bytesPerString = 4096, 4
+	d.maxStringCount = d.stringCount + baseStringCount + len(d.remaining)/bytesPerString
+}
+
 // ReadStrings reads the output of AppendStrings.
 func (d *Decoder) ReadStrings() []string {
-	var values []string
-	for range d.ReadCount(1) {
+	count := d.ReadCount(1)
+	if d.stringCount += count; d.maxStringCount != 0 && d.stringCount > d.maxStringCount {
+		d.Failf("%d strings exceed the limit of %d for this message size", d.stringCount, d.maxStringCount)
+		return nil
+	}
+	values := slices.Grow([]string(nil), count)
+	for range count {
 		values = append(values, d.ReadString())
 	}
 	return values

@@ -223,6 +223,7 @@ func DecodeRequestBody(body []byte, id RequestID, origin Origin, read ReadOption
 }
 
 func readRequestBody(decoder *wire.Decoder, id RequestID, origin Origin, read ReadOptions) (*Request, error) {
+	decoder.LimitStrings()
 	request := NewTxnRequest()
 	request.ID, request.Origin, request.Read = id, origin, read
 	request.Kind = RequestKind(decoder.ReadUint8())

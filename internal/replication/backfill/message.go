@@ -143,6 +143,7 @@ type fetch struct {
 func (m fetch) encode() []byte { return m.filter.Append(m.append(nil)) }
 
 func readFetch(decoder *wire.Decoder) fetch {
+	decoder.LimitStrings()
 	return fetch{piece: readPiece(decoder), filter: engine.ReadFilter(decoder)}
 }
 

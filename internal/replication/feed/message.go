@@ -231,6 +231,7 @@ func (m startRequest) encode() []byte {
 
 func readStartRequest(d *wire.Decoder) startRequest {
 	position := store.Position{RaftIndex: d.ReadUint(), Term: d.ReadUint(), LogIndex: d.ReadUint(), ClusterTime: readDuration(d)}
+	d.LimitStrings()
 	return startRequest{position, d.ReadUint(), engine.ReadFilter(d)}
 }
 

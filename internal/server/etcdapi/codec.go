@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc/encoding"
 	"google.golang.org/grpc/mem"
 	"google.golang.org/protobuf/proto"
@@ -68,10 +69,20 @@ func (c *responseCodec) attachHold(message proto.Message, hold *outgoingHold) {
 }
 
 func (c *responseCodec) Unmarshal(data mem.BufferSlice, message any) error {
-	if metered, ok := message.(*meteredMessage); ok {
-		metered.encodedBytes, message = data.Len(), metered.message
+	metered, isMetered := message.(*meteredMessage)
+	if !isMetered {
+		return c.CodecV2.Unmarshal(data, message)
 	}
-	return c.CodecV2.Unmarshal(data, message)
+	metered.encodedBytes = data.Len()
+	if _, isTxn := metered.message.(*pb.TxnRequest); isTxn {
+		buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+		defer buffer.Free()
+		if metered.refusal = checkProtobufTxnSize(buffer.ReadOnlyData()); metered.refusal != nil {
+			return nil //nolint:nilerr // gRPC would report the refusal as Internal
+		}
+		data = mem.BufferSlice{buffer}
+	}
+	return c.CodecV2.Unmarshal(data, metered.message)
 }
 
 func (c *responseCodec) Marshal(message any) (mem.BufferSlice, error) {

@@ -49,10 +49,10 @@ type gateway struct {
 func newGateway(server *Server, address net.Addr) (*gateway, error) {
 	g := &gateway{server: server, clients: newQueueListener(address), pipes: newQueueListener(address)}
 	g.routes = runtime.NewServeMux(
-		runtime.WithMarshalerOption(runtime.MIMEWildcard, &runtime.JSONPb{
+		runtime.WithMarshalerOption(runtime.MIMEWildcard, &gatewayMarshaler{JSONPb: runtime.JSONPb{
 			MarshalOptions:   protojson.MarshalOptions{UseProtoNames: true},
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
-		}),
+		}}),
 		runtime.WithForwardResponseOption(g.holdResponse),
 		runtime.WithErrorHandler(handleCallError),
 	)
@@ -74,6 +74,7 @@ func newGateway(server *Server, address net.Addr) (*gateway, error) {
 	g.http = &http.Server{
 		Handler:           g.refuseBrowsers(mux),
 		ConnContext:       withGatewayClient,
+		ConnState:         closeAfterUnreadBody,
 		ReadHeaderTimeout: gatewayHeaderTimeout,
 		IdleTimeout:       gatewayIdleTimeout,
 		MaxHeaderBytes:    maxGatewayHeaderSize,
@@ -116,7 +117,7 @@ func (g *gateway) writeError(writer http.ResponseWriter, request *http.Request, 
 // refuseBody answers a request whose body is unread.
 func (g *gateway) refuseBody(writer http.ResponseWriter, request *http.Request, err error) {
 	if request.Header.Get("Expect") == "" { // otherwise the client sends the body only once it is read
-		discardBody(writer, request.Body)
+		discardBody(writer, request.Body, discardTimeout)
 	}
 	g.writeError(writer, request, err)
 }
@@ -151,12 +152,7 @@ func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 		request.URL.Path = "/v3/" + path
 	}
 	g.routes.ServeHTTP(writer, request)
-	// A stream cannot announce that its connection closes, as handleCallError does, so the connection must stay usable.
-	hasUnreadStream := body.isStreaming.Load() && request.ContentLength > 0 && !body.hasReachedEOF.Load()
-	if hasUnreadStream && !discardBody(writer, body.ReadCloser) {
-		_ = http.NewResponseController(writer).Flush() // fails only if the client has left
-		client.conn.disconnect()
-	}
+	client.hasUnreadBody = !body.discardRemainder(request)
 }
 
 // holdResponse counts message until the next one of its call, or the end of the call.

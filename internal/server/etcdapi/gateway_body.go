@@ -18,17 +18,23 @@ import (
 	"github.com/delvane/peerlog/internal/base/share"
 )
 
-const discardTimeout = 5 * time.Second
+const (
+	discardTimeout = 5 * time.Second
+	// openStreamDiscardTimeout is short because the client of a chunked stream may never end its body.
+	openStreamDiscardTimeout = 100 * time.Millisecond
+)
 
-var errMalformedStream = status.Error(codes.InvalidArgument, "peerlog: the first request of the body is malformed")
+var errMalformedStream = status.Error(codes.InvalidArgument, "peerlog: a request of the body is malformed or too large")
 
-// discardBody reads the rest of body, for at most discardTimeout. A client that sends all of its request before it
+// discardBody reads the rest of body, for at most timeout. A client that sends all of its request before it
 // reads would otherwise get a connection reset instead of the refusal.
-func discardBody(writer http.ResponseWriter, body io.Reader) (isComplete bool) {
-	// The server sets a new deadline for the next request.
-	_ = http.NewResponseController(writer).SetReadDeadline(time.Now().Add(discardTimeout))
-	_, err := io.Copy(io.Discard, body)
-	return err == nil
+func discardBody(writer http.ResponseWriter, body io.Reader, timeout time.Duration) (isComplete bool) {
+	controller := http.NewResponseController(writer) // its calls fail only if the client has left
+	_ = controller.SetReadDeadline(time.Now().Add(timeout))
+	if _, err := io.Copy(io.Discard, body); err != nil {
+		return false
+	}
+	return controller.SetReadDeadline(time.Time{}) == nil
 }
 
 // reservedBody is a request body whose reservation, like the decoder's buffer, covers its largest message so far.
@@ -41,6 +47,8 @@ type reservedBody struct {
 	writer          http.ResponseWriter
 	// isStreaming is set for a call that takes several requests, and hasSentMessage after the first of them.
 	isStreaming, hasSentMessage atomic.Bool
+	// isMalformed is set once a request has failed to decode. No later one is read.
+	isMalformed atomic.Bool
 
 	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
 	reservation *share.Reservation // nil once released
@@ -55,7 +63,7 @@ func (b *reservedBody) Read(buffer []byte) (int, error) {
 	}
 	if refusal := b.reserveBytes(byteCount); refusal != nil {
 		if err == nil && !b.isStreaming.Load() {
-			discardBody(b.writer, b.ReadCloser)
+			discardBody(b.writer, b.ReadCloser, discardTimeout)
 		}
 		return 0, refusal
 	}
@@ -83,6 +91,25 @@ func (b *reservedBody) hasReadBytes() bool {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	return b.readBytes > 0
+}
+
+// discardRemainder follows the route of request. A stream cannot announce that its connection closes, as
+// handleCallError does, so its connection must stay usable if the client ends the body.
+func (b *reservedBody) discardRemainder(request *http.Request) (isComplete bool) {
+	if request.ContentLength == 0 || b.hasReachedEOF.Load() {
+		return true
+	}
+	if request.Header.Get("Expect") != "" && !b.hasReadBytes() { // the client has not begun to send the body
+		return false
+	}
+	timeout := discardTimeout
+	if b.isStreaming.Load() && request.ContentLength < 0 {
+		_ = http.NewResponseController(b.writer).Flush() // the client may end its body only after the error
+		if !b.isMalformed.Load() {
+			timeout = openStreamDiscardTimeout
+		}
+	}
+	return discardBody(b.writer, b.ReadCloser, timeout)
 }
 
 // finishMessage stops counting a message of a streaming call, which the decoder has returned.
@@ -118,6 +145,9 @@ func (s bodyStream) CloseSend() error {
 
 func (s bodyStream) RecvMsg(message any) error {
 	err := s.ClientStream.RecvMsg(message)
+	if errors.Is(err, io.EOF) && s.body.isMalformed.Load() { // the earlier requests have their responses
+		return errMalformedStream
+	}
 	if err != nil {
 		return cmp.Or(getBodyRefusal(s.ctx), err)
 	}

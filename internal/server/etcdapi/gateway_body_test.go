@@ -5,6 +5,7 @@ import (
 	"encoding/base64"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"strings"
@@ -212,5 +213,36 @@ func TestMalformedJSONStreamIsRefusedAndKeepsItsConnection(t *testing.T) {
 			require.Equal(t, http.StatusBadRequest, postWholeBody(t, socket, path, body, false))
 			require.Equal(t, http.StatusOK, postWholeBody(t, socket, "/v3/kv/put", putBody, false))
 		}
+	}
+}
+
+func TestMalformedChunkedStreamKeepsItsConnection(t *testing.T) {
+	socket := dialGateway(t, clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress)
+	require.Equal(t, http.StatusBadRequest, postWholeBody(t, socket, "/v3/watch", "{x"+strings.Repeat(" ", 20_000), true))
+	require.Equal(t, http.StatusOK, postWholeBody(t, socket, "/v3/kv/put", putBody, false))
+}
+
+func TestLargeMalformedPutGetsItsError(t *testing.T) {
+	address := clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress
+	body := "{x" + strings.Repeat(" ", 4_000_000)
+	for _, isChunked := range []bool{false, true} {
+		require.Equal(t, http.StatusBadRequest, postWholeBody(t, dialGateway(t, address), "/v3/kv/put", body, isChunked))
+	}
+}
+
+func TestMalformedLaterRequestEndsItsStreamWithAnError(t *testing.T) {
+	address := clustertest.Start(t, devcluster.Options{Voters: 1}).Nodes[0].EtcdAddress
+	for path, request := range map[string]string{
+		"/v3/lease/keepalive": `{"ID": "7"}`,
+		"/v3/watch":           `{"create_request": {"key": "YQ=="}}`,
+	} {
+		socket := startChunkedCall(t, address, path, request+request+"{x"+request, true)
+		response, err := http.ReadResponse(bufio.NewReader(socket), nil)
+		require.NoError(t, err)
+		messages, err := io.ReadAll(response.Body)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Regexp(t, `^(\{"result".*\n){2}\{"error".*malformed.*\n$`, string(messages))
+		require.Equal(t, http.StatusOK, postWholeBody(t, socket, "/v3/kv/put", putBody, false))
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"math"
 	"net"
+	"net/http"
 	"sync/atomic"
 
 	"google.golang.org/grpc"
@@ -25,6 +26,8 @@ type gatewayClient struct {
 	hold   *share.Hold // of the response that is being written
 	// requestCtx is the context of the latest HTTP request that has made a call.
 	requestCtx atomic.Pointer[context.Context]
+	// hasUnreadBody means that the next bytes are not the start of a request.
+	hasUnreadBody bool
 }
 
 // gatewayPipe is the server's end of gatewayClient.calls.
@@ -84,6 +87,23 @@ func (c *gatewayCallContext) Err() error {
 func (c *gatewayClient) replaceHold(hold *share.Hold) {
 	c.hold.Release()
 	c.hold = hold
+}
+
+// closeAfterUnreadBody closes a connection that cannot be reused, once its response is complete.
+func closeAfterUnreadBody(conn net.Conn, state http.ConnState) {
+	if client := conn.(*gatewayClient); state == http.StateIdle && client.hasUnreadBody {
+		client.conn.disconnect()
+	}
+}
+
+// hasMalformedBody reports whether conn carries a JSON call whose input has ended at a malformed request.
+func hasMalformedBody(conn *connection) bool {
+	pipe, isFromGateway := conn.Conn.(gatewayPipe)
+	if !isFromGateway {
+		return false
+	}
+	body, hasBody := (*pipe.client.requestCtx.Load()).Value(reservedBodyKey{}).(*reservedBody)
+	return hasBody && body.isMalformed.Load()
 }
 
 type gatewayClientKey struct{}

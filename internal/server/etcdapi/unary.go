@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"cmp"
 	"context"
 	"slices"
 
@@ -28,6 +29,8 @@ type meteredMessage struct {
 	message      any
 	encodedBytes int
 	queue        *responseQueue
+	// refusal is set if responseCodec has refused to decode message.
+	refusal error
 }
 
 // meterHandler is no interceptor, because gRPC calls those only once it has received the request.
@@ -54,7 +57,7 @@ func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 			metered.message = request
 			err := receive(metered)
 			conn.requests.finish(metered.encodedBytes)
-			return err
+			return cmp.Or(err, metered.refusal)
 		}
 		metered.message, err = handler(server, ctx, receiveMetered, nil)
 		return metered, err

@@ -69,6 +69,9 @@ func (s watchServer) Watch(stream pb.Watch_WatchServer) error {
 		}
 		for {
 			request, err := stream.Recv()
+			if errors.Is(err, io.EOF) && hasMalformedBody(w.conn) {
+				return nil // the gateway reports the error
+			}
 			if errors.Is(err, io.EOF) { // the watches outlive a half-close
 				<-call.ctx.Done()
 			}
@@ -93,6 +96,9 @@ func (s watchServer) Watch(stream pb.Watch_WatchServer) error {
 // createWatch returns after answering request, because clients match answers to requests by order.
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	converted := convertWatchRequest(request)
+	// The watch keeps request, whose filters and unknown fields have no limit and no reservation.
+	request.Filters = nil
+	request.ProtoReflect().SetUnknown(nil)
 	w.mutex.Lock()
 	isDuplicate := request.WatchId != 0 && w.watches[request.WatchId] != nil
 	w.mutex.Unlock()
