@@ -13,10 +13,9 @@ An unmarked key with a value is put again with a new create index, so no old tok
 | Rejected | Reason |
 |---|---|
 | Keep the key as it is | The guarded write of a leader that resigned after the backup would apply. |
-| Keep empty keys too | Every real lock of such a lease would be held for nobody until the lease ends. |
 | Decide by the version, or by the other keys of the lease | `Proclaim` raises the version, and the lease of a real lock may have any other keys. |
 
-**Left.** An empty key has the same bytes as a lock, and is deleted. A candidate has the same bytes as data, and delays its election until its lease ends.
+**Left.** An empty key has the same bytes as a lock, and was deleted until [a later fix](bug-restore-deletes-empty-key.md). A candidate has the same bytes as data, and delays its election until its lease ends.
 
 **Cost.** A kept key gets new indexes and its next version. The attachment of a key that joined has a new mark.
 

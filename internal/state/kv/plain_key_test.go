@@ -36,7 +36,7 @@ func TestRestoreDeletesTheKeyOfASmallLeaseOnlyIfItJoinedAQueue(t *testing.T) {
 		"creation":         {[]*protocol.Request{makeCreation(protocol.FieldCreateIndex, operations{put})}, false},
 		"creation or read": {[]*protocol.Request{makeCreation(protocol.FieldVersion, operations{emptyPut}, read)}, false},
 		"campaign":         {[]*protocol.Request{campaign}, false},
-		"empty campaign":   {[]*protocol.Request{campaign, makeTxn(emptyPut)}, true},
+		"empty campaign":   {[]*protocol.Request{campaign, makeTxn(emptyPut)}, false},
 		"version 1 client": {[]*protocol.Request{makeTxn(emptyPut, read, readQueue)}, true},
 		"join, then put":   {[]*protocol.Request{join, makeTxn(put)}, true},
 		"join, then adopt": {[]*protocol.Request{join, campaign}, true},
@@ -89,15 +89,15 @@ func TestRestoreKeepsUnmarkedValuesWithNewTokens(t *testing.T) {
 	require.NoError(t, err)
 	commitChanges(changes, restoreIndex)
 	f.changeLeader()
-	require.Equal(t, []string{"route", "truck/7", "truck/8"}, f.listKeys(store.SpaceUser))
+	require.Equal(t, []string{"lock/7", "route", "truck/7", "truck/8"}, f.listKeys(store.SpaceUser))
 	for index, expected := range keyValues[:2] {
-		expected.CreateIndex, expected.ModIndex, expected.Version = uint64(restoreIndex-2+index), restoreIndex, 3
+		expected.CreateIndex, expected.ModIndex, expected.Version = uint64(restoreIndex-3+index), restoreIndex, 3
 		actual, _, err := f.replica.Get(expected.Key, store.Query{})
 		require.NoError(t, err)
 		require.Equal(t, expected, actual)
 	}
-	_, err = ListRestoreChanges(f.replica.Store, f.replica.Members(), restoreIndex+2)
-	require.ErrorContains(t, err, "must be at least 1003")
+	_, err = ListRestoreChanges(f.replica.Store, f.replica.Members(), restoreIndex+3)
+	require.ErrorContains(t, err, "must be at least 1004")
 
 	f.requireRefusal(protocol.CodeLeaseNotFound, makeRenewal(7))
 	f.commit()

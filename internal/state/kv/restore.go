@@ -72,8 +72,8 @@ func (e *Evaluator) invalidateLocks(logIndex uint64) error {
 		case contender.Lease >= minGeneratedLeaseID:
 			e.logIndex = logIndex - 1 // every key is deleted at logIndex
 			err = e.revokeLease(contender.Lease, nil)
-		case isClaimed || !isJoinedKey(attachment) && len(contender.Value) > 0:
-			// The locks of version 1 and of etcd have no value, so this is data or the candidate of an election.
+		case isClaimed || !isJoinedKey(attachment):
+			// It may be data. If it is a lock or a candidate, its successor only waits until the lease ends.
 			retained = append(retained, contender)
 		default:
 			e.addChange(record.KindDelete, record.KeyValue{Key: contender.Key, ModIndex: logIndex})
