@@ -11,7 +11,7 @@ A member that may read every key then gets the job back.
 **Rejected.** The leader could keep a superseded job after its claim, and turn the delete of `undo` into a put. Every delete would then need a lookup to free that job,
 and `--dry-run` could not show the result.
 
-**Left.** An ended claim that has left the log is not found. To refuse that too would refuse nearly every creation once the log is compacted.
+**Left.** An ended claim that has left the log is not found. [A later fix](bug-undo-compacted-claim.md) refuses that too.
 The caller's own claim under a narrowed read grant was [fixed later](bug-undo-after-narrowed-grant.md).
 
 **Cost.** Such a caller must use `del` for an ordinary key that another member once deleted. It is also refused while the claim lasts, where its `undo` had worked.

@@ -129,6 +129,10 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		return &exitError{code, fmt.Errorf("%w\n%d of %d keys are reverted. To continue, pass --from-index %d "+
 			"--through-index %d --skip-changed", err, appliedCount, len(steps), plan.FirstIndex, plan.LastIndex)}
 	}
+	if err := plan.RecheckCompactedClaims(ctx, in.client, steps); err != nil {
+		return &exitError{exitUnknownOutcome, fmt.Errorf(
+			"%d keys are reverted, but a deleted one may be a job that you must put again: %w", appliedCount, err)}
+	}
 	skippedCount := keyCount - appliedCount
 	in.printResult(map[string]int{"reverted": appliedCount, "skipped": skippedCount},
 		"reverted %d, skipped %d", appliedCount, skippedCount)
@@ -192,6 +196,10 @@ func newUnknownClaimError(step *undo.Step) error {
 		return fmt.Errorf("log index %d may have claimed key %q as a job, outside your read prefixes; "+
 			"run undo as a member that may read every key, or use del if the key is no job; %s",
 			step.HiddenClaimIndex, step.Key, advice)
+	}
+	if step.MayHaveDroppedJob {
+		return fmt.Errorf("key %q may be a job whose claim has left the log, and has ended since; put the job again, "+
+			"or use del if the key is no job; a member that may read every key is refused less often; %s", step.Key, advice)
 	}
 	return fmt.Errorf("key %q seems to have an ended claim, but its job may have been cancelled or is older "+
 		"than the log; delete the key, or put the value that log index %d claimed; %s",

@@ -101,20 +101,25 @@ func TestUndoRevertsOnlyTheSelectedWrites(t *testing.T) {
 	c.requireFailure(exitUsage, "log indexes start at 1", "undo", "job/1", "--index", "0")
 }
 
-func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
-	c, opened := startWithShortHistory(t)
-	commitOperations(t, opened, client.OpPut("job/1", []byte("old")))
-	expected := listValues(t, opened)
+func writeUntilCompacted(t *testing.T, opened *client.Client, index uint64) {
 	values, value := rand.NewChaCha8([32]byte{}), make([]byte, 1<<20)
 	for isCompacted := false; !isCompacted; {
 		_, _ = values.Read(value)
 		logIndex, err := opened.Put(t.Context(), "other", value)
 		require.NoError(t, err)
 		require.Less(t, logIndex, uint64(1000), "the log is not compacted")
-		for _, err := range opened.Watch(t.Context(), client.Key("job/1"), client.FromIndex(2), client.ThroughIndex(2)) {
+		events := opened.Watch(t.Context(), client.Key("job/1"), client.FromIndex(index), client.ThroughIndex(index))
+		for _, err := range events {
 			isCompacted = errors.Is(err, client.ErrCompacted)
 		}
 	}
+}
+
+func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	commitOperations(t, opened, client.OpPut("job/1", []byte("old")))
+	expected := listValues(t, opened)
+	writeUntilCompacted(t, opened, 2)
 	path := filepath.Join(t.TempDir(), "before.backup")
 	c.run(0, "backup", path)
 	undo := []string{"undo", "job/1", "--index", commitOperations(t, opened, client.OpDelete("job/1"))}
@@ -365,4 +370,41 @@ func TestUndoRefusesAPutThatALiveClaimHolds(t *testing.T) {
 		c.requireOutput("reverted 1, skipped 0\n", arguments...)
 		require.Empty(t, listValues(t, opened))
 	}
+}
+
+func TestUndoLosesNoJobWhoseClaimHasLeftTheLog(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	directory := t.TempDir()
+	c.run(0, "member", "add", "producer", "--role=client", "--dir", directory, "--read=job/", "--write=job/")
+	producer := "--config=" + filepath.Join(directory, "producer", node.ClientConfigName)
+	liveClaim := claimJob(t, opened)
+	commitOperations(t, opened, client.OpPut("job/2", []byte("work")))
+	endedClaim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
+	require.NoError(t, err)
+	writeUntilCompacted(t, opened, endedClaim.CreateIndex)
+
+	// The end of a claim that is in the log refuses no other key.
+	commitOperations(t, opened, client.OpPut("job/3", nil))
+	recentClaim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
+	require.NoError(t, err)
+	mistake := commitOperations(t, opened, client.OpPut("job/4", nil))
+	require.NoError(t, recentClaim.GetLease().Revoke(t.Context()))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/4", "--index", mistake)
+
+	mistake = commitOperations(t, opened, client.OpPut(liveClaim.JobKey, nil))
+	commitOperations(t, opened, client.OpDelete(liveClaim.JobKey), client.OpDelete(recentClaim.JobKey))
+	c.requireOutput("reverted 1, skipped 0\n", "undo", liveClaim.JobKey, "--from-index", mistake)
+	require.NoError(t, liveClaim.GetLease().Revoke(t.Context()))
+	require.Equal(t, queuedJob, listValues(t, opened))
+
+	putIndex, err := opened.Put(t.Context(), "job/2", nil)
+	require.NoError(t, err)
+	selection := undo.Selection{Keys: client.Key("job/2"), FirstIndex: putIndex, ReadablePrefixes: []string{""}}
+	plan, err := undo.NewPlan(t.Context(), opened, selection)
+	require.NoError(t, err)
+	require.NoError(t, endedClaim.GetLease().Revoke(t.Context()))
+	require.ErrorContains(t, plan.RecheckCompactedClaims(t.Context(), opened, plan.ListSteps()), "may have ended a claim")
+	arguments := []string{"undo", "job/2", "--index", fmt.Sprint(putIndex)}
+	c.requireFailure(exitNotApplied, "whose claim has left the log", arguments...)
+	c.requireFailure(exitNotApplied, "whose claim has left the log", append(arguments, producer)...)
 }

@@ -44,6 +44,8 @@ type Step struct {
 	AmbiguousClaimIndex uint64
 	// SelectedClaimIndex, unless 0, is a claim of a selected put, whose job can return after the selection.
 	SelectedClaimIndex uint64
+	// MayHaveDroppedJob means that a claim of the key may be older than the log, and have ended after the key's creation.
+	MayHaveDroppedJob bool
 
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
@@ -55,6 +57,8 @@ type Step struct {
 	lease    client.LeaseID
 	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
 	liveClaim *client.KeyValue
+	// mayHaveCompactedClaim means that a live claim may be older than the log. A delete lets its job return again.
+	mayHaveCompactedClaim bool
 	// selectedDeletes are the members' deletes of a key that the selection created.
 	selectedDeletes []deletion
 }
@@ -67,7 +71,7 @@ func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
 // IsClaimUnknown reports whether the log leaves open if the key ends up deleted or with a claimed job.
 func (s *Step) IsClaimUnknown() bool {
-	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0
+	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0 || s.MayHaveDroppedJob
 }
 
 // Plan has one step for each key that the selected changes left different, or may have.
@@ -79,6 +83,10 @@ type Plan struct {
 	SearchedIndex uint64
 	// IsClaimSearchPartial means that a claim of a created key may be older than the log that was read.
 	IsClaimSearchPartial bool
+	// claimSearchIndex is the end of the last gap in that search.
+	claimSearchIndex uint64
+	// currentIndex is the end of the log that was read.
+	currentIndex uint64
 }
 
 // NewPlan reads the log, and changes nothing.
@@ -90,7 +98,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	if index := max(selection.FirstIndex, selection.LastIndex); index > currentIndex {
 		return nil, fmt.Errorf("%w: %d is above the current index %d", client.ErrFutureIndex, index, currentIndex)
 	}
-	p := &Plan{steps: map[string]*Step{}}
+	p := &Plan{steps: map[string]*Step{}, currentIndex: currentIndex}
 	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
@@ -109,7 +117,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		if step.Earlier != nil {
 			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
 		}
-		mayHaveJob := step.liveClaim != nil || step.IsClaimUnknown()
+		mayHaveJob := step.liveClaim != nil || step.IsClaimUnknown() || step.mayHaveCompactedClaim && !step.IsChangedLater
 		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob // created and deleted again
 	})
 	for _, step := range p.steps {

@@ -41,6 +41,8 @@ func (p *Plan) findSupersededJobs(
 		return err
 	}
 	claims := map[uint64]*client.KeyValue{} // by log index; nil for another write
+	unclaimed := maps.Clone(p.steps)
+	maps.DeleteFunc(unclaimed, func(_ string, step *Step) bool { return !isCreated(step) })
 	for key, keyDeletions := range deletions {
 		step := p.steps[key]
 		for position, deleted := range slices.Backward(keyDeletions) {
@@ -55,6 +57,7 @@ func (p *Plan) findSupersededJobs(
 				if err := step.resolveClaim(ctx, c, claims[index], currentIndex, isAmbiguous); err != nil {
 					return err
 				}
+				delete(unclaimed, key)
 				break // only the latest claim of a job returns it
 			}
 			if selection.mayHideClaim(deleted.writer) {
@@ -63,7 +66,7 @@ func (p *Plan) findSupersededJobs(
 			}
 		}
 	}
-	return nil
+	return p.findCompactedClaims(ctx, c, selection, slices.Collect(maps.Values(unclaimed)), currentIndex)
 }
 
 // mayHideClaim reports whether a claim by writer can be outside ReadablePrefixes.
@@ -90,7 +93,7 @@ func (p *Plan) findEarlierDeletes(
 				if oldestIndex = getOldestIndex(err); oldestIndex <= startIndex {
 					return nil, err
 				}
-				p.IsClaimSearchPartial = true
+				p.IsClaimSearchPartial, p.claimSearchIndex = true, oldestIndex
 			case !isCreated(p.steps[event.Key]):
 			case event.Type == client.EventPut:
 				valueHashes[event.Key] = new(sha256.Sum256(event.Value))
