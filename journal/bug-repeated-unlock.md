@@ -5,6 +5,7 @@
 **Found by** an independent model tester: `Lock`, `Unlock`, `Lock` with the same lease, and then the first `Unlock` again, with no `request-id`.
 
 **Cause.** An `Unlock` has only a key, and both holds have the key `NAME/LEASE`. So the repetition has the same bytes as the release of the second hold.
+A client that sends `Lock`, `Unlock`, `Lock`, `Unlock` and means both releases gives the nodes the same messages, and its last call must free the lock. No rule can serve both.
 
 **Attempt.** A prototype gave each hold after an `Unlock` its own key, `NAME/LEASE/NUMBER/LEASE`. The case then passed. But the first release documents
 that a contender is `NAME/LEASE`, and a program that derives that key broke on its second hold: it did not find its key, and its `Unlock`
