@@ -10,21 +10,23 @@
 same payload. It does not replay it, because two callers could then both win one claim. Only a trusted node can cause that refusal, and the leaf learns
 only of a request that its own grants permit and that it already has in full.
 
-**No fix from a leaf to another node.** Callers without TLS have no identity. So the leader gets the same two requests whether one client
-has moved, or a leaf has predicted the ID and payload of another caller. In the first case the second request must not apply. In the second it must:
-a leaf could otherwise send a dispatcher's put early, overwrite the value, and so cancel the real put. Isolation was kept, and the changelog has an upgrade step.
+**Fix, from a leaf to a voter or follower.** Callers without TLS have no identity. So the leader gets the same two requests whether one client
+has moved, or a leaf has predicted the ID and payload of another caller. Only an error is a correct answer to both, so that retry gets `AlreadyExists` too.
+This was at first rejected, because a leaf can then block a write. But that is a visible refusal, and a second application is silent.
+The leader records the write prefixes under which each leaf's callers have used IDs, and searches only those leaves' scopes, also after a leaf's removal.
 
-A second review looked for anything else that separates the two cases, and built none of these:
+**Open: from one leaf to another** (`retry_between_leaves`). The leader gets the same requests from one client that has moved, and from two trucks that run one program.
+The second truck needs its own result, such as a failed claim. The same refusal would work here, but it would fail that ordinary use,
+to protect a client that reaches the loopback listeners of two leaves. For the same reason, a `LeaseGrant` that changes its scope grants a second lease.
 
-| Option | Why it fails |
+| Other option | Why it fails |
 |---|---|
-| Refuse every ID and payload that a leaf has used | Nothing applies twice, and the other caller gets an error. But a leaf can then block, for 24 hours, each write that it can predict and may itself make. |
 | Refuse only UUIDs | The form does not make an ID secret. A job's UUID is a natural request ID, and the leaf reads the job. |
 | Refuse only if both nodes are on one host, as two loopback listeners suggest | A tunnel or a forwarded port joins two hosts, and containers of one host need not trust each other. |
 | Skip the retry if its keys are unchanged | The harmful retry is the one that follows another write. |
 
-The first is the only complete rule, and it trades this bug for [the earlier one](bug-request-id-scope-of-leaves.md).
+**Cost.** While its ID is remembered, a leaf's write blocks the same write with the same ID by a voter's or follower's caller without TLS.
+Such a caller's named transaction takes one lookup for each leaf that has used IDs under the prefix of its first written key, and a leaf's takes up to three more.
+Each such leaf and prefix has one system key, which is never deleted.
 
-**Cost.** One or two more lookups for a leaf's named transaction.
-
-**Test.** `TestRetryThatMovesFromAVoterToALeafIsRefused` in `internal/state/kv`.
+**Tests.** `TestRetryThatMovesFromAVoterToALeafIsRefused` and `TestRetryThatMovesFromALeafToAVoterIsRefused` in `internal/state/kv`.

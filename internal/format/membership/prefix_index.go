@@ -29,13 +29,13 @@ func (p Prefixes) BuildIndex() PrefixIndex {
 
 // ContainsKey reports whether key starts with one of the prefixes.
 func (x PrefixIndex) ContainsKey(key []byte) bool {
-	_, isFound := x.findPrefix(key)
+	_, isFound := x.FindPrefix(key)
 	return isFound
 }
 
 // ContainsRange reports whether one prefix covers every key in [start, end). A nil end is unbounded.
 func (x PrefixIndex) ContainsRange(start, end []byte) bool {
-	prefix, isFound := x.findPrefix(start)
+	prefix, isFound := x.FindPrefix(start)
 	if !isFound {
 		return false
 	}
@@ -43,7 +43,8 @@ func (x PrefixIndex) ContainsRange(start, end []byte) bool {
 	return limit == nil || (end != nil && bytes.Compare(end, limit) <= 0)
 }
 
-func (x PrefixIndex) findPrefix(key []byte) (prefix string, isFound bool) {
+// FindPrefix returns the element that key starts with.
+func (x PrefixIndex) FindPrefix(key []byte) (prefix string, isFound bool) {
 	if len(x) == 1 {
 		return x[0], hasPrefix(key, x[0])
 	}

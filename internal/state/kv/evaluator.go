@@ -49,6 +49,7 @@ type Evaluator struct {
 	proposedVersion version.Protocol // the cluster version after the unapplied batches
 	restoreTime     *time.Duration   // nil until getRestoreTime has read it
 	mayHaveClaims   *bool            // nil until known; false saves a lookup for each new key
+	leafScopes      *leafScopeIndex  // nil until loadLeafScopes has read it
 
 	// The batch under construction.
 	baseLogIndex  uint64

@@ -66,6 +66,9 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
+	if err := e.checkLeafOutcomes(write); err != nil {
+		return nil, err
+	}
 	parsed, err := protocol.ParseRequestName(name)
 	if err != nil {
 		return nil, err
@@ -100,6 +103,9 @@ func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error
 	if err := e.checkSharedOutcome(write); err != nil {
 		return nil, err
 	}
+	if err := e.recordLeafScope(write); err != nil {
+		return nil, err
+	}
 	scoped := *write
 	scoped.Access.Scope = write.Access.Sender.Key
 	return e.evaluateNamed(&scoped)
@@ -107,23 +113,28 @@ func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error
 
 // checkSharedOutcome refuses the transaction of a leaf's caller if the shared scope has an outcome with its name and
 // payload, and the leaf's scope has none. It may be a retry, which must not apply, or the write of another caller,
-// which must not get that outcome. The reverse check would let a leaf block the names of others.
+// which must not get that outcome.
 func (e *Evaluator) checkSharedOutcome(write *Write) error {
 	if write.Request.Kind != protocol.KindTxn { // unrelated lease grants often have equal payloads, and change no key
 		return nil
 	}
+	return e.checkForeignOutcome(write, write.Access.Sender.Key, identity.Key{})
+}
+
+// checkForeignOutcome refuses write if foreignScope has an outcome with its name and payload, and ownScope has none.
+func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope identity.Key) error {
 	name := write.Request.ID.Name
-	var shared namedRequest
-	isShared, err := readSystemValue(e.overlay, makeOutcomeKey(identity.Key{}, name), shared.decode)
-	if err != nil || !isShared || !shared.hasPayload(&write.PayloadHash) {
+	var foreign namedRequest
+	isFound, err := readSystemValue(e.overlay, makeOutcomeKey(foreignScope, name), foreign.decode)
+	if err != nil || !isFound || !foreign.hasPayload(&write.PayloadHash) {
 		return err
 	}
-	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(write.Access.Sender.Key, name), systemKeysQuery)
+	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(ownScope, name), systemKeysQuery)
 	if err != nil || hasOwnOutcome {
 		return err
 	}
 	return protocol.Errorf(protocol.CodeRequestIDConflict,
-		"request ID %q was already used for the same request through a voter or follower, which has its result", name)
+		"request ID %q was already used for the same request through another node, which has its result", name)
 }
 
 // makeOutcomeKey returns the key at which cluster version 2 stores the outcome of name in scope.

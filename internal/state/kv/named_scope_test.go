@@ -67,12 +67,33 @@ func TestRetryThatMovesFromAVoterToALeafIsRefused(t *testing.T) {
 		f = newFixture(t)
 		first, err = putValue(f, truck2Key, "value")
 		require.NoError(t, err)
-		trusted, err := putValue(f, voterKey, "value")
-		require.NoError(t, err, "a leaf must not block the ID of a voter's caller")
+		trusted, err := putValue(f, voterKey, "another value")
+		require.NoError(t, err, "a leaf must not block another write of a voter's caller")
 		require.False(t, trusted.IsReplay)
 		replay, err := putValue(f, truck2Key, "value")
 		require.NoError(t, err)
 		require.Equal(t, first.LogIndex, replay.LogIndex)
+	}
+}
+
+func TestRetryThatMovesFromALeafToAVoterIsRefused(t *testing.T) {
+	voterKey := identity.Key{1}
+	for _, name := range []string{"put-1", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
+		f := newFixture(t)
+		sendPut := func(node identity.Key, name string) protocol.Code {
+			_, err := f.evaluateLoopback(node, withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", "1"))))
+			return protocol.GetCode(err)
+		}
+		require.Zero(t, sendPut(voterKey, "earlier"))
+		require.Zero(t, sendPut(truck2Key, name))
+		require.Equal(t, protocol.CodeRequestIDConflict, sendPut(voterKey, name))
+
+		removal := &protocol.MemberChange{Remove: []string{f.replica.Members().FindByKey(truck2Key).Name}}
+		f.mustEvaluate(&protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: removal})
+		f.commit()
+		f.changeLeader()
+		require.Equal(t, protocol.CodeRequestIDConflict, sendPut(voterKey, name))
+		require.Zero(t, sendPut(voterKey, "later"))
 	}
 }
 

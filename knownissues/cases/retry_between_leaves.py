@@ -1,4 +1,4 @@
-"""An etcd caller without TLS repeats on a voter a put that it sent to a leaf. Control: it repeats it on the leaf."""
+"""An etcd caller without TLS repeats on one leaf a put that it sent to another. Control: it uses one leaf."""
 
 import json
 import urllib.error
@@ -8,7 +8,8 @@ from harness import Cluster, Outcome, encode_base64, make_voters
 
 
 def run_case(is_control: bool) -> Outcome:
-    cluster = Cluster([*make_voters(1), {"name": "leaf-1", "role": "leaf", "read": ["a"], "write": ["a"]}])
+    leaves = [{"name": name, "role": "leaf", "read": ["a"], "write": ["a"]} for name in ("leaf-1", "leaf-2")]
+    cluster = Cluster([*make_voters(1), *leaves])
     cluster.start_nodes()
     body = json.dumps({"key": encode_base64("a"), "value": encode_base64("1")}).encode()
 
@@ -18,7 +19,7 @@ def run_case(is_control: bool) -> Outcome:
 
     send_put("leaf-1")
     try:
-        send_put("leaf-1" if is_control else "voter-1")
+        send_put("leaf-1" if is_control else "leaf-2")
     except urllib.error.HTTPError as error:
         return Outcome(True, f"the retry gave {error.code}")
     version = cluster.call_etcd("voter-1", "kv/range", key=encode_base64("a"))["kvs"][0]["version"]

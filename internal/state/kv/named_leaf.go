@@ -1,0 +1,106 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// A retry that moves from a leaf to a voter or follower must find its outcome in that leaf's scope. A lookup in every
+// scope would be too slow, so each leaf is recorded with the write prefixes under which its callers have used names.
+// The records outlast the leaf's grants and membership, as its outcomes do.
+
+// leafScopeIndex has the 'L' keys.
+type leafScopeIndex struct {
+	scopesByPrefix map[string][]identity.Key
+	prefixLengths  []int
+}
+
+func (x *leafScopeIndex) addRecord(systemKey []byte) {
+	scope := identity.Key(systemKey[1:])
+	prefix := string(systemKey[1+len(scope):])
+	x.scopesByPrefix[prefix] = append(x.scopesByPrefix[prefix], scope)
+	if !slices.Contains(x.prefixLengths, len(prefix)) {
+		x.prefixLengths = append(x.prefixLengths, len(prefix))
+	}
+}
+
+// listScopes returns the leaves that may have the outcome of a transaction whose first written key is key.
+func (x *leafScopeIndex) listScopes(key []byte) (scopes []identity.Key) {
+	for _, length := range x.prefixLengths {
+		if length <= len(key) {
+			scopes = append(scopes, x.scopesByPrefix[string(key[:length])]...)
+		}
+	}
+	return scopes
+}
+
+func (e *Evaluator) loadLeafScopes() (*leafScopeIndex, error) {
+	if e.leafScopes != nil {
+		return e.leafScopes, nil
+	}
+	index := &leafScopeIndex{scopesByPrefix: map[string][]identity.Key{}}
+	err := scanSystemPrefix(e.overlay, []byte{tagLeafScope}, systemKeysQuery, func(stored record.KeyValue) bool {
+		index.addRecord(stored.Key)
+		return true
+	})
+	if err != nil {
+		return nil, err
+	}
+	e.leafScopes = index
+	return index, nil
+}
+
+// findFirstWrittenKey returns nil if neither branch of txn writes.
+func findFirstWrittenKey(txn *protocol.Txn) (key []byte) {
+	_ = VisitRanges(txn, func(protocol.KeyRange) error { return nil }, func(written protocol.KeyRange) error {
+		if key == nil {
+			key = written.Key
+		}
+		return nil
+	})
+	return key
+}
+
+// recordLeafScope precedes the named write of a leaf's caller.
+func (e *Evaluator) recordLeafScope(write *Write) error {
+	if write.Request.Kind != protocol.KindTxn {
+		return nil
+	}
+	leaf := write.Access.Sender
+	prefix, isGranted := write.Access.members.IndexWritePrefixes(leaf).FindPrefix(findFirstWrittenKey(write.Request.Txn))
+	if !isGranted { // the transaction only reads
+		return nil
+	}
+	key := slices.Concat([]byte{tagLeafScope}, leaf.Key[:], []byte(prefix))
+	if _, isRecorded, err := e.overlay.Get(key, systemKeysQuery); err != nil || isRecorded {
+		return err
+	}
+	e.putSystem(key, nil)
+	if e.leafScopes != nil {
+		e.leafScopes.addRecord(key)
+	}
+	return nil
+}
+
+// checkLeafOutcomes is the reverse of checkSharedOutcome. A leaf can so block only a write that it has made itself,
+// with the same name and payload, and the other caller gets an error.
+func (e *Evaluator) checkLeafOutcomes(write *Write) error {
+	if !write.Access.Scope.IsZero() || write.Request.Kind != protocol.KindTxn || e.ClusterVersion() < version.V2 {
+		return nil
+	}
+	index, err := e.loadLeafScopes()
+	if err != nil {
+		return err
+	}
+	for _, scope := range index.listScopes(findFirstWrittenKey(write.Request.Txn)) {
+		e.overlay.work.total += namedWork
+		if err := e.checkForeignOutcome(write, identity.Key{}, scope); err != nil {
+			return err
+		}
+	}
+	return nil
+}
