@@ -6,6 +6,10 @@
 
 **Fix.** A `replica` with a mount point and no files, apart from `lost+found`, is no data. The node copies the data from its peers.
 
-**Cost.** None. A founding voter still refuses such a directory, because no rename can install its first replica there. It keeps its permit, and says what to do.
+**Founders and restores** still refused such a directory, because no rename can install their first replica across a mount. They now rename it to `incoming/`,
+copy each file atomically, and delete that directory. Every opening finishes such a copy first, so half of a replica is never used.
 
-**Test.** `TestDirectoryWithoutOwnerOpensOnlyIfItsMountIsEmpty` and `TestEmptyMountDoesNotConsumeThePermit`. Both cases were also run on real mounts.
+**Cost.** That first start copies the replica, and needs space for both copies meanwhile.
+
+**Tests.** `TestDirectoryWithoutOwnerOpensOnlyIfItsMountIsEmpty`, `TestRestoredReplicaIsCopiedToAnEmptyMount`, and `TestPermitFoundsOnAnEmptyMount`,
+which loses power at every operation. All three cases were also run on real mounts.

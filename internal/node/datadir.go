@@ -29,6 +29,7 @@ import (
 //	join-index  where the log of a follower or leaf first began
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
+//	incoming/   a founding or restored replica that is being copied to the mounts of replica/
 //	damaged/    a replica that failed a checksum, kept until its replacement is readable and has its intact log
 //	discarded/  a replica that is being deleted
 const (
@@ -38,6 +39,7 @@ const (
 	logName       = "log"
 	stateName     = "state"
 	foundingName  = "founding"
+	incomingName  = "incoming"
 	damagedName   = "damaged"
 	discardedName = "discarded"
 )
@@ -124,7 +126,7 @@ func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDire
 	if err := d.checkOwner(newOwner(config, key)); err != nil {
 		return nil, err
 	}
-	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName)); err != nil {
+	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName), d.resumeInstall()); err != nil {
 		return nil, fmt.Errorf("finish an interrupted move in data_dir: %w", err)
 	}
 	if err := d.removeDiscarded(); err != nil {

@@ -25,18 +25,25 @@ func (d *DataDirectory) listMountPoints() []string {
 
 // hasOnlyEmptyMounts reports whether the replica's directory has a mount point and no data.
 func (d *DataDirectory) hasOnlyEmptyMounts() bool {
-	return len(d.listMountPoints()) > 0 && d.isEmptyTree(d.join(replicaName))
+	hasFiles, err := d.hasFiles(d.join(replicaName))
+	return err == nil && !hasFiles && len(d.listMountPoints()) > 0
 }
 
-// isEmptyTree reports whether path is a readable directory with no file below it, except in lost+found.
-func (d *DataDirectory) isEmptyTree(path string) bool {
+// hasFiles reports whether path is a file or has one below it, except in lost+found.
+func (d *DataDirectory) hasFiles(path string) (bool, error) {
 	if info, err := d.fs.Stat(path); err != nil || !info.IsDir() {
-		return false
+		return err == nil, err
 	}
 	names, err := d.fs.List(path)
-	return err == nil && !slices.ContainsFunc(names, func(name string) bool {
-		return name != lostAndFoundName && !d.isEmptyTree(d.fs.PathJoin(path, name))
-	})
+	for _, name := range names {
+		if name == lostAndFoundName {
+			continue
+		}
+		if hasFiles, err := d.hasFiles(d.fs.PathJoin(path, name)); hasFiles || err != nil {
+			return hasFiles, err
+		}
+	}
+	return false, err
 }
 
 // moveReplica empties or removes the replica's directory. targetName is damagedName or discardedName.

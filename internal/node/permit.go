@@ -81,14 +81,15 @@ func (p *process) convertPermit() error {
 	if err != nil {
 		return storageError{fmt.Errorf("list data_dir: %w", err)}
 	}
-	hasData := slices.Contains(names, replicaName) || slices.Contains(names, damagedName)
-	isStaged := slices.Contains(names, foundingName) || members != nil
+	if members == nil && !slices.Contains(names, foundingName) {
+		return nil
+	}
+	hasData, err := directory.hasData()
+	if err != nil {
+		return storageError{fmt.Errorf("list data_dir: %w", err)}
+	}
 	switch {
 	case members == nil:
-	case !directory.isRepairing() && directory.hasOnlyEmptyMounts(): // no rename can install the staged replica
-		return fmt.Errorf("cannot convert permit_file while %s has a mount point; "+
-			"unmount and remove that directory, start this voter once, then move its files to the mount",
-			directory.join(replicaName))
 	case hasData:
 		p.logger.Warn("deleting a permit, because this voter has run before", "permit_file", p.config.PermitFile)
 	default:
@@ -101,10 +102,10 @@ func (p *process) convertPermit() error {
 			return err
 		}
 	}
-	if hasData || !isStaged {
+	if hasData {
 		return nil
 	}
-	if err := directory.renameSubdirectory(foundingName, replicaName); err != nil {
+	if err := directory.installReplica(foundingName); err != nil {
 		return storageError{fmt.Errorf("convert permit_file: %w", err)}
 	}
 	return nil

@@ -82,6 +82,11 @@ func TestPermitWithEditedMembersIsRefused(t *testing.T) {
 }
 
 func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
+	checkPermitSurvivesPowerLoss(t, func(fileSystem vfs.FS) vfs.FS { return fileSystem })
+}
+
+// checkPermitSurvivesPowerLoss calls mount at each boot.
+func checkPermitSurvivesPowerLoss(t *testing.T, mount func(vfs.FS) vfs.FS) {
 	errPowerLoss := errors.New("power loss")
 	for crashIndex := 0; ; crashIndex++ {
 		config, err := LoadConfig(writeSingleVoter(t))
@@ -89,7 +94,7 @@ func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 		config.DataDirectory = "/data"
 		fileSystem, operationCount := vfs.NewCrashableMem(), 0
 		var counter sync.Mutex
-		failing := errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(errorfs.Op) error {
+		failing := errorfs.Wrap(mount(fileSystem), errorfs.InjectorFunc(func(errorfs.Op) error {
 			counter.Lock()
 			defer counter.Unlock()
 			operationCount++
@@ -99,7 +104,7 @@ func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 			return nil
 		}))
 		crashErr := convertPermitOn(t, failing, config)
-		rebooted := fileSystem.CrashClone(vfs.CrashCloneCfg{})
+		rebooted := mount(fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 		require.NoError(t, convertPermitOn(t, rebooted, config), "operation %d", crashIndex)
 		require.True(t, hasFoundingReplica(t, rebooted, config), "operation %d", crashIndex)
 		require.NoFileExists(t, config.PermitFile)
@@ -110,13 +115,23 @@ func TestPermitSurvivesAPowerLossAtEveryOperation(t *testing.T) {
 	}
 }
 
-func TestEmptyMountDoesNotConsumeThePermit(t *testing.T) {
+func TestPermitFoundsOnAnEmptyMount(t *testing.T) {
+	mounted := newMountedFS(t, "/data/replica/log")
+	checkPermitSurvivesPowerLoss(t, func(fileSystem vfs.FS) vfs.FS {
+		require.NoError(t, disk.CreateDirectory(fileSystem, mounted.mountPoint+"/lost+found"))
+		mounted.FS = fileSystem
+		return mounted
+	})
+}
+
+func TestRestoredReplicaIsCopiedToAnEmptyMount(t *testing.T) {
 	config, err := LoadConfig(writeSingleVoter(t))
 	require.NoError(t, err)
 	mounted := newMountedFS(t, config.DataDirectory+"/replica/log")
 	require.NoError(t, mounted.MkdirAll(mounted.mountPoint, 0o700))
-	for range 2 { // the second start finds an owner file
-		require.ErrorContains(t, convertPermitOn(t, mounted, config), "has a mount point")
-		require.FileExists(t, config.PermitFile)
-	}
+	restored := config
+	restored.DataDirectory += "/" + RestoredName
+	require.NoError(t, convertPermitOn(t, mounted, restored)) // writes a whole data directory, as a restore does
+	require.NoError(t, convertPermitOn(t, mounted, config))
+	require.True(t, hasFoundingReplica(t, mounted, config))
 }

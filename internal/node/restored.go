@@ -17,7 +17,9 @@ func (d *DataDirectory) AdoptRestoredReplica(config Config) error {
 	if !d.exists(restoredReplica) {
 		return nil
 	}
-	if d.exists(replicaName) || d.exists(damagedName) {
+	if hasData, err := d.hasData(); err != nil {
+		return storageError{fmt.Errorf("list data_dir: %w", err)}
+	} else if hasData {
 		return fmt.Errorf("data_dir %s holds the data of a restore beside data from an earlier start; "+
 			"delete its subdirectory %q to keep the earlier data, or move everything else out to use the restore",
 			d.path, RestoredName)
@@ -33,7 +35,7 @@ func (d *DataDirectory) AdoptRestoredReplica(config Config) error {
 	if err := d.RaiseFormatVersion(); err != nil {
 		return storageError{err}
 	}
-	if err := d.renameSubdirectory(restoredReplica, replicaName); err != nil {
+	if err := d.installReplica(restoredReplica); err != nil {
 		return storageError{err}
 	}
 	if err := disk.SyncDirectory(d.fs, config.DataDirectory); err != nil {
