@@ -11,7 +11,7 @@ The backup therefore also waits up to 5 s while the longest log has a gap. After
 
 **Cost.** A backup can be delayed or fail even if other voters have all of the events. `--no-events` and `--local` do not wait.
 
-**Limit.** A voter that is not ready yet is ignored, like one that is down. `--from-node` reads only the new log of a stopped voter.
-A salvage by that command was rejected: the stopped state may lack the records that tell which entries a recovery has lost.
+**Limit.** A voter that is not ready yet is ignored, like one that is down.
+`--from-node` had [the same bug](bug-stop-during-salvage.md).
 
 **Test.** `TestBackupWaitsForTheSalvageOfAReadyVoter` in `cmd/peerlog`.

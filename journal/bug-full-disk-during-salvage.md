@@ -8,6 +8,6 @@
 
 **Cost.** The damaged log can occupy a full disk for 30 s longer.
 
-**Limit.** After those retries the rest is still deleted, because the damaged log may itself be what fills the disk.
+**Limit.** After those retries [the oldest segments are deleted](bug-repair-deletes-whole-log.md), because the damaged log may itself be what fills the disk.
 
 **Test.** `TestSalvageRetriesAfterAFullDisk` in `node`.

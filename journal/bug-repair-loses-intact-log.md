@@ -13,9 +13,7 @@ Keeping the damaged replica until the backfill ends was rejected: nothing reads 
 
 **Cost.** A repaired voter reads its old log once, instead of fetching it, and is no backfill source meanwhile.
 
-**Limit.** The whole damaged log is still deleted on a follower or leaf, at cluster version 1, whose recoveries may have left no boundary, and when
-the snapshot does not fit beside it. A damaged history segment is lost from its damage on, or as a whole if a running node meets it.
-Events are lost only if every other voter loses the same range at that time.
+**Later fixes** cover [cluster version 1, followers and small disks](bug-repair-deletes-whole-log.md), and [history segments](bug-damaged-history-segment.md).
 
 **Tests.** `TestSalvageKeepsOnlyIntactCommittedEntries` in `store`; `TestRepairNeedsOnlyTheDamagedEntriesFromPeers` and
 `TestDamageDuringSalvageKeepsTheNewerReplica` in `node`.

@@ -10,6 +10,6 @@ device`, again and again.
 **Fix.** The node deletes `damaged/` once a peer has begun to send and the rest does not fit. A voter first asks the other voters for a leader, which
 has every acknowledged write. The first attempt used the voter's own view of the leader, and never fired: a voter that is catching up knows none.
 
-**Cost.** On such a disk the damaged copy is gone before the new one is complete.
+**Cost.** On such a disk the damaged copy is gone before the new one is complete. A [later fix](bug-repair-deletes-whole-log.md) keeps its newer log.
 
 **Test.** `TestRepairTakesTheSpaceOfTheDamagedReplicaOnlyUnderALeader`.

@@ -115,7 +115,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	}
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
-		_, err := useStoppedNode(options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
+		_, err := useSalvagedNode(ctx, options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
 			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
 		})
 		return err

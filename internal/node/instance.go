@@ -79,8 +79,8 @@ type instance struct {
 	pinnedDirectories []pinnedDirectory
 	detachment        atomic.Pointer[error] // set on a voter whose data directory is gone
 
-	nextLeaderQueryTime time.Time // of freeSpaceForRepair
-	// isSalvagePending is set while the damaged replica of a voter may hold entries that the new one lacks.
+	nextLeaderQueryTime, lastShrinkTime time.Time // of freeSpaceForRepair
+	// isSalvagePending is set while the damaged log of a full replica may hold entries that the new one lacks.
 	isSalvagePending atomic.Bool
 
 	closers []func() error // run in reverse

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -52,10 +53,10 @@ func (d *DataDirectory) isUnreadable(path string) bool {
 	return errors.Is(err, syscall.EIO)
 }
 
-// freeSpaceForRepair deletes the damaged replica early if its replacement does not fit beside it. A voter
+// freeSpaceForRepair deletes one part of the damaged replica if its replacement does not fit beside it. A voter
 // waits for a leader, which has every acknowledged write; until then the damaged replica may be the last copy.
 func (i *instance) freeSpaceForRepair(ctx context.Context) error {
-	if time.Now().Before(i.nextLeaderQueryTime) || !i.directory.isRepairing() || !i.store.LacksSpaceForCatchUp() {
+	if time.Now().Before(i.nextLeaderQueryTime) || !i.directory.isRepairing() || !i.lacksSpaceForRepair() {
 		return nil
 	}
 	if i.consensus != nil {
@@ -67,6 +68,45 @@ func (i *instance) freeSpaceForRepair(ctx context.Context) error {
 			return nil
 		}
 	}
-	i.logger.Warn("deleting the damaged replica, because the copy from a peer needs its space")
-	return i.directory.discard(damagedName)
+	i.lastShrinkTime = time.Now()
+	return i.shrinkDamagedReplica(ctx)
+}
+
+// lacksSpaceForRepair also holds while the feed still waits after the last deletion. The feed resumes only
+// after a minimum gain of free space, which can exceed what the snapshot needs.
+func (i *instance) lacksSpaceForRepair() bool {
+	const feedResumeTimeout = time.Second
+	switch {
+	case i.store.LacksSpaceForCatchUp():
+		return true
+	case i.lastShrinkTime.IsZero() || time.Since(i.lastShrinkTime) < feedResumeTimeout:
+		return false
+	case i.catchUp != nil:
+		return i.catchUp.GetStatus().State == feed.StateDiskFull
+	default:
+		return i.subscriber.GetStatus().State == feed.StateDiskFull
+	}
+}
+
+// shrinkDamagedReplica deletes the state, or else the oldest log segment. The other segments may hold the only
+// copy of some events.
+func (i *instance) shrinkDamagedReplica(ctx context.Context) error {
+	d := i.directory
+	if !i.config.Role.IsFullReplica() { // it salvages nothing
+		i.logger.Warn("deleting the damaged replica, because the copy from a peer needs its space")
+		return d.discard(damagedName)
+	}
+	statePath := d.findDamagedPath(stateName)
+	if _, err := d.fs.Stat(statePath); !errors.Is(err, fs.ErrNotExist) {
+		i.logger.Warn("deleting the damaged replica, oldest log first, as far as the copy from a peer needs its space")
+		return d.fs.RemoveAll(statePath)
+	}
+	if i.store.GetDiskSpace().HasSeparateLogHeadroom() {
+		i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
+		return nil
+	}
+	if err := i.log.RemoveOldestSegment(ctx, d.findDamagedPath(logName)); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	return d.discard(damagedName)
 }

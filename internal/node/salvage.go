@@ -3,12 +3,17 @@ package node
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"path/filepath"
 	"sync"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // replacedName is a file in the damaged replica. It says that the new replica has had every acknowledged write.
@@ -31,8 +36,23 @@ func (d *DataDirectory) findDamagedPath(name string) string {
 	return d.join(damagedName, name)
 }
 
+// SalvageDamagedLog adds the intact entries of a damaged log to the store of a node that stopped during its repair.
+// The caller holds the lock of the data directory.
+func SalvageDamagedLog(ctx context.Context, config *Config, replacement *store.Store) error {
+	d := &DataDirectory{fs: vfs.Default, path: config.DataDirectory}
+	if !d.isRepairing() || replacement.Position().RaftIndex == 0 {
+		return nil
+	}
+	path := d.findDamagedPath(logName)
+	if err := replacement.SalvageLog(ctx, path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("copy the events of the damaged log: %w; if that persists, move %s aside to continue without them",
+			err, path)
+	}
+	return nil
+}
+
 // finishRepair deletes the damaged replica of a ready node in the background, and delivers only a failure.
-// A voter first keeps the intact part of its log, because its peers may be losing theirs to a repair too.
+// A full replica first keeps the intact part of its log, because its peers may be losing theirs to a repair too.
 func (i *instance) finishRepair() <-chan error {
 	failure := make(chan error, 1)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -56,23 +76,31 @@ func (i *instance) finishRepair() <-chan error {
 	return failure
 }
 
-// salvageLogWithRetries waits for space only until fullDiskTimeout, because the damaged log may be what fills the disk.
+// salvageLogWithRetries retries a failure until retryTimeout. After that, each attempt on a full disk
+// costs the oldest segment of the damaged log, because that log may be what fills the disk.
 func (i *instance) salvageLogWithRetries(ctx context.Context) error {
-	const fullDiskTimeout, retryInterval = 30 * time.Second, time.Second
-	err := i.salvageLog(ctx)
-	for waited := time.Duration(0); disk.IsFull(err) && waited < fullDiskTimeout; waited += retryInterval {
-		select {
-		case <-time.After(retryInterval):
-			err = i.salvageLog(ctx)
-		case <-ctx.Done():
-			return ctx.Err()
+	const retryTimeout, retryInterval = 30 * time.Second, time.Second
+	for waited := time.Duration(0); ; waited += retryInterval {
+		switch err := i.salvageLog(ctx); {
+		case err == nil, errors.Is(err, fs.ErrNotExist), errors.Is(err, store.ErrHistoryMismatch):
+			return err
+		case waited < retryTimeout:
+		case !disk.IsFull(err):
+			return err
+		default:
+			i.logger.Warn("deleting the oldest segment of the damaged log, because the disk is full")
+			if err := i.log.RemoveOldestSegment(ctx, i.directory.findDamagedPath(logName)); err != nil {
+				return err
+			}
+		}
+		if err := syncutil.Sleep(ctx, retryInterval); err != nil {
+			return err
 		}
 	}
-	return err
 }
 
 func (i *instance) salvageLog(ctx context.Context) error {
-	if i.consensus == nil {
+	if !i.config.Role.IsFullReplica() {
 		return nil
 	}
 	d := i.directory

@@ -3,6 +3,8 @@ package node
 import (
 	"bytes"
 	"crypto/rand"
+	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -82,4 +84,66 @@ func TestDamageDuringSalvageKeepsTheNewerReplica(t *testing.T) {
 	require.NoError(t, d.quarantineReplica())
 	require.True(t, d.exists(damagedName+"/newer"))
 	require.False(t, d.isDamagedReplicaReplaced())
+}
+
+func TestLongFullDiskCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		damaged := c.listOthers(c.waitForLeader(c.voters))[0]
+		for range 30 {
+			require.NoError(t, c.putRandom("key"))
+		}
+		require.NoError(t, damaged.stop())
+		damaged.damageLog(t, "PLOGMANI")
+		var attemptCount atomic.Int64
+		damaged.dataFS = errorfs.Wrap(damaged.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			isAttempt := operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName)
+			if isAttempt && attemptCount.Add(1) <= 31 {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		c.start(damaged)
+		time.Sleep(40 * time.Second)
+		require.Contains(t, damaged.readLog(), "deleting the oldest segment")
+		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
+			require.Less(t, status.Backfill.ReceivedBytes, int64(2<<20))
+			return status.Backfill.IsComplete
+		})
+	})
+}
+
+func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const diskBytes, keyCount = 20 << 20, 64
+		c.limitDisks(syscall.ENOSPC, diskBytes, 8*diskBytes, 8*diskBytes)
+		for number := range keyCount {
+			require.NoError(t, c.putRandom(fmt.Sprint("key/", number)))
+		}
+		c.waitForLeader(c.voters)
+		damaged := c.voters[0]
+		require.NoError(t, damaged.stop())
+		damaged.damageLog(t, "PLOGMANI")
+		directory := &DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}
+		require.NoError(t, disk.ReplaceFile(directory.fs, directory.join("filler"), make([]byte, 5<<20)))
+		listSegments := func(path string) []string {
+			names, _ := directory.fs.List(path) // a missing directory has none
+			slices.Sort(names)
+			return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".segment") })
+		}
+		original := listSegments(directory.GetLogPath())
+		var salvaged atomic.Value
+		damaged.dataFS = errorfs.Wrap(damaged.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName) {
+				salvaged.CompareAndSwap(nil, listSegments(directory.findDamagedPath(logName)))
+			}
+			return nil
+		}))
+		c.start(damaged)
+		time.Sleep(2 * reopenDelay)
+		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool { return status.IsReady && !status.IsSalvagePending })
+		kept, _ := salvaged.Load().([]string)
+		require.Greater(t, len(kept), 1)
+		require.Less(t, len(kept), len(original))
+		require.Equal(t, original[len(original)-len(kept):], kept)
+	})
 }

@@ -41,6 +41,10 @@ func exportEvents(
 		sentAt:     time.Now(),
 	}
 	for from := afterIndex + 1; ; {
+		if first, _ := findNextRange(source, from, position.RaftIndex); first > from {
+			// The gap may be a damaged segment with intact entries. After a failure, CheckHistoryReadable reports it.
+			_ = source.RecoverUnreadableHistory()
+		}
 		var through uint64
 		if from, through = findNextRange(source, from, position.RaftIndex); from > through {
 			break
@@ -53,7 +57,7 @@ func exportEvents(
 		switch {
 		case ctx.Err() != nil:
 			return ctx.Err()
-		case store.IsMissingFromLog(err): // retention has just removed the range
+		case store.IsMissingFromLog(err): // retention has just removed the range, or the read has found damage
 			continue
 		case err != nil:
 			return err

@@ -49,7 +49,7 @@ func (r *Replica) CopyWithOlderEvents(
 			if err := file.readEvents(add); err != nil {
 				return err
 			}
-			return exportEvents(ctx, source.Store, end.RaftIndex, position, add)
+			return source.exportEvents(ctx, end.RaftIndex, position, add)
 		})
 	}
 	if err != nil {
@@ -154,7 +154,7 @@ func (m MissingEvents) IsCoveredBy(events *EventSummary, firstIndex uint64) bool
 // SummarizeEvents describes the events that the replica holds.
 func (r *Replica) SummarizeEvents(ctx context.Context) (*EventSummary, error) {
 	events := newEventSequence(r.Store.Position())
-	err := exportEvents(ctx, r.Store, 0, events.snapshot, events.addEntry)
+	err := r.exportEvents(ctx, 0, events.snapshot, events.addEntry)
 	foundingIndex := r.Store.FoundingIndex()
 	events.summary.hasGapAfterRestore = foundingIndex > 0 && events.lastGapRaftIndex >= foundingIndex
 	return &events.summary, err
@@ -177,7 +177,7 @@ func (r *Replica) Save(ctx context.Context, clusterID identity.ClusterID, output
 		return err
 	}
 	addEvents := func(entry wal.Entry) error { return writer.addEvents(encodeEventEntry(entry)) }
-	if err := exportEvents(ctx, r.Store, 0, position, addEvents); err != nil {
+	if err := r.exportEvents(ctx, 0, position, addEvents); err != nil {
 		return err
 	}
 	_, err = writer.finish()

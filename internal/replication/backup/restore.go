@@ -138,7 +138,15 @@ type entryProducer func(add func(wal.Entry) error) error
 
 // bindEventExport returns the producer of the replica's events through end.
 func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entryProducer {
-	return func(add func(wal.Entry) error) error { return exportEvents(ctx, r.Store, 0, end, add) }
+	return func(add func(wal.Entry) error) error { return r.exportEvents(ctx, 0, end, add) }
+}
+
+// exportEvents fails if it has skipped a damaged segment whose intact entries it could not recover.
+func (r *Replica) exportEvents(ctx context.Context, afterIndex uint64, end store.Position, add func(wal.Entry) error) error {
+	if err := exportEvents(ctx, r.Store, afterIndex, end, add); err != nil {
+		return err
+	}
+	return r.Store.CheckHistoryReadable(afterIndex, end.RaftIndex)
 }
 
 // copySnapshotAndEvents installs the current state of source, with events as its history.

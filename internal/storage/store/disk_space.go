@@ -63,6 +63,11 @@ func (d DiskSpace) GetHeadroomBytes() int64 {
 
 func (d DiskSpace) getOwnHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
 
+// HasSeparateLogHeadroom reports whether the log has its own file system, and that one has its working space free.
+func (d DiskSpace) HasSeparateLogHeadroom() bool {
+	return d.logSpace != nil && d.logSpace.getOwnHeadroomBytes() >= 0
+}
+
 // getLogSpace returns the state of the file system that holds the log.
 func (d DiskSpace) getLogSpace() DiskSpace {
 	if d.logSpace != nil {

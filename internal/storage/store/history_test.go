@@ -231,9 +231,11 @@ func TestScrubTurnsDamagedHistoryIntoGap(t *testing.T) {
 	r.EnableBackfill(false)
 
 	require.NoError(t, r.Scrub(t.Context()))
+	require.NoError(t, r.RecoverUnreadableHistory())
 	require.NoError(t, errors.Join(r.Err(), r.Log.Err()))
 	gaps := r.listGaps()
 	require.Len(t, gaps, 1)
+	require.Equal(t, gaps[0].After.RaftIndex+1, gaps[0].Through.RaftIndex)
 	_, _, err = r.ReadHistory(gaps[0].Through.RaftIndex, math.MaxUint64, 1)
 	require.ErrorIs(t, err, wal.ErrGap)
 	r.copyRange(gaps[0].After.RaftIndex, gaps[0].Through.RaftIndex)

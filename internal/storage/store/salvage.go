@@ -14,9 +14,6 @@ import (
 // SalvageLog moves the intact entries of this full replica's former log in directory to the history.
 // It omits those that a recovery has lost. No backfill may run meanwhile.
 func (s *Store) SalvageLog(ctx context.Context, directory string) error {
-	if s.ClusterVersion() < version.V2 {
-		return errors.New("cluster version 1 may have no record of the entries that a recovery has lost")
-	}
 	boundaries, err := s.ListTermBoundaries()
 	if err != nil {
 		return err
@@ -25,7 +22,22 @@ func (s *Store) SalvageLog(ctx context.Context, directory string) error {
 		writer, err := s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
 		return salvageAppender{HistoryWriter: writer, boundaries: boundaries}, err
 	}
-	return s.log.Salvage(ctx, directory, newAppender)
+	err = s.log.Salvage(ctx, directory, newAppender)
+	// A recovery by the first release records no boundary, so nothing shows where its lost entries begin.
+	if errors.Is(err, ErrHistoryMismatch) && s.ClusterVersion() < version.V2 {
+		s.logger.Warn("dropping the damaged log, because the cluster has lost some of its entries", "error", err)
+		return s.dropFormerLog(directory)
+	}
+	return err
+}
+
+// dropFormerLog deletes the salvaged entries before directory, so that a call after a crash finds the mismatch again.
+func (s *Store) dropFormerLog(directory string) error {
+	baseIndex, _ := s.log.Base()
+	if err := s.DropHistory(baseIndex); err != nil {
+		return err
+	}
+	return s.directory.FS.RemoveAll(directory)
 }
 
 // salvageAppender drops the entries that contradict boundaries, which are a suffix of the former log.

@@ -5,8 +5,11 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/version"
@@ -46,6 +49,32 @@ func newReplacement(t *testing.T, boundary record.TermBoundary) *storetest.Repli
 	return replacement
 }
 
+// damageFiles changes the first occurrence of text in each file of directory whose name has suffix.
+func damageFiles(t *testing.T, fileSystem vfs.FS, directory, suffix string, text []byte) {
+	names, err := fileSystem.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		path := fileSystem.PathJoin(directory, name)
+		content, err := disk.ReadFile(fileSystem, path)
+		require.NoError(t, err)
+		if offset := bytes.Index(content, text); offset >= 0 && strings.HasSuffix(name, suffix) {
+			content[offset] ^= 1
+			require.NoError(t, disk.ReplaceFile(fileSystem, path, content))
+		}
+	}
+}
+
+func listEntries(t *testing.T, r *storetest.Replica) (listed []wal.Entry) {
+	for _, held := range r.ListRanges() {
+		for index := held.AfterIndex + 1; index <= held.ThroughIndex; index++ {
+			entries, _, err := r.ReadHistory(index, index, 1)
+			require.NoError(t, err)
+			listed = append(listed, entries...)
+		}
+	}
+	return listed
+}
+
 func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
 	// write appends entries, or resets the log to lastIndex if firstIndex is 0.
 	type write struct{ firstIndex, lastIndex, term, commitIndex uint64 }
@@ -72,6 +101,14 @@ func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
 			writes:   []write{{1, 10, 1, 8}, {0, 15, 2, 0}, {16, 20, 2, 20}},
 			expected: []write{{1, 8, 1, 0}, {16, 20, 2, 0}},
 		},
+		"damaged history": {
+			writes:      []write{{1, 10, 1, 8}, {0, 15, 2, 0}},
+			damagedText: formatEventKey(3, 1), expected: []write{{1, 2, 1, 0}, {4, 8, 1, 0}},
+		},
+		"damaged replacement in the history": {
+			writes:      []write{{1, 20, 1, 5}, {10, 12, 2, 12}, {0, 25, 2, 0}},
+			damagedText: formatEventKey(10, 2), expected: []write{{1, 5, 1, 0}, {11, 12, 2, 0}},
+		},
 		"lost by a recovery": {
 			writes:   []write{{1, 20, 1, 20}},
 			boundary: record.TermBoundary{RaftIndex: 11, Term: 9}, expected: []write{{1, 10, 1, 0}},
@@ -92,33 +129,18 @@ func TestSalvageKeepsOnlyIntactCommittedEntries(t *testing.T) {
 				require.NoError(t, former.Append(newEventEntries(w.firstIndex, w.lastIndex, w.term), state))
 			}
 			require.NoError(t, former.Close())
-			names, err := fileSystem.List(formerLogPath)
-			require.NoError(t, err)
-			for _, name := range names {
-				path := fileSystem.PathJoin(formerLogPath, name)
-				content, err := disk.ReadFile(fileSystem, path)
-				require.NoError(t, err)
-				if offset := bytes.Index(content, test.damagedText); test.damagedText != nil && offset >= 0 {
-					content[offset] ^= 1
-					require.NoError(t, disk.ReplaceFile(fileSystem, path, content))
-				}
+			if test.damagedText != nil {
+				damageFiles(t, fileSystem, formerLogPath, "", test.damagedText)
 			}
 
-			var expected, actual []wal.Entry
+			var expected []wal.Entry
 			for _, w := range test.expected {
 				expected = append(expected, newEventEntries(w.firstIndex, w.lastIndex, w.term)...)
 			}
 			for range 2 { // a restart repeats the call
 				require.NoError(t, r.SalvageLog(t.Context(), formerLogPath))
 			}
-			for _, held := range r.ListRanges() {
-				for index := held.AfterIndex + 1; index <= held.ThroughIndex; index++ {
-					entries, _, err := r.ReadHistory(index, index, 1)
-					require.NoError(t, err)
-					actual = append(actual, entries...)
-				}
-			}
-			require.Equal(t, expected, actual)
+			require.Equal(t, expected, listEntries(t, r))
 		})
 	}
 }
@@ -162,4 +184,62 @@ func TestResumedSalvageKeepsEntriesCommittedInALaterSegment(t *testing.T) {
 	require.ErrorIs(t, r.SalvageLog(ctx, formerLogPath), context.Canceled)
 	require.NoError(t, r.SalvageLog(t.Context(), formerLogPath))
 	require.EqualValues(t, lastIndex-commitLag, countEntries())
+}
+
+func TestSalvageAtVersion1KeepsALogUnlessItContradictsTheSnapshot(t *testing.T) {
+	for snapshotTerm, expected := range map[uint64][]wal.Entry{1: newEventEntries(1, 15, 1), 2: nil} {
+		source, r := newReplica(t, store.Options{}), newReplica(t, store.Options{})
+		require.NoError(t, source.Commit(newEventEntries(1, 15, snapshotTerm)))
+		r.InstallFrom(t, source, fullFilter, nil)
+		require.Equal(t, version.V1, r.ClusterVersion())
+		options := wal.Options{FS: r.Options.FS, Directory: formerLogPath}
+		former, err := wal.Open(options)
+		require.NoError(t, err)
+		require.NoError(t, former.SetHistoryFilter(fullFilter.Append(nil)))
+		require.NoError(t, former.Append(newEventEntries(1, 10, 1), wal.HardState{Term: 1, Commit: 10}))
+		require.NoError(t, former.ResetKeepingHistory(10, 1, fullFilter.Append(nil))) // copied before the mismatch shows
+		require.NoError(t, former.Append(newEventEntries(11, 20, 1), wal.HardState{Term: 1, Commit: 20}))
+		require.NoError(t, former.Close())
+
+		require.NoError(t, r.SalvageLog(t.Context(), formerLogPath))
+		require.Equal(t, expected, listEntries(t, r))
+		if expected == nil {
+			continue
+		}
+		former, err = wal.Open(options)
+		require.NoError(t, err)
+		lastIndex, _ := former.Last()
+		require.EqualValues(t, 20, lastIndex, "the entries after the snapshot must stay")
+		require.NoError(t, former.Close())
+	}
+}
+
+func TestDamagedHistorySegmentKeepsItsIntactEntries(t *testing.T) {
+	dense := newEventEntries(1, 20, 1)
+	coalesced := slices.DeleteFunc(slices.Clone(dense), func(entry wal.Entry) bool { return entry.Index%4 != 0 })
+	for name, test := range map[string]struct {
+		entries, expected []wal.Entry
+		damagedText       []byte
+	}{
+		"record":      {dense, slices.Concat(dense[:7], dense[8:]), formatEventKey(8, 1)},
+		"header":      {dense, dense, []byte("PLOGSEGM")},
+		"summary":     {dense, dense, []byte("PLOGSUMM")},
+		"events only": {coalesced, slices.Concat(coalesced[:1], coalesced[3:]), formatEventKey(8, 1)},
+	} {
+		t.Run(name, func(t *testing.T) {
+			r := newReplacement(t, record.TermBoundary{})
+			writer, err := r.NewHistoryWriter(0, 0, len(test.entries) < len(dense))
+			require.NoError(t, err)
+			require.NoError(t, writer.Append(test.entries))
+			require.NoError(t, writer.Commit())
+			require.NoError(t, r.Close())
+			damageFiles(t, r.Options.FS, r.LogOptions.Directory, ".history", test.damagedText)
+			require.NoError(t, r.Open())
+
+			require.NoError(t, r.Scrub(t.Context()))
+			require.NoError(t, r.RecoverUnreadableHistory())
+			require.Equal(t, test.expected, listEntries(t, r))
+			require.NoError(t, r.CheckHistoryReadable(0, 20))
+		})
+	}
 }

@@ -145,7 +145,7 @@ func (l *Log) readHistoryManifest() (history, error) {
 	}
 }
 
-// loadHistory sets l.history, without the segments that are damaged, missing or still live.
+// loadHistory sets l.history, without the segments that are still live. A damaged or missing one is unreadable.
 func (l *Log) loadHistory() error {
 	loaded, err := l.readHistoryManifest()
 	switch {
@@ -171,17 +171,11 @@ func (l *Log) loadHistory() error {
 		group.Go(func() error {
 			listed := &loaded.segments[position]
 			err := l.retryHistoryRead(func() error { return l.loadHistorySegment(listed) })
-			if errors.Is(err, errUnreadableSector) {
+			if errors.Is(err, errUnreadableSector) || errors.Is(err, ErrCorrupt) {
 				l.reportUnreadable(listed.segment, err)
 				unreadableMutex.Lock()
 				defer unreadableMutex.Unlock()
 				loaded.unreadable = append(loaded.unreadable, *listed)
-				listed.segment = nil
-				return nil
-			}
-			if errors.Is(err, ErrCorrupt) {
-				l.options.Logger.Warn("dropping a damaged or missing history segment", "file", listed.path, "error", err)
-				l.metrics.damagedSegments.Inc()
 				listed.segment = nil
 				return nil
 			}

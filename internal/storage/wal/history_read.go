@@ -41,7 +41,7 @@ func (l *Log) ReadHistory(from, through uint64, maxBytes int) (entries []Entry, 
 	listed.readers.Done()
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		l.dropDamaged(listed.segment, err)
+		l.markUnreadable(listed.segment, err)
 		return nil, false, fmt.Errorf("%w: the segment with index %d was damaged", ErrGap, from)
 	case errors.Is(err, errUnreadableSector) && l.options.FailsOnUnreadableHistory:
 		return nil, false, newUnreadableError(listed.segment, err)
@@ -107,8 +107,7 @@ func (l *Log) probeDisk() error {
 }
 
 func (l *Log) dropDamaged(damaged *segment, cause error) {
-	l.options.Logger.Warn("dropping a damaged history segment", "file", damaged.path, "error", cause)
-	l.metrics.damagedSegments.Inc()
+	l.options.Logger.Warn("dropping the rest of a damaged history segment", "file", damaged.path, "error", cause)
 	err := l.dropHistorySegments(func(listed historySegment) bool { return listed.segment == damaged })
 	if err != nil && !errors.Is(err, ErrClosed) {
 		l.options.Logger.Warn("the history manifest still lists a dropped segment", "file", damaged.path, "error", err)

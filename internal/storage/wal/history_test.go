@@ -277,9 +277,10 @@ func TestDamagedHistoryBecomesGap(t *testing.T) {
 					require.ErrorIs(t, err, ErrGap)
 					require.NoError(t, log.Err())
 					require.Equal(t, fmt.Sprintf("(0,%d] (%d,80] (200,210]", after, through), formatRanges(log))
-					requireNoOrphan(t, log)
 
 					require.NoError(t, copyEntries(log, after, false, generateRange(after, through, 1, 1)))
+					require.NoError(t, log.RecoverUnreadableHistory(nil)) // no gap is left, so it needs no appender
+					requireNoOrphan(t, log)
 					require.Equal(t, generateRange(0, 80, 1, 1), readHistoryRange(t, log, 0, 80))
 				})
 			})

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 )
 
 // A history segment that fails with EIO may have a bad sector, or may be readable again later, and it may be
 // the last copy of its entries. So it becomes a gap, but its file stays until other segments cover its range.
+// A segment that fails a checksum stays in the same way, but only until its intact entries are copied.
 
 const recoveryReadBytes = 1 << 20
 
@@ -38,7 +40,7 @@ func (l *Log) markUnreadable(failed *segment, cause error) {
 }
 
 func (l *Log) reportUnreadable(failed *segment, cause error) {
-	l.options.Logger.Warn("a history segment is unreadable; keeping its file until its entries are copied",
+	l.options.Logger.Warn("a history segment is damaged or unreadable; keeping its file until its entries are copied",
 		"file", failed.historyPath, "error", cause)
 	l.metrics.damagedSegments.Inc()
 }
@@ -51,7 +53,10 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 	for _, listed := range l.getHistory().unreadable {
 		var err error
 		for _, gap := range l.getHistory().listGaps(listed) {
-			err = cmp.Or(err, l.copyUnreadable(listed, gap, newAppender))
+			// ErrCorrupt deletes the file, so it must not hide a failure that a later call can overcome.
+			if gapErr := l.copyUnreadable(listed, gap, newAppender); err == nil || errors.Is(err, ErrCorrupt) {
+				err = cmp.Or(gapErr, err)
+			}
 		}
 		switch {
 		case len(l.getHistory().listGaps(listed)) == 0:
@@ -116,30 +121,40 @@ func (h history) listGaps(listed historySegment) (gaps []Range) {
 	return gaps
 }
 
-// copyUnreadable keeps the entries before the first failed read.
+// copyUnreadable fills gap with the intact entries of listed. A sparse log gets only those before the first damage.
 func (l *Log) copyUnreadable(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
 	listed.segment = l.newSegment(listed.sequence, 0) // the remover may close the listed one at any time
 	defer l.files.closeSegment(listed.segment)
-	if err := l.loadHistorySegment(&listed); err != nil {
-		return err
-	}
 	if gap.AfterIndex == listed.base.index {
 		gap.AfterTerm = listed.base.term
 	}
+	rest, err := l.copyReadablePrefix(listed, gap, newAppender)
+	if isDamaged := errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO); isDamaged && !l.options.Sparse {
+		return cmp.Or(l.copyIntactRecords(listed, rest, newAppender), err)
+	}
+	return err
+}
+
+// copyReadablePrefix copies the entries before the first failed read, and returns the rest of gap.
+func (l *Log) copyReadablePrefix(listed historySegment, gap Range, newAppender NewAppenderFunc) (Range, error) {
+	if err := l.loadHistorySegment(&listed); err != nil {
+		return gap, err
+	}
 	appender, err := newAppender(gap.AfterIndex, gap.AfterTerm, listed.isEventsOnly)
 	if err != nil {
-		return err
+		return gap, err
 	}
 	defer appender.Close()
-	for from := gap.AfterIndex + 1; from <= gap.ThroughIndex && l.ctx.Err() == nil; {
-		request := readRequest{next: from, through: gap.ThroughIndex, remainingBytes: recoveryReadBytes}
+	for gap.AfterIndex < gap.ThroughIndex && l.ctx.Err() == nil {
+		request := readRequest{next: gap.AfterIndex + 1, through: gap.ThroughIndex, remainingBytes: recoveryReadBytes}
 		if err := l.readEntries(&listed.view, &request); err != nil || len(request.entries) == 0 {
-			return cmp.Or(appender.Commit(), err)
+			return gap, cmp.Or(appender.Commit(), err)
 		}
 		if err := appender.Append(request.entries); err != nil {
-			return err
+			return gap, err
 		}
-		from = request.entries[len(request.entries)-1].Index + 1
+		last := request.entries[len(request.entries)-1]
+		gap.AfterIndex, gap.AfterTerm = last.Index, last.Term
 	}
-	return appender.Commit()
+	return gap, appender.Commit()
 }

@@ -3,6 +3,8 @@ package wal
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"iter"
 	"slices"
 
@@ -14,16 +16,15 @@ const salvageReadBytes = 64 << 10
 
 // Salvage copies the intact committed entries of the damaged dense log in directory to the ranges that l lacks.
 // It deletes each segment whose entries it has copied, so it needs little space, and a later call resumes.
+// It keeps each segment with an entry above the base of l, which l may have yet to receive.
 func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
-	source := &Log{options: l.options, files: fileCache{fileSystem: l.options.FS, limit: maxOpenFiles}, ctx: ctx}
-	source.options.Directory = directory
-	sequences, _, err := source.listFiles()
+	source, sequences, err := l.openFormerLog(ctx, directory)
 	if err != nil {
 		return err
 	}
-	source.id = source.findLogID(sequences)
+	baseIndex, _ := l.Base()
 	held := l.ListRanges()
-	if err := source.salvageHistory(held, newAppender); err != nil {
+	if err := source.salvageHistory(held, baseIndex, newAppender); err != nil {
 		return err
 	}
 	output := &salvageWriter{held: held, newAppender: newAppender}
@@ -32,12 +33,15 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 	var scanned []scannedSegment
 	for _, sequence := range sequences {
 		s := source.newSegment(sequence, 0)
-		data := source.readDamagedSegment(s)
+		if !source.hasLiveName(s) {
+			continue
+		}
+		data, _ := source.readDamagedSegment(s) // checksums decide
 		if data == nil {
 			continue
 		}
 		for entry := range replay.scanSegment(s, data) {
-			if err := cmp.Or(ctx.Err(), output.appendEntry(entry)); err != nil {
+			if err := cmp.Or(ctx.Err(), output.appendEntry(entry.Index-1, entry)); err != nil {
 				return err
 			}
 		}
@@ -45,7 +49,7 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 			return err
 		}
 		scanned = append(scanned, scannedSegment{path: s.path, lastIndex: replay.lastIndex})
-		for len(scanned) > 0 && !replay.hasUncommittedThrough(scanned[0].lastIndex) {
+		for len(scanned) > 0 && scanned[0].lastIndex <= baseIndex && !replay.hasUncommittedThrough(scanned[0].lastIndex) {
 			if err := disk.RemoveInSteps(ctx, l.options.FS, scanned[0].path); err != nil {
 				return err
 			}
@@ -53,6 +57,36 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 		}
 	}
 	return nil
+}
+
+// openFormerLog returns a Log that can only locate and read the files in directory, and the sequences of its segments.
+func (l *Log) openFormerLog(ctx context.Context, directory string) (*Log, []uint64, error) {
+	former := &Log{options: l.options, files: fileCache{fileSystem: l.options.FS, limit: maxOpenFiles}, ctx: ctx}
+	former.options.Directory = directory
+	sequences, _, err := former.listFiles()
+	if err != nil {
+		return nil, nil, err
+	}
+	former.id = former.findLogID(sequences)
+	return former, sequences, nil
+}
+
+// RemoveOldestSegment deletes one segment of the damaged log in directory. It returns fs.ErrNotExist if none is left.
+func (l *Log) RemoveOldestSegment(ctx context.Context, directory string) error {
+	former, sequences, err := l.openFormerLog(ctx, directory)
+	if err != nil || len(sequences) == 0 {
+		return cmp.Or(err, fs.ErrNotExist)
+	}
+	oldest := former.newSegment(sequences[0], 0)
+	loaded, _ := former.readHistoryManifest() // without it, the order is that of the sequences
+	for _, listed := range loaded.listAllSegments() {
+		if _, isPresent := slices.BinarySearch(sequences, listed.sequence); isPresent {
+			oldest = listed.segment
+			break
+		}
+	}
+	return errors.Join(
+		disk.RemoveInSteps(ctx, l.options.FS, oldest.path), disk.RemoveInSteps(ctx, l.options.FS, oldest.historyPath))
 }
 
 // scannedSegment stays on disk while a later segment may commit its last entries, because a resumed call needs them.
@@ -76,8 +110,8 @@ func (l *Log) findLogID(sequences []uint64) uint64 {
 	return 0
 }
 
-// salvageHistory copies what held lacks of each history segment, up to that segment's first damage.
-func (l *Log) salvageHistory(held []Range, newAppender NewAppenderFunc) error {
+// salvageHistory copies the intact entries that held lacks from each history segment.
+func (l *Log) salvageHistory(held []Range, baseIndex uint64, newAppender NewAppenderFunc) error {
 	loaded, _ := l.readHistoryManifest() // without it, nothing shows which entries are committed
 	for _, listed := range loaded.listAllSegments() {
 		afterIndex := listed.base.index
@@ -96,30 +130,35 @@ func (l *Log) salvageHistory(held []Range, newAppender NewAppenderFunc) error {
 		if err := l.ctx.Err(); err != nil {
 			return err
 		}
-		_ = disk.RemoveInSteps(l.ctx, l.options.FS, listed.historyPath) // the caller deletes the rest
+		if listed.last.index <= baseIndex {
+			_ = disk.RemoveInSteps(l.ctx, l.options.FS, listed.historyPath) // the caller deletes the rest
+		}
 	}
 	return nil
 }
 
-// readDamagedSegment returns the content of a live segment, with zeros for its unreadable parts, or else nil.
-func (l *Log) readDamagedSegment(s *segment) []byte {
-	if s.sequence&copiedSequenceBit != 0 {
-		return nil
-	}
-	file, err := l.options.FS.Open(s.path)
+func (l *Log) hasLiveName(s *segment) bool {
+	_, err := l.options.FS.Stat(s.path)
+	return err == nil && s.path != s.historyPath
+}
+
+// readDamagedSegment returns the content of a segment, with zeros for its unreadable parts, and the first error.
+func (l *Log) readDamagedSegment(s *segment) (data []byte, firstErr error) {
+	file, err := openSegmentFile(l.options.FS, s)
 	if err != nil {
-		return nil
+		return nil, err
 	}
 	defer file.Close()
 	info, err := file.Stat()
 	if err != nil {
-		return nil
+		return nil, err
 	}
-	data := make([]byte, min(info.Size(), maxSegmentBytes))
+	data = make([]byte, min(info.Size(), maxSegmentBytes))
 	for offset := 0; offset < len(data); offset += salvageReadBytes {
-		_, _ = file.ReadAt(data[offset:min(offset+salvageReadBytes, len(data))], int64(offset)) // checksums decide
+		err := s.readAt(file, data[offset:min(offset+salvageReadBytes, len(data))], int64(offset))
+		firstErr = cmp.Or(firstErr, err)
 	}
-	return data
+	return data, firstErr
 }
 
 // commitReplay finds the committed entries in a sequence of records of which any may be missing.
@@ -128,6 +167,8 @@ type commitReplay struct {
 	lastIndex   uint64 // of the last entry record
 	// hasMissedRecords means that a record which replaced some of uncommitted may be missing.
 	hasMissedRecords bool
+	// isSealed means that a seal followed the last entry, with no record missing in between.
+	isSealed bool
 }
 
 func (r *commitReplay) hasUncommittedThrough(index uint64) bool {
@@ -165,7 +206,10 @@ func (r *commitReplay) applyRecord(kind recordKind, payload []byte) (committed [
 			r.uncommitted = nil
 		}
 		r.uncommitted, r.hasMissedRecords = append(r.uncommitted, entry), false
-		r.lastIndex = entry.Index
+		r.lastIndex, r.isSealed = entry.Index, false
+	}
+	if kind == kindSeal {
+		r.isSealed = !r.hasMissedRecords
 	}
 	if state, ok := parseStatePayload(payload); ok && kind == kindState && !r.hasMissedRecords {
 		count := findPosition(state.Commit + 1)
@@ -176,27 +220,29 @@ func (r *commitReplay) applyRecord(kind recordKind, payload []byte) (committed [
 
 // salvageWriter appends the entries that held lacks, with one appender for each run of consecutive indexes.
 type salvageWriter struct {
-	held        []Range // without those before the last entry
-	newAppender NewAppenderFunc
-	appender    HistoryAppender
-	last        entryID
+	held         []Range // without those before the last entry
+	newAppender  NewAppenderFunc
+	isEventsOnly bool
+	appender     HistoryAppender
+	last         entryID
 }
 
-func (w *salvageWriter) appendEntry(entry Entry) error {
+// appendEntry takes an entry that covers the indexes in (afterIndex, entry.Index].
+func (w *salvageWriter) appendEntry(afterIndex uint64, entry Entry) error {
 	for len(w.held) > 0 && w.held[0].ThroughIndex < entry.Index {
 		w.held = w.held[1:]
 	}
 	if len(w.held) == 0 || entry.Index > w.held[0].AfterIndex || entry.Index <= w.last.index {
 		return nil
 	}
-	if entry.Index != w.last.index+1 {
+	if afterIndex != w.last.index {
 		if err := w.commit(); err != nil {
 			return err
 		}
-		w.last = entryID{index: entry.Index - 1}
+		w.last = entryID{index: afterIndex}
 	}
 	if w.appender == nil {
-		appender, err := w.newAppender(w.last.index, w.last.term, false)
+		appender, err := w.newAppender(w.last.index, w.last.term, w.isEventsOnly)
 		if err != nil {
 			return err
 		}

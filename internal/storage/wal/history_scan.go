@@ -1,0 +1,73 @@
+package wal
+
+import (
+	"cmp"
+	"iter"
+	"math"
+)
+
+// copyIntactRecords fills gap with the entries of listed whose records verify. It needs neither the header nor the
+// slots of that segment. The log must be dense.
+func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
+	data, readErr := l.readDamagedSegment(listed.segment)
+	output := &salvageWriter{
+		held:         []Range{{AfterIndex: gap.ThroughIndex, ThroughIndex: math.MaxUint64}},
+		newAppender:  newAppender,
+		isEventsOnly: listed.isEventsOnly,
+		last:         entryID{index: gap.AfterIndex, term: gap.AfterTerm},
+	}
+	defer output.close()
+	for afterIndex, entry := range listed.scanEntries(data) {
+		if err := cmp.Or(l.ctx.Err(), output.appendEntry(max(afterIndex, gap.AfterIndex), entry)); err != nil {
+			return err
+		}
+	}
+	return cmp.Or(output.commit(), readErr)
+}
+
+// scanEntries yields each intact committed entry in data, with the index after which its range begins.
+func (s historySegment) scanEntries(data []byte) iter.Seq2[uint64, Entry] {
+	if s.sequence&copiedSequenceBit != 0 {
+		return s.scanCopiedEntries(data)
+	}
+	return func(yield func(uint64, Entry) bool) {
+		var replay commitReplay // a former live segment may also hold replaced entries
+		for entry := range replay.scanSegment(s.segment, data) {
+			if !yield(entry.Index-1, entry) {
+				return
+			}
+		}
+		// The history lists only committed indexes, so an entry that no record has replaced needs no commit record.
+		if !replay.isSealed {
+			return
+		}
+		for _, entry := range replay.uncommitted {
+			if entry.Index > s.last.index || !yield(entry.Index-1, entry) {
+				return
+			}
+		}
+	}
+}
+
+// scanCopiedEntries omits an events-only entry that follows damage, because its range may begin at any lost index.
+func (s historySegment) scanCopiedEntries(data []byte) iter.Seq2[uint64, Entry] {
+	return func(yield func(uint64, Entry) bool) {
+		afterIndex, followsDamage := s.base.index, false
+		for offset := int64(firstRecordOffset); offset < int64(len(data)); {
+			kind, payload, _ := s.parseRecord(data[offset:], offset)
+			offset += getRecordBytes(int64(len(payload)))
+			entry, isValid := parseEntryPayload(payload)
+			if !isValid || kind != kindEntry {
+				followsDamage = true
+				continue
+			}
+			if !s.isEventsOnly {
+				afterIndex, followsDamage = entry.Index-1, false
+			}
+			if !followsDamage && !yield(afterIndex, entry) {
+				return
+			}
+			afterIndex, followsDamage = entry.Index, false
+		}
+	}
+}
