@@ -140,7 +140,9 @@ func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *test
 		}))
 		c.start(damaged)
 		time.Sleep(2 * reopenDelay)
-		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool { return status.IsReady && !status.IsSalvagePending })
+		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
+			return status.IsReady && !status.IsSalvagePending
+		})
 		kept, _ := salvaged.Load().([]string)
 		require.Greater(t, len(kept), 1)
 		require.Less(t, len(kept), len(original))

@@ -142,7 +142,9 @@ func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entry
 }
 
 // exportEvents fails if it has skipped a damaged segment whose intact entries it could not recover.
-func (r *Replica) exportEvents(ctx context.Context, afterIndex uint64, end store.Position, add func(wal.Entry) error) error {
+func (r *Replica) exportEvents(
+	ctx context.Context, afterIndex uint64, end store.Position, add func(wal.Entry) error,
+) error {
 	if err := exportEvents(ctx, r.Store, afterIndex, end, add); err != nil {
 		return err
 	}
