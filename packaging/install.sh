@@ -95,8 +95,10 @@ if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
 fi
 # A symbolic link stays, and its target is replaced, so that the new data is on the same disk.
 # The node's user can change the link, so root must not move a target with unrelated files.
+had_link_target=
 if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
 	data=$(realpath -m "$data")
+	[ ! -e "$data" ] || had_link_target=yes
 	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data")" ]; }; then
 		refuse_install "data_dir is a symbolic link to $data, which is neither empty nor the data of a node."
 	fi
@@ -149,6 +151,8 @@ if [ -n "$replaces_data$conflict" ]; then
 		sync --file-system "$old"
 	fi
 	[ -z "$replaces_data" ] || [ ! -e "$directory/data" ] || move_data "$staged" "$data"
+	# A node does not create the target of a link, since a missing one may be on a disk that is not mounted.
+	[ -z "$had_link_target" ] || [ -e "$data" ] || mkdir -m 700 "$data"
 fi
 for file in "$directory"/* "$directory"/.[!.]*; do
 	[ ! -f "$file" ] || replace_file 600 "$file" "$state/$(basename "$file")"
@@ -157,6 +161,7 @@ chown -R --from=root peerlog: "$state"
 [ ! -e "$data" ] || chown -R --from=root peerlog: "$data"
 systemctl enable --quiet "peerlog@$name"
 sync --file-system "$state" "$executable" "$unit"
+[ ! -e "$data" ] || sync --file-system "$data"
 # A second copy of a founder's permit could be installed again after a disk is lost.
 [ "$directory" = "$(realpath "$state")" ] || rm -f "$directory/permit.toml"
 if ! systemctl restart "peerlog@$name"; then

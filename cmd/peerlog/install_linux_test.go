@@ -156,3 +156,16 @@ func TestDeployRefusesToReplaceUnrelatedFilesBehindALink(t *testing.T) {
 	w.requireFailure(`./deploy.sh host cluster/voter-1 --replace-data`, "neither empty nor the data of a node")
 	w.run(`test -e unrelated/file`)
 }
+
+func TestDeployWithNoNewDataKeepsTheTargetOfALink(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog init --members members.toml --dir staging
+		ssh host systemctl stop peerlog@voter-1
+		mkdir $STATE/../disk
+		mv $STATE/data $STATE/../disk/
+		ln -s ../disk/data $STATE/data
+		./deploy.sh host staging/voter-1 --replace-data
+		peerlog wait --config staging/admin/client.toml
+		test -e $STATE/../disk/old-*/data/owner.json
+		test -e $STATE/../disk/data/owner.json`)
+}
