@@ -13,12 +13,13 @@ var (
 	// ErrNotApplied means that this call changed nothing and never will.
 	ErrNotApplied = errors.New("not applied")
 	// ErrUnknownOutcome means that the write may have applied, or may still apply.
-	// Repeating a write that has a [RequestID] resolves it, unless the cause is [ErrRequestIDExpired].
+	// Repeating a write that has a [RequestID] resolves it, except after [ErrRequestIDExpired] or [ErrRequestIDConflict].
 	ErrUnknownOutcome = errors.New("outcome unknown")
-	// ErrRequestIDConflict means that another write has used the [RequestID], and may have applied.
-	// This call changed nothing. Repeating it under a new ID could do the same work twice.
-	ErrRequestIDConflict = errors.New("request ID was used with another payload")
 )
+
+// ErrRequestIDConflict means that another write has used the [RequestID], and may have applied. This call changed
+// nothing. Repeating it under a new ID could do the same work twice, so the error also matches [ErrUnknownOutcome].
+var ErrRequestIDConflict = errors.New("request ID was used with another payload")
 
 // An error may also match one of these causes, or the error of its context. If an attempt of a write got no result,
 // the cause is [ErrUnavailable] or [ErrRequestIDExpired], and never the refusal of a later attempt.
@@ -92,7 +93,10 @@ func (e *Error) Error() string {
 }
 
 // Is reports whether target is the outcome or the cause.
-func (e *Error) Is(target error) bool { return target == e.outcome || errors.Is(e.cause, target) }
+func (e *Error) Is(target error) bool {
+	isImplied := target == ErrUnknownOutcome && errors.Is(e.outcome, ErrRequestIDConflict)
+	return isImplied || target == e.outcome || errors.Is(e.cause, target)
+}
 
 func (e *Error) Unwrap() error { return e.detail }
 

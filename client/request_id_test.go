@@ -26,7 +26,8 @@ func TestRequestIDConflictIsItsOwnOutcome(t *testing.T) {
 	_, err := c.Put(ctx, key, []byte("other"), client.RequestID(key))
 	require.ErrorIs(t, err, client.ErrRequestIDConflict)
 	require.NotErrorIs(t, err, client.ErrNotApplied)
-	require.NotErrorIs(t, err, client.ErrUnknownOutcome)
+	require.ErrorIs(t, err, client.ErrUnknownOutcome, "a caller may take every other error for not applied")
+	require.NotContains(t, err.Error(), client.ErrUnknownOutcome.Error())
 }
 
 func TestOrderOfAnotherClientIsRefused(t *testing.T) {

@@ -149,7 +149,8 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 		in.requestID = ""
 		err = write("")
 	}
-	isResolvable := in.requestID != "" && !errors.Is(err, client.ErrRequestIDExpired)
+	isResolvable := in.requestID != "" && !errors.Is(err, client.ErrRequestIDExpired) &&
+		!errors.Is(err, client.ErrRequestIDConflict)
 	if errors.Is(err, client.ErrUnknownOutcome) && isResolvable {
 		return fmt.Errorf("%w\nTo learn the outcome, repeat the command with --request-id %s", err, in.requestID)
 	}

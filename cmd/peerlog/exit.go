@@ -43,10 +43,10 @@ func getExitCode(err error) int {
 	switch {
 	case errors.As(err, new(*node.FinalError)):
 		return exitFinal
-	case errors.Is(err, client.ErrUnknownOutcome):
-		return exitUnknownOutcome
 	case errors.Is(err, client.ErrRequestIDConflict):
 		return exitRequestIDConflict
+	case errors.Is(err, client.ErrUnknownOutcome):
+		return exitUnknownOutcome
 	case errors.Is(err, client.ErrKeyNotFound) || errors.Is(err, client.ErrCompareFailed):
 		return exitNoMatch
 	case errors.Is(err, client.ErrNotApplied):

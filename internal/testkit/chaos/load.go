@@ -207,7 +207,7 @@ func GetOutcome(err error) history.Outcome {
 	switch {
 	case err == nil:
 		return history.Acknowledged
-	case errors.Is(err, client.ErrUnknownOutcome):
+	case errors.Is(err, client.ErrUnknownOutcome) && !errors.Is(err, client.ErrRequestIDConflict):
 		return history.Unknown
 	default:
 		return history.NotApplied
