@@ -93,12 +93,14 @@ fi
 if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
 	refuse_install "$conflict. Check the directory, or pass --replace-data to move the old key and data aside."
 fi
+stages_data=
+[ ! -e "$directory/data" ] || stages_data=yes
 # A symbolic link stays, and its target is replaced, so that the new data is on the same disk.
 # The node's user can change the link, so root must not move a target with unrelated files.
-had_link_target=
 if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
 	data=$(realpath -m "$data")
-	[ ! -e "$data" ] || had_link_target=yes
+	# A node does not create the target of a link, since a missing one may be on a disk that is not mounted.
+	if [ -e "$data" ] || [ -e "$data.installing" ]; then stages_data=yes; fi
 	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data")" ]; }; then
 		refuse_install "data_dir is a symbolic link to $data, which is neither empty nor the data of a node."
 	fi
@@ -133,11 +135,13 @@ if mountpoint -q "$data"; then
 	old_parent=$data
 	staged=$data/.installing
 fi
-if [ -n "$replaces_data" ] && [ -e "$directory/data" ]; then
+if [ -n "$replaces_data" ] && [ -n "$stages_data" ]; then
 	# Elsewhere, a missing parent may be a disk that is not mounted.
 	case $data in "$(dirname "$state")"/*) (umask 022 && mkdir -p "$old_parent") ;; esac
 	rm -rf "$staged"
-	cp -r "$directory/data" "$staged"
+	if [ -e "$directory/data" ]; then cp -r "$directory/data" "$staged"; else mkdir -m 700 "$staged"; fi
+	# A command that is repeated after the move does not follow a link to the data.
+	chown -R --from=root peerlog: "$staged"
 	sync --file-system "$staged"
 fi
 if [ -n "$replaces_data$conflict" ]; then
@@ -150,9 +154,7 @@ if [ -n "$replaces_data$conflict" ]; then
 		[ -z "$replaces_data" ] || [ ! -e "$data" ] || move_data "$data" "$old/data"
 		sync --file-system "$old"
 	fi
-	[ -z "$replaces_data" ] || [ ! -e "$directory/data" ] || move_data "$staged" "$data"
-	# A node does not create the target of a link, since a missing one may be on a disk that is not mounted.
-	[ -z "$had_link_target" ] || [ -e "$data" ] || mkdir -m 700 "$data"
+	[ -z "$replaces_data" ] || [ -z "$stages_data" ] || move_data "$staged" "$data"
 fi
 for file in "$directory"/* "$directory"/.[!.]*; do
 	[ ! -f "$file" ] || replace_file 600 "$file" "$state/$(basename "$file")"

@@ -169,3 +169,22 @@ func TestDeployWithNoNewDataKeepsTheTargetOfALink(t *testing.T) {
 		test -e $STATE/../disk/old-*/data/owner.json
 		test -e $STATE/../disk/data/owner.json`)
 }
+
+func TestInterruptedDeployLeavesNoDataThatRootOwns(t *testing.T) {
+	w := startDeployedVoter(t)
+	// This chown marks each directory that it would change. Like the real one, it does not follow a link.
+	w.run(`peerlog backup monday.backup
+		peerlog restore --from monday.backup --dir restored
+		cp -p cluster/voter-1/key.pem restored/voter-1/
+		ssh host systemctl stop peerlog@voter-1
+		mkdir $STATE/../disk marking failing
+		mv $STATE/data $STATE/../disk/
+		ln -s ../disk/data $STATE/data
+		printf '#!/bin/sh\nfind "$4" -type d -exec chmod +t {} +\n' > marking/chown
+		printf '#!/bin/sh\ncase $1 in */key.pem.installing) exit 1 ;; esac\n' > failing/sync
+		chmod +x marking/chown failing/sync
+		PATH="$PWD/marking:$PWD/failing:$PATH" ./deploy.sh host restored/voter-1 --replace-data && exit 1
+		test -e $STATE/../disk/data/restored/owner.json
+		PATH="$PWD/marking:$PATH" ./deploy.sh host restored/voter-1 --replace-data
+		test -k $STATE/../disk/data`)
+}
