@@ -304,6 +304,9 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 	if err := directory.AdoptRestoredReplica(*config); err != nil {
 		return err
 	}
+	if err := directory.CheckLogPresent(); err != nil {
+		return err
+	}
 	replica, err := backup.OpenReplica(vfs.Default, directory.GetLogPath(), directory.GetStatePath())
 	if err != nil {
 		return err

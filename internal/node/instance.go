@@ -146,6 +146,12 @@ func (i *instance) openStorage() (err error) {
 		return err
 	}
 	i.closers = append(i.closers, i.marker.Close)
+	isVoter := config.Role == membership.RoleVoter // the other roles can always copy their data again
+	if isVoter {
+		if err := i.directory.CheckLogPresent(); err != nil {
+			return err
+		}
+	}
 	i.log, err = wal.Open(wal.Options{
 		FS: i.directory.fs, Directory: i.directory.GetLogPath(), Sparse: isSparse, Logger: i.logger, Registerer: i.registry,
 		SegmentBytes: cmp.Or(i.options.SegmentBytes, min(max(retentionBytes/segmentsPerRetention, minSegmentBytes), wal.DefaultSegmentBytes)),
@@ -154,6 +160,11 @@ func (i *instance) openStorage() (err error) {
 		return err
 	}
 	i.closers = append(i.closers, i.log.Close)
+	if isVoter {
+		if err := i.directory.checkStatePresent(i.log); err != nil {
+			return err
+		}
+	}
 	options := store.Options{
 		FS: i.directory.fs, Directory: i.directory.GetStatePath(), Log: i.log,
 		RetentionBytes: retentionBytes, HistoryChanges: historyChanges, Logger: i.logger, Registerer: i.registry,

@@ -34,6 +34,9 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 		return fmt.Errorf("%w: the checkpoint needs the log after entry %d through entry %d, but the log goes from after %d through %d",
 			ErrCorrupt, state.RaftIndex, replayThrough, baseIndex, lastIndex)
 	}
+	if state.LogIndex == 0 && lastIndex > 0 { // no entry holds the founding members or their cluster version
+		return fmt.Errorf("%w: the checkpoint is missing, but the log goes through entry %d", ErrCorrupt, lastIndex)
+	}
 	// Until the first entry exists, an operator may still correct the founding members.
 	if state.LogIndex == 0 || (lastIndex == 0 && initialMembers != nil) {
 		var err error
