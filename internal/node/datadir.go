@@ -317,6 +317,9 @@ func (d *DataDirectory) isRepairing() bool { return d.exists(damagedName) }
 // kept instead, because it may be the last copy of acknowledged writes.
 func (d *DataDirectory) quarantineReplica() error {
 	if d.isDamagedReplicaReplaced() {
+		if err := d.keepUnsalvagedLog(); err != nil {
+			return err
+		}
 		if err := d.discard(damagedName); err != nil {
 			return err
 		}

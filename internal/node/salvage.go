@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // replacedName is a file in the damaged replica. It says that the new replica has had every acknowledged write.
@@ -34,6 +35,20 @@ func (d *DataDirectory) findDamagedPath(name string) string {
 		}
 	}
 	return d.join(damagedName, name)
+}
+
+// keepUnsalvagedLog moves the damaged log into the directory of the current one, which is about to replace it as
+// the damaged log. The two are on one file system with every layout of mounts.
+func (d *DataDirectory) keepUnsalvagedLog() error {
+	err := d.fs.Rename(d.findDamagedPath(logName), d.join(replicaName, logName, wal.EarlierLogName))
+	switch {
+	case err == nil:
+		return disk.SyncDirectory(d.fs, d.GetLogPath())
+	case errors.Is(err, fs.ErrNotExist), errors.Is(err, fs.ErrExist), disk.IsFull(err): // no retry would succeed
+		return nil
+	default:
+		return err
+	}
 }
 
 // SalvageDamagedLog adds the intact entries of a damaged log to the store of a node that stopped during its repair.

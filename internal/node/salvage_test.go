@@ -149,3 +149,33 @@ func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *test
 		require.Equal(t, original[len(original)-len(kept):], kept)
 	})
 }
+
+func TestSecondDamageKeepsTheUnsalvagedLog(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		v := c.listOthers(c.waitForLeader(c.voters))[0]
+		for range 8 {
+			require.NoError(t, c.putRandom("key"))
+		}
+		require.NoError(t, v.stop())
+		v.damageLog(t, "PLOGMANI")
+		directory := &DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}
+		v.dataFS = errorfs.Wrap(v.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".history") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		c.start(v)
+		time.Sleep(5 * reopenDelay)
+		require.NoError(t, v.stop())
+		require.True(t, directory.isDamagedReplicaReplaced())
+
+		v.dataFS = directory.fs
+		v.damageLog(t, "PLOGMANI")
+		c.start(v)
+		c.waitForStatus([]*testVoter{v}, func(status Status) bool {
+			require.Less(t, status.Backfill.ReceivedBytes, int64(512<<10))
+			return status.IsReady && status.Backfill.IsComplete && status.OldestLogIndex == 2
+		})
+	})
+}

@@ -14,12 +14,19 @@ import (
 // salvageReadBytes is how much of a segment one bad sector costs.
 const salvageReadBytes = 64 << 10
 
+// EarlierLogName is a subdirectory of a damaged log. It holds the log before that one, whose salvage had not ended.
+const EarlierLogName = "earlier"
+
 // Salvage copies the intact committed entries of the damaged dense log in directory to the ranges that l lacks.
 // It deletes each segment whose entries it has copied, so it needs little space, and a later call resumes.
 // It keeps each segment with an entry above the base of l, which l may have yet to receive.
 func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
 	source, sequences, err := l.openFormerLog(ctx, directory)
 	if err != nil {
+		return err
+	}
+	err = l.Salvage(ctx, l.options.FS.PathJoin(directory, EarlierLogName), newAppender)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	baseIndex, _ := l.Base()
@@ -74,8 +81,12 @@ func (l *Log) openFormerLog(ctx context.Context, directory string) (*Log, []uint
 // RemoveOldestSegment deletes one segment of the damaged log in directory. It returns fs.ErrNotExist if none is left.
 func (l *Log) RemoveOldestSegment(ctx context.Context, directory string) error {
 	former, sequences, err := l.openFormerLog(ctx, directory)
-	if err != nil || len(sequences) == 0 {
-		return cmp.Or(err, fs.ErrNotExist)
+	if err != nil {
+		return err
+	}
+	err = l.RemoveOldestSegment(ctx, l.options.FS.PathJoin(directory, EarlierLogName))
+	if !errors.Is(err, fs.ErrNotExist) || len(sequences) == 0 {
+		return err
 	}
 	oldest := former.newSegment(sequences[0], 0)
 	loaded, _ := former.readHistoryManifest() // without it, the order is that of the sequences
