@@ -262,6 +262,8 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 	if result != verdictPermanent {
 		f.recheckedGaps[gap], f.recheckDelay = struct{}{}, minRecheckDelay
 		f.updateHolders(ctx, planned)
+	} else if planned.isDroppedByPeer(f.config.Store.GetRetention()) {
+		f.config.Store.MarkBeyondRetention() // a restart forgets the verdict, and a voter may be dead by then
 	}
 	if !gap.IsOldest {
 		f.config.Logger.Warn("no peer offers a part of the log; reads of it fail as compacted",

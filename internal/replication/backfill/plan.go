@@ -211,6 +211,17 @@ func (p *plan) isDroppedByRetention(own store.Retention) bool {
 	return p.gap.IsOldest && own.HasDroppedLog && 2*droppedCount >= voterCount
 }
 
+// isDroppedByPeer reports whether the gap is the oldest, and a complete voter
+// has dropped it, whose configured retention is at least that of own.
+func (p *plan) isDroppedByPeer(own store.Retention) bool {
+	for _, reply := range p.answers {
+		if reply.isComplete && reply.retention.HasDroppedLog && reply.retention.ConfiguredBytes >= own.ConfiguredBytes {
+			return p.gap.IsOldest
+		}
+	}
+	return false
+}
+
 // describeSilence names the voters whose answers are missing.
 func (p *plan) describeSilence() error {
 	var names []string

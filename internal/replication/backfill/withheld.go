@@ -86,6 +86,10 @@ func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
 	if isVoter && planned.isDroppedByRetention(own) {
 		return false
 	}
+	// The peers' disks may have been full too. Each would then be complete only because another one was.
+	if isVoter && local.HasDroppedForDiskSpace() && !planned.isDroppedByPeer(own) {
+		return true
+	}
 	return planned.getVerdict() == verdictLikely || isVoter && !planned.isBeyondRetention(own)
 }
 

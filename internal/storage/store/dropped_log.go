@@ -1,27 +1,62 @@
 package store
 
-import "github.com/delvane/peerlog/internal/storage/disk"
+import (
+	"errors"
+	"io/fs"
 
-// getDroppedLogPath returns the empty file that stores Retention.HasDroppedLog of a voter.
-// It is outside the store's directory, because its loss is no damage: the voter only waits for a silent peer.
-func (s *Store) getDroppedLogPath() string { return s.directory.Path + "-compacted" }
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// dropCause is the limit that last cost a voter its oldest entries, or empty. It is stored as the suffix of an empty
+// file beside the store's directory, because the loss of that file is no damage.
+type dropCause string
+
+const (
+	dropCauseRetention dropCause = "-compacted"
+	dropCauseDiskSpace dropCause = "-low-space"
+)
+
+func (s *Store) getDroppedLogPath(cause dropCause) string { return s.directory.Path + string(cause) }
 
 func (s *Store) loadDroppedLog() {
-	_, err := s.directory.FS.Stat(s.getDroppedLogPath())
-	s.backfill.hasDroppedLog.Store(err == nil)
+	s.backfill.dropMutex.Lock()
+	defer s.backfill.dropMutex.Unlock()
+	// A crash can leave both files. The last cause is the one that makes the voter wait for a silent peer.
+	for _, cause := range []dropCause{dropCauseRetention, dropCauseDiskSpace} {
+		if _, err := s.directory.FS.Stat(s.getDroppedLogPath(cause)); err == nil {
+			s.backfill.dropCause.Store(cause)
+		}
+	}
 }
 
-// recordDroppedLog follows each drop of entries by retention. After a failure, the next drop tries again.
-func (s *Store) recordDroppedLog() {
-	s.backfill.mutex.Lock()
-	isNeeded := s.backfill.copiesOldest && !s.backfill.hasDroppedLog.Load()
-	s.backfill.mutex.Unlock()
-	if !isNeeded {
+// recordDroppedLog follows each drop of entries at the retention limit limitBytes.
+func (s *Store) recordDroppedLog(limitBytes int64) {
+	state := &s.backfill
+	state.mutex.Lock()
+	isVoter := state.copiesOldest
+	state.mutex.Unlock()
+	cause, otherCause := dropCauseRetention, dropCauseDiskSpace
+	if limitBytes < s.retentionBytes {
+		cause, otherCause = otherCause, cause
+	}
+	state.dropMutex.Lock()
+	defer state.dropMutex.Unlock()
+	if !isVoter || state.savedDropCause == cause {
 		return
 	}
-	if err := disk.ReplaceFile(s.directory.FS, s.getDroppedLogPath(), nil); err != nil {
-		s.logger.Debug("cannot record that retention has dropped entries", "error", err)
+	state.dropCause.Store(cause)
+	state.savedDropCause = ""
+	removeErr := s.directory.FS.Remove(s.getDroppedLogPath(otherCause))
+	if errors.Is(removeErr, fs.ErrNotExist) {
+		removeErr = nil
+	}
+	if err := errors.Join(removeErr, disk.ReplaceFile(s.directory.FS, s.getDroppedLogPath(cause), nil)); err != nil {
+		s.logger.Debug("cannot record that retention has dropped entries; the next drop tries again", "error", err)
 		return
 	}
-	s.backfill.hasDroppedLog.Store(true)
+	state.savedDropCause = cause
 }
+
+// MarkBeyondRetention sets Retention.HasDroppedLog on a voter that lacks the oldest
+// entries because of the configured retention, although it has not dropped them itself.
+func (s *Store) MarkBeyondRetention() { s.recordDroppedLog(s.retentionBytes) }

@@ -30,8 +30,11 @@ type Gap struct {
 type backfillState struct {
 	// limitBytes is the latest measured retention limit. A measurement takes engineMutex, so its holders read this.
 	limitBytes atomic.Int64
-	// hasDroppedLog is Retention.HasDroppedLog, the only field that is also on disk.
-	hasDroppedLog atomic.Bool
+	// dropCause holds a dropCause, and is the only field that is also on disk.
+	dropCause atomic.Value
+
+	dropMutex      sync.Mutex // guards savedDropCause and its files
+	savedDropCause dropCause
 
 	mutex        sync.Mutex // guards the fields below
 	isEnabled    bool
@@ -117,14 +120,20 @@ type Retention struct {
 	ConfiguredBytes int64
 	// LimitBytes is ConfiguredBytes, or less if the disk has no space for that.
 	LimitBytes int64
-	// HasDroppedLog means that the log has exceeded these limits or earlier ones, and lost its oldest entries.
+	// HasDroppedLog means that the log last lost its oldest entries to ConfiguredBytes, or to an earlier value of it.
 	HasDroppedLog bool
 }
 
 // GetRetention returns the current limits of the log's size.
 func (s *Store) GetRetention() Retention {
 	limit, _ := s.getRetentionLimits()
-	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: s.backfill.hasDroppedLog.Load()}
+	hasDroppedLog := s.backfill.dropCause.Load() == dropCauseRetention
+	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: hasDroppedLog}
+}
+
+// HasDroppedForDiskSpace reports whether a voter's log last lost its oldest entries to a lack of disk space.
+func (s *Store) HasDroppedForDiskSpace() bool {
+	return s.backfill.dropCause.Load() == dropCauseDiskSpace
 }
 
 // HasBudgetBeyond reports whether a node with r would copy more log after it has all that other allows.
@@ -165,6 +174,10 @@ func (s *Store) trimHistory(limit int64) error {
 	s.followLimit(limit)
 	maxBytes := limit - s.log.Size()
 	if s.log.GetHistoryBytes() <= maxBytes {
+		// The backfill stops short of the limit, so a voter with a new disk may have nothing to drop.
+		if limit == s.retentionBytes && s.getBudget(limit) <= limit/minBudgetShare && s.ListRanges()[0].AfterIndex > 0 {
+			s.MarkBeyondRetention()
+		}
 		return nil
 	}
 	s.backfill.mutex.Lock()
@@ -174,7 +187,7 @@ func (s *Store) trimHistory(limit int64) error {
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
 	}
-	defer s.recordDroppedLog()
+	defer s.recordDroppedLog(limit)
 	return s.log.TrimHistory(maxBytes)
 }
 

@@ -188,7 +188,7 @@ func (s *Store) freeSpace(ctx context.Context) error {
 	if through = min(through, s.engine.GetStatistics().ReleasedIndex); through < segments[0].LastIndex {
 		return nil
 	}
-	defer s.recordDroppedLog()
+	defer s.recordDroppedLog(limit)
 	return s.log.Compact(through)
 }
 
