@@ -3,6 +3,7 @@ package backfill
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -25,6 +26,8 @@ type Guard struct {
 	store     *store.Store
 	filler    *Filler
 	latest    atomic.Pointer[guardResult]
+	// longestLogs maps the key of a voter to the result of its latest SurveyRemovedVoter.
+	longestLogs sync.Map
 }
 
 type guardResult struct {
@@ -62,4 +65,40 @@ func (g *Guard) SurveyVoters(ctx context.Context, voters []identity.Key) {
 func (g *Guard) IsComplete(voter identity.Key) bool {
 	result := g.latest.Load()
 	return result != nil && time.Since(result.time) < guardLifetime && slices.Contains(result.complete, voter)
+}
+
+// SurveyRemovedVoter compares the log of the voter removed with those of the voters remaining.
+func (g *Guard) SurveyRemovedVoter(ctx context.Context, removed identity.Key, remaining []identity.Key) {
+	g.longestLogs.Store(removed, g.isLogLonger(ctx, removed, remaining))
+}
+
+// HasLongestLog reports whether the latest SurveyRemovedVoter of voter found no complete voter with as much log.
+func (g *Guard) HasLongestLog(voter identity.Key) bool {
+	result, _ := g.longestLogs.Load(voter)
+	isLongest, _ := result.(bool)
+	return isLongest
+}
+
+// isLogLonger reports whether voter answers, and has both older entries and a longer retention than each complete one
+// of others. Logs of equal retention never begin at the same index, so that difference alone does not count.
+func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []identity.Key) bool {
+	ranges := g.store.ListRanges()
+	if slices.Contains(others, g.transport.Self()) && ranges[0].AfterIndex == 0 && g.filler.GetStatus().IsComplete {
+		return false // a dead voter need not delay its removal
+	}
+	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+	defer cancel()
+	// A voter that lags refuses a span that it has not applied, so the span ends where this node's log begins.
+	request := survey{span: span{throughIndex: min(ranges[0].AfterIndex+1, ranges[0].ThroughIndex)}}
+	held := surveySource(ctx, g.transport, voter, request)
+	if len(held.pieces) == 0 {
+		return false
+	}
+	for reply := range surveySources(ctx, g.transport, others, request) {
+		hasOldest := len(reply.pieces) > 0 && reply.pieces[0].afterIndex <= held.pieces[0].afterIndex
+		if reply.isComplete && (hasOldest || !held.retention.HasBudgetBeyond(reply.retention)) {
+			return false
+		}
+	}
+	return true
 }

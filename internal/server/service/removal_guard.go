@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"sync"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -12,10 +13,16 @@ import (
 type RemovalGuard interface {
 	SurveyVoters(ctx context.Context, voters []identity.Key)
 	IsComplete(voter identity.Key) bool
+	SurveyRemovedVoter(ctx context.Context, removed identity.Key, remaining []identity.Key)
+	HasLongestLog(voter identity.Key) bool
 }
 
 func (h voterHealth) IsBackfillComplete(key identity.Key) bool {
 	return h.config.RemovalGuard.IsComplete(key)
+}
+
+func (h voterHealth) HasLongestLog(key identity.Key) bool {
+	return h.config.RemovalGuard.HasLongestLog(key)
 }
 
 // enqueueMemberChange surveys the voters that a removal leaves, because the evaluator cannot wait for them.
@@ -38,7 +45,12 @@ func (s *Service) enqueueMemberChange(write queuedWrite) {
 	}
 	slots := s.limits.adminWaits
 	s.startBlocking(write.ctx, Caller{}, slots, enqueue, func(ctx context.Context) (*protocol.Response, error) {
+		var surveys sync.WaitGroup
+		for _, voter := range kv.ListRemovedVoters(s.Members(), write.Request.MemberChange) {
+			surveys.Go(func() { s.config.RemovalGuard.SurveyRemovedVoter(ctx, voter.Key, keys) })
+		}
 		s.config.RemovalGuard.SurveyVoters(ctx, keys)
+		surveys.Wait()
 		return nil, ctx.Err()
 	})
 }

@@ -26,14 +26,15 @@ var (
 
 // fixture is a leader whose batches the test applies when it chooses.
 type fixture struct {
-	t           testing.TB
-	replica     *storetest.Replica
-	evaluator   *Evaluator
-	unapplied   []*Batch
-	inactive    map[identity.Key]bool
-	backfilling []identity.Key
-	stalled     []identity.Key
-	verifying   []identity.Key
+	t               testing.TB
+	replica         *storetest.Replica
+	evaluator       *Evaluator
+	unapplied       []*Batch
+	inactive        map[identity.Key]bool
+	longestLogVoter identity.Key
+	backfilling     []identity.Key
+	stalled         []identity.Key
+	verifying       []identity.Key
 	// isLinkIncomplete means that the last voter change still lacks signatures.
 	isLinkIncomplete bool
 	signers          []identity.PrivateKey // of the voters that addVoter has added
@@ -69,6 +70,8 @@ func (f *fixture) IsVerifying(key identity.Key) bool { return slices.Contains(f.
 func (f *fixture) IsBackfillComplete(key identity.Key) bool {
 	return !slices.Contains(f.backfilling, key)
 }
+
+func (f *fixture) HasLongestLog(key identity.Key) bool { return key == f.longestLogVoter }
 
 func (f *fixture) GetMaxClusterVersion(key identity.Key) version.Protocol {
 	return f.maxClusterVersions[key]

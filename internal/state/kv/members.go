@@ -25,6 +25,8 @@ type VoterHealth interface {
 	IsCaughtUp(identity.Key) bool
 	// IsBackfillComplete reports whether the voter has just confirmed that it has no older log left to copy.
 	IsBackfillComplete(identity.Key) bool
+	// HasLongestLog reports whether a voter that is about to be removed retains entries that no other voter does.
+	HasLongestLog(identity.Key) bool
 	// GetMaxClusterVersion returns the highest cluster version that the voter accepts, or 0 if that is unknown.
 	GetMaxClusterVersion(identity.Key) version.Protocol
 	// FindVoterLink returns the link of the voter change that made a version of the member list, once it is complete.

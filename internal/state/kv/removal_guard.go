@@ -29,9 +29,19 @@ func ListGuardedVoters(current *membership.List, change *protocol.MemberChange) 
 	return remaining
 }
 
+// ListRemovedVoters returns the voters that change removes, except learners.
+func ListRemovedVoters(current *membership.List, change *protocol.MemberChange) []*membership.Member {
+	return slices.DeleteFunc(current.FilterByRole(membership.RoleVoter), func(voter *membership.Member) bool {
+		return voter.Learner || !slices.Contains(change.Remove, voter.Name)
+	})
+}
+
 // checkBackfill keeps the retained log on a majority of the voters, as Raft does with its newest entries.
 func (e *Evaluator) checkBackfill(change *protocol.MemberChange) error {
 	remaining := ListGuardedVoters(e.members, change)
+	if len(remaining) == 0 {
+		return nil
+	}
 	var incompleteNames []string
 	for _, voter := range remaining {
 		if !e.health.IsBackfillComplete(voter.Key) {
@@ -39,12 +49,24 @@ func (e *Evaluator) checkBackfill(change *protocol.MemberChange) error {
 		}
 	}
 	completeCount := len(remaining) - len(incompleteNames)
-	if len(remaining) == 0 || completeCount > len(remaining)/2 {
-		return nil
+	if completeCount > len(remaining)/2 {
+		return e.checkLongestLog(change)
 	}
 	return fmt.Errorf("the removal could lose appended events: only %d of the remaining %d voters have confirmed "+
 		"that they hold the whole log; run `peerlog wait %s` first, or accept the loss with --force",
 		completeCount, len(remaining), strings.Join(incompleteNames, " "))
+}
+
+// checkLongestLog covers the entries that a complete voter lacks because its retention is shorter.
+func (e *Evaluator) checkLongestLog(change *protocol.MemberChange) error {
+	for _, voter := range ListRemovedVoters(e.members, change) {
+		if e.health.HasLongestLog(voter.Key) {
+			return fmt.Errorf("the removal could lose appended events: no remaining voter has confirmed that it retains "+
+				"as much log as %s; give one as much retention_bytes and disk space and run `peerlog wait` first, "+
+				"or accept the loss with --force", voter.Name)
+		}
+	}
+	return nil
 }
 
 // checkLastHolders refuses to take away the last admin or the last relay. The nodes that depend on a relay could not

@@ -61,3 +61,13 @@ func TestForceDoesNotGiveUpTheQuorum(t *testing.T) {
 	_, err := f.evaluateAs(adminKey, makeMemberChange(protocol.MemberChange{Remove: []string{"voter2"}, Force: true}))
 	require.ErrorContains(t, err, "would lose the quorum")
 }
+
+func TestRemovalOfTheVoterWithTheLongestLogNeedsForce(t *testing.T) {
+	f := newFixture(t)
+	f.longestLogVoter = identity.Key{3}
+	_, err := f.evaluateAs(adminKey, makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}}))
+	require.Equal(t, protocol.CodeMembershipRefused, protocol.GetCode(err))
+	require.ErrorContains(t, err, "as much log as voter3")
+	_, err = f.evaluateAs(adminKey, makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}, Force: true}))
+	require.NoError(t, err)
+}
