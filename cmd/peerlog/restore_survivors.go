@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
@@ -52,6 +53,8 @@ type survivorComparison struct {
 
 	// longest is the running node whose log reaches furthest back, or nil.
 	longest *logEnd
+	// isCompactedOnLongest reports whether that node confirms that it lacks the events of logIndex.
+	isCompactedOnLongest func(logIndex uint64) bool
 	// missing is the part of the log that the survivor lacks.
 	missing backup.MissingEvents
 	// newestMembers is the newest of the survivor's list and those of the running relays.
@@ -113,6 +116,9 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 		if end != nil && end.oldestLogIndex > 0 &&
 			(comparison.longest == nil || end.oldestLogIndex < comparison.longest.oldestLogIndex) {
 			comparison.longest = end
+			comparison.isCompactedOnLongest = func(logIndex uint64) bool {
+				return isCompactedOnNode(ctx, clientConfig, others[index].Key, logIndex)
+			}
 		}
 		if end != nil && !end.isLowerBound {
 			comparison.Compared = append(comparison.Compared, end.nodeName)
@@ -131,13 +137,47 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 // checkNoOlderEvents fails if a running node reaches back into a part of the log that the survivor lacks,
 // unless restored covers that part.
 func (c *survivorComparison) checkNoOlderEvents(restored *backup.EventSummary) error {
-	if c == nil || c.longest == nil || c.missing.IsCoveredBy(restored, c.longest.oldestLogIndex) {
+	if c == nil || c.longest == nil {
+		return nil
+	}
+	if c.missing.IsCoveredBy(restored, c.longest.oldestLogIndex) && !c.mayHoldGap(restored.Ranges) {
 		return nil
 	}
 	return fmt.Errorf("this node has the newest log, but lacks events up to log index %d, "+
 		"and the log of %s begins at %d. Stop %[2]s, save its events with `peerlog backup --from-node CONFIG FILE` "+
 		"on its machine, and pass that file as --events-from, or pass --ignore-other-survivors to lose them",
 		c.missing.LastIndex, c.longest.nodeName, c.longest.oldestLogIndex)
+}
+
+// mayHoldGap reports whether the longest log may have either end of a gap between ranges.
+// The ranges alone do not tell such a gap from the log indexes that an earlier restore has skipped.
+func (c *survivorComparison) mayHoldGap(ranges []backup.IndexRange) bool {
+	for index := 1; index < len(ranges); index++ {
+		first, last := max(ranges[index-1].Last+1, c.longest.oldestLogIndex), ranges[index].First-1
+		if first <= min(last, c.missing.LastIndex) && (!c.isCompactedOnLongest(first) || !c.isCompactedOnLongest(last)) {
+			return true
+		}
+	}
+	return false
+}
+
+// isCompactedOnNode reports whether the node with key refuses a watch of the events of logIndex as compacted.
+func isCompactedOnNode(ctx context.Context, config client.Config, key identity.Key, logIndex uint64) bool {
+	keyed, _, err := startClientTransport(config)
+	if err != nil {
+		return false
+	}
+	defer keyed.Close()
+	ctx, cancel := context.WithTimeout(ctx, memberQueryTimeout)
+	defer cancel()
+	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
+	defer requester.Close()
+	request := &protocol.WatchRequest{
+		KeyRange: protocol.NewPrefixRange(nil), StartIndex: logIndex, EndIndex: logIndex,
+		IncludeEvents: true, OmitPuts: true, OmitDeletes: true,
+	}
+	err = requester.OnNode(key).Watch(ctx, request, func(*protocol.WatchResponse) error { return nil })
+	return protocol.GetCode(err) == protocol.CodeCompacted
 }
 
 // checkNoNewerRelayMembers fails if a running relay has a newer member list than used.

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -160,4 +161,38 @@ func TestRestoreRefusesAFileWithOnlySomeOlderEvents(t *testing.T) {
 
 	c.requireFailure(exitFailure, "the log of voter-1 begins at 2",
 		"restore", "--from-node", follower.ConfigPath, "--events-from", file, "--dir", filepath.Join(directory, "restored"))
+}
+
+func TestRestoreRefusesAGapThatBeginsBeforeTheLastRestore(t *testing.T) {
+	c, directory := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1}), t.TempDir()
+	file, restored := filepath.Join(directory, "file.backup"), filepath.Join(directory, "restored")
+	for range 3 {
+		c.run(0, "log", "append", "job", "done")
+	}
+	c.run(0, "backup", file)
+	stopNodes(t, c.cluster)
+	var result restoreResult
+	c.runJSON(0, &result, "restore", "--from", file, "--keep-backup-members", "--dir", restored)
+	c.configPath, _ = startRestoredCluster(t, restored, c.cluster, c.cluster.FilterByRole(membership.RoleVoter))
+	followers := c.cluster.FilterByRole(membership.RoleFollower)
+	_, stopFollower := startRestoredCluster(t, restored, c.cluster, followers)
+	c.run(0, "wait", followers[0].Name)
+	stopFollower()
+
+	checkSurvivor := func(survivor *backup.Replica, config *node.Config) error {
+		comparison, err := compareSurvivors(t.Context(), config, survivor)
+		require.NoError(t, err)
+		checkRanges := func(ranges ...backup.IndexRange) error {
+			ranges = append(ranges, backup.IndexRange{First: result.LogIndex, Last: result.LogIndex})
+			return comparison.checkNoOlderEvents(&backup.EventSummary{Ranges: ranges})
+		}
+		const expected = "the log of voter-1 begins at 2"
+		require.NoError(t, checkRanges(backup.IndexRange{First: 2, Last: 4}))
+		require.ErrorContains(t, checkRanges(backup.IndexRange{First: 2, Last: 3}), expected)
+		err = checkRanges(backup.IndexRange{First: 2, Last: 2}, backup.IndexRange{First: 4, Last: 4})
+		require.ErrorContains(t, err, expected)
+		return nil
+	}
+	_, err := useStoppedNode(node.GetConfigPath(restored, &followers[0].Member), checkSurvivor)
+	require.NoError(t, err)
 }
