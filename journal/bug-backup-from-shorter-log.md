@@ -8,7 +8,7 @@
 
 **Cost.** A voter may scan its log although `--node` names a follower. A silent voter delays a backup by 2 s.
 
-**Limit.** If the nodes with longer logs are silent or refuse, the events come from a shorter one. The command prints the range.
+**Limit.** If the nodes with longer logs are silent, or are followers that refuse, the events come from a shorter one. The command prints the range.
 
 **Test.** `TestEventSourcesAreSortedByOldestIndex` covers only the order. The tester's case was repeated by hand.
 

@@ -11,8 +11,7 @@ restore had skipped.
 The first fix accepted every gap in the middle of a file of a restored cluster. The file of a follower that had been offline beyond the voters' retention
 then lost events. A gap that begins after the entries of the last restore is now refused (`TestGapAfterARestoreDoesNotCoverMissingEvents`).
 
-**Limit.** The check cannot tell a gap that begins before the last restore from skipped indexes, and accepts it. That needs `backup --local`
-or `--from-node` on a node that has copied only some of the events from before that restore. It was not reproduced.
+A gap that begins before the last restore needed [another fix](bug-events-from-gap-before-restore.md).
 
 **Test.** `TestRestoreRefusesAFileWithOnlySomeOlderEvents`, `TestMissingEventsMustBeCoveredFromTheFirstIndex` and
 `TestIndexesThatARestoreSkippedAreNotMissingEvents`.

@@ -1,12 +1,18 @@
-# The only voter with the oldest events can be removed after the other disks were full
+# The only voter with the oldest events could be removed after the other disks were full
 
-**Found by** an independent model tester. The bug is open, and no fix has been tried.
+**Found by** an independent model tester.
 
 **How it showed.** Three voters had equal settings, and one was stopped. Another program filled the other two disks for 7 s, so those voters dropped 182 of 600 entries.
-Both reported a complete log 12 or 40 s after the space was back. `backup` then exited with 0, and so did `member remove` of the stopped voter, without `--force` (6 of 6 runs).
-If that voter kept running, or returned first, the others copied everything back.
+Both reported a complete log after the space was back. `backup` then exited with 0, and so did `member remove` of the stopped voter (6 of 6 runs).
 
-**Cause**, from reading the code. The backfill's `isDroppedByRetention` gives up the oldest gap once half of the voters have `HasDroppedLog`. A drop under disk pressure
-sets that flag too, and it stays set. A build from before that rule accepted the removal in 4 of 6 runs, so the rule is not the only cause. The other is not known.
+**Cause.** A drop on a full disk counted as [a drop by retention](bug-raised-retention-blocks-removal.md). A voter also took a complete peer as proof that the entries
+were beyond retention, although that peer had not yet noticed its free space. The peer then took the first voter as proof in turn.
 
-**Test.** The case `removal_after_full_disks` is expected to fail. The same rule refuses too much in [another bug](bug-dead-voter-after-new-disk.md), so run both cases after a fix.
+**Fix.** A voter records whether `retention_bytes` or its disk caused its last drop, and tells its peers only of the first kind. After the second kind, it waits for
+a silent voter once it has space again, unless a peer has dropped the entries at an equal or higher `retention_bytes`.
+
+**Cost.** A second empty file. A backup and the removal of a dead voter are refused in that state, until the removal is forced or the log has reached its limit again.
+
+**Limit.** The disk is [part of the retention limit](../docs/storage.md#retention). A voter therefore waits for nothing until that limit has grown by a quarter, or it restarts with space.
+
+**Test.** `TestFullDisksDoNotHideASilentHolder` in `internal/replication/backfill`.

@@ -19,6 +19,8 @@ type Status struct {
 	Source identity.Key `json:"source,omitzero"`
 	// ReceivedBytes counts since the start of the process.
 	ReceivedBytes int64 `json:"received_bytes"`
+	// RetentionLimitBytes is retention_bytes, or less if the disk has no space for that.
+	RetentionLimitBytes int64 `json:"retention_limit_bytes,omitempty"`
 	// Error says why the latest attempt failed.
 	Error string `json:"error,omitempty"`
 }
@@ -48,6 +50,7 @@ func (f *Filler) updateProgress(update func(*progress)) {
 func (f *Filler) GetStatus() Status {
 	current := f.progress.Load()
 	status := Status{GapCount: current.gapCount, Source: current.source, ReceivedBytes: f.receivedBytes.Load()}
+	status.RetentionLimitBytes = f.config.Store.GetLastRetentionLimit()
 	select {
 	case <-current.changed:
 	default:

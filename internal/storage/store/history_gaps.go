@@ -131,6 +131,9 @@ func (s *Store) GetRetention() Retention {
 	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: hasDroppedLog}
 }
 
+// GetLastRetentionLimit returns the latest measured Retention.LimitBytes. It does not wait for an install.
+func (s *Store) GetLastRetentionLimit() int64 { return s.backfill.limitBytes.Load() }
+
 // HasDroppedForDiskSpace reports whether a voter's log last lost its oldest entries to a lack of disk space.
 func (s *Store) HasDroppedForDiskSpace() bool {
 	return s.backfill.dropCause.Load() == dropCauseDiskSpace
