@@ -13,6 +13,8 @@ import (
 type Status struct {
 	// IsComplete means that the node has nothing left to copy, except what a majority of voters withholds.
 	IsComplete bool `json:"complete"`
+	// IsWithheld means that other voters may hold a gap, but cannot send it yet.
+	IsWithheld bool `json:"withheld,omitempty"`
 	// GapCount counts the missing ranges, including the one before a voter's oldest entry.
 	GapCount int `json:"gap_count"`
 	// Source is the peer that the node copies from, or zero.
@@ -50,7 +52,7 @@ func (f *Filler) updateProgress(update func(*progress)) {
 func (f *Filler) GetStatus() Status {
 	current := f.progress.Load()
 	status := Status{GapCount: current.gapCount, Source: current.source, ReceivedBytes: f.receivedBytes.Load()}
-	status.RetentionLimitBytes = f.config.Store.GetLastRetentionLimit()
+	status.RetentionLimitBytes, status.IsWithheld = f.config.Store.GetLastRetentionLimit(), current.withheld != nil
 	select {
 	case <-current.changed:
 	default:

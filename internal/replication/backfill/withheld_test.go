@@ -65,6 +65,7 @@ func TestGapThatOnlyReleasedVotersHoldIsNotTakenForLost(t *testing.T) {
 		last.startReleased()
 		c.startNodes(second)
 		second.waitUntilComplete(time.Second) // a majority has the log, so the upgrade may go on
+		require.True(t, second.filler.GetStatus().IsWithheld)
 		require.ErrorContains(t, second.GetWithheldError(), "voter-0, voter-2")
 
 		first.stop()
