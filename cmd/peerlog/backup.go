@@ -23,10 +23,12 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 type backupOptions struct {
@@ -156,7 +158,12 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 			request.EventSources = listEventSources(response.Members, source)
 		}
 		if !options.isLocal {
-			statuses, waitErr := waitForSalvages(ctx, requester, request.EventSources)
+			statuses, waitErr := waitForSalvages(ctx, func() map[identity.Key]node.Status {
+				return querySourceStatuses(ctx, requester, request.EventSources)
+			})
+			if waitErr == nil {
+				request.EventSources, waitErr = excludeShorterLogs(request.EventSources, statuses)
+			}
 			if waitErr != nil {
 				return waitErr
 			}
@@ -224,13 +231,13 @@ const oldestIndexTimeout = 2 * time.Second
 // which may have the only copy of some events. That voter then refuses to send events until it has copied the damaged
 // entries from a peer, which gets gapTimeout.
 func waitForSalvages(
-	ctx context.Context, requester *rpc.Client, nodes []identity.Key,
+	ctx context.Context, queryStatuses func() map[identity.Key]node.Status,
 ) (map[identity.Key]node.Status, error) {
 	const salvageTimeout, gapTimeout, pollInterval = time.Minute, 5 * time.Second, 200 * time.Millisecond
 	gapDeadline := time.Now().Add(gapTimeout)
 	isSalvaging := func(status node.Status) bool { return status.IsReady && status.IsSalvagePending }
 	for deadline := time.Now().Add(salvageTimeout); time.Now().Before(deadline); {
-		statuses := querySourceStatuses(ctx, requester, nodes)
+		statuses := queryStatuses()
 		if slices.ContainsFunc(slices.Collect(maps.Values(statuses)), isSalvaging) {
 			gapDeadline = time.Now().Add(gapTimeout)
 		} else if !hasLongerIncompleteLog(statuses) || time.Now().After(gapDeadline) {
@@ -244,16 +251,90 @@ func waitForSalvages(
 		"Try again later, or pass --no-events", salvageTimeout)
 }
 
-// hasLongerIncompleteLog reports whether the log of a ready voter begins before that of every complete voter.
+// hasLongerIncompleteLog reports whether no node that is ready and complete has the log that findRequiredLog returns.
 func hasLongerIncompleteLog(statuses map[identity.Key]node.Status) bool {
-	_, votersOldestIndex := getOldestIndexes(statuses)
+	_, requiredIndex := findRequiredLog(statuses)
 	for _, status := range statuses {
-		isLonger := status.OldestLogIndex > 0 && status.OldestLogIndex < votersOldestIndex
-		if isLonger && status.IsReady && status.Role == membership.RoleVoter {
-			return true
+		if canSendEvents(status) && status.OldestLogIndex <= requiredIndex {
+			return false
 		}
 	}
-	return false
+	return requiredIndex > 0
+}
+
+func canSendEvents(status node.Status) bool {
+	return status.IsReady && status.OldestLogIndex > 0 && hasCompleteLog(status)
+}
+
+func hasCompleteLog(status node.Status) bool {
+	return status.Backfill != nil && status.Backfill.IsComplete && !status.Backfill.IsWithheld
+}
+
+// findRequiredLog returns the log index that the events of a backup must reach back to, and the voter that retains it.
+// The index is 0 if no voter of protocol version 2 has answered.
+func findRequiredLog(statuses map[identity.Key]node.Status) (voterName string, requiredIndex uint64) {
+	voters := slices.DeleteFunc(slices.Collect(maps.Values(statuses)), func(status node.Status) bool {
+		return status.Role != membership.RoleVoter || status.Backfill == nil
+	})
+	for _, voter := range voters {
+		oldestIndex := voter.OldestLogIndex
+		if oldestIndex == 0 || voter.IsSalvagePending { // the start of its log is not known yet
+			oldestIndex = record.InitialLogIndex + 1
+		}
+		// A voter that lags has entries that are beyond retention. It must not block every backup.
+		for _, other := range voters {
+			if canSendEvents(other) && !hasLongerRetention(voter, other) {
+				oldestIndex = max(oldestIndex, other.OldestLogIndex)
+			}
+		}
+		if requiredIndex == 0 || oldestIndex < requiredIndex {
+			voterName, requiredIndex = voter.Name, oldestIndex
+		}
+	}
+	return voterName, requiredIndex
+}
+
+// hasLongerRetention also returns true if either voter is of a build that does not report its limit.
+func hasLongerRetention(voter, other node.Status) bool {
+	retention := store.Retention{LimitBytes: voter.Backfill.RetentionLimitBytes}
+	otherRetention := store.Retention{LimitBytes: other.Backfill.RetentionLimitBytes}
+	return retention.LimitBytes == 0 || retention.HasBudgetBeyond(otherRetention)
+}
+
+// findLargerReleasedLog returns the name of a voter of protocol version 1 with more log than source can retain, or "".
+// Such a voter reports only the size of its log, which can exceed an equal limit until its next cleaning.
+func findLargerReleasedLog(source node.Status, statuses map[identity.Key]node.Status) string {
+	if source.Backfill == nil || source.OldestLogIndex <= record.InitialLogIndex+1 {
+		return ""
+	}
+	limitBytes := source.Backfill.RetentionLimitBytes
+	for _, status := range statuses {
+		isReleasedVoter := status.Role == membership.RoleVoter && status.Backfill == nil
+		if isReleasedVoter && limitBytes > 0 && status.LogBytes-limitBytes > limitBytes/4 {
+			return status.Name
+		}
+	}
+	return ""
+}
+
+// excludeShorterLogs returns those of nodes that have the oldest entries that the voters retain, and fails if none has.
+func excludeShorterLogs(nodes []identity.Key, statuses map[identity.Key]node.Status) ([]identity.Key, error) {
+	if len(nodes) == 0 {
+		return nil, nil
+	}
+	voterName, requiredIndex := findRequiredLog(statuses)
+	nodes = slices.DeleteFunc(nodes, func(key identity.Key) bool {
+		if releasedName := findLargerReleasedLog(statuses[key], statuses); releasedName != "" {
+			voterName = releasedName
+			return true
+		}
+		return requiredIndex > 0 && cmp.Or(statuses[key].OldestLogIndex, math.MaxUint64) > requiredIndex
+	})
+	if len(nodes) == 0 {
+		return nil, fmt.Errorf("%w: %s may have the oldest ones, and is not ready or runs protocol version 1\n"+
+			"Try again later, or pass --no-events", backup.ErrNoEventSource, voterName)
+	}
+	return nodes, nil
 }
 
 // querySourceStatuses returns the status of each of nodes that answers within oldestIndexTimeout.
@@ -288,7 +369,7 @@ func getOldestIndexes(
 	indexes = map[identity.Key]uint64{}
 	for key, status := range statuses {
 		indexes[key] = status.OldestLogIndex
-		if status.Role == membership.RoleVoter && status.Backfill != nil && status.Backfill.IsComplete {
+		if status.Role == membership.RoleVoter && hasCompleteLog(status) {
 			votersOldestIndex = min(cmp.Or(votersOldestIndex, status.OldestLogIndex), status.OldestLogIndex)
 		}
 	}

@@ -54,5 +54,5 @@ func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
 	require.True(t, isDetected(makeStatus(2, false)))
 	require.False(t, isDetected(makeStatus(2, true)))
 	require.False(t, isDetected(makeStatus(500, false)))
-	require.False(t, isDetected(makeStatus(0, false)))
+	require.True(t, isDetected(makeStatus(0, false)))
 }
