@@ -8,9 +8,10 @@ The command took its oldest index for that of all voters, and the follower reach
 
 **Fix.** The status has the field `backfill.withheld`, and the command does not count such a voter as complete.
 
-A follower with a short retention had the same effect, because a voter of the first release reports no oldest index.
-A node that lacks the start of the log is now no source if such a voter's log exceeds the node's retention limit by a quarter.
+That tester found that a follower with a short retention had the same effect, because a voter of the first release reports no oldest index.
+A node that lacks the start of the log is now no source while no voter is upgraded, or if such a voter's log exceeds the node's retention limit by a quarter.
 
 **Cost.** Such a backup fails until a voter with the whole log is upgraded.
 
-**Tests.** `TestVoterWithAWithheldGapDoesNotSetTheVotersOldestIndex` and `TestFollowerWithLessRetentionThanAReleasedVoterIsNoEventSource` in `cmd/peerlog`.
+**Tests.** `TestVoterWithAWithheldGapDoesNotSetTheVotersOldestIndex`, `TestFollowerNeedsTheWholeLogUntilAVoterIsUpgraded`
+and `TestNodeWithLessRetentionThanAReleasedVoterIsNoEventSource` in `cmd/peerlog`.

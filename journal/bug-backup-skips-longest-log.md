@@ -2,6 +2,7 @@
 
 **Found by** the model that fixed [the backup during a salvage](bug-backup-during-salvage.md), from the code. On real processes, the voter with the longest retention
 restarted while it was cut off from the others. `backup` exited with 0, and held no event.
+An independent model tester got 1 of 51 events from a follower with a short retention, while every voter refused.
 
 **Cause.** The command asked the longest log first, and took the next one after any refusal.
 

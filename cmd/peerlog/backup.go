@@ -328,7 +328,10 @@ func excludeShorterLogs(nodes []identity.Key, statuses map[identity.Key]node.Sta
 			voterName = releasedName
 			return true
 		}
-		return requiredIndex > 0 && cmp.Or(statuses[key].OldestLogIndex, math.MaxUint64) > requiredIndex
+		if requiredIndex == 0 { // nothing shows that the voters lack what this follower lacks
+			return statuses[key].OldestLogIndex > record.InitialLogIndex+1
+		}
+		return cmp.Or(statuses[key].OldestLogIndex, math.MaxUint64) > requiredIndex
 	})
 	if len(nodes) == 0 {
 		return nil, fmt.Errorf("%w: %s may have the oldest ones, and is not ready or runs protocol version 1\n"+

@@ -77,12 +77,21 @@ func TestVoterWithAWithheldGapDoesNotSetTheVotersOldestIndex(t *testing.T) {
 	}
 }
 
-func TestFollowerWithLessRetentionThanAReleasedVoterIsNoEventSource(t *testing.T) {
-	follower := makeVoterStatus(500, 1000, true)
-	follower.Role = membership.RoleFollower
+func TestNodeWithLessRetentionThanAReleasedVoterIsNoEventSource(t *testing.T) {
+	upgraded := makeVoterStatus(500, 1000, true)
 	for logBytes, expected := range map[int64]error{1100: nil, 2000: backup.ErrNoEventSource} {
 		released := node.Status{Name: "voter-1", Role: membership.RoleVoter, LogBytes: logBytes}
-		_, err := excludeShorterLogs([]identity.Key{{1}}, map[identity.Key]node.Status{{1}: follower, {2}: released})
+		_, err := excludeShorterLogs([]identity.Key{{1}}, map[identity.Key]node.Status{{1}: upgraded, {2}: released})
 		require.ErrorIs(t, err, expected)
+	}
+}
+
+func TestFollowerNeedsTheWholeLogUntilAVoterIsUpgraded(t *testing.T) {
+	for oldestIndex, expected := range map[uint64][]identity.Key{2: {{1}, {2}}, 500: {{2}}} {
+		sources, err := excludeShorterLogs([]identity.Key{{1}, {2}}, map[identity.Key]node.Status{
+			{1}: {Role: membership.RoleFollower, OldestLogIndex: oldestIndex}, {2}: {Role: membership.RoleVoter},
+		})
+		require.NoError(t, err)
+		require.Equal(t, expected, sources)
 	}
 }
