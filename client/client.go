@@ -37,7 +37,7 @@ import (
 type Client struct {
 	transport *transport.Transport
 	rpc       *rpc.Client
-	spare     spareConnection
+	spare     *rpc.Spare
 	fenceFile string // empty without Config.SharesWriteFence
 
 	ctx    context.Context // ends in Close
@@ -107,7 +107,7 @@ func New(config Config) (*Client, error) {
 	}
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
 	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFile: fenceFile}
-	c.spare.config, c.spare.seeds = transportConfig, rpcConfig.Seeds
+	c.spare = rpc.NewSpare(c.rpc)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }
@@ -133,7 +133,7 @@ func (c *Client) Close() error {
 	c.mutex.Unlock()
 	c.rpc.Close()
 	c.goroutines.Wait()
-	return errors.Join(c.saveFence(), c.spare.close(), c.transport.Close())
+	return errors.Join(c.saveFence(), c.spare.Close(), c.transport.Close())
 }
 
 // startGoroutine runs task, which must end with c.ctx, unless the client is closed.

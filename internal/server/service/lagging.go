@@ -81,18 +81,6 @@ func raiseIndex(index *atomic.Uint64, minimum uint64) {
 	}
 }
 
-// getMinLocalIndex returns the log index that a local read of caller must reflect. The reads of a node never go
-// backwards, so that covers each read that it has forwarded, in a minority too.
-func (s *Service) getMinLocalIndex(caller Caller) (minIndex uint64) {
-	if index := s.forwardedReadIndex.Load(); index != 0 && index > s.GetLogIndex() {
-		minIndex = index
-	}
-	if caller.Forward {
-		minIndex = max(minIndex, s.getUnappliedIndex())
-	}
-	return minIndex
-}
-
 func (s *Service) isLagging() bool { return s.config.IsLagging != nil && s.config.IsLagging() }
 
 // getUnappliedIndex returns the log index that MakeVisible has promised, or 0 if the store has reached it.
@@ -105,8 +93,15 @@ func (s *Service) getUnappliedIndex() uint64 {
 }
 
 // GetPromisedIndex returns the highest log index that this node has shown to a forwarding caller, or 0 if the store
-// has reached it. A watch with no start index must begin after it.
-func (s *Service) GetPromisedIndex() uint64 { return s.getMinLocalIndex(Caller{Forward: true}) }
+// has reached it. A watch with no start index must begin after it. The reads of a node never go backwards,
+// so every local read must reflect it, in a minority too.
+func (s *Service) GetPromisedIndex() uint64 {
+	promisedIndex := s.getUnappliedIndex()
+	if index := s.forwardedReadIndex.Load(); index > promisedIndex && index > s.GetLogIndex() {
+		return index
+	}
+	return promisedIndex
+}
 
 // shouldForwardRead reports whether another voter should serve request, a read of a forwarding caller.
 func (s *Service) shouldForwardRead(request *protocol.Request) bool {
@@ -139,6 +134,10 @@ func (s *Service) forward(
 ) {
 	forwarded := *request
 	forwarded.Origin = protocol.Origin{Forwarded: true, Key: caller.Key}
+	if s.spare != nil && request.Kind == protocol.KindRenewLease && request.ID.Name == "" {
+		s.spare.SubmitRenewal(ctx, forwarded, done)
+		return
+	}
 	if request.ID.Name == "" {
 		s.forwarder.Submit(ctx, &forwarded, done)
 		return

@@ -22,6 +22,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/format/voterchain"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/state/lock"
@@ -102,6 +103,7 @@ type Config struct {
 // Service executes requests on one node.
 type Service struct {
 	forwarder Forwarder
+	spare     *rpc.Spare // nil on a voter
 	fence     fenceTracker
 	config    Config
 	hub       *watch.Hub
@@ -150,6 +152,9 @@ func New(config Config) *Service {
 	s.registerReadMetrics()
 	s.forwarder = config.NewForwarder(s)
 	s.fence.forwarder = s.forwarder
+	if client, isRemote := s.forwarder.(*rpc.Client); isRemote && config.Consensus == nil {
+		s.spare = rpc.NewSpare(client)
+	}
 	return s
 }
 
@@ -161,6 +166,9 @@ func (s *Service) Close() {
 	s.mutex.Unlock()
 	if s.proposer != nil {
 		s.proposer.close()
+	}
+	if s.spare != nil {
+		s.spare.Close()
 	}
 	s.hub.Close()
 	s.blocking.Wait()
@@ -196,7 +204,8 @@ func (s *Service) HasLeader() bool { return s.config.HasLeader() }
 // goroutine, with a response or a *protocol.Error; done must not block.
 func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error)) {
 	if request.Kind == protocol.KindGetStatus { // works while the node is not ready, and says why
-		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(caller.Key)}, nil)
+		key := cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
+		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(key)}, nil)
 		return
 	}
 	if err := kv.Validate(request, s.config.MaxRequestBytes); err != nil {
@@ -220,7 +229,7 @@ func (s *Service) submitValid(
 		return
 	}
 	if request.Read.Local {
-		request.Read.MinIndex = max(request.Read.MinIndex, s.getMinLocalIndex(caller))
+		request.Read.MinIndex = max(request.Read.MinIndex, s.GetPromisedIndex())
 	}
 	isChangingMembers := s.isChangingMembers() // before the member list is read, or the change could end in between
 	access, err := s.authorize(caller, request)

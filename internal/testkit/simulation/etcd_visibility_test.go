@@ -246,3 +246,26 @@ func TestLeafHonoursCompact(t *testing.T) {
 		requireCompaction()
 	})
 }
+
+func TestNativeLocalReadReflectsAnEtcdWriteOfItsVoter(t *testing.T) {
+	runInThreeSites(t, func(t *testing.T, c *cluster) {
+		slow := exclude(c.listVoters(), c.getLeader())[0]
+		config := c.clientConfig
+		config.Node, config.NodeOnly = slow.name, true
+		reader := c.openClient("reader", "A", config)
+		defer addDiskFault([]*machine{slow}, int64(1200*time.Millisecond), getFixedSyncDelay)()
+		_, err := putThroughEtcd(t.Context(), c.openEtcdConnection(slow), "key")
+		require.NoError(t, err)
+		_, err = reader.Get(t.Context(), "key", client.Local())
+		require.NoError(t, err)
+	})
+}
+
+func TestEtcdCallerWithoutTLSSeesTheStatusOfItsLeaf(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
+		response, err := pb.NewMaintenanceClient(c.openEtcdConnection(leaf)).Status(t.Context(), &pb.StatusRequest{})
+		require.NoError(t, err)
+		require.Empty(t, response.Errors)
+		require.Positive(t, response.RaftIndex)
+	})
+}
