@@ -5,7 +5,7 @@
 // either side changes its address. Callers see none of that. It promises:
 //
 //   - A write applies at most once, however often the client retries it.
-//   - The error of a write matches one of [ErrNotApplied], [ErrUnknownOutcome] and [ErrRequestIDConflict].
+//   - The error of a write matches exactly one of [ErrNotApplied] and [ErrUnknownOutcome].
 //   - A write with an unknown outcome applies before the Client's later writes, or never.
 //   - A request that no node can serve fails after [Config.RetryTimeout].
 //   - Reads are linearizable unless given [Local]. A local read may lag, but
