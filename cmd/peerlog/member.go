@@ -175,9 +175,14 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		if err != nil {
 			return err
 		}
-		if reportPlan(in, "updated", current, diffs, *isDryRun) {
-			_, err = changeMembers(ctx, in, "updated", change)
+		reportPlan(in, diffs, *isDryRun)
+		if *isDryRun {
+			return nil
 		}
+		if len(diffs) == 0 {
+			return finishEmptyPlan(ctx, in, "updated", current, change)
+		}
+		_, err = changeMembers(ctx, in, "updated", change)
 		return err
 	})
 }

@@ -87,8 +87,12 @@ func addMissingMembers(
 			}
 		}
 	}
-	if !reportPlan(in, "added", current, diffs, isDryRun) {
+	reportPlan(in, diffs, isDryRun)
+	if isDryRun {
 		return nil
+	}
+	if len(diffs) == 0 {
+		return finishEmptyPlan(ctx, in, "added", current, client.MemberChange{})
 	}
 	return addMembers(ctx, in, missing, directory)
 }

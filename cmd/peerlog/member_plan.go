@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -70,8 +71,8 @@ func splitMissingMembers(
 	return missing, existing, nil
 }
 
-// reportPlan prints diffs, and reports whether the command must go on to apply them.
-func reportPlan(in *invocation, verb string, current client.MemberList, diffs []membership.Diff, isDryRun bool) bool {
+// reportPlan prints diffs, which are the result of a dry run.
+func reportPlan(in *invocation, diffs []membership.Diff, isDryRun bool) {
 	for _, diff := range diffs {
 		action, name, details := describeMemberDiff(diff)
 		if isDryRun {
@@ -80,10 +81,28 @@ func reportPlan(in *invocation, verb string, current client.MemberList, diffs []
 			fmt.Fprintf(in.command.ErrOrStderr(), "%s %s: %s\n", action, name, details)
 		}
 	}
-	if len(diffs) == 0 && !isDryRun {
-		printChangeSummary(in, verb, 0, current)
+}
+
+// finishEmptyPlan ends a command whose change leaves the members of current as they are. With --request-id it still
+// sends change: if the cluster did not record the ID, a repetition would revert the changes made in between.
+func finishEmptyPlan(
+	ctx context.Context, in *invocation, verb string, current client.MemberList, change client.MemberChange,
+) error {
+	if in.requestID != "" {
+		err := in.runWrite(func(id client.RequestID) error {
+			list, err := in.client.ChangeMembers(ctx, change, id)
+			if err == nil {
+				current = list
+			}
+			return err
+		})
+		// The payload depends on current, so the call that made these changes may have recorded another one.
+		if err != nil && !errors.Is(err, client.ErrRequestIDConflict) {
+			return err
+		}
 	}
-	return len(diffs) > 0 && !isDryRun
+	printChangeSummary(in, verb, 0, current)
+	return nil
 }
 
 // checkGrantsAreStated refuses an entry of the file at path that would remove a grant only by omitting its field.

@@ -119,3 +119,23 @@ func TestCommandsThatChangeNothingFenceAnInterruptedWrite(t *testing.T) {
 		require.Equal(t, []uint64{epoch}, c.listFenceEpochs(), "peerlog %q", arguments)
 	}
 }
+
+func TestMemberCommandWithNoDiffRecordsItsRequestID(t *testing.T) {
+	c, path := startCommandLine(t, devcluster.Options{Voters: 1}), filepath.Join(t.TempDir(), "members.toml")
+	content := fmt.Appendf(nil, `members = [{name = "app", role = "client", key = "%s", write = ["t/"]}]`,
+		identity.GeneratePrivateKey().Public())
+	require.NoError(t, os.WriteFile(path, content, 0o600))
+	c.run(0, "member", "add", "--file", path, "--request-id", "add-1")
+	c.run(0, "member", "add", "--file", path, "--request-id", "add-1")
+	c.run(0, "member", "add", "--file", path, "--request-id", "add-2")
+
+	grant := []string{"member", "update", "app", "--write", "t/", "--request-id", "grant"}
+	c.run(0, grant...)
+	c.run(0, "member", "update", "app", "--clear", "write")
+	c.run(0, grant...)
+	members, _ := c.run(0, "member", "list")
+	require.NotContains(t, members, `write="t/"`)
+
+	c.run(0, "member", "remove", "app")
+	c.requireFailure(exitRequestIDConflict, "add-2", "member", "add", "--file", path, "--request-id", "add-2")
+}
