@@ -19,7 +19,7 @@ import (
 
 const (
 	waitPollInterval = 200 * time.Millisecond
-	// initialMaxPassDuration limits the age of the voters' answers when wait returns.
+	// initialMaxPassDuration limits the age of the answers of voters and followers when wait returns.
 	initialMaxPassDuration = time.Second
 )
 
@@ -81,20 +81,21 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 		readyNames = append(readyNames, member.Name)
 	}
 	waitForReports(ctx, members, in.collectView)
-	if err := recheckVoters(members, waitForMember); err != nil {
+	if err := recheckFullReplicas(members, waitForMember); err != nil {
 		return err
 	}
 	in.printResult(map[string]any{"log_index": logIndex, "nodes": readyNames}, "ready at log index %d: %s", logIndex, strings.Join(readyNames, ", "))
 	return nil
 }
 
-// recheckVoters calls waitForMember for the voters of members until one pass is short, because a voter may fail
-// during the wait for another node. The limit doubles with each pass, so that a slow link also meets it.
-func recheckVoters(members []client.Member, waitForMember func(client.Member) error) error {
+// recheckFullReplicas calls waitForMember for the voters and followers of members until one pass is short, because
+// one may fail during the wait for another node. The limit doubles with each pass, so that a slow link also meets it.
+// Leaves are exempt, because they need not be online at the same time.
+func recheckFullReplicas(members []client.Member, waitForMember func(client.Member) error) error {
 	for maxDuration := initialMaxPassDuration; ; maxDuration *= 2 {
 		startTime := time.Now()
 		for _, member := range members {
-			if member.Role != client.RoleVoter {
+			if !member.Role.IsFullReplica() {
 				continue
 			}
 			if err := waitForMember(member); err != nil {

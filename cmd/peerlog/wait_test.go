@@ -44,11 +44,23 @@ func TestWaitNoticesAVoterThatFailsAfterItsCheck(t *testing.T) {
 func TestRecheckOfVotersEndsOnASlowLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		checkCount := 0
-		require.NoError(t, recheckVoters([]client.Member{{Role: client.RoleVoter}}, func(client.Member) error {
+		require.NoError(t, recheckFullReplicas([]client.Member{{Role: client.RoleVoter}}, func(client.Member) error {
 			checkCount++
 			time.Sleep(3 * initialMaxPassDuration)
 			return nil
 		}))
 		require.Equal(t, 3, checkCount)
+	})
+}
+
+func TestWaitRechecksFollowersButNotLeaves(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := []client.Member{{Role: client.RoleFollower}, {Role: client.RoleLeaf}}
+		var checkedRoles []client.Role
+		require.NoError(t, recheckFullReplicas(members, func(member client.Member) error {
+			checkedRoles = append(checkedRoles, member.Role)
+			return nil
+		}))
+		require.Equal(t, []client.Role{client.RoleFollower}, checkedRoles)
 	})
 }
