@@ -53,6 +53,10 @@ type storedCursor struct {
 }
 
 func (c *Client) loadCursor(ctx context.Context, key string) (*storedCursor, error) {
+	// The last save of an earlier call could otherwise apply after this read, as if another consumer had made it.
+	if err := c.FenceAbandonedWrites(ctx); err != nil {
+		return nil, err
+	}
 	result, err := c.Get(ctx, key)
 	if err != nil && !errors.Is(err, ErrKeyNotFound) {
 		return nil, err
