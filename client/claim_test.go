@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -69,4 +70,18 @@ func TestRepeatedClaimReturnsTheSameJob(t *testing.T) {
 	require.NoError(t, repeated.GetLease().Err())
 	require.NoError(t, first.GetLease().Revoke(ctx))
 	require.ErrorIs(t, claimJob().GetLease().Err(), client.ErrLeaseNotFound)
+}
+
+func TestClaimSkipsAJobWhoseClaimedKeyIsTooLong(t *testing.T) {
+	c, ctx, prefix := openClient(t), t.Context(), newPrefix()
+	queue, claims := prefix+"job/", prefix+"running/"
+	must(c.Put(ctx, queue+strings.Repeat("a", 4096-len(queue)), nil))
+	must(c.Put(ctx, queue+"b", nil))
+	claim, err := c.Claim(ctx, queue, claims, longTTL)
+	require.NoError(t, err)
+	require.Equal(t, queue+"b", claim.JobKey)
+
+	_, err = c.Claim(ctx, queue, claims, longTTL)
+	require.ErrorIs(t, err, client.ErrTooLarge)
+	require.ErrorContains(t, err, queue+"aaa")
 }

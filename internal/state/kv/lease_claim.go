@@ -15,7 +15,7 @@ import (
 // A claim moves a job from its queue to a key of a lease. The end of that lease deletes the key, which would lose the
 // job of a worker that crashed. So the claim also stores the job in a system key, from which it returns to the queue.
 
-// maxSkippedJobs bounds the keys at the front of a queue that a claim skips because their names are claimed.
+// maxSkippedJobs bounds the keys at the front of a queue that a claim skips.
 const maxSkippedJobs = 1024
 
 var userKeysQuery = store.Query{KeysOnly: true}
@@ -68,9 +68,6 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 		return t.run(&protocol.Txn{})
 	}
 	claimed := protocol.KeyRange{Key: claimedKey}
-	if err := ValidateRange(claimed); err != nil {
-		return nil, err
-	}
 	job, _, err := t.source.Get(jobKey, store.Query{})
 	if err != nil {
 		return nil, err
@@ -88,15 +85,21 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 }
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
+// It also skips a job whose claimed key would be too long, and returns that as the error if it finds no other job.
 func (t *txnExecution) findFirstJob(queue, claims []byte) (jobKey, claimedKey []byte, err error) {
-	var visitErr error
+	var visitErr, invalidKeyErr error
 	skippedCount := 0
 	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(job record.KeyValue) bool {
 		candidate := slices.Concat(claims, job.Key[len(queue):])
-		var isClaimed bool
-		isClaimed, visitErr = keyExists(t.source, candidate)
-		if !isClaimed {
-			jobKey, claimedKey = job.Key, candidate
+		isSkipped := true
+		if err := ValidateRange(protocol.KeyRange{Key: candidate}); err == nil {
+			isSkipped, visitErr = keyExists(t.source, candidate)
+		} else if invalidKeyErr == nil {
+			invalidKeyErr = protocol.Errorf(protocol.GetCode(err),
+				"cannot claim the job whose key begins with %.100q under %q: %v", job.Key, claims, err)
+		}
+		if !isSkipped {
+			jobKey, claimedKey, invalidKeyErr = job.Key, candidate, nil
 			return false
 		}
 		if skippedCount++; skippedCount == maxSkippedJobs {
@@ -105,7 +108,7 @@ func (t *txnExecution) findFirstJob(queue, claims []byte) (jobKey, claimedKey []
 		}
 		return visitErr == nil
 	})
-	return jobKey, claimedKey, cmp.Or(err, visitErr)
+	return jobKey, claimedKey, cmp.Or(err, invalidKeyErr, visitErr)
 }
 
 func keyExists(source view, key []byte) (bool, error) {
