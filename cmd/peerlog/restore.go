@@ -158,9 +158,6 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		progress.setStage("looking for the newest member list")
 		restored := memberSource{list: source.Store.Members(), origin: cmp.Or(options.backupPath, options.nodeConfigPath)}
 		newest, err := findNewestMembers(ctx, options, oldClusterID, restored, source.Store.Position())
-		if err == nil && !options.keepsBackupMembers {
-			err = result.Survivors.checkNoNewerRelayMembers(newest)
-		}
 		if err != nil {
 			return result, err
 		}

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -51,7 +52,65 @@ func (o *restoreOptions) checkMemberChoice() error {
 }
 
 // findNewestMembers returns the newest list among restored and those that options lead to.
+// It fails if a running relay has a newer one, unless options accept that.
 func findNewestMembers(
+	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID,
+	restored memberSource, position store.Position,
+) (memberSource, error) {
+	newest, err := findReplicaMembers(ctx, options, clusterID, restored, position)
+	if err != nil || options.keepsBackupMembers {
+		return newest, err
+	}
+	return newest, checkNoNewerRelayMembers(ctx, options, clusterID, newest, restored)
+}
+
+// checkNoNewerRelayMembers fails if a running relay has a newer member list than used.
+// It connects with every available key, because the changes that used lacks may have revoked one of them.
+func checkNoNewerRelayMembers(
+	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID, used, restored memberSource,
+) error {
+	configs, err := options.loadClientConfigs(clusterID)
+	if err != nil {
+		return err
+	}
+	for _, config := range configs {
+		addKnownSeeds(&config, used.list)
+		list, err := queryRelayMembers(ctx, config, used.list)
+		if err != nil {
+			return err
+		}
+		if list.Version() > used.list.Version() {
+			// The changes are relative to restored, because --keep-backup-members selects that list.
+			return newUsageError("a relay has version %d of the member list, and %s has version %d. "+
+				"%s lacks these changes:\n%sList the members in a file and pass it as --members, "+
+				"or pass --keep-backup-members and repeat the changes",
+				list.Version(), used.origin, used.list.Version(), restored.origin, formatMemberDiffs(restored.list, list))
+		}
+	}
+	return ctx.Err()
+}
+
+// loadClientConfigs returns the configurations that can connect to the cluster clusterID:
+// the client's, if it has a valid one, and those of the stopped nodes.
+func (o *restoreOptions) loadClientConfigs(clusterID identity.ClusterID) (configs []client.Config, _ error) {
+	if config, err := loadClientConfig(o.clientConfigPath); err == nil && config.ClusterID == clusterID {
+		configs = append(configs, config)
+	}
+	for _, path := range []string{o.membersNodeConfigPath, o.nodeConfigPath} {
+		if path == "" {
+			continue
+		}
+		config, err := node.LoadConfigWith(path, configfile.ReadEnvironment(&node.Config{}))
+		if err != nil {
+			return nil, err
+		}
+		configs = append(configs, config.GetClientConfig())
+	}
+	return configs, nil
+}
+
+// findReplicaMembers is findNewestMembers without the comparison with the relays.
+func findReplicaMembers(
 	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID,
 	restored memberSource, position store.Position,
 ) (memberSource, error) {

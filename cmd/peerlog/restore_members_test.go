@@ -161,3 +161,24 @@ func TestRestoreDoesNotAdviseAMemberListThatNeverCommitted(t *testing.T) {
 	require.ErrorContains(t, checkNoNewerMembers(1, answers, 0), "depot has the newest member list")
 	require.NoError(t, checkNoNewerMembers(2, answers, 0))
 }
+
+func TestRestoreChecksTheRelaysForEveryMemberSource(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	survivor, relay := c.cluster.FindByName("follower-1"), c.cluster.FindByName("relay-1")
+	file := filepath.Join(t.TempDir(), "file.backup")
+	c.run(0, "backup", file)
+	c.run(0, "wait", survivor.Name)
+	require.NoError(t, survivor.Stop())
+	var list client.MemberList
+	c.runJSON(0, &list, "member", "remove", "client-b")
+	waitForNodeStatus(t, relay, func(status node.Status) bool { return status.MembersVersion == list.Version })
+	c.cluster.FindByName("voter-1").Kill()
+
+	for _, arguments := range [][]string{
+		{"--from-node", survivor.ConfigPath, "--ignore-other-survivors=true"},
+		{"--from", file, "--members-from-node", survivor.ConfigPath},
+	} {
+		arguments = append(arguments, "restore", "--dir", filepath.Join(t.TempDir(), "restored"))
+		require.Contains(t, checkCommand(t, exitUsage, arguments...), "remove client-b")
+	}
+}

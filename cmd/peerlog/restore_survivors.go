@@ -57,8 +57,6 @@ type survivorComparison struct {
 	isCompactedOnLongest func(logIndex uint64) bool
 	// missing is the part of the log that the survivor lacks.
 	missing backup.MissingEvents
-	// newestMembers is the newest of the survivor's list and those of the running relays.
-	newestMembers *membership.List
 }
 
 func (c *survivorComparison) formatReport() string {
@@ -108,7 +106,7 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 	own := logEnd{nodeName: "this node"}
 	own.index, own.term = survivor.Log.Last()
 	newest := own
-	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}, newestMembers: members}
+	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}}
 	for index, end := range ends {
 		if end != nil && compareLogEnds(*end, own) > 0 && compareLogEnds(*end, newest) > 0 {
 			newest = *end
@@ -178,16 +176,6 @@ func isCompactedOnNode(ctx context.Context, config client.Config, key identity.K
 	}
 	err = requester.OnNode(key).Watch(ctx, request, func(*protocol.WatchResponse) error { return nil })
 	return protocol.GetCode(err) == protocol.CodeCompacted
-}
-
-// checkNoNewerRelayMembers fails if a running relay has a newer member list than used.
-func (c *survivorComparison) checkNoNewerRelayMembers(used memberSource) error {
-	if c == nil || c.newestMembers.Version() <= used.list.Version() {
-		return nil
-	}
-	return newUsageError("a relay has version %d of the member list, and %s has version %d, without these changes:\n%s"+
-		"List the members in a file and pass it as --members, or pass --keep-backup-members and repeat the changes",
-		c.newestMembers.Version(), used.origin, used.list.Version(), formatMemberDiffs(used.list, c.newestMembers))
 }
 
 // queryLogEnd returns nil if the node does not answer.
