@@ -6,9 +6,11 @@
 
 **Fix.** A follower or leaf repeats a late renewal through a second transport too. The repetition carries the node's fence, so that an abandoned revocation cannot apply after it.
 
-**Left.** That transport opens only once the link is saturated. Through a relay at 256 kbit/s that took 5 to 8 s, and the lease still expired in 1 of 5 runs.
-Opening it at the first renewal has not been tried.
+My first version opened that transport only when a renewal was late. Through a saturated relay link that took 5 to 8 s, and the lease still expired in 1 of 5 runs.
+It now opens at the node's first renewal, and the lease lasted in 4 of 4 runs, two of them with a TTL of 5 s.
 
-**Cost.** Such a node has a second connection to each voter until it stops, and a goroutine for each pending renewal.
+**Limit.** If the link is already saturated at that first renewal, the handshakes are as slow as before.
+
+**Cost.** A follower or leaf that has renewed a lease keeps a second transport to the voters until it stops, and has a goroutine for each pending renewal.
 
 **Test.** `TestUploadThroughALeafDoesNotCostAnEtcdCallerItsLease` in the simulation.

@@ -16,7 +16,8 @@ const SpareRenewalDelay = 200 * time.Millisecond
 
 // Spare is the second transport of a Client, and opens with its first use. It is safe for concurrent use.
 type Spare struct {
-	primary *Client
+	primary     *Client
+	connectOnce sync.Once
 
 	mutex    sync.Mutex // guards the fields below
 	client   *Client    // nil if it has not opened
@@ -68,6 +69,12 @@ func (s *Spare) SubmitRenewal(ctx context.Context, request protocol.Request, don
 		cancel()
 	}
 	s.primary.Submit(ctx, &request, finishRenewal)
+	// The handshakes can outlast a lease once the link is saturated, so the first renewal is always repeated.
+	s.connectOnce.Do(func() {
+		if client := s.GetClient(); client != nil {
+			client.Submit(client.ctx, &request, func(*protocol.Response, error) {})
+		}
+	})
 	go func() { // the Close of s.primary finishes the first attempt, which ends ctx
 		for {
 			select {

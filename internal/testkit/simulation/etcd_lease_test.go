@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
 func TestUploadThroughALeafDoesNotCostAnEtcdCallerItsLease(t *testing.T) {
@@ -39,5 +41,23 @@ func TestUploadThroughALeafDoesNotCostAnEtcdCallerItsLease(t *testing.T) {
 			time.Sleep(time.Second)
 		}
 		require.NoError(t, <-result)
+	})
+}
+
+func TestLeafKeepsASpareConnectionFromItsFirstRenewal(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
+		leases := pb.NewLeaseClient(c.openEtcdConnection(leaf))
+		granted, err := leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 3600})
+		require.NoError(t, err)
+		renewals, err := leases.LeaseKeepAlive(t.Context())
+		require.NoError(t, err)
+		countIdleSockets := func() (socketCount int) {
+			time.Sleep(3 * time.Minute)
+			c.network.applyToHost(leaf.host, func(network *simnet.Network, _ string) { socketCount = network.CountSockets() })
+			return socketCount
+		}
+		initialCount := countIdleSockets()
+		require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
+		require.Greater(t, countIdleSockets(), initialCount)
 	})
 }
