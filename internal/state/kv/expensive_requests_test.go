@@ -118,3 +118,17 @@ func TestExpensiveRequestsDoBoundedWork(t *testing.T) {
 	require.Greater(t, codeCounts[0], requestCount/10)
 	require.Greater(t, codeCounts[protocol.CodeTooLarge], requestCount/10)
 }
+
+func TestDeletedKeysDoNotSpendTheReadBudget(t *testing.T) {
+	const keyBytes, keyCount = 4000, 3000
+	require.Greater(t, keyBytes*keyCount, maxReadWork*bytesPerWork)
+	f, prefix := newFixture(t), strings.Repeat("k", keyBytes)
+	for number := range keyCount {
+		f.mustEvaluate(makeTxn(makePut(formatNumberedKey(prefix, number), "")))
+		if number%100 == 99 {
+			f.commit()
+		}
+	}
+	response := f.mustEvaluate(makeTxn(makeDelete(protocol.NewPrefixRange([]byte(prefix)))))
+	require.EqualValues(t, keyCount, response.Txn.Results[0].Count)
+}

@@ -268,7 +268,8 @@ func (t *txnExecution) executeDelete(operation *protocol.Operation, result *prot
 	effectBytes := 0
 	err := scanRange(t.source, operation.KeyRange, store.Query{KeysOnly: !operation.PreviousValue}, func(keyValue record.KeyValue) bool {
 		deleted = append(deleted, keyValue)
-		t.evaluator.overlay.work.limit += visitedKeyWork // the limit on changes bounds these keys
+		// The limits on changes bound these keys.
+		t.evaluator.overlay.work.limit += int64(visitedKeyWork + getByteWork(&record.KeyValue{Key: keyValue.Key}))
 		effectBytes += len(keyValue.Key) + keyValueOverhead
 		t.deletedCount++
 		if keyValue.Lease != 0 {
