@@ -291,7 +291,7 @@ func (i *instance) startFrontEnds() error {
 	config, self := &i.config, i.privateKey.Public()
 	maxRequestBytes := config.MaxRequestBytes
 	if maxRequestBytes == 0 && config.Role != membership.RoleVoter { // the leader applies the voters' limit
-		maxRequestBytes = service.GetMaxForwardedBytes(config.getMemoryBytes())
+		maxRequestBytes = protocol.MaxRequestBytesCeiling
 	}
 	i.service = service.New(service.Config{
 		Self: self, Store: i.store, Log: i.log, Replica: i.replica, Consensus: i.consensus, NewForwarder: i.startForwarder,

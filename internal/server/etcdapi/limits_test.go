@@ -22,6 +22,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
@@ -161,4 +162,35 @@ func TestLimits(t *testing.T) {
 		cancel()
 		waitForUse(t, voter, "watches", isZero)
 	})
+}
+
+func TestLeafServesTheLargestValue(t *testing.T) {
+	const valueBytes = protocol.MaxRequestBytesCeiling - 100
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters: 1, Leaves: 1,
+		ConfigureNode: func(member *membership.Member, config *node.Config) {
+			if member.Role == membership.RoleVoter {
+				config.MaxRequestBytes = protocol.MaxRequestBytesCeiling
+			} else {
+				member.Write = []string{"truck/1/"}
+			}
+		},
+	})
+	leaf, ctx := cluster.FindByName("leaf-1"), newContext(t)
+	client, anySize := dial(t, leaf), grpc.MaxCallRecvMsgSize(1<<30)
+	require.NoError(t, client.put(ctx, "truck/1/a", 1_000_000))
+	require.NoError(t, client.put(ctx, "truck/1/b", valueBytes))
+	require.NoError(t, client.put(ctx, "truck/1/c", valueBytes))
+
+	for _, request := range []*pb.RangeRequest{
+		{Key: []byte("truck/1/b")},
+		{Key: []byte("truck/1/"), RangeEnd: []byte("truck/10"), Limit: 2},
+	} {
+		response, err := client.Range(ctx, request, anySize)
+		require.NoError(t, err)
+		require.Equal(t, valueBytes, len(response.Kvs[len(response.Kvs)-1].Value))
+	}
+	_, err := client.Range(ctx, &pb.RangeRequest{Key: []byte("truck/1/"), RangeEnd: []byte("truck/10")}, anySize)
+	require.ErrorContains(t, err, "limit large_response_bytes")
+	waitForUse(t, leaf, "large_response_bytes", isZero)
 }

@@ -54,7 +54,7 @@ func newLimits(config *Config) limits {
 			smallResponses: newPool("small_response_bytes", memoryBytes/16),
 			largeResponses: newPool("large_response_bytes", memoryBytes/6),
 			streams:        newPool("stream_bytes", memoryBytes/10),
-			receives:       newPool("receive_bytes", memoryBytes/receiveMemoryDivisor),
+			receives:       newPool("receive_bytes", getReceiveCapacity(memoryBytes, config.MaxRequestBytes)),
 			resumes:        newPool("resume_bytes", memoryBytes/25),
 		},
 	}

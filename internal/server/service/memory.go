@@ -95,7 +95,7 @@ func getResponseMemory(response *protocol.Response) int64 {
 }
 
 // ResponseSize describes the parts of a response that can be large.
-type ResponseSize struct{ keyCount, contentBytes int }
+type ResponseSize struct{ keyCount, contentBytes, maxKeyValueBytes int }
 
 // GetBytes returns the memory of the response without its encoding.
 func (s ResponseSize) GetBytes() int { return s.keyCount*keyMemoryBytes + s.contentBytes }
@@ -122,14 +122,16 @@ func (s *ResponseSize) addTxn(txn *protocol.TxnResult) {
 		s.addTxn(result.Txn)
 		s.keyCount += len(result.KeyValues)
 		for index := range result.KeyValues {
-			s.contentBytes += len(result.KeyValues[index].Key) + len(result.KeyValues[index].Value)
+			keyValueBytes := len(result.KeyValues[index].Key) + len(result.KeyValues[index].Value)
+			s.contentBytes += keyValueBytes
+			s.maxKeyValueBytes = max(s.maxKeyValueBytes, keyValueBytes)
 		}
 	}
 }
 
-// GetMaxForwardedBytes returns the largest request that a node with memoryBytes can pass on to the leader. A JSON
-// request takes 7/3 of its size, as base64 and as a gRPC message, which fits a member's share of receive_bytes.
-func GetMaxForwardedBytes(memoryBytes int64) int {
-	fittingBytes := share.GetShare(memoryBytes/receiveMemoryDivisor, 0) * 2 / 5
-	return int(min(max(fittingBytes, protocol.DefaultMaxRequestBytes), protocol.MaxRequestBytesCeiling))
+// getReceiveCapacity returns the capacity of receive_bytes, of which one member's share of 4/5 must fit the largest
+// request. A JSON request takes under 5/2 of its size, as base64 and as a gRPC message.
+func getReceiveCapacity(memoryBytes int64, maxRequestBytes int) int64 {
+	shareBytes := int64(maxRequestBytes) * 5 / 2
+	return max(memoryBytes/receiveMemoryDivisor, shareBytes*5/4)
 }

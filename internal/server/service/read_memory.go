@@ -31,6 +31,8 @@ type readMemory struct {
 	pool        *share.Pool // nil while nothing is reserved
 	reservation *share.Reservation
 	neededBytes int64
+	// maxKeyValueBytes is the size of the result's largest key with its value.
+	maxKeyValueBytes int
 }
 
 func (s *Service) newReadMemory(caller Caller) readMemory {
@@ -39,7 +41,9 @@ func (s *Service) newReadMemory(caller Caller) readMemory {
 
 // reserveResponse covers a complete response, or returns errMemoryShort or CodeTooLarge.
 func (m *readMemory) reserveResponse(response *protocol.Response) error {
-	byteCount := getResponseMemory(response)
+	size := MeasureResponse(response)
+	m.maxKeyValueBytes = size.maxKeyValueBytes
+	byteCount := getResultMemory(size.keyCount, size.contentBytes)
 	if byteCount < minHeldBytes {
 		return nil
 	}
@@ -64,7 +68,9 @@ func (m *readMemory) reserve(byteCount, grownBytes, retryBytes int64) error {
 		m.pool, m.reservation = pool, pool.NewReservation(m.owner)
 	}
 	maxBytes := m.pool.GetMaxAmount()
-	if byteCount > maxBytes {
+	// Pages cannot divide a value, so one above the default request limit may exceed the share, and then takes all of it.
+	excessBytes := getResultMemory(0, max(m.maxKeyValueBytes-protocol.DefaultMaxRequestBytes, 0))
+	if byteCount > maxBytes+excessBytes {
 		return protocol.Errorf(protocol.CodeTooLarge, "limit large_response_bytes: the result needs more than "+
 			"one member's share of %d bytes; read the range in pages, or raise the node's memory_bytes", maxBytes)
 	}

@@ -51,6 +51,7 @@ type boundedState struct {
 // AddRetained implements kv.MemoryMeter.
 func (b *boundedState) AddRetained(keyCount, contentBytes int) error {
 	b.retainedBytes += getResultMemory(keyCount, contentBytes)
+	b.memory.maxKeyValueBytes = max(b.memory.maxKeyValueBytes, contentBytes)
 	return b.memory.reservePartial(b.retainedBytes)
 }
 
