@@ -41,10 +41,14 @@ func (t *Transport) announceNetworkChangeLocked() {
 	t.networkChanged = make(chan struct{})
 }
 
-func (t *Transport) hasWorkingConnectionLocked() bool {
+func (t *Transport) hasWorkingConnectionLocked() bool { return t.hasOlderWorkingConnectionLocked(0) }
+
+// hasOlderWorkingConnectionLocked counts only the connections whose age is at least minAge.
+func (t *Transport) hasOlderWorkingConnectionLocked(minAge time.Duration) bool {
 	for _, peer := range t.peers {
 		for conn := range peer.allConnections {
-			if !conn.isStalled.Load() && !conn.isSuspect() && !conn.isLocal() { // a local one survives an outage
+			isWorking := !conn.isStalled.Load() && !conn.isSuspect() && !conn.isLocal() // a local one survives an outage
+			if isWorking && time.Since(conn.startTime) >= minAge {
 				return true
 			}
 		}

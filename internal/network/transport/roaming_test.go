@@ -127,3 +127,26 @@ func TestRedialUsesTheNearerRelay(t *testing.T) {
 		assert.Less(t, duration, 350*time.Millisecond)
 	})
 }
+
+func TestSilentChangeDoesNotCountAgainstTheNearerRelay(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 relay1 relay2 leaf1", func(t *testing.T, c *cluster) {
+		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+		leaf.config.RelayOnly = true
+		c.network.SetDelay("leaf1", "relay2", 40*time.Millisecond)
+		c.startAll()
+		stream := leaf.connect(t, voter, transport.StreamFeed)
+		for trial := range 10 {
+			time.Sleep(10*time.Second + time.Duration(trial)*70*time.Millisecond)
+			c.network.Reset("relay2") // so the leaf replaces this connection first
+			c.network.BlackHole("leaf1")
+			select {
+			case <-stream.Done():
+			case <-stream.Draining():
+			}
+			stream.Close()
+			stream = leaf.connect(t, voter, transport.StreamFeed)
+			assert.Equal(t, c.nodes["relay1"].key, stream.Relay(), "trial %d", trial)
+		}
+	})
+}

@@ -102,7 +102,10 @@ func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
 		return 0
 	}
 	if peer := t.peers[peerID{key: relay}]; peer != nil {
-		if conn := peer.lanes[laneControl].selectConnection(); conn == nil && peer.lastErr != nil || conn != nil && conn.isStalled.Load() {
+		conn := peer.lanes[laneControl].selectConnection()
+		// If only newer connections work, this side's address has probably changed.
+		isSilent := conn != nil && conn.isStalled.Load() && t.hasOlderWorkingConnectionLocked(t.clock.now-conn.receiveTime)
+		if isSilent || conn == nil && peer.lastErr != nil {
 			return 1
 		}
 	}
