@@ -268,6 +268,9 @@ func (c *Client) getTarget(request *protocol.Request, options *options) (rpc.Tar
 	if options.allowsAnyNode {
 		target = target.WithAnyNode()
 	}
+	if options.hasInterruptionLimit {
+		target = target.WithInterruptionLimit()
+	}
 	if options.isReplay != nil && request.ID.Name != "" {
 		target = target.WithMinVersion(version.V2)
 	}

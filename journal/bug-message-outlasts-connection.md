@@ -18,11 +18,10 @@ On real processes behind such a link, a read, a write and a watch of 500 KB each
 | The node keeps each long response | That costs memory before any connection has broken, and ties the retry to one node. |
 | Resume at an offset, with a hash of the prefix | The call ID and the log index at the start of a message differ between attempts, also in length. |
 
-**Left.** A read of one value or transaction whose content is replaced faster than the link carries it (`message_outlasts_connection`). It would have to be repeated at
-the index of its first attempt. Peers of version 1 and etcd clients still start again, as do backups and the backfill.
+**Left.** A [value that is replaced](bug-replaced-value-never-arrives.md) needed another fix. Peers of version 1 and etcd clients still start again, as do backups and the backfill.
 
-A further model tester found three limits, for which no fix has been tried. A connection of under 75 to 100 KB saves nothing, because the multiplexer drops an incomplete
-segment (`short_connections`). An upload resumes late if the node does not see the close. With seven voters on one shared link, a read of 400 KB took 153 s and over 170 s,
+A further model tester found three limits. [Short connections](bug-short-connections.md) saved nothing. No fix has been tried for the other two.
+An upload resumes late if the node does not see the close. With seven voters on one shared link, a read of 400 KB took 153 s and over 170 s,
 against 63 s with no resets. The tests below first used a shared link, and now give each connection its own rate, so they do not cover that.
 
 **Cost.** Two frame types and one feed message in protocol version 2. A node holds a member's interrupted requests for 7 minutes after the last, within the limit `resume_bytes`.

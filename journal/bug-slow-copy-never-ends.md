@@ -6,7 +6,7 @@
 Only whole entries and chunks counted as progress. The voter therefore abandoned each value, elected a leader, and was told to copy again.
 
 **Fix.** Each 32 KiB that arrives is progress. Single bytes do not count, because a source with a hung disk still sends heartbeats.
-The link must therefore carry 175 kbit/s, which is far below what a voter needs anyway.
+The link therefore had to carry 175 kbit/s, until [a later change](bug-voter-on-truck-link.md).
 
 **Cost.** None was measured. A voter stays out of the elections for as long as its copy advances, as it did with small values.
 

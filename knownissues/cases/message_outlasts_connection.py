@@ -1,4 +1,4 @@
-"""Every connection breaks after half of one value, which is then replaced. Control: the value stays."""
+"""Every connection breaks after half of one value, which then leaves the history window. Control: the value stays."""
 
 import os
 
@@ -17,10 +17,12 @@ def run_case(is_control: bool) -> Outcome:
 
     def should_forward(byte_count: int) -> bool:
         if byte_count >= CONNECTION_BYTES and not is_control:
-            replace_value()
+            for _ in range(4):
+                replace_value()
         return byte_count < CONNECTION_BYTES
 
-    cluster.start_node("voter-1", "--listen-address", "127.0.0.1:7201", "--advertise-addresses", "127.0.0.1:7101")
+    cluster.start_node("voter-1", "--listen-address", "127.0.0.1:7201", "--advertise-addresses", "127.0.0.1:7101",
+                       "--history-changes", "2")
     cluster.wait_for_readiness()
     replace_value()
     start_proxy(7101, 7201, should_forward)

@@ -14,7 +14,10 @@ const maxHashedBytes = 16 << 20
 
 // Offer is the set of chunks that the receiver of one stream has. Its zero value is empty.
 // It is safe for concurrent use.
-type Offer struct{ current atomic.Pointer[hashSet] }
+type Offer struct {
+	current      atomic.Pointer[hashSet]
+	omittedBytes atomic.Int64
+}
 
 type hashSet struct {
 	hashes      []chunkHash // if the peer has not sorted them, fewer match
@@ -45,6 +48,9 @@ func (o *Offer) IsActive() bool {
 	return set != nil && set.hashedBytes.Load() < maxHashedBytes && time.Since(set.receivedAt) < offerLifetime
 }
 
+// GetOmittedBytes returns the size of the chunks that SplitMessage has replaced by references.
+func (o *Offer) GetOmittedBytes() int64 { return o.omittedBytes.Load() }
+
 // Part is a chunk of at most 16 KiB, or a reference to one.
 type Part struct {
 	Payload     []byte
@@ -65,6 +71,7 @@ func (o *Offer) SplitMessage(message []byte) iter.Seq[Part] {
 			part.IsLast = len(rest) == 0
 			hash := hashChunk(part.Payload)
 			if _, isOffered := slices.BinarySearchFunc(set.hashes, hash, compareHashes); isOffered && !part.IsLast {
+				o.omittedBytes.Add(int64(len(part.Payload)))
 				part = Part{Payload: hash[:], IsReference: true}
 			}
 			if !yield(part) {

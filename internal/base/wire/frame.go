@@ -83,6 +83,9 @@ func (r *FrameReader) ReadFrame() (frameType uint8, payload []byte, err error) {
 	return frameType, payload, nil
 }
 
+// GetPartialPayload returns what a failed ReadFrame has read of its payload. The caller must not change it.
+func (r *FrameReader) GetPartialPayload() []byte { return r.payload }
+
 func (r *FrameReader) convertEOF(err error) error {
 	if errors.Is(err, io.EOF) && r.headerBytes > 0 {
 		return io.ErrUnexpectedEOF

@@ -185,8 +185,12 @@ func ResolveFrame(chunks *resume.Cache, frameType uint8, payload []byte) (uint8,
 	return FramePart, chunk, err
 }
 
-// SavePartial adds an incomplete message to chunks. It follows the end of the stream.
-func (a *MessageAssembler) SavePartial(chunks *resume.Cache) { chunks.AddPartial(a.partial) }
+// SavePartial adds an incomplete message to chunks, and returns its length. It follows the end of stream.
+func (a *MessageAssembler) SavePartial(chunks *resume.Cache, stream interface{ GetPartialPayload() []byte }) int {
+	a.partial = append(a.partial, stream.GetPartialPayload()...)
+	chunks.AddPartial(a.partial)
+	return len(a.partial)
+}
 
 // Add takes one frame. It returns the whole message unless frameType is FramePart.
 func (a *MessageAssembler) Add(frameType uint8, payload []byte) ([]byte, error) {

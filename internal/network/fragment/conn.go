@@ -32,6 +32,7 @@ const (
 // Stream is the part of transport.Stream that a Conn uses.
 type Stream interface {
 	ReadFrameWithin(timeout time.Duration) (frameType uint8, payload []byte, err error)
+	GetPartialPayload() []byte
 	WriteFrame(frameType uint8, parts ...[]byte) error
 	Flush() error
 	SetWriteDeadline(time.Time) error
@@ -161,7 +162,7 @@ func (c *Conn) readFragments(length int, frameTimeout time.Duration) ([]byte, er
 		}
 		if err != nil {
 			if c.chunks != nil {
-				c.chunks.AddPartial(message)
+				c.chunks.AddPartial(append(message, c.stream.GetPartialPayload()...))
 			}
 			return nil, err
 		}

@@ -29,6 +29,7 @@ func (q *frameQueue) WriteFrame(frameType uint8, parts ...[]byte) error {
 	return nil
 }
 
+func (q *frameQueue) GetPartialPayload() []byte        { return nil }
 func (q *frameQueue) Flush() error                     { return nil }
 func (q *frameQueue) SetWriteDeadline(time.Time) error { return nil }
 

@@ -101,6 +101,8 @@ type call struct {
 	// minClusterVersion is checked here too: the leader's refusal would not cover an attempt whose response was lost.
 	minClusterVersion version.Protocol
 	timeout           time.Duration // of a write, from its creation; 0 if its caller has no deadline
+	// interruptionLimit, if not 0, is the Client.interruptedCount from which this read is not retried.
+	interruptionLimit uint64
 
 	state     callState
 	number    uint64 // counts the started calls
@@ -165,6 +167,9 @@ func (t Target) newCall(ctx context.Context, request *protocol.Request) (*call, 
 	}
 	created.route.isLeader = t.route.isLeader || created.isWrite()
 	created.route.isLocal = request.Read.Local && !t.allowsAnyNode
+	if t.hasInterruptionLimit && !created.isWrite() {
+		created.interruptionLimit = t.client.interruptedCount.Load() + maxInterruptedResponses
+	}
 	if created.effect == effectOnce {
 		t.assignIdentity(created)
 	}

@@ -25,6 +25,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -98,6 +99,8 @@ type Client struct {
 	wakeTicker      chan struct{}
 	intake          intake
 	chunks          resume.Cache // see getChunkCache
+	// interruptedCount counts the long responses that the end of a stream has interrupted.
+	interruptedCount atomic.Uint64
 	// membersMutex orders the calls of OnMembers. It is taken before mutex.
 	membersMutex sync.Mutex
 

@@ -52,7 +52,9 @@ func (c *Client) serveStream(ctx context.Context, link *link) error {
 	group.Go(func() error { return c.writeRequests(ctx, link, stream, resumed) })
 	<-ctx.Done()
 	stream.Close()
-	return group.Wait()
+	err = group.Wait()
+	c.recordResumeProgress(link, resumed.partialBytes+resumed.offer.GetOmittedBytes())
+	return err
 }
 
 // attempt is what the writer needs of a call, copied under the mutex.
@@ -203,7 +205,7 @@ func hasEntryID(frameType uint8) bool {
 
 func (c *Client) readResponses(link *link, stream *transport.Stream, resumed *resumeState) error {
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
-	defer assembler.SavePartial(resumed.chunks)
+	defer c.savePartialResponse(&assembler, resumed, stream)
 	var results []result
 	// Results that arrived before a failure are still valid.
 	defer func() { c.handleResults(link, results) }()

@@ -15,6 +15,8 @@ type Target struct {
 	allowsAnyNode bool
 	order         *Order
 	minVersion    version.Protocol
+
+	hasInterruptionLimit bool
 }
 
 // OnNode returns the target that reads from the node key only. The zero key selects as Client does.
@@ -41,6 +43,13 @@ func (t Target) WithOrder(order *Order) Target {
 // WithMinVersion fails a request with CodeUnsupported instead of sending it to an older node.
 func (t Target) WithMinVersion(minVersion version.Protocol) Target {
 	t.minVersion = minVersion
+	return t
+}
+
+// WithInterruptionLimit makes a read fail with ErrInterrupted instead of a retry, once long responses were interrupted
+// repeatedly. Its attempts may share no chunk unless the caller fixes their log index.
+func (t Target) WithInterruptionLimit() Target {
+	t.hasInterruptionLimit = true
 	return t
 }
 

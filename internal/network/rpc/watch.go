@@ -178,7 +178,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 	}
 	w.repeatCount = w.partialCount
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
-	defer assembler.SavePartial(&w.chunks)
+	defer assembler.SavePartial(&w.chunks, stream)
 	for checkedAt := time.Now(); ; {
 		frameType, message, err := stream.ReadFrameWithin(watchSilenceTimeout)
 		if err == nil {

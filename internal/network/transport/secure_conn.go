@@ -116,6 +116,11 @@ func (c *secureConn) Read(destination []byte) (int, error) {
 	return count, err
 }
 
+// HasBufferedInput implements mux.BufferedReader.
+func (c *secureConn) HasBufferedInput() bool {
+	return len(c.socket.unread) >= tlsRecordBytes+tlsRecordOverheadBytes
+}
+
 // encrypt returns the records for data, after any that TLS has written by itself. An error is latched in writeErr.
 func (c *secureConn) encrypt(data []byte) (records *[]byte) {
 	s := c.socket

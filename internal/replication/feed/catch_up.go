@@ -11,6 +11,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
+// progressStepBytes is far above what the heartbeats of a source with a hung disk add in a few seconds.
+const progressStepBytes = 4 << 10
+
 // CatchUpConfig configures a CatchUp.
 type CatchUpConfig struct {
 	Transport *transport.Transport
@@ -70,7 +73,7 @@ func (c *CatchUp) GetStatus() Status { return c.receiver.getStatus() }
 // GetTransferProgress returns a value that changes while data arrives, also within one message, and while
 // a snapshot is written.
 func (c *CatchUp) GetTransferProgress() int64 {
-	progress := countWholeFrames(c.receiver.sources.getUpstreamBytes())
+	progress := c.receiver.sources.getUpstreamBytes() / progressStepBytes
 	if snapshot := c.GetStatus().CatchUp; snapshot != nil {
 		progress += snapshot.DoneBytes
 	}

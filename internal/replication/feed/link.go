@@ -38,6 +38,7 @@ type link struct {
 func newLink(r *receiver, stream *transport.Stream) *link {
 	conn := fragment.NewResumingConn(stream, &r.chunks)
 	view := newSource(stream.Peer(), canPauseStream(r.role, stream), conn.GetReceivedBytes)
+	view.getArrivedBytes = stream.GetArrivedBytes
 	return &link{receiver: r, stream: stream, conn: conn, source: view}
 }
 

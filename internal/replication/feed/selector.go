@@ -41,6 +41,7 @@ type source struct {
 	key              identity.Key
 	canPause         bool
 	getReceivedBytes func() int64
+	getArrivedBytes  func() int64 // includes incomplete frames
 	selectionChanged chan struct{}
 
 	// The mutex of the sourceSelector guards the rest.
@@ -186,7 +187,7 @@ func (s *sourceSelector) getUpstreamBytes() int64 {
 	if s.upstream == nil {
 		return 0
 	}
-	return s.upstream.getReceivedBytes()
+	return s.upstream.getArrivedBytes()
 }
 
 // getPulledBytes returns the bytes received from all neighbors since the start.

@@ -123,7 +123,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 	assembler := r.newAssembler()
 	defer assembler.reservation.Release()
 	if r.stream.Version() >= version.V2 {
-		defer assembler.assembler.SavePartial(r.chunks)
+		defer assembler.assembler.SavePartial(r.chunks, r.stream)
 	}
 	offerReservation := r.server.getMemory().NewResumeReservation(r.caller.Key)
 	defer offerReservation.Release()

@@ -13,8 +13,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
 // longMessageBytes take 25 s at slowLinkRate, so no connection of resetRegularly carries them.
@@ -69,6 +71,62 @@ func TestInterruptedWriteResumesAndAppliesOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.True(t, bytes.Equal(value, result.Value))
 		require.EqualValues(t, 1, result.Version)
+	})
+}
+
+func TestLongMessagesArriveOnShortConnections(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		const connectionBytes = 60_000
+		value, truck := newIncompressibleValue(200_000), c.openClient("truck", "B", c.clientConfig)
+		c.limitConnections(truck.host, slowLinkRate)
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+		var resets sync.WaitGroup
+		defer resets.Wait()
+		defer cancel()
+		resets.Go(func() {
+			for syncutil.Sleep(ctx, connectionBytes*time.Second/slowLinkRate) == nil {
+				c.network.applyToHost(truck.host, (*simnet.Network).Reset)
+			}
+		})
+		writtenIndex, err := truck.Put(ctx, "photo", value)
+		require.NoError(t, err)
+		result, err := truck.Get(ctx, "photo")
+		require.NoError(t, err)
+		require.True(t, bytes.Equal(value, result.Value))
+		var watched []byte
+		for event, err := range truck.FollowLog(ctx, client.Key("photo"), writtenIndex, client.ThroughIndex(writtenIndex)) {
+			require.NoError(t, err)
+			watched = event.Value
+		}
+		require.True(t, bytes.Equal(value, watched))
+	})
+}
+
+func TestInterruptedReadEndsWhileItsValueIsReplaced(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		values := map[uint64][]byte{}
+		replaceValue := func(ctx context.Context) error {
+			value := make([]byte, longMessageBytes)
+			_, _ = rand.Read(value) // never fails
+			logIndex, err := c.admin.Put(ctx, "map", value)
+			values[logIndex] = value
+			return err
+		}
+		require.NoError(t, replaceValue(t.Context()))
+		ctx, truck := c.openResettingClient(c.clientConfig)
+		ctx, cancel := context.WithCancel(ctx)
+		var writer sync.WaitGroup
+		writer.Go(func() {
+			for replaceValue(ctx) == nil {
+				time.Sleep(10 * time.Second)
+			}
+		})
+		result, err := truck.Get(ctx, "map")
+		cancel()
+		writer.Wait()
+		require.NoError(t, err)
+		require.Equal(t, result.ModIndex, result.LogIndex)
+		require.True(t, bytes.Equal(values[result.LogIndex], result.Value))
 	})
 }
 

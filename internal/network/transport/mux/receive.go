@@ -12,6 +12,9 @@ import (
 // maxWindowBytes bounds the credit that a peer can grant.
 const maxWindowBytes = 1 << 30
 
+// BufferedReader is a connection that can tell its reader that the next Read will not block.
+type BufferedReader interface{ HasBufferedInput() bool }
+
 func (s *Session) runReader() error {
 	var encoded [segmentHeaderBytes]byte
 	for {
@@ -22,16 +25,48 @@ func (s *Session) runReader() error {
 		if err != nil {
 			return err
 		}
-		payload := acquireChunk()[:header.length]
-		if _, err := io.ReadFull(s.conn, payload); err != nil {
+		if err := s.receiveSegment(header); err != nil {
 			return err
 		}
-		isRetained, err := s.handleSegment(header, payload)
+	}
+}
+
+// receiveSegment passes stream bytes on as they arrive, so that a broken connection loses none that it has carried.
+func (s *Session) receiveSegment(header segmentHeader) error {
+	isData := header.kind == segmentData || header.kind == segmentPacedData
+	for {
+		payload := acquireChunk()[:header.length]
+		count, err := s.readPayload(payload, isData)
+		if err != nil {
+			return err
+		}
+		part := header
+		if count < header.length { // only the last part of a paced segment is acknowledged
+			part.kind, part.length = segmentData, count
+		}
+		isRetained, err := s.handleSegment(part, payload[:count])
 		if err != nil {
 			return err
 		}
 		if !isRetained {
 			releaseChunk(payload)
+		}
+		if header.length -= count; header.length == 0 {
+			return nil
+		}
+	}
+}
+
+// readPayload fills payload. If allowsPart is set, it returns what it has instead of waiting for the rest.
+func (s *Session) readPayload(payload []byte, allowsPart bool) (count int, err error) {
+	if !allowsPart {
+		return io.ReadFull(s.conn, payload)
+	}
+	buffered, isBuffered := s.conn.(BufferedReader)
+	for {
+		readCount, err := io.ReadAtLeast(s.conn, payload[count:], 1)
+		if count += readCount; err != nil || count == len(payload) || !isBuffered || !buffered.HasBufferedInput() {
+			return count, err
 		}
 	}
 }
@@ -135,6 +170,7 @@ func (s *Stream) handleSegmentLocked(kind segmentKind, payload []byte) (isRetain
 			s.session.enqueueLocked(segmentAck, s.id, nil, nil)
 		}
 		s.session.stats.DataBytes += uint64(len(payload))
+		s.arrivedBytes += int64(len(payload))
 		s.readable.notify()
 		isRetained = s.input.push(payload)
 		s.reserveInputLocked()

@@ -34,6 +34,7 @@ type Stream struct {
 	writeTimer *time.Timer
 
 	input         inputQueue
+	arrivedBytes  int64
 	receiveCredit int // what the peer may still send
 	consumedBytes int // read, and not yet granted again
 	sendCredit    int
@@ -183,6 +184,16 @@ func hasPassed(deadline time.Time) bool { return !deadline.IsZero() && time.Unti
 // ReadFrame returns the next frame. The caller owns the payload.
 func (s *Stream) ReadFrame() (frameType uint8, payload []byte, err error) {
 	return s.frames.ReadFrame()
+}
+
+// GetPartialPayload returns what a failed ReadFrame has read of its payload. Only the reader may call it.
+func (s *Stream) GetPartialPayload() []byte { return s.frames.GetPartialPayload() }
+
+// GetArrivedBytes returns the number of bytes that have arrived, read or not.
+func (s *Stream) GetArrivedBytes() int64 {
+	s.session.mutex.Lock()
+	defer s.session.mutex.Unlock()
+	return s.arrivedBytes
 }
 
 // Buffered returns the number of bytes that have arrived and are unread.
