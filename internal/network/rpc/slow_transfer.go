@@ -12,8 +12,8 @@ const (
 	transferGap = 150 * time.Millisecond
 	// membersFallbackDelay is how long a node may neither send nor continue the member list before another is asked.
 	membersFallbackDelay = 500 * time.Millisecond
-	// backlogCallCount calls on one link delay the next by more than a commit.
-	backlogCallCount = 4096
+	// backlogCallCount calls of one packet each, which show no slow transfer, take 1.5 s at 128 kbit/s.
+	backlogCallCount = 16
 )
 
 // membersRequest is the download of the member list. Only one runs, since copies would share a slow link.
@@ -86,7 +86,8 @@ func (c *Client) HasBacklog() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for link := range c.allLinksLocked {
-		if link.getTransferAge() < silenceTimeout || len(link.sent)+len(link.queue) >= backlogCallCount {
+		hasManyCalls := len(link.sent)+len(link.queue) >= backlogCallCount && !link.isStalled()
+		if hasManyCalls || link.getTransferAge() < silenceTimeout || link.stream != nil && link.stream.HasLatePings() {
 			return true
 		}
 	}

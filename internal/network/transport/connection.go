@@ -51,6 +51,7 @@ type connection struct {
 	maxClusterVersion version.Protocol // as a voter has reported it, or 0
 
 	isStalled        atomic.Bool
+	hasLatePings     atomic.Bool
 	receiptTime      atomic.Int64 // of the last messageReceipt, in Unix nanoseconds
 	receiptAllowance atomic.Int64 // its stall allowance, in nanoseconds
 	poller           TCPPoller

@@ -26,6 +26,8 @@ const (
 
 	// stallTimeout marks a connection as stalled, which is only advice.
 	stallTimeout = 150 * time.Millisecond
+	// latePingDelay exceeds the jitter of a mobile link.
+	latePingDelay = 300 * time.Millisecond
 	// suspicionTimeout starts to dial its replacement, and silenceTimeout closes it.
 	suspicionTimeout       = time.Second
 	clientSuspicionTimeout = 400 * time.Millisecond // while a client has traffic
@@ -210,6 +212,7 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 		timeout = congestedSilenceTimeout
 	}
 	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance+c.stallAllowance)
+	c.hasLatePings.Store(silence < stallTimeout && c.getPingAge(now) > c.stats.MinRTT+latePingDelay)
 	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
 		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
 	if silence > timeout+allowance || c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance {

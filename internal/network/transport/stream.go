@@ -31,6 +31,9 @@ func (s *Stream) PeerBootID() identity.BootID { return s.conn.peerBootID }
 // a ping is overdue. It is an early and fallible sign that the peer is gone.
 func (s *Stream) IsStalled() bool { return s.conn.isStalled.Load() }
 
+// HasLatePings reports whether the connection delivers data while its pings are late, as they are behind a backlog.
+func (s *Stream) HasLatePings() bool { return s.conn.hasLatePings.Load() }
+
 // HasFrequentLoss reports whether the connection keeps losing packets, in either direction.
 func (s *Stream) HasFrequentLoss() bool { return s.conn.session.GetStats().HasFrequentLoss }
 

@@ -222,3 +222,36 @@ func TestOwnTrafficDoesNotCostAClientItsLock(t *testing.T) {
 		})
 	}
 }
+
+// Each message fits one packet, so no TLS record arrives in parts.
+func TestSmallMessagesDoNotCostAClientItsLock(t *testing.T) {
+	const messageCount = 2000
+	for name, isUpload := range map[string]bool{"upload": true, "watch": false} {
+		t.Run(name, func(t *testing.T) {
+			runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+				truck := c.openClient("truck", "B", c.clientConfig)
+				c.limitConnections(truck.host, 2*slowLinkRate)
+				lock, err := truck.Lock(t.Context(), "dock", 5*time.Second)
+				require.NoError(t, err)
+				submit := truck.TxnAsync
+				if !isUpload {
+					submit = c.admin.TxnAsync
+					mirror, err := truck.NewMirror(t.Context(), client.Key("position"))
+					require.NoError(t, err)
+					defer mirror.Close()
+				}
+				results := make(chan error, messageCount)
+				put := client.Txn{Then: []client.Op{client.OpPut("position", newIncompressibleValue(400))}}
+				for range messageCount {
+					submit(t.Context(), put, func(_ client.TxnResult, err error) { results <- err })
+					time.Sleep(3 * time.Millisecond)
+				}
+				for range messageCount {
+					require.NoError(t, <-results)
+				}
+				time.Sleep(20 * time.Second)
+				require.NoError(t, lock.Err())
+			})
+		})
+	}
+}
