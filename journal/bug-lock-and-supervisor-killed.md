@@ -14,6 +14,9 @@ Its death closes the pipe, so the kernel kills that group. That needs no privile
 | A PID namespace | Without privileges it needs a user namespace, which breaks `sudo` and changes process IDs. |
 | `PTRACE_O_EXITKILL` | It breaks debuggers and set-user-ID programs. |
 | A third process | It can be killed with the other two. |
+| A cgroup | The kernel does not end one when a process dies. A survivor must write to `cgroup.kill`. |
+| A seccomp filter against `setsid` and `setpgid` | It breaks job control and `timeout`. Without privileges it needs `no_new_privs`, which breaks `sudo`. |
+| One such pipe for each group that a scan of `/proc` finds | It would pass `killed_lock_supervisor`, but miss any group that is newer than the last scan. It was not built. |
 
 **Cost.** Two descriptors.
 

@@ -19,5 +19,12 @@ Checking a refusal against the refuser's history was rejected: relays and client
 A process that adopted a lost link, and stays away until every voter is replaced, needs new seeds and an empty cache (`lost_voter_change`). A link from a list that it has already left
 cannot replace a held one, because the keys of any retired list could then take it over.
 
+**Why these limits remain.** In the first case, the voter exits before any process has `--force-recovery`. It has received the same messages as after a removal that stays,
+where it must exit. Ignoring the relay's proof would bring back [the removed voter that runs on](bug-removed-voter-runs-on.md), and a longer delay only moves the limit.
+
+In the second case, the leaf holds a link from list A to list B, and is offered one from A to another list. The retired keys of A could sign the same offer with no recovery.
+To tell the two apart, the leaf needs a statement of the recovery that voters of B have signed. No format has one, and the survivors need not be a majority of B.
+These are arguments from the code; no further fix was built.
+
 **Tests.** `TestRemovalThatAForcedRecoveryLostStopsNoMember` in the simulation, and `TestLinkThatAForcedRecoveryLostBlocksNoLaterLink` and
 `TestLostLinksAreDroppedAndStrandNoOutdatedProcess` in `voterchain`.
