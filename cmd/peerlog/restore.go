@@ -171,7 +171,9 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	}
 	clusterDirectory := filepath.Join(workDirectory, "cluster")
 	var members *membership.List
-	if result.ClusterID, members, err = node.WriteCluster(clusterDirectory, specs); err != nil {
+	origin := restoreOrigin{oldClusterID: oldClusterID, oldLogIndex: result.OldLogIndex, firstLogIndex: result.LogIndex}
+	baseID := origin.embedDigest(identity.NewClusterID())
+	if result.ClusterID, members, err = node.WriteClusterWithID(clusterDirectory, specs, baseID); err != nil {
 		return result, err
 	}
 	if err := source.Rebase(members, result.LogIndex); err != nil {

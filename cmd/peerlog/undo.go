@@ -170,7 +170,8 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 			return &exitError{exitNotApplied, newUnknownClaimError(step)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
-				"with a backup whose log index is from %d to %d", step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}
+				"with a backup whose log index is from %d to %d, or with the restored one if the log begins with a restore",
+				step.Key, plan.SearchedIndex-1, plan.FirstIndex-1)}
 		}
 	}
 	return nil
@@ -227,10 +228,16 @@ func resolveFromBackup(ctx context.Context, in *invocation, plan *undo.Plan, pat
 	if err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
+	backupIndex := replica.Store.Position().LogIndex
 	if summary.ClusterID != in.config.ClusterID {
-		return fmt.Errorf("%s is from the cluster %s, not %s", path, summary.ClusterID, in.config.ClusterID)
+		origin := restoreOrigin{oldClusterID: summary.ClusterID, oldLogIndex: backupIndex, firstLogIndex: plan.SearchedIndex}
+		if !origin.matchesClusterID(in.config.ClusterID) {
+			return fmt.Errorf("%s is from the cluster %s, not %s. It is usable only if this cluster was restored from it, "+
+				"and the log reaches back to that restore", path, summary.ClusterID, in.config.ClusterID)
+		}
+		backupIndex = origin.firstLogIndex - 1 // the restore's own changes are in the log
 	}
-	return plan.ResolveFromBackup(replica.Store.Position().LogIndex, func(key string) (*client.KeyValue, error) {
+	return plan.ResolveFromBackup(backupIndex, func(key string) (*client.KeyValue, error) {
 		stored, exists, err := replica.Store.Get([]byte(key), store.Query{})
 		if !exists {
 			return nil, err

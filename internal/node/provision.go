@@ -76,6 +76,13 @@ func CheckIsAbsent(path string) error {
 // WriteCluster creates a new cluster: one self-contained subdirectory of
 // directory for each member, named after it. The voters and relays are the seeds.
 func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *membership.List, error) {
+	return WriteClusterWithID(directory, specs, identity.NewClusterID())
+}
+
+// WriteClusterWithID is like WriteCluster, but takes the first half of the cluster's ID from baseID.
+func WriteClusterWithID(
+	directory string, specs []MemberSpec, baseID identity.ClusterID,
+) (identity.ClusterID, *membership.List, error) {
 	var clusterID identity.ClusterID
 	members := make([]membership.Member, len(specs))
 	generatedKeys := map[identity.Key]identity.PrivateKey{}
@@ -96,7 +103,7 @@ func WriteCluster(directory string, specs []MemberSpec) (identity.ClusterID, *me
 	if err != nil {
 		return clusterID, nil, err
 	}
-	clusterID = bindClusterID(identity.NewClusterID(), list)
+	clusterID = bindClusterID(baseID, list)
 	for _, member := range members {
 		if err := CheckIsAbsent(filepath.Join(directory, member.Name)); err != nil {
 			return clusterID, nil, err
