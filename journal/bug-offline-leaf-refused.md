@@ -7,6 +7,6 @@ leaf failed after 9 s.
 
 **Fix.** Local reads stay on the leaf, and only the leaf's own results raise their minimum. See [client-order](client-order.md#reads).
 
-**Cost.** Such a read can be older than the client's results from a voter.
+**Cost.** Such a read can be older than the client's results from a voter. A [later fix](bug-online-leaf-read-backwards.md) limits that to a leaf that makes no progress.
 
 **Tests.** `TestOfflineTruckReadsItsLeaf` and `TestLocalReadsStayOnTheLeafAndFollowOnlyItsResults`.

@@ -104,6 +104,7 @@ type link struct {
 
 	health [readClassCount]readHealth
 	floor  position // of the results from this node
+	stall  leafStall
 	// endWatches ends watchContext, and with it the streams of the watches that can move. Both may be nil.
 	watchContext context.Context
 	endWatches   context.CancelFunc

@@ -50,6 +50,10 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 	link := call.link
 	switch {
 	case refusal == nil:
+		if behind := checkLeafResponse(call, response); behind != nil {
+			c.retryLocked(call, behind)
+			return
+		}
 		c.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
 		link.recordSuccess(call)
 		if call.session != nil {

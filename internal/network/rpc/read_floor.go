@@ -94,8 +94,13 @@ func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
 		return options
 	}
 	floor := c.floor
-	if c.isConfiguredLeafLocked(link.key) {
-		// Results from other nodes would make the leaf unreadable while it is offline.
+	switch {
+	case !c.isConfiguredLeafLocked(link.key):
+		call.leafRead = nil
+	case call.purpose == purposeRequest:
+		floor = readFloor{}
+		floor.position, options.MaxWait = c.prepareLeafReadLocked(call)
+	default: // results from other nodes would make the leaf unusable while it is offline
 		floor = readFloor{position: link.floor}
 	}
 	options.MinIndex = max(options.MinIndex, floor.logIndex)
