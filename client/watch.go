@@ -145,7 +145,8 @@ func EndAtOfflineGap() WatchOption {
 // Unless an option sets the start, the call waits for one read of the log index, so
 // the watch has every write that begins after the call returns. The iteration
 // reconnects without a time limit. It ends when the loop does, or after one error,
-// such as that of ctx. A slow loop delays nothing else.
+// such as that of ctx. A slow loop delays nothing else, until the blocked watches of its member
+// use that member's share of the node's memory.
 func (c *Client) Watch(ctx context.Context, keys Range, options ...WatchOption) iter.Seq2[Event, error] {
 	batches := c.WatchBatches(ctx, keys, append([]WatchOption{WithPartialBatches()}, options...)...)
 	return func(yield func(Event, error) bool) {

@@ -1,0 +1,13 @@
+# Blocked watches delay another watch of the same member
+
+**Found by** an independent model tester. With 30 blocked loops on values of 200 KB, another watch of that member on the same leaf was 15 s late.
+Three blocked loops on a leaf, or 100 on a voter, delayed nothing.
+
+**Cause.** Each blocked watch holds one response in its member's share of the node's watch memory. Once the share is used, a response above 8 KiB
+waits behind the member's other waiters, and the node disconnects a blocked receiver only after 5 s.
+
+**Not fixed.** Three changes were considered, and none was built. A shorter timeout on the node would disconnect receivers on slow links.
+Separate memory for small responses can be filled by blocked watches too. A client that closes its stream while its loop is blocked would
+make every slow consumer download its buffered events again, and lose previous values that the history drops meanwhile.
+
+**Test.** The case `blocked_watches` is expected to fail.
