@@ -9,4 +9,7 @@ Messages that fit one packet met neither condition.
 
 **Cost.** More clients open their spare connections when a renewal is late for another reason, such as a slow leader.
 
+**Left.** On real processes at 256 kbit/s with a queue of 500 ms, a burst of 1,000 puts of 1 KB still ends a lease of 5 s, although the spare connections open.
+Dialing the leader as soon as the upload begins did not help: the lock was lost in 4 of 4 runs. The cause is not known. Pacing the upload was not tried.
+
 **Test.** `TestSmallMessagesDoNotCostAClientItsLock` in the simulation.
