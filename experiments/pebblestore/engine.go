@@ -248,6 +248,9 @@ func (e *pebbleEngine) Maintain(_ context.Context, releaseThrough uint64) error 
 	return nil
 }
 
+// TrimHistory does nothing, because this engine copies no values out of the log.
+func (*pebbleEngine) TrimHistory(uint64) {}
+
 func (e *pebbleEngine) GetStatistics() engine.Statistics {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -77,9 +77,14 @@ func (d DiskSpace) getLogSpace() DiskSpace {
 }
 
 // isLow starts above the working space, so that garbage is collected before it causes a refusal.
-// For the same reason, unreleasedBytes may take only half of the headroom.
 func (d DiskSpace) isLow() bool {
-	return d.getOwnHeadroomBytes()-2*d.unreleasedBytes < d.WorkingBytes/2 || (d.logSpace != nil && d.logSpace.isLow())
+	return d.getOwnHeadroomBytes()-d.unreleasedBytes < d.WorkingBytes/2 || (d.logSpace != nil && d.logSpace.isLow())
+}
+
+// needsEarlyRelease reports whether unreleasedBytes takes over half of the space above the threshold of isLow.
+// A release lowers that bound, and frees the values in files that the released entries have replaced.
+func (d DiskSpace) needsEarlyRelease() bool {
+	return !d.isLow() && d.getOwnHeadroomBytes()-2*d.unreleasedBytes < d.WorkingBytes/2
 }
 
 type diskSpaceState struct {
@@ -126,7 +131,7 @@ func (s *Store) GetDiskSpace() DiskSpace {
 	if logUsage, isSeparate := s.getSeparateLogUsage(usage); isSeparate {
 		space = measureSpace(usage, stateBytes, 0)
 		space.logSpace = new(measureSpace(logUsage, logBytes, s.log.GetObsoleteBytes()))
-		space.unreleasedBytes = s.log.EstimateBytesAfter(statistics.ReleasedIndex)
+		space.unreleasedBytes = min(s.log.EstimateBytesAfter(statistics.ReleasedIndex), statistics.LogValueBytes)
 	} else {
 		space = measureSpace(usage, logBytes+stateBytes, s.log.GetObsoleteBytes())
 	}
@@ -197,7 +202,9 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	}
 	const minFreedBytes = 64 << 10 // more than the size of a checkpoint varies on an idle store
 	state.hasReclaimFreedSpace = fileBytes-s.engine.GetStatistics().FileBytes > minFreedBytes
-	state.reclaimedLogIndex = position.LogIndex
+	if s.engine.GetStatistics().ReleasedIndex >= position.RaftIndex { // otherwise releaseLog waits for space
+		state.reclaimedLogIndex = position.LogIndex
+	}
 	state.nextReclaimTime = time.Now().Add(reclaimPauseRatio * time.Since(start))
 	if !state.hasReclaimFreedSpace {
 		state.nextReclaimTime = state.nextReclaimTime.Add(minReclaimPause)
@@ -240,6 +247,9 @@ func (s *Store) growReserveFile(directory string, space DiskSpace, reserveBytes 
 		for _, segment := range segments[max(len(segments)-2, 0):] { // just after a rotation, a start copies both
 			neededBytes += segment.Bytes
 		}
+	}
+	if space.logSpace != nil { // the segments are sized for another file system, and a pass may end within one
+		neededBytes = min(neededBytes, space.WorkingBytes+reserveSlackBytes)
 	}
 	grownBytes := neededBytes + neededBytes/4 // so that it grows rarely
 	if neededBytes <= currentBytes || space.getOwnHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {

@@ -8,6 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -89,4 +90,64 @@ func TestHeadroomCountsValuesThatMustMoveToTheStateDisk(t *testing.T) {
 			}
 		})
 	}
+}
+
+const (
+	smallStateDiskBytes = 16 << 20
+	mountValueBytes     = 32 << 10
+	// valuesPerStateDisk is the number of values that fill the state disk of newSmallStateDisks.
+	valuesPerStateDisk = smallStateDiskBytes / mountValueBytes
+)
+
+func newSmallStateDisks() *mountedDisks {
+	return &mountedDisks{vfs.NewMem(), map[string]int64{"data/log": 1 << 30, "data/state": smallStateDiskBytes}}
+}
+
+func TestOverwritesKeepTheHistoryWindowOnASmallStateDisk(t *testing.T) {
+	const putCount = 2 * valuesPerStateDisk
+	for keyCount, minWindowSize := range map[int]int{10: putCount, valuesPerStateDisk * 2 / 5: 50} {
+		runInBubble(t, func(t *testing.T) {
+			replica := newReplica(t, store.Options{FS: newSmallStateDisks(), HistoryChanges: putCount})
+			for index := range putCount {
+				key := strconv.Itoa(min(index, keyCount))
+				require.NoError(t, commitChanges(replica, newRandomPut(key, mountValueBytes)))
+				time.Sleep(20 * time.Millisecond)
+				windowSize := int(replica.Position().LogIndex - replica.GetStatistics().OldestIndex)
+				require.GreaterOrEqual(t, windowSize, min(index, minWindowSize), "%d keys", keyCount)
+				require.Positive(t, replica.GetDiskSpace().GetHeadroomBytes())
+			}
+		})
+	}
+}
+
+func TestDeletesFreeAStateDiskThatCannotHoldTheValuesOfTheLog(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		const keyCount = valuesPerStateDisk / 4
+		disks := newSmallStateDisks()
+		replica := newReplica(t, store.Options{FS: disks})
+		for index := range keyCount {
+			require.NoError(t, commitChanges(replica, newRandomPut(strconv.Itoa(index), mountValueBytes)))
+		}
+		require.EqualValues(t, keyCount*mountValueBytes, replica.GetStatistics().LogValueBytes)
+		filler, err := disks.Create("data/state/filler", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = filler.Write(make([]byte, replica.GetDiskSpace().FreeBytes-keyCount*mountValueBytes/2))
+		require.NoError(t, err)
+		require.NoError(t, filler.Close())
+		time.Sleep(5 * time.Second)
+		require.Negative(t, replica.GetDiskSpace().GetHeadroomBytes())
+		require.Positive(t, replica.GetDiskSpace().FreeBytes, "cleaning must leave space for a checkpoint")
+		copiedBytes := replica.GetStatistics().RelocatedValueBytes
+		require.Equal(t, keyCount*mountValueBytes-copiedBytes, replica.GetStatistics().LogValueBytes)
+
+		for index := range keyCount {
+			change := newPut(strconv.Itoa(index), nil)
+			change.Kind = record.KindDelete
+			require.NoError(t, commitChanges(replica, change))
+		}
+		time.Sleep(5 * time.Second)
+		require.Positive(t, replica.GetDiskSpace().GetHeadroomBytes())
+		require.Zero(t, replica.GetStatistics().LogValueBytes)
+		require.Equal(t, copiedBytes, replica.GetStatistics().RelocatedValueBytes, "cleaning copied deleted values")
+	})
 }

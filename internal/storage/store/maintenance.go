@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -88,6 +89,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	err := s.runRound(ctx)
 	if disk.IsFull(err) && s.checkOpen() == nil {
 		if err = s.handleFullDisk(err); err == nil {
+			s.engine.TrimHistory(s.Position().RaftIndex) // deleted values must not take the space of the reserve
 			err = s.runRound(ctx)
 		}
 	} else if err == nil {
@@ -126,7 +128,7 @@ func (s *Store) runRound(ctx context.Context) error {
 	if err := s.freeSpace(ctx); err != nil {
 		return err
 	}
-	if err := s.releaseLog(ctx, s.getReleaseTarget()); err != nil {
+	if err := s.releaseLog(ctx, max(s.getReleaseTarget(), s.getEarlyReleaseTarget())); err != nil {
 		return err
 	}
 	return s.reclaimSpace(ctx)
@@ -208,13 +210,49 @@ func (s *Store) getReleaseTarget() uint64 {
 	return min(findCut(segments, limit-step), s.Position().RaftIndex)
 }
 
+// getEarlyReleaseTarget returns the middle of the unreleased log if DiskSpace.needsEarlyRelease holds, or 0.
+// The newer half stays in the history window.
+func (s *Store) getEarlyReleaseTarget() uint64 {
+	if !s.GetDiskSpace().needsEarlyRelease() {
+		return 0
+	}
+	releasedIndex := s.engine.GetStatistics().ReleasedIndex
+	return s.findIndexAfterBytes(releasedIndex, s.log.EstimateBytesAfter(releasedIndex)/2)
+}
+
+// findIndexAfterBytes returns the Raft index at which the entries above startIndex exceed byteCount,
+// and at most the applied index.
+func (s *Store) findIndexAfterBytes(startIndex uint64, byteCount int64) uint64 {
+	appliedIndex := s.Position().RaftIndex
+	startIndex = min(startIndex, appliedIndex)
+	remainingBytes := s.log.EstimateBytesAfter(startIndex) - byteCount
+	entryCount := sort.Search(int(appliedIndex-startIndex), func(count int) bool {
+		return s.log.EstimateBytesAfter(startIndex+uint64(count)) < remainingBytes
+	})
+	return startIndex + uint64(entryCount)
+}
+
 // releaseLog maintains the engine and makes it release the log through target. One pass frees nothing
 // until it ends, and all of its values may be live, so it covers only a share of the free space.
 func (s *Store) releaseLog(ctx context.Context, target uint64) error {
 	const freeToPassRatio = 4
+	if target != 0 {
+		s.engine.TrimHistory(target) // otherwise a pass copies values that are replaced before target
+	}
 	for {
-		freeBytes := s.GetDiskSpace().FreeBytes
-		affordable := findPassEnd(s.log.Segments(), s.engine.GetStatistics().ReleasedIndex, freeBytes/freeToPassRatio)
+		space, releasedIndex := s.GetDiskSpace(), s.engine.GetStatistics().ReleasedIndex
+		passBytes := space.FreeBytes / freeToPassRatio
+		var affordable uint64
+		switch {
+		case space.unreleasedBytes <= passBytes:
+			affordable = findPassEnd(s.log.Segments(), releasedIndex, passBytes)
+		case space.getOwnHeadroomBytes() >= 0:
+			// One segment of a log on its own file system may exceed the free space of the state's.
+			affordable = s.findIndexAfterBytes(releasedIndex, passBytes)
+		default:
+			// A pass frees nothing on the state's file system, and would take the space that deletes need.
+			target = min(target, releasedIndex)
+		}
 		through := min(target, cmp.Or(affordable, target))
 		if err := s.engine.Maintain(ctx, through); err != nil {
 			return err

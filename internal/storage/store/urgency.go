@@ -29,7 +29,7 @@ func (s *Store) isIdle() bool {
 // measureCleaningUrgency returns how much of its slack the log has taken while it waits for cleaning.
 // The slack ends well before heldLimit, at which a leader slows writes.
 func (s *Store) measureCleaningUrgency(limit, heldLimit int64) background.Urgency {
-	if s.GetDiskSpace().isLow() {
+	if space := s.GetDiskSpace(); space.isLow() || space.needsEarlyRelease() {
 		return background.Overdue
 	}
 	if s.log.Size() <= limit {

@@ -38,6 +38,9 @@ type Engine interface {
 	EstimateBytes(space Space, start, end []byte, omitThrough uint64) int64
 	// Install durably replaces all content. It is atomic and idempotent.
 	Install(Snapshot) error
+	// TrimHistory removes the changes through raftIndex from the history window, so that Maintain
+	// does not copy the values that they replaced.
+	TrimHistory(raftIndex uint64)
 	// Maintain does any background work that is due, and stops depending on the
 	// log through the applied Raft index releaseThrough.
 	Maintain(ctx context.Context, releaseThrough uint64) error
@@ -176,6 +179,8 @@ type Statistics struct {
 	PinnedHistoryShare float64
 	// ReleasedIndex is the Raft index through which the log may be compacted.
 	ReleasedIndex uint64
+	// LogValueBytes is the uncompressed size of the current values that only the log holds.
+	LogValueBytes int64
 	// OldestIndex is the lowest log index that can be read at.
 	OldestIndex                          uint64
 	KeyCount, IndexBytes, FileBytes      int64

@@ -29,14 +29,18 @@ const (
 	maxCopyBytes = 512 << 10
 )
 
+func (e *indexEngine) TrimHistory(raftIndex uint64) {
+	canExpire := func(_ int, _, changeRaftIndex uint64) bool { return changeRaftIndex <= raftIndex }
+	for hasMore := true; hasMore; {
+		e.runExclusively(func() { hasMore = e.index.TrimHistory(stepSize, canExpire) })
+	}
+}
+
 // clean copies the live values out of the log through releaseThrough and out of
 // the value files that it returns. Afterwards the index refers to neither.
 func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]datafile.File, error) {
 	// History ends with the log's retention; otherwise it could keep unbounded bytes on disk.
-	isReleased := func(_ int, _, raftIndex uint64) bool { return raftIndex <= releaseThrough }
-	for hasMore := true; hasMore; {
-		e.runExclusively(func() { hasMore = e.index.TrimHistory(stepSize, isReleased) })
-	}
+	e.TrimHistory(releaseThrough)
 	victims, err := e.selectVictims(ctx)
 	if err != nil || len(victims) == 0 && releaseThrough <= e.checkpoint.releasedIndex {
 		return nil, err

@@ -40,6 +40,8 @@ type Index struct {
 	tables  [2]table // by space
 	history history
 	archive archive
+	// logValueBytes sums getLogValueBytes over the current version of every key.
+	logValueBytes int64
 }
 
 // New returns an empty index.
@@ -117,6 +119,7 @@ func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint
 			continue
 		}
 		s := t.slots.get(id)
+		x.logValueBytes += getLogValueBytes(change.Location) - getLogValueBytes(s.location)
 		if raftIndex != 0 && !change.Kind.IsSystem() {
 			x.history.record(id, s, change.ModIndex, raftIndex, !isPut)
 			x.archive.recentCount++
@@ -134,6 +137,14 @@ func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint
 }
 
 func isPutKind(kind record.Kind) bool { return kind == record.KindPut || kind == record.KindSystemPut }
+
+// getLogValueBytes returns the length of the value at location, or 0 if a value file holds it.
+func getLogValueBytes(location datafile.Location) int64 {
+	if location.Source.IsFile() {
+		return 0
+	}
+	return int64(location.Length)
+}
 
 func getVersion(change *datafile.Change) version {
 	return version{change.CreateIndex, change.ModIndex, change.Version, change.Lease, change.Location}
@@ -288,6 +299,7 @@ func (x *Index) GetStatistics() engine.Statistics {
 		statistics.IndexBytes += t.slots.getUsedBytes() + t.hashes.getUsedBytes() + t.order.getUsedBytes()
 		statistics.IndexSlotBytes = max(statistics.IndexSlotBytes, int64(len(t.slots.chunks))*int64(chunkBytes))
 	}
+	statistics.LogValueBytes = x.logValueBytes
 	statistics.MaxIndexSlotBytes = maxSlotBytes
 	statistics.IsIndexFull = statistics.IndexSlotBytes >= maxSlotBytes
 	return statistics

@@ -36,6 +36,7 @@ func (l *Loader) Add(changes []datafile.Change) error {
 		}
 		s, hash := t.slots.get(id), x.hashKey(change.Key)
 		s.version, s.isLive = getVersion(change), true
+		x.logValueBytes += getLogValueBytes(change.Location)
 		cells := &l.pending[engine.GetSpace(change.Kind)][getShardIndex(hash)]
 		*cells = append(*cells, newCell(id, hash))
 		t.hashes.count++

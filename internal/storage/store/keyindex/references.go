@@ -68,5 +68,8 @@ func (x *Index) Relocate(area Area, reference Reference, target datafile.Locatio
 	}
 	if location := x.getLocation(area, reference.holder); *location == reference.Location {
 		*location = target
+		if area != areaHistory {
+			x.logValueBytes += getLogValueBytes(target) - getLogValueBytes(reference.Location)
+		}
 	}
 }
