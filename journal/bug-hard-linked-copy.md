@@ -16,6 +16,15 @@ A log under 2 MiB had no reserve, and now has one for its last two segments, whi
 **Left.** A node without a reserve, because a full disk has used it up or the first release wrote its files, still waits for free space (`hard_links_on_full_disk`).
 So does one that stopped just after a rotation, before the next maintenance had enlarged its reserve.
 It cannot write without changing the copy, and nothing that it deletes frees space. A log that opens read-only would not help a sole voter, which must store a new term before it serves a read.
+So no fix exists for a sole voter with no free block: the new term needs a block, and every block of its log belongs to the copy too. No data is lost, and the node does not answer wrongly.
+
+Three changes could narrow the issue, and none was built:
+
+| Change | What it would cover | Why it was left |
+|---|---|---|
+| Copy only the used part of the active segment, with a smaller size in its header | A disk with some free space, but less than a segment | It rewrites a header during recovery, and does not help a full disk. |
+| Enlarge the reserve when the store closes | An orderly stop just after a rotation | It misses a kill, and a store also closes because its directory was replaced, where it must not write. |
+| Open the storage read-only | Local reads, and linearizable ones if other voters have a quorum | Every part of a node assumes a writable log. |
 
 **Cost.** That start copies one segment, or two just after a rotation. A copy of a running node is still not consistent.
 

@@ -9,7 +9,6 @@ Cleaning then filled the state's disk, and puts stayed refused after every large
 Space counts as low once that takes half of the headroom, so cleaning releases the log before overwritten values cause a refusal.
 
 **Cost.** With a small state disk, cleaning runs earlier and reads at past indexes reach back less far. A node with one disk is unchanged.
-That cleaning runs about once a second, so overwrites that take half of the headroom within that time are refused until it has run.
-The fix does not free a state disk that is already full; that disk must grow.
+Later fixes [count only the live values](bug-log-mount-shrinks-history-window.md), and [free a state disk that is already full](bug-full-state-disk.md).
 
 **Test.** `TestHeadroomCountsValuesThatMustMoveToTheStateDisk`. On the same real mounts, the leader now accepts 55 MB, and puts resume after deletes.

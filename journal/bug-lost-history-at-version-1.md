@@ -15,4 +15,13 @@ A recovery that the first release leads logs no boundary and can repeat terms. [
 **Not fixed.** After a recovery by the first release, that node does not always exit, and its older log then keeps the lost changes (`lost_history_of_first_release`).
 Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events.
 
+No rule can decide every such case. Take two runs in which a voter applies `put k A` at log index 5 in term 2, and then stops.
+
+1. A forced recovery by the first release loses that put. Term 3 writes `put k B` at log index 5, and `put k C` at 6.
+2. Nothing is lost. An ordinary election begins term 3, which writes `put k C` at log index 6.
+
+Once the other voters lack those entries and the request IDs have expired, their keys, versions, indexes and terms are the same in both runs. So is the disk of the stopped voter.
+It must drop its log in the first run. It must keep it in the second, where the others may have lost their logs in snapshots of the first release.
+A comparison of request IDs could reveal some cases until they expire. It was not built, because it misses a longer absence and every write without an ID.
+
 **Test.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.

@@ -26,7 +26,12 @@ where the second has given the keys of file 2 the values of file 1. The intact d
 | Compare a record's key with the index | Value files hold no keys. |
 | Rewrite the old files once | It gives the wrong values valid checksums. |
 | Treat two equal files as damage | Equal values make equal files, so a healthy node would discard its data. It also misses a swap. |
+| Compare a value with the log entry that wrote it | A value is usually in a file because retention or a snapshot has removed that entry. |
+| Replace the old files with a peer's snapshot | The peer's files may be the wrong ones, so this can destroy the last intact copy. |
 | Compare with peers before the first read | Not built. An upgraded node could not serve without a majority of full replicas, and an offline leaf not at all. `peerlog verify` makes that comparison, and reports the mismatch in the case `misplaced_released_file`. |
+
+So no fix exists for a sole replica or an offline leaf. With three full replicas, an automatic comparison after the upgrade remains to be tried.
+It needs a durable mark for unconfirmed files, and a rule that makes the minority discard its state. Reads are right only if they wait for it.
 
 **Cost.** On average 8 bytes of memory for each key and each change in the history window, and 4 bytes for each key in a checkpoint. The first start after an
 upgrade or a rollback reads the live value files, and at worst the whole log. The speed was not measured.
