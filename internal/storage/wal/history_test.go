@@ -317,3 +317,17 @@ func FuzzDecodeHistoryManifest(f *testing.F) {
 		}
 	})
 }
+
+func TestCopiedHistoryIsCommittedInSegmentsThatFitTheDisk(t *testing.T) {
+	const capacityBytes, entryBytes, entryCount = 2 << 20, 64 << 10, 64
+	log := openLog(t, Options{FS: vfs.NewMem(), Directory: testDirectory, SegmentBytes: 64 << 20})
+	log.SetDiskCapacity(capacityBytes)
+	require.NoError(t, log.Reset(entryCount, 1))
+	writer := log.NewHistoryWriter(0, 0, false)
+	defer writer.Close()
+	for index := range int64(entryCount) {
+		require.NoError(t, writer.Append(generateEntry(uint64(index+1), 1, entryBytes)))
+		uncommittedBytes := index*entryBytes - log.GetHistoryBytes()
+		require.Less(t, uncommittedBytes, disk.MaxFileBytes(capacityBytes))
+	}
+}

@@ -60,7 +60,7 @@ func (w *HistoryWriter) Append(entry Entry) error {
 	if err := w.writeBuffer(); err != nil {
 		return err
 	}
-	if w.records.offset+int64(w.records.count)*slotBytes >= w.log.options.SegmentBytes {
+	if w.records.offset+int64(w.records.count)*slotBytes >= w.log.getMaxSegmentBytes() {
 		return w.Commit()
 	}
 	return nil

@@ -66,10 +66,15 @@ func (l *Log) chooseCapacity() int64 {
 	if w := &l.writer; time.Since(w.startTime) < fastFillDuration {
 		capacity = max(capacity, 4*w.capacity)
 	}
+	return min(capacity, l.getMaxSegmentBytes())
+}
+
+// getMaxSegmentBytes returns Options.SegmentBytes, or the limit from SetDiskCapacity if that is lower.
+func (l *Log) getMaxSegmentBytes() int64 {
 	if limit := l.segmentLimit.Load(); limit != 0 {
-		capacity = min(capacity, limit)
+		return min(limit, l.options.SegmentBytes)
 	}
-	return min(capacity, l.options.SegmentBytes)
+	return l.options.SegmentBytes
 }
 
 func (l *Log) startSpare() {
