@@ -43,16 +43,21 @@ func TestBackupWaitsForTheSalvageOfAReadyVoter(t *testing.T) {
 }
 
 func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
-	makeStatus := func(oldestIndex uint64, isComplete bool) (status node.Status) {
-		status.Role, status.IsReady = membership.RoleVoter, true
-		status.OldestLogIndex, status.Backfill = oldestIndex, &backfill.Status{IsComplete: isComplete}
+	const limitBytes = 100 << 20
+	makeStatus := func(oldestIndex uint64, isComplete bool, limitBytes int64) (status node.Status) {
+		status.Role, status.IsReady, status.OldestLogIndex = membership.RoleVoter, true, oldestIndex
+		status.Backfill = &backfill.Status{IsComplete: isComplete, RetentionLimitBytes: limitBytes}
 		return status
 	}
 	isDetected := func(other node.Status) bool {
-		return hasLongerIncompleteLog(map[identity.Key]node.Status{{1}: makeStatus(500, true), {2}: other})
+		return hasLongerIncompleteLog(map[identity.Key]node.Status{{1}: makeStatus(500, true, limitBytes), {2}: other})
 	}
-	require.True(t, isDetected(makeStatus(2, false)))
-	require.False(t, isDetected(makeStatus(2, true)))
-	require.False(t, isDetected(makeStatus(500, false)))
-	require.True(t, isDetected(makeStatus(0, false)))
+	for _, otherLimitBytes := range []int64{0, 10 * limitBytes} { // 0 is unknown
+		require.True(t, isDetected(makeStatus(2, false, otherLimitBytes)))
+		require.False(t, isDetected(makeStatus(2, true, otherLimitBytes)))
+		require.False(t, isDetected(makeStatus(500, false, otherLimitBytes)))
+		require.True(t, isDetected(makeStatus(0, false, otherLimitBytes)))
+	}
+	require.False(t, isDetected(makeStatus(2, false, limitBytes)), "the older entries are beyond retention")
+	require.False(t, isDetected(makeStatus(0, false, limitBytes)), "an empty voter must not block a backup")
 }

@@ -82,26 +82,36 @@ func TestFullDisksDoNotHideASilentHolder(t *testing.T) {
 }
 
 func TestRaisedRetentionWaitsForNoSilentVoterAfterANewDisk(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		trimmed, erased, dead := c.voters[0], c.voters[1], c.voters[2]
-		c.addVersion2Entry()
-		c.appendEvents(2000, trimmed, dead)
-		for _, voter := range []*testNode{trimmed, dead} {
-			c.restartWithRetention(voter, 128<<10)
-			require.NoError(t, voter.Maintain(t.Context()))
-		}
-		c.restartWithRetention(trimmed, 1<<20)
-		c.startFromSnapshot(erased, dead, 1<<20)
+	// The copy ends just below the new disk's own limit, or with the denial of every voter.
+	for name, holderBytes := range map[string]int64{"own limit": 1 << 20, "denial": 128 << 10} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				trimmed, erased, holder := c.voters[0], c.voters[1], c.voters[2]
+				c.addVersion2Entry()
+				c.appendEvents(8000, trimmed, holder)
+				for voter, retentionBytes := range map[*testNode]int64{trimmed: 128 << 10, holder: holderBytes} {
+					c.restartWithRetention(voter, retentionBytes)
+					require.NoError(t, voter.Maintain(t.Context()))
+				}
+				erased.installFrom(holder)
+				erased.Options.RetentionBytes = 1 << 20
+				erased.Reopen(t, erased.Options.FS)
+				c.restartWithRetention(trimmed, 1<<20)
+				c.startNodes(erased)
+				erased.waitUntilComplete(time.Minute)
+				require.NoError(t, erased.Maintain(t.Context()))
 
-		dead.stop()
-		for _, voter := range c.voters[:2] {
-			c.restartWithRetention(voter, 64<<20)
-		}
-		for _, voter := range c.voters[:2] {
-			require.NoError(t, voter.GetWithheldError())
-			require.True(t, c.isCompleteForGuard(voter))
-		}
-	})
+				holder.stop()
+				for _, voter := range c.voters[:2] {
+					c.restartWithRetention(voter, 64<<20)
+				}
+				for _, voter := range c.voters[:2] {
+					require.NoError(t, voter.GetWithheldError())
+					require.True(t, c.isCompleteForGuard(voter))
+				}
+			})
+		})
+	}
 }
 
 func TestCopyThatEndsJustBelowTheRetentionLimitCountsAsADrop(t *testing.T) {

@@ -1,6 +1,6 @@
-"""voter-3 is down while the other two drop their oldest log on briefly full disks, and is then removed.
+"""voter-3 is down while the other two drop their oldest log on full disks, and is removed while those are still full.
 
-Control: voter-3 keeps running, so the others copy that log back.
+Control: the disks have space again before the removal.
 """
 
 import os
@@ -30,14 +30,14 @@ def run_case(is_control: bool) -> Outcome:
 
     if not all(map(has_event, cluster.node_names)):
         raise RuntimeError("a voter lacks the event before the disks are full")
-    if not is_control:
-        cluster.stop_node("voter-3")
+    cluster.stop_node("voter-3")
     remaining_names = ("voter-1", "voter-2")
     for name in remaining_names:
         directory = f"cluster/{name}/data"
         run_shell(f"fallocate -l {shutil.disk_usage(directory).free - FREE_BYTES} {directory}/filler")
     time.sleep(7)
-    run_shell("rm cluster/*/data/filler")
+    if is_control:
+        run_shell("rm cluster/*/data/filler")
     time.sleep(12)
     backup = cluster.run_cli("backup", "file.backup")
     removal = cluster.run_cli("member", "remove", "voter-3")
