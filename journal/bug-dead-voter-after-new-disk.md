@@ -12,6 +12,10 @@ in a file, which a new disk lacked until its first compaction, so only one voter
 **Fix.** A voter also writes that file when its copy of the older log ends because of retention. Either its own log is within a sixteenth of `retention_bytes`,
 or every voter has denied the rest, and one with at least its `retention_bytes` has dropped it.
 
+The first rule also fixed a second tester's case, in which only the first release had compacted the logs.
+
 **Cost.** None.
+
+**Limit.** With a retention of a few segments, a log that the first release compacted can be further below its limit. The removal then needs `--force`.
 
 **Tests.** `TestRaisedRetentionWaitsForNoSilentVoterAfterANewDisk` and `TestCopyThatEndsJustBelowTheRetentionLimitCountsAsADrop` in `internal/replication/backfill`.
