@@ -2,6 +2,7 @@ package rpc
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -19,5 +20,29 @@ func TestSubmitDoesNotWaitForTheMutexAndLosesNoCall(t *testing.T) {
 	c.Close()
 	for range callCount {
 		require.ErrorIs(t, <-results, ErrClosed)
+	}
+}
+
+func TestLargeBacklogIsReportedWithoutTheMutex(t *testing.T) {
+	c := New(Config{})
+	defer c.Close()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	for range backlogCallCount {
+		pending := newInternalRead(t.Context(), purposeSelection, route{}, protocol.ReadOptions{})
+		pending.state = callWaiting
+		entry := &listEntry{}
+		c.pending.add(entry, pending)
+		defer c.pending.remove(entry)
+	}
+	require.Equal(t, backlogCallCount, c.sweepCallsLocked())
+
+	results := make(chan bool, 1)
+	go func() { results <- c.HasBacklog() }()
+	select {
+	case hasBacklog := <-results:
+		require.True(t, hasBacklog)
+	case <-time.After(10 * time.Second):
+		t.Fatal("HasBacklog waited 10 s for Client.mutex")
 	}
 }

@@ -83,6 +83,9 @@ func (c *Client) requestMembersLocked() {
 
 // HasBacklog reports whether the client's own traffic may be delaying its requests.
 func (c *Client) HasBacklog() bool {
+	if c.clock.hasLongSweeps.Load() {
+		return true
+	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for link := range c.allLinksLocked {

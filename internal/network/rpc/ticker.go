@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
@@ -32,6 +33,8 @@ type clock struct {
 	advancedAt time.Time
 	isTicking  bool
 	sweepAt    time.Duration
+	// hasLongSweeps is read without the mutex, which a pass over a large backlog holds for seconds on a busy machine.
+	hasLongSweeps atomic.Bool
 }
 
 func (c *clock) advance(maxStep time.Duration) (step time.Duration) {
@@ -59,6 +62,7 @@ func (c *Client) runTicker() {
 		c.tickLocked()
 		if c.pending.isEmpty() {
 			c.clock.isTicking = false
+			c.clock.hasLongSweeps.Store(false)
 			ticker.Stop()
 		}
 		c.unlockAndDeliver()
@@ -142,6 +146,7 @@ func (c *Client) sweepCallsLocked() (visitedCount int) {
 			c.expireLocked(call, c.minorityTimeout)
 		}
 	}
+	c.clock.hasLongSweeps.Store(visitedCount >= backlogCallCount)
 	return visitedCount
 }
 
