@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -148,7 +149,10 @@ func (r *Replica) exportEvents(
 	if err := exportEvents(ctx, r.Store, afterIndex, end, add); err != nil {
 		return err
 	}
-	return r.Store.CheckHistoryReadable(afterIndex, end.RaftIndex)
+	if err := r.Store.CheckHistoryReadable(afterIndex, end.RaftIndex); err != nil {
+		return cmp.Or(r.Store.RecoverUnreadableHistory(), err) // only the former names the cause, such as a full disk
+	}
+	return nil
 }
 
 // copySnapshotAndEvents installs the current state of source, with events as its history.

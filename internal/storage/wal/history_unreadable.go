@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"slices"
 	"syscall"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // A history segment that fails with EIO may have a bad sector, or may be readable again later, and it may be
@@ -92,6 +94,9 @@ func (l *Log) CheckReadable(afterIndex, throughIndex uint64) error {
 
 // newUnreadableError does not wrap cause, because callers take EIO for a failure of the live log.
 func newUnreadableError(failed *segment, cause error) error {
+	if disk.IsFull(cause) {
+		return fmt.Errorf("%s; free disk space for a copy of the intact entries of %s", cause.Error(), failed.historyPath)
+	}
 	return fmt.Errorf("%s; if %s stays unreadable, delete it to continue without its events",
 		cause.Error(), failed.historyPath)
 }

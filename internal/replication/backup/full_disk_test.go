@@ -1,0 +1,44 @@
+package backup
+
+import (
+	"bytes"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
+	fileSystem, source := vfs.NewMem(), openMemoryReplica(t)
+	appendEvents(t, source, 20, nil)
+	replica, err := OpenReplica(fileSystem, "/log", "/state")
+	require.NoError(t, err)
+	require.NoError(t, replica.CopyFrom(t.Context(), source))
+	require.NoError(t, replica.Close())
+	names, err := fileSystem.List("/log")
+	require.NoError(t, err)
+	for _, name := range names {
+		content, err := disk.ReadFile(fileSystem, "/log/"+name)
+		require.NoError(t, err)
+		damaged := bytes.ReplaceAll(content, []byte("event-10"), []byte("damaged!"))
+		require.NoError(t, disk.ReplaceFile(fileSystem, "/log/"+name, damaged))
+	}
+
+	replica, err = OpenReplica(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".history") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})), "/log", "/state")
+	if err == nil { // either the opening or the copy finds the damage
+		defer replica.Close()
+		err = openMemoryReplica(t).CopyFrom(t.Context(), replica)
+	}
+	require.ErrorContains(t, err, "free disk space")
+	require.NotContains(t, err.Error(), "delete")
+}
