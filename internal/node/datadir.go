@@ -27,6 +27,7 @@ import (
 //	LOCK        held by the running process
 //	owner.json  the format version and whose data this is
 //	join-index  where the log of a follower or leaf first began
+//	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/
@@ -124,6 +125,9 @@ func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDire
 		return nil, fmt.Errorf("data_dir %s is in use by another process, or cannot be locked: %w", d.path, err)
 	}
 	if err := d.checkOwner(newOwner(config, key)); err != nil {
+		return nil, err
+	}
+	if err := d.checkVolumes(); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName), d.resumeInstall()); err != nil {
@@ -325,6 +329,9 @@ func (d *DataDirectory) quarantineReplica() error {
 		}
 	}
 	if d.isRepairing() {
+		if err := d.checkRepairOwnsVolumes(); err != nil {
+			return err
+		}
 		return d.discard(replicaName)
 	}
 	if err := d.moveReplica(damagedName); err != nil {

@@ -146,6 +146,7 @@ func (i *instance) openStorage() (err error) {
 		return err
 	}
 	i.closers = append(i.closers, i.marker.Close)
+	mountPoints := i.directory.listMountPoints()
 	isVoter := config.Role == membership.RoleVoter // the other roles can always copy their data again
 	if isVoter {
 		if err := i.directory.CheckLogPresent(); err != nil {
@@ -173,7 +174,11 @@ func (i *instance) openStorage() (err error) {
 		return err
 	}
 	i.closers = append(i.closers, i.store.Close)
-	return i.pinDirectories()
+	if err := i.pinDirectories(); err != nil {
+		return err
+	}
+	// A volume that was mounted during the opening is not the one that was opened.
+	return i.directory.recordVolumes(slices.Equal(mountPoints, i.directory.listMountPoints()))
 }
 
 func (i *instance) createTransport() (err error) {

@@ -15,12 +15,17 @@ const movingSuffix = ".moving"
 
 const lostAndFoundName = "lost+found"
 
-// unmovedNames are the entries of a mount that are no part of the replica.
-var unmovedNames = []string{damagedName, discardedName, lostAndFoundName}
+// isUnmovedName reports whether name is an entry of a mount that is no part of the replica.
+func isUnmovedName(name string) bool {
+	return name == damagedName || name == discardedName || name == lostAndFoundName || isVolumeLabel(name)
+}
+
+func (d *DataDirectory) listMountablePaths() []string {
+	return []string{d.join(replicaName), d.GetLogPath(), d.GetStatePath()}
+}
 
 func (d *DataDirectory) listMountPoints() []string {
-	return slices.DeleteFunc([]string{d.join(replicaName), d.GetLogPath(), d.GetStatePath()},
-		func(path string) bool { return !disk.IsMountPoint(d.fs, path) })
+	return slices.DeleteFunc(d.listMountablePaths(), func(path string) bool { return !disk.IsMountPoint(d.fs, path) })
 }
 
 // hasOnlyEmptyMounts reports whether the replica's directory has a mount point and no data.
@@ -29,14 +34,14 @@ func (d *DataDirectory) hasOnlyEmptyMounts() bool {
 	return err == nil && !hasFiles && len(d.listMountPoints()) > 0
 }
 
-// hasFiles reports whether path is a file or has one below it, except in lost+found.
+// hasFiles reports whether path is a file or has one below it, except volume labels and in lost+found.
 func (d *DataDirectory) hasFiles(path string) (bool, error) {
 	if info, err := d.fs.Stat(path); err != nil || !info.IsDir() {
 		return err == nil, err
 	}
 	names, err := d.fs.List(path)
 	for _, name := range names {
-		if name == lostAndFoundName {
+		if name == lostAndFoundName || isVolumeLabel(name) {
 			continue
 		}
 		if hasFiles, err := d.hasFiles(d.fs.PathJoin(path, name)); hasFiles || err != nil {
@@ -97,7 +102,7 @@ func (d *DataDirectory) moveEntries(source, target, targetName string) error {
 	}
 	for _, name := range names {
 		switch path := d.fs.PathJoin(source, name); {
-		case slices.Contains(unmovedNames, name):
+		case isUnmovedName(name):
 		case disk.IsMountPoint(d.fs, path):
 			err = d.moveEntries(path, target, targetName)
 		default:

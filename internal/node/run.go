@@ -199,7 +199,10 @@ func (p *process) handleStorageError(err, previous error) {
 	case isDamaged:
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
 		p.populatedPaths = nil
-		err = errors.Join(err, p.directory.quarantineReplica())
+		if moveErr := p.directory.quarantineReplica(); moveErr != nil {
+			p.logger.Error("cannot move the data aside", "error", moveErr)
+			err = errors.Join(err, moveErr)
+		}
 	case errors.Is(err, errReplacementFits):
 		p.logger.Warn("discarding the data to copy it from peers", "reason", err)
 		p.populatedPaths = nil
@@ -224,7 +227,7 @@ func (p *process) openDirectory() (err error) {
 	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err == nil {
 		p.startLocation = nil
 	}
-	if disk.IsFull(err) || errors.Is(err, syscall.EIO) {
+	if disk.IsFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, errVolumeMissing) {
 		return storageError{err}
 	}
 	return err
@@ -247,6 +250,9 @@ func (p *process) runInstance(ctx context.Context) error {
 		return err
 	}
 	if err := p.checkReplicaPresent(); err != nil {
+		return storageError{err}
+	}
+	if err := p.directory.recordVolumes(false); err != nil {
 		return storageError{err}
 	}
 	if err := p.directory.checkUnreadableFile(*p.problem.Load()); err != nil {

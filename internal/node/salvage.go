@@ -7,6 +7,7 @@ import (
 	"io/fs"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -38,9 +39,13 @@ func (d *DataDirectory) findDamagedPath(name string) string {
 }
 
 // keepUnsalvagedLog moves the damaged log into the directory of the current one, which is about to replace it as
-// the damaged log. The two are on one file system with every layout of mounts.
+// the damaged log. The two are on one file system, unless the log has moved to a volume during the repair.
 func (d *DataDirectory) keepUnsalvagedLog() error {
-	err := d.fs.Rename(d.findDamagedPath(logName), d.join(replicaName, logName, wal.EarlierLogName))
+	source, target := d.findDamagedPath(logName), d.join(replicaName, logName, wal.EarlierLogName)
+	err := d.fs.Rename(source, target)
+	if errors.Is(err, syscall.EXDEV) {
+		err = d.copyTree(source, target)
+	}
 	switch {
 	case err == nil:
 		return disk.SyncDirectory(d.fs, d.GetLogPath())

@@ -1,0 +1,114 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+const testLogPath = "data/replica/log"
+
+func createEmptyFiles(t *testing.T, fileSystem vfs.FS, paths ...string) {
+	for _, path := range paths {
+		require.NoError(t, fileSystem.MkdirAll(fileSystem.PathDir(path), 0o700))
+		require.NoError(t, disk.ReplaceFile(fileSystem, path, nil))
+	}
+}
+
+func TestVoterWaitsForARecordedVolumeDespiteOldFiles(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.mustExecute(c.waitForLeader(c.voters), makeCreate("key", ""))
+		v := c.voters[0]
+		require.NoError(t, v.stop())
+		path := v.getPartPath(logName)
+		mounted := newMountedFS(t, path)
+		mounted.FS, v.dataFS = v.dataFS, &mounted
+		c.start(v)
+		c.waitForLeader(c.voters)
+		require.NoError(t, v.stop())
+
+		v.dataFS = mounted.FS
+		require.NoError(t, v.dataFS.Rename(path, "/volume"))
+		createEmptyFiles(t, v.dataFS, path+"/manifest")
+		c.start(v)
+		time.Sleep(5*reopenDelay + reopenDelay/2) // between two openings
+		require.Contains(t, v.readLog(), "mount its volume")
+		require.NoError(t, v.dataFS.RemoveAll(path))
+		require.NoError(t, v.dataFS.Rename("/volume", path))
+		c.waitForLeader(c.voters)
+		require.Contains(t, c.readModIndexes(v), "key")
+		require.NotContains(t, v.readLog(), "data is damaged")
+	})
+}
+
+func TestOpeningChecksTheRecordedVolumeBeforeItResumesAnInstall(t *testing.T) {
+	for name, test := range map[string]struct {
+		isMounted, deletesRecord bool
+		fileName                 string
+		expectedErr              error
+	}{
+		"bare mount point":      {expectedErr: errVolumeMissing},
+		"unlabeled volume":      {isMounted: true, fileName: "other", expectedErr: errVolumeMissing},
+		"another node's volume": {isMounted: true, deletesRecord: true, fileName: "volume-0", expectedErr: errVolumeMissing},
+		"new disk":              {isMounted: true},
+		"deleted record":        {deletesRecord: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			mounted, config := newMountedFS(t, testLogPath), &Config{DataDirectory: "data", Role: membership.RoleFollower}
+			require.NoError(t, mounted.MkdirAll(testLogPath, 0o700))
+			d, err := OpenDataDirectory(mounted, config, identity.Key{1})
+			require.NoError(t, err)
+			require.NoError(t, d.recordVolumes(false))
+			require.NoError(t, d.Close())
+			require.NoError(t, mounted.RemoveAll(testLogPath))
+			require.NoError(t, mounted.MkdirAll(testLogPath, 0o700))
+			createEmptyFiles(t, mounted, "data/incoming/log/manifest")
+			if test.fileName != "" {
+				createEmptyFiles(t, mounted, testLogPath+"/segment", testLogPath+"/"+test.fileName)
+			}
+			if test.deletesRecord {
+				require.NoError(t, mounted.Remove("data/mounted-log"))
+			}
+			if !test.isMounted {
+				mounted.mountPoint = "other"
+			}
+			d, err = OpenDataDirectory(mounted, config, identity.Key{1})
+			require.ErrorIs(t, err, test.expectedErr)
+			expectedPath := "data/incoming/log/manifest"
+			if err == nil {
+				expectedPath = testLogPath + "/manifest"
+				require.NoError(t, d.Close())
+			}
+			require.Contains(t, listReplicaFiles(t, mounted, "data"), expectedPath)
+		})
+	}
+}
+
+func TestRepairKeepsAVolumeThatWasMountedAfterItBegan(t *testing.T) {
+	d := &DataDirectory{fs: newMountedFS(t, testLogPath), path: "data"}
+	paths := []string{"data/damaged/state/CHECKPOINT", testLogPath + "/manifest"}
+	createEmptyFiles(t, d.fs, paths...)
+	require.NoError(t, d.recordVolumes(false))
+	require.ErrorContains(t, d.quarantineReplica(), "was mounted during a repair")
+	require.Equal(t, paths, listReplicaFiles(t, d.fs, "data"))
+}
+
+func TestPlaceholderFileIsNoLog(t *testing.T) {
+	d := &DataDirectory{fs: vfs.NewMem(), path: "data"}
+	createEmptyFiles(t, d.fs, testLogPath+"/.keep", "data/replica/state/CHECKPOINT")
+	require.ErrorContains(t, d.CheckLogPresent(), "mount its volume")
+}
+
+func TestSecondRepairCopiesTheUnsalvagedLogToANewVolume(t *testing.T) {
+	d := &DataDirectory{fs: newMountedFS(t, testLogPath), path: "data"}
+	createEmptyFiles(t, d.fs, "data/damaged/log/first", "data/damaged/"+replacedName, testLogPath+"/second")
+	require.NoError(t, d.quarantineReplica())
+	require.Equal(t, []string{testLogPath + "/damaged/earlier/first", testLogPath + "/damaged/second"},
+		listReplicaFiles(t, d.fs, "data"))
+}
