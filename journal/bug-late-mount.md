@@ -14,6 +14,6 @@ A log with entries and no checkpoint is damage. `--from-node` creates no missing
 
 **Cost.** A voter no longer repairs itself after one of the two directories was deleted by hand. Its error says to move the other aside.
 
-**Limit.** A wrong volume, or old files in the bare mount point, still look like damage.
+**Limit.** A wrong volume, or old files in the bare mount point, still looked like damage until nodes [recorded their volumes](bug-late-mount-over-old-files.md).
 
 **Tests.** `TestVotersWaitForALateMount` and `TestVoterRepairsAReplicaWithOnePartLost` in `node`.

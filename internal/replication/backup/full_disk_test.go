@@ -11,6 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
@@ -18,7 +20,15 @@ func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
 	appendEvents(t, source, 20, nil)
 	replica, err := OpenReplica(fileSystem, "/log", "/state")
 	require.NoError(t, err)
-	require.NoError(t, replica.CopyFrom(t.Context(), source))
+	entries, err := source.Log.Read(1, 20, logReadBytes)
+	require.NoError(t, err)
+	require.NoError(t, replica.copySnapshotAndEvents(t.Context(), source, func(add func(wal.Entry) error) error {
+		for _, entry := range entries { // one entry each, so that the segment has intact ones
+			position := store.Position{RaftIndex: entry.Index, Term: entry.Term}
+			require.NoError(t, source.exportEvents(t.Context(), entry.Index-1, position, add))
+		}
+		return nil
+	}))
 	require.NoError(t, replica.Close())
 	names, err := fileSystem.List("/log")
 	require.NoError(t, err)
