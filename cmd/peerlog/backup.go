@@ -278,6 +278,9 @@ func findRequiredLog(statuses map[identity.Key]node.Status) (voterName string, r
 	})
 	for _, voter := range voters {
 		oldestIndex := voter.OldestLogIndex
+		if oldestIndex == 0 && voter.LogIndex <= record.InitialLogIndex && !voter.IsSalvagePending { // it is empty
+			continue
+		}
 		if oldestIndex == 0 || voter.IsSalvagePending { // the start of its log is not known yet
 			oldestIndex = record.InitialLogIndex + 1
 		}
@@ -288,7 +291,7 @@ func findRequiredLog(statuses map[identity.Key]node.Status) (voterName string, r
 			}
 		}
 		if requiredIndex == 0 || oldestIndex < requiredIndex {
-			voterName, requiredIndex = voter.Name, oldestIndex
+			voterName, requiredIndex = cmp.Or(voter.Name, voter.Key.String()), oldestIndex
 		}
 	}
 	return voterName, requiredIndex

@@ -46,6 +46,7 @@ func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
 	const limitBytes = 100 << 20
 	makeStatus := func(oldestIndex uint64, isComplete bool, limitBytes int64) (status node.Status) {
 		status.Role, status.IsReady, status.OldestLogIndex = membership.RoleVoter, true, oldestIndex
+		status.LogIndex = 1000
 		status.Backfill = &backfill.Status{IsComplete: isComplete, RetentionLimitBytes: limitBytes}
 		return status
 	}
@@ -59,5 +60,9 @@ func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
 		require.True(t, isDetected(makeStatus(0, false, otherLimitBytes)))
 	}
 	require.False(t, isDetected(makeStatus(2, false, limitBytes)), "the older entries are beyond retention")
-	require.False(t, isDetected(makeStatus(0, false, limitBytes)), "an empty voter must not block a backup")
+	empty := makeStatus(0, false, 10*limitBytes)
+	empty.LogIndex = 1
+	require.False(t, isDetected(empty), "an empty voter must not block a backup")
+	empty.IsSalvagePending = true
+	require.True(t, isDetected(empty))
 }

@@ -111,11 +111,11 @@ func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error
 	return e.evaluateNamed(&scoped)
 }
 
-// checkSharedOutcome refuses the transaction of a leaf's caller if the shared scope has an outcome with its name and
+// checkSharedOutcome refuses the write of a leaf's caller if the shared scope has an outcome with its name and
 // payload, and the leaf's scope has none. It may be a retry, which must not apply, or the write of another caller,
 // which must not get that outcome.
 func (e *Evaluator) checkSharedOutcome(write *Write) error {
-	if write.Request.Kind != protocol.KindTxn { // unrelated lease grants often have equal payloads, and change no key
+	if !mayChangeKeys(write.Request) { // unrelated lease grants often have equal payloads
 		return nil
 	}
 	return e.checkForeignOutcome(write, write.Access.Sender.Key, identity.Key{})
@@ -128,6 +128,10 @@ func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope ide
 	isFound, err := readSystemValue(e.overlay, makeOutcomeKey(foreignScope, name), foreign.decode)
 	if err != nil || !isFound || !foreign.hasPayload(&write.PayloadHash) {
 		return err
+	}
+	// A caller must not block a write that it may not make.
+	if _, refusal := decodeOutcome(foreign.outcome); protocol.GetCode(refusal) == protocol.CodePermissionDenied {
+		return nil
 	}
 	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(ownScope, name), systemKeysQuery)
 	if err != nil || hasOwnOutcome {

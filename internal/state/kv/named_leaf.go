@@ -17,19 +17,27 @@ import (
 type leafScopeIndex struct {
 	scopesByPrefix map[string][]identity.Key
 	prefixLengths  []int
+	scopes         []identity.Key
 }
 
 func (x *leafScopeIndex) addRecord(systemKey []byte) {
 	scope := identity.Key(systemKey[1:])
 	prefix := string(systemKey[1+len(scope):])
 	x.scopesByPrefix[prefix] = append(x.scopesByPrefix[prefix], scope)
+	if !slices.Contains(x.scopes, scope) {
+		x.scopes = append(x.scopes, scope)
+	}
 	if !slices.Contains(x.prefixLengths, len(prefix)) {
 		x.prefixLengths = append(x.prefixLengths, len(prefix))
 	}
 }
 
-// listScopes returns the leaves that may have the outcome of a transaction whose first written key is key.
-func (x *leafScopeIndex) listScopes(key []byte) (scopes []identity.Key) {
+// listScopes returns the leaves that may have the outcome of request. A revocation names no key.
+func (x *leafScopeIndex) listScopes(request *protocol.Request) (scopes []identity.Key) {
+	if request.Kind == protocol.KindRevokeLease {
+		return x.scopes
+	}
+	key := findFirstWrittenKey(request.Txn)
 	for _, length := range x.prefixLengths {
 		if length <= len(key) {
 			scopes = append(scopes, x.scopesByPrefix[string(key[:length])]...)
@@ -54,6 +62,10 @@ func (e *Evaluator) loadLeafScopes() (*leafScopeIndex, error) {
 	return index, nil
 }
 
+func mayChangeKeys(request *protocol.Request) bool {
+	return request.Kind == protocol.KindTxn || request.Kind == protocol.KindRevokeLease
+}
+
 // findFirstWrittenKey returns nil if neither branch of txn writes.
 func findFirstWrittenKey(txn *protocol.Txn) (key []byte) {
 	_ = VisitRanges(txn, func(protocol.KeyRange) error { return nil }, func(written protocol.KeyRange) error {
@@ -67,11 +79,15 @@ func findFirstWrittenKey(txn *protocol.Txn) (key []byte) {
 
 // recordLeafScope precedes the named write of a leaf's caller.
 func (e *Evaluator) recordLeafScope(write *Write) error {
-	if write.Request.Kind != protocol.KindTxn {
+	leaf := write.Access.Sender
+	prefixes := write.Access.members.IndexWritePrefixes(leaf)
+	if !mayChangeKeys(write.Request) || len(prefixes) == 0 {
 		return nil
 	}
-	leaf := write.Access.Sender
-	prefix, isGranted := write.Access.members.IndexWritePrefixes(leaf).FindPrefix(findFirstWrittenKey(write.Request.Txn))
+	prefix, isGranted := prefixes[0], true // any record will do for a revocation
+	if write.Request.Kind == protocol.KindTxn {
+		prefix, isGranted = prefixes.FindPrefix(findFirstWrittenKey(write.Request.Txn))
+	}
 	if !isGranted { // the transaction only reads
 		return nil
 	}
@@ -89,14 +105,14 @@ func (e *Evaluator) recordLeafScope(write *Write) error {
 // checkLeafOutcomes is the reverse of checkSharedOutcome. A leaf can so block only a write that it has made itself,
 // with the same name and payload, and the other caller gets an error.
 func (e *Evaluator) checkLeafOutcomes(write *Write) error {
-	if !write.Access.Scope.IsZero() || write.Request.Kind != protocol.KindTxn || e.ClusterVersion() < version.V2 {
+	if !write.Access.Scope.IsZero() || !mayChangeKeys(write.Request) || e.ClusterVersion() < version.V2 {
 		return nil
 	}
 	index, err := e.loadLeafScopes()
 	if err != nil {
 		return err
 	}
-	for _, scope := range index.listScopes(findFirstWrittenKey(write.Request.Txn)) {
+	for _, scope := range index.listScopes(write.Request) {
 		e.overlay.work.total += namedWork
 		if err := e.checkForeignOutcome(write, identity.Key{}, scope); err != nil {
 			return err

@@ -148,3 +148,29 @@ func TestOutcomeOfVersion1ForACollidingPayloadIsRefused(t *testing.T) {
 	err := CheckOutcome(twoPuts, f.mustEvaluate(twoPuts))
 	require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
 }
+
+func TestRefusedWriteOfALeafBlocksNoOtherCaller(t *testing.T) {
+	f, voterKey := newFixture(t), identity.Key{1}
+	put := makePut("truck/2/a", "1")
+	put.Lease = f.grantThroughLoopback(voterKey, "session")
+	_, err := f.evaluateLoopback(truck2Key, withID(protocol.RequestID{Name: "put-1"}, makeTxn(put)))
+	require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+	_, err = f.evaluateLoopback(voterKey, withID(protocol.RequestID{Name: "put-1"}, makeTxn(put)))
+	require.NoError(t, err)
+}
+
+func TestRevocationThatMovesBetweenALeafAndAVoterAppliesOnce(t *testing.T) {
+	voterKey := identity.Key{1}
+	for firstNode, secondNode := range map[identity.Key]identity.Key{voterKey: truck2Key, truck2Key: voterKey} {
+		f := newFixture(t)
+		grantAndRevoke := func(node identity.Key) protocol.Code {
+			_, err := f.evaluateLoopback(truck2Key, &protocol.Request{Kind: protocol.KindGrantLease, Lease: 7, TTL: time.Hour})
+			require.NoError(t, err)
+			revocation := &protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7}
+			_, err = f.evaluateLoopback(node, withID(protocol.RequestID{Name: "revocation"}, revocation))
+			return protocol.GetCode(err)
+		}
+		require.Zero(t, grantAndRevoke(firstNode))
+		require.Equal(t, protocol.CodeRequestIDConflict, grantAndRevoke(secondNode))
+	}
+}

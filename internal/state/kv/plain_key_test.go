@@ -90,7 +90,7 @@ func TestRestoreKeepsUnmarkedValuesWithNewTokens(t *testing.T) {
 	commitChanges(changes, restoreIndex)
 	f.changeLeader()
 	require.Equal(t, []string{"lock/7", "route", "truck/7", "truck/8"}, f.listKeys(store.SpaceUser))
-	for index, expected := range keyValues[:2] {
+	for index, expected := range []record.KeyValue{keyValues[0], keyValues[1], keyValues[3]} {
 		expected.CreateIndex, expected.ModIndex, expected.Version = uint64(restoreIndex-3+index), restoreIndex, 3
 		actual, _, err := f.replica.Get(expected.Key, store.Query{})
 		require.NoError(t, err)

@@ -1,0 +1,9 @@
+# A leaf's denied write blocked the same write of a voter's caller
+
+**Found by** an independent model tester. A leaf's caller was denied a put on another member's lease. The owner's put with that ID and payload then got `AlreadyExists`.
+
+**Cause.** The refusal of a retry that moves from a leaf matched every stored outcome.
+
+**Fix.** It ignores a stored denial. Other stored refusals still count, because a delayed attempt must not apply after its caller was told that it failed. That costs nothing.
+
+**Test.** `TestRefusedWriteOfALeafBlocksNoOtherCaller`.
