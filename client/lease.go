@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
@@ -292,9 +291,7 @@ func (l *Lease) getKeyLossCause() error {
 func (l *Lease) recordRenewal(sentAt time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if sentAt.After(l.renewedAt) { // a repetition may have overtaken it
-		l.renewedAt, l.roundTrip = sentAt, time.Since(sentAt)
-	}
+	l.renewedAt, l.roundTrip = sentAt, time.Since(sentAt)
 }
 
 func (l *Lease) getRoundTrip() time.Duration {
@@ -318,20 +315,16 @@ func (l *Lease) renewUntilDone() {
 	results := make(chan error, 1)
 	var sentAt time.Time
 	isRenewing := false
-	var isRepeating atomic.Bool
 	timer := time.NewTimer(0)
 	defer timer.Stop()
 	for l.Err() == nil {
-		if isRenewing {
-			l.repeatLateRenewal(sentAt, &isRepeating)
-		}
 		age := l.getAge()
 		delay := min(l.getSafeLifetime()-age, leaseCheckInterval)
 		if untilDue := max(l.ttl/3-age, renewRetryInterval-time.Since(sentAt)); !isRenewing && untilDue > 0 {
 			delay = min(delay, untilDue)
 		} else if !isRenewing {
 			isRenewing, sentAt = true, suspend.Now()
-			l.client.rpc.Submit(l.ctx, &protocol.Request{Kind: protocol.KindRenewLease, Lease: int64(l.id)},
+			l.client.spare.SubmitRenewal(l.ctx, protocol.Request{Kind: protocol.KindRenewLease, Lease: int64(l.id)},
 				func(_ *protocol.Response, err error) { results <- err })
 		}
 		timer.Reset(delay)

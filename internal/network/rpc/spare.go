@@ -27,8 +27,8 @@ type Spare struct {
 // NewSpare returns a Spare for primary. Close must follow.
 func NewSpare(primary *Client) *Spare { return &Spare{primary: primary} }
 
-// GetClient returns nil after Close, or if the transport cannot start.
-func (s *Spare) GetClient() *Client {
+// getClient returns nil after Close, or if the transport cannot start.
+func (s *Spare) getClient() *Client {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -71,7 +71,7 @@ func (s *Spare) SubmitRenewal(ctx context.Context, request protocol.Request, don
 	s.primary.Submit(ctx, &request, finishRenewal)
 	// The handshakes can outlast a lease once the link is saturated, so the first renewal is always repeated.
 	s.connectOnce.Do(func() {
-		if client := s.GetClient(); client != nil {
+		if client := s.getClient(); client != nil {
 			client.Submit(client.ctx, &request, func(*protocol.Response, error) {})
 		}
 	})
@@ -96,7 +96,7 @@ func (s *Spare) SubmitRenewal(ctx context.Context, request protocol.Request, don
 }
 
 func (s *Spare) repeatRenewal(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	client := s.GetClient()
+	client := s.getClient()
 	if client == nil {
 		return nil, newLocalError(ErrClosed)
 	}
