@@ -18,6 +18,9 @@ import (
 // maxSkippedJobs bounds the keys at the front of a queue that a claim skips.
 const maxSkippedJobs = 1024
 
+// maxOversizedJobs bounds the values above maxOutcomeBytes that a claim reads, because other writes wait meanwhile.
+const maxOversizedJobs = 8
+
 var userKeysQuery = store.Query{KeysOnly: true}
 
 func makeClaimKey(id int64, key []byte) []byte { return makeSystemKey(tagClaim, uint64(id), key) }
@@ -60,20 +63,16 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	if _, err := loadLease(t.source, id, t.access); err != nil {
 		return nil, err
 	}
-	jobKey, claimedKey, err := t.findFirstJob([]byte(request.Prefixes[0]), []byte(request.Prefixes[1]))
+	job, claimedKey, err := t.findFirstJob([]byte(request.Prefixes[0]), []byte(request.Prefixes[1]))
 	if err != nil {
 		return nil, err
 	}
-	if jobKey == nil {
+	if claimedKey == nil {
 		return t.run(&protocol.Txn{})
 	}
 	claimed := protocol.KeyRange{Key: claimedKey}
-	job, _, err := t.source.Get(jobKey, store.Query{})
-	if err != nil {
-		return nil, err
-	}
 	response, err := t.run(&protocol.Txn{Then: []protocol.Operation{
-		{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: jobKey}},
+		{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: job.Key}},
 		{Kind: protocol.OperationPut, KeyRange: claimed, Value: job.Value, Lease: id},
 		{Kind: protocol.OperationRange, KeyRange: claimed},
 	}})
@@ -85,30 +84,39 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 }
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
-// It also skips a job whose claimed key would be too long, and returns that as the error if it finds no other job.
-func (t *txnExecution) findFirstJob(queue, claims []byte) (jobKey, claimedKey []byte, err error) {
-	var visitErr, invalidKeyErr error
-	skippedCount := 0
-	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(job record.KeyValue) bool {
-		candidate := slices.Concat(claims, job.Key[len(queue):])
-		isSkipped := true
-		if err := ValidateRange(protocol.KeyRange{Key: candidate}); err == nil {
-			isSkipped, visitErr = keyExists(t.source, candidate)
-		} else if invalidKeyErr == nil {
-			invalidKeyErr = protocol.Errorf(protocol.GetCode(err),
-				"cannot claim the job whose key begins with %.100q under %q: %v", job.Key, claims, err)
+// It also skips a job whose claimed key or value is too large, and returns that as the error if it finds no other job.
+func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, claimedKey []byte, err error) {
+	var visitErr, oversizedErr error
+	skippedCount, oversizedCount := 0, 0
+	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(queued record.KeyValue) bool {
+		candidate := slices.Concat(claims, queued.Key[len(queue):])
+		isClaimed := false
+		sizeErr := ValidateRange(protocol.KeyRange{Key: candidate})
+		if sizeErr == nil {
+			isClaimed, visitErr = keyExists(t.source, candidate)
 		}
-		if !isSkipped {
-			jobKey, claimedKey, invalidKeyErr = job.Key, candidate, nil
-			return false
+		if sizeErr == nil && visitErr == nil && !isClaimed {
+			queued, _, visitErr = t.source.Get(queued.Key, store.Query{})
+			resultBytes := getSize(&record.KeyValue{Key: candidate, Value: queued.Value})
+			if resultBytes <= t.remainingBytes {
+				job, claimedKey, oversizedErr = queued, candidate, nil
+				return false
+			}
+			oversizedCount++
+			sizeErr = protocol.Errorf(protocol.CodeTooLarge,
+				"its result of %d bytes is above the limit of %d bytes", resultBytes, t.remainingBytes)
+		}
+		if sizeErr != nil && oversizedErr == nil {
+			oversizedErr = protocol.Errorf(protocol.GetCode(sizeErr),
+				"cannot claim the job whose key begins with %.100q under %q: %v", queued.Key, claims, sizeErr)
 		}
 		if skippedCount++; skippedCount == maxSkippedJobs {
 			visitErr = protocol.Errorf(protocol.CodeTooLarge,
 				"the first %d keys of the queue %q also exist under %q; a claim skips no more", skippedCount, queue, claims)
 		}
-		return visitErr == nil
+		return visitErr == nil && oversizedCount < maxOversizedJobs
 	})
-	return jobKey, claimedKey, cmp.Or(err, invalidKeyErr, visitErr)
+	return job, claimedKey, cmp.Or(err, oversizedErr, visitErr)
 }
 
 func keyExists(source view, key []byte) (bool, error) {

@@ -220,3 +220,19 @@ func TestClaimMovesWithItsKeyToAnotherLease(t *testing.T) {
 		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
 	}
 }
+
+func TestClaimSkipsAJobAboveTheResultLimit(t *testing.T) {
+	f := newFixture(t)
+	largestValue := strings.Repeat("x", maxOutcomeBytes-len("run/1")-keyValueOverhead)
+	for key, value := range map[string]string{"job/1": largestValue + "x", "job/2": largestValue} {
+		// mustEvaluate would apply the default limit of a request.
+		_, err := f.evaluator.Evaluate(&Write{Request: makeTxn(makePut(key, value)), Access: *f.getAccess(adminKey)})
+		require.NoError(t, err)
+		f.commit()
+	}
+	require.Equal(t, "run/2", f.claimJob(0, time.Second))
+	f.commit()
+	_, err := f.evaluateAs(adminKey, makeClaim("job/", "run/", 0, time.Second))
+	require.Equal(t, protocol.CodeTooLarge, protocol.GetCode(err))
+	require.ErrorContains(t, err, `"job/1"`)
+}
