@@ -104,6 +104,9 @@ func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
 		floor = readFloor{position: link.floor}
 	}
 	options.MinIndex = max(options.MinIndex, floor.logIndex)
+	if call.leafRead == nil && c.isStarvedLocked(call, options.MinIndex) {
+		options.MaxWait = call.read.MaxWait
+	}
 	if call.scope == scopeSystem {
 		options.MinRaftIndex = floor.raftIndex
 		ignoresRaftIndex := link.version < version.V2 && floor.raftIndex != 0
@@ -115,10 +118,21 @@ func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
 	return options
 }
 
+// isStarvedLocked reports whether call, a local read whose next attempt has minIndex, has no alternative to a node
+// that has refused it at another index. That index rises with each attempt, so short waits might never reach it.
+func (c *Client) isStarvedLocked(call *call, minIndex uint64) bool {
+	last := call.retry.lastError
+	if last == nil || last.Code != protocol.CodeBehind || last.Index == minIndex || call.retry.refuser != call.link.key {
+		return false
+	}
+	_, isPinned := c.getPreferredNodeLocked(call.route)
+	return isPinned || call.retry.hasFailedFor(readPenalty, c.clock.now) // another node may still be connecting
+}
+
 // limitsWaitLocked reports whether the node of call, a read, should soon refuse it if it lags.
 func (c *Client) limitsWaitLocked(call *call) bool {
 	if getReadClass(call) == classLocal {
-		return true // the node catches up meanwhile, so a retry on it loses nothing
+		return true // the node catches up meanwhile, so a retry with the same floor loses nothing
 	}
 	// A confirmation starts anew with each attempt, so only an attempt with an alternative may be short.
 	preferred, isPinned := c.getPreferredNodeLocked(call.route)

@@ -87,3 +87,28 @@ func TestLeaseReadIsLinearizableUntilARaftIndexCoversEarlierResults(t *testing.T
 		require.Equal(t, expected, <-options)
 	})
 }
+
+func TestLocalReadOutlastsTheLagOfANodeThatRaisesItsMinIndex(t *testing.T) {
+	for name, isPinned := range map[string]bool{"pinned": true, "only reachable node": false} {
+		t.Run(name, func(t *testing.T) {
+			config := rpc.Config{NodeName: "v2", NodeOnly: isPinned}
+			runWithClient(t, config, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+				const lag = time.Second
+				requireReadFrom(t, client, true, "v2", 2)
+				cluster.network.Partition([]string{"client", "v2"}, []string{"v0", "v1"})
+				cluster.voters[2].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+					if !request.Read.Local || request.Kind != protocol.KindTxn {
+						return false
+					}
+					if maxWait := request.Read.MaxWait; maxWait != 0 && maxWait < lag {
+						time.AfterFunc(maxWait, func() { done(nil, &protocol.Error{Code: protocol.CodeBehind, Index: 9, LogIndex: 2}) })
+					} else {
+						time.AfterFunc(lag, func() { done(&protocol.Response{LogIndex: 9}, nil) })
+					}
+					return true
+				})
+				require.Equal(t, uint64(9), requireSuccess(t, client, newRead(true)).LogIndex)
+			})
+		})
+	}
+}

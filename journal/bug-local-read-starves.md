@@ -1,0 +1,12 @@
+# Local reads never succeeded on a lagging voter with etcd writers
+
+**Found by** an independent model tester, on a voter that lagged by 1 s. [An earlier fix](bug-native-read-misses-etcd-write.md) caused it, and no release had it.
+
+**Cause.** The voter raised each attempt's minimum index to its latest etcd write, and the client let each attempt wait only 250 ms.
+
+**Fix.** After a refusal at an index other than the one that the client is about to send, a retry on the same node gets the node's own limit of 3 s.
+A client that may use other nodes first looks for one for 1 s, so its failover still takes 250 ms.
+
+**Cost.** Such a read of a stalled voter can fail up to 3 s later. A constant lag above 3 s still fails it, as it does an etcd read.
+
+**Test.** `TestLocalReadOutlastsTheLagOfANodeThatRaisesItsMinIndex`.
