@@ -134,8 +134,9 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 			"%d keys are reverted, but a deleted one may be a job that you must put again: %w", appliedCount, err)}
 	}
 	skippedCount := keyCount - appliedCount
-	in.printResult(map[string]int{"reverted": appliedCount, "skipped": skippedCount},
-		"reverted %d, skipped %d", appliedCount, skippedCount)
+	revertedCount := len(slices.DeleteFunc(steps, (*undo.Step).IsSpeculative))
+	in.printResult(map[string]int{"reverted": revertedCount, "skipped": skippedCount},
+		"reverted %d, skipped %d", revertedCount, skippedCount)
 	return nil
 }
 
@@ -201,6 +202,11 @@ func newUnknownClaimError(step *undo.Step) error {
 	if step.MayHaveDroppedJob {
 		return fmt.Errorf("key %q may be a job whose claim has left the log, and has ended since; put the job again, "+
 			"or use del if the key is no job; a member that may read every key is refused less often; %s", step.Key, advice)
+	}
+	if step.ReplacingClaimIndex != 0 {
+		return fmt.Errorf("log index %d has claimed a selected put of key %q, so the job of an earlier claim cannot return; "+
+			"run undo after the earlier claim has ended, or use del if there is none; %s",
+			step.ReplacingClaimIndex, step.Key, advice)
 	}
 	return fmt.Errorf("key %q seems to have an ended claim, but its job may have been cancelled or is older "+
 		"than the log; delete the key, or put the value that log index %d claimed; %s",

@@ -391,9 +391,14 @@ func TestUndoLosesNoJobWhoseClaimHasLeftTheLog(t *testing.T) {
 	require.NoError(t, recentClaim.GetLease().Revoke(t.Context()))
 	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/4", "--index", mistake)
 
+	// No expiry can follow the latest write, so its undo needs no grant for every key.
+	latestIndex, err := opened.Put(t.Context(), "job/5", nil)
+	require.NoError(t, err)
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/5", "--index", fmt.Sprint(latestIndex), producer)
+
 	mistake = commitOperations(t, opened, client.OpPut(liveClaim.JobKey, nil))
 	commitOperations(t, opened, client.OpDelete(liveClaim.JobKey), client.OpDelete(recentClaim.JobKey))
-	c.requireOutput("reverted 1, skipped 0\n", "undo", liveClaim.JobKey, "--from-index", mistake)
+	c.requireOutput("reverted 0, skipped 0\n", "undo", liveClaim.JobKey, "--from-index", mistake)
 	require.NoError(t, liveClaim.GetLease().Revoke(t.Context()))
 	require.Equal(t, queuedJob, listValues(t, opened))
 
@@ -407,4 +412,28 @@ func TestUndoLosesNoJobWhoseClaimHasLeftTheLog(t *testing.T) {
 	arguments := []string{"undo", "job/2", "--index", fmt.Sprint(putIndex)}
 	c.requireFailure(exitNotApplied, "whose claim has left the log", arguments...)
 	c.requireFailure(exitNotApplied, "whose claim has left the log", append(arguments, producer)...)
+}
+
+func TestUndoRefusesAJobWhoseClaimWasReplaced(t *testing.T) {
+	for _, isCompacted := range []bool{false, true} {
+		t.Run(fmt.Sprint("compacted=", isCompacted), func(t *testing.T) {
+			c, opened := startWithShortHistory(t)
+			firstClaim := claimJob(t, opened)
+			if isCompacted {
+				writeUntilCompacted(t, opened, firstClaim.CreateIndex)
+			}
+			putIndex := commitOperations(t, opened, client.OpPut(firstClaim.JobKey, nil))
+			secondClaim, err := opened.Claim(t.Context(), "job/", "second/", time.Hour)
+			require.NoError(t, err)
+			commitOperations(t, opened, client.OpDelete(secondClaim.Key))
+
+			arguments := []string{"undo", firstClaim.JobKey, "--from-index", putIndex}
+			c.requireFailure(exitNotApplied, "the job of an earlier claim cannot return", arguments...)
+			if !isCompacted {
+				require.NoError(t, firstClaim.GetLease().Revoke(t.Context()))
+				c.requireOutput("reverted 1, skipped 0\n", arguments...)
+				require.Equal(t, queuedJob, listValues(t, opened))
+			}
+		})
+	}
 }

@@ -28,6 +28,11 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 			return appliedCount, fmt.Errorf("%w: a key from %q to %q, or its claim, has just been changed",
 				client.ErrCompareFailed, steps[appliedCount].Key, steps[appliedCount+len(txn.Then)-1].Key)
 		}
+		for _, step := range steps[appliedCount:][:len(txn.Then)] {
+			if step.modIndex != 0 {
+				step.revertIndex = result.LogIndex
+			}
+		}
 		appliedCount += len(txn.Then)
 	}
 	return appliedCount, nil

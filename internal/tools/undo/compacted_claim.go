@@ -41,9 +41,15 @@ func (p *Plan) RecheckCompactedClaims(ctx context.Context, c *client.Client, ste
 	if !slices.ContainsFunc(steps, func(step *Step) bool { return step.mayHaveCompactedClaim }) {
 		return nil
 	}
+	revertIndexes := map[uint64]bool{}
+	for _, step := range steps {
+		if step.revertIndex != 0 {
+			revertIndexes[step.revertIndex] = true
+		}
+	}
 	currentIndex, err := c.GetLogIndex(ctx)
-	if err != nil || currentIndex == p.currentIndex {
-		return err
+	if err != nil || currentIndex == p.currentIndex+uint64(len(revertIndexes)) {
+		return err // only Apply has written since the plan, so the caller needs no grant for the search
 	}
 	later := &Plan{FirstIndex: p.currentIndex + 1, claimSearchIndex: p.claimSearchIndex}
 	expiryIndex, err := later.findLastExpiryOfOldKey(ctx, c, currentIndex)

@@ -44,6 +44,9 @@ type Step struct {
 	AmbiguousClaimIndex uint64
 	// SelectedClaimIndex, unless 0, is a claim of a selected put, whose job can return after the selection.
 	SelectedClaimIndex uint64
+	// ReplacingClaimIndex, unless 0, is an ended claim of a selected put. It has replaced an earlier claim that is live,
+	// or may be, as the key's latest. No write lets the job of that earlier claim return.
+	ReplacingClaimIndex uint64
 	// MayHaveDroppedJob means that a claim of the key may be older than the log, and have ended after the key's creation.
 	MayHaveDroppedJob bool
 
@@ -59,6 +62,8 @@ type Step struct {
 	liveClaim *client.KeyValue
 	// mayHaveCompactedClaim means that a live claim may be older than the log. A delete lets its job return again.
 	mayHaveCompactedClaim bool
+	// revertIndex is the log index at which Apply has replaced or deleted the key, or 0.
+	revertIndex uint64
 	// selectedDeletes are the members' deletes of a key that the selection created.
 	selectedDeletes []deletion
 }
@@ -71,8 +76,12 @@ func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
 // IsClaimUnknown reports whether the log leaves open if the key ends up deleted or with a claimed job.
 func (s *Step) IsClaimUnknown() bool {
-	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0 || s.MayHaveDroppedJob
+	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0 ||
+		s.ReplacingClaimIndex != 0 || s.MayHaveDroppedJob
 }
+
+// IsSpeculative reports whether the step deletes an absent key, only in case a claim of it has left the log.
+func (s *Step) IsSpeculative() bool { return s.mayHaveCompactedClaim && s.modIndex == 0 }
 
 // Plan has one step for each key that the selected changes left different, or may have.
 type Plan struct {
