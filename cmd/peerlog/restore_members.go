@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"slices"
@@ -73,8 +74,19 @@ func checkNoNewerRelayMembers(
 	if err != nil {
 		return err
 	}
+	var keyErrors []error
 	for _, config := range configs {
 		addKnownSeeds(&config, used.list)
+		if !slices.ContainsFunc(config.Seeds, func(seed client.Seed) bool { return seed.Role == membership.RoleRelay }) {
+			continue
+		}
+		if _, err := identity.LoadPrivateKey(config.KeyFile); err != nil {
+			if keyErrors = append(keyErrors, err); len(keyErrors) < len(configs) {
+				continue
+			}
+			return fmt.Errorf("no key is available to query the relays' member list: %w; "+
+				"pass --members or --keep-backup-members", errors.Join(keyErrors...))
+		}
 		list, err := queryRelayMembers(ctx, config, used.list)
 		if err != nil {
 			return err

@@ -182,3 +182,14 @@ func TestRestoreChecksTheRelaysForEveryMemberSource(t *testing.T) {
 		require.Contains(t, checkCommand(t, exitUsage, arguments...), "remove client-b")
 	}
 }
+
+func TestRestoreSkipsAClientConfigWithNoKeyFile(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Relays: 1})
+	voter := c.cluster.FindByName("voter-1")
+	c.run(0, "put", "key", "value")
+	require.NoError(t, voter.Stop())
+	config, err := loadClientConfig(c.configPath)
+	require.NoError(t, err)
+	require.NoError(t, os.Remove(config.KeyFile))
+	c.run(0, "restore", "--from-node", voter.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
+}
