@@ -179,11 +179,7 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		if *isDryRun {
 			return nil
 		}
-		if len(diffs) == 0 {
-			return finishEmptyPlan(ctx, in, "updated", current, change)
-		}
-		_, err = changeMembers(ctx, in, "updated", change)
-		return err
+		return applyMemberUpdate(ctx, in, current, change, len(diffs) > 0)
 	})
 }
 

@@ -92,7 +92,7 @@ func addMissingMembers(
 		return nil
 	}
 	if len(diffs) == 0 {
-		return finishEmptyPlan(ctx, in, "added", current, client.MemberChange{})
+		return finishEmptyPlan(ctx, in, current)
 	}
 	return addMembers(ctx, in, missing, directory)
 }

@@ -83,26 +83,59 @@ func reportPlan(in *invocation, diffs []membership.Diff, isDryRun bool) {
 	}
 }
 
-// finishEmptyPlan ends a command whose change leaves the members of current as they are. With --request-id it still
+// recordNoOpChange ends a command whose change leaves the members of current as they are. With --request-id it still
 // sends change: if the cluster did not record the ID, a repetition would revert the changes made in between.
-func finishEmptyPlan(
+func recordNoOpChange(
 	ctx context.Context, in *invocation, verb string, current client.MemberList, change client.MemberChange,
-) error {
+) (err error) {
 	if in.requestID != "" {
-		err := in.runWrite(func(id client.RequestID) error {
-			list, err := in.client.ChangeMembers(ctx, change, id)
-			if err == nil {
-				current = list
-			}
+		err = in.runWrite(func(id client.RequestID) (err error) {
+			current, err = in.client.ChangeMembers(ctx, change, id)
 			return err
 		})
-		// The payload depends on current, so the call that made these changes may have recorded another one.
-		if err != nil && !errors.Is(err, client.ErrRequestIDConflict) {
+	}
+	if err == nil {
+		printChangeSummary(in, verb, 0, current)
+	}
+	return err
+}
+
+// finishEmptyPlan ends a member add that has found no missing member.
+func finishEmptyPlan(ctx context.Context, in *invocation, current client.MemberList) error {
+	err := recordNoOpChange(ctx, in, "added", current, client.MemberChange{})
+	if !errors.Is(err, client.ErrRequestIDConflict) {
+		return err
+	}
+	// The call that added the members has recorded those that were missing then, which are unknown now.
+	printChangeSummary(in, "added", 0, current)
+	return nil
+}
+
+// applyMemberUpdate sends change, and prints the result of the first call with the same request ID.
+// An update with no diff is recorded with Force inverted, so the payload that matches the ID identifies that result.
+func applyMemberUpdate(
+	ctx context.Context, in *invocation, current client.MemberList, change client.MemberChange, hasDiff bool,
+) error {
+	noOpChange := client.MemberChange{Update: change.Update, Force: !change.Force}
+	for _, updated := range change.Update {
+		member, err := findMemberByName(current.Members, updated.Name)
+		if err != nil {
 			return err
 		}
+		noOpChange.Expected = append(noOpChange.Expected, member) // so Force overrides no concurrent change
 	}
-	printChangeSummary(in, verb, 0, current)
-	return nil
+	sendChange := func(hasDiff bool) error {
+		if !hasDiff {
+			return recordNoOpChange(ctx, in, "updated", current, noOpChange)
+		}
+		_, err := changeMembers(ctx, in, "updated", change)
+		return err
+	}
+	err := sendChange(hasDiff)
+	if errors.Is(err, client.ErrRequestIDConflict) && sendChange(!hasDiff) == nil {
+		return nil
+	}
+	return err
 }
 
 // checkGrantsAreStated refuses an entry of the file at path that would remove a grant only by omitting its field.

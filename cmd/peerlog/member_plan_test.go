@@ -132,7 +132,10 @@ func TestMemberCommandWithNoDiffRecordsItsRequestID(t *testing.T) {
 	grant := []string{"member", "update", "app", "--write", "t/", "--request-id", "grant"}
 	c.run(0, grant...)
 	c.run(0, "member", "update", "app", "--clear", "write")
-	c.run(0, grant...)
+	output, _ := c.run(0, grant...)
+	require.Contains(t, output, "updated 0")
+	c.run(0, "put", "key", "value", "--request-id", "put-1")
+	c.requireFailure(exitRequestIDConflict, "put-1", "member", "update", "app", "--clear=write", "--request-id=put-1")
 	members, _ := c.run(0, "member", "list")
 	require.NotContains(t, members, `write="t/"`)
 
