@@ -4,13 +4,18 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // errLogGrew means that a range which was refused has become available with its puts and deletes.
 var errLogGrew = errors.New("an older part of the log became available during the read; repeat the command")
+
+// sourceCheckTimeout ends a watch on one node, which would wait forever if that node stops after accepting it.
+const sourceCheckTimeout = 2 * time.Minute
 
 // logGap is the missing range at which a watch has ended.
 type logGap struct {
@@ -33,8 +38,13 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 		return errors.Join(gapErrors, err)
 	}
 	// A voter with a longer log may return between two watches, and its events alone would be parts of transactions.
+	// Only the sender of the events is asked: a search among the voters also ends as compacted if it is unreachable.
+	var source client.PublicKey
+	ctx = rpc.WithWatchSource(ctx, &source)
 	checkIncomplete := func(logIndex uint64) error {
-		isComplete, err := p.hasCompleteIndex(ctx, logIndex)
+		sourceCtx, cancel := context.WithTimeout(rpc.WithWatchNode(ctx, source), sourceCheckTimeout)
+		defer cancel()
+		isComplete, err := p.hasCompleteIndex(sourceCtx, logIndex)
 		if isComplete {
 			return errLogGrew
 		}

@@ -7,13 +7,14 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
-func TestLogReadOmitsNoPutIfTheOnlyHolderReturns(t *testing.T) {
+func startWithOneLongLog(t *testing.T) (commandLine, *devcluster.Node) {
 	configure := func(member *membership.Member, config *node.Config) {
 		if member.Name != "voter-3" {
 			config.RetentionBytes = 16 << 20
@@ -26,8 +27,11 @@ func TestLogReadOmitsNoPutIfTheOnlyHolderReturns(t *testing.T) {
 	c.exceedRetention(c.cluster.FindByName("voter-1"))
 	other := c.cluster.FindByName("voter-2")
 	waitForNodeStatus(t, other, func(status node.Status) bool { return status.OldestLogIndex > 4 })
+	return c, c.cluster.FindByName("voter-3")
+}
 
-	holder := c.cluster.FindByName("voter-3")
+func TestLogReadOmitsNoPutIfTheOnlyHolderReturns(t *testing.T) {
+	c, holder := startWithOneLongLog(t)
 	require.NoError(t, holder.Pause())
 	var stdout strings.Builder
 	read := c.newCommand(t.Context(), "log", "read", "truck/1/")
@@ -39,4 +43,22 @@ func TestLogReadOmitsNoPutIfTheOnlyHolderReturns(t *testing.T) {
 	// Only the agreement is certain: on a busy machine the holder may return after the second watch too.
 	require.Equal(t, strings.Contains(stdout.String(), "delivered"), strings.Contains(stdout.String(), "north"),
 		"output %q, error %v", stdout.String(), err)
+}
+
+func TestWatchOnItsStoppedSourceIsNotReportedAsCompacted(t *testing.T) {
+	c, holder := startWithOneLongLog(t)
+	opened, err := client.Open(c.configPath)
+	require.NoError(t, err)
+	defer opened.Close()
+	printer := eventPrinter{in: &invocation{client: opened}, keys: client.Prefix("truck/1/")}
+
+	var source client.PublicKey
+	isComplete, err := printer.hasCompleteIndex(rpc.WithWatchSource(t.Context(), &source), 2)
+	require.NoError(t, err)
+	require.True(t, isComplete)
+	require.Equal(t, holder.Key, source)
+
+	holder.Kill()
+	_, err = printer.hasCompleteIndex(rpc.WithWatchNode(t.Context(), source), 2)
+	require.ErrorIs(t, err, client.ErrUnavailable)
 }

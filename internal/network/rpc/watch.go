@@ -34,6 +34,8 @@ type watch struct {
 	// how many of them the current stream has yet to repeat. Every node sends them in the same order.
 	partialCount, repeatCount int
 	chunks                    resume.Cache // of its interrupted responses
+
+	source *identity.Key // of WithWatchSource, or nil
 }
 
 // interruption is a failure of one stream, after which the watch resumes.
@@ -46,6 +48,9 @@ func (t Target) Watch(
 	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
 ) error {
 	c := t.client
+	if node, ok := ctx.Value(watchNodeKey{}).(identity.Key); ok {
+		t = c.OnNode(node)
+	}
 	if size := max(len(request.Key), len(request.End)); size > protocol.MaxKeyBytes+1 {
 		return protocol.Errorf(protocol.CodeTooLarge,
 			"watch key has %d bytes, above the limit of %d", size, protocol.MaxKeyBytes)
@@ -59,6 +64,7 @@ func (t Target) Watch(
 	}
 	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
 	defer w.chunks.Clear()
+	w.source, _ = ctx.Value(watchSourceKey{}).(*identity.Key)
 	w.route.isLocal = true
 	w.request.ProgressInterval = min(cmp.Or(request.ProgressInterval, watchProgressInterval), watchProgressInterval)
 	err := w.run(ctx)
@@ -256,6 +262,9 @@ func (w *watch) deliver(node identity.Key, message []byte) error {
 			response.Events[0].ModIndex, w.request.StartIndex)
 	}
 	w.isAccepted, w.isConfirmed = true, true
+	if w.source != nil {
+		*w.source = node
+	}
 	if w.sentAt.IsZero() && response.LogIndex+1 < w.request.StartIndex {
 		return nil // the start may be in the future, so no index is known to be reached
 	}
