@@ -159,7 +159,7 @@ func (c *survivorComparison) mayHoldGap(ranges []backup.IndexRange) bool {
 	return false
 }
 
-// isCompactedOnNode reports whether the node with key refuses a watch of the events of logIndex as compacted.
+// isCompactedOnNode reports whether the node with key confirms that it lacks the events of logIndex.
 func isCompactedOnNode(ctx context.Context, config client.Config, key identity.Key, logIndex uint64) bool {
 	keyed, _, err := startClientTransport(config)
 	if err != nil {
@@ -170,6 +170,11 @@ func isCompactedOnNode(ctx context.Context, config client.Config, key identity.K
 	defer cancel()
 	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
 	defer requester.Close()
+	_, err = requester.OnNode(key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus, Index: logIndex})
+	if err != nil {
+		return protocol.GetCode(err) == protocol.CodeCompacted
+	}
+	// An older node ignores that Index. It refuses a watch instead, if it has had a quorum since its start.
 	request := &protocol.WatchRequest{
 		KeyRange: protocol.NewPrefixRange(nil), StartIndex: logIndex, EndIndex: logIndex,
 		IncludeEvents: true, OmitPuts: true, OmitDeletes: true,

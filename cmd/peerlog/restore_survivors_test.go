@@ -196,3 +196,26 @@ func TestRestoreRefusesAGapThatBeginsBeforeTheLastRestore(t *testing.T) {
 	_, err := useStoppedNode(node.GetConfigPath(restored, &followers[0].Member), checkSurvivor)
 	require.NoError(t, err)
 }
+
+func TestVoterWithoutAQuorumConfirmsTheGapOfARestore(t *testing.T) {
+	c, directory := startCommandLine(t, devcluster.Options{Voters: 3}), t.TempDir()
+	file, restored := filepath.Join(directory, "file.backup"), filepath.Join(directory, "restored")
+	c.run(0, "log", "append", "job", "done")
+	c.run(0, "backup", file)
+	stopNodes(t, c.cluster)
+	var result restoreResult
+	c.runJSON(0, &result, "restore", "--from", file, "--keep-backup-members", "--dir", restored)
+	configPath, stopVoters := startRestoredCluster(t, restored, c.cluster, c.cluster.Nodes)
+	c.configPath = configPath
+	c.run(0, "wait")
+	stopVoters()
+	startRestoredCluster(t, restored, c.cluster, c.cluster.Nodes[:1])
+
+	config, err := loadClientConfig(configPath)
+	require.NoError(t, err)
+	isCompacted := func(logIndex uint64) bool {
+		return isCompactedOnNode(t.Context(), config, c.cluster.Nodes[0].Key, logIndex)
+	}
+	require.Eventually(t, func() bool { return isCompacted(result.LogIndex - 1) }, 30*time.Second, 100*time.Millisecond)
+	require.False(t, isCompacted(result.OldLogIndex))
+}

@@ -44,7 +44,7 @@ const (
 	KindListMembers                           // Read -> Members
 	KindChangeMembers                         // MemberChange, Index (0 or the expected HashMembers) -> Members
 	KindTransferLeader                        // Name (empty lets the leader choose)
-	KindGetStatus                             // -> Status
+	KindGetStatus                             // -> Status, or CodeCompacted if the log lacks a nonzero Index
 	KindGetStateHash                          // Index, Prefixes -> StateHash
 	// KindClaim, of version 2, moves the first key of Prefixes[0] to Prefixes[1], under Lease. Txn has one result
 	// with the new key, or no result if the queue is empty.

@@ -200,12 +200,29 @@ func (s *Service) GetView() protocol.View {
 // HasLeader reports whether the node is in contact with a leader, directly or through the feed.
 func (s *Service) HasLeader() bool { return s.config.HasLeader() }
 
+// submitStatus answers with the status, or with CodeCompacted if logIndex is not 0 and the log lacks its events.
+// A restore asks that of a node which has no quorum, and therefore serves no watch.
+func (s *Service) submitStatus(caller Caller, logIndex uint64, done func(*protocol.Response, error)) {
+	key := cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
+	response := &protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(key)}
+	if logIndex == 0 {
+		done(response, nil)
+		return
+	}
+	go func() { // the search reads the disk
+		if _, err := s.config.Store.FindEventRaftIndex(logIndex); protocol.GetCode(err) == protocol.CodeCompacted {
+			done(nil, err)
+			return
+		}
+		done(response, nil)
+	}()
+}
+
 // Submit starts a request and does not block. It calls done exactly once, on any
 // goroutine, with a response or a *protocol.Error; done must not block.
 func (s *Service) Submit(ctx context.Context, caller Caller, request *protocol.Request, done func(*protocol.Response, error)) {
 	if request.Kind == protocol.KindGetStatus { // works while the node is not ready, and says why
-		key := cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
-		done(&protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(key)}, nil)
+		s.submitStatus(caller, request.Index, done)
 		return
 	}
 	if err := kv.Validate(request, s.config.MaxRequestBytes); err != nil {
