@@ -10,6 +10,6 @@ Comparing only the oldest indexes was rejected, because logs of equal retention 
 
 **Cost.** A dead voter can delay its removal by 1 s. A move to disks that hold less of the log needs `--force` for the last large one.
 
-**Limit.** A voter that is silent or has not caught up is not compared, because a dead voter must not block its own removal.
+**Limit.** A silent voter is not compared, because a dead voter must not block its own removal.
 
 **Tests.** `TestGuardFindsTheVoterWithTheLongestRetention` in `internal/replication/backfill`, and `TestRemovalOfTheVoterWithTheLongestLogNeedsForce` in `internal/state/kv`.

@@ -61,6 +61,7 @@ type testNode struct {
 	privateKey identity.PrivateKey
 	maxVersion version.Protocol
 	isLeader   atomic.Bool
+	isUnready  atomic.Bool
 	upstream   identity.Key
 
 	transport *transport.Transport
@@ -149,7 +150,8 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		n.transport.SetMembers(c.members)
 		n.EnableBackfill(n.member.Role == membership.RoleVoter)
 		n.server = NewServer(ServerConfig{
-			Transport: n.transport, Store: n.Store, IsServing: isTrue, IsLeader: n.isLeader.Load,
+			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load,
+			IsServing: func() bool { return !n.isUnready.Load() },
 		})
 		require.NoError(c.t, n.transport.Start())
 	}

@@ -177,6 +177,11 @@ func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
 	if planned.best == nil {
 		return f.markUnavailable(ctx, planned)
 	}
+	if _, isRechecked := f.recheckedGaps[gap]; isRechecked { // the Server has reopened gap
+		delete(f.recheckedGaps, gap)
+		delete(f.holders, gap)
+		f.publishHolders(planned.members)
+	}
 	chosen := planned.chooseStep(f.stepEntryCount)
 	started := &transfer{filler: f, offer: chosen}
 	if !gap.IsOldest && chosen.afterIndex == gap.After.RaftIndex {

@@ -81,6 +81,7 @@ func (g *Guard) HasLongestLog(voter identity.Key) bool {
 
 // isLogLonger reports whether voter answers, and has both older entries and a longer retention than each complete one
 // of others. Logs of equal retention never begin at the same index, so that difference alone does not count.
+// A voter with space for the older entries starts to copy them when it is asked, and so is not complete.
 func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []identity.Key) bool {
 	ranges := g.store.ListRanges()
 	if slices.Contains(others, g.transport.Self()) && ranges[0].AfterIndex == 0 && g.filler.GetStatus().IsComplete {
@@ -90,10 +91,12 @@ func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []id
 	defer cancel()
 	// A voter that lags refuses a span that it has not applied, so the span ends where this node's log begins.
 	request := survey{span: span{throughIndex: min(ranges[0].AfterIndex+1, ranges[0].ThroughIndex)}}
+	request.variant = messageListRanges
 	held := surveySource(ctx, g.transport, voter, request)
-	if len(held.pieces) == 0 {
+	if len(held.pieces) == 0 || held.pieces[0].afterIndex >= request.throughIndex {
 		return false
 	}
+	request.afterIndex, request.variant = held.pieces[0].afterIndex, messageReopen
 	for reply := range surveySources(ctx, g.transport, others, request) {
 		hasOldest := len(reply.pieces) > 0 && reply.pieces[0].afterIndex <= held.pieces[0].afterIndex
 		if reply.isComplete && (hasOldest || !held.retention.HasBudgetBeyond(reply.retention)) {

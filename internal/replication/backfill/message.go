@@ -18,6 +18,10 @@ import (
 //	fetch        -->
 //	             <--   start, entries..., end; or an error at any point
 //
+// Before a voter's removal, the leader uses two variants of survey, with the same fields. A source answers list ranges
+// even if it has not caught up, with only its limit and all of its pieces. On reopen, it first resumes the copy of its
+// oldest gap if its log starts later than the span. After an error, the leader falls back to survey.
+//
 // Numbers are varints. A span holds the Raft indexes above its first number, through its second.
 //
 //	survey:    span | start log index
@@ -36,6 +40,8 @@ const (
 	messageEntries
 	messageEnd
 	messageError
+	messageListRanges
+	messageReopen
 )
 
 const (
@@ -87,6 +93,8 @@ type survey struct {
 	span
 	// startLogIndex, unless 0, narrows the span to start with the entry that holds this log index.
 	startLogIndex uint64
+	// variant is messageListRanges, messageReopen, or 0 for messageSurvey. It is sent as the message type.
+	variant uint8
 }
 
 func (m survey) encode() []byte { return wire.AppendUint(m.append(nil), m.startLogIndex) }

@@ -1,6 +1,7 @@
 package backfill
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -80,7 +81,7 @@ type answer struct {
 func surveySource(ctx context.Context, t *transport.Transport, source identity.Key, request survey) answer {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	started, err := startCall(ctx, t, source, messageSurvey, request.encode())
+	started, err := startCall(ctx, t, source, cmp.Or(request.variant, messageSurvey), request.encode())
 	if errors.Is(err, transport.ErrVersion) {
 		return answer{source: source, isUnsupported: true, inventory: inventory{isComplete: true}}
 	}
@@ -89,6 +90,10 @@ func surveySource(ctx context.Context, t *transport.Transport, source identity.K
 	}
 	defer started.close()
 	reply, err := readReply(started, messageInventory, readInventory)
+	if err != nil && request.variant != 0 && ctx.Err() == nil { // an earlier build rejects the variants
+		request.variant = 0
+		return surveySource(ctx, t, source, request)
+	}
 	return answer{source: source, inventory: reply, err: err}
 }
 

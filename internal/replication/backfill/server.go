@@ -26,7 +26,10 @@ const (
 	applyTimeout = 500 * time.Millisecond
 )
 
-var errSuperseded = errors.New("the requester has started another fetch")
+var (
+	errSuperseded = errors.New("the requester has started another fetch")
+	errNotServing = errors.New("the source has not caught up since its start")
+)
 
 // ServerConfig configures a Server.
 type ServerConfig struct {
@@ -80,8 +83,8 @@ func (s *Server) serveRequest(
 	ctx context.Context, cancel context.CancelCauseFunc, conn *fragment.Conn, key identity.Key,
 ) error {
 	members := s.config.Store.Members()
-	if members == nil || !s.config.IsServing() {
-		return errors.New("the source has not caught up since its start")
+	if members == nil {
+		return errNotServing
 	}
 	requester := members.FindByKey(key)
 	if requester == nil || (!requester.Role.IsFullReplica() && requester.Role != membership.RoleLeaf) {
@@ -92,16 +95,25 @@ func (s *Server) serveRequest(
 	if err != nil {
 		return err
 	}
+	if messageType == messageListRanges {
+		return conn.WriteMessage(messageInventory, s.listRanges().encode())
+	}
+	if !s.config.IsServing() {
+		return errNotServing
+	}
 	switch messageType {
-	case messageSurvey:
+	case messageSurvey, messageReopen:
 		request, err := wire.Decode(payload, readSurvey)
 		if err != nil {
 			return err
 		}
+		isReopened := messageType == messageReopen && requester.Role == membership.RoleVoter &&
+			s.config.Store.ReopenOldestGap(request.afterIndex)
 		reply, err := s.buildInventory(ctx, request)
 		if err != nil {
 			return err
 		}
+		reply.isComplete = reply.isComplete && !isReopened // the Filler may have marked the gap as unavailable again
 		return conn.WriteMessage(messageInventory, reply.encode())
 	case messageFetch:
 		request, err := wire.Decode(payload, readFetch)
@@ -131,6 +143,19 @@ func (s *Server) registerSender(started *sender) (unregister func()) {
 			delete(s.senders, key)
 		}
 	}
+}
+
+// listRanges returns what the node holds now. It denies nothing, so the node need not have caught up.
+func (s *Server) listRanges() inventory {
+	local := s.config.Store
+	reply := inventory{retention: store.Retention{LimitBytes: local.GetLastRetentionLimit()}}
+	for _, held := range local.ListStoredRanges() {
+		heldSpan := span{afterIndex: held.AfterIndex, throughIndex: held.ThroughIndex}
+		if !heldSpan.isEmpty() && held.ThroughIndex > 1 { // the first entry has no events
+			reply.pieces = append(reply.pieces, piece{span: heldSpan, isEventsOnly: held.IsEventsOnly})
+		}
+	}
+	return reply
 }
 
 func (s *Server) buildInventory(ctx context.Context, request survey) (inventory, error) {

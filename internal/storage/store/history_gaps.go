@@ -43,6 +43,8 @@ type backfillState struct {
 	joinIndex uint64
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
+	// trimLimit is the retention limit at the latest such drop.
+	trimLimit int64
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
 	lowestLimit   int64
 	unavailable   []Gap
@@ -86,6 +88,29 @@ func (s *Store) ClearUnavailable() {
 	s.backfill.mutex.Unlock()
 	s.log.NotifyHistoryChanged()
 }
+
+// ReopenOldestGap declares that a peer holds the log after afterIndex. If this log starts later, ListGaps
+// returns the oldest gap again, unless the log fills its limit or retention has dropped history at that limit.
+func (s *Store) ReopenOldestGap(afterIndex uint64) (isReopened bool) {
+	oldest := Gap{Through: HistoryBound{RaftIndex: s.ListRanges()[0].AfterIndex}}
+	limit, _ := s.getRetentionLimits()
+	if oldest.Through.RaftIndex <= afterIndex || s.getBudget(limit) <= limit/minBudgetShare {
+		return false
+	}
+	state := &s.backfill
+	state.mutex.Lock()
+	if isReopened = !state.hasReachedLimit || limit > state.trimLimit; isReopened {
+		state.hasReachedLimit, state.unavailable = false, subtractGap(state.unavailable, oldest)
+	}
+	state.mutex.Unlock()
+	if isReopened {
+		s.log.NotifyHistoryChanged()
+	}
+	return isReopened
+}
+
+// ListStoredRanges is like ListRanges, but includes unapplied entries, and does not wait for an install.
+func (s *Store) ListStoredRanges() []wal.Range { return s.log.ListRanges() }
 
 // SetWithheldError declares that a peer holds a gap that is marked as unavailable, but cannot send it yet.
 func (s *Store) SetWithheldError(err error) {
@@ -185,7 +210,7 @@ func (s *Store) trimHistory(limit int64) error {
 	}
 	s.backfill.mutex.Lock()
 	isFirstTrim := !s.backfill.hasReachedLimit
-	s.backfill.hasReachedLimit = true
+	s.backfill.hasReachedLimit, s.backfill.trimLimit = true, limit
 	s.backfill.mutex.Unlock()
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
