@@ -132,3 +132,31 @@ func TestCopyThatEndsJustBelowTheRetentionLimitCountsAsADrop(t *testing.T) {
 		require.True(t, voter.GetRetention().HasDroppedLog)
 	})
 }
+
+func TestFullDisksOfAllVotersCauseNoLaterWaitForASilentVoter(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		const retentionBytes = 64 << 20
+		c.addVersion2Entry()
+		c.appendEvents(2000, c.voters...)
+		for _, voter := range c.voters {
+			voter.Options.RetentionBytes = retentionBytes
+			voter.Reopen(t, &fillableDisk{FS: voter.Options.FS})
+		}
+		c.startNodes(c.voters...)
+		for _, isFull := range []bool{true, false} {
+			for _, voter := range c.voters {
+				voter.Options.FS.(*fillableDisk).isFull.Store(isFull)
+				require.NoError(t, voter.Maintain(t.Context()))
+				require.NotZero(t, voter.ListRanges()[0].AfterIndex)
+			}
+			time.Sleep(time.Minute)
+		}
+
+		c.voters[2].stop()
+		for _, voter := range c.voters[:2] {
+			c.restartWithRetention(voter, retentionBytes)
+			require.NoError(t, voter.GetWithheldError())
+			require.True(t, c.isCompleteForGuard(voter))
+		}
+	})
+}

@@ -270,12 +270,20 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 	} else if planned.isDroppedByPeer(f.config.Store.GetRetention()) {
 		f.config.Store.MarkBeyondRetention() // a restart forgets the verdict, and a voter may be dead by then
 	}
+	f.recordDenial(planned)
 	if !gap.IsOldest {
 		f.config.Logger.Warn("no peer offers a part of the log; reads of it fail as compacted",
 			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
 	}
 	f.config.Store.MarkUnavailable(gap.After.RaftIndex, gap.Through.RaftIndex)
 	return nil
+}
+
+// recordDenial persists a verdictPermanent about all entries before the log, so that a restart waits for no dead voter.
+func (f *Filler) recordDenial(planned *plan) {
+	if planned.gap.After.RaftIndex == 0 && planned.getVerdict() == verdictPermanent {
+		f.config.Store.MarkDeniedByAllVoters(planned.gap.Through.RaftIndex)
+	}
 }
 
 // recheckGaps reopens the unavailable gaps if a voter that has returned, or been upgraded, offers one.
@@ -295,6 +303,7 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 			f.publishHolders(planned.members)
 			return
 		default:
+			f.recordDenial(planned)
 			f.updateHolders(ctx, planned)
 			if planned.getVerdict() == verdictPermanent && !f.holders[gap].isWithheld() {
 				delete(f.holders, gap)

@@ -41,7 +41,24 @@ func (s *Store) recordDroppedLog(limitBytes int64) {
 	}
 	state.dropMutex.Lock()
 	defer state.dropMutex.Unlock()
-	if !isVoter || state.savedDropCause == cause {
+	if isVoter {
+		s.saveDropCauseLocked(cause, otherCause)
+	}
+}
+
+// MarkDeniedByAllVoters declares that no voter holds the log through throughIndex. If the log still starts
+// there after a drop for disk space, that drop counts as retention, since no peer can undo it.
+func (s *Store) MarkDeniedByAllVoters(throughIndex uint64) {
+	s.backfill.dropMutex.Lock()
+	defer s.backfill.dropMutex.Unlock()
+	if s.HasDroppedForDiskSpace() && s.ListStoredRanges()[0].AfterIndex == throughIndex {
+		s.saveDropCauseLocked(dropCauseRetention, dropCauseDiskSpace)
+	}
+}
+
+func (s *Store) saveDropCauseLocked(cause, otherCause dropCause) {
+	state := &s.backfill
+	if state.savedDropCause == cause {
 		return
 	}
 	state.dropCause.Store(cause)

@@ -1,0 +1,14 @@
+# A past full disk blocked backups and the removal of a dead voter
+
+**Found by** an independent model tester, in the [fix for full disks](bug-removal-after-full-disks.md).
+
+**How it showed.** The disks of all seven running voters were full for 7 s, and all dropped the same entries. Later three voters died, and the others restarted.
+`backup`, `wait` and the removal of a dead voter then failed, although no voter had those entries.
+
+**Cause.** The file `state-low-space` makes a voter wait for a silent peer. It stayed after every voter had denied the gap, and a restart forgot the denials.
+
+**Fix.** Once every voter has denied all entries before its log, a voter replaces that file with `state-compacted`. It does not if it has dropped more during the survey.
+
+**Cost.** None.
+
+**Test.** `TestFullDisksOfAllVotersCauseNoLaterWaitForASilentVoter` in `internal/replication/backfill`.
