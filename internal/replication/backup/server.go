@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -224,7 +225,7 @@ func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
 	if s.source.Log.HasUnreadableEntries(0, math.MaxUint64) {
 		return errors.New("a part of its log is unreadable")
 	}
-	if err := state.GetWithheldError(); err != nil {
+	if err := state.GetWithheldError(); err != nil && !s.containsCompleteLog(votersOldestIndex) {
 		return err
 	}
 	if self := state.Members().FindByKey(s.self); self != nil && self.RaftID != 0 {
@@ -238,6 +239,23 @@ func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
 		return fmt.Errorf("it joined late, and has the log only from index %d", oldestIndex)
 	}
 	return err
+}
+
+// containsCompleteLog reports whether the node has all that a complete voter with votersOldestIndex could send.
+// That is too little after a drop for disk space, or at cluster version 1, where a peer is likely to hold more.
+func (s *Server) containsCompleteLog(votersOldestIndex uint64) bool {
+	state := s.source.Store
+	if state.ClusterVersion() == version.V1 || state.HasDroppedForDiskSpace() {
+		return false
+	}
+	ranges := state.ListRanges()
+	for index, held := range ranges[1:] {
+		if held.AfterIndex != ranges[index].ThroughIndex {
+			return false
+		}
+	}
+	oldestIndex, err := state.GetOldestLogIndex()
+	return err == nil && oldestIndex <= votersOldestIndex
 }
 
 func (s *Server) checkGrant(peer identity.Key) error {
