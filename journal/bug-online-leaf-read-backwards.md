@@ -12,5 +12,10 @@ would not do: it notices a silent link late, and leaves of earlier builds do not
 goes offline can wait about 2 s. While a leaf replays a backlog for longer than `retry_timeout`, a client that has seen newer results gets `ErrBehind`.
 A leaf that receives a long snapshot applies nothing meanwhile, so it counts as offline.
 
-**Tests.** `TestLeafReadsReflectEarlierResultsUnlessOffline`, `TestLocalReadWaitsForALeafThatMakesProgress` and
+**A second find.** Another tester got stale reads in 99 of 100 calls with a deadline of 20 ms, for which the wait was zero. The wait now has a minimum of 35 ms, which adds up across calls.
+
+**Open.** A leaf that is online but slower than that wait still counts as offline (`TestLocalReadWaitsForASlowLeaf`). The leaf could report that bytes
+are arriving from its upstream; that has not been tried.
+
+**Tests.** `TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline`, `TestLeafReadsReflectEarlierResultsUnlessOffline`, `TestLocalReadWaitsForALeafThatMakesProgress` and
 `TestStalledLeafIsReadWithinTheDeadlineAndLaterWithoutDelay`.

@@ -14,6 +14,9 @@ import (
 // leafStallTimeout is above the time in which a leaf replaces a silent upstream.
 const leafStallTimeout = 2 * time.Second
 
+// minLeafStallTimeout is above the 25 ms between the messages of a healthy leaf's feed.
+const minLeafStallTimeout = 35 * time.Millisecond
+
 // leafRead is the state of one local read on the configured leaf.
 type leafRead struct {
 	// floor is the client's at the first attempt. A leaf with a constant lag would never reach a floor that rises.
@@ -40,7 +43,7 @@ func (c *Client) prepareLeafReadLocked(call *call) (floor position, maxWait time
 			timeout = min(timeout, time.Until(deadline))
 		}
 		// The read of an offline leaf must succeed within timeout, including the ticks that its last retries wait for.
-		stallTimeout := min(leafStallTimeout, (timeout-3*tickInterval)/2)
+		stallTimeout := min(leafStallTimeout, max(minLeafStallTimeout, (timeout-3*tickInterval)/2))
 		call.leafRead = &leafRead{floor: c.floor.position, stallTimeout: stallTimeout}
 	}
 	read := call.leafRead

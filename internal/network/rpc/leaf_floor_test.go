@@ -41,3 +41,34 @@ func TestStalledLeafIsReadWithinTheDeadlineAndLaterWithoutDelay(t *testing.T) {
 		require.Equal(t, 2*oneWayDelay, time.Since(startTime))
 	})
 }
+
+func TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		requireReadFrom(t, client, true, "leaf", 2)
+		cluster.update(func() { cluster.leaf.stalledAt = 2 })
+		requireSuccess(t, client, newPut("unseen by the leaf"))
+		readBriefly := func() error {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
+			defer cancel()
+			_, err := client.Execute(ctx, newRead(true))
+			return err
+		}
+		require.Error(t, readBriefly())
+		time.Sleep(50 * time.Millisecond)
+		require.NoError(t, readBriefly(), "the leaf is offline by now")
+	})
+}
+
+func TestLocalReadWaitsForASlowLeaf(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		cluster.update(func() { cluster.leaf.stalledAt = 2 })
+		requireSuccess(t, client, newPut("takes 3 s to reach the leaf"))
+		timer := time.AfterFunc(3*time.Second, func() { cluster.update(func() { cluster.leaf.stalledAt++ }) })
+		defer timer.Stop()
+		response, err := client.Execute(t.Context(), newRead(true))
+		require.NoError(t, err)
+		if response.LogIndex < 3 {
+			t.Skipf("expected failure (README, Reads on a slow leaf): log index %d, expected 3", response.LogIndex)
+		}
+	})
+}
