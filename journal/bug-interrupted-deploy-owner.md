@@ -6,6 +6,7 @@ repeating it did not help: the node failed with `permission denied`.
 **Cause.** The script changed the owner last. A repeated run finds current data, and then does not follow the link, which the node's user can change.
 
 **Fix.** The staged data gets its owner before the move. An empty target of a link is staged in the same way.
+A second tester found that a mount point behind the link needs its owner then too.
 
 **Cost.** None.
 

@@ -142,6 +142,7 @@ if [ -n "$replaces_data" ] && [ -n "$stages_data" ]; then
 	if [ -e "$directory/data" ]; then cp -r "$directory/data" "$staged"; else mkdir -m 700 "$staged"; fi
 	# A command that is repeated after the move does not follow a link to the data.
 	chown -R --from=root peerlog: "$staged"
+	[ "$old_parent" != "$data" ] || chown -R --from=root peerlog: "$data"
 	sync --file-system "$staged"
 fi
 if [ -n "$replaces_data$conflict" ]; then

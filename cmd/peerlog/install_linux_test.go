@@ -171,6 +171,11 @@ func TestDeployWithNoNewDataKeepsTheTargetOfALink(t *testing.T) {
 }
 
 func TestInterruptedDeployLeavesNoDataThatRootOwns(t *testing.T) {
+	t.Run("directory", func(t *testing.T) { checkOwnerAfterInterruptedDeploy(t, "none") })
+	t.Run("mount point", func(t *testing.T) { checkOwnerAfterInterruptedDeploy(t, "*/disk/data") })
+}
+
+func checkOwnerAfterInterruptedDeploy(t *testing.T, mountPattern string) {
 	w := startDeployedVoter(t)
 	// This chown marks each directory that it would change. Like the real one, it does not follow a link.
 	w.run(`peerlog backup monday.backup
@@ -182,7 +187,8 @@ func TestInterruptedDeployLeavesNoDataThatRootOwns(t *testing.T) {
 		ln -s ../disk/data $STATE/data
 		printf '#!/bin/sh\nfind "$4" -type d -exec chmod +t {} +\n' > marking/chown
 		printf '#!/bin/sh\ncase $1 in */key.pem.installing) exit 1 ;; esac\n' > failing/sync
-		chmod +x marking/chown failing/sync
+		printf '#!/bin/sh\ncase $2 in ` + mountPattern + `) ;; *) exit 1 ;; esac\n' > marking/mountpoint
+		chmod +x marking/* failing/sync
 		PATH="$PWD/marking:$PWD/failing:$PATH" ./deploy.sh host restored/voter-1 --replace-data && exit 1
 		test -e $STATE/../disk/data/restored/owner.json
 		PATH="$PWD/marking:$PATH" ./deploy.sh host restored/voter-1 --replace-data
