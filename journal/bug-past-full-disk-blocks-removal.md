@@ -11,4 +11,7 @@
 
 **Cost.** None.
 
+**Still open.** If the size of the disks limits the log, ordinary retention writes that file too. Enlarging the disks while a voter is dead then causes the same refusals
+(`dead_voter_after_disk_growth`). Counting a drop as retention while the log fills most of its disk was rejected: a brief, partial loss of space would then hide a silent holder again.
+
 **Test.** `TestFullDisksOfAllVotersCauseNoLaterWaitForASilentVoter` in `internal/replication/backfill`.
