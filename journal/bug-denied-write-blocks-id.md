@@ -4,6 +4,7 @@
 
 **Cause.** The refusal of a retry that moves from a leaf matched every stored outcome.
 
-**Fix.** It ignores a stored denial. Other stored refusals still count, because a delayed attempt must not apply after its caller was told that it failed. That costs nothing.
+**Fix.** It ignores a stored denial. It also ignores a leaf's revocation of a missing lease, with which the same tester then blocked that of a later lease.
+Other stored refusals still count, because a delayed attempt must not apply after its caller was told that it failed. That costs nothing.
 
-**Test.** `TestRefusedWriteOfALeafBlocksNoOtherCaller`.
+**Tests.** `TestLeafCannotBlockTheRevocationOfAFutureLease` and `TestRefusedWriteOfALeafBlocksNoOtherCaller`.

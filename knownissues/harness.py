@@ -68,7 +68,7 @@ def start_proxy(port: int, target_port: int, should_forward: Callable[[int], boo
     def copy_bytes(source: socket.socket, destination: socket.socket) -> None:
         byte_count = 0
         with contextlib.suppress(OSError):
-            while (chunk := source.recv(65536)) and should_forward(byte_count := byte_count + len(chunk)):
+            while (chunk := source.recv(1400)) and should_forward(byte_count := byte_count + len(chunk)):
                 with contextlib.suppress(OSError):  # The other direction may still have bytes to deliver.
                     destination.sendall(chunk)
         with contextlib.suppress(OSError):

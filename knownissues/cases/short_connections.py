@@ -1,4 +1,4 @@
-"""Every connection breaks within 25 KB of a read of 400 KB. Control: after 200 KB."""
+"""Every connection breaks within 25 KB of a read of 400 KB. Control: after 60 KB."""
 
 import os
 
@@ -11,6 +11,6 @@ def run_case(is_control: bool) -> Outcome:
     cluster.wait_for_readiness()
     value = os.urandom(200_000).hex()
     cluster.call_etcd("voter-1", "kv/put", key=encode_base64("map"), value=encode_base64(value))
-    start_proxy(7101, 7201, lambda byte_count: byte_count < (200_000 if is_control else 25_000))
+    start_proxy(7101, 7201, lambda byte_count: byte_count < (60_000 if is_control else 25_000))
     result = cluster.run_cli("get", "map")
     return Outcome(result.stdout.strip() == value, f"get gave {describe_result(result)[:200]}")

@@ -129,8 +129,11 @@ func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope ide
 	if err != nil || !isFound || !foreign.hasPayload(&write.PayloadHash) {
 		return err
 	}
-	// A caller must not block a write that it may not make.
-	if _, refusal := decodeOutcome(foreign.outcome); protocol.GetCode(refusal) == protocol.CodePermissionDenied {
+	// A caller must not block a write that it may not make. No grant is checked for a lease that does not exist yet.
+	_, refusal := decodeOutcome(foreign.outcome)
+	code := protocol.GetCode(refusal)
+	isRevocationOfLeaf := write.Request.Kind == protocol.KindRevokeLease && !foreignScope.IsZero()
+	if code == protocol.CodePermissionDenied || code == protocol.CodeLeaseNotFound && isRevocationOfLeaf {
 		return nil
 	}
 	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(ownScope, name), systemKeysQuery)

@@ -174,3 +174,16 @@ func TestRevocationThatMovesBetweenALeafAndAVoterAppliesOnce(t *testing.T) {
 		require.Equal(t, protocol.CodeRequestIDConflict, grantAndRevoke(secondNode))
 	}
 }
+
+func TestLeafCannotBlockTheRevocationOfAFutureLease(t *testing.T) {
+	f, voterKey := newFixture(t), identity.Key{1}
+	revokeLease := func(node identity.Key) protocol.Code {
+		revocation := &protocol.Request{Kind: protocol.KindRevokeLease, Lease: 8}
+		_, err := f.evaluateLoopback(node, withID(protocol.RequestID{Name: "revoke-8"}, revocation))
+		return protocol.GetCode(err)
+	}
+	require.Equal(t, protocol.CodeLeaseNotFound, revokeLease(truck2Key))
+	_, err := f.evaluateLoopback(voterKey, &protocol.Request{Kind: protocol.KindGrantLease, Lease: 8, TTL: time.Hour})
+	require.NoError(t, err)
+	require.Zero(t, revokeLease(voterKey))
+}
