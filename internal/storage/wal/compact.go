@@ -90,6 +90,9 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 	w, base := &l.writer, entryID{index, term}
 	w.state.Commit = index
 	next, err := l.takeSpare(0, min(initialSegmentBytes, l.options.SegmentBytes))
+	if disk.IsFull(err) { // retention can free the old segments only after the reset
+		next, err = l.takeSpare(0, max(minSegmentBytes, firstRecordOffset+sealReserveBytes))
+	}
 	if err == nil {
 		err = l.writeManifest(next.sequence, base, w.state)
 	}
