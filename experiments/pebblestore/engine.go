@@ -251,6 +251,9 @@ func (e *pebbleEngine) Maintain(_ context.Context, releaseThrough uint64) error 
 // TrimHistory does nothing, because this engine copies no values out of the log.
 func (*pebbleEngine) TrimHistory(uint64) {}
 
+// CanReleaseWithin returns true, because this engine copies no values out of the log.
+func (*pebbleEngine) CanReleaseWithin(uint64, int64) bool { return true }
+
 func (e *pebbleEngine) GetStatistics() engine.Statistics {
 	e.mutex.RLock()
 	defer e.mutex.RUnlock()

@@ -151,3 +151,40 @@ func TestDeletesFreeAStateDiskThatCannotHoldTheValuesOfTheLog(t *testing.T) {
 		require.Equal(t, copiedBytes, replica.GetStatistics().RelocatedValueBytes, "cleaning copied deleted values")
 	})
 }
+
+func TestRetentionContinuesOnALowStateDiskIfTheDueValuesFit(t *testing.T) {
+	const (
+		retentionBytes = 16 << 20
+		freeBytes      = 2 << 20
+		hotKeyCount    = freeBytes / mountValueBytes
+	)
+	for coldKeyCount, expectsRelease := range map[int]bool{hotKeyCount / 3: true, 3 * hotKeyCount: false} {
+		runInBubble(t, func(t *testing.T) {
+			disks := &mountedDisks{vfs.NewMem(), map[string]int64{"data/log": 128 << 20, "data/state": 64 << 20}}
+			replica := newReplica(t, store.Options{FS: disks, RetentionBytes: retentionBytes})
+			putValues := func(prefix string, putCount, keyCount int) {
+				for index := range putCount {
+					key := prefix + strconv.Itoa(index%keyCount)
+					require.NoError(t, commitChanges(replica, newRandomPut(key, mountValueBytes)))
+					time.Sleep(20 * time.Millisecond)
+				}
+			}
+			const retainedCount = retentionBytes / mountValueBytes
+			putValues("copied", retainedCount, retainedCount) // the working space grows with the value files
+			putValues("hot", retainedCount, 1)
+			putValues("cold", coldKeyCount, coldKeyCount)
+			filler, err := disks.Create("data/state/filler", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = filler.Write(make([]byte, replica.GetDiskSpace().FreeBytes-freeBytes))
+			require.NoError(t, err)
+			require.NoError(t, filler.Close())
+			require.Greater(t, replica.GetDiskSpace().WorkingBytes, int64(freeBytes))
+
+			fillIndex := replica.Position().RaftIndex
+			putValues("hot", retainedCount, hotKeyCount)
+			isReleased := replica.GetStatistics().ReleasedIndex > fillIndex
+			require.Equal(t, expectsRelease, isReleased, "%d cold keys", coldKeyCount)
+			require.Greater(t, replica.GetDiskSpace().FreeBytes, int64(freeBytes/8), "a checkpoint needs free space")
+		})
+	}
+}

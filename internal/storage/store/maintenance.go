@@ -250,8 +250,13 @@ func (s *Store) releaseLog(ctx context.Context, target uint64) error {
 			// One segment of a log on its own file system may exceed the free space of the state's.
 			affordable = s.findIndexAfterBytes(releasedIndex, passBytes)
 		default:
-			// A pass frees nothing on the state's file system, and would take the space that deletes need.
-			target = min(target, releasedIndex)
+			// A pass frees nothing on the state's file system, and takes the space that deletes need. So it covers
+			// only what retention requires, and must leave space for a checkpoint and half of the rest.
+			target = min(target, s.getReleaseTarget())
+			maxCopyBytes := (space.FreeBytes - space.checkpointBytes) / 2
+			if target > releasedIndex && !s.engine.CanReleaseWithin(target, maxCopyBytes) {
+				target = releasedIndex
+			}
 		}
 		through := min(target, cmp.Or(affordable, target))
 		if err := s.engine.Maintain(ctx, through); err != nil {

@@ -41,6 +41,9 @@ type Engine interface {
 	// TrimHistory removes the changes through raftIndex from the history window, so that Maintain
 	// does not copy the values that they replaced.
 	TrimHistory(raftIndex uint64)
+	// CanReleaseWithin reports whether the values that Maintain would copy out of the log through
+	// releaseThrough total at most maxBytes. It must not run concurrently with Maintain.
+	CanReleaseWithin(releaseThrough uint64, maxBytes int64) bool
 	// Maintain does any background work that is due, and stops depending on the
 	// log through the applied Raft index releaseThrough.
 	Maintain(ctx context.Context, releaseThrough uint64) error

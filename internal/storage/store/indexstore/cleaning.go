@@ -36,6 +36,23 @@ func (e *indexEngine) TrimHistory(raftIndex uint64) {
 	}
 }
 
+func (e *indexEngine) CanReleaseWithin(releaseThrough uint64, maxBytes int64) bool {
+	var copyBytes int64
+	addReference := func(reference keyindex.Reference) {
+		if source := reference.Location.Source; !source.IsFile() && source.Number() <= releaseThrough {
+			copyBytes += int64(reference.Location.Length)
+		}
+	}
+	for _, area := range keyindex.Areas {
+		for walk, hasMore := (keyindex.Walk{Area: area}), true; hasMore && copyBytes <= maxBytes; {
+			e.mutex.RLock()
+			hasMore = walk.Step(e.index, walkStepSize, addReference)
+			e.mutex.RUnlock()
+		}
+	}
+	return copyBytes <= maxBytes
+}
+
 // clean copies the live values out of the log through releaseThrough and out of
 // the value files that it returns. Afterwards the index refers to neither.
 func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]datafile.File, error) {
