@@ -28,6 +28,7 @@ import (
 //	owner.json  the format version and whose data this is
 //	join-index  where the log of a follower or leaf first began
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
+//	token-*     which volume the node last used there
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/

@@ -29,6 +29,7 @@ type volumeStatus struct {
 	labelPath, recordPath             string
 	isMounted, isRecorded             bool
 	hasOwnLabel, hasLabel, hasDamaged bool
+	volumeTokens, recordedTokens      tokenFiles
 }
 
 func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
@@ -49,6 +50,14 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		return status, err
 	}
+	status.volumeTokens = findTokenFiles(path, label+"-", names)
+	if status.isRecorded || status.isMounted {
+		recordNames, err := d.fs.List(d.path)
+		if err != nil {
+			return status, err
+		}
+		status.recordedTokens = findTokenFiles(d.path, tokenRecordPrefix+name+"-", recordNames)
+	}
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TemporarySuffix) })
 	status.hasOwnLabel, status.hasLabel = slices.Contains(names, label), slices.ContainsFunc(names, isVolumeLabel)
 	status.hasDamaged = slices.Contains(names, damagedName)
@@ -56,29 +65,52 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 }
 
 // checkVolumes returns errVolumeMissing if a recorded volume is absent, or if a volume has another label.
-// It accepts a copy of the volume's files, and an empty volume, which is a new disk.
+// It accepts a copy of the volume's latest files, and an empty volume, which is a new disk.
 func (d *DataDirectory) checkVolumes() error {
 	for _, path := range d.listMountablePaths() {
 		status, err := d.readVolumeStatus(path)
 		if err != nil {
 			return err
 		}
-		if status.hasOwnLabel || !status.isRecorded && !status.hasLabel {
+		if status.hasOwnLabel && (status.isMounted || status.hasLatestToken()) || !status.isRecorded && !status.hasLabel {
 			continue
 		}
 		if status.isMounted {
-			switch hasFiles, err := d.hasFiles(path); {
+			switch hasFiles, err := d.hasVolumeData(path); {
 			case err != nil:
 				return err
 			case !hasFiles:
 				continue
 			case status.hasLabel:
 				return fmt.Errorf("%s %w; the current one belongs to another node or path", path, errVolumeMissing)
+			default:
+				return fmt.Errorf("%s %w; the current one has files and no label, so, if it is the right one, delete %s",
+					path, errVolumeMissing, status.recordPath)
 			}
 		}
 		return fmt.Errorf("%s %w, or, if that is permanently gone, delete %s", path, errVolumeMissing, status.recordPath)
 	}
 	return nil
+}
+
+// hasVolumeData is hasFiles for a mount point, except for the dot files and quota files that a new disk may have.
+func (d *DataDirectory) hasVolumeData(mountPoint string) (bool, error) {
+	names, err := d.fs.List(mountPoint)
+	for _, name := range names {
+		path := d.fs.PathJoin(mountPoint, name)
+		if name == lostAndFoundName || isVolumeLabel(name) {
+			continue
+		}
+		if strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.") {
+			if info, err := d.fs.Stat(path); err == nil && !info.IsDir() {
+				continue
+			}
+		}
+		if hasFiles, err := d.hasFiles(path); hasFiles || err != nil {
+			return hasFiles, err
+		}
+	}
+	return false, err
 }
 
 // recordVolumes records each empty volume, and the others if isReplicaOpen, which shows that they belong together.
@@ -102,22 +134,35 @@ func (d *DataDirectory) recordVolume(path string, isReplicaOpen bool) error {
 		if err := cmp.Or(d.fs.Remove(status.recordPath), disk.SyncDirectory(d.fs, d.path)); err != nil {
 			return err
 		}
+		if err := d.removeTokens(status.recordedTokens, status.volumeTokens); err != nil {
+			return err
+		}
 		return d.fs.Remove(status.labelPath)
-	case !status.isMounted, status.isRecorded && status.hasOwnLabel:
+	case !status.isMounted:
 		return nil
+	case !status.hasLatestToken():
+		// A repair that begins on this volume must not own the previous one, even if a full disk prevents the renewal.
+		if err := d.removeTokens(status.recordedTokens); err != nil {
+			return err
+		}
+		status.recordedTokens.tokens = nil
 	}
 	// After a crash between the two files, checkVolumes accepts an unlabeled volume only if it is empty.
 	firstPath, secondPath := status.labelPath, status.recordPath
 	if !isReplicaOpen {
-		if hasFiles, err := d.hasFiles(path); hasFiles || err != nil {
+		if hasFiles, err := d.hasVolumeData(path); hasFiles || err != nil {
 			return err
 		}
 		firstPath, secondPath = secondPath, firstPath
 	}
-	if err := disk.ReplaceFile(d.fs, firstPath, nil); err != nil {
-		return err
+	if !status.isRecorded || !status.hasOwnLabel {
+		for _, path := range []string{firstPath, secondPath} {
+			if err := disk.ReplaceFile(d.fs, path, nil); err != nil {
+				return err
+			}
+		}
 	}
-	return disk.ReplaceFile(d.fs, secondPath, nil)
+	return d.renewToken(&status)
 }
 
 // checkRepairOwnsVolumes fails if a volume was mounted after the repair began. Its files are then no failed
@@ -128,7 +173,7 @@ func (d *DataDirectory) checkRepairOwnsVolumes() error {
 		if err != nil {
 			return err
 		}
-		if isOwned := status.hasDamaged || status.isRecorded && status.hasOwnLabel; !isOwned {
+		if isOwned := status.hasDamaged || status.isRecorded && status.hasLatestToken(); !isOwned {
 			return fmt.Errorf("the volume at %s was mounted during a repair, which keeps its files; stop the node, "+
 				"and either replace the rest of %s with its earlier version in %s and move that directory away, "+
 				"or empty the volume to copy the data from the cluster", path, d.join(replicaName), d.join(damagedName))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -111,4 +112,77 @@ func TestSecondRepairCopiesTheUnsalvagedLogToANewVolume(t *testing.T) {
 	require.NoError(t, d.quarantineReplica())
 	require.Equal(t, []string{testLogPath + "/damaged/earlier/first", testLogPath + "/damaged/second"},
 		listReplicaFiles(t, d.fs, "data"))
+}
+
+func newDirectoryWithLogVolume(t *testing.T) *DataDirectory {
+	d := &DataDirectory{fs: newMountedFS(t, testLogPath), path: "data"}
+	createEmptyFiles(t, d.fs, testLogPath+"/manifest", "data/replica/state/CHECKPOINT")
+	require.NoError(t, d.recordVolumes(true))
+	return d
+}
+
+func TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume(t *testing.T) {
+	d := newDirectoryWithLogVolume(t)
+	unmounted := d.fs.(mountedFS).FS
+	require.NoError(t, unmounted.Rename(testLogPath, "volume"))
+	require.NoError(t, unmounted.MkdirAll(testLogPath, 0o700))
+	require.NoError(t, d.recordVolumes(false))
+	require.NoError(t, d.quarantineReplica())
+
+	require.NoError(t, unmounted.RemoveAll(testLogPath))
+	require.NoError(t, unmounted.Rename("volume", testLogPath))
+	require.NoError(t, d.recordVolumes(false))
+	require.ErrorContains(t, d.quarantineReplica(), "was mounted during a repair")
+	require.Contains(t, listReplicaFiles(t, d.fs, "data"), testLogPath+"/manifest")
+}
+
+func TestOnlyTheLatestCopyReplacesARecordedVolume(t *testing.T) {
+	for reopenCount, expectedErr := range []error{nil, errVolumeMissing} {
+		d := newDirectoryWithLogVolume(t)
+		unmounted := d.fs.(mountedFS).FS
+		_, err := vfs.Clone(unmounted, unmounted, testLogPath, "copy")
+		require.NoError(t, err)
+		for range reopenCount {
+			require.NoError(t, d.recordVolumes(true))
+		}
+		require.NoError(t, unmounted.RemoveAll(testLogPath))
+		require.NoError(t, unmounted.Rename("copy", testLogPath))
+		require.NoError(t, d.checkVolumes(), "a mounted volume may have been rolled back")
+		d.fs = unmounted
+		require.ErrorIs(t, d.checkVolumes(), expectedErr)
+	}
+}
+
+func TestNewDiskMayHaveDotFilesAndQuotaFiles(t *testing.T) {
+	for name, expectedErr := range map[string]error{".keep": nil, "aquota.user": nil, ".git/HEAD": errVolumeMissing} {
+		d := newDirectoryWithLogVolume(t)
+		require.NoError(t, d.fs.RemoveAll(testLogPath))
+		createEmptyFiles(t, d.fs, testLogPath+"/"+name)
+		require.ErrorIs(t, d.checkVolumes(), expectedErr, name)
+	}
+}
+
+func TestVolumeKeepsItsTokenAfterAPowerLossInARenewal(t *testing.T) {
+	for operationCount, isRenewed := 0, false; !isRenewed; operationCount++ {
+		memory, mounted := vfs.NewCrashableMem(), newMountedFS(t, testLogPath)
+		mounted.FS = memory
+		d := &DataDirectory{fs: &mounted, path: "data"}
+		require.NoError(t, disk.CreateDirectory(d.fs, testLogPath))
+		require.NoError(t, d.recordVolumes(true))
+		remainingCount := operationCount
+		mounted.FS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+			if remainingCount--; remainingCount < 0 {
+				return errorfs.ErrInjected
+			}
+			return nil
+		}))
+		isRenewed = d.recordVolumes(true) == nil && remainingCount >= 0
+		for _, mounted.FS = range []vfs.FS{memory.CrashClone(vfs.CrashCloneCfg{}), memory} {
+			require.NoError(t, d.checkRepairOwnsVolumes(), "after %d operations", operationCount)
+			require.NoError(t, d.recordVolumes(true))
+			names, err := d.fs.List(testLogPath)
+			require.NoError(t, err)
+			require.Len(t, names, 2, "expected the label and one token")
+		}
+	}
 }
