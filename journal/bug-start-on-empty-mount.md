@@ -1,0 +1,16 @@
+# One start on an empty mount made a repair delete the recorded volume
+
+**Found by** an independent model tester. The log was a bind mount, and the voters started once before the disk was mounted at its source.
+Each took the empty directory for a new disk and began a repair. At the next start, that repair erased the intact volume on every voter.
+
+**Cause.** The empty mount got the same label as the real volume, so the repair took that volume for its own failed replacement.
+
+**Fix.** A random token, on the volume and in the data directory, identifies the volume that the node used last. A repair discards only that one,
+or one whose files it has moved aside. A renewal syncs both new files before it deletes an old one, so a power loss always leaves a matching pair.
+On any other volume, the node first deletes the recorded token, which needs no free space.
+
+**Cost.** Each opening creates and deletes two empty files for each volume.
+
+**Limit.** The repair is not undone, so the operator must move the rest of the replica back from `damaged/` (`start_on_empty_mount`). An automatic undo was not tried.
+
+**Tests.** `TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume` and `TestVolumeKeepsItsTokenAfterAPowerLossInARenewal` in `node`.
