@@ -12,5 +12,6 @@ On any other volume, the node first deletes the recorded token, which needs no f
 **Cost.** Each opening creates and deletes two empty files for each volume.
 
 **Limit.** The repair is not undone, so the operator must move the rest of the replica back from `damaged/` (`start_on_empty_mount`). An automatic undo was not tried.
+The error says so, except if the log was never compacted: the voter then opens it, and waits for its peers.
 
 **Tests.** `TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume` and `TestVolumeKeepsItsTokenAfterAPowerLossInARenewal` in `node`.
