@@ -36,7 +36,7 @@ func (s *volumeStatus) hasLatestToken() bool {
 	})
 }
 
-// renewToken makes both new files durable before it deletes an old one, so hasLatestToken stays true after a power loss.
+// renewToken syncs both new files before it deletes an old one, so hasLatestToken stays true after a power loss.
 func (d *DataDirectory) renewToken(status *volumeStatus) error {
 	token := rand.Text()
 	for _, files := range []tokenFiles{status.volumeTokens, status.recordedTokens} {
