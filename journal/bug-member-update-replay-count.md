@@ -11,3 +11,6 @@ and prints the count of the one that matches. If neither does, it exits with 6.
 **Left.** `member add --file` with no missing member still ignores a conflict, because it cannot know which members the first call added. It changes nothing.
 
 **Test.** `TestMemberCommandWithNoDiffRecordsItsRequestID`.
+
+**Open.** Another independent model tester found that a repetition which adds or drops `--force` prints the other count, because the inverted flag marks an update with no difference.
+Nothing applies twice (`member_update_with_force`).

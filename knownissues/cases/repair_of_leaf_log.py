@@ -7,7 +7,7 @@ from harness import Cluster, Outcome, describe_result, make_voters, require_cond
 
 
 def run_case(is_control: bool) -> Outcome:
-    cluster = Cluster([*make_voters(1), {"name": "leaf-1", "role": "leaf", "read": ["dock/"]}])
+    cluster = Cluster([*make_voters(1), {"name": "leaf-1", "role": "leaf", "read": ["dock/"], "addresses": ["127.0.0.1:7201"]}])
     cluster.start_node("voter-1", "--retention-bytes", str(16 << 20))
     cluster.start_nodes(["leaf-1"])
     damaged_text = os.urandom(12).hex()
