@@ -14,3 +14,4 @@ and prints the count of the one that matches. If neither does, it exits with 6.
 
 **Open.** Another independent model tester found that a repetition which adds or drops `--force` prints the other count, because the inverted flag marks an update with no difference.
 Nothing applies twice (`member_update_with_force`).
+A leader of the first release refuses that flag, so such an update fails with a request ID (`member_update_in_upgrade`). Sending the plain update after that refusal has not been tried.
