@@ -61,8 +61,9 @@ func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
 	}
 	require.False(t, isDetected(makeStatus(2, false, limitBytes)), "the older entries are beyond retention")
 	empty := makeStatus(0, false, 10*limitBytes)
-	empty.LogIndex = 1
-	require.False(t, isDetected(empty), "an empty voter must not block a backup")
+	for _, empty.LogIndex = range []uint64{0, 1} {
+		require.False(t, isDetected(empty), "an empty voter must not block a backup")
+	}
 	empty.IsSalvagePending = true
 	require.True(t, isDetected(empty))
 }
