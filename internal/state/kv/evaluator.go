@@ -162,6 +162,9 @@ func (e *Evaluator) execute(write *Write) (*protocol.Response, error) {
 	if err == nil && request.Kind != protocol.KindRevokeLease { // whose puts only return claimed jobs
 		err = e.checkGrowth(start, request)
 	}
+	if err == nil && e.logIndex != start.logIndex {
+		err = e.checkOtherLeaves(write)
+	}
 	if err != nil {
 		e.rollBack(start)
 		return nil, err

@@ -124,13 +124,12 @@ func (e *Evaluator) checkSharedOutcome(write *Write) error {
 // checkForeignOutcome refuses write if foreignScope has an outcome with its name and payload, and ownScope has none.
 func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope identity.Key) error {
 	name := write.Request.ID.Name
-	var foreign namedRequest
-	isFound, err := readSystemValue(e.overlay, makeOutcomeKey(foreignScope, name), foreign.decode)
-	if err != nil || !isFound || !foreign.hasPayload(&write.PayloadHash) {
+	outcome, err := e.findEqualOutcome(write, foreignScope)
+	if err != nil || outcome == nil {
 		return err
 	}
 	// A caller must not block a write that it may not make. No grant is checked for a lease that does not exist yet.
-	_, refusal := decodeOutcome(foreign.outcome)
+	_, refusal := decodeOutcome(outcome)
 	code := protocol.GetCode(refusal)
 	isRevocationOfLeaf := write.Request.Kind == protocol.KindRevokeLease && !foreignScope.IsZero()
 	if code == protocol.CodePermissionDenied || code == protocol.CodeLeaseNotFound && isRevocationOfLeaf {
@@ -140,6 +139,20 @@ func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope ide
 	if err != nil || hasOwnOutcome {
 		return err
 	}
+	return newForeignOutcomeError(name)
+}
+
+// findEqualOutcome returns the outcome that scope has for the name and payload of write, or nil.
+func (e *Evaluator) findEqualOutcome(write *Write, scope identity.Key) ([]byte, error) {
+	var stored namedRequest
+	isFound, err := readSystemValue(e.overlay, makeOutcomeKey(scope, write.Request.ID.Name), stored.decode)
+	if err != nil || !isFound || !stored.hasPayload(&write.PayloadHash) {
+		return nil, err
+	}
+	return stored.outcome, nil
+}
+
+func newForeignOutcomeError(name string) error {
 	return protocol.Errorf(protocol.CodeRequestIDConflict,
 		"request ID %q was already used for the same request through another node, which has its result", name)
 }

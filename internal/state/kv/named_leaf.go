@@ -120,3 +120,51 @@ func (e *Evaluator) checkLeafOutcomes(write *Write) error {
 	}
 	return nil
 }
+
+// checkOtherLeaves refuses a transaction of a leaf's caller that has changed keys, if another leaf has applied it with
+// the same timed ID. Only a timed ID is created for one write: two trucks that run one program share their other IDs.
+// The check follows the execution, so that a caller whose transaction changes nothing gets its own result.
+func (e *Evaluator) checkOtherLeaves(write *Write) error {
+	request, leaf := write.Request, write.Access.Sender
+	if !request.Origin.Forwarded || leaf.Role.IsFullReplica() || request.Kind != protocol.KindTxn {
+		return nil
+	}
+	if _, uuidMillis := parseTimedID(request.ID.Name); uuidMillis == 0 {
+		return nil
+	}
+	index, err := e.loadLeafScopes()
+	if err != nil {
+		return err
+	}
+	for _, scope := range index.listScopes(request) {
+		e.overlay.work.total += namedWork
+		outcome, err := e.findEqualOutcome(write, scope)
+		if err != nil {
+			return err
+		}
+		if outcome == nil {
+			continue
+		}
+		first, refusal := decodeOutcome(outcome)
+		if refusal == nil && hasEveryResult(request.Txn, first.Txn) && hasWritten(request.Txn, first.Txn) {
+			return newForeignOutcomeError(request.ID.Name)
+		}
+	}
+	return nil
+}
+
+// hasWritten reports whether the branches of txn that result has taken include a write.
+func hasWritten(txn *protocol.Txn, result *protocol.TxnResult) bool {
+	for index, operation := range getBranch(txn, result.Succeeded) {
+		switch operation.Kind {
+		case protocol.OperationRange:
+		case protocol.OperationTxn:
+			if hasWritten(operation.Txn, result.Results[index].Txn) {
+				return true
+			}
+		default:
+			return true
+		}
+	}
+	return false
+}

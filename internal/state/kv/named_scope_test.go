@@ -9,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -94,6 +95,66 @@ func TestRetryThatMovesFromALeafToAVoterIsRefused(t *testing.T) {
 		f.changeLeader()
 		require.Equal(t, protocol.CodeRequestIDConflict, sendPut(voterKey, name))
 		require.Zero(t, sendPut(voterKey, "later"))
+	}
+}
+
+// addSecondLeaf adds a leaf with the grants of truck2Key.
+func (f *fixture) addSecondLeaf() identity.Key {
+	leaf := *f.replica.Members().FindByKey(truck2Key)
+	leaf.Name, leaf.Key = "truck3", identity.Key{13}
+	f.mustEvaluate(makeMemberChange(protocol.MemberChange{Add: []membership.Member{leaf}}))
+	f.commit()
+	return leaf.Key
+}
+
+func TestTimedRetryThatMovesBetweenLeavesAppliesOnce(t *testing.T) {
+	f := newFixture(t)
+	otherLeaf, id := f.addSecondLeaf(), protocol.RequestID{Name: uuid.Must(uuid.NewV7()).String()}
+	put := withID(id, makeTxn(makePut("truck/2/a", "1")))
+	first, err := f.evaluateLoopback(truck2Key, put)
+	require.NoError(t, err)
+	for range 2 {
+		_, err = f.evaluateLoopback(otherLeaf, put)
+		require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
+		f.commit()
+		f.changeLeader()
+	}
+	replay, err := f.evaluateLoopback(truck2Key, put)
+	require.NoError(t, err)
+	require.True(t, replay.IsReplay)
+	require.Equal(t, first.LogIndex, f.replica.Position().LogIndex)
+}
+
+func TestLeavesWithEqualIDsKeepTheirOwnResults(t *testing.T) {
+	f := newFixture(t)
+	otherLeaf := f.addSecondLeaf()
+	// hasApplied puts value if the key's version is below versionLimit.
+	hasApplied := func(leaf identity.Key, name, value string, versionLimit int64) bool {
+		request := withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", value)))
+		request.Txn.Compares = []protocol.Compare{{
+			KeyRange: makeKey("truck/2/a"), Field: protocol.FieldVersion, Relation: protocol.RelationLess, Number: versionLimit,
+		}}
+		response, err := f.evaluateLoopback(leaf, request)
+		require.NoError(t, err)
+		require.False(t, response.IsReplay)
+		return response.Txn.Succeeded
+	}
+	name := uuid.Must(uuid.NewV7()).String()
+	require.True(t, hasApplied(truck2Key, name, "claimed", 1))
+	require.False(t, hasApplied(otherLeaf, name, "claimed", 1), "the second claim")
+
+	name = uuid.Must(uuid.NewV7()).String()
+	require.False(t, hasApplied(truck2Key, name, "claimed", 1))
+	f.mustEvaluate(makeTxn(protocol.Operation{Kind: protocol.OperationDelete, KeyRange: makeKey("truck/2/a")}))
+	require.True(t, hasApplied(otherLeaf, name, "claimed", 1), "a claim after another leaf's failed one")
+
+	name = uuid.Must(uuid.NewV7()).String()
+	require.True(t, hasApplied(truck2Key, name, "1", 100))
+	require.True(t, hasApplied(otherLeaf, name, "2", 100), "another payload")
+
+	for _, name := range []string{"put-1", "peerlog:sequence:1:outbox"} {
+		require.True(t, hasApplied(truck2Key, name, "1", 100))
+		require.True(t, hasApplied(otherLeaf, name, "1", 100), name)
 	}
 }
 
