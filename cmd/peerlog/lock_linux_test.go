@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"os/signal"
+	"path/filepath"
 	"strconv"
 	"strings"
 	"syscall"
@@ -111,6 +113,67 @@ func TestGroupOfTheCommandEndsIfLockAndSupervisorAreKilled(t *testing.T) {
 	require.NoError(t, syscall.Kill(lockID, syscall.SIGKILL))
 	_, err = io.ReadAll(stdout)
 	require.NoError(t, err)
+}
+
+// countKillPipes returns the number of killPipes that the process id has open.
+func countKillPipes(id int) int {
+	paths, _ := filepath.Glob(fmt.Sprintf("/proc/%d/fdinfo/*", id))
+	endCount := 0
+	for _, path := range paths {
+		info, _ := os.ReadFile(path) // empty if the descriptor was closed
+		var position, flags int
+		_, err := fmt.Sscanf(string(info), "pos: %d\nflags: %o", &position, &flags)
+		if err == nil && flags&unix.O_ASYNC != 0 {
+			endCount++
+		}
+	}
+	return endCount / 2
+}
+
+func TestScannedDescendantsEndIfLockAndSupervisorAreKilled(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	_, pseudoTerminal := openPseudoTerminal(t)
+	const command = `sleep 90 & setsid sh -c "echo $LOCK_ID $PPID; exec sleep 90" & wait`
+	// Without a terminal, the targets are two groups. On one, they are a group, two processes and the signalProbe.
+	for terminal, expectedPipeCount := range map[*os.File]int{nil: 2, pseudoTerminal: 4} {
+		// The other process of the pipeline must survive. It prints a line once all processes of the command are gone.
+		const format = `sh -c 'LOCK_ID=$$ exec "$PEERLOG" lock dock-%d -- sh -c "$0"' "$1" | (cat; echo ended)`
+		stdout := startSession(c, terminal, fmt.Sprintf(format, expectedPipeCount), command)
+		var lockID, supervisorID int
+		_, err := fmt.Fscanln(stdout, &lockID, &supervisorID)
+		require.NoError(t, err)
+		hasScanned := func() bool { return countKillPipes(supervisorID) >= expectedPipeCount }
+		require.Eventually(t, hasScanned, 40*time.Second, 10*time.Millisecond)
+		require.NoError(t, syscall.Kill(lockID, syscall.SIGSTOP))
+		require.NoError(t, syscall.Kill(supervisorID, syscall.SIGKILL))
+		require.NoError(t, syscall.Kill(lockID, syscall.SIGKILL))
+		requireLine(t, stdout, "ended")
+	}
+}
+
+func TestCloseOfAKillPipeSparesItsTarget(t *testing.T) {
+	target := exec.CommandContext(t.Context(), "sleep", "90")
+	require.NoError(t, target.Start())
+	pipes := map[int]killPipe{}
+	updateKillPipes(pipes, map[int]bool{target.Process.Pid: true})
+	require.Len(t, pipes, 1)
+	updateKillPipes(pipes, nil)
+	require.Empty(t, pipes)
+	require.NoError(t, target.Process.Signal(syscall.SIGTERM))
+	require.EqualError(t, target.Wait(), "signal: terminated")
+}
+
+func TestKillTargetsOmitSharedGroupsAndNestedSupervisors(t *testing.T) {
+	members := []processEntry{
+		{id: 10, groupID: 5},
+		{id: 11, groupID: 11},
+		{id: 12, groupID: 11},
+		{id: 14, groupID: 13}, // whose leader has exited since the last scan
+		{id: 15, groupID: 15, name: supervisorName},
+		{id: 16, groupID: 16, isSupervised: true},
+	}
+	targets := selectKillTargets(members, 0, map[int]killPipe{-13: {}})
+	require.Equal(t, map[int]bool{10: true, -11: true, -13: true}, targets)
 }
 
 func requireLine(t *testing.T, stdout *bufio.Reader, expected string) {

@@ -143,9 +143,11 @@ func (s *lockSupervisor) startCommand(tree *processTree) (rootID int, err error)
 	if err := command.Start(); err != nil {
 		return 0, err
 	}
-	if !s.config.HasTerminal { // otherwise the group also has processes that are not the command's
-		killGroupOnExit(command.Process.Pid)
+	commandGroupID := command.Process.Pid
+	if s.config.HasTerminal { // its group also has processes that are not the command's
+		commandGroupID = 0
 	}
+	killDescendantsOnExit(commandGroupID)
 	signal.Ignore(syscall.SIGTSTP, syscall.SIGTTIN, syscall.SIGTTOU, syscall.SIGPIPE) // too late to be inherited
 	if s.config.HasTerminal && s.config.GroupID != 0 {
 		// While a parent of the command is in the session, Ctrl-Z stops even a job that has no shell to resume it.

@@ -11,7 +11,7 @@ import (
 
 func becomeSubreaper() bool                     { return false }
 func setParentDeathSignal(*syscall.SysProcAttr) {}
-func killGroupOnExit(int)                       {}
+func killDescendantsOnExit(int)                 {}
 func setProcessName(string)                     {}
 
 func getOwnExecutable() (string, error) { return os.Executable() }

@@ -1,4 +1,4 @@
-"""A lock and its supervisor are killed while a worker has its own session. Control: it is in the command's group."""
+"""A lock and its supervisor are killed just after a worker has begun its own session. Control: a second after that."""
 
 import os
 import signal
@@ -7,14 +7,14 @@ from pathlib import Path
 
 from harness import PEERLOG, Cluster, Outcome, make_voters, wait_until
 
-WORKER = "sleep 1; echo $0; until [ -e released ]; do sleep 0.1; done; touch survived"
+WORKER = "sleep $1; echo $0; until [ -e released ]; do sleep 0.1; done; touch survived"
 
 
 def run_case(is_control: bool) -> Outcome:
     cluster = Cluster(make_voters(1))
     cluster.start_nodes()
-    launcher = "" if is_control else "setsid"
-    command = [PEERLOG, "lock", "dock", "--ttl", "5s", "--", "sh", "-c", f'{launcher} sh -c "$0" $PPID & wait', WORKER]
+    script = f'sleep 0.1; setsid sh -c "$0" $PPID {1 if is_control else 0} & wait'
+    command = [PEERLOG, "lock", "dock", "--ttl", "5s", "--", "sh", "-c", script, WORKER]
     holder = subprocess.Popen(command, env=os.environ | {"PEERLOG_CONFIG": "cluster/admin/client.toml"},
                               stdout=subprocess.PIPE)
     assert holder.stdout is not None
