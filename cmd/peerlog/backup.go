@@ -251,9 +251,15 @@ func waitForSalvages(
 		"Try again later, or pass --no-events", salvageTimeout)
 }
 
-// hasLongerIncompleteLog reports whether no node that is ready and complete has the log that findRequiredLog returns.
+// hasLongerIncompleteLog reports whether no node that is ready and complete has the log that findRequiredLog returns,
+// or that of a ready voter.
 func hasLongerIncompleteLog(statuses map[identity.Key]node.Status) bool {
 	_, requiredIndex := findRequiredLog(statuses)
+	for _, status := range statuses {
+		if status.Role == membership.RoleVoter && status.IsReady && status.OldestLogIndex > 0 {
+			requiredIndex = min(requiredIndex, status.OldestLogIndex)
+		}
+	}
 	for _, status := range statuses {
 		if canSendEvents(status) && status.OldestLogIndex <= requiredIndex {
 			return false
@@ -320,12 +326,36 @@ func findLargerReleasedLog(source node.Status, statuses map[identity.Key]node.St
 	return ""
 }
 
+// findSilentLongestLog returns one of nodes that has no status, and had a longer log than every voter
+// that can send events. The statuses may still name a voter that has just been removed.
+func findSilentLongestLog(
+	nodes []identity.Key, statuses map[identity.Key]node.Status,
+) (voter identity.Key, isFound bool) {
+	sources := slices.DeleteFunc(slices.Collect(maps.Values(statuses)), func(status node.Status) bool {
+		return status.Role != membership.RoleVoter || !canSendEvents(status)
+	})
+	if len(sources) == 0 {
+		return identity.Key{}, false
+	}
+	for _, candidate := range nodes {
+		_, hasStatus := statuses[candidate]
+		isSufficient := func(source node.Status) bool { return !slices.Contains(source.Backfill.LongerLogs, candidate) }
+		if !hasStatus && !slices.ContainsFunc(sources, isSufficient) {
+			return candidate, true
+		}
+	}
+	return identity.Key{}, false
+}
+
 // excludeShorterLogs returns those of nodes that have the oldest entries that the voters retain, and fails if none has.
 func excludeShorterLogs(nodes []identity.Key, statuses map[identity.Key]node.Status) ([]identity.Key, error) {
 	if len(nodes) == 0 {
 		return nil, nil
 	}
 	voterName, requiredIndex := findRequiredLog(statuses)
+	if silent, isFound := findSilentLongestLog(nodes, statuses); isFound {
+		voterName, requiredIndex = "the voter with the key "+silent.ShortString(), record.InitialLogIndex+1
+	}
 	nodes = slices.DeleteFunc(nodes, func(key identity.Key) bool {
 		if releasedName := findLargerReleasedLog(statuses[key], statuses); releasedName != "" {
 			voterName = releasedName
@@ -337,7 +367,7 @@ func excludeShorterLogs(nodes []identity.Key, statuses map[identity.Key]node.Sta
 		return cmp.Or(statuses[key].OldestLogIndex, math.MaxUint64) > requiredIndex
 	})
 	if len(nodes) == 0 {
-		return nil, fmt.Errorf("%w: %s may have the oldest ones, and is not ready or runs protocol version 1\n"+
+		return nil, fmt.Errorf("%w: %s may have the oldest ones, and is down, is not ready or runs protocol version 1\n"+
 			"Try again later, or pass --no-events", backup.ErrNoEventSource, voterName)
 	}
 	return nodes, nil

@@ -59,7 +59,10 @@ func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
 		require.False(t, isDetected(makeStatus(500, false, otherLimitBytes)))
 		require.True(t, isDetected(makeStatus(0, false, otherLimitBytes)))
 	}
-	require.False(t, isDetected(makeStatus(2, false, limitBytes)), "the older entries are beyond retention")
+	require.True(t, isDetected(makeStatus(2, false, limitBytes)), "equal limits")
+	lagging := makeStatus(2, false, limitBytes)
+	lagging.IsReady = false
+	require.False(t, isDetected(lagging), "the older entries are beyond retention")
 	empty := makeStatus(0, false, 10*limitBytes)
 	for _, empty.LogIndex = range []uint64{0, 1} {
 		require.False(t, isDetected(empty), "an empty voter must not block a backup")

@@ -95,3 +95,30 @@ func TestFollowerNeedsTheWholeLogUntilAVoterIsUpgraded(t *testing.T) {
 		require.Equal(t, expected, sources)
 	}
 }
+
+func TestShorterLogIsNoEventSourceWhileTheLongestIsOnASilentVoter(t *testing.T) {
+	first, second, silent := identity.Key{1}, identity.Key{2}, identity.Key{3}
+	shorter := makeVoterStatus(500, 1000, true)
+	shorter.Backfill.LongerLogs = []identity.Key{silent}
+	_, err := excludeShorterLogs([]identity.Key{first}, map[identity.Key]node.Status{first: shorter})
+	require.NoError(t, err, "the silent voter has been removed")
+	for name, test := range map[string]struct {
+		secondStatus node.Status
+		expected     []identity.Key
+	}{
+		"both are shorter":    {secondStatus: shorter},
+		"one retains as much": {secondStatus: makeVoterStatus(100, 2000, true), expected: []identity.Key{second}},
+		"a follower has the whole log": {
+			secondStatus: node.Status{Role: membership.RoleFollower, OldestLogIndex: 2}, expected: []identity.Key{second},
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			statuses := map[identity.Key]node.Status{first: shorter, second: test.secondStatus}
+			sources, err := excludeShorterLogs([]identity.Key{first, second, silent}, statuses)
+			require.Equal(t, test.expected, sources)
+			if test.expected == nil {
+				require.ErrorIs(t, err, backup.ErrNoEventSource)
+			}
+		})
+	}
+}

@@ -11,6 +11,9 @@ import (
 	"github.com/delvane/peerlog/internal/replication/feed"
 )
 
+// voterLogsName is the file in which a voter records the logs of the others. It outlives a repair of the replica.
+const voterLogsName = "voter-logs"
+
 // startBackfill makes the node copy the log that it lacks, and offer its own if it has every key.
 // It must precede the front ends, whose readers would otherwise take a gap for permanent.
 func (i *instance) startBackfill() {
@@ -29,11 +32,15 @@ func (i *instance) startBackfill() {
 	if i.subscriber != nil {
 		config.GetUpstream = func() identity.Key { return i.subscriber.GetStatus().Upstream }
 	}
+	if i.config.Role == membership.RoleVoter {
+		config.FS, config.VoterLogsPath = i.directory.fs, i.directory.join(voterLogsName)
+	}
 	i.filler = backfill.Start(config)
 	i.onStop(i.filler.Close)
 	if i.config.Role.IsFullReplica() {
 		server := backfill.NewServer(backfill.ServerConfig{
 			Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
+			Filler: i.filler,
 		})
 		i.onStop(server.Close)
 	}

@@ -149,17 +149,21 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		require.NoError(c.t, err)
 		n.transport.SetMembers(c.members)
 		n.EnableBackfill(n.member.Role == membership.RoleVoter)
-		n.server = NewServer(ServerConfig{
-			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load,
-			IsServing: func() bool { return !n.isUnready.Load() },
-		})
 		require.NoError(c.t, n.transport.Start())
 	}
 	// A Filler dials at once, which must not race with the start of the other nodes.
 	for _, n := range nodes {
-		n.filler = Start(Config{
+		config := Config{
 			Transport: n.transport, Store: n.Store, IsCurrent: isTrue, Logger: quietLogger,
 			GetUpstream: func() identity.Key { return n.upstream },
+		}
+		if n.member.Role == membership.RoleVoter {
+			config.FS, config.VoterLogsPath = n.Options.FS, "voter-logs"
+		}
+		n.filler = Start(config)
+		n.server = NewServer(ServerConfig{
+			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load, Filler: n.filler,
+			IsServing: func() bool { return !n.isUnready.Load() },
 		})
 		n.stop = sync.OnceFunc(func() {
 			n.filler.Close()

@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -48,8 +49,11 @@ type Config struct {
 	IsCurrent func() bool
 	// GetUpstream returns the node that feeds a follower or a leaf, or zero. It is nil on a voter.
 	GetUpstream func() identity.Key
-	Logger      *slog.Logger
-	Registerer  prometheus.Registerer
+	// VoterLogsPath is the file in FS in which a voter records the logs of the others. It is empty on other nodes.
+	VoterLogsPath string
+	FS            vfs.FS
+	Logger        *slog.Logger
+	Registerer    prometheus.Registerer
 }
 
 // Filler copies what the log of one replica lacks.
@@ -61,6 +65,7 @@ type Filler struct {
 	receivedBytes atomic.Int64
 	progress      atomic.Pointer[progress]
 	oldest        atomic.Pointer[Oldest]
+	voterLogs     atomic.Pointer[voterLogs]
 
 	// The fields below belong to run.
 	lastSource, failedSource identity.Key
@@ -88,7 +93,11 @@ func Start(config Config) *Filler {
 	}
 	f.progress.Store(&progress{})
 	f.oldest.Store(&Oldest{})
+	f.voterLogs.Store(new(f.loadVoterLogs()))
 	f.registerMetrics()
+	if config.VoterLogsPath != "" {
+		f.goroutines.Go(func() { f.trackVoterLogs(ctx) })
+	}
 	f.goroutines.Go(func() { f.trackOldest(ctx) })
 	f.goroutines.Go(func() { f.run(ctx) })
 	return f

@@ -79,27 +79,36 @@ func (g *Guard) HasLongestLog(voter identity.Key) bool {
 	return isLongest
 }
 
-// isLogLonger reports whether voter answers, and has both older entries and a longer retention than each complete one
-// of others. Logs of equal retention never begin at the same index, so that difference alone does not count.
+// isLogLonger reports whether voter has both older entries and a longer retention than each complete one
+// of others. If it is silent, its last record counts.
+// Logs of equal retention never begin at the same index, so that difference alone does not count.
 // A voter with space for the older entries starts to copy them when it is asked, and so is not complete.
 func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []identity.Key) bool {
 	ranges := g.store.ListRanges()
 	if slices.Contains(others, g.transport.Self()) && ranges[0].AfterIndex == 0 && g.filler.GetStatus().IsComplete {
 		return false // a dead voter need not delay its removal
 	}
-	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
-	defer cancel()
 	// A voter that lags refuses a span that it has not applied, so the span ends where this node's log begins.
 	request := survey{span: span{throughIndex: min(ranges[0].AfterIndex+1, ranges[0].ThroughIndex)}}
 	request.variant = messageListRanges
-	held := surveySource(ctx, g.transport, voter, request)
-	if len(held.pieces) == 0 || held.pieces[0].afterIndex >= request.throughIndex {
+	listCtx, cancelList := context.WithTimeout(ctx, guardTimeout)
+	listed := surveySource(listCtx, g.transport, voter, request)
+	cancelList()
+	held := newVoterLog(listed.inventory)
+	request.variant = messageReopen
+	if listed.err != nil {
+		// Nothing can be copied from voter, and a reopened gap would make the others incomplete at each attempt.
+		held, request.variant = g.filler.getVoterLogs()[voter], 0
+	}
+	if !held.hasEntriesThrough(request.throughIndex) {
 		return false
 	}
-	request.afterIndex, request.variant = held.pieces[0].afterIndex, messageReopen
+	request.afterIndex = held.afterIndex
+	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+	defer cancel()
 	for reply := range surveySources(ctx, g.transport, others, request) {
-		hasOldest := len(reply.pieces) > 0 && reply.pieces[0].afterIndex <= held.pieces[0].afterIndex
-		if reply.isComplete && (hasOldest || !held.retention.HasBudgetBeyond(reply.retention)) {
+		hasOldest := len(reply.pieces) > 0 && reply.pieces[0].afterIndex <= held.afterIndex
+		if reply.isComplete && (hasOldest || !held.getRetention().IsLongerThan(reply.retention)) {
 			return false
 		}
 	}

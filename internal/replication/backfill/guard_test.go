@@ -72,8 +72,9 @@ func TestGuardComparesAVoterThatHasNotCaughtUp(t *testing.T) {
 		require.Greater(t, c.voters[0].ListRanges()[0].AfterIndex, holder.Position().RaftIndex)
 		require.True(t, c.isLastVoterGuarded(), "lagging")
 
+		time.Sleep(recordTimeout)
 		holder.stop()
-		require.False(t, c.isLastVoterGuarded(), "stopped")
+		require.True(t, c.isLastVoterGuarded(), "stopped")
 	})
 }
 

@@ -9,7 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
-// A backfill stream needs protocol version 2, and carries one of two conversations:
+// A backfill stream needs protocol version 2, and carries one of three conversations:
 //
 //	requester          source
 //	survey       -->
@@ -18,9 +18,13 @@ import (
 //	fetch        -->
 //	             <--   start, entries..., end; or an error at any point
 //
+//	voter logs   -->
+//	             <--   voter logs, or error
+//
 // Before a voter's removal, the leader uses two variants of survey, with the same fields. A source answers list ranges
 // even if it has not caught up, with only its limit and all of its pieces. On reopen, it first resumes the copy of its
 // oldest gap if its log starts later than the span. After an error, the leader falls back to survey.
+// Voters also send list ranges to each other every second, and ask for the records of voters that do not answer it.
 //
 // Numbers are varints. A span holds the Raft indexes above its first number, through its second.
 //
@@ -32,6 +36,7 @@ import (
 //	entries:   count | wal.Entry...
 //	end:       empty; the entries may stop short of the span's end
 //	error:     text
+//	voter logs: empty as a request; count | (key | span | limit bytes)...
 const (
 	messageSurvey uint8 = iota + 1
 	messageInventory
@@ -42,6 +47,7 @@ const (
 	messageError
 	messageListRanges
 	messageReopen
+	messageVoterLogs
 )
 
 const (

@@ -75,7 +75,9 @@ type answer struct {
 	source identity.Key
 	// isUnsupported means that the source has protocol version 1. It then counts as complete and offers nothing.
 	isUnsupported bool
-	err           error
+	// isListing means that the source has answered messageListRanges, so its pieces are not limited to the span.
+	isListing bool
+	err       error
 }
 
 func surveySource(ctx context.Context, t *transport.Transport, source identity.Key, request survey) answer {
@@ -94,7 +96,7 @@ func surveySource(ctx context.Context, t *transport.Transport, source identity.K
 		request.variant = 0
 		return surveySource(ctx, t, source, request)
 	}
-	return answer{source: source, inventory: reply, err: err}
+	return answer{source: source, inventory: reply, isListing: request.variant == messageListRanges, err: err}
 }
 
 // surveySources asks all sources at once, and yields their answers in order of arrival.

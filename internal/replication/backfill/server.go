@@ -36,8 +36,10 @@ type ServerConfig struct {
 	Transport *transport.Transport
 	Store     *store.Store
 	// IsServing reports whether the node is verified, and so safe to copy from.
-	IsServing  func() bool
-	IsLeader   func() bool
+	IsServing func() bool
+	IsLeader  func() bool
+	// Filler supplies the records of the other voters' logs.
+	Filler     *Filler
 	Registerer prometheus.Registerer
 }
 
@@ -98,6 +100,9 @@ func (s *Server) serveRequest(
 	if messageType == messageListRanges {
 		return conn.WriteMessage(messageInventory, s.listRanges().encode())
 	}
+	if messageType == messageVoterLogs {
+		return conn.WriteMessage(messageVoterLogs, s.config.Filler.getVoterLogs().encode())
+	}
 	if !s.config.IsServing() {
 		return errNotServing
 	}
@@ -148,7 +153,7 @@ func (s *Server) registerSender(started *sender) (unregister func()) {
 // listRanges returns what the node holds now. It denies nothing, so the node need not have caught up.
 func (s *Server) listRanges() inventory {
 	local := s.config.Store
-	reply := inventory{retention: store.Retention{LimitBytes: local.GetLastRetentionLimit()}}
+	reply := inventory{retention: local.GetLastRetention()}
 	for _, held := range local.ListStoredRanges() {
 		heldSpan := span{afterIndex: held.AfterIndex, throughIndex: held.ThroughIndex}
 		if !heldSpan.isEmpty() && held.ThroughIndex > 1 { // the first entry has no events

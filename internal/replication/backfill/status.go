@@ -23,6 +23,8 @@ type Status struct {
 	ReceivedBytes int64 `json:"received_bytes"`
 	// RetentionLimitBytes is retention_bytes, or less if the disk has no space for that.
 	RetentionLimitBytes int64 `json:"retention_limit_bytes,omitempty"`
+	// LongerLogs lists the voters that had older entries and a longer retention than this one when they last answered.
+	LongerLogs []identity.Key `json:"longer_logs,omitempty"`
 	// Error says why the latest attempt failed.
 	Error string `json:"error,omitempty"`
 }
@@ -52,7 +54,8 @@ func (f *Filler) updateProgress(update func(*progress)) {
 func (f *Filler) GetStatus() Status {
 	current := f.progress.Load()
 	status := Status{GapCount: current.gapCount, Source: current.source, ReceivedBytes: f.receivedBytes.Load()}
-	status.RetentionLimitBytes, status.IsWithheld = f.config.Store.GetLastRetentionLimit(), current.withheld != nil
+	status.RetentionLimitBytes, status.IsWithheld = f.config.Store.GetLastRetention().LimitBytes, current.withheld != nil
+	status.LongerLogs = f.listLongerLogs()
 	select {
 	case <-current.changed:
 	default:

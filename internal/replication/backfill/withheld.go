@@ -67,7 +67,7 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 		if state == holdingConfirmed && oldestIndex == lowestIndex {
 			holders.confirmedNames = append(holders.confirmedNames, voter.Name)
 		}
-		if state == holdingUnknown && !voter.Learner && f.mayHaveSingleCopy(planned) {
+		if state == holdingUnknown && !voter.Learner && f.mayHaveSingleCopy(planned, voter.Key) {
 			holders.silentNames = append(holders.silentNames, voter.Name)
 		}
 	}
@@ -75,9 +75,9 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 	f.publishHolders(planned.members)
 }
 
-// mayHaveSingleCopy reports whether a silent voter may hold the gap of planned although a majority lacks it.
+// mayHaveSingleCopy reports whether the silent voter may hold the gap of planned although a majority lacks it.
 // Voters of protocol version 1 do not copy the log from each other.
-func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
+func (f *Filler) mayHaveSingleCopy(planned *plan, voter identity.Key) bool {
 	local := f.config.Store
 	if local.ClusterVersion() == version.V1 {
 		return true
@@ -88,7 +88,7 @@ func (f *Filler) mayHaveSingleCopy(planned *plan) bool {
 	}
 	// The peers' disks may have been full too. Each would then be complete only because another one was.
 	if isVoter && local.HasDroppedForDiskSpace() && !planned.isDroppedByPeer(own) {
-		return true
+		return !planned.gap.IsOldest || !f.isCoveredByOwnLog(voter)
 	}
 	return planned.getVerdict() == verdictLikely || isVoter && !planned.isBeyondRetention(own)
 }

@@ -43,6 +43,8 @@ type backfillState struct {
 	joinIndex uint64
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
+	// fillsWholeLimit is set from a ReopenOldestGap until the next such drop. It overrides minBudgetShare.
+	fillsWholeLimit bool
 	// trimLimit is the retention limit at the latest such drop.
 	trimLimit int64
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
@@ -94,19 +96,33 @@ func (s *Store) ClearUnavailable() {
 func (s *Store) ReopenOldestGap(afterIndex uint64) (isReopened bool) {
 	oldest := Gap{Through: HistoryBound{RaftIndex: s.ListRanges()[0].AfterIndex}}
 	limit, _ := s.getRetentionLimits()
-	if oldest.Through.RaftIndex <= afterIndex || s.getBudget(limit) <= limit/minBudgetShare {
+	if oldest.Through.RaftIndex <= afterIndex || s.getBudget(limit) <= s.getReopenThreshold(limit) {
 		return false
 	}
 	state := &s.backfill
 	state.mutex.Lock()
 	if isReopened = !state.hasReachedLimit || limit > state.trimLimit; isReopened {
 		state.hasReachedLimit, state.unavailable = false, subtractGap(state.unavailable, oldest)
+		state.fillsWholeLimit = limit == s.retentionBytes
 	}
 	state.mutex.Unlock()
 	if isReopened {
 		s.log.NotifyHistoryChanged()
 	}
 	return isReopened
+}
+
+// getReopenThreshold returns the budget that a log which fills limit can have left.
+// Retention drops whole segments, and a limit that the disk sets also moves with the free space.
+func (s *Store) getReopenThreshold(limit int64) int64 {
+	if limit < s.retentionBytes {
+		return limit / minBudgetShare
+	}
+	var maxSegmentBytes int64
+	for _, segment := range s.log.Segments() {
+		maxSegmentBytes = max(maxSegmentBytes, segment.Bytes)
+	}
+	return min(maxSegmentBytes, limit/minBudgetShare)
 }
 
 // ListStoredRanges is like ListRanges, but includes unapplied entries, and does not wait for an install.
@@ -156,8 +172,15 @@ func (s *Store) GetRetention() Retention {
 	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: hasDroppedLog}
 }
 
-// GetLastRetentionLimit returns the latest measured Retention.LimitBytes. It does not wait for an install.
-func (s *Store) GetLastRetentionLimit() int64 { return s.backfill.limitBytes.Load() }
+// GetLastRetention returns the latest measured limits, without HasDroppedLog. It does not wait for an install.
+func (s *Store) GetLastRetention() Retention {
+	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: s.backfill.limitBytes.Load()}
+}
+
+// FillsLimit reports whether a node with retention would count a log of this size as full.
+func (s *Store) FillsLimit(retention Retention) bool {
+	return s.getBudget(retention.LimitBytes) <= retention.LimitBytes/minBudgetShare
+}
 
 // HasDroppedForDiskSpace reports whether a voter's log last lost its oldest entries to a lack of disk space.
 func (s *Store) HasDroppedForDiskSpace() bool {
@@ -167,6 +190,15 @@ func (s *Store) HasDroppedForDiskSpace() bool {
 // HasBudgetBeyond reports whether a node with r would copy more log after it has all that other allows.
 func (r Retention) HasBudgetBeyond(other Retention) bool {
 	return r.LimitBytes-other.LimitBytes > r.LimitBytes/minBudgetShare
+}
+
+// IsLongerThan reports whether a node with r keeps more log than one with other. A limit that a disk sets moves
+// with the free space, so it gets the tolerance of HasBudgetBeyond. A configured limit is exact.
+func (r Retention) IsLongerThan(other Retention) bool {
+	if other.LimitBytes == other.ConfiguredBytes {
+		return r.LimitBytes > other.LimitBytes
+	}
+	return r.HasBudgetBeyond(other)
 }
 
 func (s *Store) getBudget(limit int64) int64 {
@@ -211,6 +243,7 @@ func (s *Store) trimHistory(limit int64) error {
 	s.backfill.mutex.Lock()
 	isFirstTrim := !s.backfill.hasReachedLimit
 	s.backfill.hasReachedLimit, s.backfill.trimLimit = true, limit
+	s.backfill.fillsWholeLimit = false
 	s.backfill.mutex.Unlock()
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
@@ -247,13 +280,13 @@ func (s *Store) ListGaps() (gaps []Gap, err error) {
 func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
 	limit := s.backfill.limitBytes.Load()
 	budget := s.getBudget(limit)
-	hasBudget := budget > limit/minBudgetShare
 	state := &s.backfill
 	state.mutex.Lock()
 	defer state.mutex.Unlock()
 	if !state.isEnabled {
 		return nil, false
 	}
+	hasBudget := budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0
 	needsOldest := hasBudget && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
 	isLimited = !state.copiesOldest
 	var after HistoryBound
