@@ -8,6 +8,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // Prefixes is a set of key prefixes. The empty prefix matches every key; an empty set matches none.
@@ -74,6 +75,10 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 		}
 		return cleared
 	}
+	updated := clearRaftState(change.Update)
+	if len(updated) > 0 && rpc.HasNoOpMarker(ctx) {
+		updated[0].Learner = true // a leader of any version ignores it
+	}
 	var expectedHash uint64
 	if len(change.Expected) > 0 {
 		expectedHash = membership.HashMembers(change.Expected)
@@ -81,7 +86,7 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 	return c.executeMembers(ctx, &protocol.Request{
 		Kind: protocol.KindChangeMembers, ID: getRequestID(id), Index: expectedHash,
 		MemberChange: &protocol.MemberChange{
-			Add: clearRaftState(change.Add), Update: clearRaftState(change.Update),
+			Add: clearRaftState(change.Add), Update: updated,
 			Remove: change.Remove, Force: change.Force,
 		},
 	})

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 func addDryRunFlag(command *cobra.Command) *bool {
@@ -112,21 +113,21 @@ func finishEmptyPlan(ctx context.Context, in *invocation, current client.MemberL
 }
 
 // applyMemberUpdate sends change, and prints the result of the first call with the same request ID.
-// An update with no diff is recorded with Force inverted, so the payload that matches the ID identifies that result.
+// An update with no diff is recorded with a marker, so the payload that matches the ID identifies that result.
 func applyMemberUpdate(
 	ctx context.Context, in *invocation, current client.MemberList, change client.MemberChange, hasDiff bool,
 ) error {
-	noOpChange := client.MemberChange{Update: change.Update, Force: !change.Force}
+	noOpChange := client.MemberChange{Update: change.Update}
 	for _, updated := range change.Update {
 		member, err := findMemberByName(current.Members, updated.Name)
 		if err != nil {
 			return err
 		}
-		noOpChange.Expected = append(noOpChange.Expected, member) // so Force overrides no concurrent change
+		noOpChange.Expected = append(noOpChange.Expected, member) // so it reverts no concurrent change
 	}
 	sendChange := func(hasDiff bool) error {
 		if !hasDiff {
-			return recordNoOpChange(ctx, in, "updated", current, noOpChange)
+			return recordNoOpChange(rpc.WithNoOpMarker(ctx), in, "updated", current, noOpChange)
 		}
 		_, err := changeMembers(ctx, in, "updated", change)
 		return err

@@ -142,3 +142,18 @@ func TestMemberCommandWithNoDiffRecordsItsRequestID(t *testing.T) {
 	c.run(0, "member", "remove", "app")
 	c.requireFailure(exitRequestIDConflict, "add-2", "member", "add", "--file", path, "--request-id", "add-2")
 }
+
+func TestRepeatedMemberUpdateWithOtherForceFlagPrintsNoWrongCount(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c.run(0, "member", "add", "app", "--role", "client", "--key", identity.GeneratePrivateKey().Public().String())
+	update := []string{"member", "update", "app", "--write", "t/", "--request-id"}
+	c.run(0, append(update, "changed")...)
+	c.requireFailure(exitRequestIDConflict, "changed", append(update, "changed", "--force")...)
+	output, _ := c.run(0, append(update, "changed")...)
+	require.Contains(t, output, "updated 1")
+
+	c.run(0, append(update, "unchanged")...)
+	c.run(0, "member", "update", "app", "--clear", "write")
+	output, _ = c.run(0, append(update, "unchanged", "--force")...)
+	require.Contains(t, output, "updated 0")
+}
