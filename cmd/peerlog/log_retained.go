@@ -23,7 +23,8 @@ type logGap struct {
 	availableIndex uint64 // the first log index after it
 	// isAfterStart is set if a complete log index precedes it, which makes it an error.
 	isAfterStart bool
-	// isUnchecked is set if the node is offline, so that the cluster may still have the range. That is an error too.
+	// isUnchecked is set if a voter is silent or the node is offline, so that the cluster may still have the range.
+	// That is an error too.
 	isUnchecked bool
 }
 
@@ -128,8 +129,10 @@ func (p *eventPrinter) printUntilGap(
 		isUnchecked: errors.Is(err, client.ErrUnavailable) || (hasWaited && p.isStale),
 	}
 	if gap.isUnchecked {
-		gap.cause = fmt.Errorf("cannot check the range before log index %d: the node lacks it, and is offline",
-			availableIndex)
+		if p.in.isLocal || !errors.Is(err, client.ErrUnavailable) { // otherwise err tells which voters are silent
+			gap.cause = fmt.Errorf("cannot check the range before log index %d: the node lacks it, and is offline",
+				availableIndex)
+		}
 		return gap, nil
 	}
 	if gap.isAfterStart && isEventsOnly {
@@ -181,9 +184,9 @@ func (p *eventPrinter) addOfflineOption(options ...client.WatchOption) []client.
 	return options
 }
 
-// getResumeIndex is getAvailableIndex, except that a local read also continues if no voter could be asked.
+// getResumeIndex is getAvailableIndex, except that it also continues if a voter that may have the range is silent.
 func (p *eventPrinter) getResumeIndex(err error, missingIndex uint64) (availableIndex uint64, isMissing bool) {
-	if typed, ok := errors.AsType[*client.Error](err); ok && p.in.isLocal && errors.Is(err, client.ErrUnavailable) {
+	if typed, ok := errors.AsType[*client.Error](err); ok && errors.Is(err, client.ErrUnavailable) {
 		return typed.OldestIndex, typed.OldestIndex > missingIndex
 	}
 	return getAvailableIndex(err, missingIndex)

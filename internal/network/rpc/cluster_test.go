@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -76,21 +77,32 @@ type fakeNode struct {
 	appliedChanged chan struct{}
 }
 
-func startFakeCluster(t *testing.T) *fakeCluster {
+func startFakeCluster(t *testing.T) *fakeCluster { return startMixedCluster(t, false) }
+
+// startMixedCluster starts the nodes in releasedNames with protocol version 1.
+func startMixedCluster(t *testing.T, isClientAdmin bool, releasedNames ...string) *fakeCluster {
 	c := &fakeCluster{
 		t: t, network: simnet.New(), clusterID: identity.NewClusterID(), clientKey: identity.GeneratePrivateKey(),
 		sessions: map[uint64]map[uint64]uint64{},
 	}
 	c.network.SetDefaultDelay(oneWayDelay)
 	members := []membership.Member{{Name: "client", Key: c.clientKey.Public(), Role: membership.RoleClient}}
+	if isClientAdmin {
+		members[0].Admin, members[0].Read = true, membership.AllPrefixes
+	}
 	var nodes []*fakeNode
 	for _, name := range []string{"v0", "v1", "v2", "leaf"} {
 		privateKey, role := identity.GeneratePrivateKey(), membership.RoleVoter
 		if name == "leaf" {
 			role = membership.RoleLeaf
 		}
+		var maxVersion version.Protocol
+		if slices.Contains(releasedNames, name) {
+			maxVersion = version.V1
+		}
 		keyed, err := transport.New(transport.Config{
 			PrivateKey: privateKey, ClusterID: c.clusterID, Role: role, Network: c.network.Host(name), ListenAddress: name + ":1",
+			MaxVersion: maxVersion,
 		})
 		require.NoError(t, err)
 		nodes = append(nodes, &fakeNode{cluster: c, name: name, key: privateKey.Public(), transport: keyed})

@@ -9,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/resume"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -108,12 +109,16 @@ func (w *watch) run(ctx context.Context) error {
 			backoff, route, search, returnIndex = 0, w.route, nil, 0
 		}
 		cause, isInterrupted := errors.AsType[interruption](err)
-		isCompacted := isInterrupted && protocol.GetCode(cause.error) == protocol.CodeCompacted
+		// A node that omits a member change lacks a part of the log too.
+		code := protocol.GetCode(cause.error)
+		isCompacted := isInterrupted && (code == protocol.CodeCompacted || code == protocol.CodeUnsupported)
 		if isCompacted && search == nil {
 			if route.isLeader || !route.node.IsZero() || c.config.NodeOnly && !route.isOnVoter {
 				return cause.error
 			}
-			search = &logSearch{client: c}
+			search = &logSearch{
+				client: c, readsEvents: w.request.IncludeEvents, availableIndexes: map[identity.Key]uint64{},
+			}
 			if c.isConfiguredLeaf(node) {
 				// Events beyond the leaf's own would be newer than the client's local reads.
 				returnIndex = max(protocol.ConvertError(cause.error, 0).Index, w.request.StartIndex+1)
@@ -207,7 +212,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 			}
 			return nil
 		case protocol.FrameWatchResponse:
-			err = w.deliver(node, message)
+			err = w.deliverMessage(ctx, node, stream.Version(), message)
 		case protocol.FrameError:
 			err = decodeWatchError(message)
 		default:
@@ -251,12 +256,26 @@ func decodeWatchError(message []byte) error {
 	}
 }
 
-// deliver passes one response to send, unless it only repeats progress that the caller did not ask for.
-func (w *watch) deliver(node identity.Key, message []byte) error {
+// deliverMessage delivers the response in message, or its part before an omitted member change.
+func (w *watch) deliverMessage(
+	ctx context.Context, node identity.Key, nodeVersion version.Protocol, message []byte,
+) error {
 	response, err := protocol.DecodeWatchResponse(message)
 	if err != nil {
 		return err
 	}
+	var refusal error
+	if nodeVersion == version.V1 {
+		refusal = w.truncateAtOmission(ctx, node, response)
+	}
+	if err := w.deliver(node, response); err != nil {
+		return err
+	}
+	return refusal
+}
+
+// deliver passes one response to send, unless it only repeats progress that the caller did not ask for.
+func (w *watch) deliver(node identity.Key, response *protocol.WatchResponse) error {
 	if len(response.Events) > 0 && response.Events[0].ModIndex < w.request.StartIndex {
 		return fmt.Errorf("the node sent an event at log index %d to a watch that resumes at %d",
 			response.Events[0].ModIndex, w.request.StartIndex)

@@ -2,11 +2,14 @@ package rpc
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -22,9 +25,13 @@ const (
 // logSearch looks for a node that has the log which another node has refused as compacted. Each node has its own
 // retention, so it asks the leader, and then the other voters in turn until each has refused or timed out.
 type logSearch struct {
-	client          *Client
-	compacted       error // the refusal with the lowest available index
-	refusers        []identity.Key
+	client    *Client
+	compacted error // the refusal with the lowest available index
+	refusers  []identity.Key
+	// availableIndexes has the index that each of refusers has named.
+	availableIndexes map[identity.Key]uint64
+	// readsEvents is set for a watch of appended events, which no read of the keys can replace.
+	readsEvents     bool
 	hasTriedLeader  bool
 	hasListedVoters bool
 	// candidates ends with the voter of the last attempt.
@@ -38,6 +45,7 @@ type searchCandidate struct {
 
 func (s *logSearch) recordRefusal(node identity.Key, refusal error) {
 	s.compacted, s.refusers = selectLowerCompaction(refusal, s.compacted), append(s.refusers, node)
+	s.availableIndexes[node] = protocol.ConvertError(refusal, 0).Index
 	s.removeCandidate(node)
 }
 
@@ -82,15 +90,61 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 		}
 		s.recordFailure(false)
 	}
+	cause := "too few voters are reachable for the part before it"
 	if s.client.areRefusalsConclusive(s.refusers) {
-		return route{}, s.compacted
+		if cause = s.describeSilentHolder(ctx); cause == "" {
+			return route{}, s.compacted
+		}
 	}
 	// A consumer that is told "compacted" skips the range, which the voters may still have.
 	availableIndex := protocol.ConvertError(s.compacted, 0).Index
 	err := protocol.Errorf(protocol.CodeUnavailable,
-		"the node's log continues only at index %d, and too few voters are reachable for the part before it", availableIndex)
+		"the node's log continues only at index %d, and %s", availableIndex, cause)
 	err.Index = availableIndex
 	return route{}, err
+}
+
+// describeSilentHolder asks the voter with the longest log among refusers whether a silent voter had a longer one.
+// It returns "" if none had.
+func (s *logSearch) describeSilentHolder(ctx context.Context) string {
+	var longest identity.Key
+	silentNames := map[identity.Key]string{}
+	for _, voter := range s.client.getMembers().FilterByRole(membership.RoleVoter) {
+		availableIndex, hasRefused := s.availableIndexes[voter.Key]
+		if !hasRefused {
+			silentNames[voter.Key] = voter.Name
+		} else if longest.IsZero() || availableIndex < s.availableIndexes[longest] {
+			longest = voter.Key
+		}
+	}
+	if !s.readsEvents || len(silentNames) == 0 {
+		return ""
+	}
+	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
+	defer cancel()
+	response, err := s.client.OnNode(longest).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
+		return fmt.Sprintf("no voter has told whether a silent one has the part before it: %v", err)
+	}
+	var status struct {
+		Backfill struct {
+			LongerLogs []identity.Key `json:"longer_logs"`
+		} `json:"backfill"`
+	}
+	_ = json.Unmarshal(response.Status, &status) // a status without the field names no voter
+	for _, key := range status.Backfill.LongerLogs {
+		if name, isSilent := silentNames[key]; isSilent {
+			return fmt.Sprintf("%s, which retains more, does not answer; start it, or read from that index", name)
+		}
+	}
+	return ""
+}
+
+// getMembers returns nil until the first member list has arrived.
+func (c *Client) getMembers() *membership.List {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.directory.members
 }
 
 // waitForMembers lets the download of the first member list finish, because the seeds need not be all voters.
@@ -98,10 +152,7 @@ func (c *Client) waitForMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
 	defer cancel()
 	for {
-		c.mutex.Lock()
-		hasMembers := c.directory.members != nil
-		c.mutex.Unlock()
-		if hasMembers || syncutil.Sleep(ctx, tickInterval) != nil {
+		if c.getMembers() != nil || syncutil.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}

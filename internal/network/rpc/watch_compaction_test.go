@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -104,6 +105,39 @@ func TestFailedVoterOnlyDelaysACompaction(t *testing.T) {
 					require.Equal(t, protocol.CodeCompacted, protocol.GetCode(err), "%v", err)
 					require.Less(t, time.Since(startTime), maxDelay)
 				}
+			})
+		})
+	}
+}
+
+func TestLongerLogOfASilentVoterIsNoCompaction(t *testing.T) {
+	for name, test := range map[string]struct {
+		longerVoterIndex int
+		includesEvents   bool
+		expected         protocol.Code
+	}{
+		"the silent voter":     {longerVoterIndex: 2, includesEvents: true, expected: protocol.CodeUnavailable},
+		"a voter that refuses": {longerVoterIndex: 1, includesEvents: true, expected: protocol.CodeCompacted},
+		"a watch of keys":      {longerVoterIndex: 2, expected: protocol.CodeCompacted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+				cluster.setOnlyHolder(sendOldLog)
+				status := fmt.Appendf(nil, `{"backfill": {"longer_logs": ["%s"]}}`, cluster.voters[test.longerVoterIndex].key)
+				for _, voter := range cluster.voters {
+					voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
+						if request.Kind == protocol.KindGetStatus {
+							done(&protocol.Response{Status: status}, nil)
+						}
+						return request.Kind == protocol.KindGetStatus
+					})
+				}
+				cluster.network.Isolate("v2")
+				time.Sleep(3 * time.Second) // so that the client does not start on an unreachable node
+				request := &protocol.WatchRequest{StartIndex: 10, IncludeEvents: test.includesEvents}
+				err := client.Watch(t.Context(), request, func(*protocol.WatchResponse) error { return nil })
+				require.Equal(t, test.expected, protocol.GetCode(err), "%v", err)
+				require.EqualValues(t, 20, protocol.ConvertError(err, 0).Index)
 			})
 		})
 	}

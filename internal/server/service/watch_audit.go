@@ -60,9 +60,7 @@ func (s *Service) watchSince(
 
 // addMemberChanges extends the range of a watch of the whole log to the empty topic, if it asks for that and may.
 func (s *Service) addMemberChanges(caller Caller, request *protocol.WatchRequest) *protocol.WatchRequest {
-	isAllKeys := string(request.Key) == "\x00" && request.GetUpperBound() == nil
-	isWholeLog := isAllKeys && request.IncludeEvents && !request.OmitPuts
-	if !request.IncludeMemberChanges || !isWholeLog || s.authorizeMemberChanges(caller) != nil {
+	if !request.IncludeMemberChanges || !request.IsForWholeLog() || s.authorizeMemberChanges(caller) != nil {
 		return request
 	}
 	extended := *request
