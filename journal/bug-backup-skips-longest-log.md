@@ -14,6 +14,7 @@ therefore suffices, and the status has the new field `backfill.retention_limit_b
 
 **Cost.** A backup with events fails while the only voter with the longest retention is running and cannot send them.
 
-**Limit.** A voter that gives no status within 2 s counts as down, and the events then come from [the longest log that remains](bug-backup-from-shorter-log.md).
+**Limit.** A voter that gives no status within 2 s counts as down, and the events then come from [the longest log that remains](bug-backup-from-shorter-log.md),
+unless [its record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) shows a longer retention.
 
 **Tests.** `TestShorterLogIsNoEventSourceWhileAVoterRetainsMore` and `TestBackupWaitsUpToFiveSecondsForAGapInTheLongestLog` in `cmd/peerlog`.

@@ -5,13 +5,15 @@ printed `updated 1` and granted nothing. An update with no difference also accep
 
 **Cause.** [Both kinds of update](bug-member-no-diff-request-id.md) recorded the same payload, the count came from the repetition's own comparison, and a conflict was ignored.
 
-**Fix.** An update with no difference is recorded with `Force` inverted, which has no effect on it. After a conflict the command sends the other payload,
+**Fix.** An update with no difference is recorded with a marker, which has no effect on it. After a conflict the command sends the other payload,
 and prints the count of the one that matches. If neither does, it exits with 6.
 
-**Left.** `member add --file` with no missing member still ignores a conflict, because it cannot know which members the first call added. It changes nothing.
+**Left.** `member add --file` with no missing member still ignores a conflict, because it cannot know which members the first call added. It changes nothing (`member_add_reused_id`).
+A payload that does not depend on those members would need a change of the leader's hash, and retries across an upgrade would then conflict.
 
 **Test.** `TestMemberCommandWithNoDiffRecordsItsRequestID`.
 
-**Open.** Another independent model tester found that a repetition which adds or drops `--force` prints the other count, because the inverted flag marks an update with no difference.
-Nothing applies twice (`member_update_with_force`).
-A leader of the first release refuses that flag, so such an update fails with a request ID (`member_update_in_upgrade`). Sending the plain update after that refusal has not been tried.
+**Second fix.** The marker was at first the inverted `Force`. Another independent model tester found that a repetition which added or dropped `--force` printed the other count,
+and that a leader of the first release refused the flag. The marker is now the field `Learner` of the first updated member, which leaders of both versions hash and then ignore.
+A plain update after that refusal was rejected, because its repetition would print a change again.
+The test is `TestRepeatedMemberUpdateWithOtherForceFlagPrintsNoWrongCount`. The case with a leader of the first release was repeated on real processes.

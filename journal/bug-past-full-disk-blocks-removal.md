@@ -11,7 +11,8 @@
 
 **Cost.** None.
 
-**Still open.** If the size of the disks limits the log, ordinary retention writes that file too. Enlarging the disks while a voter is dead then causes the same refusals
-(`dead_voter_after_disk_growth`). Counting a drop as retention while the log fills most of its disk was rejected: a brief, partial loss of space would then hide a silent holder again.
+**Second fix.** If the size of the disks limits the log, ordinary retention writes that file too, so enlarging the disks while a voter was dead caused the same refusals.
+A voter now waits for no silent peer whose [record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) has no older entries, or a limit that its own log fills
+(`TestLargerDisksCauseNoWaitForADeadVoterWithAnEqualLog`). Counting a drop as retention while the log fills most of its disk was rejected: a brief, partial loss of space would then hide a silent holder again.
 
 **Test.** `TestFullDisksOfAllVotersCauseNoLaterWaitForASilentVoter` in `internal/replication/backfill`.

@@ -10,6 +10,21 @@ Comparing only the oldest indexes was rejected, because logs of equal retention 
 
 **Cost.** A dead voter can delay its removal by 1 s. A move to disks that hold less of the log needs `--force` for the last large one.
 
-**Limit.** A silent voter is not compared, because a dead voter must not block its own removal.
-
 **Tests.** `TestGuardFindsTheVoterWithTheLongestRetention` in `internal/replication/backfill`, and `TestRemovalOfTheVoterWithTheLongestLogNeedsForce` in `internal/state/kv`.
+
+## A stopped voter was not compared
+
+Its removal still lost those events, and a backup omitted them, because a dead voter must not block its own removal.
+
+**Fix.** Each voter records the start and the retention limit of every other voter's log each second, and keeps the records in a file. It takes the record of a silent voter
+from a peer if that one is newer. The leader compares the record in place of the silent voter. The status names the voters with longer logs, and `backup` fails if one of them is silent.
+A dead voter with an equal limit blocks nothing.
+
+**Cost.** One small request a second between each pair of voters, one message type, one status field and one file. While the voter with the longest retention is down,
+backups with events fail, and its removal needs `--force`.
+
+**Limit.** No record exists if the voter stopped within a second of joining, or before the others ran a build that records it (`removal_of_longer_log`).
+To refuse then would block the replacement of every such dead voter.
+
+**Tests.** `TestGuardRemembersTheLongerLogOfAStoppedVoter`, `TestNewVoterGetsTheRecordOfAStoppedVoterFromAPeer` and `TestGuardAcceptsTheRemovalOfAStoppedVoterWithEqualRetention`
+in `backfill`, and `TestShorterLogIsNoEventSourceWhileTheLongestIsOnASilentVoter` in `cmd/peerlog`.

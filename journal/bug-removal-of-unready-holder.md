@@ -9,6 +9,6 @@ Its removal succeeded without `--force`, and lost the 30 oldest events.
 
 **Cost.** One more message type of version 2. The leader falls back to the plain survey if the voter rejects it.
 
-**Limit.** A voter that does not answer within 1 s counts as dead, and is not compared.
+**Limit.** A voter that does not answer within 1 s counts as dead, and [its last record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) is compared.
 
 **Test.** `TestGuardComparesAVoterThatHasNotCaughtUp` in `internal/replication/backfill`.

@@ -14,6 +14,11 @@ and is not complete. It does not if it has already trimmed at that limit, so the
 
 **Cost.** One more message type of version 2. The leader falls back to the plain survey if a peer rejects it. The removal may have to be repeated after `wait`.
 
-**Limit.** Full logs of equal limits still start at different indexes, and a removal can lose that difference.
+**Second fix.** A voter with 68 MiB was still removed beside two with 64 MiB, because limits within a sixteenth counted as equal. A limit that `retention_bytes` sets is now compared exactly.
+A voter with such a limit also reopens its gap if more than one segment of it is free, and then copies up to the limit itself
+(`TestGuardComparesConfiguredLimitsExactly`, `TestGuardMakesAVoterUseTheLastSixteenthOfItsRetention`).
+
+**Limit.** Full logs of equal limits still start at different indexes, and a removal can lose that difference. A limit that the disk sets keeps the tolerance (`removal_of_similar_log`).
+It moves with each write, so an exact comparison would refuse removals at random among voters with equal disks.
 
 **Tests.** `TestGuardMakesAVoterUseASlightlyLargerDisk`, `TestGuardMakesAReplacementCopyFromAReturnedVoter` and `TestTrimKeepsMostOfACopyOnASmallDisk` in `internal/replication/backfill`.

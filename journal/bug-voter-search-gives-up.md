@@ -12,9 +12,12 @@ and the error is `ErrUnavailable`.
 
 **Cost.** While a voter is down, the report of a real compaction takes 5 s instead of 1 s. Searches that follow at once still take 1 s.
 
-**Left.** If the only holder is away for longer, the range is reported as compacted (`longer_log_on_stopped_voter`). Each voter compacts by itself, so the others
-cannot rule out that a silent one has more. Requiring a refusal from every voter was rejected: with one voter down, no watch would ever get `ErrCompacted`,
-on which the first release tells programs to list their keys again. A complete fix needs each voter to publish the start of its log while it runs. That was not tried.
+**Second fix.** If the only holder was away for longer, the range was still reported as compacted. Requiring a refusal from every voter was rejected: with one voter down,
+no watch would ever get `ErrCompacted`, on which the first release tells programs to list their keys again. The client now asks the running voter with the longest log
+whether [its record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) of a silent voter shows a longer one. A watch of appended events then fails with `ErrUnavailable`
+(`TestLongerLogOfASilentVoterIsNoCompaction`). It does so until that voter returns or is removed, even if its start is before that voter's log too.
+
+**Limit.** A watch of keys alone still gets `ErrCompacted`, because a new list of the keys replaces what it missed. So does any watch if the silent voter's retention is equal.
 
 **Tests.** `TestWatchReachesTheOnlyHolderOnABadLink`, `TestInterruptedHolderIsAskedAgain`, `TestCompactionSearchWaitsForTheMemberList` and `TestOutageOfTheClientIsNoCompaction`
 in `rpc`. `TestFailedVoterOnlyDelaysACompaction` bounds the cost.
