@@ -4,9 +4,10 @@
 
 **Cause.** The voter raised each attempt's minimum index to its latest etcd write, and the client let each attempt wait only 250 ms.
 
-**Fix.** After a refusal at an index other than the one that the client is about to send, a retry on the same node gets the node's own limit of 3 s.
+**Fix.** After a refusal at an index other than the one that the client is about to send, a retry on the same node may wait for up to a minute, while the node applies entries.
+The first fix allowed 3 s, and a tester then failed on a voter with a longer lag.
 A client that may use other nodes first looks for one for 1 s, so its failover still takes 250 ms.
 
-**Cost.** Such a read of a stalled voter can fail up to 3 s later. A constant lag above 3 s still fails it, as it does an etcd read.
+**Cost.** Such a read of a stalled voter can fail up to 3 s later. It still fails if the voter applies nothing for 3 s, and it can outlast `retry_timeout` on a voter that is slow.
 
-**Test.** `TestLocalReadOutlastsTheLagOfANodeThatRaisesItsMinIndex`.
+**Tests.** `TestLocalReadOutlastsTheLagOfANodeThatRaisesItsMinIndex` and `TestNativeLocalReadOutlastsALongLagBehindEtcdWrites`.

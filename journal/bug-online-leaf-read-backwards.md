@@ -10,12 +10,22 @@ would not do: it notices a silent link late, and leaves of earlier builds do not
 
 **Cost.** On real processes, 298 of 300 local reads after a put were stale and took 0.6 ms. Now none is, and they take 13 ms. The first read after a leaf
 goes offline can wait about 2 s. While a leaf replays a backlog for longer than `retry_timeout`, a client that has seen newer results gets `ErrBehind`.
-A leaf that receives a long snapshot applies nothing meanwhile, so it counts as offline.
 
 **A second find.** Another tester got stale reads in 99 of 100 calls with a deadline of 20 ms, for which the wait was zero. The wait now has a minimum of 35 ms, which adds up across calls.
 
-**Open.** A leaf that is online but slower than that wait still counts as offline (`TestLocalReadWaitsForASlowLeaf`). The leaf could report that bytes
-are arriving from its upstream; that has not been tried.
+**A third find.** Model testers got stale reads from a leaf that was receiving a large value or a snapshot, or had been paused. They also saw the minimum of 35 ms
+fail the first reads of an offline leaf. A leaf now says in each local response whether data is arriving or unapplied, which restarts the client's wait, or whether it has had
+no current upstream for 1 s, which ends the wait of a call with a timeout below 100 ms. The wait also restarts when the leaf has not responded.
+The report uses the status field of the response, because earlier clients reject new fields. It needs the fix in both the leaf and the client.
+
+On real processes, a read behind a value of 100 KB at 220 kbit/s was stale after 2.2 s, and is now current after 3.5 s. If the transfer outlasts `retry_timeout`,
+the read fails with `ErrBehind`. If the link fails during a transfer, the wait starts up to 2 s later.
+
+**Open.** A leaf that receives nothing for the whole wait counts as offline, although its upstream may only be slow (`TestLocalReadWaitsForALeafWithASlowUpstream`).
+Counting heartbeats as progress was rejected: a follower that is cut off sends them too, and a silent link is noticed only after 2 s.
+Reads with a shorter timeout would fail for that long after each loss of the link, and `TestLeafReadsReflectEarlierResultsUnlessOffline` requires them to succeed.
 
 **Tests.** `TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline`, `TestLeafReadsReflectEarlierResultsUnlessOffline`, `TestLocalReadWaitsForALeafThatMakesProgress` and
 `TestStalledLeafIsReadWithinTheDeadlineAndLaterWithoutDelay`.
+For the third find: `TestLocalReadWaitsForASlowLeaf`, `TestPauseOfALeafDoesNotCountAsAStall`, `TestFirstReadOfAnOfflineLeafMeetsAShortDeadline` and
+`TestLeafThatGoesOfflineWithinALargeValueIsReadable`.

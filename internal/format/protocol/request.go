@@ -162,7 +162,8 @@ type ReadOptions struct {
 
 	// MinRaftIndex is like MinIndex for leases and members, whose changes have no log index.
 	MinRaftIndex uint64
-	// MaxWait, if positive, shortens the time for which a node that lags holds the read. For a write it is
+	// MaxWait, if positive, shortens the time for which a node that lags holds the read, or extends it
+	// for a local read while the node applies entries. For a write it is
 	// the time until the caller's deadline, after which the leader drops the write from its queue.
 	MaxWait time.Duration
 }

@@ -23,7 +23,7 @@ type Response struct {
 	Leases    []int64
 	Lock      *Lock
 	Members   *membership.List
-	Status    []byte // the JSON document of the node's /status
+	Status    []byte // the JSON document of the node's /status, or the FeedActivity of a leaf's local read
 	StateHash *StateHash
 }
 

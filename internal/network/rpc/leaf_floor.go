@@ -10,6 +10,7 @@ import (
 // The leaf cannot tell at once that it is, so the client decides by its progress. The first attempt does not demand
 // those results. If its response is too old, the next attempt demands them, which makes the leaf wait for its feed.
 // The two kinds alternate until the leaf has caught up, or has made no progress for leafStallTimeout.
+// A response with protocol.FeedReceiving counts as progress, because a long transfer applies nothing until its end.
 
 // leafStallTimeout is above the time in which a leaf replaces a silent upstream.
 const leafStallTimeout = 2 * time.Second
@@ -23,6 +24,8 @@ type leafRead struct {
 	floor        position
 	stallTimeout time.Duration
 	attemptTime  time.Time // of the last attempt
+	// hasShortTimeout is set if the call may end before stallTimeout has been observed.
+	hasShortTimeout bool
 	// isResponseDiscarded is set between a response below floor and the next attempt.
 	isResponseDiscarded bool
 	// demandsFloor is set if the leaf itself enforces floor on the last attempt.
@@ -43,8 +46,12 @@ func (c *Client) prepareLeafReadLocked(call *call) (floor position, maxWait time
 			timeout = min(timeout, time.Until(deadline))
 		}
 		// The read of an offline leaf must succeed within timeout, including the ticks that its last retries wait for.
-		stallTimeout := min(leafStallTimeout, max(minLeafStallTimeout, (timeout-3*tickInterval)/2))
-		call.leafRead = &leafRead{floor: c.floor.position, stallTimeout: stallTimeout}
+		maxStallTimeout := (timeout - 3*tickInterval) / 2
+		call.leafRead = &leafRead{
+			floor:           c.floor.position,
+			stallTimeout:    min(leafStallTimeout, max(minLeafStallTimeout, maxStallTimeout)),
+			hasShortTimeout: maxStallTimeout < minLeafStallTimeout,
+		}
 	}
 	read := call.leafRead
 	read.attemptTime = time.Now()
@@ -71,10 +78,14 @@ func checkLeafResponse(call *call, response *protocol.Response) *protocol.Error 
 	if observed.logIndex >= read.floor.logIndex && (!hasRaftIndex || observed.raftIndex >= read.floor.raftIndex) {
 		return nil
 	}
-	previous := stall.position
+	previous, activity := stall.position, protocol.FeedActivity(response.Status)
 	stall.raise(observed)
-	if stall.startTime.IsZero() || stall.position != previous {
+	if stall.startTime.IsZero() || stall.position != previous || activity == protocol.FeedReceiving {
 		stall.startTime = time.Now()
+	}
+	// A call with more time waits for an offline leaf too, whose link may have just returned.
+	if read.hasShortTimeout && activity == protocol.FeedOffline {
+		return nil
 	}
 	if max(read.attemptTime.Sub(stall.startTime), 0) >= read.stallTimeout {
 		return nil

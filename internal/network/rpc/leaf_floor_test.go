@@ -59,7 +59,21 @@ func TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline(t *testing.T) {
 	})
 }
 
-func TestLocalReadWaitsForASlowLeaf(t *testing.T) {
+func TestPauseOfALeafDoesNotCountAsAStall(t *testing.T) {
+	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		requireReadFrom(t, client, true, "leaf", 2)
+		cluster.update(func() { cluster.leaf.stalledAt = 2 })
+		requireSuccess(t, client, newPut("reaches the leaf after its pause"))
+		time.AfterFunc(100*time.Millisecond, func() { cluster.network.Isolate("leaf") })
+		time.AfterFunc(2500*time.Millisecond, func() { cluster.network.Rejoin("leaf") })
+		timer := time.AfterFunc(4*time.Second, func() { cluster.update(func() { cluster.leaf.stalledAt++ }) })
+		defer timer.Stop()
+		requireReadFrom(t, client, true, "leaf", 3)
+	})
+}
+
+// Such a leaf receives nothing, so it reports protocol.FeedUnknown, as the fake leaf does.
+func TestLocalReadWaitsForALeafWithASlowUpstream(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		cluster.update(func() { cluster.leaf.stalledAt = 2 })
 		requireSuccess(t, client, newPut("takes 3 s to reach the leaf"))

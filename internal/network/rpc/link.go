@@ -141,6 +141,9 @@ func (l *link) setState(next linkState) {
 	invariants.Assert(l.state.canBecome(next), "link state %d cannot become %d", l.state, next)
 	invariants.Assert(next != linkDown || !l.hasCalls(), "a link goes down with calls")
 	l.state = next
+	if next != linkLive {
+		l.stall = leafStall{} // a leaf that was paused needs time to catch up once it responds again
+	}
 }
 
 func (l *link) isUsable() bool    { return l.state == linkLive }

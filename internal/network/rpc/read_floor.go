@@ -1,10 +1,16 @@
 package rpc
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
+
+// starvedReadWait is the MaxWait of a starved read. A node that applies nothing for 3 s refuses it sooner.
+const starvedReadWait = time.Minute
 
 // scope is the state that the result of a call reveals.
 type scope uint8
@@ -105,7 +111,7 @@ func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
 	}
 	options.MinIndex = max(options.MinIndex, floor.logIndex)
 	if call.leafRead == nil && c.isStarvedLocked(call, options.MinIndex) {
-		options.MaxWait = call.read.MaxWait
+		options.MaxWait = cmp.Or(call.read.MaxWait, starvedReadWait)
 	}
 	if call.scope == scopeSystem {
 		options.MinRaftIndex = floor.raftIndex

@@ -49,6 +49,12 @@ func canPauseStream(role membership.Role, stream *transport.Stream) bool {
 
 func (l *link) getKey() identity.Key { return l.stream.Peer() }
 
+func (l *link) readMessage() (messageType uint8, payload []byte, err error) {
+	messageType, payload, err = l.conn.ReadMessage(maxDownwardBytes, heartbeatTimeout)
+	l.source.messageEndBytes.Store(l.stream.GetArrivedBytes())
+	return messageType, payload, err
+}
+
 // sendChunkOffer precedes the first message of the stream.
 func (l *link) sendChunkOffer() error {
 	offer := l.receiver.chunks.EncodeOffer()

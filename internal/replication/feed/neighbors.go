@@ -235,7 +235,7 @@ func (l *neighborLink) run(ctx context.Context) error {
 func (l *neighborLink) readMessages(ctx context.Context) error {
 	availableTime := time.Now()
 	for {
-		messageType, payload, err := l.conn.ReadMessage(maxDownwardBytes, heartbeatTimeout)
+		messageType, payload, err := l.readMessage()
 		if err != nil {
 			return err
 		}

@@ -100,6 +100,7 @@ type receiver struct {
 	learnedMembers *membership.List // from an upstream; may be newer than the store's
 	leader         identity.Key     // from an upstream; may be outdated
 	warningTime    time.Time
+	detachTime     time.Time // since which there is no upstream that is current, or zero
 }
 
 func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.Key, logger *slog.Logger, replica *replica) *receiver {
@@ -109,7 +110,7 @@ func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.
 	return &receiver{
 		transport: t, role: role, seeds: seeds, logger: logger, replica: replica,
 		freshness: newFreshness(), reads: newReadQueue(), sources: newSourceSelector(role),
-		status: Status{State: StateSearching},
+		status: Status{State: StateSearching}, detachTime: time.Now(),
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -43,6 +44,8 @@ type source struct {
 	getReceivedBytes func() int64
 	getArrivedBytes  func() int64 // includes incomplete frames
 	selectionChanged chan struct{}
+	// messageEndBytes is the result of getArrivedBytes after the last complete message.
+	messageEndBytes atomic.Int64
 
 	// The mutex of the sourceSelector guards the rest.
 	announced     announcement  // its raftIndex also covers the received entries

@@ -80,6 +80,8 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 	r.learnMembers(s.members)
 	r.isRejected.Store(false)
 	s.endJoin()
+	r.recordUpstream(s.cost < costStale)
+	defer r.recordUpstream(false)
 	r.reads.attach()
 	defer r.reads.detach()
 	r.sources.setUpstream(s.source, time.Now())
@@ -121,7 +123,7 @@ func (s *subscription) createPing() ping {
 
 func (s *subscription) readMessages(ctx context.Context) error {
 	for {
-		messageType, payload, err := s.conn.ReadMessage(maxDownwardBytes, heartbeatTimeout)
+		messageType, payload, err := s.readMessage()
 		if err != nil {
 			return err
 		}
@@ -164,6 +166,7 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 		return heartbeat{}, err
 	}
 	s.receiver.setLeader(beat.leader)
+	s.receiver.recordUpstream(beat.cost < costStale)
 	if s.currentCost.Swap(int64(beat.cost)) != int64(beat.cost) {
 		syncutil.Notify(s.costChanged)
 	}

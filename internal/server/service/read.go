@@ -9,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -53,7 +54,11 @@ func getReadOptions(request *protocol.Request) protocol.ReadOptions {
 func (s *Service) readAuthorized(
 	ctx context.Context, caller Caller, request *protocol.Request, memory *readMemory,
 ) (*protocol.Response, error) {
+	activity := s.getFeedActivity(request) // before the read, or a transfer could end in between
 	response, err := s.readState(ctx, caller, request, memory)
+	if err == nil && activity != protocol.FeedUnknown {
+		response.Status = []byte(activity)
+	}
 	if err == nil {
 		err = memory.reserveResponse(response)
 	}
@@ -67,6 +72,13 @@ func (s *Service) readAuthorized(
 	// The state that was read may be newer than the grants and prefixes that admitted the request.
 	_, err = s.authorize(caller, request)
 	return response, err
+}
+
+func (s *Service) getFeedActivity(request *protocol.Request) protocol.FeedActivity {
+	if subscriber, hasFeed := s.config.Replica.(*feed.Subscriber); hasFeed && request.Read.Local {
+		return subscriber.GetActivity()
+	}
+	return protocol.FeedUnknown
 }
 
 // attachPosition lets a client order its later reads after an outcome that has no log index:
@@ -175,6 +187,9 @@ func (s *Service) waitUntilCurrent(ctx context.Context, options protocol.ReadOpt
 	if s.isCurrent(options) {
 		return nil
 	}
+	if options.Local && options.MaxStaleness == 0 && options.MaxWait > catchUpTimeout {
+		return s.waitWhileApplying(ctx, options)
+	}
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(options))
 	defer cancel()
 	if s.needsConfirmation(options) {
@@ -184,6 +199,22 @@ func (s *Service) waitUntilCurrent(ctx context.Context, options protocol.ReadOpt
 		return s.checkMinIndexExists(options)
 	}
 	return s.waitForMinIndexes(ctx, options)
+}
+
+// waitWhileApplying is waitForMinIndexes for up to options.MaxWait, until nothing is applied for catchUpTimeout.
+func (s *Service) waitWhileApplying(ctx context.Context, options protocol.ReadOptions) error {
+	ctx, cancel := context.WithTimeout(ctx, options.MaxWait)
+	defer cancel()
+	for {
+		raftIndex := s.config.Store.Position().RaftIndex
+		waitCtx, cancelWait := context.WithTimeout(ctx, catchUpTimeout)
+		err := s.waitForMinIndexes(waitCtx, options)
+		cancelWait()
+		hasAdvanced := s.config.Store.Position().RaftIndex != raftIndex
+		if protocol.GetCode(err) != protocol.CodeBehind || ctx.Err() != nil || !hasAdvanced {
+			return err
+		}
+	}
 }
 
 // isAheadOfStore reports whether txn reads at a log index that this node has not applied.

@@ -261,6 +261,32 @@ func TestNativeLocalReadReflectsAnEtcdWriteOfItsVoter(t *testing.T) {
 	})
 }
 
+func TestNativeLocalReadOutlastsALongLagBehindEtcdWrites(t *testing.T) {
+	runInThreeSites(t, func(t *testing.T, c *cluster) {
+		slow := exclude(c.listVoters(), c.getLeader())[0]
+		config := c.clientConfig
+		config.Node, config.NodeOnly = slow.name, true
+		reader, connection := c.openClient("reader", "A", config), c.openEtcdConnection(slow)
+		defer addDiskFault([]*machine{slow}, int64(2800*time.Millisecond), getFixedSyncDelay)()
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go func() {
+			for ctx.Err() == nil {
+				_, _ = putThroughEtcd(ctx, connection, "load")
+				time.Sleep(20 * time.Millisecond)
+			}
+		}()
+		for number := range 10 {
+			key := fmt.Sprint("key-", number)
+			time.Sleep(time.Second)
+			_, err := putThroughEtcd(ctx, connection, key)
+			require.NoError(t, err)
+			_, err = reader.Get(ctx, key, client.Local())
+			require.NoError(t, err)
+		}
+	})
+}
+
 func TestEtcdCallerWithoutTLSSeesTheStatusOfItsLeaf(t *testing.T) {
 	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
 		response, err := pb.NewMaintenanceClient(c.openEtcdConnection(leaf)).Status(t.Context(), &pb.StatusRequest{})
