@@ -9,3 +9,5 @@
 **Cost.** Each claim reads the values that it skips while other writes wait. So it stops after eight of them, and names the first, which the operator can delete.
 
 **Test.** `TestClaimSkipsAJobAboveTheResultLimit`.
+
+**Open.** Eight such jobs therefore still block the jobs behind them (`TestClaimSkipsManyOversizedJobs`). A fix needs the size of a value without reading it.

@@ -128,9 +128,7 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.hasDiscovered = true
-	for _, key := range c.directory.voters {
-		c.connectStandbyLocked(key)
-	}
+	c.connectStandbysLocked(c.directory.voters)
 	if c.leader != nil {
 		c.connectLocked(c.leader.key)
 	}
@@ -138,8 +136,14 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.directory.seeds = c.config.Transport.ListSeeds(c.config.Seeds)
-	for _, key := range c.directory.seeds {
-		c.connectStandbyLocked(key)
+	c.connectStandbysLocked(c.directory.seeds)
+}
+
+func (c *Client) connectStandbysLocked(keys []identity.Key) {
+	for _, key := range keys {
+		if c.config.isStandbyOmitted == nil || !c.config.isStandbyOmitted(key) {
+			c.connectStandbyLocked(key)
+		}
 	}
 }
 

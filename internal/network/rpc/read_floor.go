@@ -86,6 +86,19 @@ func (c *Client) observeEvent(node identity.Key, logIndex uint64) {
 	c.links[node].floor.raise(position{logIndex: logIndex})
 }
 
+// adoptFloor raises the floor to the results of other, which the callers of c are about to see.
+func (c *Client) adoptFloor(other *Client) {
+	other.mutex.Lock()
+	floor := other.floor
+	other.mutex.Unlock()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.floor.raise(floor.position)
+	if floor.unindexedAttemptID != 0 {
+		c.floor.unindexedAttemptID = c.lastAttemptID
+	}
+}
+
 // prepareReadLocked returns the options for the next attempt of call, a read, on its link.
 func (c *Client) prepareReadLocked(call *call) protocol.ReadOptions {
 	options, link := call.read, call.link
