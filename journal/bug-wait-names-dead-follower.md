@@ -9,3 +9,11 @@
 **Cost.** It sends at least one more status request to each named follower.
 
 **Test.** `TestWaitRechecksFollowersButNotLeaves`.
+
+## Nodes that took turns still passed
+
+Another model tester killed two nodes in turn every 3 s. After about 30 s, `wait` named both as ready. It doubled its limit on a pass for the sake of slow links,
+also when an outage had made the pass long. A request retries through a short outage, so no check failed.
+
+The limit is now fixed, and each pass checks a node twice in a row. A slow link delays both checks, and an outage only one.
+That costs one more status request for each node. The test is `TestRecheckNeverAcceptsNodesThatTakeTurns`.

@@ -19,8 +19,8 @@ import (
 
 const (
 	waitPollInterval = 200 * time.Millisecond
-	// initialMaxPassDuration limits the age of the answers of voters and followers when wait returns.
-	initialMaxPassDuration = time.Second
+	// maxOutageDuration limits the delay in the last pass of wait that a slow link does not explain.
+	maxOutageDuration = time.Second
 )
 
 func newWaitCommand() *cobra.Command {
@@ -88,21 +88,28 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	return nil
 }
 
-// recheckFullReplicas calls waitForMember for the voters and followers of members until one pass is short, because
-// one may fail during the wait for another node. The limit doubles with each pass, so that a slow link also meets it.
+// recheckFullReplicas calls waitForMember for the voters and followers of members until one pass has no outage, because
+// one may fail during the wait for another node. A request hides a short outage by its retries, so each node is checked
+// twice: a slow link delays both checks, and an outage only one.
 // Leaves are exempt, because they need not be online at the same time.
 func recheckFullReplicas(members []client.Member, waitForMember func(client.Member) error) error {
-	for maxDuration := initialMaxPassDuration; ; maxDuration *= 2 {
-		startTime := time.Now()
+	for {
+		var outageDuration time.Duration
 		for _, member := range members {
 			if !member.Role.IsFullReplica() {
 				continue
 			}
-			if err := waitForMember(member); err != nil {
-				return err
+			var durations [2]time.Duration
+			for index := range durations {
+				startTime := time.Now()
+				if err := waitForMember(member); err != nil {
+					return err
+				}
+				durations[index] = time.Since(startTime)
 			}
+			outageDuration += max(0, slices.Max(durations[:])-2*slices.Min(durations[:]))
 		}
-		if time.Since(startTime) <= maxDuration {
+		if outageDuration <= maxOutageDuration {
 			return nil
 		}
 	}

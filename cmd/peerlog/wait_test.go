@@ -1,6 +1,8 @@
 package main
 
 import (
+	"context"
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -46,10 +48,28 @@ func TestRecheckOfVotersEndsOnASlowLink(t *testing.T) {
 		checkCount := 0
 		require.NoError(t, recheckFullReplicas([]client.Member{{Role: client.RoleVoter}}, func(client.Member) error {
 			checkCount++
-			time.Sleep(3 * initialMaxPassDuration)
+			time.Sleep(3 * maxOutageDuration)
 			return nil
 		}))
-		require.Equal(t, 3, checkCount)
+		require.Equal(t, 2, checkCount)
+	})
+}
+
+func TestRecheckNeverAcceptsNodesThatTakeTurns(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const turnDuration = 3 * time.Second
+		members := []client.Member{{Name: "0", Role: client.RoleVoter}, {Name: "1", Role: client.RoleFollower}}
+		startTime := time.Now()
+		err := recheckFullReplicas(members, func(member client.Member) error {
+			for fmt.Sprint(int(time.Since(startTime)/turnDuration)%2) != member.Name {
+				time.Sleep(waitPollInterval)
+			}
+			if time.Since(startTime) > time.Hour {
+				return context.DeadlineExceeded
+			}
+			return nil
+		})
+		require.ErrorIs(t, err, context.DeadlineExceeded)
 	})
 }
 
@@ -61,6 +81,6 @@ func TestWaitRechecksFollowersButNotLeaves(t *testing.T) {
 			checkedRoles = append(checkedRoles, member.Role)
 			return nil
 		}))
-		require.Equal(t, []client.Role{client.RoleFollower}, checkedRoles)
+		require.Equal(t, []client.Role{client.RoleFollower, client.RoleFollower}, checkedRoles)
 	})
 }
