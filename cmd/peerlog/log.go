@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -70,7 +71,7 @@ func newLogReadCommand() *cobra.Command {
 		if in.hasFlag("from-index") || in.hasFlag("cursor") || in.hasFlag("since") {
 			return events.print(ctx, in, keys, kinds.getOption())
 		}
-		printer := eventPrinter{flags: *events, in: in, keys: keys}
+		printer := eventPrinter{flags: *events, in: in, keys: keys, hasNoPrefix: strings.Join(arguments, "") == ""}
 		return printer.printRetained(ctx, kinds.isEventsOnly)
 	})
 }

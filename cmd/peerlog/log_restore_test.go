@@ -4,14 +4,40 @@ import (
 	"encoding/json"
 	"fmt"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
+
+func TestLogReadAfterRestorePrintsTheKeptMemberChanges(t *testing.T) {
+	old := clustertest.Start(t, devcluster.Options{Voters: 1})
+	directory, oldConfig := t.TempDir(), "--config="+old.GetClientConfigPath("A")
+	file, restored := filepath.Join(directory, "file.backup"), filepath.Join(directory, "restored")
+	key := identity.GeneratePrivateKey().Public().String()
+	checkCommand(t, 0, "member", "add", oldConfig, "tenant", "--role=client", "--key", key)
+	checkCommand(t, 0, "log", "append", oldConfig, "job/done", "between")
+	checkCommand(t, 0, "member", "remove", oldConfig, "tenant")
+	checkCommand(t, 0, "backup", oldConfig, file)
+	stopNodes(t, old)
+	checkCommand(t, 0, "restore", "--from", file, "--keep-backup-members", "--dir", restored)
+	configPath, _ := startRestoredCluster(t, restored, old, old.Nodes)
+
+	for flag, expected := range map[string][]string{
+		"--limit=9":         {"2\tmember", "3\tappend", "4\tmember"},
+		"--through-index=4": {"2\tmember", "3\tappend", "4\tmember"},
+		"--limit=1":         {"2\tmember"},
+		"--events-only":     {"3\tappend"},
+	} {
+		output := checkCommand(t, 0, "log", "read", "--config", configPath, flag)
+		require.Equal(t, expected, regexp.MustCompile(`(?m)^\d\t\w+`).FindAllString(output, -1), "%s: %s", flag, output)
+	}
+}
 
 func TestLogReadAfterRestoreNamesWhatIsMissing(t *testing.T) {
 	old := clustertest.Start(t, devcluster.Options{Voters: 1})

@@ -63,7 +63,9 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 			p.reportStart()
 		}
 		p.onStart = nil
+		p.mergesMemberChanges = p.hasNoPrefix
 		eventGapErrors, err := p.printRetainedEvents(ctx, p.nextIndex, min(gap.availableIndex-1, endIndex), checkIncomplete)
+		p.mergesMemberChanges = false
 		if gapErrors == nil {
 			gapErrors = eventGapErrors
 		}
@@ -120,6 +122,12 @@ func (p *eventPrinter) printUntilGap(
 	kinds := kindFlag{isEventsOnly: isEventsOnly}
 	err := p.printRange(ctx, startIndex, endIndex, p.addOfflineOption(kinds.getOption())...)
 	availableIndex, isMissing := p.getResumeIndex(err, p.nextIndex)
+	if isMissing {
+		p.printMemberChangesBefore(availableIndex)
+	} else if err == nil {
+		p.printMemberChangesBefore(endIndex + 1)
+	}
+	p.memberChanges = nil
 	if !isMissing {
 		return logGap{}, err
 	}

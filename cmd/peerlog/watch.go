@@ -75,9 +75,14 @@ func (f eventFlags) print(ctx context.Context, in *invocation, keys client.Range
 
 // eventPrinter prints the events of one command, which may take several watches.
 type eventPrinter struct {
-	flags eventFlags
-	in    *invocation
-	keys  client.Range
+	flags       eventFlags
+	in          *invocation
+	keys        client.Range
+	hasNoPrefix bool
+	// mergesMemberChanges is set while a read of the whole log passes a part that has only appended events.
+	mergesMemberChanges bool
+	// memberChanges are those of that part that are yet to be printed.
+	memberChanges []client.Event
 	// onStart, if set, runs when a watch has passed its start index for the first time.
 	onStart func()
 	// checkFirstEvent, if set, gets the log index of the next event before that is printed. An error ends the watch.
@@ -125,6 +130,11 @@ func (p *eventPrinter) printRange(ctx context.Context, startIndex, endIndex uint
 		if err != nil {
 			return err
 		}
+		if p.mergesMemberChanges && !p.isConfirmed {
+			if p.memberChanges, err = p.listMemberChanges(ctx, startIndex, endIndex); err != nil {
+				return err
+			}
+		}
 		if check := p.checkFirstEvent; check != nil && len(batch.Events) > 0 {
 			p.checkFirstEvent = nil
 			if err := check(batch.Events[0].ModIndex); err != nil {
@@ -167,6 +177,7 @@ func (p *eventPrinter) noteStall(batch client.Batch) {
 
 func (p *eventPrinter) printBatch(batch client.Batch) error {
 	for _, event := range batch.Events {
+		p.printMemberChangesBefore(event.ModIndex)
 		if p.hasReachedLimit() {
 			break
 		}
