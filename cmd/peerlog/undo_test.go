@@ -12,6 +12,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/undo"
@@ -436,4 +437,21 @@ func TestUndoRefusesAJobWhoseClaimWasReplaced(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestUndoRestoresAValueAtTheRequestLimit(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	const key = "job/large"
+	value := make([]byte, protocol.DefaultMaxRequestBytes-len(key))
+	commitOperations(t, opened, client.OpPut(key, value))
+	logIndex := commitOperations(t, opened, client.OpPut(key, nil))
+	c.run(0, "undo", key, "--index", logIndex)
+	restored, err := opened.Get(t.Context(), key)
+	require.NoError(t, err)
+	require.Equal(t, len(value), len(restored.Value))
+
+	marker := client.Version(key).Less(protocol.EncodeUndoBound(2))
+	oversized := client.Txn{If: []client.Compare{marker}, Then: []client.Op{client.OpPut(key, append(value, 0))}}
+	_, err = opened.Txn(t.Context(), oversized)
+	require.ErrorIs(t, err, client.ErrTooLarge)
 }

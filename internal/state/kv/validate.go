@@ -42,7 +42,7 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 	if err := validator.validateTxn(request.Txn, 1); err != nil {
 		return err
 	}
-	if size := request.Txn.GetSize(); size > maxRequestBytes {
+	if size := request.Txn.GetSize(); size > maxRequestBytes && !isUndoOfOneValue(request.Txn, maxRequestBytes) {
 		return protocol.Errorf(protocol.CodeTooLarge, "request has %d %s %d", size, requestSizeProblem, maxRequestBytes)
 	}
 	if validator.writeCount > 1 {
@@ -50,6 +50,15 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 		return err
 	}
 	return nil
+}
+
+// isUndoOfOneValue reports whether txn is a write of undo that exceeds maxRequestBytes only by its compares.
+// A value that one put has stored could otherwise not be restored.
+func isUndoOfOneValue(txn *protocol.Txn, maxRequestBytes int) bool {
+	const maxCompareBytes = 3 * protocol.MaxKeyBytes // the key, its claim and the marker
+	operationBytes := (&protocol.Txn{Then: txn.Then, Else: txn.Else}).GetSize()
+	return protocol.DecodeUndoMarker(txn) != 0 && len(txn.Then) == 1 &&
+		operationBytes <= maxRequestBytes && txn.GetSize()-operationBytes <= maxCompareBytes
 }
 
 // IsRequestSizeError reports whether err is the refusal by Validate, on any node, of a request above maxRequestBytes.
