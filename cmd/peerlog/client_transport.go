@@ -13,12 +13,20 @@ import (
 // startClientTransport serves the commands that open streams which package client does
 // not expose. It also returns the keys of the seeds that are not relays.
 func startClientTransport(config client.Config) (*transport.Transport, []identity.Key, error) {
+	cache := transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
+	return startTransportWithCache(config, cache)
+}
+
+// startTransportWithCache is startClientTransport with cache, which may be nil, in place of the file of config.
+func startTransportWithCache(
+	config client.Config, cache transport.PeerCache,
+) (*transport.Transport, []identity.Key, error) {
 	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
 	if err != nil {
 		return nil, nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
-	transportConfig.PeerCache = transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
+	transportConfig.PeerCache = cache
 	if config.DialProxy != "" {
 		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
 	}

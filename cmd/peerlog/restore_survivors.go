@@ -84,6 +84,7 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 	}
 	clientConfig := config.GetClientConfig()
 	addKnownSeeds(&clientConfig, members)
+	ownMembers := members
 	if members, err = queryRelayMembers(ctx, clientConfig, members); err != nil {
 		return nil, err
 	}
@@ -101,7 +102,12 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 	for index, other := range others {
 		queries.Go(func() { ends[index] = queryLogEnd(ctx, keyed, members, other) })
 	}
+	var removalErr error
+	queries.Go(func() { removalErr = checkNotRemoved(ctx, clientConfig, ownMembers) })
 	queries.Wait()
+	if removalErr != nil {
+		return nil, removalErr
+	}
 
 	own := logEnd{nodeName: "this node"}
 	own.index, own.term = survivor.Log.Last()

@@ -51,6 +51,18 @@ func TestRestoreRefusesASurvivorWithAnOlderLog(t *testing.T) {
 	require.EqualValues(t, 3, result.OldLogIndex)
 }
 
+func TestRestoreRefusesARemovedSurvivorWhileAMemberRuns(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	removed := c.cluster.Nodes[2]
+	c.run(0, "put", "job/1", "done")
+	c.run(0, "wait")
+	require.NoError(t, removed.Stop())
+	c.run(0, "member", "remove", removed.Name, "--force", "--retry-timeout", "1m")
+	restore := []string{"restore", "--from-node", removed.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored")}
+	c.requireFailure(1, "this node was removed", restore...)
+	c.run(0, append(restore, "--ignore-other-survivors")...)
+}
+
 func TestRestoreKeepsALearnerAndARelayWithoutAddresses(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	directory := t.TempDir()
