@@ -36,6 +36,8 @@ type backupOptions struct {
 	nodeConfigPath                string
 	isLocal, isVerifyOnly, isJSON bool
 	omitsEvents                   bool
+	// omittedEntryCount is a result: the entries of the node of nodeConfigPath that are not known to be committed.
+	omittedEntryCount uint64
 }
 
 func newBackupCommand() *cobra.Command {
@@ -58,6 +60,10 @@ and every appended event that the log retains. The client needs the admin grant.
 			progress.stop()
 			if err != nil {
 				return err
+			}
+			if options.omittedEntryCount > 0 {
+				fmt.Fprintf(command.ErrOrStderr(), "peerlog: the file omits the last %d entries of the node's log, which may "+
+					"be acknowledged writes; `peerlog restore --from-node` keeps them\n", options.omittedEntryCount)
 			}
 			return printSummary(command.OutOrStdout(), options.isJSON, summary,
 				"%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n%s\n",
@@ -118,6 +124,8 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
 		_, err := useSalvagedNode(ctx, options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
+			lastIndex, _ := replica.Log.Last()
+			options.omittedEntryCount = lastIndex - min(lastIndex, replica.Store.Position().RaftIndex)
 			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
 		})
 		return err

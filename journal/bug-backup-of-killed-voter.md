@@ -1,0 +1,16 @@
+# A backup of a killed voter omits its last acknowledged writes
+
+**Open.** The case is `backup_of_killed_voter`.
+
+**Found by** an independent model tester. All voters were killed 100 ms after a put. `backup --from-node` on each exited with 0 at the log index before it.
+
+**Cause.** The command saves the state at the commit index on disk. A voter writes that index later than it applies an entry.
+
+**Done.** The command says how many entries it has omitted, and the manual no longer promises the applied state.
+
+**Rejected, without building them.** Nothing on one disk tells an acknowledged tail from one that a later leader has replaced.
+
+- To include the tail, as `restore --from-node` does after it has compared the survivors, would put a deposed leader's lost writes into a backup.
+  `--events-from`, which is the main use of such a file, would then refuse it as another history.
+- To fail on any tail would also refuse voters that stop cleanly under load.
+- To store the commit index before each apply would add a write to every commit.
