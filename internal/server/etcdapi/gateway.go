@@ -155,7 +155,7 @@ func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	client.hasUnreadBody = !body.discardRemainder(request)
 }
 
-// holdResponse counts message until the next one of its call, or the end of the call.
+// holdResponse counts message until its call waits for the next one, or ends.
 func (g *gateway) holdResponse(ctx context.Context, _ http.ResponseWriter, message proto.Message) error {
 	client := getGatewayClient(ctx)
 	byteCount := gatewayCopyCount * int64(proto.Size(message))

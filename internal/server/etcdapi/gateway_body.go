@@ -144,6 +144,7 @@ func (s bodyStream) CloseSend() error {
 }
 
 func (s bodyStream) RecvMsg(message any) error {
+	getGatewayClient(s.ctx).replaceHold(nil) // the route has flushed the previous response
 	err := s.ClientStream.RecvMsg(message)
 	if errors.Is(err, io.EOF) && s.body.isMalformed.Load() { // the earlier requests have their responses
 		return errMalformedStream
