@@ -3,9 +3,12 @@ package etcdapi_test
 import (
 	"bytes"
 	"encoding/binary"
+	"encoding/json"
 	"fmt"
 	"net"
+	"net/http"
 	"os"
+	"strings"
 	"testing"
 	"time"
 
@@ -148,6 +151,37 @@ func TestConnectionMemory(t *testing.T) {
 			require.NoError(t, err)
 		}
 		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("cancelled requests do not count beside a streaming call", func(t *testing.T) {
+		const valueBytes = 500_000
+		cancelling := dialFrames(t, voter.EtcdAddress)
+		create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("idle")}}
+		cancelling.call(pb.Watch_Watch_FullMethodName, &pb.WatchRequest{RequestUnion: create}, 0)
+		require.Empty(t, cancelling.readHeaders())
+		putStreamID := cancelling.nextStreamID
+		cancelling.call(pb.KV_Put_FullMethodName, &pb.PutRequest{Key: []byte("key"), Value: make([]byte, valueBytes)}, 1)
+		waitForUse(t, voter, "receive_bytes", func(used float64) bool { return used > valueBytes/2 })
+		require.NoError(t, cancelling.framer.WriteRSTStream(putStreamID, http2.ErrCodeCancel))
+		waitForUse(t, voter, "receive_bytes", isZero)
+	})
+
+	t.Run("an idle JSON watch does not hold its last event", func(t *testing.T) {
+		url, body := "http://"+voter.EtcdAddress+"/v3/watch", strings.NewReader(`{"create_request": {"key": "bWFw"}}`)
+		request, err := http.NewRequestWithContext(newContext(t), http.MethodPost, url, body)
+		require.NoError(t, err)
+		response, err := new(http.Transport).RoundTrip(request)
+		require.NoError(t, err)
+		defer response.Body.Close()
+		decoder := json.NewDecoder(response.Body)
+		var message json.RawMessage
+		require.NoError(t, decoder.Decode(&message))
+		require.NoError(t, client.put(ctx, "map", 100_000))
+		require.NoError(t, decoder.Decode(&message))
+		require.Greater(t, len(message), 100_000)
+		waitForUse(t, voter, "small_response_bytes", isZero)
+		require.NoError(t, client.put(ctx, "map", 1))
+		require.NoError(t, decoder.Decode(&message), "the watch must still be open")
 	})
 
 	t.Run("concurrent large requests complete on one connection", func(t *testing.T) {

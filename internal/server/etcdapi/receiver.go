@@ -36,6 +36,8 @@ type requestReceiver struct {
 	streamCount   int64
 	waiters       []chan error // oldest first
 	receivedBytes int64
+	// abandonedBytes bounds what gRPC discards of the unary calls that have ended without a decoded request.
+	abandonedBytes int64
 }
 
 // begin waits until a call may receive its request. Unless it fails, finish must follow.
@@ -63,6 +65,15 @@ func (r *requestReceiver) finish(decodedBytes int) {
 		r.activeCount--
 	}
 	r.subtractLocked(decodedBytes)
+}
+
+// abandonRequest records a unary call whose request will never be decoded. Its bytes would otherwise stay in the
+// count for as long as the connection has a streaming call.
+func (r *requestReceiver) abandonRequest() {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.abandonedBytes += r.maxMessageBytes
+	r.subtractLocked(0)
 }
 
 // changeStreamCount adds delta to the number of streaming calls.
@@ -113,6 +124,12 @@ func (r *requestReceiver) reserveLocked() error {
 
 // updateNeededLocked limits receivedBytes to what the incomplete calls can hold, and returns the bytes to reserve.
 func (r *requestReceiver) updateNeededLocked() int64 {
+	if r.activeCount == 0 { // otherwise the bytes may be those of an active call
+		discardedBytes := min(r.abandonedBytes, r.receivedBytes)
+		r.receivedBytes -= discardedBytes
+		// The client may have sent up to connectionWindowBytes more before it learned that its calls had ended.
+		r.abandonedBytes = min(r.abandonedBytes-discardedBytes, connectionWindowBytes)
+	}
 	waitingCount := int64(len(r.waiters))
 	messageCount, windowCount := r.streamCount, waitingCount+r.streamCount
 	if !r.isFromGateway {

@@ -37,6 +37,12 @@ type meteredMessage struct {
 func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 	return func(server any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		conn := getConnection(ctx)
+		isReceived := false
+		defer func() {
+			if !isReceived {
+				conn.requests.abandonRequest()
+			}
+		}()
 		isStalled, err := conn.responses.admitCall()
 		if isStalled {
 			conn.disconnect()
@@ -57,6 +63,7 @@ func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 			metered.message = request
 			err := receive(metered)
 			conn.requests.finish(metered.encodedBytes)
+			isReceived = err == nil
 			return cmp.Or(err, metered.refusal)
 		}
 		metered.message, err = handler(server, ctx, receiveMetered, nil)
