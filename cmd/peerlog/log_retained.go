@@ -58,7 +58,8 @@ func (p *eventPrinter) printRetained(ctx context.Context, isEventsOnly bool) err
 		if gap.cause == nil {
 			return errors.Join(gapErrors, err)
 		}
-		if gap.isAfterStart || gap.isUnchecked {
+		// After an earlier gap, retention may have dropped the start of this watch too.
+		if gap.isAfterStart || gap.isUnchecked || gapErrors != nil {
 			gapErrors = errors.Join(gapErrors, gap.cause)
 			p.reportStart()
 		}
