@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 
@@ -49,7 +50,25 @@ func (h *outgoingHold) newBuffer(data []byte) mem.Buffer {
 		return mem.SliceBuffer(data)
 	}
 	data = slices.Grow(data, max(minTrackedBytes-len(data), 0))
-	return mem.NewBuffer(&data, h)
+	return newTrackedBuffer(&data, h, h.release)
+}
+
+// trackedPool is the mem.BufferPool of one buffer of newTrackedBuffer.
+type trackedPool struct {
+	mem.BufferPool
+	cleanup runtime.Cleanup
+}
+
+func (p *trackedPool) Put(data *[]byte) {
+	p.cleanup.Stop()
+	p.BufferPool.Put(data)
+}
+
+// newTrackedBuffer is mem.NewBuffer, except that the garbage collector calls onDrop if the buffer is never freed.
+// gRPC does not free the response of a call that its client has just cancelled. onDrop must not refer to data.
+func newTrackedBuffer(data *[]byte, pool mem.BufferPool, onDrop func()) mem.Buffer {
+	cleanup := runtime.AddCleanup(data, func(onDrop func()) { onDrop() }, onDrop)
+	return mem.NewBuffer(data, &trackedPool{BufferPool: pool, cleanup: cleanup})
 }
 
 // encodedMessage is a message that needs no further encoding.
@@ -103,7 +122,8 @@ func (c *responseCodec) Marshal(message any) (mem.BufferSlice, error) {
 	defer encoded.Free()
 	buffer := queue.Get(encoded.Len())
 	encoded.CopyTo(*buffer)
-	return mem.BufferSlice{mem.NewBuffer(buffer, queue)}, nil
+	byteCount := getQueuedBytes(buffer)
+	return mem.BufferSlice{newTrackedBuffer(buffer, queue, func() { queue.subtract(byteCount) })}, nil
 }
 
 func marshalHeld(message proto.Message, hold *outgoingHold) (mem.BufferSlice, error) {

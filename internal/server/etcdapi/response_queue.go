@@ -52,15 +52,21 @@ func (q *responseQueue) Get(length int) *[]byte {
 	*buffer = slices.Grow((*buffer)[:0], length)[:length]
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	q.queuedBytes += int64(cap(*buffer)) + callBytes
+	q.queuedBytes += getQueuedBytes(buffer)
 	return buffer
 }
 
 func (q *responseQueue) Put(buffer *[]byte) {
-	byteCount := int64(cap(*buffer)) + callBytes
+	byteCount := getQueuedBytes(buffer)
 	if cap(*buffer) <= maxPooledBytes {
 		smallBuffers.Put(buffer)
 	}
+	q.subtract(byteCount)
+}
+
+func getQueuedBytes(buffer *[]byte) int64 { return int64(cap(*buffer)) + callBytes }
+
+func (q *responseQueue) subtract(byteCount int64) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	q.queuedBytes -= byteCount
