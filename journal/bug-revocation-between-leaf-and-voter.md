@@ -10,4 +10,7 @@
 
 **Open.** A `Lock` with no lease begins with a `LeaseGrant`, which two honest callers may send with one ID. So its retry takes the lock on a second lease (`lease_grant_from_leaf`).
 
+A leaf can also grant a lease with a chosen ID and revoke it, which blocks the revocation of a later lease with that ID and the same request ID.
+Those are the requests of the bug above, so the leader must refuse. It is a variant of [`write_blocked_by_leaf`](bug-retry-across-leaf-scope.md).
+
 **Test.** `TestRevocationThatMovesBetweenALeafAndAVoterAppliesOnce`.
