@@ -342,13 +342,18 @@ func findSilentLongestLog(
 	sources := slices.DeleteFunc(slices.Collect(maps.Values(statuses)), func(status node.Status) bool {
 		return status.Role != membership.RoleVoter || !canSendEvents(status)
 	})
-	if len(sources) == 0 {
-		return identity.Key{}, false
-	}
 	for _, candidate := range nodes {
-		_, hasStatus := statuses[candidate]
-		isSufficient := func(source node.Status) bool { return !slices.Contains(source.Backfill.LongerLogs, candidate) }
-		if !hasStatus && !slices.ContainsFunc(sources, isSufficient) {
+		// A voter without a record names no longer log, so it suffices only with a higher limit than those that name one.
+		var shorterLimit, otherLimit int64
+		isNamed := false
+		for _, source := range sources {
+			if slices.Contains(source.Backfill.LongerLogs, candidate) {
+				shorterLimit, isNamed = max(shorterLimit, source.Backfill.RetentionLimitBytes), true
+			} else {
+				otherLimit = max(otherLimit, source.Backfill.RetentionLimitBytes)
+			}
+		}
+		if _, hasStatus := statuses[candidate]; !hasStatus && isNamed && otherLimit <= shorterLimit {
 			return candidate, true
 		}
 	}

@@ -107,6 +107,7 @@ func TestShorterLogIsNoEventSourceWhileTheLongestIsOnASilentVoter(t *testing.T) 
 		expected     []identity.Key
 	}{
 		"both are shorter":    {secondStatus: shorter},
+		"one has no record":   {secondStatus: makeVoterStatus(490, 1000, true)},
 		"one retains as much": {secondStatus: makeVoterStatus(100, 2000, true), expected: []identity.Key{second}},
 		"a follower has the whole log": {
 			secondStatus: node.Status{Role: membership.RoleFollower, OldestLogIndex: 2}, expected: []identity.Key{second},
