@@ -17,7 +17,8 @@ const lostAndFoundName = "lost+found"
 
 // isUnmovedName reports whether name is an entry of a mount that is no part of the replica.
 func isUnmovedName(name string) bool {
-	return name == damagedName || name == discardedName || name == lostAndFoundName || isVolumeLabel(name)
+	return name == damagedName || name == discardedName || name == unrecognizedName || name == lostAndFoundName ||
+		isVolumeLabel(name)
 }
 
 func (d *DataDirectory) listMountablePaths() []string {

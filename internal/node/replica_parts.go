@@ -59,10 +59,20 @@ func (d *DataDirectory) isUnmountedDirectory(path string) bool {
 	return err == nil && !disk.IsMountPoint(d.fs, path)
 }
 
-// newMissingPartError starts a repair only if path is an empty volume, which is a new disk.
+// isOnEmptyReplicaVolume reports whether path is absent from an empty volume at replicaName.
+// A directory at path would be the mount point of a late volume.
+func (d *DataDirectory) isOnEmptyReplicaVolume(path string) bool {
+	if _, err := d.fs.Stat(path); !errors.Is(err, os.ErrNotExist) || !disk.IsMountPoint(d.fs, d.join(replicaName)) {
+		return false
+	}
+	hasData, err := d.hasVolumeData(d.join(replicaName))
+	return err == nil && !hasData
+}
+
+// newMissingPartError starts a repair only if path is on an empty volume, which is a new disk.
 func (d *DataDirectory) newMissingPartError(path string) error {
-	if disk.IsMountPoint(d.fs, path) {
-		return fmt.Errorf("%w: the volume at %s is empty, but the rest of the replica exists", store.ErrCorrupt, path)
+	if disk.IsMountPoint(d.fs, path) || d.isOnEmptyReplicaVolume(path) {
+		return fmt.Errorf("%w: the volume of %s is empty, but the rest of the replica exists", store.ErrCorrupt, path)
 	}
 	return fmt.Errorf("%s is missing or empty; mount its volume, or, if its files are lost, "+
 		"stop the node and move everything in %s aside to copy the data from the cluster", path, d.join(replicaName))

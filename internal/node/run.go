@@ -199,7 +199,11 @@ func (p *process) handleStorageError(err, previous error) {
 	case isDamaged:
 		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
 		p.populatedPaths = nil
-		if moveErr := p.directory.quarantineReplica(); moveErr != nil {
+		moveErr := p.directory.preserveUnlabeledVolumes(p.logger)
+		if moveErr == nil {
+			moveErr = p.directory.quarantineReplica()
+		}
+		if moveErr != nil {
 			p.logger.Error("cannot move the data aside", "error", moveErr)
 			err = errors.Join(err, moveErr)
 		}

@@ -24,6 +24,9 @@ func (v *testVoter) damageLog(t *testing.T, text string) {
 	names, err := v.dataFS.List(directory)
 	require.NoError(t, err)
 	for _, name := range names {
+		if isUnmovedName(name) {
+			continue
+		}
 		path := v.dataFS.PathJoin(directory, name)
 		content, err := disk.ReadFile(v.dataFS, path)
 		require.NoError(t, err)

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"crypto/sha256"
 	"errors"
 	"fmt"
@@ -65,14 +64,15 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 }
 
 // checkVolumes returns errVolumeMissing if a recorded volume is absent, or if a volume has another label.
-// It accepts a copy of the volume's latest files, and an empty volume, which is a new disk.
+// It accepts an empty volume, which is a new disk. It refuses a copy in a plain directory, because a late mount
+// would hide the writes to that copy.
 func (d *DataDirectory) checkVolumes() error {
 	for _, path := range d.listMountablePaths() {
 		status, err := d.readVolumeStatus(path)
 		if err != nil {
 			return err
 		}
-		if status.hasOwnLabel && (status.isMounted || status.hasLatestToken()) || !status.isRecorded && !status.hasLabel {
+		if status.hasOwnLabel && status.isMounted || !status.isRecorded && !status.hasLabel {
 			continue
 		}
 		if status.isMounted {
@@ -88,17 +88,19 @@ func (d *DataDirectory) checkVolumes() error {
 					path, errVolumeMissing, status.recordPath)
 			}
 		}
-		return fmt.Errorf("%s %w, or, if that is permanently gone, delete %s", path, errVolumeMissing, status.recordPath)
+		return fmt.Errorf("%s %w, or, if that is permanently gone or you moved its files here, delete %s",
+			path, errVolumeMissing, status.recordPath)
 	}
 	return nil
 }
 
-// hasVolumeData is hasFiles for a mount point, except for the dot files and quota files that a new disk may have.
+// hasVolumeData is hasFiles for a mount point, except for nested mounts, and for the dot files and quota files
+// that a new disk may have.
 func (d *DataDirectory) hasVolumeData(mountPoint string) (bool, error) {
 	names, err := d.fs.List(mountPoint)
 	for _, name := range names {
 		path := d.fs.PathJoin(mountPoint, name)
-		if name == lostAndFoundName || isVolumeLabel(name) {
+		if name == lostAndFoundName || isVolumeLabel(name) || disk.IsMountPoint(d.fs, path) {
 			continue
 		}
 		if strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.") {
@@ -114,7 +116,6 @@ func (d *DataDirectory) hasVolumeData(mountPoint string) (bool, error) {
 }
 
 // recordVolumes records each empty volume, and the others if isReplicaOpen, which shows that they belong together.
-// It deletes the record of a volume whose files were copied to a plain directory.
 func (d *DataDirectory) recordVolumes(isReplicaOpen bool) error {
 	for _, path := range d.listMountablePaths() {
 		// A node must start on a full disk, to free it.
@@ -130,14 +131,6 @@ func (d *DataDirectory) recordVolume(path string, isReplicaOpen bool) error {
 	switch {
 	case err != nil:
 		return err
-	case !status.isMounted && status.hasOwnLabel:
-		if err := cmp.Or(d.fs.Remove(status.recordPath), disk.SyncDirectory(d.fs, d.path)); err != nil {
-			return err
-		}
-		if err := d.removeTokens(status.recordedTokens, status.volumeTokens); err != nil {
-			return err
-		}
-		return d.fs.Remove(status.labelPath)
 	case !status.isMounted:
 		return nil
 	case !status.hasLatestToken():
@@ -146,6 +139,8 @@ func (d *DataDirectory) recordVolume(path string, isReplicaOpen bool) error {
 			return err
 		}
 		status.recordedTokens.tokens = nil
+		// A token would let the repair discard a volume that returned with its own files, even if those open.
+		isReplicaOpen = isReplicaOpen && (status.hasDamaged || !d.isRepairing())
 	}
 	// After a crash between the two files, checkVolumes accepts an unlabeled volume only if it is empty.
 	firstPath, secondPath := status.labelPath, status.recordPath

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 const testLogPath = "data/replica/log"
@@ -20,6 +22,19 @@ func createEmptyFiles(t *testing.T, fileSystem vfs.FS, paths ...string) {
 		require.NoError(t, fileSystem.MkdirAll(fileSystem.PathDir(path), 0o700))
 		require.NoError(t, disk.ReplaceFile(fileSystem, path, nil))
 	}
+}
+
+// lateMountedFS has its mount only once isMounted is set.
+type lateMountedFS struct {
+	mountedFS
+	isMounted atomic.Bool
+}
+
+func (m *lateMountedFS) Stat(path string) (vfs.FileInfo, error) {
+	if m.isMounted.Load() {
+		return m.mountedFS.Stat(path)
+	}
+	return m.FS.Stat(path)
 }
 
 func TestVoterWaitsForARecordedVolumeDespiteOldFiles(t *testing.T) {
@@ -34,14 +49,16 @@ func TestVoterWaitsForARecordedVolumeDespiteOldFiles(t *testing.T) {
 		c.waitForLeader(c.voters)
 		require.NoError(t, v.stop())
 
-		v.dataFS = mounted.FS
-		require.NoError(t, v.dataFS.Rename(path, "/volume"))
+		late := &lateMountedFS{mountedFS: mounted}
+		v.dataFS = late
+		require.NoError(t, mounted.FS.Rename(path, "/volume"))
 		createEmptyFiles(t, v.dataFS, path+"/manifest")
 		c.start(v)
 		time.Sleep(5*reopenDelay + reopenDelay/2) // between two openings
 		require.Contains(t, v.readLog(), "mount its volume")
 		require.NoError(t, v.dataFS.RemoveAll(path))
-		require.NoError(t, v.dataFS.Rename("/volume", path))
+		require.NoError(t, mounted.FS.Rename("/volume", path))
+		late.isMounted.Store(true)
 		c.waitForLeader(c.voters)
 		require.Contains(t, c.readModIndexes(v), "key")
 		require.NotContains(t, v.readLog(), "data is damaged")
@@ -136,8 +153,23 @@ func TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume(t *testing.T) {
 	require.Contains(t, listReplicaFiles(t, d.fs, "data"), testLogPath+"/manifest")
 }
 
-func TestOnlyTheLatestCopyReplacesARecordedVolume(t *testing.T) {
-	for reopenCount, expectedErr := range []error{nil, errVolumeMissing} {
+func TestRepairKeepsAReturnedVolumeThatHasOpened(t *testing.T) {
+	d := newDirectoryWithLogVolume(t)
+	unmounted := d.fs.(mountedFS).FS
+	require.NoError(t, unmounted.Rename(testLogPath, "volume"))
+	require.NoError(t, unmounted.MkdirAll(testLogPath, 0o700))
+	require.NoError(t, d.recordVolumes(false))
+	require.NoError(t, d.quarantineReplica())
+
+	require.NoError(t, unmounted.RemoveAll(testLogPath))
+	require.NoError(t, unmounted.Rename("volume", testLogPath))
+	require.NoError(t, d.recordVolumes(true))
+	require.ErrorContains(t, d.quarantineReplica(), "was mounted during a repair")
+	require.Contains(t, listReplicaFiles(t, d.fs, "data"), testLogPath+"/manifest")
+}
+
+func TestCopyReplacesARecordedVolumeOnlyWithoutItsRecord(t *testing.T) {
+	for reopenCount := range 2 {
 		d := newDirectoryWithLogVolume(t)
 		unmounted := d.fs.(mountedFS).FS
 		_, err := vfs.Clone(unmounted, unmounted, testLogPath, "copy")
@@ -149,8 +181,23 @@ func TestOnlyTheLatestCopyReplacesARecordedVolume(t *testing.T) {
 		require.NoError(t, unmounted.Rename("copy", testLogPath))
 		require.NoError(t, d.checkVolumes(), "a mounted volume may have been rolled back")
 		d.fs = unmounted
-		require.ErrorIs(t, d.checkVolumes(), expectedErr)
+		require.ErrorIs(t, d.checkVolumes(), errVolumeMissing)
+		require.NoError(t, d.fs.Remove("data/mounted-log"))
+		require.NoError(t, d.checkVolumes())
+		require.NoError(t, d.recordVolumes(true))
 	}
+}
+
+func TestEmptyReplicaVolumeAroundALogVolumeIsANewDisk(t *testing.T) {
+	outer := newMountedFS(t, "data/replica")
+	d := &DataDirectory{fs: mountedFS{FS: outer, mountPoint: testLogPath}, path: "data"}
+	createEmptyFiles(t, d.fs, testLogPath+"/manifest", "data/mounted-replica")
+	require.Len(t, d.listMountPoints(), 2)
+	require.NoError(t, d.checkVolumes())
+	require.ErrorIs(t, d.newMissingPartError(d.GetStatePath()), store.ErrCorrupt)
+
+	require.NoError(t, d.fs.MkdirAll(d.GetStatePath(), 0o700))
+	require.ErrorContains(t, d.newMissingPartError(d.GetStatePath()), "mount its volume")
 }
 
 func TestNewDiskMayHaveDotFilesAndQuotaFiles(t *testing.T) {

@@ -1,0 +1,73 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+// unrecognizedName is a subdirectory of a volume. The node never reads, moves or deletes it.
+const unrecognizedName = "unrecognized"
+
+// preserveUnlabeledVolumes hard-links the files of each volume without this node's label into unrecognizedName.
+// It must precede quarantineReplica: a wrong volume looks like damage, and a repair deletes what it moves aside.
+func (d *DataDirectory) preserveUnlabeledVolumes(logger *slog.Logger) error {
+	if d.isRepairing() && !d.isDamagedReplicaReplaced() { // checkRepairOwnsVolumes protects them
+		return nil
+	}
+	for _, path := range d.listMountPoints() {
+		status, err := d.readVolumeStatus(path)
+		if err != nil {
+			return err
+		}
+		hasData, err := d.hasVolumeData(path)
+		if err != nil {
+			return err
+		}
+		if status.hasOwnLabel || !hasData {
+			continue
+		}
+		if err := d.releaseReserves(); err != nil { // a new directory needs space
+			return err
+		}
+		target := d.fs.PathJoin(path, unrecognizedName)
+		if err := d.linkEntries(path, target); err != nil {
+			return fmt.Errorf("keep the files of the unlabeled volume at %s: %w; mount the right volume, or empty this one",
+				path, err)
+		}
+		logger.Warn("keeping the files of a volume that may not be this node's; delete them if nobody needs them",
+			"directory", target)
+	}
+	return nil
+}
+
+// linkEntries durably hard-links the files below source into target, except for those of nested mounts.
+func (d *DataDirectory) linkEntries(source, target string) error {
+	names, err := d.fs.List(source)
+	if err := cmp.Or(err, disk.CreateDirectory(d.fs, target)); err != nil {
+		return err
+	}
+	for _, name := range names {
+		sourcePath, targetPath := d.fs.PathJoin(source, name), d.fs.PathJoin(target, name)
+		if name == unrecognizedName || name == lostAndFoundName || disk.IsMountPoint(d.fs, sourcePath) {
+			continue
+		}
+		info, err := d.fs.Stat(sourcePath)
+		if err != nil {
+			return err
+		}
+		if info.IsDir() {
+			err = d.linkEntries(sourcePath, targetPath)
+		} else {
+			err = d.fs.Link(sourcePath, targetPath)
+		}
+		if err != nil && !errors.Is(err, os.ErrExist) { // an interrupted call has made some links
+			return err
+		}
+	}
+	return disk.SyncDirectory(d.fs, target)
+}

@@ -1,0 +1,45 @@
+package node
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+func TestRepairKeepsTheFilesOfAnUnlabeledVolume(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		leader := c.waitForLeader(c.voters)
+		c.mustExecute(leader, makeCreate("key", ""))
+		v := c.listOthers(leader)[0]
+		require.NoError(t, v.stop())
+		path := v.getPartPath(logName)
+		require.NoError(t, v.dataFS.RemoveAll(path))
+		require.NoError(t, v.dataFS.MkdirAll(path+"/invoices", 0o700))
+		names := []string{"/manifest", "/invoices/may"}
+		for _, name := range names {
+			require.NoError(t, disk.ReplaceFile(v.dataFS, path+name, []byte(name)))
+		}
+		mounted := newMountedFS(t, path)
+		mounted.FS, v.dataFS = v.dataFS, &mounted
+		directory := &DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}
+		repairVoter := func() {
+			c.start(v)
+			c.waitForStatus([]*testVoter{v}, func(status Status) bool { return status.IsReady && !directory.isRepairing() })
+			require.Contains(t, v.readLog(), "data is damaged")
+			require.NoError(t, v.stop())
+		}
+		repairVoter()
+		v.damageLog(t, "PLOGMANI") // the volume has a label now, so the second repair keeps nothing more
+		repairVoter()
+
+		keptPath := path + "/" + unrecognizedName
+		require.Len(t, listReplicaFiles(t, v.dataFS, keptPath), len(names))
+		for _, name := range names {
+			content, err := disk.ReadFile(v.dataFS, keptPath+name)
+			require.NoError(t, err)
+			require.Equal(t, name, string(content))
+		}
+	})
+}
