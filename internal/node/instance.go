@@ -80,7 +80,7 @@ type instance struct {
 	detachment        atomic.Pointer[error] // set on a voter whose data directory is gone
 
 	nextLeaderQueryTime, lastShrinkTime time.Time // of freeSpaceForRepair
-	// isSalvagePending is set while the damaged log of a full replica may hold entries that the new one lacks.
+	// isSalvagePending is set while the damaged log may hold entries that the new one lacks.
 	isSalvagePending atomic.Bool
 
 	closers []func() error // run in reverse

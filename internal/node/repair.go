@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -92,7 +93,7 @@ func (i *instance) lacksSpaceForRepair() bool {
 // copy of some events.
 func (i *instance) shrinkDamagedReplica(ctx context.Context) error {
 	d := i.directory
-	if !i.config.Role.IsFullReplica() { // it salvages nothing
+	if i.config.Role == membership.RoleRelay { // it salvages nothing
 		i.logger.Warn("deleting the damaged replica, because the copy from a peer needs its space")
 		return d.discard(damagedName)
 	}

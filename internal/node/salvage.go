@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -72,7 +73,7 @@ func SalvageDamagedLog(ctx context.Context, config *Config, replacement *store.S
 }
 
 // finishRepair deletes the damaged replica of a ready node in the background, and delivers only a failure.
-// A full replica first keeps the intact part of its log, because its peers may be losing theirs to a repair too.
+// All but a relay first keep the intact part of their log, because their peers may lack it.
 func (i *instance) finishRepair() <-chan error {
 	failure := make(chan error, 1)
 	ctx, cancel := context.WithCancel(context.Background())
@@ -120,7 +121,7 @@ func (i *instance) salvageLogWithRetries(ctx context.Context) error {
 }
 
 func (i *instance) salvageLog(ctx context.Context) error {
-	if !i.config.Role.IsFullReplica() {
+	if i.config.Role == membership.RoleRelay {
 		return nil
 	}
 	d := i.directory

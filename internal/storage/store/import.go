@@ -310,6 +310,7 @@ func (i *Import) Install() (Position, error) {
 	s.discardFiles(datafile.SubtractFiles(replaced, s.engine.ListFiles()))
 	s.creationOrder.clear()
 	s.publish(state, current.installCount+1)
+	s.recordFilterForSalvage()
 	return state.Position, nil
 }
 

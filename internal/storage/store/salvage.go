@@ -11,9 +11,12 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-// SalvageLog moves the intact entries of this full replica's former log in directory to the history.
-// It omits those that a recovery has lost. No backfill may run meanwhile.
+// SalvageLog moves the intact entries of this node's former log in directory to the history.
+// A full replica omits those that a recovery has lost. No backfill may run meanwhile.
 func (s *Store) SalvageLog(ctx context.Context, directory string) error {
+	if !s.Filter().IncludeSystem {
+		return s.salvageFilteredLog(ctx, directory)
+	}
 	boundaries, err := s.ListTermBoundaries()
 	if err != nil {
 		return err
@@ -25,14 +28,43 @@ func (s *Store) SalvageLog(ctx context.Context, directory string) error {
 	err = s.log.Salvage(ctx, directory, newAppender)
 	// A recovery by the first release records no boundary, so nothing shows where its lost entries begin.
 	if errors.Is(err, ErrHistoryMismatch) && s.ClusterVersion() < version.V2 {
-		s.logger.Warn("dropping the damaged log, because the cluster has lost some of its entries", "error", err)
-		return s.dropFormerLog(directory)
+		return s.dropFormerLog(directory, err)
 	}
 	return err
 }
 
+// salvageFilteredLog is SalvageLog for a leaf, which has no term boundaries.
+func (s *Store) salvageFilteredLog(ctx context.Context, directory string) error {
+	filter := s.Filter()
+	if err := s.inspectRanges(func([]wal.Range, Position) error { return s.recordHistoryFilter() }); err != nil {
+		return err
+	}
+	newAppender := func(afterIndex, afterTerm uint64, isEventsOnly bool) (wal.HistoryAppender, error) {
+		writer, err := s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
+		// The writer fails if the prefixes change from now on, and this covers the time before.
+		if err == nil && !s.Filter().Equal(filter) {
+			writer.Close()
+			return nil, errors.New("the node's prefixes changed during the salvage")
+		}
+		return writer, err
+	}
+	err := s.log.Salvage(ctx, directory, newAppender)
+	if errors.Is(err, ErrHistoryMismatch) {
+		return s.dropFormerLog(directory, err)
+	}
+	return err
+}
+
+// recordFilterForSalvage lets a repair tell which prefixes a leaf's log has. The caller excludes an install.
+func (s *Store) recordFilterForSalvage() {
+	if !s.Filter().IncludeSystem && s.Position().RaftIndex > 0 {
+		_ = s.recordHistoryFilter() // a node must start on a full disk, and each start tries again
+	}
+}
+
 // dropFormerLog deletes the salvaged entries before directory, so that a call after a crash finds the mismatch again.
-func (s *Store) dropFormerLog(directory string) error {
+func (s *Store) dropFormerLog(directory string, mismatch error) error {
+	s.logger.Warn("dropping the damaged log, because the cluster has lost some of its entries", "error", mismatch)
 	baseIndex, _ := s.log.Base()
 	if err := s.DropHistory(baseIndex); err != nil {
 		return err

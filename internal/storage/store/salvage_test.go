@@ -224,7 +224,7 @@ func TestDamagedHistorySegmentKeepsItsIntactEntries(t *testing.T) {
 		"record":      {dense, slices.Concat(dense[:7], dense[8:]), formatEventKey(8, 1)},
 		"header":      {dense, dense, []byte("PLOGSEGM")},
 		"summary":     {dense, dense, []byte("PLOGSUMM")},
-		"events only": {coalesced, slices.Concat(coalesced[:1], coalesced[3:]), formatEventKey(8, 1)},
+		"events only": {coalesced, slices.Concat(coalesced[:1], coalesced[2:]), formatEventKey(8, 1)},
 	} {
 		t.Run(name, func(t *testing.T) {
 			r := newReplacement(t, record.TermBoundary{})

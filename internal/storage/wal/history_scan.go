@@ -7,7 +7,7 @@ import (
 )
 
 // copyIntactRecords fills gap with the entries of listed whose records verify. It needs neither the header nor the
-// slots of that segment. The log must be dense.
+// slots of that segment, except for the entry after a damaged one if indexes skip.
 func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
 	data, readErr := l.readDamagedSegment(listed.segment)
 	output := &salvageWriter{
@@ -17,7 +17,14 @@ func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender Ne
 		last:         entryID{index: gap.AfterIndex, term: gap.AfterTerm},
 	}
 	defer output.close()
-	for afterIndex, entry := range listed.scanEntries(data) {
+	entries := listed.scanDenseEntries(data)
+	if l.options.Sparse || listed.isEventsOnly {
+		entries = l.newSparseScan(listed.base.index).scanSegment(listed.segment, data)
+	}
+	for afterIndex, entry := range entries {
+		if afterIndex < gap.AfterIndex && !listed.isEventsOnly { // it would repeat changes that the log holds
+			continue
+		}
 		if err := cmp.Or(l.ctx.Err(), output.appendEntry(max(afterIndex, gap.AfterIndex), entry)); err != nil {
 			return err
 		}
@@ -25,8 +32,8 @@ func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender Ne
 	return cmp.Or(output.commit(), readErr)
 }
 
-// scanEntries yields each intact committed entry in data, with the index after which its range begins.
-func (s historySegment) scanEntries(data []byte) iter.Seq2[uint64, Entry] {
+// scanDenseEntries yields each intact committed entry in data, with the index after which its range begins.
+func (s historySegment) scanDenseEntries(data []byte) iter.Seq2[uint64, Entry] {
 	if s.sequence&copiedSequenceBit != 0 {
 		return s.scanCopiedEntries(data)
 	}
@@ -49,25 +56,16 @@ func (s historySegment) scanEntries(data []byte) iter.Seq2[uint64, Entry] {
 	}
 }
 
-// scanCopiedEntries omits an events-only entry that follows damage, because its range may begin at any lost index.
+// scanCopiedEntries needs no commit record, because a HistoryWriter copies only committed entries.
 func (s historySegment) scanCopiedEntries(data []byte) iter.Seq2[uint64, Entry] {
 	return func(yield func(uint64, Entry) bool) {
-		afterIndex, followsDamage := s.base.index, false
 		for offset := int64(firstRecordOffset); offset < int64(len(data)); {
 			kind, payload, _ := s.parseRecord(data[offset:], offset)
 			offset += getRecordBytes(int64(len(payload)))
 			entry, isValid := parseEntryPayload(payload)
-			if !isValid || kind != kindEntry {
-				followsDamage = true
-				continue
-			}
-			if !s.isEventsOnly {
-				afterIndex, followsDamage = entry.Index-1, false
-			}
-			if !followsDamage && !yield(afterIndex, entry) {
+			if isValid && kind == kindEntry && !yield(entry.Index-1, entry) {
 				return
 			}
-			afterIndex, followsDamage = entry.Index, false
 		}
 	}
 }

@@ -126,7 +126,7 @@ func (h history) listGaps(listed historySegment) (gaps []Range) {
 	return gaps
 }
 
-// copyUnreadable fills gap with the intact entries of listed. A sparse log gets only those before the first damage.
+// copyUnreadable fills gap with the intact entries of listed.
 func (l *Log) copyUnreadable(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
 	listed.segment = l.newSegment(listed.sequence, 0) // the remover may close the listed one at any time
 	defer l.files.closeSegment(listed.segment)
@@ -134,7 +134,7 @@ func (l *Log) copyUnreadable(listed historySegment, gap Range, newAppender NewAp
 		gap.AfterTerm = listed.base.term
 	}
 	rest, err := l.copyReadablePrefix(listed, gap, newAppender)
-	if isDamaged := errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO); isDamaged && !l.options.Sparse {
+	if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
 		return cmp.Or(l.copyIntactRecords(listed, rest, newAppender), err)
 	}
 	return err

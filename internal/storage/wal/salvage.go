@@ -17,7 +17,8 @@ const salvageReadBytes = 64 << 10
 // EarlierLogName is a subdirectory of a damaged log. It holds the log before that one, whose salvage had not ended.
 const EarlierLogName = "earlier"
 
-// Salvage copies the intact committed entries of the damaged dense log in directory to the ranges that l lacks.
+// Salvage copies the intact committed entries of the damaged log in directory to the ranges that l lacks.
+// A sparse log gets them only if both logs have recorded the same filter.
 // It deletes each segment whose entries it has copied, so it needs little space, and a later call resumes.
 // It keeps each segment with an entry above the base of l, which l may have yet to receive.
 func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
@@ -29,6 +30,9 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
+	if l.options.Sparse && !source.hasHistoryFilter(l.getHistory().filter) {
+		return nil
+	}
 	baseIndex, _ := l.Base()
 	held := l.ListRanges()
 	if err := source.salvageHistory(held, baseIndex, newAppender); err != nil {
@@ -36,19 +40,27 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 	}
 	output := &salvageWriter{held: held, newAppender: newAppender}
 	defer output.close()
+	if l.options.Sparse {
+		return source.salvageSparseSegments(sequences, baseIndex, output)
+	}
+	return source.salvageDenseSegments(sequences, baseIndex, output)
+}
+
+// salvageDenseSegments copies the live segments of the former log l, and deletes those that end at or below baseIndex.
+func (l *Log) salvageDenseSegments(sequences []uint64, baseIndex uint64, output *salvageWriter) error {
 	var replay commitReplay
 	var scanned []scannedSegment
 	for _, sequence := range sequences {
-		s := source.newSegment(sequence, 0)
-		if !source.hasLiveName(s) {
+		s := l.newSegment(sequence, 0)
+		if !l.hasLiveName(s) {
 			continue
 		}
-		data, _ := source.readDamagedSegment(s) // checksums decide
+		data, _ := l.readDamagedSegment(s) // checksums decide
 		if data == nil {
 			continue
 		}
 		for entry := range replay.scanSegment(s, data) {
-			if err := cmp.Or(ctx.Err(), output.appendEntry(entry.Index-1, entry)); err != nil {
+			if err := cmp.Or(l.ctx.Err(), output.appendEntry(entry.Index-1, entry)); err != nil {
 				return err
 			}
 		}
@@ -57,7 +69,7 @@ func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppe
 		}
 		scanned = append(scanned, scannedSegment{path: s.path, lastIndex: replay.lastIndex})
 		for len(scanned) > 0 && scanned[0].lastIndex <= baseIndex && !replay.hasUncommittedThrough(scanned[0].lastIndex) {
-			if err := disk.RemoveInSteps(ctx, l.options.FS, scanned[0].path); err != nil {
+			if err := disk.RemoveInSteps(l.ctx, l.options.FS, scanned[0].path); err != nil {
 				return err
 			}
 			scanned = scanned[1:]
