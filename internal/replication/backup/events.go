@@ -42,8 +42,13 @@ func exportEvents(
 	}
 	for from := afterIndex + 1; ; {
 		if first, _ := findNextRange(source, from, position.RaftIndex); first > from {
-			// The gap may be a damaged segment with intact entries. After a failure, CheckHistoryReadable reports it.
-			_ = source.RecoverUnreadableHistory()
+			// The gap may be a damaged segment with intact entries, for whose copy a full disk has no space.
+			if source.RecoverUnreadableHistory() != nil {
+				if err := source.VisitUnreadableEntries(from-1, position.RaftIndex, export.addEntries); err != nil {
+					return err
+				}
+				from = max(from, export.addedIndex+1)
+			}
 		}
 		var through uint64
 		if from, through = findNextRange(source, from, position.RaftIndex); from > through {

@@ -15,7 +15,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
+// createDamagedHistory returns a disk with 20 events in one history segment, of which event-10 is damaged.
+// The disk has no space for another history segment.
+func createDamagedHistory(t *testing.T) vfs.FS {
 	fileSystem, source := vfs.NewMem(), openMemoryReplica(t)
 	appendEvents(t, source, 20, nil)
 	replica, err := OpenReplica(fileSystem, "/log", "/state")
@@ -38,13 +40,32 @@ func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
 		damaged := bytes.ReplaceAll(content, []byte("event-10"), []byte("damaged!"))
 		require.NoError(t, disk.ReplaceFile(fileSystem, "/log/"+name, damaged))
 	}
-
-	replica, err = OpenReplica(errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	return errorfs.Wrap(fileSystem, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".history") {
 			return syscall.ENOSPC
 		}
 		return nil
-	})), "/log", "/state")
+	}))
+}
+
+func TestLocalBackupOnAFullDiskHasTheIntactEventsOfADamagedSegment(t *testing.T) {
+	replica, err := OpenReplica(createDamagedHistory(t), "/log", "/state")
+	require.NoError(t, err)
+	defer replica.Close()
+	position := replica.Store.Position()
+	sequence := newEventSequence(position)
+	require.NoError(t, exportEvents(t.Context(), replica.Store, 0, position, sequence.addEntry))
+	summary, err := sequence.finish()
+	require.NoError(t, err)
+	require.EqualValues(t, 19, summary.Count)
+	require.Len(t, summary.Ranges, 2)
+
+	failSend := func(wal.Entry) error { return syscall.EPIPE }
+	require.ErrorIs(t, exportEvents(t.Context(), replica.Store, 0, position, failSend), syscall.EPIPE)
+}
+
+func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {
+	replica, err := OpenReplica(createDamagedHistory(t), "/log", "/state")
 	if err == nil { // either the opening or the copy finds the damage
 		defer replica.Close()
 		err = openMemoryReplica(t).CopyFrom(t.Context(), replica)

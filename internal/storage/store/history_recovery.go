@@ -21,6 +21,11 @@ func (s *Store) RecoverUnreadableHistory() error {
 	return s.log.RecoverUnreadableHistory(newAppender)
 }
 
+// VisitUnreadableEntries is wal.Log.VisitUnreadableEntries.
+func (s *Store) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func([]wal.Entry) error) error {
+	return s.log.VisitUnreadableEntries(afterIndex, throughIndex, visit)
+}
+
 // CheckHistoryReadable fails if only an unreadable file holds some Raft index in (afterIndex, throughIndex].
 func (s *Store) CheckHistoryReadable(afterIndex, throughIndex uint64) error {
 	return s.log.CheckReadable(afterIndex, throughIndex)

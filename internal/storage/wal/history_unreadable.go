@@ -74,6 +74,47 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 	return firstErr
 }
 
+// VisitUnreadableEntries passes visit the intact entries that only unreadable segments hold, in ascending order, from
+// afterIndex to the next readable segment or throughIndex. It writes nothing, and returns only an error of visit.
+func (l *Log) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func([]Entry) error) error {
+	l.recoveryMutex.Lock() // a recovery would delete the files
+	defer l.recoveryMutex.Unlock()
+	current := l.getHistory()
+	for _, readable := range current.segments {
+		if readable.last.index > afterIndex {
+			throughIndex = min(throughIndex, readable.base.index)
+		}
+	}
+	visitor := &entryVisitor{visit: visit, lastIndex: max(afterIndex, current.start.index)}
+	newAppender := func(uint64, uint64, bool) (HistoryAppender, error) { return visitor, nil }
+	compareBases := func(first, second historySegment) int { return cmp.Compare(first.base.index, second.base.index) }
+	for _, listed := range slices.SortedFunc(slices.Values(current.unreadable), compareBases) {
+		gap := Range{AfterIndex: max(visitor.lastIndex, listed.base.index), ThroughIndex: min(throughIndex, listed.last.index)}
+		if gap.AfterIndex < gap.ThroughIndex && visitor.err == nil {
+			_ = l.copyUnreadable(listed, gap, newAppender) // it reports the damage, which CheckReadable reports too
+		}
+	}
+	return visitor.err
+}
+
+// entryVisitor is a HistoryAppender that stores nothing.
+type entryVisitor struct {
+	visit     func([]Entry) error
+	lastIndex uint64
+	err       error // the first error of visit
+}
+
+func (v *entryVisitor) Append(entries []Entry) error {
+	if v.err == nil {
+		v.lastIndex, v.err = entries[len(entries)-1].Index, v.visit(entries)
+	}
+	return v.err
+}
+
+func (*entryVisitor) Commit() error { return nil }
+
+func (*entryVisitor) Close() {}
+
 // HasUnreadableEntries reports whether only an unreadable segment holds some entry in (afterIndex, throughIndex].
 func (l *Log) HasUnreadableEntries(afterIndex, throughIndex uint64) bool {
 	return l.CheckReadable(afterIndex, throughIndex) != nil
