@@ -10,6 +10,10 @@ import (
 //	'B' raft index    term
 const TermBoundaryTag = 'B'
 
+// MinForcedTermSkip is the least number of terms that a forced recovery skips. It shows such a recovery to a leaf,
+// which has no term boundaries.
+const MinForcedTermSkip = 1_000_000
+
 // TermBoundary is the term of one entry next to a recovery election. It outlives the log's retention,
 // so that a node with entries that the recovery has lost is recognized at any later time.
 type TermBoundary struct{ RaftIndex, Term uint64 }

@@ -12,7 +12,7 @@ import (
 )
 
 // SalvageLog moves the intact entries of this node's former log in directory to the history.
-// A full replica omits those that a recovery has lost. No backfill may run meanwhile.
+// It omits those that a recovery has lost. No backfill may run meanwhile.
 func (s *Store) SalvageLog(ctx context.Context, directory string) error {
 	if !s.Filter().IncludeSystem {
 		return s.salvageFilteredLog(ctx, directory)
@@ -25,7 +25,7 @@ func (s *Store) SalvageLog(ctx context.Context, directory string) error {
 		writer, err := s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
 		return salvageAppender{HistoryWriter: writer, boundaries: boundaries}, err
 	}
-	err = s.log.Salvage(ctx, directory, newAppender)
+	err = s.log.Salvage(ctx, directory, 0, newAppender)
 	// A recovery by the first release records no boundary, so nothing shows where its lost entries begin.
 	if errors.Is(err, ErrHistoryMismatch) && s.ClusterVersion() < version.V2 {
 		return s.dropFormerLog(directory, err)
@@ -48,7 +48,9 @@ func (s *Store) salvageFilteredLog(ctx context.Context, directory string) error 
 		}
 		return writer, err
 	}
-	err := s.log.Salvage(ctx, directory, newAppender)
+	// A log that ends before a forced recovery may hold writes which that recovery lost.
+	term := s.Position().Term
+	err := s.log.Salvage(ctx, directory, term-min(term, record.MinForcedTermSkip-1), newAppender)
 	if errors.Is(err, ErrHistoryMismatch) {
 		return s.dropFormerLog(directory, err)
 	}

@@ -92,6 +92,21 @@ func TestLeafSalvageDropsALogWithOtherPrefixes(t *testing.T) {
 	requireLeafEntries(t, leaf, nil)
 }
 
+func TestLeafSalvageDropsALogThatEndsBeforeAForcedRecovery(t *testing.T) {
+	const forcedTerm = 1 + record.MinForcedTermSkip
+	for _, lastTerm := range []uint64{1, forcedTerm} {
+		former, leaf := newLeaf(t, leafEntrySpan, eventFilter), newLeaf(t, 30, eventFilter)
+		require.NoError(t, leaf.Commit([]wal.Entry{{Index: 30 + leafEntrySpan, Term: forcedTerm}}))
+		entries := newLeafEntries()
+		entries[len(entries)-1].Term = lastTerm
+		require.NoError(t, former.Commit(entries))
+		require.NoError(t, former.Close())
+		copyFormerLog(t, former, leaf)
+		require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
+		require.Equal(t, lastTerm == forcedTerm, len(listEntries(t, leaf)) > 1)
+	}
+}
+
 func TestDamagedHistorySegmentOfALeafKeepsItsLaterEntries(t *testing.T) {
 	entries, leaf := newLeafEntries(), newLeaf(t, 30, eventFilter)
 	require.NoError(t, leaf.CopyHistory(leafEntrySpan, false, entries))

@@ -18,19 +18,19 @@ const salvageReadBytes = 64 << 10
 const EarlierLogName = "earlier"
 
 // Salvage copies the intact committed entries of the damaged log in directory to the ranges that l lacks.
-// A sparse log gets them only if both logs have recorded the same filter.
+// A sparse log gets them only if both logs have recorded the same filter, and the damaged one reaches minTerm.
 // It deletes each segment whose entries it has copied, so it needs little space, and a later call resumes.
 // It keeps each segment with an entry above the base of l, which l may have yet to receive.
-func (l *Log) Salvage(ctx context.Context, directory string, newAppender NewAppenderFunc) error {
+func (l *Log) Salvage(ctx context.Context, directory string, minTerm uint64, newAppender NewAppenderFunc) error {
 	source, sequences, err := l.openFormerLog(ctx, directory)
 	if err != nil {
 		return err
 	}
-	err = l.Salvage(ctx, l.options.FS.PathJoin(directory, EarlierLogName), newAppender)
+	err = l.Salvage(ctx, l.options.FS.PathJoin(directory, EarlierLogName), minTerm, newAppender)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	if l.options.Sparse && !source.hasHistoryFilter(l.getHistory().filter) {
+	if l.options.Sparse && (!source.hasHistoryFilter(l.getHistory().filter) || source.findLastTerm(sequences) < minTerm) {
 		return nil
 	}
 	baseIndex, _ := l.Base()

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -88,6 +89,26 @@ func (l *Log) findPrecedingIndex(s *segment, index uint64) (precedingIndex uint6
 func (l *Log) hasHistoryFilter(filter []byte) bool {
 	loaded, err := l.readHistoryManifest()
 	return err == nil && len(filter) > 0 && bytes.Equal(loaded.filter, filter)
+}
+
+// findLastTerm returns the term of the last intact entry in the live segments of the former log l, or of its base.
+func (l *Log) findLastTerm(sequences []uint64) uint64 {
+	start, _ := l.readManifest() // without it, only the entries count
+	for _, sequence := range slices.Backward(sequences) {
+		s := l.newSegment(sequence, 0)
+		if !l.hasLiveName(s) || sequence < start.FirstSequence {
+			continue
+		}
+		data, _ := l.readDamagedSegment(s) // checksums decide
+		var lastTerm uint64
+		for _, entry := range l.newSparseScan(0).scanSegment(s, data) {
+			lastTerm = entry.Term
+		}
+		if lastTerm > 0 {
+			return lastTerm
+		}
+	}
+	return start.BaseTerm
 }
 
 // salvageSparseSegments is salvageDenseSegments for a sparse log.

@@ -7,7 +7,7 @@ import (
 // A forced election skips at least minTermSkip terms, and up to termSkipRange more at random. Its voters may have
 // forgotten terms, and only a term that no other history has used lets term and index identify an entry.
 const (
-	minTermSkip   = 1_000_000
+	minTermSkip   = record.MinForcedTermSkip
 	termSkipRange = 1_000_000_000
 )
 
