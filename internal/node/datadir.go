@@ -29,6 +29,7 @@ import (
 //	join-index  where the log of a follower or leaf first began
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	token-*     which volume the node last used there
+//	former-*    the token before a change of volumes, until the node is ready
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/

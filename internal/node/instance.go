@@ -177,6 +177,11 @@ func (i *instance) openStorage() (err error) {
 	if err := i.pinDirectories(); err != nil {
 		return err
 	}
+	if isVoter {
+		if err := i.directory.markOutdatedVoterLost(i.logger); err != nil {
+			return err
+		}
+	}
 	// A volume that was mounted during the opening is not the one that was opened.
 	return i.directory.recordVolumes(slices.Equal(mountPoints, i.directory.listMountPoints()))
 }
@@ -438,6 +443,9 @@ func (i *instance) supervise(ctx context.Context) error {
 			wasReady = true
 			i.logger.Info("ready", "log_index", i.store.Position().LogIndex)
 			i.recordJoinIndex()
+			if err := i.directory.removeFormerTokens(); err != nil {
+				return storageError{err}
+			}
 			if i.directory.isRepairing() {
 				repairFailed = i.finishRepair()
 			} else {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -15,10 +16,15 @@ const movingSuffix = ".moving"
 
 const lostAndFoundName = "lost+found"
 
+// isVolumeMetadata reports whether a file called name is a label, or a dot file or quota file, as a new disk may have.
+func isVolumeMetadata(name string) bool {
+	return isVolumeLabel(name) || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.")
+}
+
 // isUnmovedName reports whether name is an entry of a mount that is no part of the replica.
 func isUnmovedName(name string) bool {
 	return name == damagedName || name == discardedName || name == unrecognizedName || name == lostAndFoundName ||
-		isVolumeLabel(name)
+		isVolumeMetadata(name)
 }
 
 func (d *DataDirectory) listMountablePaths() []string {
@@ -35,16 +41,16 @@ func (d *DataDirectory) hasOnlyEmptyMounts() bool {
 	return err == nil && !hasFiles && len(d.listMountPoints()) > 0
 }
 
-// hasFiles reports whether path is a file or has one below it, except volume labels and in lost+found.
+// hasFiles reports whether path is a file or has one below it, except volume metadata and in lost+found.
 func (d *DataDirectory) hasFiles(path string) (bool, error) {
+	if d.fs.PathBase(path) == lostAndFoundName {
+		return false, nil
+	}
 	if info, err := d.fs.Stat(path); err != nil || !info.IsDir() {
-		return err == nil, err
+		return err == nil && !isVolumeMetadata(d.fs.PathBase(path)), err
 	}
 	names, err := d.fs.List(path)
 	for _, name := range names {
-		if name == lostAndFoundName || isVolumeLabel(name) {
-			continue
-		}
 		if hasFiles, err := d.hasFiles(d.fs.PathJoin(path, name)); hasFiles || err != nil {
 			return hasFiles, err
 		}

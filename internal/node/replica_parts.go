@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -50,7 +49,7 @@ func (d *DataDirectory) isPartEmpty(path string) (bool, error) {
 	if errors.Is(err, os.ErrNotExist) {
 		return true, nil
 	}
-	isReplicaFile := func(name string) bool { return !isUnmovedName(name) && !strings.HasPrefix(name, ".") }
+	isReplicaFile := func(name string) bool { return !isUnmovedName(name) }
 	return !slices.ContainsFunc(names, isReplicaFile), err
 }
 

@@ -53,7 +53,8 @@ func (d *DataDirectory) linkEntries(source, target string) error {
 	}
 	for _, name := range names {
 		sourcePath, targetPath := d.fs.PathJoin(source, name), d.fs.PathJoin(target, name)
-		if name == unrecognizedName || name == lostAndFoundName || disk.IsMountPoint(d.fs, sourcePath) {
+		isNeverDeleted := isUnmovedName(name) && name != damagedName && name != discardedName
+		if isNeverDeleted && disk.IsMountPoint(d.fs, source) || disk.IsMountPoint(d.fs, sourcePath) {
 			continue
 		}
 		info, err := d.fs.Stat(sourcePath)

@@ -29,6 +29,7 @@ type volumeStatus struct {
 	isMounted, isRecorded             bool
 	hasOwnLabel, hasLabel, hasDamaged bool
 	volumeTokens, recordedTokens      tokenFiles
+	formerTokens                      tokenFiles
 }
 
 func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
@@ -56,6 +57,7 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 			return status, err
 		}
 		status.recordedTokens = findTokenFiles(d.path, tokenRecordPrefix+name+"-", recordNames)
+		status.formerTokens = findTokenFiles(d.path, formerTokenPrefix+name+"-", recordNames)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TemporarySuffix) })
 	status.hasOwnLabel, status.hasLabel = slices.Contains(names, label), slices.ContainsFunc(names, isVolumeLabel)
@@ -94,19 +96,13 @@ func (d *DataDirectory) checkVolumes() error {
 	return nil
 }
 
-// hasVolumeData is hasFiles for a mount point, except for nested mounts, and for the dot files and quota files
-// that a new disk may have.
+// hasVolumeData is hasFiles for a mount point, except for nested mounts.
 func (d *DataDirectory) hasVolumeData(mountPoint string) (bool, error) {
 	names, err := d.fs.List(mountPoint)
 	for _, name := range names {
 		path := d.fs.PathJoin(mountPoint, name)
-		if name == lostAndFoundName || isVolumeLabel(name) || disk.IsMountPoint(d.fs, path) {
+		if disk.IsMountPoint(d.fs, path) {
 			continue
-		}
-		if strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.") {
-			if info, err := d.fs.Stat(path); err == nil && !info.IsDir() {
-				continue
-			}
 		}
 		if hasFiles, err := d.hasFiles(path); hasFiles || err != nil {
 			return hasFiles, err
@@ -135,10 +131,9 @@ func (d *DataDirectory) recordVolume(path string, isReplicaOpen bool) error {
 		return nil
 	case !status.hasLatestToken():
 		// A repair that begins on this volume must not own the previous one, even if a full disk prevents the renewal.
-		if err := d.removeTokens(status.recordedTokens); err != nil {
+		if err := d.retireTokens(&status); err != nil {
 			return err
 		}
-		status.recordedTokens.tokens = nil
 		// A token would let the repair discard a volume that returned with its own files, even if those open.
 		isReplicaOpen = isReplicaOpen && (status.hasDamaged || !d.isRepairing())
 	}
