@@ -23,7 +23,7 @@ func (i *instance) startBackfill() {
 	i.loadJoinIndex()
 	i.store.EnableBackfill(i.config.Role == membership.RoleVoter)
 	// Until a repair ends, the node neither copies nor denies what it may find in its damaged log.
-	i.isSalvagePending.Store(i.config.Role.IsFullReplica() && i.directory.isRepairing())
+	i.isSalvagePending.Store(i.directory.isRepairing())
 	isCurrent := func() bool { return i.isCurrent() && !i.isSalvagePending.Load() }
 	isServing := func() bool { return i.isVerified() && !i.isSalvagePending.Load() }
 	config := backfill.Config{
