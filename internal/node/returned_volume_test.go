@@ -59,7 +59,6 @@ func (c volumeCluster) startVoters() {
 func (c volumeCluster) createKey(key string) {
 	c.startVoters()
 	c.mustExecute(c.waitForLeader(c.voters), makeCreate(key, ""))
-	c.waitForStatus(c.voters, func(status Status) bool { return status.IsReady })
 	c.stopVoters()
 }
 
@@ -112,13 +111,13 @@ func TestVotersWithEarlierVolumesAreLost(t *testing.T) {
 		cluster.createKey("third")
 
 		cluster.startVoters() // one rolled-back volume needs no operator
-		c.waitForStatus(c.voters, func(status Status) bool { return status.IsReady })
+		c.waitForLeader(c.voters)
 		rolledBack := c.voters[0]
 		require.NoError(t, rolledBack.stop())
 		require.NoError(t, cluster.unmounted[rolledBack].Remove("/earlier/trust"))
 		cluster.swapVolumes(c.voters[:1], "/latest", "/earlier")
 		c.start(rolledBack)
-		c.waitForStatus(c.voters, func(status Status) bool { return status.IsReady })
+		c.waitForLeader(c.voters)
 		require.Contains(t, c.readModIndexes(rolledBack), "second")
 	})
 }
