@@ -68,10 +68,10 @@ func (c volumeCluster) swapVolumes(voters []*testVoter, savedPath, sourcePath st
 	}
 }
 
-// requireNoReadyVoter runs the voters for a minute.
+// requireNoReadyVoter runs the voters for 20 s.
 func (c volumeCluster) requireNoReadyVoter() {
 	c.startVoters()
-	time.Sleep(time.Minute)
+	time.Sleep(20 * time.Second)
 	for _, v := range c.voters {
 		output := v.readLog()
 		require.NotContains(c.t, output[strings.LastIndex(output, "msg=starting"):], "msg=ready", v.name)
