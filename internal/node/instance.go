@@ -178,7 +178,7 @@ func (i *instance) openStorage() (err error) {
 		return err
 	}
 	if isVoter {
-		if err := i.directory.markOutdatedVoterLost(i.logger); err != nil {
+		if err := i.directory.updateTrustForVolumes(i.logger); err != nil {
 			return err
 		}
 	}

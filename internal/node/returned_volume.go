@@ -3,27 +3,63 @@ package node
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
-// markOutdatedVoterLost writes a loss record if a volume is from before the voter's last start, so it may lack
-// acknowledged writes. It must precede the renewal of the tokens.
-func (d *DataDirectory) markOutdatedVoterLost(logger *slog.Logger) error {
+// outdatedLogRecord is the content of a loss record whose only cause is an outdated log volume.
+// Any content but that of a founding voter reads as core.TrustLost.
+const outdatedLogRecord = "lost: outdated log volume\n"
+
+// updateTrustForVolumes writes a loss record if the volume with a voter's log is from before its last start, so it
+// may lack acknowledged writes. It must follow the opening of the replica, and precede the renewal of the tokens.
+func (d *DataDirectory) updateTrustForVolumes(logger *slog.Logger) error {
 	for _, path := range d.listMountPoints() {
 		status, err := d.readVolumeStatus(path)
-		if err != nil {
+		switch {
+		case err != nil:
 			return err
-		}
-		if status.isOutdated() {
+		case path == d.GetStatePath(): // the log replays onto an outdated state, or does not open with it
+		case status.isOutdated():
 			logger.Warn("the volume is older than the one that this voter last used, so the voter counts as lost; "+
 				"if a newer volume exists, stop the node and mount that one", "path", path)
-			return d.getTrustRecord().WriteTrustRecord(core.TrustLost)
+			return d.recordOutdatedVolume(path)
+		case path == d.GetLogPath() && status.hasFormerToken():
+			return d.removeOutdatedLogRecord()
 		}
 	}
 	return nil
+}
+
+func (d *DataDirectory) recordOutdatedVolume(path string) error {
+	record := d.getTrustRecord()
+	trust, err := record.ReadTrustRecord()
+	if err != nil || trust == core.TrustLost {
+		return err
+	}
+	if trust != core.TrustUnverified || path != d.GetLogPath() { // a record on the volume leaves with it
+		return record.WriteTrustRecord(core.TrustLost)
+	}
+	if err := d.RaiseFormatVersion(); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(d.fs, record.Path, []byte(outdatedLogRecord))
+}
+
+// removeOutdatedLogRecord needs the log that the voter used before that record. It has acknowledged nothing since.
+func (d *DataDirectory) removeOutdatedLogRecord() error {
+	record := d.getTrustRecord()
+	content, err := disk.ReadFile(d.fs, record.Path)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	if err != nil || string(content) != outdatedLogRecord {
+		return err
+	}
+	return record.WriteTrustRecord(core.TrustUnverified)
 }
 
 // undoRepair moves a voter's other part back from damagedName, if the repair began on a substitute for its only

@@ -96,8 +96,14 @@ func TestVotersRecoverFromAStartOnEmptyMounts(t *testing.T) {
 }
 
 func TestVotersWithEarlierVolumesAreLost(t *testing.T) {
+	for _, partName := range []string{logName, ""} {
+		t.Run(replicaName+" "+partName, func(t *testing.T) { checkEarlierVolumes(t, partName) })
+	}
+}
+
+func checkEarlierVolumes(t *testing.T, partName string) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		cluster := newVolumeCluster(t, c, "")
+		cluster := newVolumeCluster(t, c, partName)
 		cluster.createKey("first")
 		for _, v := range c.voters {
 			_, err := vfs.Clone(v.dataFS, cluster.unmounted[v], cluster.paths[v], "/earlier")
@@ -106,6 +112,7 @@ func TestVotersWithEarlierVolumesAreLost(t *testing.T) {
 		cluster.createKey("second")
 		cluster.swapVolumes(c.voters, "/latest", "/earlier")
 		cluster.requireNoReadyVoter()
+		cluster.requireNoReadyVoter() // with renewed tokens
 
 		cluster.swapVolumes(c.voters, "/earlier", "/latest")
 		cluster.createKey("third")
@@ -114,7 +121,7 @@ func TestVotersWithEarlierVolumesAreLost(t *testing.T) {
 		c.waitForLeader(c.voters)
 		rolledBack := c.voters[0]
 		require.NoError(t, rolledBack.stop())
-		require.NoError(t, cluster.unmounted[rolledBack].Remove("/earlier/trust"))
+		require.NoError(t, cluster.unmounted[rolledBack].RemoveAll("/earlier/trust"))
 		cluster.swapVolumes(c.voters[:1], "/latest", "/earlier")
 		c.start(rolledBack)
 		c.waitForLeader(c.voters)

@@ -48,9 +48,9 @@ func (s *volumeStatus) isOutdated() bool {
 	return hasRecord && len(s.volumeTokens.tokens) > 0 && !s.hasLatestToken() && !s.hasFormerToken()
 }
 
-// retireTokens removes the recorded tokens. They become former ones, unless they are those of a repair's volume.
+// retireTokens removes the recorded tokens. They become former ones, unless they are those of a substitute.
 func (d *DataDirectory) retireTokens(status *volumeStatus) error {
-	if !d.isRepairing() {
+	if len(status.formerTokens.tokens) == 0 && !d.isRepairing() {
 		for _, token := range status.recordedTokens.tokens {
 			err := disk.ReplaceFile(d.fs, d.join(status.formerTokens.prefix+token), nil)
 			if err != nil && !disk.IsFull(err) {
@@ -81,6 +81,9 @@ func (d *DataDirectory) renewToken(status *volumeStatus) error {
 		if err := disk.ReplaceFile(d.fs, d.fs.PathJoin(files.directory, files.prefix+token), nil); err != nil {
 			return err
 		}
+	}
+	if status.hasFormerToken() { // the volume has returned
+		return d.removeTokens(status.recordedTokens, status.formerTokens, status.volumeTokens)
 	}
 	return d.removeTokens(status.recordedTokens, status.volumeTokens)
 }
