@@ -89,7 +89,9 @@ func (l *Log) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func
 	newAppender := func(uint64, uint64, bool) (HistoryAppender, error) { return visitor, nil }
 	compareBases := func(first, second historySegment) int { return cmp.Compare(first.base.index, second.base.index) }
 	for _, listed := range slices.SortedFunc(slices.Values(current.unreadable), compareBases) {
-		gap := Range{AfterIndex: max(visitor.lastIndex, listed.base.index), ThroughIndex: min(throughIndex, listed.last.index)}
+		gap := Range{
+			AfterIndex: max(visitor.lastIndex, listed.base.index), ThroughIndex: min(throughIndex, listed.last.index),
+		}
 		if gap.AfterIndex < gap.ThroughIndex && visitor.err == nil {
 			_ = l.copyUnreadable(listed, gap, newAppender) // it reports the damage, which CheckReadable reports too
 		}
