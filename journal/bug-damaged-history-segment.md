@@ -10,7 +10,6 @@ and also reads past a bad sector. An export of events finishes it before it skip
 
 **Cost.** The node reads the segment into memory, and writes it again. On a full disk it counts as incomplete until there is space, or the file is deleted.
 
-**Limits.** An entry of a restore holds about 1 MB of events and covers many indexes. The entry after a damaged one is dropped too, because only the damaged one shows where its range begins.
-A leaf keeps only the entries before the damage.
+A [later fix](bug-repair-of-leaf-log.md) keeps the entries after the damage on a leaf, and the entry after a damaged entry of a restore.
 
 **Tests.** `TestDamagedHistorySegmentKeepsItsIntactEntries` and `TestSalvageKeepsOnlyIntactCommittedEntries` in `store`.

@@ -9,6 +9,7 @@ so the passes copied them until the disk was full, and never reached the deletes
 **Fix.** The window is shortened to the end of the last pass before the first begins, and is emptied if maintenance fails on a full disk.
 With two file systems, a pass may end within a segment, and no pass that may copy much begins while the state's disk lacks its working space.
 
-**Cost.** Old log indexes become unreadable at the start of a release instead of during it. While the live values do not fit, the log is not released, so it can exceed its retention.
+**Cost.** Old log indexes become unreadable at the start of a release instead of during it. While the live values do not fit, the log is not released, so it can exceed its retention
+and fill its volume (`full_state_disk`). Releasing it would delete the only copy of those values.
 
 **Test.** `TestDeletesFreeAStateDiskThatCannotHoldTheValuesOfTheLog`. Both cases were also run on real mounts of 64 and 256 MiB, where puts now resume after the deletes.

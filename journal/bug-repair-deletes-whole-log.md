@@ -15,7 +15,7 @@ A recovery by the first release records no term boundary. At version 1, a log th
 **Cost.** A repaired follower reads its old log once. Freeing space takes 50 ms for each segment, or a second during the salvage.
 
 **Limits.** If such a lost history ends before the snapshot, the node keeps it until a backfill contradicts it, as [an undamaged node does](bug-lost-history-at-version-1.md).
-A leaf still deletes its damaged log. Its entries skip indexes, so a missing one cannot be told from a skip, and its prefixes may have changed. No voter or backup copies from a leaf.
+A [later fix](bug-repair-of-leaf-log.md) covers leaves.
 
 **Tests.** `TestSalvageAtVersion1KeepsALogUnlessItContradictsTheSnapshot` in `store`; `TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog` and
 `TestLongFullDiskCostsOnlyTheOldestSegmentsOfTheDamagedLog` in `node`; `TestStoppedNodeGivesTheIntactEventsOfItsDamagedLog` in `cmd/peerlog`, which repairs a follower.
