@@ -17,7 +17,7 @@ On any other volume, the node first deletes the recorded token, which needs no f
 **Limits.** With more than one volume, and on other roles, the files are kept, but the operator must move them back (`start_on_empty_mount`). A move on a volume is not atomic,
 so its undo would need a record of its own. That was not tried.
 
-An unlabeled volume that the first release began to use looks like a wrong one, so the node waits (`new_volume_in_rollback`). That release leaves no sign of its run.
+An unlabeled volume that the first release began to use looks like a wrong one, so the node waits (`new_volume_in_rollback`).
 Opening the volume on trial would accept another node's replica.
 
 **Tests.** `TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume`, `TestVolumeKeepsItsTokenAfterAPowerLossInARenewal`, `TestVotersRecoverFromAStartOnEmptyMounts`,
