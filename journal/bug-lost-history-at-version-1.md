@@ -10,7 +10,10 @@ which was run with released voters, a follower, a leaf and a relay.
 
 A recovery that the first release leads logs no boundary and can repeat terms. [A hash of the omitted values](bug-snapshot-keeps-lost-values.md) covers that.
 
-**Cost.** One more entry for each recovery election at version 1.
+That hash misses a lost value that was overwritten. So the receiver of a snapshot also looks for each unexpired request ID of its own, because no leader drops a string early,
+and version 1 stores every ID as one. A missing ID counts as a mismatch of values. That covers a voter or follower that returns within 24 hours of a lost write with an ID, such as any write of the CLI.
+
+**Cost.** One more entry for each recovery election at version 1. The receiver of a snapshot scans its expiry keys once.
 
 **Not fixed.** After a recovery by the first release, that node does not always exit, and its older log then keeps the lost changes (`lost_history_of_first_release`).
 Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events.
@@ -22,6 +25,7 @@ No rule can decide every such case. Take two runs in which a voter applies `put 
 
 Once the other voters lack those entries and the request IDs have expired, their keys, versions, indexes and terms are the same in both runs. So is the disk of the stopped voter.
 It must drop its log in the first run. It must keep it in the second, where the others may have lost their logs in snapshots of the first release.
-A comparison of request IDs could reveal some cases until they expire. It was not built, because it misses a longer absence and every write without an ID.
+That leaves a longer absence, a write without an ID, and a leaf, which holds no request IDs.
 
-**Test.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.
+**Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.
+`TestSnapshotRevealsALostWriteByItsRequestID` and `TestSnapshotMayLackTheRequestIDsThatExpire` in `internal/state/kv`.

@@ -17,8 +17,9 @@ Skipping terms in every recovery election was rejected, because it changes each 
 A follower's catch-up went from 8.0 to 9.3 s with a warm page cache and from 4.7 to 12.1 s with a cold one, and a voter's from 9.3 to 12.5 s. A snapshot from an upstream of the first release has every value.
 The hash does not say which end is wrong. A receiver therefore exits only after [current upstreams confirm the conflict](bug-snapshot-of-lost-history.md).
 
-**Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values and does not exit.
-Its older log keeps the lost changes (`lost_history_of_first_release`). In the first case the cluster holds nothing that tells it from a healthy node.
+**Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values.
+It does not exit, unless a [request ID](bug-lost-history-at-version-1.md) reveals the loss.
+Its older log then keeps the lost changes (`lost_history_of_first_release`). In the first case the cluster holds nothing that tells it from a healthy node.
 
 **Tests.** `TestSnapshotRevealsALostHistoryWithRepeatedTerms`, `TestLeafAsksAnOlderUpstreamForEveryValue` and
 `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.

@@ -6,10 +6,23 @@ Control: this release makes the recovery.
 import os
 import shutil
 import signal
+import struct
+import subprocess
 import time
 from pathlib import Path
 
 from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters
+
+
+def put_without_request_id(cluster: Cluster, key: bytes, value: bytes) -> None:
+    """Uses gRPC, because the CLI's request ID would reveal the loss, and the first release has no JSON gateway."""
+    message = bytes([0x0A, len(key)]) + key + bytes([0x12, len(value)]) + value  # a PutRequest
+    command = ["curl", "-sS", "--noproxy", "*", "--http2-prior-knowledge", "--max-time", "20", "-D", "-", "-o", "/dev/null",
+               "-H", "content-type: application/grpc", "--data-binary", "@-",
+               f"http://127.0.0.1:{cluster.get_etcd_port('voter-1')}/etcdserverpb.KV/Put"]
+    headers = subprocess.check_output(command, input=struct.pack(">BI", 0, len(message)) + message)
+    if b"grpc-status: 0" not in headers:
+        raise RuntimeError(f"the put of {key!r} gave {headers!r}")
 
 
 def run_case(is_control: bool) -> Outcome:
@@ -26,7 +39,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_node("voter-2", *flags)
     cluster.require_cli("wait", "--timeout", "30s")
     cluster.stop_node("voter-3")
-    cluster.put_key("job/42/owner", "truck-7")
+    put_without_request_id(cluster, b"job/42/owner", b"truck-7")
     time.sleep(1)  # voter-1 stores its commit index.
 
     # Both voters with that write lose power, and voter-2 returns with its old disk.

@@ -53,8 +53,8 @@ const (
 	tagAttachment  = 'a'
 	tagSession     = 's'
 	tagOutcomes    = 'o'
-	tagNamed       = 'r'
-	tagExpiry      = 'x'
+	tagNamed       = record.NamedRequestTag
+	tagExpiry      = record.ExpiryTag
 	tagCount       = 'n'
 	tagHorizon     = 'h'
 	tagForgotten   = 'f'

@@ -183,6 +183,9 @@ func (i *Import) Add(data []byte) error {
 }
 
 func (i *Import) writeChunk(next *chunk) error {
+	if err := i.checkHeldRequestIDs(next); err != nil {
+		return err
+	}
 	if slices.ContainsFunc(next.changes, func(change datafile.Change) bool { return isValueOmitted(&change) }) {
 		if err := i.loadOmittedValues(next.changes); err != nil {
 			return err

@@ -38,8 +38,8 @@ const (
 // ErrInvalidSnapshot is wrapped by the errors for a damaged or misplaced chunk or cursor.
 var ErrInvalidSnapshot = errors.New("invalid snapshot")
 
-// ErrHeldValuesDiffer is wrapped by the error for a chunk that omits a value which the receiver does not hold.
-// The two stores then have different histories.
+// ErrHeldValuesDiffer is wrapped by the error for a chunk that omits a value which the receiver does not hold,
+// or that lacks one of the receiver's request IDs. The two stores then have different histories.
 var ErrHeldValuesDiffer = errors.New("the snapshot contradicts the values of this store")
 
 // ErrSnapshotTermBehind is wrapped by the error for a chunk whose term is below that of the receiver's position.
