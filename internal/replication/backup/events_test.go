@@ -379,7 +379,9 @@ func TestBackupWithAGapDoesNotReplaceTheSurvivorsEvents(t *testing.T) {
 		_, file, err := network.download(t, 1, "voter")
 		require.NoError(t, err)
 
-		err = openMemoryReplica(t).CopyWithOlderEvents(t.Context(), survivor, network.clusterID, bytes.NewReader(file))
-		require.ErrorContains(t, err, "log indexes 2 to 21, and the backup lacks some")
+		copied := openMemoryReplica(t)
+		require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, network.clusterID, bytes.NewReader(file)))
+		require.Len(t, listEvents(t, survivor), 20)
+		require.Equal(t, listEvents(t, survivor), listEvents(t, copied))
 	})
 }

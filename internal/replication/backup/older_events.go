@@ -16,7 +16,8 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-// CopyWithOlderEvents is CopyFrom, but takes the events through the index of a backup from that file.
+// CopyWithOlderEvents is CopyFrom, but takes the events through the index of a backup from that file,
+// and from source only where the file has a gap.
 // A follower lacks the events from before it joined. The backup must be of clusterID, which is
 // source's cluster, or the one that this cluster was restored from.
 func (r *Replica) CopyWithOlderEvents(
@@ -37,16 +38,23 @@ func (r *Replica) CopyWithOlderEvents(
 		return fmt.Errorf("the backup is of cluster %s, and the node's cluster %s was not restored from it",
 			file.summary.ClusterID, clusterID)
 	}
+	held, err := source.SummarizeEvents(ctx)
+	if err != nil {
+		return err
+	}
+	merge := func(events entryProducer) entryProducer {
+		return source.mergeEvents(ctx, held.Ranges, events, end.LogIndex)
+	}
 	err = source.checkHistoryIncludes(end)
 	switch {
 	case err != nil:
 	case end.RaftIndex > position.RaftIndex: // source has not applied that far, so the state comes from the backup too
 		if _, err = input.Seek(0, io.SeekStart); err == nil {
-			_, err = r.LoadFile(ctx, input)
+			_, err = r.loadFileWith(ctx, input, merge)
 		}
 	default:
 		err = r.copySnapshotAndEvents(ctx, source, func(add func(wal.Entry) error) error {
-			if err := file.readEvents(add); err != nil {
+			if err := merge(file.readEvents)(add); err != nil {
 				return err
 			}
 			return source.exportEvents(ctx, end.RaftIndex, position, add)
@@ -55,9 +63,8 @@ func (r *Replica) CopyWithOlderEvents(
 	if err != nil {
 		return err
 	}
-	held, heldErr := source.SummarizeEvents(ctx)
-	copied, copiedErr := r.SummarizeEvents(ctx)
-	if err := errors.Join(heldErr, copiedErr); err != nil {
+	copied, err := r.SummarizeEvents(ctx)
+	if err != nil {
 		return err
 	}
 	for _, needed := range held.Ranges {

@@ -50,6 +50,33 @@ func TestSurvivorGetsItsGapFromABackupThatItHasNotApplied(t *testing.T) {
 	require.Equal(t, expected, listEvents(t, copied))
 }
 
+func TestSurvivorAndBackupFillEachOthersGaps(t *testing.T) {
+	complete := openMemoryReplica(t)
+	expected := appendEvents(t, complete, 3, nil)
+	late := joinBySnapshot(t, complete)
+	expected = append(expected, appendEvents(t, complete, 2, nil)...)
+	gapStart := complete.Store.Position()
+	expected = append(expected, appendEvents(t, complete, 4, nil)...)
+	partial := joinBySnapshot(t, complete)
+	require.NoError(t, partial.writeHistory(t.Context(), 0, false, func(add func(wal.Entry) error) error {
+		entries, err := complete.Log.Read(1, gapStart.RaftIndex, logReadBytes)
+		for _, entry := range entries {
+			require.NoError(t, add(entry))
+		}
+		return err
+	}))
+	expected = append(expected, appendEvents(t, complete, 2, nil)...)
+	for _, replica := range []*Replica{late, partial} {
+		require.NoError(t, replica.copyLogTail(complete))
+	}
+
+	for survivor, other := range map[*Replica]*Replica{late: partial, partial: late} {
+		copied := openMemoryReplica(t)
+		require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, saveReplica(t, other)))
+		require.Equal(t, expected, listEvents(t, copied))
+	}
+}
+
 func TestMissingEventsMustBeCoveredFromTheFirstIndex(t *testing.T) {
 	for _, isRestored := range []bool{false, true} {
 		missing := MissingEvents{LastIndex: 12, isRestored: isRestored}

@@ -75,6 +75,13 @@ func (r *Replica) Close() error { return errors.Join(r.Store.Close(), r.Log.Clos
 
 // LoadFile fills the empty replica from a backup file. After an error the caller must discard the replica.
 func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error) {
+	return r.loadFileWith(ctx, input, func(events entryProducer) entryProducer { return events })
+}
+
+// loadFileWith is LoadFile with the history that extend makes of the file's events.
+func (r *Replica) loadFileWith(
+	ctx context.Context, input io.Reader, extend func(entryProducer) entryProducer,
+) (Summary, error) {
 	file := newFileReader(input)
 	err := r.installSnapshot(func(addChunk func([]byte) error) error {
 		return file.readChunks(func(chunk []byte) error {
@@ -85,7 +92,7 @@ func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error
 		})
 	})
 	if err == nil && file.hasEvents {
-		err = r.writeHistory(ctx, 0, true, file.readEvents)
+		err = r.writeHistory(ctx, 0, true, extend(file.readEvents))
 	}
 	if errors.Is(err, store.ErrHistoryMismatch) {
 		err = fmt.Errorf("%w: %w", ErrInvalid, err)
