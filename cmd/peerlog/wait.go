@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -182,8 +183,12 @@ func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, lo
 	if status.Backfill != nil && !status.Backfill.IsComplete { // a node of protocol version 1 has no backfill
 		return errors.New(cmp.Or(status.FormatNote(), "it is checking its log for gaps"))
 	}
-	if !member.Learner {
+	if !member.Role.IsFullReplica() {
 		return nil
+	}
+	if !member.Learner { // a lease's grant or revocation may raise no log index
+		_, err := in.client.GetStatus(rpc.WithReadBarrier(ctx), member.Key)
+		return err
 	}
 	list, err := in.client.ListMembers(ctx)
 	if err == nil {

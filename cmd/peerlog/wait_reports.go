@@ -31,7 +31,11 @@ func waitForReports(ctx context.Context, members []client.Member, collect func(c
 		}
 	}
 	isOutdated := func(n *fleet.Node) bool { return isReporting[n.Key] && n.Health != fleet.HealthOK }
-	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
+	timeout := reportTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline { // the caller needs the rest for its last check
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	for len(isReporting) > 0 {
 		view, err := collect(ctx)

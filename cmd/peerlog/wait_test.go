@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -82,5 +83,32 @@ func TestWaitRechecksFollowersButNotLeaves(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, []client.Role{client.RoleFollower, client.RoleFollower}, checkedRoles)
+	})
+}
+
+func TestWaitDoesNotTrustTheLogIndexOfACutOffFollower(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
+	follower := c.cluster.FindByName("follower-1")
+	c.run(0, "wait", follower.Name)
+	config, err := client.LoadConfig(c.configPath)
+	require.NoError(t, err)
+	in := &invocation{config: config}
+	in.client, err = client.New(config)
+	require.NoError(t, err)
+	defer in.client.Close()
+	require.NoError(t, checkCaughtUp(t.Context(), in, follower.Member, 0, 0))
+
+	c.cluster.Nodes[0].Kill()
+	require.Error(t, checkCaughtUp(t.Context(), in, follower.Member, 0, 0))
+}
+
+func TestWaitForReportsLeavesTimeForTheLastCheck(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		ctx, cancel := context.WithTimeout(t.Context(), reportTimeout/2)
+		defer cancel()
+		waitForReports(ctx, []client.Member{{Role: client.RoleLeaf}}, func(context.Context) (*fleet.View, error) {
+			return &fleet.View{Nodes: []*fleet.Node{{Health: fleet.HealthOffline}}}, nil
+		})
+		require.NoError(t, ctx.Err())
 	})
 }
