@@ -27,6 +27,7 @@ import (
 //	LOCK        held by the running process
 //	owner.json  the format version and whose data this is
 //	join-index  where the log of a follower or leaf first began
+//	voter-logs  what a voter last learned about the logs of the others
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	token-*     which volume the node last used there
 //	former-*    the token before a change of volumes, until the node is ready
