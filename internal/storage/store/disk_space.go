@@ -94,6 +94,8 @@ type diskSpaceState struct {
 	userKeyBytes atomic.Int64 // see estimateKeyBytes
 	// logReserveBytes is the size of a second reserve file, which a log on its own file system has.
 	logReserveBytes atomic.Int64
+	// importBytes estimates the rest of the snapshot that is being staged on the log's file system.
+	importBytes atomic.Int64
 
 	// The fields below need maintenanceMutex.
 	quotaExpiry, nextReclaimTime time.Time

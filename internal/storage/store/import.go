@@ -104,6 +104,7 @@ func (s *Store) isStagedObsolete() bool {
 }
 
 func (s *Store) discardStaged() error {
+	s.diskSpace.importBytes.Store(0)
 	if s.staged.progress.chunkCount == 0 {
 		return nil
 	}
@@ -168,6 +169,9 @@ func (i *Import) Add(data []byte) error {
 		i.rollBack()
 	case next.progress.chunkCount != i.progress.chunkCount+1:
 		return fmt.Errorf("%w: received chunk %d, expected chunk %d", ErrInvalidSnapshot, next.progress.chunkCount, i.progress.chunkCount+1)
+	}
+	if err == nil {
+		err = i.store.reserveImportSpace(next.progress, len(data))
 	}
 	if err == nil {
 		err = i.writeChunk(&next)
@@ -328,6 +332,7 @@ func (s *Store) finishInstall() error {
 		return err
 	}
 	s.staged = stagedSnapshot{}
+	s.diskSpace.importBytes.Store(0)
 	return s.directory.RemoveManifest(importManifestName)
 }
 

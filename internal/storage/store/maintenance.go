@@ -323,6 +323,10 @@ func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
 	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
 	// With half of the reserve free, as under a hold, space must not count as low.
 	reserve := max(min(space.totalBytes/10, maxFreeReserveBytes), 3*space.WorkingBytes)
+	// The log makes room for a snapshot only if that then fits.
+	if importBytes := s.diskSpace.importBytes.Load(); importBytes <= usable-reserve {
+		usable -= importBytes
+	}
 	// On a disk that others have filled, the log still gets a share of the rest.
 	return min(s.retentionBytes, max(usable-reserve, usable/4)), max(usable-reserve/2, usable/2)
 }
