@@ -69,6 +69,30 @@ func (d fillableDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	return vfs.DiskUsage{TotalBytes: 1 << 30, AvailBytes: 1 << 29}, nil
 }
 
+func TestSnapshotResumesAfterAFullDiskThatNoSampleShows(t *testing.T) {
+	runTestForRoles(t, func(t *testing.T, c *testCluster, node *testNode) {
+		c.useFastDisks()
+		c.start(node)
+		c.preload("truck/0/", 3<<20)
+		var isFailing atomic.Bool
+		node.observeDisk = func(operation errorfs.Op) error {
+			if isFailing.Load() && operation.Kind == errorfs.OpCreate {
+				return syscall.ENOSPC
+			}
+			return nil
+		}
+		node.start()
+		time.Sleep(time.Millisecond)
+		isFailing.Store(true)
+		time.Sleep(time.Minute)
+		status := node.subscriber.GetStatus()
+		require.Equal(t, StateDiskFull, status.State)
+		require.LessOrEqual(t, status.SubscriptionCount, 5, "the attempts must back off")
+		isFailing.Store(false)
+		c.checkConverges(time.Minute, node)
+	})
+}
+
 func TestNodeWithAFullDiskSaysSoAndStopsDownloading(t *testing.T) {
 	runTestForRoles(t, func(t *testing.T, c *testCluster, node *testNode) {
 		c.useFastDisks()

@@ -83,6 +83,8 @@ type receiver struct {
 	// See SubscriberConfig.
 	hasFilledDisk bool
 	checkFullDisk func(context.Context) error
+	// spaceRetryDelay is the last backoff of waitForSnapshotSpace.
+	spaceRetryDelay time.Duration
 
 	server atomic.Pointer[Server] // of the same node, if it is a follower
 	// isRejected means that a voter has refused this node's key since its last subscription.
@@ -149,7 +151,7 @@ func (r *receiver) run(ctx context.Context) error {
 		r.reportError(fmt.Errorf("subscription to %s: %w", s.getKey().ShortString(), end.err))
 		previous = &previousUpstream{key: s.getKey(), cost: int(s.currentCost.Load()), isSilent: end.isUpstreamSilent()}
 		if full, isFull := errors.AsType[diskFullError](end.err); isFull {
-			if err := r.waitForFreeSpace(ctx, full); err != nil {
+			if err := r.waitForSnapshotSpace(ctx, full); err != nil {
 				return err
 			}
 			continue
