@@ -209,7 +209,7 @@ func newUnknownClaimError(step *undo.Step) error {
 			step.ReplacingClaimIndex, step.Key, advice)
 	}
 	return fmt.Errorf("key %q seems to have an ended claim, but its job may have been cancelled or is older "+
-		"than the log; delete the key, or put the value that log index %d claimed; %s",
+		"than the log, or the node reports no writers; delete the key, or put the value that log index %d claimed; %s",
 		step.Key, step.AmbiguousClaimIndex, advice)
 }
 

@@ -142,18 +142,26 @@ func (s *Step) resolveClaim(
 	ctx context.Context, c *client.Client, claim *client.KeyValue, currentIndex uint64, isAmbiguous bool,
 ) error {
 	end, err := findClaimEnd(ctx, c, claim, currentIndex)
+	if err == nil {
+		s.recordClaimEnd(claim, end, isAmbiguous)
+	}
+	return err
+}
+
+// recordClaimEnd completes resolveClaim. end is nil if claim is live.
+func (s *Step) recordClaimEnd(claim *client.KeyValue, end *deletion, isAmbiguous bool) {
 	switch {
-	case err != nil:
-		return err
 	case end == nil:
 		s.liveClaim = claim
+	case end.writer == "" && end.logIndex >= s.firstIndex:
+		// Protocol version 1 reports no writer, so this may be an expiry, and the first selected put its returned job.
+		s.AmbiguousClaimIndex = claim.CreateIndex
 	case !end.isExpiryAfter(s.firstIndex):
 	case isAmbiguous:
 		s.AmbiguousClaimIndex = claim.CreateIndex
 	default:
 		s.Earlier = &client.KeyValue{Key: s.Key, Value: claim.Value, ModIndex: claim.CreateIndex}
 	}
-	return nil
 }
 
 // findClaimEnd returns the delete of claim, or nil if claim is live at currentIndex.

@@ -1,0 +1,9 @@
+# `undo` takes an ordinary transaction for a claim
+
+**Found by** an independent model tester. A transaction deleted `offer/7`, and put its value under `active/7` with a lease. After a wrong put of `offer/7` and the end of that lease,
+`undo` gave `offer/7` the old value instead of deleting it.
+
+**Cause.** A claim has exactly those two events. Only a system key marks it, and no watch shows system keys.
+
+**Not fixed** (`undo_of_moved_key`), and no fix was built. The events could carry a mark, which needs a new protocol field and does not cover the existing log.
+Refusing every such key would end the undo of a put that has superseded a real job.
