@@ -215,3 +215,40 @@ func TestConnectionMemory(t *testing.T) {
 		waitForUse(t, voter, "stream_bytes", isZero)
 	})
 }
+
+func TestStalledObserversDoNotBlockOtherWatches(t *testing.T) {
+	const observerCount, valueBytes = 6, 1_000_000
+	cluster := clustertest.Start(t, devcluster.Options{
+		Voters:        1,
+		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
+	})
+	voter, ctx := cluster.Nodes[0], newContext(t)
+	client := dial(t, voter)
+	lease, err := client.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600})
+	require.NoError(t, err)
+	proclaimValue := func(valueBytes int) {
+		key := fmt.Appendf(nil, "election/%x", lease.ID)
+		_, err := client.Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, valueBytes), Lease: lease.ID})
+		require.NoError(t, err)
+	}
+	proclaimValue(100_000) // uses up what gRPC queues for a stream, so the next response blocks
+	stalled := dialFrames(t, voter.EtcdAddress)
+	for range observerCount {
+		// The name is field 1 of a LeaderRequest, as the key is here.
+		stalled.call("/v3electionpb.Election/Observe", &pb.RangeRequest{Key: []byte("election")}, 0)
+		require.Empty(t, stalled.readHeaders())
+	}
+	proclaimValue(valueBytes)
+	waitForUse(t, voter, "watch_bytes", func(used float64) bool { return used > valueBytes })
+
+	stream, err := client.Watch(newContext(t))
+	require.NoError(t, err)
+	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("route")}}
+	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
+	_, err = stream.Recv()
+	require.NoError(t, err)
+	require.NoError(t, client.put(ctx, "route", valueBytes))
+	response, err := stream.Recv()
+	require.NoError(t, err)
+	require.Len(t, response.Events, 1)
+}
