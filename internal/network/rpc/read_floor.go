@@ -9,7 +9,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// starvedReadWait is the MaxWait of a starved read. A node that applies nothing for 3 s refuses it sooner.
+// starvedReadWait is the MaxWait of a starved read. A node refuses it after 3 s, unless it is applying
+// the entries up to a log index that it has promised to an etcd client.
 const starvedReadWait = time.Minute
 
 // scope is the state that the result of a call reveals.

@@ -187,7 +187,9 @@ func (s *Service) waitUntilCurrent(ctx context.Context, options protocol.ReadOpt
 	if s.isCurrent(options) {
 		return nil
 	}
-	if options.Local && options.MaxStaleness == 0 && options.MaxWait > catchUpTimeout {
+	// Only a promised index justifies a wait beyond the client's retry timeout, because the node raises it on each retry.
+	isPromised := s.GetPromisedIndex() >= max(options.MinIndex, 1)
+	if isPromised && options.Local && options.MaxStaleness == 0 && options.MaxWait > catchUpTimeout {
 		return s.waitWhileApplying(ctx, options)
 	}
 	ctx, cancel := context.WithTimeout(ctx, getReadTimeout(options))

@@ -287,6 +287,30 @@ func TestNativeLocalReadOutlastsALongLagBehindEtcdWrites(t *testing.T) {
 	})
 }
 
+func TestLocalReadOfAReplayingFollowerEndsAfterTheRetryTimeout(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		config := c.clientConfig
+		config.Node, config.NodeOnly, config.RetryTimeout.Duration = follower.name, true, 5*time.Second
+		reader := c.openClient("reader", "B", config)
+		_, err := reader.Get(t.Context(), "app/initial", client.Local())
+		require.NoError(t, err)
+		c.limitConnections(follower.host, slowLinkRate)
+		c.putValues("bulk/", 600)
+		ctx, cancel := context.WithTimeout(t.Context(), 15*time.Second)
+		defer cancel()
+		_, err = reader.Put(ctx, "load", nil)
+		require.NoError(t, err)
+		go func() {
+			for ctx.Err() == nil {
+				_, _ = reader.Put(ctx, "load", nil)
+				time.Sleep(20 * time.Millisecond)
+			}
+		}()
+		_, err = reader.Get(ctx, "app/initial", client.Local())
+		require.ErrorIs(t, err, client.ErrBehind)
+	})
+}
+
 func TestEtcdCallerWithoutTLSSeesTheStatusOfItsLeaf(t *testing.T) {
 	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
 		response, err := pb.NewMaintenanceClient(c.openEtcdConnection(leaf)).Status(t.Context(), &pb.StatusRequest{})
