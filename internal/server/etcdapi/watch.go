@@ -279,6 +279,8 @@ func (w *watchStream) reportCompaction(ended *streamWatch, oldestIndex uint64, r
 		return nil
 	}
 	delete(w.watches, ended.id)
+	// A client resumes at oldestIndex, which on a lagging node can be below the revisions that it has seen.
+	oldestIndex = max(oldestIndex, ended.startIndex)
 	// Revision 0, as in etcd: a client must not take this response for progress.
 	return w.stream.Send(&pb.WatchResponse{
 		Header: w.server.newHeader(0), WatchId: ended.id,

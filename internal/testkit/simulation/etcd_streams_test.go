@@ -99,6 +99,22 @@ func TestLostPrefixEndsOnlyItsEtcdWatch(t *testing.T) {
 	})
 }
 
+func TestLostPrefixReportsNoRevisionBeforeTheWatchStart(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
+		const startRevision = 1000
+		request := &pb.WatchCreateRequest{Key: []byte("app/lost"), StartRevision: startRevision}
+		stream, _ := createEtcdWatch(t, c.openEtcdConnection(leaf), request)
+		narrowed := leaf.member
+		narrowed.Read = []string{"app/kept/"}
+		_, err := c.admin.ChangeMembers(t.Context(), client.MemberChange{Update: []client.Member{narrowed}})
+		require.NoError(t, err)
+		ended, err := stream.Recv()
+		require.NoError(t, err)
+		require.True(t, ended.Canceled)
+		require.EqualValues(t, startRevision, ended.CompactRevision)
+	})
+}
+
 func TestFollowerLeavesTheRequestLimitToTheLeader(t *testing.T) {
 	voter := describeNode("voter-1", membership.RoleVoter, "A")
 	follower := describeNode("follower-1", membership.RoleFollower, "A")
