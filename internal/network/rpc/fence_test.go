@@ -32,3 +32,22 @@ func TestCancelledWriteIsNotResentWithTheRaisedFence(t *testing.T) {
 		}
 	})
 }
+
+func TestFencedWriteIsResentAfterTheRetryTimeout(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		const refusalCount, responseDelay = 3, 3 * time.Second
+		attemptCount := 0
+		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+			if request.Kind != protocol.KindTxn {
+				return false
+			}
+			if attemptCount++; attemptCount > refusalCount {
+				return false
+			}
+			epoch := request.ID.Fence.Epoch
+			time.AfterFunc(responseDelay, func() { done(nil, protocol.NewFencedError(epoch, epoch+1)) })
+			return true
+		})
+		requireSuccess(t, client, newPut("overtaken"))
+	})
+}

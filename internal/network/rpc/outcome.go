@@ -109,8 +109,9 @@ func (c *Client) getOutageStartLocked(call *call) time.Duration {
 func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	link, retry, now := call.link, &call.retry, c.clock.now
 	wasHeld := call.kind.IsBlocking() && link.heardAt-call.sentAt >= c.config.RetryTimeout
-	if wasHeld {
-		retry.isFailing = false // a live node held the attempt, so earlier failures are over
+	wasFenced := call.effect == effectOnce && cause.GetFenceEpoch() != 0
+	if wasHeld || wasFenced {
+		retry.isFailing = false // a live node held the attempt, or evaluates writes, so earlier failures are over
 	}
 	if link.state == linkSilent {
 		retry.markFailing(max(link.heardAt, call.sentAt))
