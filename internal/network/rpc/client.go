@@ -84,9 +84,6 @@ type Config struct {
 	Logger          *slog.Logger
 	// Fence, if its ID is set, is shared with other clients. See Client.GetFence.
 	Fence protocol.Fence
-
-	// isStandbyOmitted, if set, selects the nodes that are dialed only once they lead. It runs under the mutex.
-	isStandbyOmitted func(identity.Key) bool
 }
 
 // Client is safe for concurrent use.

@@ -128,7 +128,9 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.hasDiscovered = true
-	c.connectStandbysLocked(c.directory.voters)
+	for _, key := range c.directory.voters {
+		c.connectStandbyLocked(key)
+	}
 	if c.leader != nil {
 		c.connectLocked(c.leader.key)
 	}
@@ -136,14 +138,8 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.directory.seeds = c.config.Transport.ListSeeds(c.config.Seeds)
-	c.connectStandbysLocked(c.directory.seeds)
-}
-
-func (c *Client) connectStandbysLocked(keys []identity.Key) {
-	for _, key := range keys {
-		if c.config.isStandbyOmitted == nil || !c.config.isStandbyOmitted(key) {
-			c.connectStandbyLocked(key)
-		}
+	for _, key := range c.directory.seeds {
+		c.connectStandbyLocked(key)
 	}
 }
 

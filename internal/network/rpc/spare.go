@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -41,31 +40,10 @@ func (s *Spare) getClient() *Client {
 		if err != nil {
 			return nil // the first transport has started with the same configuration
 		}
-		s.client = New(Config{
-			Transport: keyed, Seeds: config.Seeds, GetMembers: keyed.Members, Logger: config.Logger,
-			isStandbyOmitted: s.primary.isSpareCircuitUnneeded,
-		})
+		s.client = New(Config{Transport: keyed, Seeds: config.Seeds, GetMembers: keyed.Members, Logger: config.Logger})
 	}
 	s.client.config.Transport.SetMembers(config.Transport.Members())
 	return s.client
-}
-
-// isSpareCircuitUnneeded reports whether c reaches node through a relay, which limits the circuits of each key, and
-// node is neither the leader nor the first other usable voter. That voter names the successor if the leader fails.
-func (c *Client) isSpareCircuitUnneeded(node identity.Key) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	target := c.links[node]
-	isRelayed := target != nil && target.stream != nil && target.stream.IsRelayed()
-	if !isRelayed || !c.hasUsableLeaderLocked() || target == c.leader {
-		return false
-	}
-	for _, voter := range c.directory.listPresumedVoters() {
-		if standby := c.links[voter]; standby != nil && standby != c.leader && standby.isUsable() {
-			return standby != target
-		}
-	}
-	return false
 }
 
 // Close does not close the primary client.

@@ -2,15 +2,12 @@ package simulation
 
 import (
 	"context"
-	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
@@ -62,30 +59,5 @@ func TestClientKeepsASpareConnectionFromItsFirstRenewal(t *testing.T) {
 		}
 		initialCount := countSocketsAfter(5 * time.Second)
 		require.Greater(t, countSocketsAfter(3*time.Minute), initialCount)
-	})
-}
-
-func TestSpareTransportUsesFewRelayCircuits(t *testing.T) {
-	specs := []node.MemberSpec{describeNode("relay", membership.RoleRelay, "A")}
-	for number := range 7 {
-		voter := describeNode(fmt.Sprint("voter-", number+1), membership.RoleVoter, "A")
-		voter.Member.Addresses, voter.Config = nil, node.Config{RelayOnly: true}
-		specs = append(specs, voter)
-	}
-	runScript(t, settings{}, specs, func(t *testing.T, c *cluster) {
-		truck := c.openClient("truck", "B", c.clientConfig)
-		_, err := truck.NewLease(t.Context(), 15*time.Second)
-		require.NoError(t, err)
-		countDialsAfter := func(delay time.Duration) (dialCount int) {
-			time.Sleep(delay)
-			c.network.applyToHost(truck.host, func(network *simnet.Network, name string) {
-				dialCount = network.Host(name).GetDialCount()
-			})
-			return dialCount
-		}
-		primaryCount := countDialsAfter(3 * time.Second)
-		spareCount := countDialsAfter(5*time.Second) - primaryCount
-		require.Positive(t, spareCount)
-		require.LessOrEqual(t, spareCount, primaryCount/2)
 	})
 }
