@@ -5,12 +5,25 @@ A read returned an overwritten value, and a log index was issued twice.
 
 **Cause.** A mounted volume needed only the right label, so that a rolled-back disk could repair itself. Its outdated [token](bug-start-on-empty-mount.md) was renewed.
 
-**Fix.** A voter whose log is on such a volume writes a loss record, and so copies from its peers before it votes. The previous token stays as `former-token-*`
-until the node is ready. If that volume returns before then, the voter has acknowledged nothing meanwhile, and continues on it.
+**Fix.** Whenever a voter becomes ready, it increments a generation on the volume, and then in the data directory. It waits, and changes nothing, while the volume's
+is the lower one. The check can only refuse a start, so it cannot make a voter more trusted. The count continues after a move off the volume.
 
-**Failed attempts.** Waiting for the latest volume would need an operator for each rolled-back disk. A plain loss record outlived the return of a log volume,
-because it is on another disk, so one wrong boot of a majority needed a restore. That record now names its cause, and the return removes it.
+**Failed attempt.** A voter whose token did not match wrote a loss record, which the return of the previous token lifted. That return also undid a repair.
+A second tester broke this in five ways, and it was removed.
 
-**Cost.** To run a majority on such volumes on purpose, the operator must delete `token-*` before the first start. Afterwards only a restore helps.
+- A token identifies a start, and not the end of the log. A snapshot from after that start lifted a loss that the marker had revealed, which lost acknowledged writes.
+- Random tokens have no order, so a rolled-back data directory made a current volume look old. On a majority, that needed a restore.
+- A volume that the part had moved off kept a matching token.
+- A kill during the undo left an intact voter lost.
+- So did a kill while the first token was being written, because its temporary file counted as another token.
 
-**Test.** `TestVotersWithEarlierVolumesAreLost` in `node`.
+A loss record that is never lifted was rejected without a trial, because one wrong boot of a majority would then need a restore.
+
+**Cost.** A voter cannot tell a volume that was rolled back on purpose from a wrong one. It used to catch up by itself, and now waits until the operator deletes
+the `generation-*` file that the error names.
+
+**Limits.** A copy from after the voter last became ready, or from before its first start with this release, is still an undetected old disk.
+So is an earlier volume with a data directory of the same age.
+
+**Tests.** `TestVotersWaitOnEarlierVolumes`, `TestVolumeIsOutdatedAfterAMoveOffIt`, `TestSnapshotOfALogVolumeKeepsTheLossRecord`,
+`TestVotersAcceptTheirVolumesAfterARollbackOfTheDataDirectory` and `TestLatestVolumeIsAcceptedAfterAPowerLossInAnIncrement` in `node`.

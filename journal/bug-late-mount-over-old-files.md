@@ -18,8 +18,7 @@ are recorded. Names that begin with a dot no longer count as files of a log or a
 
 **Limit.** Nothing identifies a volume that this release has never used. If it is mounted late over old files, a repair begins, and
 the operator must move the state back (`unrecorded_late_volume`). Refusing every mismatch of log and state was considered and not tried:
-a log that has lost its end looks the same, and must still be repaired. The [undo of a repair](bug-start-on-empty-mount.md) needs a token,
-without which it cannot tell this volume from one to which the operator has moved the replacement.
+a log that has lost its end looks the same, and must still be repaired.
 
 **Tests.** `TestVoterWaitsForARecordedVolumeDespiteOldFiles`, `TestOpeningChecksTheRecordedVolumeBeforeItResumesAnInstall`,
 `TestRepairKeepsAVolumeThatWasMountedAfterItBegan` and `TestPlaceholderFileIsNoLog` in `node`.

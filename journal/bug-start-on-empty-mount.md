@@ -11,14 +11,17 @@ On any other volume, the node first deletes the recorded token, which needs no f
 
 **Cost.** Each opening creates and deletes two empty files for each volume.
 
-**Later fix.** If the real volume returns before the voter is ready, the voter moves its other part back from `damaged/`. It recognizes that volume by its
-[former token](bug-earlier-volume.md). A volume that returns during a repair gets no new token, because later damage would then have discarded it.
+**Later fix.** A volume that returns during a repair gets no new token, because later damage would then have discarded it.
 
-**Limits.** With more than one volume, and on other roles, the files are kept, but the operator must move them back (`start_on_empty_mount`). A move on a volume is not atomic,
-so its undo would need a record of its own. That was not tried.
+**Failed attempt.** The voter undid the repair when a volume with its previous token returned. A snapshot has that token too, so the undo
+[lost acknowledged writes](bug-earlier-volume.md). A safe one would have to keep the marker's position, and survive a kill at each step.
+
+**Limits.** The repair is not undone, so the operator must move the rest of the replica back from `damaged/` (`start_on_empty_mount`).
+The error says so, except if the log was never compacted: the voter then opens it, and waits for its peers.
+If the node was killed while that repair began, the next start also moves the real volume's files to `damaged/` on that volume, so they must be moved back too.
 
 An unlabeled volume that the first release began to use looks like a wrong one, so the node waits (`new_volume_in_rollback`).
 Opening the volume on trial would accept another node's replica.
 
-**Tests.** `TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume`, `TestVolumeKeepsItsTokenAfterAPowerLossInARenewal`, `TestVotersRecoverFromAStartOnEmptyMounts`,
-`TestInterruptedUndoKeepsTheStateAndTheLossRecord` and `TestRepairKeepsAReturnedVolumeThatHasOpened` in `node`.
+**Tests.** `TestRepairThatBeganOnAnEmptyMountKeepsTheRecordedVolume`, `TestVolumeKeepsItsTokenAfterAPowerLossInARenewal`, `TestVotersRecoverFromAStartOnEmptyReplicaVolumes`
+and `TestRepairKeepsAReturnedVolumeThatHasOpened` in `node`.

@@ -5,9 +5,12 @@ other files did not match the rest of the replica. The node took that for damage
 
 **Cause.** Such a volume cannot be told from the node's own, if that is damaged at its first start with this release.
 
-**Fix.** Before a repair, the node hard-links the files of each volume without its label into `unrecognized/` on that volume, and never deletes that directory.
+**Fix.** Before a repair, the node hard-links the files of each volume without its label into `unrecognized/` on that volume, and keeps that directory.
 Waiting was rejected without a trial, because real damage must still repair itself.
 
-**Cost.** The files take their space until the operator deletes them, which can delay the repair. If a link fails, the node waits and says why.
+**Later fix.** A second tester found that a volume of the first release, which has no label, then kept links to its own damaged replica. If the copy did not fit beside it,
+the repair never ended. A repair that lacks space now deletes the log segments and data files in `unrecognized/`, by their names. Those could be another node's.
 
-**Test.** `TestRepairKeepsTheFilesOfAnUnlabeledVolume` in `node`.
+**Cost.** The other files take their space until the operator deletes them, which can delay the repair. If a link fails, the node waits and says why.
+
+**Tests.** `TestRepairKeepsTheFilesOfAnUnlabeledVolume` and `TestRepairFreesTheSpaceOfTheReplicaOnAnUnlabeledVolume` in `node`.

@@ -30,7 +30,7 @@ import (
 //	voter-logs  what a voter last learned about the logs of the others
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	token-*     which volume the node last used there
-//	former-*    the token before a change of volumes, until the node is ready
+//	generation-*  the number of a voter's latest copy of that volume
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/

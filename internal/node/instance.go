@@ -177,11 +177,6 @@ func (i *instance) openStorage() (err error) {
 	if err := i.pinDirectories(); err != nil {
 		return err
 	}
-	if isVoter {
-		if err := i.directory.updateTrustForVolumes(i.logger); err != nil {
-			return err
-		}
-	}
 	// A volume that was mounted during the opening is not the one that was opened.
 	return i.directory.recordVolumes(slices.Equal(mountPoints, i.directory.listMountPoints()))
 }
@@ -443,8 +438,10 @@ func (i *instance) supervise(ctx context.Context) error {
 			wasReady = true
 			i.logger.Info("ready", "log_index", i.store.Position().LogIndex)
 			i.recordJoinIndex()
-			if err := i.directory.removeFormerTokens(); err != nil {
-				return storageError{err}
+			if i.config.Role == membership.RoleVoter {
+				if err := i.directory.incrementGenerations(); err != nil {
+					i.logger.Warn("cannot mark the earlier copies of a volume as outdated", "error", err)
+				}
 			}
 			if i.directory.isRepairing() {
 				repairFailed = i.finishRepair()

@@ -16,7 +16,6 @@ import (
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -256,11 +255,6 @@ func (p *process) runInstance(ctx context.Context) error {
 	}
 	if err := p.checkReplicaPresent(); err != nil {
 		return storageError{err}
-	}
-	if p.config.Role == membership.RoleVoter {
-		if err := p.directory.undoRepair(p.logger); err != nil {
-			return storageError{err}
-		}
 	}
 	if err := p.directory.recordVolumes(false); err != nil {
 		return storageError{err}

@@ -6,12 +6,16 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"regexp"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
-// unrecognizedName is a subdirectory of a volume. The node never reads, moves or deletes it.
+// unrecognizedName is a subdirectory of a volume. The node never reads or moves it.
 const unrecognizedName = "unrecognized"
+
+// replicaFilePattern matches the names of the log's segments and the store's data files.
+var replicaFilePattern = regexp.MustCompile(`^([0-9a-f]{16}\.(segment|history)|[0-9]{10}\.data)$`)
 
 // preserveUnlabeledVolumes hard-links the files of each volume without this node's label into unrecognizedName.
 // It must precede quarantineReplica: a wrong volume looks like damage, and a repair deletes what it moves aside.
@@ -71,4 +75,34 @@ func (d *DataDirectory) linkEntries(source, target string) error {
 		}
 	}
 	return disk.SyncDirectory(d.fs, target)
+}
+
+// releaseUnrecognizedReplicas deletes the files in unrecognizedName that match replicaFilePattern. A volume of the
+// first release has no label, so they may be links to the damaged replica, whose deletion would then free no space.
+func (i *instance) releaseUnrecognizedReplicas() {
+	d := i.directory
+	for _, path := range d.listMountPoints() {
+		if err := d.removeReplicaFiles(d.fs.PathJoin(path, unrecognizedName)); err != nil {
+			i.logger.Warn("cannot free the space of the replica that a volume had before its repair", "error", err)
+		}
+	}
+}
+
+func (d *DataDirectory) removeReplicaFiles(path string) error {
+	info, err := d.fs.Stat(path)
+	switch {
+	case errors.Is(err, os.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case !info.IsDir() && replicaFilePattern.MatchString(d.fs.PathBase(path)):
+		return d.fs.Remove(path)
+	case !info.IsDir():
+		return nil
+	}
+	names, err := d.fs.List(path)
+	for _, name := range names {
+		err = cmp.Or(err, d.removeReplicaFiles(d.fs.PathJoin(path, name)))
+	}
+	return err
 }

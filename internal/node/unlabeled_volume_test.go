@@ -1,6 +1,7 @@
 package node
 
 import (
+	"log/slog"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -42,4 +43,16 @@ func TestRepairKeepsTheFilesOfAnUnlabeledVolume(t *testing.T) {
 			require.Equal(t, name, string(content))
 		}
 	})
+}
+
+func TestRepairFreesTheSpaceOfTheReplicaOnAnUnlabeledVolume(t *testing.T) {
+	d, logger := &DataDirectory{fs: newMountedFS(t, "data/replica"), path: "data"}, slog.New(slog.DiscardHandler)
+	createEmptyFiles(t, d.fs, testLogPath+"/000000000000000a.segment", testLogPath+"/0000000000000009.history",
+		"data/replica/state/0000000001.data", "data/replica/invoice.data")
+	require.NoError(t, d.preserveUnlabeledVolumes(logger))
+	require.NoError(t, d.quarantineReplica())
+	repairing := &instance{process: &process{directory: d, logger: logger}}
+	require.NoError(t, repairing.shrinkDamagedReplica(t.Context()))
+	keptPath := "data/replica/" + unrecognizedName
+	require.Equal(t, []string{keptPath + "/invoice.data"}, listReplicaFiles(t, d.fs, keptPath))
 }

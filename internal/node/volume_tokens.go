@@ -13,9 +13,6 @@ import (
 // and each opening of the replica renews it.
 const tokenRecordPrefix = "token-"
 
-// formerTokenPrefix replaces tokenRecordPrefix while another volume is at the path, until the node is ready on it.
-const formerTokenPrefix = "former-token-"
-
 // tokenFiles lists the tokens in one directory. An interrupted renewal leaves several.
 type tokenFiles struct {
 	directory, prefix string
@@ -32,46 +29,11 @@ func findTokenFiles(directory, prefix string, names []string) tokenFiles {
 	return files
 }
 
-func (f tokenFiles) intersects(other tokenFiles) bool {
-	return slices.ContainsFunc(f.tokens, func(token string) bool { return slices.Contains(other.tokens, token) })
-}
-
 // hasLatestToken reports whether the path holds the volume that the node used last, or a copy since its last opening.
-func (s *volumeStatus) hasLatestToken() bool { return s.volumeTokens.intersects(s.recordedTokens) }
-
-// hasFormerToken reports whether the path holds a volume on whose substitutes the node has never been ready.
-func (s *volumeStatus) hasFormerToken() bool { return s.volumeTokens.intersects(s.formerTokens) }
-
-// isOutdated reports whether the node has run on a later version of the volume.
-func (s *volumeStatus) isOutdated() bool {
-	hasRecord := len(s.recordedTokens.tokens)+len(s.formerTokens.tokens) > 0
-	return hasRecord && len(s.volumeTokens.tokens) > 0 && !s.hasLatestToken() && !s.hasFormerToken()
-}
-
-// retireTokens removes the recorded tokens. They become former ones, unless they are those of a substitute.
-func (d *DataDirectory) retireTokens(status *volumeStatus) error {
-	if len(status.formerTokens.tokens) == 0 && !d.isRepairing() {
-		for _, token := range status.recordedTokens.tokens {
-			err := disk.ReplaceFile(d.fs, d.join(status.formerTokens.prefix+token), nil)
-			if err != nil && !disk.IsFull(err) {
-				return err
-			}
-		}
-	}
-	if err := d.removeTokens(status.recordedTokens); err != nil {
-		return err
-	}
-	status.recordedTokens.tokens = nil
-	return nil
-}
-
-// removeFormerTokens runs when the node is ready, which outdates the volumes that it used before.
-func (d *DataDirectory) removeFormerTokens() error {
-	names, err := d.fs.List(d.path)
-	if err != nil {
-		return err
-	}
-	return d.removeTokens(findTokenFiles(d.path, formerTokenPrefix, names))
+func (s *volumeStatus) hasLatestToken() bool {
+	return slices.ContainsFunc(s.volumeTokens.tokens, func(token string) bool {
+		return slices.Contains(s.recordedTokens.tokens, token)
+	})
 }
 
 // renewToken syncs both new files before it deletes an old one, so hasLatestToken stays true after a power loss.
@@ -81,9 +43,6 @@ func (d *DataDirectory) renewToken(status *volumeStatus) error {
 		if err := disk.ReplaceFile(d.fs, d.fs.PathJoin(files.directory, files.prefix+token), nil); err != nil {
 			return err
 		}
-	}
-	if status.hasFormerToken() { // the volume has returned
-		return d.removeTokens(status.recordedTokens, status.formerTokens, status.volumeTokens)
 	}
 	return d.removeTokens(status.recordedTokens, status.volumeTokens)
 }

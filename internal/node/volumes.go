@@ -29,7 +29,6 @@ type volumeStatus struct {
 	isMounted, isRecorded             bool
 	hasOwnLabel, hasLabel, hasDamaged bool
 	volumeTokens, recordedTokens      tokenFiles
-	formerTokens                      tokenFiles
 }
 
 func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
@@ -57,7 +56,6 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 			return status, err
 		}
 		status.recordedTokens = findTokenFiles(d.path, tokenRecordPrefix+name+"-", recordNames)
-		status.formerTokens = findTokenFiles(d.path, formerTokenPrefix+name+"-", recordNames)
 	}
 	names = slices.DeleteFunc(names, func(name string) bool { return strings.HasSuffix(name, disk.TemporarySuffix) })
 	status.hasOwnLabel, status.hasLabel = slices.Contains(names, label), slices.ContainsFunc(names, isVolumeLabel)
@@ -65,7 +63,7 @@ func (d *DataDirectory) readVolumeStatus(path string) (volumeStatus, error) {
 	return status, nil
 }
 
-// checkVolumes returns errVolumeMissing if a recorded volume is absent, or if a volume has another label.
+// checkVolumes returns errVolumeMissing if a recorded volume is absent, or a volume is outdated or has another label.
 // It accepts an empty volume, which is a new disk. It refuses a copy in a plain directory, because a late mount
 // would hide the writes to that copy.
 func (d *DataDirectory) checkVolumes() error {
@@ -73,6 +71,11 @@ func (d *DataDirectory) checkVolumes() error {
 		status, err := d.readVolumeStatus(path)
 		if err != nil {
 			return err
+		}
+		if status.hasOwnLabel && status.isMounted && !status.hasLatestToken() {
+			if err := d.checkGeneration(path); err != nil {
+				return err
+			}
 		}
 		if status.hasOwnLabel && status.isMounted || !status.isRecorded && !status.hasLabel {
 			continue
@@ -131,9 +134,10 @@ func (d *DataDirectory) recordVolume(path string, isReplicaOpen bool) error {
 		return nil
 	case !status.hasLatestToken():
 		// A repair that begins on this volume must not own the previous one, even if a full disk prevents the renewal.
-		if err := d.retireTokens(&status); err != nil {
+		if err := d.removeTokens(status.recordedTokens); err != nil {
 			return err
 		}
+		status.recordedTokens.tokens = nil
 		// A token would let the repair discard a volume that returned with its own files, even if those open.
 		isReplicaOpen = isReplicaOpen && (status.hasDamaged || !d.isRepairing())
 	}

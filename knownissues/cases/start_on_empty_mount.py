@@ -1,4 +1,4 @@
-"""A voter with two volumes starts once with an empty directory mounted at its log, and then with the recorded one.
+"""A voter starts once with an empty directory mounted at its log, and then with its recorded volume.
 
 Control: the operator moves the state back from damaged/, as the error says.
 """
@@ -12,7 +12,6 @@ from harness import Cluster, Outcome, describe_result, make_voters, run_shell
 NAME = "voter-1"
 DATA_PATH = f"cluster/{NAME}/data"
 LOG_PATH = f"{DATA_PATH}/replica/log"
-STATE_PATH = f"{DATA_PATH}/replica/state"
 FLAGS = ("--retention-bytes", str(8 << 20))
 
 
@@ -21,7 +20,6 @@ def run_case(is_control: bool) -> Outcome:
     cluster.start_nodes()
     cluster.stop_node(NAME)
     run_shell(f"mkdir volume empty && mv {LOG_PATH}/* volume && mount --bind volume {LOG_PATH}")
-    run_shell(f"mount --bind {STATE_PATH} {STATE_PATH}")
     cluster.start_node(NAME, *FLAGS)
     cluster.wait_for_readiness()
     for _ in range(200):  # The log is compacted, so it cannot rebuild the state.
@@ -36,8 +34,7 @@ def run_case(is_control: bool) -> Outcome:
     cluster.stop_node(NAME)
     run_shell(f"umount {LOG_PATH}")
     if is_control:
-        run_shell(f"cd {STATE_PATH} && find . -maxdepth 1 -type f ! -name 'volume-*' -delete && mv damaged/* . && rmdir damaged")
-        run_shell(f"cd {DATA_PATH} && rm -r replica/trust damaged")
+        run_shell(f"cd {DATA_PATH} && rm -rf replica/state replica/trust && mv damaged/* replica && rmdir damaged")
     cluster.start_node(NAME, *FLAGS)
     result = cluster.run_cli("get", "newest")
     return Outcome(result.stdout.strip() == "value", describe_result(result))
