@@ -1,10 +1,30 @@
-# A burst of small writes fails on a slow link that is alive
+# A transfer fails on a slow link that is alive
 
-**Open.** It has no test, and no fix has been tried.
+**Open.** The cases are `upload_on_slow_link`, `burst_on_slow_link` and `read_on_slow_link`.
 
-**Found by** an independent model tester, with 1,500 asynchronous puts of 400 bytes at 256 kbit/s and a link queue of 1 s. In 10 of 18 runs, hundreds of them
-ended with an unknown outcome after 5 s. No outcome was wrong, and 250 puts or 1 Mbit/s showed nothing.
+**Found by** an independent model tester, with no fault. The model that wrote the cases found the failed reads.
+A write ends with an unknown outcome, and a read with `gave up after 5s`. No result was wrong.
 
-**Likely cause.** The burst overflows the link's queue, and the silence timeout closes the connection. Each new connection sends the whole backlog again while the retry timeout runs.
+| Transfer | Link | Its queue | Failed, with 3 or 7 voters | With 1 voter |
+|---|---|---|---|---|
+| 1,500 puts of 400 bytes | 256 kbit/s | 1 s | 10 of 18 | 0 of 8 |
+| One put of 800 KB | 256 kbit/s | 500 ms | 3 of 20 | Not run |
+| One put of 300 KB | 256 kbit/s | 2 s | 12 of 12 | 6 of 12 |
+| One read of 400 KB | 128 kbit/s | 500 ms | At least 6 of 12 | 3 of 8 |
 
-**Left to try.** The client could pace its upload, which might also help [its leases](bug-small-messages-cost-lock.md).
+The last two rows come from an overloaded machine. On the link of the second row, a plain TCP upload never paused for over 0.6 s.
+
+**Likely cause.** A retransmission or a queued ping makes the link look silent. The client then repeats the request, on a new connection or through
+a tunnel on the same uplink, while the first copy still drains. That first failure starts the retry timeout, and the progress of the next attempt does not stop it.
+So any further pause ends the request once 5 s have passed.
+
+**Attempts,** each with the 12 puts of the third row and 3 voters. None was kept.
+
+| Change | Failed | Why it was not kept |
+|---|---|---|
+| Writes stay for 5 s on a path that had a slow transfer | 12 of 12 | It did not help. |
+| Each progress of a slow transfer stops the retry timeout | 1 of 12 | By the code, a message that starts again with each connection would then never fail. It also visits every pending call on each tick. |
+| Both | 2 of 12 | The same. |
+
+**Left to try.** The retry timeout could restart only when an attempt gets further than every earlier one, as it does for a resumed response.
+That needs receipts with a byte count. The client could also pace its upload, which might help [its leases](bug-small-messages-cost-lock.md) too.

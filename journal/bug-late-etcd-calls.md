@@ -1,6 +1,6 @@
 # A timed-out etcd call applies after its client's next call through another node
 
-**Open.** The cases are `late_etcd_put`, `late_json_put` and `late_etcd_unlock`.
+**Open.** The cases are `late_etcd_put`, `late_json_put`, `late_etcd_unlock` and `late_etcd_lock`.
 
 **Found by** an independent model tester, whose follower's network stalled for 1 s while the client went on through a voter.
 

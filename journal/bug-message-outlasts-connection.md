@@ -19,10 +19,11 @@ On real processes behind such a link, a read, a write and a watch of 500 KB each
 | Resume at an offset, with a hash of the prefix | The call ID and the log index at the start of a message differ between attempts, also in length. |
 
 **Left.** A [value that is replaced](bug-replaced-value-never-arrives.md) needed another fix. Peers of version 1 and etcd clients still start again, as do backups and the backfill.
+Their cases are `interrupted_released_read`, `interrupted_etcd_read`, `interrupted_backup` and `interrupted_backfill`.
 
 A further model tester found three limits. [Short connections](bug-short-connections.md) saved nothing. No fix has been tried for the other two.
 An upload resumes late if the node does not see the close. With seven voters on one shared link, a read of 400 KB took 153 s and over 170 s,
-against 63 s with no resets. The tests below first used a shared link, and now give each connection its own rate, so they do not cover that.
+against 63 s with no resets (`resets_with_seven_voters`). The tests below first used a shared link, and now give each connection its own rate, so they do not cover that.
 
 **Cost.** Two frame types and one feed message in protocol version 2. A node holds a member's interrupted requests for 7 minutes after the last, within the limit `resume_bytes`.
 After an offer, a sender hashes its long messages for a minute or 16 MiB. Nothing is hashed or sent before an interruption.

@@ -1,6 +1,6 @@
 # An order with a very long backlog stalls
 
-**Open.** It has no test, because it shows only as CPU time under a load of many seconds.
+**Open.** The case is `long_ordered_backlog`.
 
 **Found by** an independent model tester, with no fault. 450,000 pending writes of one `Order` took 18 to 50 s, and some failed after `retry_timeout`. Without an order they took 3.3 s.
 

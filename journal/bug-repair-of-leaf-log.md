@@ -14,7 +14,7 @@ so a leaf now drops a log that ends that far before its snapshot.
 
 **Cost.** A repaired leaf reads its old log once. It may then have a gap where the damaged entry was.
 
-**Limits.** A leaf still drops the whole log if no start has recorded its prefixes (`repair_of_leaf_log`), or if it was offline during a forced recovery.
+**Limits.** A leaf still drops the whole log if no start has recorded its prefixes (`repair_of_leaf_log`), or if it was offline during a forced recovery (`repair_after_forced_recovery`).
 If neither a commit record nor a slot follows the damage, the next entry is lost too. Without its manifest, the salvage cannot exclude
 segments with earlier prefixes, which exist for a few seconds after a change.
 

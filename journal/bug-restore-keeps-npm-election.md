@@ -9,7 +9,7 @@ The suffix alone is not enough, because service registries end their keys with i
 
 **Cost.** Data with exactly that form is deleted with its lease.
 
-**Limit.** An election is not recognized if its namespace ends with a letter, as in `selection/`. The package's `lock(NAME)` is not released either.
+**Limit.** An election is not recognized if its namespace ends with a letter, as in `selection/` (`npm_election_in_restore`). The package's `lock(NAME)` is not released either.
 It creates an empty key on a new lease if the key is missing, exactly as a program does that records a processed message for a day.
 Both send the same requests, so no mark could separate them. Renewals do not either, because a backup can precede the first one, and a presence key is renewed too.
 Deleting every such key was rejected: it would lose that data to save a wait of one TTL (`npm_lock_in_restore`).

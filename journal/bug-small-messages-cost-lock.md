@@ -9,7 +9,8 @@ Messages that fit one packet met neither condition.
 
 **Cost.** More clients open their spare connections when a renewal is late for another reason, such as a slow leader.
 
-**Left.** On real processes at 256 kbit/s with a queue of 500 ms, a burst of 1,000 puts of 1 KB still ends a lease of 5 s, although the spare connections open.
+**Left.** On real processes at 256 kbit/s with a queue of 500 ms, a burst of 1,000 puts of 1 KB still ends a lease of 5 s, although the spare connections open (`burst_ends_lease`).
+It did so for 7 of 8 clients that began just after the grant, and for none of 8 that began 5 s later.
 Dialing the leader as soon as the upload begins did not help: the lock was lost in 4 of 4 runs. The cause is not known. Pacing the upload was not tried.
 
 **Test.** `TestSmallMessagesDoNotCostAClientItsLock` in the simulation.
