@@ -290,8 +290,12 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 
 // recordDenial persists a verdictPermanent about all entries before the log, so that a restart waits for no dead voter.
 func (f *Filler) recordDenial(planned *plan) {
-	if planned.gap.After.RaftIndex == 0 && planned.getVerdict() == verdictPermanent {
-		f.config.Store.MarkDeniedByAllVoters(planned.gap.Through.RaftIndex)
+	if planned.gap.After.RaftIndex != 0 || planned.getVerdict() != verdictPermanent {
+		return
+	}
+	f.config.Store.MarkDeniedByAllVoters(planned.gap.Through.RaftIndex)
+	if planned.self.Role == membership.RoleVoter { // another node asks only about the end of the gap
+		f.config.Store.SaveDenial(planned.gap.Through.RaftIndex)
 	}
 }
 

@@ -83,7 +83,7 @@ func (f *Filler) mayHaveSingleCopy(planned *plan, voter identity.Key) bool {
 		return true
 	}
 	isVoter, own := planned.self.Role == membership.RoleVoter, local.GetRetention()
-	if isVoter && planned.isDroppedByRetention(own) {
+	if isVoter && (planned.isDroppedByRetention(own) || f.isDenialValid(planned.gap, voter)) {
 		return false
 	}
 	// The peers' disks may have been full too. Each would then be complete only because another one was.
@@ -91,6 +91,14 @@ func (f *Filler) mayHaveSingleCopy(planned *plan, voter identity.Key) bool {
 		return !planned.gap.IsOldest || !f.isCoveredByOwnLog(voter)
 	}
 	return planned.getVerdict() == verdictLikely || isVoter && !planned.isBeyondRetention(own)
+}
+
+// isDenialValid reports whether every voter has once denied having gap, and voter has not reported a part of it since.
+// A salvage or a returned volume can give a voter entries that it has denied.
+func (f *Filler) isDenialValid(gap store.Gap, voter identity.Key) bool {
+	throughIndex := gap.Through.RaftIndex
+	return gap.IsOldest && f.config.Store.HasSavedDenial(throughIndex) &&
+		!f.getVoterLogs()[voter].hasEntriesThrough(throughIndex)
 }
 
 func (f *Filler) publishHolders(members *membership.List) {

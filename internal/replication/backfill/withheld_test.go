@@ -2,6 +2,7 @@ package backfill
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"testing"
 	"time"
@@ -156,6 +157,42 @@ func TestVoterThatHasDeniedAGapDoesNotWithholdItWhileSilent(t *testing.T) {
 		time.Sleep(time.Minute)
 		require.NoError(t, c.voters[0].GetWithheldError())
 	})
+}
+
+func TestGapThatEveryVoterHasDeniedIsNotWithheldAfterARestart(t *testing.T) {
+	for _, isDenialOutdated := range []bool{false, true} {
+		t.Run(fmt.Sprint("isDenialOutdated=", isDenialOutdated), func(t *testing.T) {
+			runCluster(t, func(t *testing.T, c *testCluster) {
+				silent, others := c.voters[2], c.voters[:2]
+				holder := c.newNode(silent.member.Name, silent.member.Role)
+				holder.member, holder.privateKey = silent.member, silent.privateKey
+				c.addVersion2Entry()
+				c.appendEvents(20, holder)
+				for _, voter := range c.voters {
+					voter.installFrom(holder)
+				}
+				c.startNodes(c.voters...)
+				time.Sleep(time.Minute)
+				silent.stop()
+				if isDenialOutdated {
+					c.startNodes(holder)
+					time.Sleep(time.Minute)
+					holder.stop()
+				}
+
+				for _, voter := range others {
+					voter.stop()
+					voter.Reopen(t, voter.Options.FS)
+				}
+				c.startNodes(others...)
+				time.Sleep(time.Minute)
+				for _, voter := range others {
+					require.Equal(t, isDenialOutdated, voter.GetWithheldError() != nil)
+					require.Equal(t, !isDenialOutdated, c.isCompleteForGuard(voter))
+				}
+			})
+		})
+	}
 }
 
 func TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog(t *testing.T) {
