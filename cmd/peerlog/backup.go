@@ -339,21 +339,16 @@ func findLargerReleasedLog(source node.Status, statuses map[identity.Key]node.St
 func findSilentLongestLog(
 	nodes []identity.Key, statuses map[identity.Key]node.Status,
 ) (voter identity.Key, isFound bool) {
-	sources := slices.DeleteFunc(slices.Collect(maps.Values(statuses)), func(status node.Status) bool {
-		return status.Role != membership.RoleVoter || !canSendEvents(status)
-	})
-	for _, candidate := range nodes {
-		// A voter without a record names no longer log, so it suffices only with a higher limit than those that name one.
-		var shorterLimit, otherLimit int64
-		isNamed := false
-		for _, source := range sources {
-			if slices.Contains(source.Backfill.LongerLogs, candidate) {
-				shorterLimit, isNamed = max(shorterLimit, source.Backfill.RetentionLimitBytes), true
-			} else {
-				otherLimit = max(otherLimit, source.Backfill.RetentionLimitBytes)
-			}
+	var reports []protocol.LogReport
+	for _, status := range statuses {
+		if status.Role == membership.RoleVoter && canSendEvents(status) {
+			reports = append(reports, protocol.LogReport{
+				RetentionLimitBytes: status.Backfill.RetentionLimitBytes, LongerLogs: status.Backfill.LongerLogs,
+			})
 		}
-		if _, hasStatus := statuses[candidate]; !hasStatus && isNamed && otherLimit <= shorterLimit {
+	}
+	for _, candidate := range nodes {
+		if _, hasStatus := statuses[candidate]; !hasStatus && protocol.HasLongestLog(candidate, reports) {
 			return candidate, true
 		}
 	}

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -104,37 +105,41 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 	return route{}, err
 }
 
-// describeSilentHolder asks the voter with the longest log among refusers whether a silent voter had a longer one.
+// describeSilentHolder asks the voters among refusers whether a silent voter had a longer log than they have.
 // It returns "" if none had.
 func (s *logSearch) describeSilentHolder(ctx context.Context) string {
-	var longest identity.Key
-	silentNames := map[identity.Key]string{}
+	var refused, silent []*membership.Member
 	for _, voter := range s.client.getMembers().FilterByRole(membership.RoleVoter) {
-		availableIndex, hasRefused := s.availableIndexes[voter.Key]
-		if !hasRefused {
-			silentNames[voter.Key] = voter.Name
-		} else if longest.IsZero() || availableIndex < s.availableIndexes[longest] {
-			longest = voter.Key
+		if _, hasRefused := s.availableIndexes[voter.Key]; hasRefused {
+			refused = append(refused, voter)
+		} else {
+			silent = append(silent, voter)
 		}
 	}
-	if !s.readsEvents || len(silentNames) == 0 {
+	if !s.readsEvents || len(silent) == 0 {
 		return ""
 	}
+	slices.SortStableFunc(refused, func(a, b *membership.Member) int {
+		return cmp.Compare(s.availableIndexes[a.Key], s.availableIndexes[b.Key])
+	})
 	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
 	defer cancel()
-	response, err := s.client.OnNode(longest).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
-	if err != nil {
-		return fmt.Sprintf("no voter has told whether a silent one has the part before it: %v", err)
-	}
-	var status struct {
-		Backfill struct {
-			LongerLogs []identity.Key `json:"longer_logs"`
-		} `json:"backfill"`
-	}
-	_ = json.Unmarshal(response.Status, &status) // a status without the field names no voter
-	for _, key := range status.Backfill.LongerLogs {
-		if name, isSilent := silentNames[key]; isSilent {
-			return fmt.Sprintf("%s, which retains more, does not answer; start it, or read from that index", name)
+	var reports []protocol.LogReport
+	for _, voter := range refused {
+		response, err := s.client.OnNode(voter.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+		if err != nil {
+			return fmt.Sprintf("%s has not told whether a silent voter has the part before it: %v", voter.Name, err)
+		}
+		var status struct {
+			Backfill protocol.LogReport `json:"backfill"`
+		}
+		_ = json.Unmarshal(response.Status, &status) // a status without the field names no voter
+		reports = append(reports, status.Backfill)
+		// A voter with a shorter log than those before it cannot refute them, so each report is checked at once.
+		for _, holder := range silent {
+			if protocol.HasLongestLog(holder.Key, reports) {
+				return fmt.Sprintf("%s, which retains more, does not answer; start it, or read from that index", holder.Name)
+			}
 		}
 	}
 	return ""

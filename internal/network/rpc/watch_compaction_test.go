@@ -142,3 +142,40 @@ func TestLongerLogOfASilentVoterIsNoCompaction(t *testing.T) {
 		})
 	}
 }
+
+func TestVoterWithoutRecordsDoesNotHideASilentHolder(t *testing.T) {
+	for name, test := range map[string]struct {
+		otherStatus string
+		expected    protocol.Code
+	}{
+		"protocol version 1": {`{}`, protocol.CodeUnavailable},
+		"an equal limit":     {`{"backfill": {"retention_limit_bytes": 100}}`, protocol.CodeUnavailable},
+		"a higher limit":     {`{"backfill": {"retention_limit_bytes": 200}}`, protocol.CodeCompacted},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+				cluster.setOnlyHolder(sendOldLog)
+				const format = `{"backfill": {"retention_limit_bytes": 100, "longer_logs": ["%s"]}}`
+				var queryCount atomic.Int32
+				for _, voter := range cluster.voters {
+					voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
+						if request.Kind != protocol.KindGetStatus {
+							return false
+						}
+						status := []byte(test.otherStatus)
+						if queryCount.Add(1) > 1 {
+							status = fmt.Appendf(nil, format, cluster.voters[2].key)
+						}
+						done(&protocol.Response{Status: status}, nil)
+						return true
+					})
+				}
+				cluster.network.Isolate("v2")
+				time.Sleep(3 * time.Second) // so that the client does not start on an unreachable node
+				request := &protocol.WatchRequest{StartIndex: 10, IncludeEvents: true}
+				err := client.Watch(t.Context(), request, func(*protocol.WatchResponse) error { return nil })
+				require.Equal(t, test.expected, protocol.GetCode(err), "%v", err)
+			})
+		})
+	}
+}
