@@ -18,6 +18,8 @@ const (
 	importBatchLeases = 50_000
 	// importedKeyBytes is charged for each key besides its content.
 	importedKeyBytes = 128
+	// maxImportedValueBytes keeps each chunk of a snapshot or a backup within store.MaxChunkBytes.
+	maxImportedValueBytes = 16 << 20
 )
 
 // LoadEtcdSnapshot fills the empty replica with the keys and leases of the file at path, whose revisions become log
@@ -51,6 +53,10 @@ func (r *Replica) importKeys(ctx context.Context, snapshot etcdSnapshot) error {
 		if len(keyValue.Key) > protocol.MaxKeyBytes {
 			return fmt.Errorf("the key that begins with %q has %d bytes, above the limit of %d",
 				keyValue.Key[:64], len(keyValue.Key), protocol.MaxKeyBytes)
+		}
+		if len(keyValue.Value) > maxImportedValueBytes {
+			return fmt.Errorf("the value of key %q has %d bytes, above the limit of %d",
+				keyValue.Key, len(keyValue.Value), maxImportedValueBytes)
 		}
 		// The keys of one revision must be in one batch.
 		if pendingBytes >= importBatchBytes && keyValue.ModIndex > lastIndex {
