@@ -201,7 +201,8 @@ func newUnknownClaimError(step *undo.Step) error {
 	}
 	if step.MayHaveDroppedJob {
 		return fmt.Errorf("key %q may be a job whose claim has left the log, and has ended since; put the job again, "+
-			"or use del if the key is no job; a member that may read every key is refused less often; %s", step.Key, advice)
+			"or use del if the key is no job; a member that may read every key, through a node that reports writers, "+
+			"is refused less often; %s", step.Key, advice)
 	}
 	if step.ReplacingClaimIndex != 0 {
 		return fmt.Errorf("log index %d has claimed a selected put of key %q, so the job of an earlier claim cannot return; "+

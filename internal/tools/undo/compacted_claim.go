@@ -32,7 +32,7 @@ func (p *Plan) findCompactedClaims(
 		step.mayHaveCompactedClaim = true
 		step.MayHaveDroppedJob = expiryIndex > step.firstIndex
 	}
-	return nil
+	return p.markUnknownWriters(ctx, c, steps)
 }
 
 // RecheckCompactedClaims follows the Apply of steps. No compare guards a claim that was not found, so it may have
@@ -75,6 +75,8 @@ func (p *Plan) findLastExpiryOfOldKey(ctx context.Context, c *client.Client, cur
 		switch {
 		case event.Type == client.EventPut && event.Lease != 0:
 			createIndexes[event.Key] = event.CreateIndex
+		case event.Type == client.EventDelete && event.Writer == "":
+			p.unknownDeleteIndex = event.ModIndex
 		case event.Type != client.EventDelete || event.Writer != client.ClusterWriter:
 		case !isKnown:
 			unresolved = append(unresolved, &Step{Key: event.Key, IsUnresolved: true, firstIndex: event.ModIndex})

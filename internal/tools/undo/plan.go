@@ -53,6 +53,8 @@ type Step struct {
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
 	wasDeleted     bool
+	// isWriterUnknown means that the first selected change has no writer.
+	isWriterUnknown bool
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
 	wasExpired bool
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
@@ -94,6 +96,8 @@ type Plan struct {
 	IsClaimSearchPartial bool
 	// claimSearchIndex is the end of the last gap in that search.
 	claimSearchIndex uint64
+	// unknownDeleteIndex is the last delete with no writer that findLastExpiryOfOldKey has read, or 0.
+	unknownDeleteIndex uint64
 	// currentIndex is the end of the log that was read.
 	currentIndex uint64
 }
@@ -186,6 +190,7 @@ func (p *Plan) addChange(event *client.Event) {
 	}
 	if step == nil {
 		step = &Step{Key: event.Key, IsUnresolved: event.IsPreviousUnavailable, firstIndex: event.ModIndex}
+		step.isWriterUnknown = event.Writer == ""
 		if event.Previous != nil {
 			step.Earlier = cloneKeyValue(event.Previous)
 		}
