@@ -93,7 +93,7 @@ func checkNoNewerRelayMembers(
 		}
 		if list.Version() > used.list.Version() {
 			// The changes are relative to restored, because --keep-backup-members selects that list.
-			return newUsageError("a relay has version %d of the member list, and %s has version %d. "+
+			return newUsageError("a relay or a voter has reported version %d of the member list, and %s has version %d. "+
 				"%s lacks these changes:\n%sList the members in a file and pass it as --members, "+
 				"or pass --keep-backup-members and repeat the changes",
 				list.Version(), used.origin, used.list.Version(), restored.origin, formatMemberDiffs(restored.list, list))
@@ -247,8 +247,8 @@ func checkNoNewerMembers(usedVersion uint64, answers []memberSource, relayVersio
 	}
 	switch {
 	case relayVersion > max(usedVersion, last.lastVersion):
-		return newUsageError("a relay has version %d of the member list, but no voter or follower that answered has it.\n%s",
-			relayVersion, memberChoices)
+		return newUsageError("a relay or a voter has reported version %d of the member list, "+
+			"but no voter or follower that answered has it.\n%s", relayVersion, memberChoices)
 	case last.lastVersion > usedVersion:
 		return newUsageError("%s has the newest member list, version %d, but no voter serves that list. "+
 			"Stop it, and pass its configuration as --members-from-node", last.origin, last.lastVersion)

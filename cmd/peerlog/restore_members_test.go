@@ -109,7 +109,7 @@ func TestRestoreRefusesAListThatIsOlderThanThatOfARelay(t *testing.T) {
 	c.cluster.FindByName("voter-1").Kill()
 	require.NoError(t, follower.Start())
 
-	c.requireFailure(exitUsage, fmt.Sprint("a relay has version ", list.Version),
+	c.requireFailure(exitUsage, fmt.Sprint("a relay or a voter has reported version ", list.Version),
 		"restore", "--from", file, "--config", c.configPath, "--dir", file+".restored")
 }
 
