@@ -32,6 +32,7 @@ type voterStatus struct {
 }
 
 type backfillStatus struct {
+	protocol.LogReport
 	IsComplete bool `json:"complete"`
 }
 
@@ -41,6 +42,7 @@ func (s voterStatus) isUpgraded() bool { return s.Backfill != nil }
 // voterLog is what one voter says about its log.
 type voterLog struct {
 	name      string
+	key       PublicKey
 	isRemoved bool // by the change that is checked
 	// status is zero if the voter has not answered.
 	status voterStatus
@@ -96,7 +98,8 @@ func (c *Client) queryVoterLogs(ctx context.Context, removedNames []string) ([]v
 	var queries sync.WaitGroup
 	for index, voter := range voters {
 		queries.Go(func() {
-			log, target := voterLog{name: voter.Name, isRemoved: isRemoved(voter)}, c.rpc.OnNode(voter.Key)
+			log := voterLog{name: voter.Name, key: voter.Key, isRemoved: isRemoved(voter)}
+			target := c.rpc.OnNode(voter.Key)
 			statusCtx, cancel := context.WithTimeout(ctx, voterQueryTimeout)
 			defer cancel()
 			log.status, _ = queryStatus(statusCtx, target) // the zero status stands for a silent voter
@@ -118,6 +121,7 @@ func (c *Client) queryVoterLogs(ctx context.Context, removedNames []string) ([]v
 func checkRemainingLogs(logs []voterLog) error {
 	var removed voterLog
 	var incompleteName string
+	var reports []protocol.LogReport
 	hasComplete := false
 	remainingIndex := uint64(math.MaxUint64)
 	for _, log := range logs {
@@ -126,7 +130,7 @@ func checkRemainingLogs(logs []voterLog) error {
 			removed = log
 		case log.status.isUpgraded() && log.status.Backfill.IsComplete:
 			// It may have found the log only on a majority, of which the removed voter can be the last by now.
-			hasComplete = true
+			hasComplete, reports = true, append(reports, log.status.Backfill.LogReport)
 			remainingIndex = min(remainingIndex, cmp.Or(log.status.OldestLogIndex, math.MaxUint64))
 		case log.status.isUpgraded():
 			incompleteName = log.name
@@ -149,6 +153,8 @@ func checkRemainingLogs(logs []voterLog) error {
 	case removedIndex == 0 && !hasComplete:
 		return fmt.Errorf("%s does not answer, and no other voter has shown the whole log; start it",
 			removed.name)
+	case removedIndex == 0 && protocol.HasLongestLog(removed.key, reports):
+		return fmt.Errorf("%s does not answer, and had a longer log than the other voters; start it", removed.name)
 	case removedIndex > 0 && removedIndex < remainingIndex:
 		return fmt.Errorf("only %s has the log from index %d; upgrade it and another voter, and run `peerlog wait` first",
 			removed.name, removedIndex)

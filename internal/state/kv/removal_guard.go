@@ -62,8 +62,8 @@ func (e *Evaluator) checkLongestLog(change *protocol.MemberChange) error {
 	for _, voter := range ListRemovedVoters(e.members, change) {
 		if e.health.HasLongestLog(voter.Key) {
 			return fmt.Errorf("the removal could lose appended events: no remaining voter has confirmed that it retains "+
-				"as much log as %s; give one as much retention_bytes and disk space and run `peerlog wait` first, "+
-				"or accept the loss with --force", voter.Name)
+				"as much log as %s; while it runs, give one as much retention_bytes and disk space "+
+				"and run `peerlog wait` first, or accept the loss with --force", voter.Name)
 		}
 	}
 	return nil
