@@ -6,8 +6,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -70,8 +72,9 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	if err != nil {
 		return err
 	}
+	raftIndex := queryRaftIndex(ctx, in, list.Members)
 	waitForMember := func(member client.Member) error {
-		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, list.Version) }
+		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, raftIndex, list.Version) }
 		return pollUntilReady(ctx, progress, member.Name, check)
 	}
 	var readyNames []string
@@ -165,7 +168,36 @@ func findStorageFailure(ctx context.Context, in *invocation, key client.PublicKe
 	return failure
 }
 
-func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, logIndex, membersVersion uint64) error {
+// queryRaftIndex returns a Raft index that includes every acknowledged write, or math.MaxUint64 if no voter tells one.
+func queryRaftIndex(ctx context.Context, in *invocation, members []client.Member) uint64 {
+	const queryTimeout = 5 * time.Second
+	ctx, cancel := context.WithTimeout(rpc.WithReadBarrier(ctx), queryTimeout)
+	defer cancel()
+	indexes := make(chan uint64, len(members))
+	var queries sync.WaitGroup
+	for _, member := range members {
+		if member.Role != client.RoleVoter {
+			continue
+		}
+		queries.Go(func() {
+			var status node.Status
+			reply, err := in.client.GetStatus(ctx, member.Key)
+			if err == nil && json.Unmarshal(reply.Document, &status) == nil && status.IsReady {
+				indexes <- status.RaftIndex
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	if len(indexes) == 0 {
+		return math.MaxUint64
+	}
+	return <-indexes
+}
+
+func checkCaughtUp(
+	ctx context.Context, in *invocation, member client.Member, logIndex, raftIndex, membersVersion uint64,
+) error {
 	reply, err := in.client.GetStatus(ctx, member.Key)
 	if err != nil {
 		return cmp.Or(findStorageFailure(ctx, in, member.Key), err)
@@ -187,6 +219,9 @@ func checkCaughtUp(ctx context.Context, in *invocation, member client.Member, lo
 		return nil
 	}
 	if !member.Learner { // a lease's grant or revocation may raise no log index
+		if status.RaftIndex >= raftIndex { // a read would wait for the later writes too
+			return nil
+		}
 		_, err := in.client.GetStatus(rpc.WithReadBarrier(ctx), member.Key)
 		return err
 	}

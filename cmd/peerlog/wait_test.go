@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"math"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -96,10 +97,12 @@ func TestWaitDoesNotTrustTheLogIndexOfACutOffFollower(t *testing.T) {
 	in.client, err = client.New(config)
 	require.NoError(t, err)
 	defer in.client.Close()
-	require.NoError(t, checkCaughtUp(t.Context(), in, follower.Member, 0, 0))
+	raftIndex := queryRaftIndex(t.Context(), in, []client.Member{c.cluster.Nodes[0].Member})
+	require.NoError(t, checkCaughtUp(t.Context(), in, follower.Member, 0, math.MaxUint64, 0))
 
 	c.cluster.Nodes[0].Kill()
-	require.Error(t, checkCaughtUp(t.Context(), in, follower.Member, 0, 0))
+	require.Error(t, checkCaughtUp(t.Context(), in, follower.Member, 0, math.MaxUint64, 0))
+	require.NoError(t, checkCaughtUp(t.Context(), in, follower.Member, 0, raftIndex, 0), "no read follows that index")
 }
 
 func TestWaitForReportsLeavesTimeForTheLastCheck(t *testing.T) {
