@@ -8,9 +8,10 @@
 
 **Done.** The command says how many entries it has omitted, and the manual no longer promises the applied state.
 
-**Rejected, without building them.** Nothing on one disk tells an acknowledged tail from one that a later leader has replaced.
+**Failed attempt.** Nothing on one disk tells an acknowledged tail from one that a later leader has replaced. A build that included the tail, as `restore --from-node` does,
+put a deposed leader's lost write into the backup. `--events-from`, which is the main use of such a file, then refused it as another history. Without that change the same restore succeeds.
 
-- To include the tail, as `restore --from-node` does after it has compared the survivors, would put a deposed leader's lost writes into a backup.
-  `--events-from`, which is the main use of such a file, would then refuse it as another history.
+**Rejected, without building them.**
+
 - To fail on any tail would also refuse voters that stop cleanly under load.
 - To store the commit index before each apply would add a write to every commit.

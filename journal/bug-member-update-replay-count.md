@@ -10,6 +10,8 @@ and prints the count of the one that matches. If neither does, it exits with 6.
 
 **Left.** `member add --file` with no missing member still ignores a conflict, because it cannot know which members the first call added. It changes nothing (`member_add_reused_id`).
 A payload that does not depend on those members would need a change of the leader's hash, and retries across an upgrade would then conflict.
+A build that sent each subset of the file's members, and exited with 6 if none matched, was tried and dropped. It needs up to 2^n requests, and it refused a true repetition
+after a member's generated key had been replaced.
 
 **Test.** `TestMemberCommandWithNoDiffRecordsItsRequestID`.
 

@@ -5,5 +5,6 @@
 
 **Cause.** A claim has exactly those two events. Only a system key marks it, and no watch shows system keys.
 
-**Not fixed** (`undo_of_moved_key`), and no fix was built. The events could carry a mark, which needs a new protocol field and does not cover the existing log.
-Refusing every such key would end the undo of a put that has superseded a real job.
+**Not fixed** (`undo_of_moved_key`). The events could carry a mark, which needs a new protocol field and does not cover the existing log.
+A build that reported every such key as `claim-unknown` was tried and dropped. It also refused the undo of a put that has superseded a real job,
+which the manual promises, so `TestUndoOfAPutRestoresTheJobThatItSuperseded` and two other tests failed.

@@ -8,6 +8,8 @@
 
 **Cost.** A transaction that only looks like a claim causes that refusal too, if its events have no writer.
 
-**Left.** If the claim has left that node's log, nothing marks the key. Refusing every created key there would also refuse the undo of each write from cluster version 1.
+**Second fix.** If the claim had left every log, nothing marked the key. On a compacted log, a created key is now `claim-unknown` if its first put, or any later delete, has no writer.
+That applies only if a voter reports cluster version 2, because claims need it. After an upgrade it also refuses keys that version 1 created; `del` removes them.
+The test is `TestKeyCreatedByAnUnknownWriterMayBeAJobOnACompactedLog`. The loss and the fix were both seen on real processes.
 
 **Test.** `TestClaimThatEndsWithNoWriterIsUnknown` in `undo`.

@@ -17,6 +17,9 @@ no watch would ever get `ErrCompacted`, on which the first release tells program
 whether [its record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) of a silent voter shows a longer one. A watch of appended events then fails with `ErrUnavailable`
 (`TestLongerLogOfASilentVoterIsNoCompaction`). It does so until that voter returns or is removed, even if its start is before that voter's log too.
 
+**Third fix.** Another tester found that a voter of the first release, which has no records, hid the silent holder. The client now asks each voter that has refused,
+and applies the rule of backups (`TestVoterWithoutRecordsDoesNotHideASilentHolder`).
+
 **Limit.** A watch of keys alone still gets `ErrCompacted`, because a new list of the keys replaces what it missed. So does any watch if the silent voter's retention is equal.
 
 **Tests.** `TestWatchReachesTheOnlyHolderOnABadLink`, `TestInterruptedHolderIsAskedAgain`, `TestCompactionSearchWaitsForTheMemberList` and `TestOutageOfTheClientIsNoCompaction`
