@@ -28,7 +28,7 @@ func TestWaitCoversMemberChanges(t *testing.T) {
 	in.client, err = client.New(config)
 	require.NoError(t, err)
 	defer in.client.Close()
-	err = checkCaughtUp(t.Context(), in, c.cluster.FindByName("leaf-1").Member, 0, 3)
+	err = checkCaughtUp(t.Context(), in, c.cluster.FindByName("leaf-1").Member, 0, 0, 3)
 	require.EqualError(t, err, "it has version 2 of the member list, expected 3")
 }
 
