@@ -17,3 +17,6 @@ also when an outage had made the pass long. A request retries through a short ou
 
 The limit is now fixed, and each pass checks a node twice in a row. A slow link delays both checks, and an outage only one.
 That costs one more status request for each node. The test is `TestRecheckNeverAcceptsNodesThatTakeTurns`.
+
+That limit first applied to the sum over all nodes, so another tester's `wait` for 50 followers with 5% packet loss never ended.
+It now applies to each node (`TestRecheckOfManyFollowersEndsDespiteRetransmissions`).

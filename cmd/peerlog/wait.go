@@ -22,7 +22,7 @@ import (
 
 const (
 	waitPollInterval = 200 * time.Millisecond
-	// maxOutageDuration limits the delay in the last pass of wait that a slow link does not explain.
+	// maxOutageDuration limits each delay in the last pass of wait that a slow link does not explain.
 	maxOutageDuration = time.Second
 )
 
@@ -111,7 +111,8 @@ func recheckFullReplicas(members []client.Member, waitForMember func(client.Memb
 				}
 				durations[index] = time.Since(startTime)
 			}
-			outageDuration += max(0, slices.Max(durations[:])-2*slices.Min(durations[:]))
+			// A sum would take the retransmissions of many nodes for an outage.
+			outageDuration = max(outageDuration, slices.Max(durations[:])-2*slices.Min(durations[:]))
 		}
 		if outageDuration <= maxOutageDuration {
 			return nil

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,6 +55,22 @@ func TestRecheckOfVotersEndsOnASlowLink(t *testing.T) {
 			return nil
 		}))
 		require.Equal(t, 2, checkCount)
+	})
+}
+
+func TestRecheckOfManyFollowersEndsDespiteRetransmissions(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		members := slices.Repeat([]client.Member{{Role: client.RoleFollower}}, 50)
+		checkCount := 0
+		require.NoError(t, recheckFullReplicas(members, func(client.Member) error {
+			if checkCount++; checkCount > 2*len(members) {
+				return context.DeadlineExceeded
+			}
+			if checkCount%10 == 0 {
+				time.Sleep(maxOutageDuration / 4)
+			}
+			return nil
+		}))
 	})
 }
 
