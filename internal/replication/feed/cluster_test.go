@@ -74,6 +74,8 @@ type testNode struct {
 	maxVersion       version.Protocol
 	// observeDisk, if set, is called before each file operation.
 	observeDisk errorfs.InjectorFunc
+	// limitedDisk, if set, replaces disk.
+	limitedDisk vfs.FS
 
 	isCutOff   atomic.Bool // a voter that gets no commits and confirms no reads
 	isDiskFull atomic.Bool // only changes the reported free space
@@ -310,6 +312,9 @@ func (c *testCluster) checkConverges(timeout time.Duration, nodes ...*testNode) 
 func (n *testNode) openStorage() {
 	t := n.cluster.t
 	var disk vfs.FS = fillableDisk{FS: n.disk, isFull: &n.isDiskFull}
+	if n.limitedDisk != nil {
+		disk = n.limitedDisk
+	}
 	if n.observeDisk != nil {
 		disk = errorfs.Wrap(disk, n.observeDisk)
 	}

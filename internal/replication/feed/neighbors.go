@@ -223,7 +223,7 @@ func (l *neighborLink) run(ctx context.Context) error {
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { cancel(l.readMessages(ctx)) })
 	goroutines.Go(func() { cancel(l.writeMessages(ctx, nil, createPing)) })
-	err := l.queue.applyGroups(ctx, l.applyGroup)
+	err := l.queue.applyGroups(ctx, l.receiver.replica.store, l.applyGroup)
 	cancel(err)
 	goroutines.Wait()
 	if isFatal(err) { // even if it was not the first error

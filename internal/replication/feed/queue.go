@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -58,7 +59,8 @@ func (q *messageQueue) pushMessage(ctx context.Context, m queuedMessage) error {
 }
 
 // applyGroups passes the waiting messages to apply together, so that they share one sync. It returns the first error.
-func (q *messageQueue) applyGroups(ctx context.Context, apply func([]queuedMessage) error) error {
+// Entries first wait for space in local.
+func (q *messageQueue) applyGroups(ctx context.Context, local *store.Store, apply func([]queuedMessage) error) error {
 	for {
 		var group []queuedMessage
 		select {
@@ -72,6 +74,13 @@ func (q *messageQueue) applyGroups(ctx context.Context, apply func([]queuedMessa
 			next := <-q.messages
 			group = append(group, next)
 			groupBytes += q.getQueuedBytes(next)
+		}
+		entryBytes := 0
+		for _, queued := range group {
+			entryBytes += countDataBytes(queued.entries)
+		}
+		if err := local.WaitForAppendSpace(ctx, int64(entryBytes)); err != nil {
+			return err
 		}
 		if err := apply(group); err != nil {
 			return err

@@ -247,7 +247,7 @@ func (s *subscription) applyMessages(ctx context.Context) error {
 			return err
 		}
 	}
-	return s.queue.applyGroups(ctx, func(group []queuedMessage) error { return s.applyGroup(ctx, group) })
+	return s.queue.applyGroups(ctx, local.store, func(group []queuedMessage) error { return s.applyGroup(ctx, group) })
 }
 
 func (s *subscription) applyGroup(ctx context.Context, group []queuedMessage) error {

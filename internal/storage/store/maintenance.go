@@ -33,6 +33,9 @@ type maintenanceState struct {
 	isBehind atomic.Bool
 	urgency  atomic.Pointer[background.Urgency] // nil until it is first measured
 
+	hasFailed      atomic.Bool  // the last background round ended with an error
+	uncheckedBytes atomic.Int64 // appended since WaitForAppendSpace last measured the disk
+
 	mutex     sync.Mutex // guards the fields below; never held across I/O
 	interrupt context.CancelFunc
 	garbage   []datafile.File
@@ -59,7 +62,9 @@ func (s *Store) startMaintenance() {
 	s.goroutines.Go(func() {
 		for delay := maintenanceInterval; syncutil.Sleep(s.lifetime, delay) == nil; {
 			delay = maintenanceInterval
-			if err := s.Maintain(s.lifetime); disk.IsFull(err) {
+			err := s.Maintain(s.lifetime)
+			s.maintenance.hasFailed.Store(err != nil)
+			if disk.IsFull(err) {
 				s.logger.Error("the disk is full; retrying the checkpoint later", "error", err)
 				delay = fullDiskRetryDelay
 			}

@@ -1,0 +1,50 @@
+package store
+
+import (
+	"context"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+)
+
+const (
+	// appendCheckBytes spaces the measurements of WaitForAppendSpace, which are too slow for each small write.
+	appendCheckBytes    = 256 << 10
+	appendSpaceInterval = 47 * time.Millisecond
+	// appendSpaceTimeout keeps a replica advancing during a long pass of cleaning.
+	appendSpaceTimeout = 10 * time.Second
+)
+
+// WaitForAppendSpace delays an append of byteCount that would take the working space, while maintenance is freeing
+// old log. A replay can outrun cleaning, and would then take the space of the reserve file too, after which
+// cleaning cannot copy the live values of any segment. It fails only if ctx ends.
+func (s *Store) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
+	if s.maintenance.uncheckedBytes.Add(byteCount) < appendCheckBytes {
+		return nil
+	}
+	s.maintenance.uncheckedBytes.Store(0)
+	deadline := time.Now().Add(appendSpaceTimeout)
+	for s.mustDelayAppend(byteCount) && time.Now().Before(deadline) {
+		if err := syncutil.Sleep(ctx, appendSpaceInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) mustDelayAppend(byteCount int64) bool {
+	space := s.GetDiskSpace()
+	// Cleaning writes nothing to a log's own file system.
+	if space.logSpace != nil || space.getOwnHeadroomBytes() >= byteCount {
+		return false
+	}
+	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.
+	return !s.maintenance.hasFailed.Load() && s.hasOverdueLog()
+}
+
+// hasOverdueLog reports whether free space requires the removal of a segment, whatever holds the log.
+func (s *Store) hasOverdueLog() bool {
+	_, heldLimit := s.getRetentionLimits()
+	historyBytes := s.log.GetHistoryBytes()
+	return findCut(s.log.Segments(), heldLimit) != 0 || (historyBytes > 0 && s.log.Size()+historyBytes > heldLimit)
+}
