@@ -74,7 +74,20 @@ func (s *lagState) recordLeader() {
 func (s *lagState) getLag() (duration time.Duration, isLagging bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if time.Since(s.lastTime) >= lagMemory {
+	return s.getLagLocked(time.Now())
+}
+
+// getLagAtLastLeader is the duration of getLag at leaderTime. A voter with no leader gets no notices,
+// so their absence does not show that it has caught up.
+func (s *lagState) getLagAtLastLeader() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	duration, _ := s.getLagLocked(s.leaderTime)
+	return duration
+}
+
+func (s *lagState) getLagLocked(now time.Time) (duration time.Duration, isLagging bool) {
+	if now.Sub(s.lastTime) >= lagMemory {
 		return 0, false
 	}
 	return s.lastTime.Sub(s.firstTime), true

@@ -79,7 +79,7 @@ func (i *instance) checkReady() error {
 	case status.Problem != "":
 		err = errors.New(status.Problem)
 	case err == nil && status.Leader.IsZero() && i.lag.hadLeaderRecently() && !i.isInMinority():
-		return nil // its callers wait for the election
+		return checkLagDuration(i.lag.getLagAtLastLeader()) // its callers wait for the election
 	case err == nil && status.Leader.IsZero():
 		err = fmt.Errorf("voter is in the state %q and knows no leader", status.State)
 	case err == nil:
@@ -92,8 +92,15 @@ func (i *instance) checkReady() error {
 }
 
 func (i *instance) checkLag(isLeader bool) error {
+	if isLeader {
+		return nil
+	}
 	duration, _ := i.lag.getLag()
-	if isLeader || duration < readinessGrace {
+	return checkLagDuration(duration)
+}
+
+func checkLagDuration(duration time.Duration) error {
+	if duration < readinessGrace {
 		return nil
 	}
 	return fmt.Errorf("the voter has been more than %v behind the quorum for %v",

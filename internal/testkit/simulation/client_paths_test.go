@@ -345,6 +345,30 @@ func TestReadinessOutlastsAnElectionAndEquallySlowVoters(t *testing.T) {
 	})
 }
 
+func TestLaggingVoterIsNotReadyWhileItKnowsNoLeader(t *testing.T) {
+	runInReferenceSites(t, func(t *testing.T, c *cluster) {
+		leader, slow := c.getLeader(), c.listVotersIn("B")[0]
+		defer addDiskFault([]*machine{slow}, int64(250*time.Millisecond), getExtraSyncDelay)()
+		puts, _ := c.startUniquePuts(c.clients[0], "plain/", 10*time.Millisecond, 100)
+		defer puts.stop(t, "put")
+		time.Sleep(3 * time.Second)
+		require.False(t, c.isReady(slow))
+		c.network.isolate(leader.host)
+		hasLostLeader := false
+		for deadline := time.Now().Add(5 * time.Second); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+			status, err := c.fetchStatus(t.Context(), slow)
+			require.NoError(t, err)
+			if status.Leader == "" {
+				hasLostLeader = true
+				require.False(t, status.IsReady)
+			} else if hasLostLeader {
+				break
+			}
+		}
+		require.True(t, hasLostLeader)
+	})
+}
+
 func (c *cluster) isReady(m *machine) bool {
 	status, err := c.fetchStatus(c.t.Context(), m)
 	assert.NoError(c.t, err)
