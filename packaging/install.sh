@@ -160,6 +160,10 @@ fi
 for file in "$directory"/* "$directory"/.[!.]*; do
 	[ ! -f "$file" ] || replace_file 600 "$file" "$state/$(basename "$file")"
 done
+# chown -R follows no link. The node's user can replace the link, so root must own it, and its target must be empty.
+if [ -L "$data" ] && [ -d "$data" ] && [ "$(stat -c %u "$data")" = "$(id -u)" ] && [ -z "$(find_data_entries "$data")" ]; then
+	chown --from=root peerlog: "$data/"
+fi
 chown -R --from=root peerlog: "$state"
 [ ! -e "$data" ] || chown -R --from=root peerlog: "$data"
 systemctl enable --quiet "peerlog@$name"

@@ -164,7 +164,14 @@ func TestDeploymentAndRunbook(t *testing.T) {
 			before: `cp cluster/truck-7/key.pem old-key.pem`,
 			after:  truckHasRoute + `grep -rF "$(sed -n 2p old-key.pem)" "$HOSTS"/truck-7/var/lib/peerlog/truck-7/old-*`,
 		},
-		"Free a full disk": {after: `ssh voter-3 grep retention_bytes /var/lib/peerlog/voter-3/node.toml; peerlog get truck/7/route --node voter-3 --local`},
+		"Free a full disk": {
+			before: `ssh voter-3 'systemctl stop peerlog@voter-3 && cd /var/lib/peerlog/voter-3 &&
+				mv data ../disk && ln -s ../disk data && mkdir data/old-1 && touch data/replica/erased'
+				./deploy.sh voter-3 cluster/voter-3`,
+			after: `ssh voter-3 grep retention_bytes /var/lib/peerlog/voter-3/node.toml
+				ssh voter-3 'cd /var/lib/peerlog/voter-3 && test -L data -a -d data/old-1 -a ! -e data/replica/erased'
+				peerlog get truck/7/route --node voter-3 --local`,
+		},
 		"Replace a site": {
 			before: `kill -KILL $(cat "$HOSTS"/{voter-{1,3,8},relay-1}.pid); peerlog put site/A lost`,
 			after:  truckHasRoute + listVoters("voter-{4..7} voter-{9..11}"),

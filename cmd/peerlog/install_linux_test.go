@@ -157,6 +157,22 @@ func TestDeployRefusesToReplaceUnrelatedFilesBehindALink(t *testing.T) {
 	w.run(`test -e unrelated/file`)
 }
 
+func TestDeployChangesTheOwnerOnlyOfAnEmptyLinkTarget(t *testing.T) {
+	w := startDeployedVoter(t)
+	// This chown marks each directory that it would change. Like chown -R, it follows a link only before a slash.
+	w.run(`ssh host systemctl stop peerlog@voter-1
+		mkdir marking empty unrelated; touch unrelated/file
+		printf '#!/bin/sh\nfor path; do :; done; find "$path" -type d -exec chmod +t {} +\n' > marking/chown
+		chmod +x marking/chown
+		rm -r $STATE/data; ln -s "$PWD/empty" $STATE/data
+		PATH="$PWD/marking:$PATH" ./deploy.sh host cluster/voter-1
+		test -k empty
+		ssh host systemctl stop peerlog@voter-1
+		ln -sfn "$PWD/unrelated" $STATE/data
+		PATH="$PWD/marking:$PATH" ./deploy.sh host cluster/voter-1 || test $? = 3
+		test ! -k unrelated`)
+}
+
 func TestDeployWithNoNewDataKeepsTheTargetOfALink(t *testing.T) {
 	w := startDeployedVoter(t)
 	w.run(`peerlog init --members members.toml --dir staging
