@@ -21,6 +21,11 @@ The report uses the status field of the response, because earlier clients reject
 On real processes, a read behind a value of 100 KB at 220 kbit/s was stale after 2.2 s, and is now current after 3.5 s. If the transfer outlasts `retry_timeout`,
 the read fails with `ErrBehind`. If the link fails during a transfer, the wait starts up to 2 s later.
 
+**A fourth find.** A model tester froze the disk of a leaf and cut its link. The unapplied entries counted as progress, so local reads failed for as long as the disk hung.
+They no longer count once the stream has failed, or its reader has been blocked for 2 s. The same tester got stale reads at 48 to 256 kbit/s, because a stream sees
+no byte of an incomplete TLS record. A slow transfer on the upstream's connection now counts as progress, also if it belongs to another stream.
+The tests are `TestOfflineLeafWithAHungDiskIsReadable` and a case of `TestLocalReadWaitsForASlowLeaf`.
+
 **Open.** A leaf that receives nothing for the whole wait counts as offline, although its upstream may only be slow (`TestLocalReadWaitsForALeafWithASlowUpstream`).
 Counting heartbeats as progress was rejected: a follower that is cut off sends them too, and a silent link is noticed only after 2 s.
 Reads with a shorter timeout would fail for that long after each loss of the link, and `TestLeafReadsReflectEarlierResultsUnlessOffline` requires them to succeed.

@@ -39,6 +39,7 @@ func newLink(r *receiver, stream *transport.Stream) *link {
 	conn := fragment.NewResumingConn(stream, &r.chunks)
 	view := newSource(stream.Peer(), canPauseStream(r.role, stream), conn.GetReceivedBytes)
 	view.getArrivedBytes = stream.GetArrivedBytes
+	view.getSlowTransferAge = stream.GetSlowTransferAge
 	return &link{receiver: r, stream: stream, conn: conn, source: view}
 }
 
@@ -50,7 +51,13 @@ func canPauseStream(role membership.Role, stream *transport.Stream) bool {
 func (l *link) getKey() identity.Key { return l.stream.Peer() }
 
 func (l *link) readMessage() (messageType uint8, payload []byte, err error) {
+	l.source.inactiveTime.Store(nil)
 	messageType, payload, err = l.conn.ReadMessage(maxDownwardBytes, heartbeatTimeout)
+	inactiveTime := time.Now()
+	if err == nil {
+		inactiveTime = inactiveTime.Add(heartbeatTimeout)
+	}
+	l.source.inactiveTime.Store(&inactiveTime)
 	l.source.messageEndBytes.Store(l.stream.GetArrivedBytes())
 	return messageType, payload, err
 }

@@ -44,8 +44,12 @@ type source struct {
 	getReceivedBytes func() int64
 	getArrivedBytes  func() int64 // includes incomplete frames
 	selectionChanged chan struct{}
+	// getSlowTransferAge also sees an incomplete TLS record, which getArrivedBytes does not.
+	getSlowTransferAge func() time.Duration
 	// messageEndBytes is the result of getArrivedBytes after the last complete message.
 	messageEndBytes atomic.Int64
+	// inactiveTime is when the stream counts as inactive unless its reader continues. It is nil during a read.
+	inactiveTime atomic.Pointer[time.Time]
 
 	// The mutex of the sourceSelector guards the rest.
 	announced     announcement  // its raftIndex also covers the received entries

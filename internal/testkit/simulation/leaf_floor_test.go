@@ -72,6 +72,12 @@ func TestLocalReadWaitsForASlowLeaf(t *testing.T) {
 			require.NoError(c.t, err)
 			return func() {}
 		},
+		"slow TLS record": func(c *cluster, leaf *machine) func() {
+			c.limitConnections(leaf.host, 48_000/8)
+			_, err := c.admin.Put(c.t.Context(), leafPrefix+"map", newIncompressibleValue(30_000))
+			require.NoError(c.t, err)
+			return func() {}
+		},
 		"snapshot": func(c *cluster, leaf *machine) func() {
 			c.putValues("bulk/", 200)
 			c.limitConnections(leaf.host, slowLinkRate)
@@ -110,6 +116,22 @@ func TestLeafThatGoesOfflineWithinALargeValueIsReadable(t *testing.T) {
 		actual, err := truck.Get(ctx, key, client.Local())
 		require.NoError(c.t, err)
 		require.Less(c.t, len(actual.Value), 200_000)
+	})
+}
+
+func TestOfflineLeafWithAHungDiskIsReadable(t *testing.T) {
+	runWithLeafClient(t, func(c *cluster, leaf *machine, truck *siteClient, key string) {
+		defer stallDisks(leaf)()
+		_, err := truck.Put(c.t.Context(), key, []byte("newer"))
+		require.NoError(c.t, err)
+		time.Sleep(500 * time.Millisecond)
+		defer c.network.partition(getHosts(leaf), getHosts(c.listVoters()...))()
+		time.Sleep(3 * time.Second)
+		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
+		defer cancel()
+		actual, err := truck.Get(ctx, key, client.Local())
+		require.NoError(c.t, err)
+		require.NotEqual(c.t, "newer", string(actual.Value), "the leaf must have an unapplied entry")
 	})
 }
 
