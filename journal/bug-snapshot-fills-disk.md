@@ -10,6 +10,6 @@ and took the released reserve too, so cleaning could not copy the live values of
 
 **Cost.** Such a node drops its oldest log earlier in the transfer, and the transfer can pause until it has.
 
-**Limit.** The fix does not free a disk that an earlier version has filled in this way.
+**Limit.** The fix does not free a disk that an earlier version has filled in this way (`full_disk_without_reserve`). A replay had [the same bug](bug-replay-fills-disk.md).
 
 **Test.** `TestOldLogMakesRoomForASnapshot` in `store`.
