@@ -6,12 +6,21 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 func TestSubmitDoesNotWaitForTheMutexAndLosesNoCall(t *testing.T) {
 	const callCount = 100
-	c, results := New(Config{}), make(chan error, callCount)
+	// The intake may start the calls before Close, and they then look for a node.
+	keyed, err := transport.New(transport.Config{
+		PrivateKey: identity.GeneratePrivateKey(), ClusterID: identity.NewClusterID(), Role: membership.RoleClient,
+	})
+	require.NoError(t, err)
+	defer keyed.Close()
+	c, results := New(Config{Transport: keyed}), make(chan error, callCount)
 	c.mutex.Lock()
 	for range callCount {
 		c.Submit(t.Context(), protocol.NewTxnRequest(), func(_ *protocol.Response, err error) { results <- err })
