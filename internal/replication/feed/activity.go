@@ -27,7 +27,7 @@ func (s *Subscriber) GetActivity() protocol.FeedActivity {
 	switch {
 	case (hasPendingData || state == StateSnapshot || state == StateCatchingUp) && !r.sources.isSelectedInactive():
 		return protocol.FeedReceiving
-	case !detachTime.IsZero() && time.Since(detachTime) >= offlineDelay:
+	case !detachTime.IsZero() && time.Since(detachTime) >= offlineDelay && !r.replica.hasAppliedWithin(offlineDelay):
 		return protocol.FeedOffline
 	default:
 		return protocol.FeedUnknown

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -48,6 +49,8 @@ type replica struct {
 	syncsOnlyChanges bool
 	// changeCommitCount counts the commits that did more than move the position.
 	changeCommitCount atomic.Uint64
+	// applyTime is when the store last got entries, or nil.
+	applyTime atomic.Pointer[time.Time]
 
 	// A replica without a marker file is never verified by this type.
 	markerFile     *wal.MarkerFile
@@ -227,10 +230,17 @@ func (r *replica) publishEntries(entries []wal.Entry) error {
 			return err
 		}
 	}
+	now := time.Now()
+	r.applyTime.Store(&now)
 	if err := r.store.Apply(entries); err != nil {
 		return markFatal(err)
 	}
 	return r.tryVerifyLocked()
+}
+
+func (r *replica) hasAppliedWithin(period time.Duration) bool {
+	applyTime := r.applyTime.Load()
+	return applyTime != nil && time.Since(*applyTime) < period
 }
 
 func (r *replica) hasEntry(raftIndex, term uint64) bool {
