@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -75,6 +76,19 @@ func TestSurvivorAndBackupFillEachOthersGaps(t *testing.T) {
 		require.NoError(t, copied.CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, saveReplica(t, other)))
 		require.Equal(t, expected, listEvents(t, copied))
 	}
+}
+
+func TestBackupWithAPartOfASurvivorsEntryIsRefused(t *testing.T) {
+	survivor := openMemoryReplica(t)
+	require.NoError(t, survivor.commitChanges(nil, 5))
+	partial := joinBySnapshot(t, survivor)
+	batch := record.Batch{BaseLogIndex: 3, LastLogIndex: 5}
+	require.NoError(t, partial.writeHistory(t.Context(), 0, true, func(add func(wal.Entry) error) error {
+		return add(wal.Entry{Index: 1, Term: 1, Data: batch.Encode()})
+	}))
+
+	err := openMemoryReplica(t).CopyWithOlderEvents(t.Context(), survivor, identity.ClusterID{}, saveReplica(t, partial))
+	require.ErrorContains(t, err, "log indexes 2 to 5 in one entry, and the backup lacks some of them")
 }
 
 func TestMissingEventsMustBeCoveredFromTheFirstIndex(t *testing.T) {

@@ -1,0 +1,10 @@
+# A dead voter on an equal disk blocks backups once the live data grows
+
+**Open.** The case is `dead_voter_on_equal_disk`.
+
+**Found by** an independent model tester. Three voters had equal disks of 400 MB. One died, and the live data grew by 60 MB. Backups with events and reads of the whole log
+then failed, and the removal needed `--force`. Had that voter run, it would have dropped the same entries.
+
+**Cause.** The record of a silent voter keeps its last limit, while the limits of the others fall with their free space.
+
+**No fix was built.** The dead voter does hold entries that no other has, so the refusal loses nothing. A record would need the size of the disk to tell the two situations apart.
