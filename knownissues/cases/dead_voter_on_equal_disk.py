@@ -12,18 +12,18 @@ def run_case(is_control: bool) -> Outcome:
         directory = f"cluster/{name}/data"
         run_shell(f"mkdir -p {directory} && mount -t tmpfs -o size=100m,mode=700 tmpfs {directory}")
     cluster.start_nodes()
-    cluster.require_cli("log", "append", "topic", "delivered")
+
+    def drop_log_through(log_index: int) -> bool:
+        cluster.run_cli("put", "filler", stdin=os.urandom(700_000).hex())  # it is refused until retention has made room
+        return all(cluster.get_status(name).get("oldest_log_index", 0) > log_index for name in cluster.processes)
+
+    require_condition(lambda: drop_log_through(2), "the first compaction")  # the limits fall until the logs are full
     time.sleep(3)  # the voters record each other's logs every second
+    oldest_index = cluster.get_status("voter-3")["oldest_log_index"]
     cluster.stop_node("voter-3")
-    running_names = list(cluster.processes)
     if not is_control:
-        for name in running_names:  # the file stands for live data that has grown
-            run_shell(f"fallocate -l 20M cluster/{name}/data/filler")
-
-    def exceed_retention() -> bool:
-        cluster.put_key("filler", os.urandom(700_000).hex())
-        return all(cluster.get_status(name).get("oldest_log_index", 0) > 2 for name in running_names)
-
-    require_condition(exceed_retention, "the compaction on voter-1 and voter-2")
+        for name in cluster.processes:  # the file stands for live data that has grown
+            run_shell(f"fallocate -l 15M cluster/{name}/data/filler")
+    require_condition(lambda: drop_log_through(oldest_index), "the compaction on voter-1 and voter-2")
     result = cluster.run_cli("backup", "file.backup")
     return Outcome(result.returncode == 0, f"backup gave {describe_result(result)}")
