@@ -13,6 +13,7 @@ A write ends with an unknown outcome, and a read with `gave up after 5s`. No res
 | One read of 400 KB | 128 kbit/s | 500 ms | At least 6 of 12 | 3 of 8 |
 
 The last two rows come from an overloaded machine. On the link of the second row, a plain TCP upload never paused for over 0.6 s.
+With one voter and a `retry_timeout` of an hour, none of 8 reads of the last row ended within 60 s. With a queue of 100 ms, 7 of 8 took about 35 s.
 
 **Likely cause.** A retransmission or a queued ping makes the link look silent. The client then repeats the request, on a new connection or through
 a tunnel on the same uplink, while the first copy still drains. That first failure starts the retry timeout, and the progress of the next attempt does not stop it.

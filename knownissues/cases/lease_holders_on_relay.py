@@ -1,9 +1,8 @@
 """24 lock holders share a key, and reach seven voters only through one relay. Control: there are 12."""
 
 import subprocess
-import time
 
-from harness import PEERLOG, Cluster, Outcome, describe_result, make_voters
+from harness import PEERLOG, Cluster, Outcome, describe_result, make_voters, wait_until
 
 
 def run_case(is_control: bool) -> Outcome:
@@ -17,6 +16,7 @@ def run_case(is_control: bool) -> Outcome:
     for number in range(12 if is_control else 24):
         subprocess.Popen([PEERLOG, "lock", f"dock-{number}", "--ttl", "6s", "--config", "cluster/admin/client.toml",
                           "--", "sleep", "60"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
-    time.sleep(8)
+    # On a busy machine, the holders can take far longer than a third of their TTL to renew.
+    wait_until(lambda: "relay limit" in cluster.run_cli("put", "key", "value").stderr, 30)
     result = cluster.run_cli("put", "key", "value")
     return Outcome(result.returncode == 0, f"put gave {describe_result(result)[:300]}")

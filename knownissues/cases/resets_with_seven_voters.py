@@ -22,7 +22,7 @@ def reset_connections() -> None:
 
 
 def run_case(is_control: bool) -> Outcome:
-    cluster = start_slow_links(LINK_COUNT, "tbf rate 128kbit burst 3k latency 500ms", voter_count=1 if is_control else 7)
+    cluster = start_slow_links(LINK_COUNT, "tbf rate 128kbit burst 1600 latency 100ms", voter_count=1 if is_control else 7)
     value = os.urandom(200_000).hex()
     cluster.put_key("map", value)
     if not is_control:
