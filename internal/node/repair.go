@@ -93,7 +93,6 @@ func (i *instance) lacksSpaceForRepair() bool {
 // copy of some events.
 func (i *instance) shrinkDamagedReplica(ctx context.Context) error {
 	d := i.directory
-	i.releaseUnrecognizedReplicas()
 	if i.config.Role == membership.RoleRelay { // it salvages nothing
 		i.logger.Warn("deleting the damaged replica, because the copy from a peer needs its space")
 		return d.discard(damagedName)

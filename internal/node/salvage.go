@@ -110,7 +110,6 @@ func (i *instance) salvageLogWithRetries(ctx context.Context) error {
 			return err
 		default:
 			i.logger.Warn("deleting the oldest segment of the damaged log, because the disk is full")
-			i.releaseUnrecognizedReplicas()
 			if err := i.log.RemoveOldestSegment(ctx, i.directory.findDamagedPath(logName)); err != nil {
 				return err
 			}

@@ -18,8 +18,8 @@ func TestRepairKeepsTheFilesOfAnUnlabeledVolume(t *testing.T) {
 		path := v.getPartPath(logName)
 		require.NoError(t, v.dataFS.RemoveAll(path))
 		require.NoError(t, v.dataFS.MkdirAll(path+"/invoices", 0o700))
-		names := []string{"/manifest", "/invoices/may"}
-		for _, name := range names {
+		names := []string{"/manifest.txt", "/invoices/may"}
+		for _, name := range append([]string{"/manifest"}, names...) {
 			require.NoError(t, disk.ReplaceFile(v.dataFS, path+name, []byte(name)))
 		}
 		mounted := newMountedFS(t, path)
@@ -45,14 +45,15 @@ func TestRepairKeepsTheFilesOfAnUnlabeledVolume(t *testing.T) {
 	})
 }
 
-func TestRepairFreesTheSpaceOfTheReplicaOnAnUnlabeledVolume(t *testing.T) {
+func TestRepairLinksNoReplicaFileOfAnUnlabeledVolume(t *testing.T) {
 	d, logger := &DataDirectory{fs: newMountedFS(t, "data/replica"), path: "data"}, slog.New(slog.DiscardHandler)
 	createEmptyFiles(t, d.fs, testLogPath+"/000000000000000a.segment", testLogPath+"/0000000000000009.history",
-		"data/replica/state/0000000001.data", "data/replica/invoice.data")
-	require.NoError(t, d.preserveUnlabeledVolumes(logger))
-	require.NoError(t, d.quarantineReplica())
-	repairing := &instance{process: &process{directory: d, logger: logger}}
-	require.NoError(t, repairing.shrinkDamagedReplica(t.Context()))
+		testLogPath+"/manifest", "data/replica/state/0000000001.data", "data/replica/state/CHECKPOINT.tmp")
 	keptPath := "data/replica/" + unrecognizedName
+	require.NoError(t, d.preserveUnlabeledVolumes(logger))
+	require.False(t, d.exists(replicaName+"/"+unrecognizedName))
+
+	createEmptyFiles(t, d.fs, "data/replica/invoice.data")
+	require.NoError(t, d.preserveUnlabeledVolumes(logger))
 	require.Equal(t, []string{keptPath + "/invoice.data"}, listReplicaFiles(t, d.fs, keptPath))
 }
