@@ -3,14 +3,14 @@
 Control: this release has run on that volume, and has labeled it.
 """
 
+import base64
 import os
 from pathlib import Path
 
 from harness import PEERLOG, RELEASED_PEERLOG, Cluster, Outcome, make_voters, run_shell, wait_until
 
 NAME = "voter-1"
-DATA_PATH = Path(f"cluster/{NAME}/data")
-LOG_PATH = DATA_PATH / "replica/log"
+LOG_PATH = f"cluster/{NAME}/data/replica/log"
 
 
 def run_case(is_control: bool) -> Outcome:
@@ -24,9 +24,11 @@ def run_case(is_control: bool) -> Outcome:
     run_shell(f"umount {LOG_PATH} && mv cluster other-cluster")
 
     cluster = Cluster(make_voters(3))
-    cluster.start_nodes()
-    for index in range(30):  # The state gets ahead of the other cluster's log.
-        cluster.put_key("key", str(index))
+    for name in cluster.node_names:
+        cluster.start_node(name, "--retention-bytes", str(8 << 20))
+    cluster.wait_for_readiness()
+    for _ in range(200):  # The store writes a checkpoint, which the other cluster's log does not reach.
+        cluster.call_etcd(NAME, "kv/put", key="AA==", value=base64.b64encode(os.urandom(100_000)).decode())
     cluster.stop_node(NAME)
     run_shell(f"mount --bind volume {LOG_PATH}")
     segment = os.open(min(Path("volume").glob("*.segment")), os.O_RDONLY)
