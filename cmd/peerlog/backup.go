@@ -344,6 +344,7 @@ func findSilentLongestLog(
 		if status.Role == membership.RoleVoter && canSendEvents(status) {
 			reports = append(reports, protocol.LogReport{
 				RetentionLimitBytes: status.Backfill.RetentionLimitBytes, LongerLogs: status.Backfill.LongerLogs,
+				UncopiedLogs: status.Backfill.UncopiedLogs,
 			})
 		}
 	}

@@ -100,15 +100,18 @@ func TestShorterLogIsNoEventSourceWhileTheLongestIsOnASilentVoter(t *testing.T) 
 	first, second, silent := identity.Key{1}, identity.Key{2}, identity.Key{3}
 	shorter := makeVoterStatus(500, 1000, true)
 	shorter.Backfill.LongerLogs = []identity.Key{silent}
+	underfilled := makeVoterStatus(100, 2000, true)
+	underfilled.Backfill.UncopiedLogs = []identity.Key{silent}
 	_, err := excludeShorterLogs([]identity.Key{first}, map[identity.Key]node.Status{first: shorter})
 	require.NoError(t, err, "the silent voter has been removed")
 	for name, test := range map[string]struct {
 		secondStatus node.Status
 		expected     []identity.Key
 	}{
-		"both are shorter":    {secondStatus: shorter},
-		"one has no record":   {secondStatus: makeVoterStatus(490, 1000, true)},
-		"one retains as much": {secondStatus: makeVoterStatus(100, 2000, true), expected: []identity.Key{second}},
+		"both are shorter":       {secondStatus: shorter},
+		"one has no record":      {secondStatus: makeVoterStatus(490, 1000, true)},
+		"one retains as much":    {secondStatus: makeVoterStatus(100, 2000, true), expected: []identity.Key{second}},
+		"one has only the limit": {secondStatus: underfilled},
 		"a follower has the whole log": {
 			secondStatus: node.Status{Role: membership.RoleFollower, OldestLogIndex: 2}, expected: []identity.Key{second},
 		},
@@ -122,4 +125,17 @@ func TestShorterLogIsNoEventSourceWhileTheLongestIsOnASilentVoter(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestUnderfilledVoterBlocksABackupOnlyIfNoOtherCoversTheSilentVoter(t *testing.T) {
+	first, second, silent := identity.Key{1}, identity.Key{2}, identity.Key{3}
+	underfilled := makeVoterStatus(500, 2000, true)
+	underfilled.Backfill.UncopiedLogs = []identity.Key{silent}
+	statuses := map[identity.Key]node.Status{first: underfilled, second: underfilled}
+	_, err := excludeShorterLogs([]identity.Key{first, second, silent}, statuses)
+	require.ErrorIs(t, err, backup.ErrNoEventSource)
+
+	statuses[second] = makeVoterStatus(500, 1000, true)
+	_, err = excludeShorterLogs([]identity.Key{first, second, silent}, statuses)
+	require.NoError(t, err)
 }

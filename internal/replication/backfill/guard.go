@@ -80,7 +80,7 @@ func (g *Guard) HasLongestLog(voter identity.Key) bool {
 }
 
 // isLogLonger reports whether voter has both older entries and a longer retention than each complete one
-// of others. If it is silent, its last record counts.
+// of others. If it is silent, its last record counts, and an equal retention counts only with a log of that size.
 // Logs of equal retention never begin at the same index, so that difference alone does not count.
 // A voter with space for the older entries starts to copy them when it is asked, and so is not complete.
 func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []identity.Key) bool {
@@ -104,11 +104,14 @@ func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []id
 		return false
 	}
 	request.afterIndex = held.afterIndex
-	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+	surveyCtx, cancel := context.WithTimeout(ctx, guardTimeout)
 	defer cancel()
-	for reply := range surveySources(ctx, g.transport, others, request) {
+	for reply := range surveySources(surveyCtx, g.transport, others, request) {
 		hasOldest := len(reply.pieces) > 0 && reply.pieces[0].afterIndex <= held.afterIndex
-		if reply.isComplete && (hasOldest || !held.getRetention().IsLongerThan(reply.retention)) {
+		if !reply.isComplete || !hasOldest && held.getRetention().IsLongerThan(reply.retention) {
+			continue
+		}
+		if hasOldest || listed.err == nil || !g.filler.queryUnderfilled(ctx, reply.source, held.limitBytes) {
 			return false
 		}
 	}

@@ -37,6 +37,7 @@ import (
 //	end:       empty; the entries may stop short of the span's end
 //	error:     text
 //	voter logs: empty as a request; count | (key | span | limit bytes)...
+//	underfilled: limit bytes as a request; is underfilled
 const (
 	messageSurvey uint8 = iota + 1
 	messageInventory
@@ -48,6 +49,7 @@ const (
 	messageListRanges
 	messageReopen
 	messageVoterLogs
+	messageUnderfilled
 )
 
 const (

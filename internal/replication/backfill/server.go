@@ -107,6 +107,12 @@ func (s *Server) serveRequest(
 		return errNotServing
 	}
 	switch messageType {
+	case messageUnderfilled:
+		limitBytes, err := wire.Decode(payload, (*wire.Decoder).ReadInt)
+		if err != nil {
+			return err
+		}
+		return conn.WriteMessage(messageUnderfilled, wire.AppendBool(nil, s.config.Store.IsUnderfilled(limitBytes)))
 	case messageSurvey, messageReopen:
 		request, err := wire.Decode(payload, readSurvey)
 		if err != nil {

@@ -25,6 +25,8 @@ type Status struct {
 	RetentionLimitBytes int64 `json:"retention_limit_bytes,omitempty"`
 	// LongerLogs lists the voters that had older entries and a longer retention than this one when they last answered.
 	LongerLogs []identity.Key `json:"longer_logs,omitempty"`
+	// UncopiedLogs lists the other voters that had older entries, and a retention limit that this log is far below.
+	UncopiedLogs []identity.Key `json:"uncopied_logs,omitempty"`
 	// Error says why the latest attempt failed.
 	Error string `json:"error,omitempty"`
 }
@@ -55,7 +57,7 @@ func (f *Filler) GetStatus() Status {
 	current := f.progress.Load()
 	status := Status{GapCount: current.gapCount, Source: current.source, ReceivedBytes: f.receivedBytes.Load()}
 	status.RetentionLimitBytes, status.IsWithheld = f.config.Store.GetLastRetention().LimitBytes, current.withheld != nil
-	status.LongerLogs = f.listLongerLogs()
+	status.LongerLogs, status.UncopiedLogs = f.listLongerLogs()
 	select {
 	case <-current.changed:
 	default:

@@ -170,20 +170,39 @@ func (f *Filler) fetchVoterLogs(ctx context.Context, source identity.Key) voterL
 	return logs
 }
 
-// listLongerLogs returns the voters whose record has both older entries and a longer retention than this node.
-func (f *Filler) listLongerLogs() (voters []identity.Key) {
+// queryUnderfilled returns the result of Store.IsUnderfilled on source,
+// or false if source fails or is of a build that lacks messageUnderfilled.
+func (f *Filler) queryUnderfilled(ctx context.Context, source identity.Key, limitBytes int64) bool {
+	ctx, cancel := context.WithTimeout(ctx, guardTimeout)
+	defer cancel()
+	started, err := startCall(ctx, f.config.Transport, source, messageUnderfilled, wire.AppendInt(nil, limitBytes))
+	if err != nil {
+		return false
+	}
+	defer started.close()
+	isUnderfilled, err := readReply(started, messageUnderfilled, (*wire.Decoder).ReadBool)
+	return err == nil && isUnderfilled
+}
+
+// listLongerLogs returns Status.LongerLogs and Status.UncopiedLogs.
+func (f *Filler) listLongerLogs() (longer, uncopied []identity.Key) {
 	logs, local := f.getVoterLogs(), f.config.Store
 	if len(logs) == 0 {
-		return nil
+		return nil, nil
 	}
 	own, afterIndex := local.GetLastRetention(), local.ListStoredRanges()[0].AfterIndex
 	for key, recorded := range logs {
-		if recorded.hasEntriesThrough(afterIndex) && recorded.getRetention().IsLongerThan(own) {
-			voters = append(voters, key)
+		switch {
+		case !recorded.hasEntriesThrough(afterIndex):
+		case recorded.getRetention().IsLongerThan(own):
+			longer = append(longer, key)
+		case local.IsUnderfilled(recorded.limitBytes):
+			uncopied = append(uncopied, key)
 		}
 	}
-	slices.SortFunc(voters, identity.Key.Compare)
-	return voters
+	slices.SortFunc(longer, identity.Key.Compare)
+	slices.SortFunc(uncopied, identity.Key.Compare)
+	return longer, uncopied
 }
 
 // isCoveredByOwnLog reports whether the record of voter has no older entries than this log,

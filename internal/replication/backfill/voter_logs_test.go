@@ -30,6 +30,24 @@ func TestGuardRemembersTheLongerLogOfAStoppedVoter(t *testing.T) {
 	})
 }
 
+func TestGuardProtectsAStoppedVoterAfterTheOthersGetItsRetention(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		holder := c.startHolderAndLeader()
+		c.startFromSnapshot(c.voters[1], holder, 256<<10)
+		time.Sleep(recordTimeout)
+		retentionBytes := holder.GetRetention().LimitBytes
+		holder.stop()
+		for _, voter := range c.voters[:2] {
+			c.restartWithRetention(voter, retentionBytes)
+		}
+		for _, voter := range c.voters[:2] {
+			voter.waitUntilComplete(time.Minute)
+			require.Equal(t, []identity.Key{holder.member.Key}, voter.filler.GetStatus().UncopiedLogs)
+		}
+		require.True(t, c.isLastVoterGuarded())
+	})
+}
+
 func TestNewVoterGetsTheRecordOfAStoppedVoterFromAPeer(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		holder := c.startHolderAndLeader()
@@ -56,6 +74,7 @@ func TestGuardAcceptsTheRemovalOfAStoppedVoterWithEqualRetention(t *testing.T) {
 			require.Greater(t, voter.ListRanges()[0].AfterIndex, dead.ListRanges()[0].AfterIndex)
 			require.Contains(t, voter.filler.getVoterLogs(), dead.member.Key)
 			require.Empty(t, voter.filler.GetStatus().LongerLogs)
+			require.Empty(t, voter.filler.GetStatus().UncopiedLogs)
 		}
 		require.False(t, c.isLastVoterGuarded())
 	})

@@ -118,11 +118,15 @@ func (s *Store) getReopenThreshold(limit int64) int64 {
 	if limit < s.retentionBytes {
 		return limit / minBudgetShare
 	}
+	return min(s.getLargestSegmentBytes(), limit/minBudgetShare)
+}
+
+func (s *Store) getLargestSegmentBytes() int64 {
 	var maxSegmentBytes int64
 	for _, segment := range s.log.Segments() {
 		maxSegmentBytes = max(maxSegmentBytes, segment.Bytes)
 	}
-	return min(maxSegmentBytes, limit/minBudgetShare)
+	return maxSegmentBytes
 }
 
 // ListStoredRanges is like ListRanges, but includes unapplied entries, and does not wait for an install.
@@ -180,6 +184,12 @@ func (s *Store) GetLastRetention() Retention {
 // FillsLimit reports whether a node with retention would count a log of this size as full.
 func (s *Store) FillsLimit(retention Retention) bool {
 	return s.getBudget(retention.LimitBytes) <= retention.LimitBytes/minBudgetShare
+}
+
+// IsUnderfilled reports whether the log is too small to be the result of retention with limitBytes. The margin
+// covers the tolerance of HasBudgetBeyond, the budget that a backfill leaves, and the drop of a whole segment.
+func (s *Store) IsUnderfilled(limitBytes int64) bool {
+	return s.getBudget(limitBytes) > max(limitBytes/4, s.getLargestSegmentBytes())
 }
 
 // HasDroppedForDiskSpace reports whether a voter's log last lost its oldest entries to a lack of disk space.
