@@ -8,3 +8,6 @@ then failed, and the removal needed `--force`. Had that voter run, it would have
 **Cause.** The record of a silent voter keeps its last limit, while the limits of the others fall with their free space.
 
 **No fix was built.** The dead voter does hold entries that no other has, so the refusal loses nothing. A record would need the size of the disk to tell the two situations apart.
+
+**Small disks.** The limits also fall by 4 to 11 MB while the logs first fill, with 2,000 live keys. If the voter stopped before that, the backup and the removal were refused
+on disks of 64 and 100 MB, and succeeded on disks of 200 and 400 MB (one run each).
