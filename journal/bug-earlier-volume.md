@@ -8,6 +8,9 @@ A read returned an overwritten value, and a log index was issued twice.
 **Fix.** Whenever a voter becomes ready, it increments a generation on the volume, and then in the data directory. It waits, and changes nothing, while the volume's
 is the lower one. The check can only refuse a start, so it cannot make a voter more trusted. The count continues after a move off the volume.
 
+**Later fix.** A third tester accepted an earlier copy by deleting the record, which restarted the count from that copy. The abandoned volume then passed as the latest one,
+and a read returned an overwritten value. A new generation is now at least the wall clock's time in milliseconds. A wrong clock never lowers it.
+
 **Failed attempt.** A voter whose token did not match wrote a loss record, which the return of the previous token lifted. That return also undid a repair.
 A second tester broke this in five ways, and it was removed.
 
@@ -23,7 +26,7 @@ A loss record that is never lifted was rejected without a trial, because one wro
 the `generation-*` file that the error names.
 
 **Limits.** A copy from after the voter last became ready, or from before its first start with this release, is still an undetected old disk.
-So is an earlier volume with a data directory of the same age.
+So is an earlier volume with a data directory of the same age, and an abandoned volume if the clock was set back before the record was deleted.
 
-**Tests.** `TestVotersWaitOnEarlierVolumes`, `TestVolumeIsOutdatedAfterAMoveOffIt`, `TestSnapshotOfALogVolumeKeepsTheLossRecord`,
+**Tests.** `TestVotersWaitOnEarlierVolumes`, `TestVolumeIsOutdatedAfterAMoveOffIt`, `TestAbandonedVolumeIsOutdatedAfterAnEarlierCopyIsAccepted`, `TestSnapshotOfALogVolumeKeepsTheLossRecord`,
 `TestVotersAcceptTheirVolumesAfterARollbackOfTheDataDirectory` and `TestLatestVolumeIsAcceptedAfterAPowerLossInAnIncrement` in `node`.

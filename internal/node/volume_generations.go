@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"time"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -79,7 +80,8 @@ func (d *DataDirectory) incrementGeneration(path string) error {
 	if err != nil || !status.isMounted && recorded.highest == 0 {
 		return err
 	}
-	generation := max(onVolume.highest, recorded.highest) + 1
+	// If the operator deleted the record to accept an earlier copy, only the clock outdates the abandoned volume.
+	generation := max(onVolume.highest+1, recorded.highest+1, uint64(max(0, time.Now().UnixMilli())))
 	for _, files := range []generationFiles{onVolume, recorded} {
 		if err := disk.ReplaceFile(d.fs, d.getGenerationPath(files, generation), nil); err != nil {
 			return err

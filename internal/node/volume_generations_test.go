@@ -1,9 +1,11 @@
 package node
 
 import (
+	"fmt"
 	"regexp"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -168,14 +170,38 @@ func TestVolumeIsOutdatedAfterAMoveOffIt(t *testing.T) {
 	mounted := d.fs.(mountedFS)
 	_, err := vfs.Clone(mounted.FS, mounted.FS, testLogPath, "volume")
 	require.NoError(t, err)
+	earlier, _, err := d.readGenerations(testLogPath)
+	require.NoError(t, err)
 	d.fs = mounted.FS
 	require.NoError(t, d.fs.Remove("data/mounted-log"))
 	openReadyVoter(t, d)
 
 	d.fs = mounted
+	latest, _, err := d.readGenerations(testLogPath)
+	require.NoError(t, err)
 	require.NoError(t, d.checkVolumes(), "the files may move to a new volume")
 	swapVolume(t, mounted.FS, testLogPath, "directory", "volume")
-	require.ErrorContains(t, d.checkVolumes(), "generation 1, expected 2")
+	require.ErrorContains(t, d.checkVolumes(), fmt.Sprintf("generation %d, expected %d", earlier.highest, latest.highest))
+}
+
+func TestAbandonedVolumeIsOutdatedAfterAnEarlierCopyIsAccepted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := newDirectoryWithLogVolume(t)
+		unmounted := d.fs.(mountedFS).FS
+		openReadyVoter(t, d)
+		_, err := vfs.Clone(unmounted, unmounted, testLogPath, "snapshot")
+		require.NoError(t, err)
+		openReadyVoter(t, d)
+		time.Sleep(time.Second)
+
+		swapVolume(t, unmounted, testLogPath, "abandoned", "snapshot")
+		_, recorded, err := d.readGenerations(testLogPath)
+		require.NoError(t, err)
+		require.NoError(t, d.fs.Remove(d.getGenerationPath(recorded, recorded.highest)))
+		openReadyVoter(t, d)
+		swapVolume(t, unmounted, testLogPath, "snapshot", "abandoned")
+		require.ErrorIs(t, d.checkVolumes(), errVolumeMissing)
+	})
 }
 
 func TestLatestVolumeIsAcceptedAfterAPowerLossInAnIncrement(t *testing.T) {

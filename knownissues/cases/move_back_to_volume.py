@@ -12,16 +12,21 @@ DATA_PATH = Path(f"cluster/{NAME}/data")
 LOG_PATH = DATA_PATH / "replica/log"
 
 
+def list_generation_records() -> set[Path]:
+    return set(DATA_PATH.glob("generation-log-*[0-9]"))
+
+
 def run_case(is_control: bool) -> Outcome:
     cluster = Cluster(make_voters(1))
     cluster.start_nodes()
     cluster.stop_node(NAME)
     move_to_volume = f"mv {LOG_PATH}/* volume && mount --bind volume {LOG_PATH}"
     move_off_volume = f"umount {LOG_PATH} && mv volume/* {LOG_PATH} && rm {DATA_PATH}/mounted-log"
-    for generation, command in enumerate((f"mkdir volume && {move_to_volume}", move_off_volume), 1):
+    for command in (f"mkdir volume && {move_to_volume}", move_off_volume):
         run_shell(command)
+        earlier_records = list_generation_records()
         cluster.start_nodes()
-        require_condition((DATA_PATH / f"generation-log-{generation}").exists, f"generation {generation}")
+        require_condition(lambda: list_generation_records() - earlier_records, "a new generation")
         cluster.stop_node(NAME)
 
     if is_control:
