@@ -153,9 +153,11 @@ func (s *Stream) GetSlowTransferAge() time.Duration { return s.conn.getSlowTrans
 // It replaces the read deadline.
 func (s *Stream) ReadFrameWithin(timeout time.Duration) (frameType uint8, payload []byte, err error) {
 	for remaining := timeout; ; {
-		_ = s.SetReadDeadline(time.Now().Add(remaining))
+		deadline := time.Now().Add(remaining)
+		_ = s.SetReadDeadline(deadline)
 		frameType, payload, err = s.ReadFrame()
-		if !errors.Is(err, os.ErrDeadlineExceeded) {
+		// Before deadline, that error belongs to a connection that has ended, and each further read returns it at once.
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Now().Before(deadline) {
 			return frameType, payload, err
 		}
 		if remaining = timeout - s.GetSlowTransferAge(); remaining <= 0 {

@@ -1,11 +1,15 @@
 package transport
 
 import (
+	"net"
+	"os"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/network/transport/mux"
 )
 
 func TestStallAllowanceScalesWithTheRecordDuration(t *testing.T) {
@@ -28,4 +32,30 @@ func TestStallAllowanceScalesWithTheRecordDuration(t *testing.T) {
 			require.Zero(t, timer.getStallAllowance())
 		}
 	})
+}
+
+// failingWriteConn fails each write, so its session ends when the read deadline of the linger passes.
+type failingWriteConn struct{ net.Conn }
+
+func (failingWriteConn) Write([]byte) (int, error) { return 0, net.ErrClosed }
+
+// The test uses the real clock, because a loop that never blocks would stop a simulated one.
+func TestReadFrameWithinEndsWithItsConnectionDuringASlowTransfer(t *testing.T) {
+	t.Parallel()
+	local, remote := net.Pipe()
+	defer remote.Close()
+	session := mux.NewSession(failingWriteConn{local}, mux.Config{IsDialer: true})
+	muxStream, err := session.OpenStream(1, mux.StreamOptions{MaxFrameBytes: 1 << 10, WindowBytes: 1 << 20})
+	require.NoError(t, err)
+	require.NoError(t, muxStream.WriteFrame(1, []byte("request")))
+	require.NoError(t, muxStream.Flush())
+	require.ErrorIs(t, session.Run(), os.ErrDeadlineExceeded)
+
+	const timeout = time.Minute
+	stream := &Stream{Stream: muxStream, conn: &connection{socket: &socket{}}}
+	startTime := time.Now()
+	stream.conn.receiptTime.Store(startTime.UnixNano())
+	_, _, err = stream.ReadFrameWithin(timeout)
+	require.Error(t, err)
+	require.Less(t, time.Since(startTime), timeout/2)
 }
