@@ -20,6 +20,13 @@ whether [its record](bug-removal-of-longest-retention.md#a-stopped-voter-was-not
 **Third fix.** Another tester found that a voter of the first release, which has no records, hid the silent holder. The client now asks each voter that has refused,
 and applies the rule of backups (`TestVoterWithoutRecordsDoesNotHideASilentHolder`).
 
+**Fourth fix.** Those queries shared one timeout of 5 s, so a tester's `log read` failed with seven voters, one of them down, at a round trip of 900 ms or at 64 kbit/s.
+Each query now has 20 s (`TestSlowStatusesOfSeveralVotersDoNotHideACompaction`). With 5 s each, 2 of 7 reads at 64 kbit/s still failed.
+Such a read takes about 30 s, where it took 15 s before the third fix.
+
+**Open.** A voter of the first release reports no limit, so it cannot refute a record of the silent voter even if its own log is the longest.
+The read then fails, and the removal is refused (`longest_log_of_first_release`). Undoing the third fix would bring back a false report of a compaction, which is worse.
+
 **Limit.** A watch of keys alone still gets `ErrCompacted`, because a new list of the keys replaces what it missed. So does any watch if the silent voter's retention is equal.
 
 **Tests.** `TestWatchReachesTheOnlyHolderOnABadLink`, `TestInterruptedHolderIsAskedAgain`, `TestCompactionSearchWaitsForTheMemberList` and `TestOutageOfTheClientIsNoCompaction`

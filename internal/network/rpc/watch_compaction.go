@@ -19,6 +19,9 @@ const (
 	voterSearchTimeout = DefaultRetryTimeout
 	// repeatedSearchTimeout replaces it for a voter that has just missed a search. One command may need many.
 	repeatedSearchTimeout = time.Second
+	// refuserStatusTimeout applies to each status query, and allows for retransmissions on a link of 64 kbit/s.
+	// A query to a voter that is down still fails after Config.RetryTimeout.
+	refuserStatusTimeout = 4 * voterSearchTimeout
 	// voterSelectionTimeout is how long a search waits for the connection to one voter before it tries the next.
 	voterSelectionTimeout = 50 * time.Millisecond
 )
@@ -122,11 +125,11 @@ func (s *logSearch) describeSilentHolder(ctx context.Context) string {
 	slices.SortStableFunc(refused, func(a, b *membership.Member) int {
 		return cmp.Compare(s.availableIndexes[a.Key], s.availableIndexes[b.Key])
 	})
-	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
-	defer cancel()
 	var reports []protocol.LogReport
 	for _, voter := range refused {
-		response, err := s.client.OnNode(voter.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+		queryCtx, cancel := context.WithTimeout(ctx, refuserStatusTimeout)
+		response, err := s.client.OnNode(voter.Key).Execute(queryCtx, &protocol.Request{Kind: protocol.KindGetStatus})
+		cancel()
 		if err != nil {
 			return fmt.Sprintf("%s has not told whether a silent voter has the part before it: %v", voter.Name, err)
 		}

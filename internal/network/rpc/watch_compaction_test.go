@@ -179,3 +179,23 @@ func TestVoterWithoutRecordsDoesNotHideASilentHolder(t *testing.T) {
 		})
 	}
 }
+
+func TestSlowStatusesOfSeveralVotersDoNotHideACompaction(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		const statusDelay = rpc.DefaultRetryTimeout * 3 / 5
+		cluster.setOnlyHolder(sendOldLog)
+		for _, voter := range cluster.voters {
+			voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
+				if request.Kind == protocol.KindGetStatus {
+					time.AfterFunc(statusDelay, func() { done(&protocol.Response{Status: []byte(`{}`)}, nil) })
+				}
+				return request.Kind == protocol.KindGetStatus
+			})
+		}
+		cluster.network.Isolate("v2")
+		time.Sleep(3 * time.Second) // so that the client does not start on an unreachable node
+		request := &protocol.WatchRequest{StartIndex: 10, IncludeEvents: true}
+		err := client.Watch(t.Context(), request, func(*protocol.WatchResponse) error { return nil })
+		require.Equal(t, protocol.CodeCompacted, protocol.GetCode(err), "%v", err)
+	})
+}
