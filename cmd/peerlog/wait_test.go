@@ -122,6 +122,21 @@ func TestWaitDoesNotTrustTheLogIndexOfACutOffFollower(t *testing.T) {
 	require.NoError(t, checkCaughtUp(t.Context(), in, follower.Member, 0, raftIndex, 0), "no read follows that index")
 }
 
+func TestRaftIndexOfWaitIncludesTheGrantOfALease(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	config, err := client.LoadConfig(c.configPath)
+	require.NoError(t, err)
+	in := &invocation{config: config}
+	in.client, err = client.New(config)
+	require.NoError(t, err)
+	defer in.client.Close()
+	c.run(0, "wait")
+	voters := []client.Member{c.cluster.Nodes[0].Member}
+	earlierIndex := queryRaftIndex(t.Context(), in, voters)
+	c.run(0, "lease", "grant", "600s")
+	require.Greater(t, queryRaftIndex(t.Context(), in, voters), earlierIndex)
+}
+
 func TestWaitForReportsLeavesTimeForTheLastCheck(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), reportTimeout/2)
