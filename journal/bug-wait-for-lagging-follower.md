@@ -6,4 +6,7 @@
 
 **Fix.** `wait` takes a voter's Raft index at its start. A node that has applied that index needs no read.
 
-**Test.** `TestWaitDoesNotTrustTheLogIndexOfACutOffFollower` checks both sides of that index.
+**Test.** `TestWaitDoesNotTrustTheLogIndexOfACutOffFollower` checks both sides of that index, and `TestRaftIndexOfWaitIncludesTheGrantOfALease` its source.
+
+**Open.** Another tester found that the index of a history which a forced recovery lost passes too, if the follower is cut off (`wait_for_lost_history`).
+An attempt also required a staleness below the time since the start of `wait`. That fixed the case, but `wait` again timed out for the lagging follower, so it was dropped.
