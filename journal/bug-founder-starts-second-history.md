@@ -9,5 +9,6 @@
 **Fix.** A founder gets a permit that its first start deletes, so an erased founder is lost. Signed links let an old disk admit the newer voters, from which it then copies.
 
 **Cost.** `members_file` is ignored, and the first start needs every founder. An image from the time when a cluster had one or two voters can still start a second history, as can more than one old disk in a quorum.
+The case `image_of_sole_voter` shows the first limit.
 
 **Test.** `TestFoundersWithLostDisksRejoinGrownCluster`, which fails with the patch `reusable-permit`, and `TestClientIgnoresFoundersThatReturnWithOldDisks`.

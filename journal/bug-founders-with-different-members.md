@@ -10,5 +10,6 @@
 Founders connect only under one cluster ID, so they have one list.
 
 **Cost.** A permit cannot be edited, even equally on every founder: run `init` again. A cluster that version 1 founded from different files is not detected.
+The case `different_founding_files` shows that its grants still depend on the leader at version 2.
 
 **Test.** `TestPermitWithEditedMembersIsRefused`.

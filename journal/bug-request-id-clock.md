@@ -9,7 +9,7 @@ hours ago was refused on its first use.
 can use a sequence, which is valid for weeks.
 
 **Cost.** It needs cluster version 2, and a horizon that version 1 has pushed ahead stays. A UUIDv7 that is too old to check is an unknown outcome,
-also on its first use.
+also on its first use (the case `first_use_of_old_uuid`).
 
 **Tests.** `TestClockThatWasAheadBlocksNoLaterUUID` and `TestProducerRetriesAfterAWeekAndNeverAfterItsExpiry`.
 
