@@ -14,3 +14,6 @@ about to answer. A minority view ends the delay of the other seeds' dials. A lea
 majority over 350 ms away, can still fail a request that starts before its first connection.
 
 **Test.** `TestNearMinorityDoesNotFailWritesToADistantMajority`.
+
+**The learner.** Another tester cut off a voter together with a learner that was still downloading its snapshot. A write there was refused after 5.1 s instead of 0.7 s.
+A node with no stored member list never reports a minority, and one such node overruled the others in the client. No Go test is known to cover that; the tester's reproduction passes on real processes.

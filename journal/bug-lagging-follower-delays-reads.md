@@ -7,6 +7,6 @@
 **Fix.** The node refuses after 250 ms, and the client skips it until a probe succeeds. Later reads took 22 to 28 ms, and the watch moved after 1 s.
 See [client-order](client-order.md#reads).
 
-**Cost.** One probe a second. A watch that stays on an offline leaf is still not told so, which is a [known issue](../README.md#known-issues).
+**Cost.** One probe a second. A watch that stays on an offline leaf learns that from [its progress](bug-stale-watch-progress.md).
 
 **Tests.** `TestLocalReadsSkipALaggingNodeUntilAProbeSucceeds` and `TestWatchLeavesANodeThatIsCutOff`.

@@ -9,3 +9,6 @@
 **Cost.** Those callers are not isolated from each other, and a removed node's leases stay.
 
 **Tests.** `TestLoopbackCallerRenewsThroughAnyFollower` and `TestEtcdLeaseIsRenewedThroughASecondFollower`.
+
+**The list of leases.** For the same reason, a follower that may not write every key listed no lease that was granted through a voter, and refused `LeaseTimeToLive` for it.
+Both use the new rule of ownership. The second test covers `LeaseTimeToLive`. No Go test covers that list; the tester's reproduction of it passes on real processes.

@@ -9,3 +9,6 @@
 **Cost.** About 3 µs for each renewal by a narrow member. A removal visits every lease, in steps.
 
 **Tests.** `TestLeaseWithKeyOutsideTheGrantCannotBeRenewedOrRevoked` and `TestRemovalEndsTheLeasesOfTheMember`.
+
+**Through a follower.** Another tester revoked a lease through a follower, which deleted a key outside that follower's grant. The check of the keys covers the forwarding node
+as well as the caller. No Go test covers that revocation; the tester's reproduction passes on real processes.

@@ -24,11 +24,11 @@ post-quantum key exchange. Anything more would have meant replacing product code
 **An intact voter declared its own disk stale, and writes stopped for good** (1 of 2,000 seeds). A voter in term 8 had uncommitted
 entries of term 6 through raft index 284. Its catch-up replaced them by committed entries of term 7, and ended at index 281 when the
 leader resigned. The comparison with its earlier state accepted a shorter log only if that ended in the current term. With three voters,
-of which another had rebooted, recovery then had two disks with data and needed `--force-recovery`. No write was lost. An applied entry
-of a higher term now also proves that the marked entry can never commit. `TestInterruptedCatchUpThatReplacedTheMarkedEntryIsNotStale` covers it.
+of which another had rebooted, recovery then had two disks with data and needed `--force-recovery`. No write was lost. The first fix took an applied entry
+of a higher term as proof that the marked entry can never commit.
 
-One variant remains, found by reading and in no run: committed entries of a *lower* term replace the tail, and the catch-up ends before
-the first entry of the leader that committed them. The voter then counts as stale until its next catch-up, which is safe.
+That left one variant: committed entries of a *lower* term replace the tail, and the catch-up ends before the first entry of the leader that
+committed them. The marker now [names the replacing entry too](bug-intact-disk-taken-for-stale.md), which `TestVoterStaysVerifiedAfterInterruptedCopyOfLowerTerm` covers.
 
 **A minority refused after 1.24 s instead of within 1 s** (1 of 1,000 seeds), one second after a short partition had healed. A directed
 test took 0.96 to 1.21 s. There were two causes.
