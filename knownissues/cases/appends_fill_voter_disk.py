@@ -26,11 +26,12 @@ def run_case(is_control: bool) -> Outcome:
         cluster.start_node(name, "--retention-bytes", str(300 << 20))
     cluster.wait_for_readiness()
     cluster.require_cli("member", "move-leader", "voter-1")
-    if is_control:
-        put_values(key_count=100, round_count=14)
-    else:
-        put_values(key_count=1400, round_count=1)
-    put_values(key_count=100, round_count=30)
+    for _ in range(3):  # Cleaning keeps up with about half of the bursts.
+        if is_control:
+            put_values(key_count=100, round_count=15)
+        else:
+            put_values(key_count=1500, round_count=1)
+        put_values(key_count=100, round_count=20)
     has_caught_up = cluster.check_catch_up(NAME, cluster.put_key("last", "value"), 15).has_passed
     free_bytes = shutil.disk_usage(DATA_PATH).free
     if not has_caught_up and free_bytes > 2 << 20:
