@@ -54,14 +54,20 @@ func NewListenerAccess(members *membership.List, node, caller identity.Key) (Acc
 }
 
 // reauthorize repeats NewAccess and Authorize if members is not the list that admitted request.
-func (a *Access) reauthorize(members *membership.List, request *protocol.Request) (err error) {
+// A refusal leaves a unchanged, so a second call refuses too.
+func (a *Access) reauthorize(members *membership.List, request *protocol.Request) error {
 	if a.members.Version() == members.Version() {
 		return nil
 	}
-	if *a, err = NewAccess(members, a.Sender.Key, request.Origin); err != nil {
+	current, err := NewAccess(members, a.Sender.Key, request.Origin)
+	if err != nil {
 		return err
 	}
-	return a.Authorize(request)
+	if err := current.Authorize(request); err != nil {
+		return err
+	}
+	*a = current
+	return nil
 }
 
 func newNotMemberError(key identity.Key) error {

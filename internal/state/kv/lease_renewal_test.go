@@ -68,3 +68,14 @@ func TestLeaseOutlastsEveryAcknowledgedRenewal(t *testing.T) {
 	}
 	require.Greater(t, skippedCount, 100)
 }
+
+// The leader calls FindCoveredRenewal and then Evaluate with the same write, and both reauthorize it.
+func TestRenewalOfARemovedMemberIsRefusedByBothChecks(t *testing.T) {
+	f := newFixture(t)
+	write := &Write{Request: &protocol.Request{Kind: protocol.KindRenewLease, Lease: 7}, Access: *f.getAccess(truck2Key)}
+	f.mustEvaluate(makeMemberChange(protocol.MemberChange{Remove: []string{"truck2"}}))
+	f.commit()
+	require.Nil(t, f.evaluator.FindCoveredRenewal(write))
+	_, err := f.evaluator.Evaluate(write)
+	require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
+}
