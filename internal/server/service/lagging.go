@@ -123,6 +123,10 @@ func (s *Service) forwardRead(
 	s.forward(ctx, caller, request, func(response *protocol.Response, err error) {
 		if err == nil {
 			raiseIndex(&s.forwardedReadIndex, response.LogIndex)
+		} else if protocol.GetCode(err) == protocol.CodeCompacted {
+			// A snapshot may have shortened the other voter's history, while this node has yet to apply the index.
+			s.startRead(ctx, pendingRead{caller: caller, request: request, done: done}, false)
+			return
 		}
 		done(response, err)
 	})

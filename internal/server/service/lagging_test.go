@@ -1,6 +1,7 @@
 package service
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -20,4 +21,27 @@ func TestLaggingVoterForwardsNoLinearizableReadAtARevision(t *testing.T) {
 		request := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{read}}}
 		require.Equal(t, expected, s.shouldForwardRead(request), "at index %d", atIndex)
 	}
+}
+
+// compactedForwarder refuses every request as compacted.
+type compactedForwarder struct{ Forwarder }
+
+func (compactedForwarder) Submit(_ context.Context, _ *protocol.Request, done func(*protocol.Response, error)) {
+	done(nil, protocol.NewCompactedError(100, 200))
+}
+
+func TestLaggingVoterDoesNotReportTheCompactionOfAnotherVoter(t *testing.T) {
+	config := newVoterConfig(t)
+	config.IsLagging = func() bool { return true }
+	config.GetLeader = func() (identity.Key, uint64) { return voterKey, 1 }
+	config.NewForwarder = func(*Service) Forwarder { return compactedForwarder{} }
+	config.Replica = make(manualReplica, 16) // buffered, so that ReadIndex waits only for its context
+	s := New(config)
+	read := protocol.Operation{Kind: protocol.OperationRange}
+	read.Key, read.Range = []byte("key"), &protocol.RangeOptions{AtIndex: 100}
+	request := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{read}}}
+	request.Read.Local = true
+	require.True(t, s.shouldForwardRead(request))
+	_, err := s.Execute(t.Context(), Caller{Key: voterKey, Forward: true}, request)
+	require.Equal(t, protocol.CodeBehind, protocol.GetCode(err), "%v", err)
 }
