@@ -11,3 +11,7 @@ then failed, and the removal needed `--force`. Had that voter run, it would have
 
 **Small disks.** The limits also fall by 4 to 11 MB while the logs first fill, with 2,000 live keys. If the voter stopped before that, the backup and the removal were refused
 on disks of 64 and 100 MB, and succeeded on disks of 200 and 400 MB (one run each).
+
+**A small retention.** An independent model tester got the same refusals with an equal `retention_bytes` of 4 MiB, after two puts of 1.48 MB. With 1, 7, 8, 16 and 32 MiB, it did not.
+The [protection of a dead voter's log](bug-removal-after-raised-retention.md) caused it: `IsUnderfilled` takes its margin from the largest remaining segment, but retention can leave more free.
+No fix was tried. The protection stays, because the loss that it prevents is worse. The case is `dead_voter_at_small_retention`.
