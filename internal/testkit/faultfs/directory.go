@@ -1,7 +1,6 @@
 package faultfs
 
 import (
-	"encoding/json"
 	"errors"
 	"path/filepath"
 	"slices"
@@ -9,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
-
-const directoryLogName = "directories.json"
 
 // directoryChange is an unsynced creation, rename or removal of Path. It is
 // recorded before it runs, so undoing it must be harmless if it never ran.
@@ -20,6 +17,8 @@ type directoryChange struct {
 	Source string
 	// Backup holds what a removal or a rename took from Path.
 	Backup string
+
+	sequence uint64 // FS.changeCount before this change
 }
 
 // overlaps reports whether the order of two changes matters.
@@ -53,19 +52,10 @@ func (c directoryChange) undo(fileSystem vfs.FS) error {
 	return err
 }
 
-func (f *FS) savePendingLocked(pending []directoryChange) error {
-	content, err := json.Marshal(pending)
-	if err == nil {
-		err = replaceStateFile(f.FS, f.options.getUndoPath(directoryLogName), content)
-	}
-	if err == nil {
-		f.pending = pending
-	}
-	return err
-}
-
 func (f *FS) recordChangeLocked(change directoryChange, run func() error) error {
 	previous := f.pending
+	change.sequence = f.changeCount
+	f.changeCount++
 	if err := f.savePendingLocked(append(previous, change)); err != nil {
 		return err
 	}
@@ -117,13 +107,15 @@ func (f *FS) moveInodesLocked(source, destination string) {
 	}
 }
 
-// commitLocked makes the changes in directory durable, with the earlier changes
-// that they depend on. A rename belongs to its destination's directory.
-func (f *FS) commitLocked(directory string) error {
+// commitChanges makes the changes in directory with a sequence below endSequence durable, with the
+// earlier changes that they depend on. A rename belongs to its destination's directory.
+func (f *FS) commitChanges(directory string, endSequence uint64) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
 	var committed, remaining []directoryChange
 	for _, change := range slices.Backward(f.pending) {
 		isRequired := slices.ContainsFunc(committed, func(later directoryChange) bool { return later.contains(change) })
-		if isRequired || filepath.Dir(change.Path) == directory {
+		if isRequired || (filepath.Dir(change.Path) == directory && change.sequence < endSequence) {
 			committed = append(committed, change)
 		} else {
 			remaining = append(remaining, change)
@@ -144,11 +136,28 @@ func (f *FS) commitLocked(directory string) error {
 			delete(f.inodes, change.Backup)
 			node.dropReference()
 		}
-		if err := f.FS.RemoveAll(change.Backup); err != nil {
-			return err
-		}
+		f.obsoleteBackups = append(f.obsoleteBackups, change.Backup)
 	}
 	return nil
+}
+
+// deleteObsoleteBackups is called by Remove and Close, not by the sync that made the backups obsolete:
+// freeing a file takes disk time, which a real file system charges to the caller that removes files.
+func (f *FS) deleteObsoleteBackups() (err error) {
+	f.mutex.Lock()
+	backups := f.obsoleteBackups
+	f.obsoleteBackups = nil
+	f.mutex.Unlock()
+	for _, backup := range backups {
+		err = errors.Join(err, f.FS.RemoveAll(backup))
+	}
+	return err
+}
+
+func (f *FS) getChangeCount() uint64 {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return f.changeCount
 }
 
 // directory is a directory that is open for syncing.
@@ -158,12 +167,15 @@ type directory struct {
 	path  string
 }
 
+// Sync waits for the disk without FS.mutex, because a real sync blocks no other directory operation.
+// It covers only the changes before its start.
 func (d *directory) Sync() error {
-	return d.owner.changeDirectory(OperationSyncDirectory, d.path, func(path string) error {
+	return d.owner.runOperation(OperationSyncDirectory, d.path, func() error {
+		endSequence := d.owner.getChangeCount()
 		if err := d.File.Sync(); err != nil {
 			return err
 		}
-		return d.owner.commitLocked(path)
+		return d.owner.commitChanges(d.path, endSequence)
 	})
 }
 

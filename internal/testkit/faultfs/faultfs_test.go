@@ -104,6 +104,7 @@ func TestPowerLossUndoesEveryKindOfUnsyncedChange(t *testing.T) {
 			require.NoError(t, disk.SyncDirectory(d.FS, d.getPath("")))
 			expected = map[string]string{"overwritten": "overWRITTEN AND EXTENDED", "truncated": "tr", "created": "new", "target": "Source",
 				"link": "Source", "new/a": "old/a", "recreated": "", "unsynced/synced": "lost with its directory"}
+			require.ErrorIs(t, d.Remove(d.getPath("missing")), os.ErrNotExist) // deletes the obsolete backups
 			names, err := d.List(d.options.getUndoPath(""))
 			require.NoError(t, err)
 			require.Equal(t, []string{directoryLogName}, names, "synced changes must leave no undo files")

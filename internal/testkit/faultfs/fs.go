@@ -94,6 +94,10 @@ type FS struct {
 	mutex   sync.Mutex // serializes directory operations
 	inodes  map[string]*inode
 	pending []directoryChange
+	// pendingExtent locates pending in the directory log.
+	pendingExtent   jsonExtent
+	changeCount     uint64
+	obsoleteBackups []string // of durable changes
 }
 
 // New applies the power loss that ended the previous user of options, if there
@@ -121,12 +125,13 @@ func (f *FS) Close() error {
 	f.isPoweredOff.Store(true)
 	f.power.Lock()
 	defer f.power.Unlock()
+	err := f.deleteObsoleteBackups()
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	for _, node := range f.inodes {
 		node.closeUndoLog()
 	}
-	return nil
+	return err
 }
 
 // Unwrap implements vfs.FS.
@@ -275,7 +280,13 @@ func (f *FS) Remove(name string) error {
 	if !f.isSimulated(name) {
 		return f.FS.Remove(name)
 	}
-	return f.changeDirectory(OperationRemove, name, func(path string) error {
+	return f.runOperation(OperationRemove, name, func() error {
+		if err := f.deleteObsoleteBackups(); err != nil {
+			return err
+		}
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		path := filepath.Clean(name)
 		if info, err := f.Stat(path); err != nil {
 			return err
 		} else if info.IsDir() {

@@ -1,7 +1,6 @@
 package faultfs
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -131,14 +130,11 @@ func restoreSectors(target vfs.File, records []undoRecord, getKeptCount func(sec
 // undoDirectoryChanges loses a random subset of the changes, and every later
 // change that overlaps a lost one.
 func undoDirectoryChanges(options Options, random *rand.Rand) error {
-	content, err := disk.ReadFile(options.FS, options.getUndoPath(directoryLogName))
+	changes, err := readDirectoryLog(options)
 	if err != nil {
 		return err
 	}
-	var changes, lost []directoryChange
-	if err := json.Unmarshal(content, &changes); err != nil {
-		return err
-	}
+	var lost []directoryChange
 	lostPercent := []int{20, 50, 100}[random.IntN(3)]
 	for _, change := range changes {
 		if options.LoseAll || random.IntN(100) < lostPercent || slices.ContainsFunc(lost, change.overlaps) {
