@@ -2,6 +2,7 @@ package main
 
 import (
 	"errors"
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"path/filepath"
@@ -454,4 +455,26 @@ func TestUndoRestoresAValueAtTheRequestLimit(t *testing.T) {
 	oversized := client.Txn{If: []client.Compare{marker}, Then: []client.Op{client.OpPut(key, append(value, 0))}}
 	_, err = opened.Txn(t.Context(), oversized)
 	require.ErrorIs(t, err, client.ErrTooLarge)
+}
+
+func TestUndoSplitsAWriteAboveALowRequestLimit(t *testing.T) {
+	configure := func(_ *membership.Member, config *node.Config) { config.MaxRequestBytes = 64 << 10 }
+	c := startCommandLine(t, devcluster.Options{Voters: 1, ConfigureNode: configure})
+	opened, err := client.Open(c.configPath)
+	require.NoError(t, err)
+	defer opened.Close()
+	const keyCount = 11
+	for index := range keyCount {
+		_, err := opened.Put(t.Context(), fmt.Sprint("job/", index), make([]byte, 20<<10))
+		require.NoError(t, err)
+	}
+	var deletion struct {
+		LogIndex uint64 `json:"log_index"`
+	}
+	output, _ := c.run(0, "del", "--prefix", "job/", "--json")
+	require.NoError(t, json.Unmarshal([]byte(output), &deletion))
+	c.run(0, "undo", "--prefix", "job/", "--index", fmt.Sprint(deletion.LogIndex))
+	count, _, err := opened.Count(t.Context(), client.Prefix("job/"))
+	require.NoError(t, err)
+	require.EqualValues(t, keyCount, count)
 }

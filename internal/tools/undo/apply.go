@@ -2,6 +2,7 @@ package undo
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"github.com/delvane/peerlog/client"
@@ -16,11 +17,15 @@ const (
 )
 
 // Apply writes steps, and returns how many of the first ones it has confirmed. It changes no key that has changed since
-// the plan was made. Up to maxStepsPerWrite small steps are atomic.
+// the plan was made. Up to maxStepsPerWrite small steps are atomic, if the cluster accepts a write of that size.
 func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount int, err error) {
-	for appliedCount < len(steps) {
-		txn := newTxn(steps[appliedCount:])
+	for maxStepCount := maxStepsPerWrite; appliedCount < len(steps); {
+		txn := newTxn(steps[appliedCount:min(appliedCount+maxStepCount, len(steps))])
 		result, err := c.Txn(ctx, txn)
+		if errors.Is(err, client.ErrTooLarge) && !errors.Is(err, client.ErrUnknownOutcome) && len(txn.Then) > 1 {
+			maxStepCount = len(txn.Then) / 2 // the cluster's limits are below those of newTxn
+			continue
+		}
 		if err != nil {
 			return appliedCount, err
 		}
