@@ -68,7 +68,7 @@ and every appended event that the log retains. The client needs the admin grant.
 			return printSummary(command.OutOrStdout(), options.isJSON, summary,
 				"%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n%s\n",
 				path, summary.ClusterID, summary.LogIndex, summary.Bytes, summary.CreationTime.Format(time.RFC3339),
-				formatEventSummary(summary.Events))
+				formatEventSummary(summary.Events, summary.LogIndex))
 		},
 	}
 	flags := command.Flags()
@@ -85,13 +85,21 @@ and every appended event that the log retains. The client needs the admin grant.
 	return command
 }
 
-func formatEventSummary(events *backup.EventSummary) string {
+// formatEventSummary also names the gap, if any, between each range and the next one or logIndex.
+func formatEventSummary(events *backup.EventSummary, logIndex uint64) string {
 	if events == nil {
 		return "appended events: not included"
 	}
 	text := fmt.Sprint("appended events: ", events.Count)
-	for _, held := range events.Ranges {
+	for index, held := range events.Ranges {
 		text += fmt.Sprintf(", log indexes %d to %d", held.First, held.Last)
+		gapEnd := logIndex
+		if index+1 < len(events.Ranges) {
+			gapEnd = events.Ranges[index+1].First - 1
+		}
+		if held.Last < gapEnd {
+			text += fmt.Sprintf(", missing %d to %d", held.Last+1, gapEnd)
+		}
 	}
 	return text
 }

@@ -85,7 +85,8 @@ members from the newest old node that --config reaches, or from another flag.`,
 				"restored log index %d as log index %d of the new cluster %s in %s\n%s\n%s"+
 					"A member that kept its key needs its %s beside its configuration file.\n",
 				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
-				formatEventSummary(result.Events), result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
+				formatEventSummary(result.Events, result.OldLogIndex),
+				result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
 		},
 	}
 	flags := command.Flags()
