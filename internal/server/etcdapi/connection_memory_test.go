@@ -2,9 +2,11 @@ package etcdapi_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"encoding/json"
 	"fmt"
+	"io"
 	"net"
 	"net/http"
 	"os"
@@ -216,8 +218,21 @@ func TestConnectionMemory(t *testing.T) {
 	})
 }
 
-func TestStalledObserversDoNotBlockOtherWatches(t *testing.T) {
-	const observerCount, valueBytes = 6, 1_000_000
+// stalledElection is an election whose observers share one connection that accepts no data.
+type stalledElection struct {
+	voter         *devcluster.Node
+	observers     *frameClient
+	proclaimValue func(valueBytes int)
+}
+
+const (
+	stalledObserverCount = 6
+	// blockingValueBytes uses up what gRPC queues for a stream, so the next response blocks.
+	blockingValueBytes = 100_000
+	largeValueBytes    = 1_000_000
+)
+
+func startStalledElection(t *testing.T) stalledElection {
 	cluster := clustertest.Start(t, devcluster.Options{
 		Voters:        1,
 		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.MemoryBytes = 100_000_000 },
@@ -231,17 +246,22 @@ func TestStalledObserversDoNotBlockOtherWatches(t *testing.T) {
 		_, err := client.Put(ctx, &pb.PutRequest{Key: key, Value: make([]byte, valueBytes), Lease: lease.ID})
 		require.NoError(t, err)
 	}
-	proclaimValue(100_000) // uses up what gRPC queues for a stream, so the next response blocks
+	proclaimValue(blockingValueBytes)
 	stalled := dialFrames(t, voter.EtcdAddress)
-	for range observerCount {
+	for range stalledObserverCount {
 		// The name is field 1 of a LeaderRequest, as the key is here.
 		stalled.call("/v3electionpb.Election/Observe", &pb.RangeRequest{Key: []byte("election")}, 0)
 		require.Empty(t, stalled.readHeaders())
 	}
-	proclaimValue(valueBytes)
-	waitForUse(t, voter, "watch_bytes", func(used float64) bool { return used > valueBytes })
+	return stalledElection{voter: voter, observers: stalled, proclaimValue: proclaimValue}
+}
 
-	stream, err := client.Watch(newContext(t))
+// requireWatchEvent requires that a new watch on voter receives a put of valueBytes.
+func requireWatchEvent(t *testing.T, voter *devcluster.Node, valueBytes int) {
+	ctx, cancel := context.WithCancel(newContext(t))
+	defer cancel()
+	client := dial(t, voter)
+	stream, err := client.Watch(ctx)
 	require.NoError(t, err)
 	create := &pb.WatchRequest_CreateRequest{CreateRequest: &pb.WatchCreateRequest{Key: []byte("route")}}
 	require.NoError(t, stream.Send(&pb.WatchRequest{RequestUnion: create}))
@@ -251,4 +271,39 @@ func TestStalledObserversDoNotBlockOtherWatches(t *testing.T) {
 	response, err := stream.Recv()
 	require.NoError(t, err)
 	require.Len(t, response.Events, 1)
+}
+
+func TestStalledObserversDoNotBlockOtherWatches(t *testing.T) {
+	election := startStalledElection(t)
+	election.proclaimValue(largeValueBytes)
+	waitForUse(t, election.voter, "watch_bytes", func(used float64) bool { return used > largeValueBytes })
+	requireWatchEvent(t, election.voter, largeValueBytes)
+}
+
+func TestObserversStalledAtASmallValueDoNotBlockOtherWatches(t *testing.T) {
+	election := startStalledElection(t)
+	election.proclaimValue(blockingValueBytes)
+	// A blocked observer counts the value in its event, its response and its hold.
+	const blockedBytes = stalledObserverCount * 3 * blockingValueBytes
+	waitForUse(t, election.voter, "watch_bytes", func(used float64) bool { return used >= blockedBytes })
+	election.proclaimValue(1)
+	election.proclaimValue(largeValueBytes / 2)
+	requireWatchEvent(t, election.voter, 1) // events are dispatched in order, so both values are now in one batch
+
+	// The observers accept the first value. The second is then queued, and the value of 1 byte blocks.
+	observers := election.observers
+	var reader errgroup.Group
+	reader.Go(func() error {
+		_, err := io.Copy(io.Discard, observers.socket)
+		return err
+	})
+	defer func() {
+		observers.socket.Close()
+		_ = reader.Wait() // the node or the line above has closed the socket
+	}()
+	require.NoError(t, observers.framer.WriteWindowUpdate(0, stalledObserverCount*blockingValueBytes))
+	window := http2.Setting{ID: http2.SettingInitialWindowSize, Val: blockingValueBytes}
+	require.NoError(t, observers.framer.WriteSettings(window))
+	waitForUse(t, election.voter, "watch_bytes", func(used float64) bool { return used > blockedBytes*3/2 })
+	requireWatchEvent(t, election.voter, largeValueBytes)
 }

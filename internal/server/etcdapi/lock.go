@@ -201,8 +201,8 @@ func (s *Server) serveObserve(_ any, stream grpc.ServerStream) error {
 		backend := s.service.Bind(call.caller)
 		return lock.Observe(call.ctx, backend, request.Name, func(holder *record.KeyValue, logIndex uint64) error {
 			// The watch keeps its memory while SendMsg blocks, and only a hold disconnects a client that does not read.
-			hold := s.service.GetMemory().HoldEvents(call.caller.Key, len(holder.Value), getConnection(call.ctx).disconnect)
-			defer hold.Release()
+			disconnect := getConnection(call.ctx).disconnect
+			defer s.service.GetMemory().HoldSingleEvent(call.caller.Key, len(holder.Value), disconnect).Release()
 			return stream.SendMsg(&leaderResponse{Header: s.newHeader(logIndex), KeyValue: convertKeyValue(holder)})
 		})
 	})

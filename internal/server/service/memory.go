@@ -9,6 +9,8 @@ import (
 const (
 	// Below minHeldBytes a response has no share.Hold. Its stream or connection counts it.
 	minHeldBytes = 8 << 10
+	// minHeldEventBytes is lower, since a watcher holds several times the encoding of its response.
+	minHeldEventBytes = minHeldBytes / 8
 	// maxSmallResponseBytes keeps ordinary responses apart, so that they never wait for a member's large ones.
 	maxSmallResponseBytes = 1 << 20
 	// keyMemoryBytes is the memory of one key of a result besides its content, with a front end's conversion.
@@ -45,10 +47,16 @@ func (m *Memory) HoldBytes(owner identity.Key, byteCount int64, disconnect func(
 
 // HoldEvents is HoldResponse for the encoding of a watch response.
 func (m *Memory) HoldEvents(owner identity.Key, encodedBytes int, disconnect func()) *share.Hold {
-	if m == nil || encodedBytes < minHeldBytes/8 { // the watcher holds several times the encoding
+	if m == nil || encodedBytes < minHeldEventBytes {
 		return nil
 	}
 	return m.events.Hold(owner, int64(encodedBytes), disconnect)
+}
+
+// HoldSingleEvent is HoldEvents for one event of a watch response that is sent event by event.
+// It holds an event of any size, since the watcher keeps the memory of the whole response meanwhile.
+func (m *Memory) HoldSingleEvent(owner identity.Key, encodedBytes int, disconnect func()) *share.Hold {
+	return m.HoldEvents(owner, max(encodedBytes, minHeldEventBytes), disconnect)
 }
 
 // NewStreamReservation returns the reservation for the requests and responses that one stream has in progress.
