@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 const (
@@ -93,6 +94,8 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 	if !s.isVoter() {
 		stream = leaderlessStream{stream}
 	}
+	self := s.service.Members().FindByKey(s.service.Self())
+	doLeasesOutliveNode := self == nil || self.Role.IsFullReplica() // the removal of a leaf ends its leases
 	return s.serveStream(stream, func(call streamCall) error {
 		pending, hasOtherLease := make(chan *renewal, maxPendingRenewals), make(chan struct{})
 		s.workers.Go(func() {
@@ -113,6 +116,9 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 				response.Header, response.TTL = s.newHeader(renewal.response.LogIndex), convertToSeconds(renewal.response.Lease.TTL)
 			case protocol.GetCode(renewal.err) == protocol.CodeLeaseNotFound: // reported as TTL 0
 				response.Header = s.newHeader(s.service.GetLogIndex())
+			case doLeasesOutliveNode && kv.IsNotMemberError(renewal.err, s.service.Self()):
+				// The denial concerns this node and not the lease, so the client must renew through another node.
+				return protocol.Errorf(protocol.CodeUnavailable, "this node cannot renew leases: %v", renewal.err)
 			case protocol.GetCode(renewal.err) == protocol.CodePermissionDenied:
 				// An error would discard the replies for the other leases. TTL 0 makes the client give up this one.
 				select {

@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"errors"
+
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -72,6 +74,13 @@ func (a *Access) reauthorize(members *membership.List, request *protocol.Request
 
 func newNotMemberError(key identity.Key) error {
 	return protocol.Errorf(protocol.CodePermissionDenied, "key %s is not a member", key)
+}
+
+// IsNotMemberError reports whether err is the denial that key is not a member.
+// It compares the message, which is all that tells one denial from another on the wire.
+func IsNotMemberError(err error, key identity.Key) bool {
+	denial, ok := errors.AsType[*protocol.Error](err)
+	return ok && denial.Code == protocol.CodePermissionDenied && denial.Message == newNotMemberError(key).Error()
 }
 
 // findDenied returns the first of the two members that isGranted refuses, or nil.
