@@ -71,6 +71,8 @@ func (r *route) hasSlowForwarder(now int64) bool {
 	other := &r.forwarder.route
 	// A forwarder with a full uplink also delays its answers to the leader.
 	hasFullUplink := r.slowForwarderTicks > 0 && now-other.congestionReportTick <= forwardTicks
+	// Its report waits in that queue too. The peer's does not, but an earlier one may be about the peer's own uplink.
+	hasFullUplink = hasFullUplink || now-r.congestionReportTick < r.slowForwarderTicks
 	return r.slowForwarderTicks > settleTicks || hasFullUplink || other.hasLaterCongestionReport(r)
 }
 

@@ -89,6 +89,39 @@ func TestCongestedLinksCarryOneCopyForEachSite(t *testing.T) {
 	require.Equal(t, directRoutes, s.findRoutes())
 }
 
+// setCongestedLinks makes exactly the given links congested. Each is the ID of a sender and that of a receiver.
+func (s *routeScript) setCongestedLinks(links ...[2]int) {
+	s.GetLinkConditions = func(from, to *coretest.Voter) (isCongested, hasStalls bool) {
+		return slices.Contains(links, [2]int{from.ID, to.ID}), false
+	}
+}
+
+// newForwardingScript returns a script in which 2 forwards to 5, because the link from 1 to 5 is congested.
+// extraLinks are congested too.
+func newForwardingScript(t *testing.T, extraLinks ...[2]int) *routeScript {
+	s := newRouteScript(t, 1<<20)
+	s.setCongestedLinks(append(extraLinks, [2]int{1, 5})...)
+	s.run(t, "wait 320ms")
+	require.Equal(t, []int{2}, s.findRoutes()[5])
+	return s
+}
+
+// The forwarder's own report waits in the queue of its uplink, so here it sends none.
+func TestRecipientReportReplacesAForwarderWithAFullUplink(t *testing.T) {
+	s := newForwardingScript(t)
+	s.setCongestedLinks([2]int{1, 2}, [2]int{5, 2})
+	s.run(t, "wait 80ms")
+	require.Equal(t, map[uint64][]int{2: {5}, 5: {5}, 3: {3}, 6: {6}, 4: {4}, 7: {7}}, s.findRoutes())
+}
+
+// The recipient's own uplink was full, and then the leader's is, which only the link with the appends shows.
+func TestEarlierRecipientReportKeepsTheForwarder(t *testing.T) {
+	s := newForwardingScript(t, [2]int{5, 2})
+	s.setCongestedLinks([2]int{1, 2})
+	s.run(t, "wait 80ms")
+	require.Equal(t, []int{2}, s.findRoutes()[5])
+}
+
 func TestBriefQueuesOnOneLinkCauseNoForwarding(t *testing.T) {
 	s := newRouteScript(t, 1<<20)
 	for _, voterID := range []int{2, 3, 4, 5, 2} {
