@@ -9,8 +9,8 @@
 - A directory sync held the lock of all directory operations. The creation of a log segment waited for up to 570 ms behind a sync of the state's directory.
 - It deleted removed files in the next directory sync. So the creation of a segment paid for the removals that the log leaves to a background goroutine, in one case with 148 ms.
 
-**Fix.** The list is written in place, a directory sync waits for the disk without the lock, and the next removal deletes the files.
-A sync now covers only the changes before its start, which is stricter. No limit, workload or seed changed, and the node's own writes and syncs still reach the real disk.
+**Fix.** The list is written in place, a directory sync waits for the disk without the lock, and the next removal deletes the removed files.
+A sync still covers only the changes before its start. No limit, workload or seed changed, and the node's own writes and syncs still reach the real disk.
 
 | Version | Longest gap in each run, in ms | Steal time in those runs |
 |---|---|---|
@@ -19,6 +19,9 @@ A sync now covers only the changes before its start, which is stricter. No limit
 | Also the sync without the lock | 78, 40 | 5%, 17% |
 
 These are runs of `chaos --scenario snapshot-resume --size medium`, alone on a virtual machine with 32 vCPUs. The host's load varied, and single runs before the fix also gave 34 to 411 ms.
+
+**Check.** An independent model reviewer simulated a kill before each call, and removed syncs from the product. The outcomes and the failing tests were the same as before.
+It found the first version weaker in two ways, both corrected: that version also deferred the freeing of replaced files, and kept link counts too high.
 
 **Failed attempt.** Saving the voters' records of each other's logs less often removed about a tenth of the directory operations, and gave no clear gain.
 

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // directoryChange is an unsynced creation, rename or removal of Path. It is
@@ -109,7 +111,8 @@ func (f *FS) moveInodesLocked(source, destination string) {
 
 // commitChanges makes the changes in directory with a sequence below endSequence durable, with the
 // earlier changes that they depend on. A rename belongs to its destination's directory.
-func (f *FS) commitChanges(directory string, endSequence uint64) error {
+// It returns the backups that the caller must delete.
+func (f *FS) commitChanges(directory string, endSequence uint64) (backups []string, err error) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	var committed, remaining []directoryChange
@@ -122,11 +125,11 @@ func (f *FS) commitChanges(directory string, endSequence uint64) error {
 		}
 	}
 	if len(committed) == 0 {
-		return nil
+		return nil, nil
 	}
 	slices.Reverse(remaining)
 	if err := f.savePendingLocked(remaining); err != nil {
-		return err
+		return nil, err
 	}
 	for _, change := range committed {
 		if change.Backup == "" {
@@ -136,18 +139,27 @@ func (f *FS) commitChanges(directory string, endSequence uint64) error {
 			delete(f.inodes, change.Backup)
 			node.dropReference()
 		}
-		f.obsoleteBackups = append(f.obsoleteBackups, change.Backup)
+		// A backup with another link takes no time to delete, and must not raise that file's link count.
+		if info, err := f.Stat(change.Backup); err == nil && change.Source == "" && !disk.HasOtherLinks(info) {
+			f.obsoleteBackups = append(f.obsoleteBackups, change.Backup)
+		} else {
+			backups = append(backups, change.Backup)
+		}
 	}
-	return nil
+	return backups, nil
 }
 
-// deleteObsoleteBackups is called by Remove and Close, not by the sync that made the backups obsolete:
+// deleteObsoleteBackups is called by Remove and Close, not by the sync that made a removal durable:
 // freeing a file takes disk time, which a real file system charges to the caller that removes files.
-func (f *FS) deleteObsoleteBackups() (err error) {
+func (f *FS) deleteObsoleteBackups() error {
 	f.mutex.Lock()
 	backups := f.obsoleteBackups
 	f.obsoleteBackups = nil
 	f.mutex.Unlock()
+	return f.deleteBackups(backups)
+}
+
+func (f *FS) deleteBackups(backups []string) (err error) {
 	for _, backup := range backups {
 		err = errors.Join(err, f.FS.RemoveAll(backup))
 	}
@@ -175,7 +187,8 @@ func (d *directory) Sync() error {
 		if err := d.File.Sync(); err != nil {
 			return err
 		}
-		return d.owner.commitChanges(d.path, endSequence)
+		backups, err := d.owner.commitChanges(d.path, endSequence)
+		return errors.Join(err, d.owner.deleteBackups(backups))
 	})
 }
 

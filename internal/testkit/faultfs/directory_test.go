@@ -77,3 +77,21 @@ func TestDirectoryLogIsWholeBeforeEachWriteAndIsNeverReplaced(t *testing.T) {
 	}
 	require.NotNil(t, firstInfo)
 }
+
+func TestDirectorySyncDeletesEveryBackupExceptThatOfARemovedLastLink(t *testing.T) {
+	d := newTestDisk(t, Options{})
+	for _, name := range []string{"linked", "removed", "replaced"} {
+		d.writeDurably(name, name)
+	}
+	require.NoError(t, d.Link(d.getPath("linked"), d.getPath("link")))
+	require.NoError(t, d.Remove(d.getPath("linked")))
+	require.NoError(t, d.Remove(d.getPath("removed")))
+	d.writeDurably("replaced", "new")
+	info, err := d.Stat(d.getPath("link"))
+	require.NoError(t, err)
+	require.False(t, disk.HasOtherLinks(info))
+	require.Len(t, d.obsoleteBackups, 1)
+	content, err := disk.ReadFile(d.FS, d.obsoleteBackups[0])
+	require.NoError(t, err)
+	require.Equal(t, "removed", string(content))
+}

@@ -97,7 +97,7 @@ type FS struct {
 	// pendingExtent locates pending in the directory log.
 	pendingExtent   jsonExtent
 	changeCount     uint64
-	obsoleteBackups []string // of durable changes
+	obsoleteBackups []string // of durable removals
 }
 
 // New applies the power loss that ended the previous user of options, if there
