@@ -45,12 +45,19 @@ type backfillState struct {
 	hasReachedLimit bool
 	// fillsWholeLimit is set from a ReopenOldestGap until the next such drop. It overrides minBudgetShare.
 	fillsWholeLimit bool
+	// hadBudget is the result of hasBudgetLocked at the last announceBudgetChange.
+	hadBudget bool
 	// trimLimit is the retention limit at the latest such drop.
 	trimLimit int64
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
 	lowestLimit   int64
 	unavailable   []Gap
 	withheldError error
+}
+
+// hasBudgetLocked reports whether budget, the unused part of limit, suffices to copy older history.
+func (state *backfillState) hasBudgetLocked(budget, limit int64) bool {
+	return budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0
 }
 
 // EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
@@ -219,6 +226,21 @@ func (s *Store) getBudget(limit int64) int64 {
 func (s *Store) measureBackfillLimit() {
 	limit, _ := s.getRetentionLimits()
 	s.backfill.limitBytes.Store(limit)
+	s.announceBudgetChange(limit)
+}
+
+// announceBudgetChange wakes the backfill and the readers if the budget has opened or closed the oldest gap.
+// After a restart, a small change of the free space can do that.
+func (s *Store) announceBudgetChange(limit int64) {
+	budget, state := s.getBudget(limit), &s.backfill
+	state.mutex.Lock()
+	hasBudget := state.hasBudgetLocked(budget, limit)
+	hasChanged := hasBudget != state.hadBudget && !state.hasReachedLimit
+	state.hadBudget = hasBudget
+	state.mutex.Unlock()
+	if hasChanged {
+		s.log.NotifyHistoryChanged()
+	}
 }
 
 // followLimit reopens the oldest gap once the retention limit has grown by a quarter, as it does when a
@@ -242,6 +264,7 @@ func (s *Store) followLimit(limit int64) {
 // trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left.
 func (s *Store) trimHistory(limit int64) error {
 	s.followLimit(limit)
+	s.announceBudgetChange(limit)
 	maxBytes := limit - s.log.Size()
 	if s.log.GetHistoryBytes() <= maxBytes {
 		// The backfill stops short of the limit, so a voter with a new disk may have nothing to drop.
@@ -296,8 +319,7 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 	if !state.isEnabled {
 		return nil, false
 	}
-	hasBudget := budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0
-	needsOldest := hasBudget && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
+	needsOldest := state.hasBudgetLocked(budget, limit) && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
 	isLimited = !state.copiesOldest
 	var after HistoryBound
 	hasLostOldest := state.joinIndex > 0 && state.joinIndex < ranges[0].AfterIndex

@@ -1,8 +1,10 @@
 package store_test
 
 import (
+	"sort"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -57,4 +59,35 @@ func TestFollowerCopiesItsDroppedLogBackToItsJoinIndex(t *testing.T) {
 	require.Zero(t, gaps[0].After.LogIndex)
 	r.copyRange(50, gaps[0].Through.RaftIndex)
 	require.Empty(t, r.listGaps())
+}
+
+func TestGapThatASmallGainOfFreeSpaceOpensIsAnnounced(t *testing.T) {
+	synctest.Test(t, checkSmallGainIsAnnounced) // no background round drops history during the search
+}
+
+func checkSmallGainIsAnnounced(t *testing.T) {
+	r := newGappedReplica(t, 1)
+	r.copyRange(100, 200)
+	disk := &sharedDisk{FS: r.Options.FS}
+	disk.freeBytes.Store(1 << 30)
+	r.Reopen(t, disk)
+	r.EnableBackfill(true)
+	require.NoError(t, r.Maintain(t.Context()))
+	minFreeBytes := sort.Search(1<<30, func(freeBytes int) bool {
+		disk.freeBytes.Store(uint64(freeBytes))
+		return len(r.listGaps()) > 0
+	})
+	disk.freeBytes.Store(uint64(minFreeBytes - 1))
+	require.NoError(t, r.Maintain(t.Context()))
+	require.Empty(t, r.listGaps())
+
+	changed := r.HistoryChanged()
+	disk.freeBytes.Store(uint64(minFreeBytes))
+	require.NoError(t, r.Maintain(t.Context()))
+	select {
+	case <-changed:
+	default:
+		require.Fail(t, "the new gap was not announced")
+	}
+	require.Len(t, r.listGaps(), 1)
 }
