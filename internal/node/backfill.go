@@ -40,7 +40,7 @@ func (i *instance) startBackfill() {
 	if i.config.Role.IsFullReplica() {
 		server := backfill.NewServer(backfill.ServerConfig{
 			Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
-			Filler: i.filler,
+			Filler: i.filler, IsSalvagePending: i.isSalvagePending.Load,
 		})
 		i.onStop(server.Close)
 	}

@@ -64,6 +64,8 @@ type testNode struct {
 	isUnready  atomic.Bool
 	upstream   identity.Key
 
+	isSalvagePending atomic.Bool
+
 	transport *transport.Transport
 	server    *Server
 	filler    *Filler
@@ -163,7 +165,8 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		n.filler = Start(config)
 		n.server = NewServer(ServerConfig{
 			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load, Filler: n.filler,
-			IsServing: func() bool { return !n.isUnready.Load() },
+			IsServing:        func() bool { return !n.isUnready.Load() && !n.isSalvagePending.Load() },
+			IsSalvagePending: n.isSalvagePending.Load,
 		})
 		n.stop = sync.OnceFunc(func() {
 			n.filler.Close()

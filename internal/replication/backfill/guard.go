@@ -99,6 +99,9 @@ func (g *Guard) isLogLonger(ctx context.Context, voter identity.Key, others []id
 	if listed.err != nil {
 		// Nothing can be copied from voter, and a reopened gap would make the others incomplete at each attempt.
 		held, request.variant = g.filler.getVoterLogs()[voter], 0
+		if voter == g.transport.Self() { // it has no record of itself, and its damaged log may be the whole log
+			held = voterLog{span: request.span, limitBytes: g.store.GetLastRetention().LimitBytes}
+		}
 	}
 	if !held.hasEntriesThrough(request.throughIndex) {
 		return false

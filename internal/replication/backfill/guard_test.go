@@ -78,6 +78,60 @@ func TestGuardComparesAVoterThatHasNotCaughtUp(t *testing.T) {
 	})
 }
 
+// startRepair restarts voter with a snapshot of source, and with its log pending salvage.
+func (c *testCluster) startRepair(voter, source *testNode) {
+	voter.stop()
+	voter.Reopen(c.t, vfs.NewMem())
+	voter.installFrom(source)
+	voter.isSalvagePending.Store(true)
+	c.startNodes(voter)
+	time.Sleep(recordTimeout)
+}
+
+// requireGuardVerdict checks the removal of voters[2], both with that voter and with voters[0] as the leader.
+func (c *testCluster) requireGuardVerdict(expected bool) {
+	c.t.Helper()
+	removed, remaining := c.voters[2].member.Key, []identity.Key{c.voters[0].member.Key, c.voters[1].member.Key}
+	for _, leader := range []*testNode{c.voters[0], c.voters[2]} {
+		guard := NewGuard(leader.filler)
+		guard.SurveyRemovedVoter(c.t.Context(), removed, remaining)
+		require.Equal(c.t, expected, guard.HasLongestLog(removed), "leader %s", leader.member.Name)
+	}
+}
+
+func TestGuardProtectsTheLongestLogDuringItsRepair(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		holder := c.startHolderAndLeader()
+		c.startFromSnapshot(c.voters[1], holder, 256<<10)
+		time.Sleep(recordTimeout)
+		c.startRepair(holder, c.voters[0])
+		c.requireGuardVerdict(true)
+		require.Equal(t, []identity.Key{holder.member.Key}, c.voters[0].filler.GetStatus().LongerLogs)
+
+		holder.isSalvagePending.Store(false) // the damaged log had no intact entry
+		holder.waitUntilComplete(time.Minute)
+		c.requireGuardVerdict(false)
+	})
+}
+
+func TestGuardAcceptsTheRemovalOfAnEqualLogDuringItsRepair(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.addVersion2Entry()
+		c.appendEvents(8000, c.voters...)
+		for _, voter := range c.voters {
+			c.restartWithRetention(voter, 256<<10)
+		}
+		time.Sleep(3 * time.Minute) // a restart holds the log for 2 minutes
+		for _, voter := range c.voters {
+			require.NoError(t, voter.Maintain(t.Context()))
+			require.NotZero(t, voter.ListRanges()[0].AfterIndex)
+		}
+		time.Sleep(recordTimeout)
+		c.startRepair(c.voters[2], c.voters[0])
+		c.requireGuardVerdict(false)
+	})
+}
+
 func TestGuardMakesAReplacementCopyFromAReturnedVoter(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		holder, replacement := c.startHolderAndLeader(), c.voters[1]

@@ -38,6 +38,8 @@ type ServerConfig struct {
 	// IsServing reports whether the node is verified, and so safe to copy from.
 	IsServing func() bool
 	IsLeader  func() bool
+	// IsSalvagePending reports whether a damaged log may hold entries that Store lacks.
+	IsSalvagePending func() bool
 	// Filler supplies the records of the other voters' logs.
 	Filler     *Filler
 	Registerer prometheus.Registerer
@@ -98,6 +100,9 @@ func (s *Server) serveRequest(
 		return err
 	}
 	if messageType == messageListRanges {
+		if s.config.IsSalvagePending() { // the list would replace the requester's record of the damaged log
+			return errNotServing
+		}
 		return conn.WriteMessage(messageInventory, s.listRanges().encode())
 	}
 	if messageType == messageVoterLogs {
