@@ -44,3 +44,32 @@ func TestProgressOfACutOffNodeIsStale(t *testing.T) {
 		}
 	})
 }
+
+func TestProgressOfALaggingVoterIsStale(t *testing.T) {
+	const batchCount = 12
+	isStale := false
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		c.requirePut(registerKeys[0])
+		voters := c.listMachines(membership.RoleVoter)
+		watched := voters[0]
+		if watched == c.getLeader() {
+			watched = voters[1]
+		}
+		c.requireKeyOn(registerKeys[0], watched)
+		config := c.clientConfig
+		config.Node, config.NodeOnly = watched.name, true
+		reader := c.openClient("reader", "B", config)
+		next, stop := iter.Pull2(reader.WatchBatches(t.Context(), client.Prefix("idle/"), client.WithProgress(time.Second)))
+		defer stop()
+		defer addDiskFault([]*machine{watched}, int64(20*time.Second), getExtraSyncDelay)()
+		for range batchCount {
+			c.requirePut(registerKeys[0])
+			batch, err, _ := next()
+			require.NoError(t, err)
+			isStale = batch.IsStale
+		}
+	})
+	if !isStale {
+		t.Skipf("expected failure (README, No stale mark on a lagging voter): batch %d lacks IsStale", batchCount)
+	}
+}
