@@ -24,6 +24,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/storetest"
 	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/testkit/race"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
@@ -67,7 +68,9 @@ type testVoter struct {
 	isForced   bool
 	dataFS     *vfs.MemFS
 	markerFS   *vfs.MemFS
-	*process   // nil while it is down
+	// limitedDisk, if set, wraps dataFS.
+	limitedDisk *storetest.LimitedDisk
+	*process    // nil while it is down
 }
 
 // process is one start of a voter.
@@ -190,10 +193,15 @@ func (p *process) injectSyncFaults(operation errorfs.Op) error {
 func (v *testVoter) start() {
 	c, p, logger := v.cluster, &process{transport: v.newTransport()}, v.newLogger()
 	p.ctx, p.cancel = context.WithCancel(context.Background())
+	var dataFS vfs.FS = v.dataFS
+	if v.limitedDisk != nil {
+		dataFS = v.limitedDisk
+	}
 	var err error
-	p.log, err = wal.Open(wal.Options{FS: errorfs.Wrap(v.dataFS, errorfs.InjectorFunc(p.injectSyncFaults)), Directory: "log", SegmentBytes: 256 << 10})
+	logFS := errorfs.Wrap(dataFS, errorfs.InjectorFunc(p.injectSyncFaults))
+	p.log, err = wal.Open(wal.Options{FS: logFS, Directory: "log", SegmentBytes: 256 << 10})
 	require.NoError(c.t, err)
-	storeOptions := store.Options{FS: v.dataFS, Directory: "store", Log: p.log}
+	storeOptions := store.Options{FS: dataFS, Directory: "store", Log: p.log}
 	if v.isFounder && !v.hasStarted {
 		storeOptions.InitialMembers, storeOptions.InitialVersion = c.founders, c.initialVersion
 	}

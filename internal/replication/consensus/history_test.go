@@ -27,6 +27,8 @@ const (
 type history struct {
 	// isLoaded makes every leader write, and every voter read, at a fixed rate.
 	isLoaded atomic.Bool
+	// fixedKey, if set, replaces the unique keys.
+	fixedKey []byte
 
 	mutex  sync.Mutex
 	writes []*write
@@ -58,6 +60,9 @@ func (h *history) propose(leadership *Leadership, state *store.Store, members *m
 	}
 	h.lastLogIndexes[leadership]++
 	w := &write{key: fmt.Appendf(nil, "key-%d", len(h.writes)), logIndex: h.lastLogIndexes[leadership], leadership: leadership}
+	if h.fixedKey != nil {
+		w.key = h.fixedKey
+	}
 	h.writes = append(h.writes, w)
 	value := make([]byte, valueBytes)
 	rand.Read(value)

@@ -53,6 +53,7 @@ func (n *Node) receiveControl(received transport.Message) {
 func (n *Node) receiveStream(stream *transport.Stream) {
 	defer context.AfterFunc(n.ctx, func() { stream.Close() })()
 	var cache entryCache
+	gate := n.newAppendGate()
 	for n.isVoter(stream.Peer()) {
 		frameType, payload, err := stream.ReadFrame()
 		if err != nil {
@@ -67,9 +68,16 @@ func (n *Node) receiveStream(stream *transport.Stream) {
 			n.config.Logger.Warn("closing the append stream of a voter", "peer", stream.Peer().ShortString(), "error", err)
 			return
 		}
+		if !gate.admitMessage(m) {
+			n.metrics.countEvent(dropDiskSpace)
+			continue
+		}
 		heldBytes := int64(min(m.CountBytes(), maxInboxBytes))
 		if n.inboxBytes.Acquire(n.ctx, heldBytes) != nil {
 			return
+		}
+		if len(m.Entries) > 0 {
+			n.unwrittenBytes.Add(heldBytes)
 		}
 		select {
 		case n.inbox <- envelope{message: m, sender: stream.Peer(), senderBootID: stream.PeerBootID(), heldBytes: heldBytes}:

@@ -139,6 +139,9 @@ func (l *loop) handleEnvelope(received envelope) {
 		l.inboxBytes.Release(received.heldBytes)
 	}
 	l.machine.Receive(received.sender, received.senderBootID, received.message)
+	if len(received.message.Entries) > 0 {
+		l.unwrittenBytes.Add(-received.heldBytes) // QueueWrite has counted the entries that Raft accepted
+	}
 }
 
 func (l *loop) acceptProposals() {
@@ -174,7 +177,12 @@ func (l *loop) getWorkers() *workers {
 
 // The methods below, and those of copy.go and leadership.go, implement core.Host.
 
-func (l *loop) QueueWrite(job core.WriteJob) { l.getWorkers().writes.push(job) }
+func (l *loop) QueueWrite(job core.WriteJob) {
+	if l.getWorkers().writes.push(job) {
+		l.unwrittenBytes.Add(job.CountEntryBytes())
+	}
+}
+
 func (l *loop) QueueApply(job core.ApplyJob) { l.getWorkers().applies.push(job) }
 func (l *loop) PublishStatus(status *Status) { l.status.Store(status) }
 func (l *loop) CountEvent(event core.Event)  { l.metrics.countEvent(event) }

@@ -9,7 +9,10 @@ import (
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 )
 
-const dropInboxFull core.Event = "inbox_full"
+const (
+	dropInboxFull core.Event = "inbox_full"
+	dropDiskSpace core.Event = "disk_space"
+)
 
 type metrics struct {
 	registerer prometheus.Registerer

@@ -65,6 +65,9 @@ type Node struct {
 	handovers  chan *handover
 	nextRead   atomic.Pointer[ReadRound] // the round that new reads join, or nil
 
+	// unwrittenBytes is the size of the entries in inbox and in the log writer's queue.
+	unwrittenBytes atomic.Int64
+
 	status       atomic.Pointer[Status]
 	readProgress ReadProgress
 

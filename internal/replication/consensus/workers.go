@@ -54,6 +54,9 @@ func (w *workers) runWriter(n *Node) error {
 		if err := n.storage.Write(jobs); err != nil {
 			return err
 		}
+		for _, job := range jobs {
+			n.unwrittenBytes.Add(-job.CountEntryBytes())
+		}
 		select {
 		case w.written <- jobs:
 			n.loop.step()

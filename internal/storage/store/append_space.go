@@ -8,23 +8,23 @@ import (
 )
 
 const (
-	// appendCheckBytes spaces the measurements of WaitForAppendSpace, which are too slow for each small write.
-	appendCheckBytes    = 256 << 10
+	// AppendCheckBytes spaces the calls of MustDelayAppend, which are too slow for each small write.
+	AppendCheckBytes    = 256 << 10
 	appendSpaceInterval = 47 * time.Millisecond
-	// appendSpaceTimeout keeps a replica advancing during a long pass of cleaning.
-	appendSpaceTimeout = 10 * time.Second
+	// AppendSpaceTimeout keeps a replica advancing during a long pass of cleaning.
+	AppendSpaceTimeout = 10 * time.Second
 )
 
 // WaitForAppendSpace delays an append of byteCount that would take the working space, while maintenance is freeing
 // old log. A replay can outrun cleaning, and would then take the space of the reserve file too, after which
 // cleaning cannot copy the live values of any segment. It fails only if ctx ends.
 func (s *Store) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
-	if s.maintenance.uncheckedBytes.Add(byteCount) < appendCheckBytes {
+	if s.maintenance.uncheckedBytes.Add(byteCount) < AppendCheckBytes {
 		return nil
 	}
 	s.maintenance.uncheckedBytes.Store(0)
-	deadline := time.Now().Add(appendSpaceTimeout)
-	for s.mustDelayAppend(byteCount) && time.Now().Before(deadline) {
+	deadline := time.Now().Add(AppendSpaceTimeout)
+	for s.MustDelayAppend(byteCount, 0) && time.Now().Before(deadline) {
 		if err := syncutil.Sleep(ctx, appendSpaceInterval); err != nil {
 			return err
 		}
@@ -32,11 +32,16 @@ func (s *Store) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
 	return nil
 }
 
-func (s *Store) mustDelayAppend(byteCount int64) bool {
+// MustDelayAppend reports whether an append of byteCount would take the working space, and a delay can prevent that.
+// unwrittenBytes are the earlier appends that have yet to reach the log.
+func (s *Store) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
 	space := s.GetDiskSpace()
 	// Cleaning writes nothing to a log's own file system.
-	if space.logSpace != nil || space.getOwnHeadroomBytes() >= byteCount {
+	if space.logSpace != nil || space.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
 		return false
+	}
+	if unwrittenBytes > 0 {
+		return true // retention counts them only once they are written
 	}
 	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.
 	return !s.maintenance.hasFailed.Load() && s.hasOverdueLog()

@@ -81,6 +81,14 @@ type WriteJob struct {
 	messages       []*Message
 }
 
+// CountEntryBytes returns the size of the data of the job's entries.
+func (j WriteJob) CountEntryBytes() (byteCount int64) {
+	for _, entry := range j.entries {
+		byteCount += int64(len(entry.GetData()))
+	}
+	return byteCount
+}
+
 // ApplyJob is a run of committed entries.
 type ApplyJob struct {
 	request   *raftpb.Message
