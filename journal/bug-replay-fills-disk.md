@@ -13,6 +13,6 @@ maintenance has failed, so a disk that cannot be freed is still reported as full
 
 **Open** (`full_disk_without_reserve`). A disk that is already full with no reserve is not freed. Dropping a segment needs space for its live values first,
 and only a discard of the replica would avoid that. One group of entries has up to 8 MiB, which can exceed the working space of a disk below 64 MB.
-A voter that follows the leader through Raft [does not wait either](bug-appends-fill-voter-disk.md).
+A voter that follows the leader through Raft [drops appends instead](bug-appends-fill-voter-disk.md).
 
 **Test.** `TestBurstOfEntriesWaitsForCleaning` in `feed`.
