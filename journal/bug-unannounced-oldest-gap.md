@@ -7,6 +7,7 @@ Every backup then failed with "still copying the log", and `log read` waited wit
 woke the backfill. Readers waited for a gap that nothing filled or marked as unavailable.
 
 **Fix.** The store announces each time that the unused part of the limit opens or closes the oldest gap.
+The first fix missed the second threshold, half of the limit, at which a follower or leaf copies its lost log. Another independent model tester showed the same hang there.
 
 **Cost.** One survey of the peers when the gap opens.
 

@@ -45,8 +45,8 @@ type backfillState struct {
 	hasReachedLimit bool
 	// fillsWholeLimit is set from a ReopenOldestGap until the next such drop. It overrides minBudgetShare.
 	fillsWholeLimit bool
-	// hadBudget is the result of hasBudgetLocked at the last announceBudgetChange.
-	hadBudget bool
+	// announcedLevel is the result of getBudgetLevelLocked at the last announceBudgetChange.
+	announcedLevel budgetLevel
 	// trimLimit is the retention limit at the latest such drop.
 	trimLimit int64
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
@@ -55,9 +55,25 @@ type backfillState struct {
 	withheldError error
 }
 
-// hasBudgetLocked reports whether budget, the unused part of limit, suffices to copy older history.
-func (state *backfillState) hasBudgetLocked(budget, limit int64) bool {
-	return budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0
+// budgetLevel says which older history the unused part of the retention limit suffices to copy.
+type budgetLevel int
+
+const (
+	budgetForNothing budgetLevel = iota
+	budgetForOldest
+	budgetForLostOldest // also the log after joinIndex
+)
+
+func (state *backfillState) getBudgetLevelLocked(budget, limit int64) budgetLevel {
+	switch {
+	// Ordinary retention leaves over half of the limit in use. A leaf must not copy what that dropped at each restart.
+	case budget > limit/2:
+		return budgetForLostOldest
+	case budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0:
+		return budgetForOldest
+	default:
+		return budgetForNothing
+	}
 }
 
 // EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
@@ -234,9 +250,9 @@ func (s *Store) measureBackfillLimit() {
 func (s *Store) announceBudgetChange(limit int64) {
 	budget, state := s.getBudget(limit), &s.backfill
 	state.mutex.Lock()
-	hasBudget := state.hasBudgetLocked(budget, limit)
-	hasChanged := hasBudget != state.hadBudget && !state.hasReachedLimit
-	state.hadBudget = hasBudget
+	level := state.getBudgetLevelLocked(budget, limit)
+	hasChanged := level != state.announcedLevel && !state.hasReachedLimit
+	state.announcedLevel = level
 	state.mutex.Unlock()
 	if hasChanged {
 		s.log.NotifyHistoryChanged()
@@ -319,12 +335,12 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 	if !state.isEnabled {
 		return nil, false
 	}
-	needsOldest := state.hasBudgetLocked(budget, limit) && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
+	level := state.getBudgetLevelLocked(budget, limit)
+	needsOldest := level >= budgetForOldest && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
 	isLimited = !state.copiesOldest
 	var after HistoryBound
 	hasLostOldest := state.joinIndex > 0 && state.joinIndex < ranges[0].AfterIndex
-	// Ordinary retention leaves over half of the limit in use. A leaf must not copy what that dropped at each restart.
-	if hasLostOldest && budget > limit/2 && !state.hasReachedLimit {
+	if hasLostOldest && level == budgetForLostOldest && !state.hasReachedLimit {
 		needsOldest, isLimited = true, false
 		after.RaftIndex = state.joinIndex
 	}

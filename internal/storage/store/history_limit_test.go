@@ -62,16 +62,22 @@ func TestFollowerCopiesItsDroppedLogBackToItsJoinIndex(t *testing.T) {
 }
 
 func TestGapThatASmallGainOfFreeSpaceOpensIsAnnounced(t *testing.T) {
-	synctest.Test(t, checkSmallGainIsAnnounced) // no background round drops history during the search
+	for role, copiesOldest := range map[string]bool{"voter": true, "follower": false} {
+		t.Run(role, func(t *testing.T) {
+			// No background round drops history during the search.
+			synctest.Test(t, func(t *testing.T) { checkSmallGainIsAnnounced(t, copiesOldest) })
+		})
+	}
 }
 
-func checkSmallGainIsAnnounced(t *testing.T) {
+func checkSmallGainIsAnnounced(t *testing.T, copiesOldest bool) {
 	r := newGappedReplica(t, 1)
 	r.copyRange(100, 200)
 	disk := &sharedDisk{FS: r.Options.FS}
 	disk.freeBytes.Store(1 << 30)
 	r.Reopen(t, disk)
-	r.EnableBackfill(true)
+	r.EnableBackfill(copiesOldest)
+	r.SetJoinIndex(20) // below the start of the log
 	require.NoError(t, r.Maintain(t.Context()))
 	minFreeBytes := sort.Search(1<<30, func(freeBytes int) bool {
 		disk.freeBytes.Store(uint64(freeBytes))
