@@ -468,13 +468,21 @@ func TestUndoSplitsAWriteAboveALowRequestLimit(t *testing.T) {
 		_, err := opened.Put(t.Context(), fmt.Sprint("job/", index), make([]byte, 20<<10))
 		require.NoError(t, err)
 	}
+	const smallKeyCount = 100
+	var smallPuts client.Txn
+	for index := range smallKeyCount {
+		smallPuts.Then = append(smallPuts.Then, client.OpPut(fmt.Sprint("job/small/", index), nil))
+	}
+	_, err = opened.Txn(t.Context(), smallPuts)
+	require.NoError(t, err)
 	var deletion struct {
 		LogIndex uint64 `json:"log_index"`
 	}
 	output, _ := c.run(0, "del", "--prefix", "job/", "--json")
 	require.NoError(t, json.Unmarshal([]byte(output), &deletion))
 	c.run(0, "undo", "--prefix", "job/", "--index", fmt.Sprint(deletion.LogIndex))
-	count, _, err := opened.Count(t.Context(), client.Prefix("job/"))
+	count, logIndex, err := opened.Count(t.Context(), client.Prefix("job/"))
 	require.NoError(t, err)
-	require.EqualValues(t, keyCount, count)
+	require.EqualValues(t, keyCount+smallKeyCount, count)
+	require.Less(t, logIndex-deletion.LogIndex, uint64(20), "the writes must grow again for the small keys")
 }

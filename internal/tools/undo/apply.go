@@ -22,7 +22,10 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 	for maxStepCount := maxStepsPerWrite; appliedCount < len(steps); {
 		txn := newTxn(steps[appliedCount:min(appliedCount+maxStepCount, len(steps))])
 		result, err := c.Txn(ctx, txn)
-		if errors.Is(err, client.ErrTooLarge) && !errors.Is(err, client.ErrUnknownOutcome) && len(txn.Then) > 1 {
+		if errors.Is(err, client.ErrTooLarge) && !errors.Is(err, client.ErrUnknownOutcome) {
+			if len(txn.Then) == 1 {
+				return appliedCount, fmt.Errorf("revert key %q: %w", steps[appliedCount].Key, err)
+			}
 			maxStepCount = len(txn.Then) / 2 // the cluster's limits are below those of newTxn
 			continue
 		}
@@ -39,6 +42,7 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 			}
 		}
 		appliedCount += len(txn.Then)
+		maxStepCount = min(2*maxStepCount, maxStepsPerWrite) // the next values may be smaller
 	}
 	return appliedCount, nil
 }
