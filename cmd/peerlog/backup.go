@@ -344,6 +344,7 @@ func findLargerReleasedLog(source node.Status, statuses map[identity.Key]node.St
 
 // findSilentLongestLog returns one of nodes that has no status, and had a longer log than every voter
 // that can send events. The statuses may still name a voter that has just been removed.
+// A pending salvage counts as silence, because the damaged log lowers the limit in that node's status.
 func findSilentLongestLog(
 	nodes []identity.Key, statuses map[identity.Key]node.Status,
 ) (voter identity.Key, isFound bool) {
@@ -357,7 +358,8 @@ func findSilentLongestLog(
 		}
 	}
 	for _, candidate := range nodes {
-		if _, hasStatus := statuses[candidate]; !hasStatus && protocol.HasLongestLog(candidate, reports) {
+		status, hasStatus := statuses[candidate]
+		if (!hasStatus || status.IsSalvagePending) && protocol.HasLongestLog(candidate, reports) {
 			return candidate, true
 		}
 	}

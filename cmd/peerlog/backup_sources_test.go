@@ -139,3 +139,18 @@ func TestUnderfilledVoterBlocksABackupOnlyIfNoOtherCoversTheSilentVoter(t *testi
 	_, err = excludeShorterLogs([]identity.Key{first, second, silent}, statuses)
 	require.NoError(t, err)
 }
+
+func TestShorterLogIsNoEventSourceWhileARepairLowersTheLimitOfTheLongest(t *testing.T) {
+	shorter, repairing := identity.Key{1}, identity.Key{2}
+	statuses := map[identity.Key]node.Status{shorter: makeVoterStatus(500, 1000, true)}
+	status := makeVoterStatus(900, 600, false)
+	status.IsSalvagePending = true
+	statuses[repairing] = status
+	sources, err := excludeShorterLogs([]identity.Key{shorter, repairing}, statuses)
+	require.NoError(t, err, "no record shows a longer log")
+	require.Equal(t, []identity.Key{shorter}, sources)
+
+	statuses[shorter].Backfill.LongerLogs = []identity.Key{repairing}
+	_, err = excludeShorterLogs([]identity.Key{shorter, repairing}, statuses)
+	require.ErrorIs(t, err, backup.ErrNoEventSource)
+}
