@@ -8,6 +8,7 @@ their leases were alive. clientv3 then closed the session and stopped renewing, 
 
 **Fix.** If a voter or follower is itself denied as no member, the stream ends with `Unavailable`, and the client renews through another node.
 A removed leaf still answers TTL 0, since its leases end with it. The node recognizes the denial by its message, which earlier leaders send too.
+The first fix missed a node that was removed while it was cut off, whose connections the voters then refuse. Another independent model tester showed that, and it now ends the stream too.
 
 **Cost.** None.
 

@@ -3,6 +3,7 @@ package rpc
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -152,9 +153,17 @@ func (c *Client) refuseLocked(call *call, refusal *protocol.Error) {
 	c.finishLocked(call, nil, refusal)
 }
 
+const expiryPrefix = "gave up after "
+
+// IsRejectionError reports whether a call timed out with err because the voters refuse this client's connections.
+func IsRejectionError(err error) bool {
+	denial, ok := errors.AsType[*protocol.Error](err)
+	return ok && denial.Code == protocol.CodePermissionDenied && strings.HasPrefix(denial.Message, expiryPrefix)
+}
+
 // expireLocked finishes a call whose timeout has passed.
 func (c *Client) expireLocked(call *call, timeout time.Duration) {
-	err := protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %s", timeout, c.describeFailureLocked(call))
+	err := protocol.Errorf(protocol.CodeUnavailable, expiryPrefix+"%v: %s", timeout, c.describeFailureLocked(call))
 	call.withdrawAttempt()
 	switch last := call.retry.lastError; {
 	case c.isRejectedLocked():

@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
@@ -116,7 +117,8 @@ func (s leaseServer) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error 
 				response.Header, response.TTL = s.newHeader(renewal.response.LogIndex), convertToSeconds(renewal.response.Lease.TTL)
 			case protocol.GetCode(renewal.err) == protocol.CodeLeaseNotFound: // reported as TTL 0
 				response.Header = s.newHeader(s.service.GetLogIndex())
-			case doLeasesOutliveNode && kv.IsNotMemberError(renewal.err, s.service.Self()):
+			case doLeasesOutliveNode &&
+				(kv.IsNotMemberError(renewal.err, s.service.Self()) || rpc.IsRejectionError(renewal.err)):
 				// The denial concerns this node and not the lease, so the client must renew through another node.
 				return protocol.Errorf(protocol.CodeUnavailable, "this node cannot renew leases: %v", renewal.err)
 			case protocol.GetCode(renewal.err) == protocol.CodePermissionDenied:

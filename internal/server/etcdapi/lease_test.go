@@ -77,6 +77,7 @@ func TestRemovedNodeDoesNotReportALiveLeaseAsEnded(t *testing.T) {
 	}{
 		{"removed voter", membership.RoleVoter, self, codes.Unavailable, []int64{60}},
 		{"removed follower", membership.RoleFollower, self, codes.Unavailable, []int64{60}},
+		{"removed and cut-off follower", membership.RoleFollower, identity.Key{}, codes.Unavailable, []int64{60}},
 		{"removed leaf", membership.RoleLeaf, self, codes.OK, []int64{60, 0}},
 		{"removed caller", membership.RoleVoter, caller, codes.OK, []int64{60, 0}},
 	} {
@@ -85,6 +86,9 @@ func TestRemovedNodeDoesNotReportALiveLeaseAsEnded(t *testing.T) {
 			leaderMembers, err := membership.NewList([]membership.Member{voter})
 			require.NoError(t, err)
 			_, denial := kv.NewAccess(leaderMembers, test.removed, protocol.Origin{Forwarded: true})
+			if test.removed.IsZero() { // the voters refuse the connection, so no leader answers
+				denial = protocol.Errorf(protocol.CodePermissionDenied, "gave up after 5s: no node is reachable")
+			}
 			node := membership.Member{Name: "node", Key: self, Role: test.role}
 			nodeMembers, err := membership.NewList([]membership.Member{voter, node})
 			require.NoError(t, err)
