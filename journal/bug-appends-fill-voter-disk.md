@@ -8,7 +8,7 @@ although most of its log was overwritten values. That also happened to one of th
 which leaves [a disk that cannot be freed](bug-replay-fills-disk.md). Only the feed waited for space, and a leader slows writes only for its own disk.
 
 **Fix.** A voter drops appends, as a lossy network would, while they would take the working space and cleaning is freeing old log. It counts the entries that still wait for the log writer,
-because a leader sends up to 32 MiB at once. Heartbeats, votes and appends without entries pass, and so do 256 KiB after each measurement.
+because a leader sends up to 32 MiB at once. If no log is due for cleaning, those may take an eighth of the free space. Heartbeats, votes and appends without entries pass, and so do 256 KiB after each measurement.
 Committed entries are dropped for up to 10 s at a time. Others are dropped for half an election timeout, because their quorum may need this voter.
 A wait on the stream could not tell the two apart, since a waiting append keeps the commit index with which it was sent.
 
@@ -25,6 +25,6 @@ Three equal disks that new keys had filled still took a delete, and then puts, w
 **Cost.** A voter measures its disk after each 256 KiB of appends. One that lacks space lags and can report that it is not ready, and the leader repeats an append with each heartbeat.
 If a quorum needs that voter, writes slow down or wait until its cleaning has made room.
 
-**Limits.** The rule does not apply if the log has its own file system. One entry can still exceed the working space of a small disk (`full_disk_without_reserve`).
+**Limits.** The fix caused [another bug](bug-dropped-appends-need-snapshot.md), which is rarer and remains in part. The rule does not apply if the log has its own file system. One entry can still exceed the working space of a small disk (`full_disk_without_reserve`).
 
-**Tests.** `TestBurstOfAppendsWaitsForCleaning` and `TestAppendGateDropsForABoundedTime` in `consensus`.
+**Tests.** `TestBurstOfAppendsWaitsForCleaning` and `TestAppendGateDropsForABoundedTime` in `consensus`, and `TestFullDiskDelaysOnlyALargeAmountOfUnwrittenAppends` in `store`.

@@ -11,6 +11,8 @@ const (
 	// AppendCheckBytes spaces the calls of MustDelayAppend, which are too slow for each small write.
 	AppendCheckBytes    = 256 << 10
 	appendSpaceInterval = 47 * time.Millisecond
+	// freeToUnwrittenRatio lets appends overlap on a full disk, whose deletes would otherwise be dropped.
+	freeToUnwrittenRatio = 8
 	// AppendSpaceTimeout keeps a replica advancing during a long pass of cleaning.
 	AppendSpaceTimeout = 10 * time.Second
 )
@@ -40,7 +42,7 @@ func (s *Store) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
 	if space.logSpace != nil || space.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
 		return false
 	}
-	if unwrittenBytes > 0 {
+	if unwrittenBytes > space.FreeBytes/freeToUnwrittenRatio {
 		return true // retention counts them only once they are written
 	}
 	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.

@@ -28,3 +28,16 @@ func TestCleaningOfLiveDataFitsInTheFreeSpace(t *testing.T) {
 		require.False(t, fileSystem.HasOverflowed.Load())
 	})
 }
+
+func TestFullDiskDelaysOnlyALargeAmountOfUnwrittenAppends(t *testing.T) {
+	runInBubble(t, func(t *testing.T) {
+		disk := &sharedDisk{FS: vfs.NewMem()}
+		disk.freeBytes.Store(1 << 30)
+		replica := newReplica(t, store.Options{FS: disk})
+		const freeBytes = 8 << 20
+		disk.freeBytes.Store(freeBytes)
+		const appendBytes = freeBytes // above the headroom
+		require.False(t, replica.MustDelayAppend(appendBytes, 256<<10), "deletes must overlap")
+		require.True(t, replica.MustDelayAppend(appendBytes, freeBytes/2))
+	})
+}
