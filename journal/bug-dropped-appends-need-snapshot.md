@@ -3,7 +3,7 @@
 **Open in part.** The rest has no test, because it shows too rarely.
 
 **Found by** an independent model tester, in the [fix for the burst that filled a voter's disk](bug-appends-fill-voter-disk.md). Puts filled three equal disks of 200 MB, and 30,000 keys of 1 KB
-were then deleted one by one, with a round trip of 30 ms. The deletes took up to a second instead of 65 ms, and up to 40% were refused as overloaded. In some runs a voter stayed offline.
+were then deleted one by one, with a round trip of 30 ms. The deletes took up to a second instead of 65 ms, and up to 40% were refused as overloaded. In 8 of 24 runs a voter stayed offline, and the loss of another one then left no leader in 2 of 5 tries.
 
 **Cause.** With no headroom, a voter dropped an append whenever an earlier one was still unwritten. Once it lagged by 4 MiB, the leader told it to copy.
 Logs are short on full disks, so it got a snapshot, for which its disk had no room.
@@ -12,10 +12,12 @@ Logs are short on full disks, so it got a snapshot, for which its disk had no ro
 
 | Build | Runs at 20,000 to 60,000 deletes/s | Median latency | Runs with refusals | Runs with an offline voter |
 |---|---|---|---|---|
-| Before | 7 | 388 to 870 ms | 5 | 0 (the tester's runs had some) |
-| After | 21 | 64 to 176 ms | 0 | 1, at 60,000/s after another program took 20 MB |
+| Before | 13 | 67 to 870 ms | 10 | 1 |
+| After | 39 | 64 to 176 ms | 0 | 1, at 60,000/s after another program took 20 MB |
 
-Three bursts of the earlier bug still ended with every voter caught up.
+The disks had 200 or 400 MB. Three bursts of the earlier bug still ended with every voter caught up.
+
+**Lead.** A forwarder that lacks space also drops the appends of the voter behind it. That gave one run a p99 of 408 ms instead of 85.
 
 **Why the dropping stays.** Without it, a burst of puts kept a voter offline in 6 of 9 runs.
 
