@@ -17,6 +17,9 @@ Logs are short on full disks, so it got a snapshot, for which its disk had no ro
 
 The disks had 200 or 400 MB. Three bursts of the earlier bug still ended with every voter caught up.
 
+**Overwrites.** Another independent model tester offered 300 or 1,000 MB/s of overwrites of 1.4 MB to three disks of 120 MB with 70 MB of live data. A voter stayed offline in 5 of 41 runs,
+and in 5 of 7 with no dropping. Sometimes that was the leader, whose own log ran out of space. Writes resumed in every run. At 20 MB/s, or with values of 100 KB, no run failed. No fix was tried.
+
 **Lead.** A forwarder that lacks space also drops the appends of the voter behind it. That gave one run a p99 of 408 ms instead of 85.
 
 **Why the dropping stays.** Without it, a burst of puts kept a voter offline in 6 of 9 runs.
