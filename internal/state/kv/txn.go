@@ -117,7 +117,9 @@ func (t *txnExecution) evaluateCompare(compare *protocol.Compare) (bool, error) 
 	}
 	comparesValue := compare.Field == protocol.FieldValue
 	isEmpty, holds := true, true
-	err := scanRange(t.source, compare.KeyRange, store.Query{AtIndex: t.readIndex, KeysOnly: !comparesValue},
+	// Other writes wait for this scan, so it must not cause page faults or assist the garbage collector.
+	query := store.Query{AtIndex: t.readIndex, KeysOnly: !comparesValue, ReusesKeys: true}
+	err := scanRange(t.source, compare.KeyRange, query,
 		func(keyValue record.KeyValue) bool {
 			isEmpty, holds = false, satisfiesCompare(&keyValue, compare)
 			return holds

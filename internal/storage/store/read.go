@@ -38,19 +38,31 @@ func (s Reader) Get(key []byte, query Query) (record.KeyValue, bool, error) {
 }
 
 // Scan passes the keys in [start, end) to visit until it returns false. A nil
-// end is unbounded. visit may keep the slices and may call the store. The scan
-// is consistent only if query.AtIndex is set.
+// end is unbounded. visit may call the store, and may keep the slices unless
+// query.ReusesKeys is set. The scan is consistent only if query.AtIndex is set.
 func (s *Store) Scan(start, end []byte, query Query, visit func(record.KeyValue) bool) error {
 	return Reader{Store: s}.Scan(start, end, query, visit)
 }
 
+// pageBuffers holds the last pages of finished scans with Query.ReusesKeys.
+var pageBuffers = sync.Pool{New: func() any { return new(engine.Page) }}
+
 // Scan is Store.Scan with a bounded wait for an install.
 func (s Reader) Scan(start, end []byte, query Query, visit func(record.KeyValue) bool) error {
 	request := engine.PageRequest{Query: query, Start: start, End: end, MaxItems: firstPageItems, MaxBytes: maxPageBytes}
+	var buffers *engine.Page
+	if query.ReusesKeys && query.KeysOnly { // an idle buffer must not retain values
+		buffers = pageBuffers.Get().(*engine.Page)
+		defer pageBuffers.Put(buffers)
+		request.Recycled, request.RecycledKeys = buffers.Items, buffers.Keys
+	}
 	for isPinned := false; ; {
 		page, err := s.readPage(request)
 		if err != nil {
 			return err
+		}
+		if buffers != nil {
+			*buffers = page
 		}
 		if query.SkippedCount != nil {
 			*query.SkippedCount += page.SkippedCount

@@ -101,6 +101,8 @@ type Query struct {
 	// KeysOnly leaves Value nil.
 	KeysOnly   bool
 	Descending bool
+	// ReusesKeys lets a scan overwrite each key after its visit, so that a long scan leaves no garbage.
+	ReusesKeys bool
 	// SkippedCount, if set, is raised by the keys that a scan examines and does not visit, such as deleted ones.
 	SkippedCount *int
 }
@@ -118,6 +120,8 @@ type PageRequest struct {
 	MaxWorkers int
 	// Recycled is the Items of an earlier page, which the engine may overwrite.
 	Recycled []datafile.Change
+	// RecycledKeys is the Keys of an earlier page, which the engine may overwrite.
+	RecycledKeys []byte
 }
 
 // NeedsValue reports whether the version with modIndex is returned with its value.
@@ -128,6 +132,9 @@ func (r *PageRequest) NeedsValue(modIndex uint64) bool {
 // Advance makes r ask for the page after page, whose Items it recycles, and
 // reports whether there is one.
 func (r *PageRequest) Advance(page Page) bool {
+	if r.ReusesKeys {
+		r.RecycledKeys = page.Keys
+	}
 	if r.Recycled = page.Items; r.Descending {
 		r.End = page.LastKey
 	} else {
@@ -143,6 +150,8 @@ func GetNextKey(key []byte) []byte { return append(slices.Clip(key), 0) }
 type Page struct {
 	// Items are puts. Location.Length is set even if Value is omitted.
 	Items []datafile.Change
+	// Keys is the buffer of the keys of Items.
+	Keys []byte
 	// LastKey is the last key examined, or nil if the range is exhausted.
 	LastKey []byte
 	// SkippedCount is the number of keys examined that are not in Items.

@@ -227,7 +227,9 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 		return page, err
 	}
 	t := &x.tables[request.Space]
-	ids, hasMore := t.order.collect(make([]slotID, 0, request.MaxItems), request.Start, request.End, request.Descending)
+	var stackIDs [1024]slotID // most pages need no allocation
+	ids := slices.Grow(stackIDs[:0], request.MaxItems)[:0:request.MaxItems]
+	ids, hasMore := t.order.collect(ids, request.Start, request.End, request.Descending)
 	if atIndex < x.archive.newestIndex {
 		ids, hasMore = x.mergeArchived(ids, hasMore, request)
 	}
@@ -240,7 +242,7 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 	for _, id := range ids {
 		keyBytes += int(t.slots.get(id).keyLength)
 	}
-	keys, byteCount := make([]byte, 0, min(keyBytes, request.MaxBytes)), 0
+	keys, byteCount := slices.Grow(request.RecycledKeys[:0], min(keyBytes, request.MaxBytes)), 0
 	page.Items = slices.Grow(request.Recycled[:0], len(ids))
 	for index, id := range ids {
 		s := t.slots.get(id)
@@ -262,6 +264,7 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 			break
 		}
 	}
+	page.Keys = keys
 	return page, nil
 }
 
