@@ -132,11 +132,13 @@ func (s Reader) readPage(request engine.PageRequest) (engine.Page, error) {
 
 func (s *Store) checkQuery(query *Query) error {
 	if query.Space > SpaceSystem || (query.Space == SpaceSystem && query.AtIndex != 0) {
-		return protocol.Errorf(protocol.CodeInvalidArgument, "cannot read key space %d at log index %d", query.Space, query.AtIndex)
+		return protocol.Errorf(protocol.CodeInvalidArgument,
+			"cannot read key space %d at log index %d", query.Space, query.AtIndex)
 	}
 	if query.AtIndex != 0 {
 		if current := s.published.Load().LogIndex; query.AtIndex > current {
-			return protocol.Errorf(protocol.CodeFutureIndex, "log index %d is above the current index %d", query.AtIndex, current)
+			return protocol.Errorf(protocol.CodeFutureIndex,
+				"log index %d is above the current index %d", query.AtIndex, current)
 		}
 	}
 	return s.checkOpen()
