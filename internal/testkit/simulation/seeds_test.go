@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/testkit/race"
+	"github.com/delvane/peerlog/internal/testkit/testprocess"
 )
 
 const (
@@ -45,6 +46,10 @@ func getDefaultSeedCount() uint64 {
 }
 
 func TestMain(m *testing.M) {
+	// A test in fake time keeps about one core busy, and only one with the race detector.
+	if testprocess.IsWholePackage() && *singleSeed == 0 {
+		os.Exit(testprocess.RunEach())
+	}
 	race.SerializeGoroutines()
 	m.Run()
 }
