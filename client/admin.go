@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"encoding/json"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -116,6 +117,8 @@ type NodeStatus struct {
 	Term     uint64 `json:"term"`
 	// LogIndex is the index that the node has applied and can read.
 	LogIndex uint64 `json:"log_index"`
+	// Time is the node's wall time, or zero below protocol version 3.
+	Time time.Time `json:"time"`
 	// Document is the whole status, as served at /status.
 	Document json.RawMessage `json:"-"`
 }

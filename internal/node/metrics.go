@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
 )
 
@@ -71,7 +72,28 @@ func (i *instance) registerMetrics() {
 		registerFlag(i.registry, "raft_has_leader", "1 if this voter knows a leader.", i.hasLeader)
 		registerGauge(i.registry, "raft_unreachable_voters", "Other voters that have no responsive connection to this one.",
 			func() float64 { return float64(len(i.listUnreachableVoters())) })
+		registerGauge(i.registry, "raft_failure_tolerance",
+			"On the leader of several voters, how many more can fail before writes stop. Otherwise NaN.",
+			func() float64 { return computeFailureTolerance(i.consensus.GetStatus()) })
 	}
+}
+
+// computeFailureTolerance counts a voter only if it can acknowledge an entry now.
+func computeFailureTolerance(status consensus.Status) float64 {
+	voterCount, workingCount := 1, 1
+	for _, peer := range status.Peers {
+		if peer.IsLearner {
+			continue
+		}
+		voterCount++
+		if peer.IsActive && !peer.IsStalled {
+			workingCount++
+		}
+	}
+	if !status.IsLeader || voterCount == 1 {
+		return math.NaN()
+	}
+	return float64(workingCount - (voterCount/2 + 1))
 }
 
 func registerGauge(registry *prometheus.Registry, name, help string, getValue func() float64) {

@@ -26,6 +26,8 @@ type Status struct {
 	Site      string             `json:"site"`
 	ClusterID identity.ClusterID `json:"cluster_id"`
 	Version   string             `json:"version"`
+	// Time is the node's wall time. The leader's is the clock of the log's times.
+	Time time.Time `json:"time"`
 	// ClusterVersion is the applied cluster version, on a voter or follower.
 	ClusterVersion version.Protocol `json:"cluster_version,omitempty"`
 	IsReady        bool             `json:"ready"`
@@ -84,7 +86,14 @@ type VoterStatus struct {
 }
 
 func (p *process) getIdentityStatus() Status {
-	return Status{Key: p.privateKey.Public(), Role: p.config.Role, ClusterID: p.config.ClusterID, Version: version.Get(), Peers: []transport.PeerStatus{}}
+	return Status{
+		Key:       p.privateKey.Public(),
+		Role:      p.config.Role,
+		ClusterID: p.config.ClusterID,
+		Version:   version.Get(),
+		Time:      time.Now().UTC(),
+		Peers:     []transport.PeerStatus{},
+	}
 }
 
 func (p *process) getStatus() Status {
