@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // idleCursorInterval is how often a consumer with no events moves its cursor, so that retention does not overtake it.
@@ -103,7 +105,7 @@ func (s *storedCursor) consumeBatch(ctx context.Context, batch Batch, handle fun
 
 func (s *storedCursor) save(ctx context.Context, cursor Cursor, operations []Op) error {
 	result, err := s.client.Txn(ctx, Txn{
-		If:   []Compare{ModIndex(s.key).Equal(s.modIndex)},
+		If:   []Compare{ModIndex(s.key).Equal(s.modIndex), Version(s.key).Less(protocol.CursorBound)},
 		Then: append([]Op{OpPut(s.key, []byte(cursor.String()))}, operations...),
 	})
 	if err != nil {

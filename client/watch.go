@@ -46,6 +46,10 @@ type Event struct {
 	// clock, in milliseconds, and can step back. Both are zero if protocol version 1 wrote or copied the event.
 	Writer string
 	Time   time.Time
+	// Purpose says whether the change belongs to a claim or is a consumer's cursor.
+	Purpose Purpose
+	// ClaimIndex is the create index of the claimed key for [PurposeSupersede], and otherwise 0.
+	ClaimIndex uint64
 	// Member is set for an [EventMemberChange], which has no key or value.
 	Member *MemberDiff
 	// Cursor is the position after this event, for [Client.FollowLogFrom] and [FromCursor].
@@ -257,6 +261,8 @@ func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
 		source := &response.Events[index]
 		batch.Events[index] = Event{Type: EventType(source.Kind), KeyValue: convertKeyValue(&source.KeyValue)}
 		batch.Events[index].Writer, batch.Events[index].Time = source.Stamp.Writer, source.Stamp.GetTime()
+		batch.Events[index].Purpose = source.Annotation.Purpose
+		batch.Events[index].ClaimIndex = source.Annotation.ClaimIndex
 		if source.Previous != nil {
 			batch.Events[index].Previous = new(convertKeyValue(source.Previous))
 		} else {

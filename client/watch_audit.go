@@ -11,6 +11,19 @@ import (
 // ClusterWriter is the [Event.Writer] of a change that no member made, such as the expiry of a lease.
 const ClusterWriter = record.ClusterWriter
 
+// Purpose is what the leader knew about the change of an [Event].
+type Purpose = record.Purpose
+
+// The purposes of a change.
+const (
+	PurposeUnknown   = record.PurposeUnknown   // a node below protocol version 3 has written, filtered or sent it
+	PurposePlain     = record.PurposePlain     // none of those below
+	PurposeDequeue   = record.PurposeDequeue   // the delete of a job's key by [Client.Claim]
+	PurposeClaim     = record.PurposeClaim     // the put of the claimed key
+	PurposeSupersede = record.PurposeSupersede // a put that keeps the claimed job of its key from returning
+	PurposeCursor    = record.PurposeCursor    // the put with which [Client.ConsumeLog] saves its position
+)
+
 // MemberDiff is the change of one member. Before is nil if it was added, and After if it was removed.
 type MemberDiff struct {
 	Before *Member `json:"before"`

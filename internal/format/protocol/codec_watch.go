@@ -12,9 +12,10 @@ import (
 
 // watch request:  version | fields | key | end | start index | end index | progress interval | [since]
 // watch response: version | log index | count | event... | [is stale]
-// event:          kind | [time | writer] | key value | has previous | [key value]
+// event:          kind | [time | writer] | [purpose | claim index] | key value | has previous | [key value]
 //
 // From protocol version 2, eventHasStamp is set in kind if the stamp differs from the previous event's.
+// From protocol version 3, so is eventHasAnnotation if the annotation does.
 const (
 	watchIncludeEvents = 1 << iota
 	watchOmitPuts
@@ -30,6 +31,7 @@ const (
 const (
 	minWatchEventBytes = minKeyValueBytes + 2
 	eventHasStamp      = 0x80
+	eventHasAnnotation = 0x40
 )
 
 // AppendWatchRequest appends the encoding of request for a reader of readerVersion.
@@ -87,14 +89,21 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 	buffer = wire.AppendUint(buffer, response.LogIndex)
 	buffer = wire.AppendUint(buffer, uint64(len(response.Events)))
 	var stamp record.Stamp
+	var annotation record.Annotation
 	for index := range response.Events {
 		event := &response.Events[index]
+		kindOffset := len(buffer)
 		if event.Stamp == stamp || readerVersion < version.V2 {
 			buffer = append(buffer, byte(event.Kind))
 		} else {
 			stamp = event.Stamp
 			buffer = append(buffer, byte(event.Kind)|eventHasStamp)
 			buffer = wire.AppendBytes(wire.AppendInt(buffer, stamp.UnixMillis), stamp.Writer)
+		}
+		if event.Annotation != annotation && readerVersion > version.V2 {
+			annotation = event.Annotation
+			buffer[kindOffset] |= eventHasAnnotation
+			buffer = wire.AppendUint(append(buffer, byte(annotation.Purpose)), annotation.ClaimIndex)
 		}
 		buffer = appendKeyValue(buffer, &event.KeyValue)
 		buffer = wire.AppendBool(buffer, event.Previous != nil)
@@ -130,13 +139,19 @@ func DecodeWatchResponse(encoded []byte) (*WatchResponse, error) {
 		response.Events = make([]WatchEvent, count)
 	}
 	var stamp record.Stamp
+	var annotation record.Annotation
 	for index := range response.Events {
 		event := &response.Events[index]
 		kind := decoder.ReadUint8()
 		if kind&eventHasStamp != 0 {
 			stamp = record.Stamp{UnixMillis: decoder.ReadInt(), Writer: decoder.ReadString()}
 		}
-		event.Kind, event.Stamp = record.Kind(kind&^eventHasStamp), stamp
+		if kind&eventHasAnnotation != 0 {
+			annotation = record.Annotation{Purpose: record.Purpose(decoder.ReadUint8()), ClaimIndex: decoder.ReadUint()}
+		}
+		event.Kind = record.Kind(kind &^ (eventHasStamp | eventHasAnnotation))
+		event.Stamp = stamp
+		event.Annotation = annotation
 		if event.Kind < record.KindPut || event.Kind > record.KindEvent {
 			decoder.Failf("unknown event kind %d", event.Kind)
 		}

@@ -65,7 +65,8 @@ type StateHash struct {
 // WatchEvent is one put, delete or appended event.
 type WatchEvent struct {
 	record.Change
-	Stamp record.Stamp
+	Stamp      record.Stamp
+	Annotation record.Annotation
 	// Previous is the replaced version, if it was requested. If it is nil although HasPrevious
 	// is true, that version has left the history window.
 	Previous *record.KeyValue

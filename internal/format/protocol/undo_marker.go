@@ -3,7 +3,11 @@ package protocol
 import "math"
 
 // The last compare of a write of undo is its marker: a version is less than a bound that no key reaches.
-// So it always holds, needs no further grant, and is valid at version 1. The bound encodes the first reverted index.
+// So it always holds, needs no further grant, and is valid at every version.
+// The bound encodes the first reverted index. A consumer's write marks its cursor key likewise, with CursorBound.
+
+// CursorBound is the bound of the marker of a write that saves a consumer's cursor.
+const CursorBound = math.MaxInt64
 
 // EncodeUndoBound returns the bound of the marker of a write that reverts the changes from firstIndex on.
 func EncodeUndoBound(firstIndex uint64) uint64 { return math.MaxInt64 - firstIndex }
@@ -18,4 +22,16 @@ func DecodeUndoMarker(txn *Txn) (firstIndex uint64) {
 		return 0
 	}
 	return uint64(math.MaxInt64 - last.Number)
+}
+
+// DecodeCursorMarker returns the cursor key that txn saves, or nil if txn has no such marker.
+func DecodeCursorMarker(txn *Txn) (cursorKey []byte) {
+	if len(txn.Compares) == 0 {
+		return nil
+	}
+	last := &txn.Compares[len(txn.Compares)-1]
+	if last.Field != FieldVersion || last.Relation != RelationLess || last.Number != CursorBound {
+		return nil
+	}
+	return last.Key
 }

@@ -19,6 +19,7 @@ import (
 //	        0 | length of the prefix shared with the previous name | rest of the name (bytes)
 //
 // Numbers are varints. A span without an optional field keeps the previous value.
+// An empty span carries an annotation; see annotationTag.
 const (
 	// AttributionTag is the first byte of the key.
 	AttributionTag = 'w'
@@ -56,6 +57,10 @@ type Span struct {
 	// ClockRunBase is the log index after which the times, through this span, never
 	// decrease. A clock run ends with its leadership, or when the wall clock steps back.
 	ClockRunBase uint64
+	// IsAnnotated means that a change without an element of Annotations has PurposePlain.
+	IsAnnotated bool
+	// Annotations is empty unless the span has one log index with changes.
+	Annotations []KeyAnnotation
 }
 
 // Attribution holds the spans of one batch, in ascending order.
@@ -75,7 +80,8 @@ func (a Attribution) Extend(span Span) Attribution {
 	if len(a) > 0 {
 		last := &a[len(a)-1]
 		invariants.Assert(span.LastIndex >= last.LastIndex, "attribution spans must ascend")
-		if last.Stamp == span.Stamp && last.ClockRunBase == span.ClockRunBase {
+		isEqual := last.Stamp == span.Stamp && last.ClockRunBase == span.ClockRunBase && last.IsAnnotated == span.IsAnnotated
+		if isEqual && len(last.Annotations) == 0 && len(span.Annotations) == 0 {
 			last.LastIndex = span.LastIndex
 			return a
 		}
@@ -88,35 +94,61 @@ func (b *Batch) AddAttribution(spans Attribution) {
 	if len(spans) == 0 {
 		return
 	}
-	key := append(make([]byte, 0, 32+4*len(spans)), AttributionTag)
-	positions := make(map[string]uint64, min(len(spans), 256))
-	previous, previousName := Span{LastIndex: b.BaseLogIndex}, ""
-	for _, span := range spans {
-		header := (span.LastIndex - previous.LastIndex) << spanFlagBits
-		if span.UnixMillis != previous.UnixMillis {
-			header |= spanHasTime
-		}
-		if span.ClockRunBase != previous.ClockRunBase {
-			header |= spanHasClockRun
-		}
-		key = wire.AppendUint(key, header)
-		if header&spanHasTime != 0 {
-			key = wire.AppendInt(key, span.UnixMillis-previous.UnixMillis)
-		}
-		if header&spanHasClockRun != 0 {
-			key = wire.AppendUint(key, span.LastIndex-span.ClockRunBase)
-		}
-		position := positions[span.Writer]
-		key = wire.AppendUint(key, position)
-		if position == 0 {
-			sharedBytes := countSharedPrefix(previousName, span.Writer)
-			key = wire.AppendBytes(wire.AppendUint(key, uint64(sharedBytes)), span.Writer[sharedBytes:])
-			positions[span.Writer] = uint64(len(positions) + 1)
-			previousName = span.Writer
-		}
-		previous = span
+	encoder := spanEncoder{
+		key:       append(make([]byte, 0, 40+4*len(spans)), AttributionTag),
+		positions: make(map[string]uint64, min(len(spans)+1, 256)),
+		previous:  Span{LastIndex: b.BaseLogIndex},
 	}
-	b.Changes = append(b.Changes, Change{Kind: KindSystemDelete, KeyValue: KeyValue{Key: key}})
+	isAnnotated := false
+	for _, span := range spans {
+		encoder.appendSpan(span, span.Writer)
+		switch {
+		case span.IsAnnotated && !isAnnotated:
+			encoder.appendSpan(span, annotatedWriter)
+		case !span.IsAnnotated && isAnnotated:
+			encoder.appendSpan(span, unannotatedWriter)
+		}
+		isAnnotated = span.IsAnnotated
+		for _, annotation := range span.Annotations {
+			encoder.appendSpan(span, annotation.encodeWriter())
+		}
+	}
+	b.Changes = append(b.Changes, Change{Kind: KindSystemDelete, KeyValue: KeyValue{Key: encoder.key}})
+}
+
+// spanEncoder builds the key of an attribution.
+type spanEncoder struct {
+	key          []byte
+	positions    map[string]uint64
+	previous     Span
+	previousName string
+}
+
+// appendSpan encodes span with writer. A repeated span is encoded as an empty one.
+func (e *spanEncoder) appendSpan(span Span, writer string) {
+	header := (span.LastIndex - e.previous.LastIndex) << spanFlagBits
+	if span.UnixMillis != e.previous.UnixMillis {
+		header |= spanHasTime
+	}
+	if span.ClockRunBase != e.previous.ClockRunBase {
+		header |= spanHasClockRun
+	}
+	e.key = wire.AppendUint(e.key, header)
+	if header&spanHasTime != 0 {
+		e.key = wire.AppendInt(e.key, span.UnixMillis-e.previous.UnixMillis)
+	}
+	if header&spanHasClockRun != 0 {
+		e.key = wire.AppendUint(e.key, span.LastIndex-span.ClockRunBase)
+	}
+	position := e.positions[writer]
+	e.key = wire.AppendUint(e.key, position)
+	if position == 0 {
+		sharedBytes := countSharedPrefix(e.previousName, writer)
+		e.key = wire.AppendBytes(wire.AppendUint(e.key, uint64(sharedBytes)), writer[sharedBytes:])
+		e.positions[writer] = uint64(len(e.positions) + 1)
+		e.previousName = writer
+	}
+	e.previous = span
 }
 
 func countSharedPrefix(first, second string) (length int) {
@@ -154,7 +186,15 @@ func (b *Batch) DecodeAttribution() (Attribution, error) {
 			span.ClockRunBase = span.LastIndex - decoder.ReadUint()
 		}
 		span.Writer, names = readWriter(decoder, names)
-		spans = append(spans, span)
+		if indexCount > 0 || len(spans) == 0 || !isAnnotationWriter(span.Writer) {
+			spans = append(spans, span)
+			continue
+		}
+		annotated := &spans[len(spans)-1]
+		if err := annotated.addEncodedAnnotation(span.Writer); err != nil {
+			decoder.Failf("an annotation of log index %d: %v", span.LastIndex, err)
+		}
+		span.IsAnnotated = annotated.IsAnnotated
 	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("%w: attribution: %w", ErrCorrupt, err)
@@ -218,15 +258,18 @@ func (f *AttributionFilter) AddBatch(source *Batch, spans Attribution, kept []Ch
 		if span.ClockRunBase != f.last.ClockRunBase {
 			f.addLast()
 		}
-		isKept := false
-		for len(kept) > 0 && kept[0].ModIndex <= span.LastIndex {
-			isKept, kept = true, kept[1:]
+		keptCount := 0
+		for keptCount < len(kept) && kept[keptCount].ModIndex <= span.LastIndex {
+			keptCount++
 		}
-		if isKept {
+		if keptCount > 0 {
+			span.Annotations = filterAnnotations(span.Annotations, kept[:keptCount])
 			f.spans = f.spans.Extend(span)
 		}
+		kept = kept[keptCount:]
 		f.last = span
 		f.last.Writer = ""
+		f.last.Annotations = nil
 	}
 }
 

@@ -15,6 +15,8 @@ type attributor struct {
 	loggedMembers *membership.List
 	// hasReturnedJob means that the current write has ended the lease of a claim, even if its job is superseded.
 	hasReturnedJob bool
+	// annotations are those of the current write.
+	annotations []record.KeyAnnotation
 
 	clockRunBase   uint64
 	lastUnixMillis int64
@@ -30,10 +32,23 @@ func (e *Evaluator) attribute(writer string) {
 	e.logMemberChanges()
 	invariants.Assert(e.logIndex >= e.attributor.attributedIndex, "an attributed log index was rolled back")
 	if e.logIndex > e.attributor.attributedIndex {
-		span := record.Span{Stamp: record.Stamp{Writer: writer}, LastIndex: e.logIndex}
+		span := record.Span{
+			Stamp:       record.Stamp{Writer: writer},
+			LastIndex:   e.logIndex,
+			IsAnnotated: true,
+			Annotations: e.attributor.annotations,
+		}
+		invariants.Assert(len(span.Annotations) == 0 || e.logIndex == e.attributor.attributedIndex+1,
+			"an annotated write has several log indexes")
 		e.attributor.spans = e.attributor.spans.Extend(span)
 		e.attributor.attributedIndex = e.logIndex
 	}
+	e.attributor.annotations = nil
+}
+
+// annotate records the purpose of the current write's change of key.
+func (a *attributor) annotate(key []byte, annotation record.Annotation) {
+	a.annotations = append(a.annotations, record.NewKeyAnnotation(key, annotation))
 }
 
 // logMemberChanges appends one event for each member that changed since the last call.

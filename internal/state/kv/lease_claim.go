@@ -80,6 +80,8 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 		return nil, err
 	}
 	response.Txn.Results = response.Txn.Results[2:]
+	t.evaluator.attributor.annotate(job.Key, record.Annotation{Purpose: record.PurposeDequeue})
+	t.evaluator.attributor.annotate(claimedKey, record.Annotation{Purpose: record.PurposeClaim})
 	return response, t.evaluator.recordClaim(id, claimedKey, job)
 }
 
@@ -183,7 +185,9 @@ func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	if err := e.recordClaim(targetID, key, job); err != nil || latest.supersededIndex == 0 {
 		return err
 	}
-	return e.supersedeClaim(job.Key, latest.supersededIndex)
+	superseded := makeSystemKey(supersededTag, latest.supersededIndex, makeClaimKey(targetID, key))
+	e.putSystem(makeLatestClaimKey(job.Key), superseded)
+	return nil
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.

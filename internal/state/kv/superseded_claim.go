@@ -49,9 +49,12 @@ func (e *Evaluator) loadLatestClaim(jobKey []byte) (latest latestClaim, err erro
 // supersedeClaim precedes the creation of key at logIndex. The key may be that of a claimed job.
 func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
 	latest, err := e.loadLatestClaim(key)
-	if latest.recordKey != nil && latest.supersededIndex == 0 {
-		e.putSystem(makeLatestClaimKey(key), makeSystemKey(supersededTag, logIndex, latest.recordKey))
+	if latest.recordKey == nil || latest.supersededIndex != 0 {
+		return err
 	}
+	e.putSystem(makeLatestClaimKey(key), makeSystemKey(supersededTag, logIndex, latest.recordKey))
+	claimed, _, err := e.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
+	e.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
 	return err
 }
 

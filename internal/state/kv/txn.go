@@ -71,6 +71,9 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
 		err = t.evaluator.reinstateClaims(txn)
+		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {
+			t.evaluator.attributor.annotate(cursorKey, record.Annotation{Purpose: record.PurposeCursor})
+		}
 	}
 	if err != nil {
 		return nil, err

@@ -129,7 +129,9 @@ func (w *watcher) convertChunk(
 					return err
 				}
 			}
-			converted = append(converted, protocol.WatchEvent{Change: event.Change, Stamp: event.stamp, Previous: previous})
+			converted = append(converted, protocol.WatchEvent{
+				Change: event.Change, Stamp: event.stamp, Annotation: event.annotation, Previous: previous,
+			})
 			encodedBytes += encodedOverheadBytes + len(event.Key) + len(event.Value) + len(event.stamp.Writer)
 			if previous != nil {
 				encodedBytes += encodedOverheadBytes + len(previous.Key) + len(previous.Value)

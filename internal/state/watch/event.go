@@ -25,7 +25,8 @@ var errGap = errors.New("the log skips log indexes")
 // key and value, so a queued event does not keep a whole batch in memory.
 type event struct {
 	record.Change
-	stamp record.Stamp
+	stamp      record.Stamp
+	annotation record.Annotation
 
 	mutex sync.Mutex
 	// previous is weak because the queue limits do not count it.
@@ -113,7 +114,9 @@ func (d *batchDecoder) newEvent(index int) (*event, error) {
 		}
 	}
 	copied := &event{Change: d.batch.Changes[index]}
-	copied.stamp = d.spans.Find(copied.ModIndex).Stamp
+	span := d.spans.Find(copied.ModIndex)
+	copied.stamp = span.Stamp
+	copied.annotation = span.GetAnnotation(&copied.Change)
 	copied.Key = bytes.Clone(copied.Key)
 	location := d.locations[index]
 	if location.Length == 0 {
