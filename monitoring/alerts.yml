@@ -3,10 +3,16 @@ groups:
   - name: peerlog-cluster
     rules:
       - alert: PeerlogNoLeader
-        expr: max by (job) (peerlog_raft_has_leader) == 0
+        # A voter that is down exports no series, so the first term is empty once all of them are.
+        expr: max by (job) (peerlog_raft_has_leader) == 0 or absent(peerlog_raft_has_leader{job="peerlog"})
         for: 30s
         labels: {severity: critical}
-        annotations: {summary: "No voter knows a leader, so writes fail."}
+        annotations: {summary: "No voter knows a leader, or none is up, so writes fail."}
+      - alert: PeerlogNoFailureTolerance
+        expr: min by (job) (peerlog_raft_failure_tolerance <= 0)
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The failure of one more voter stops writes."}
       - alert: PeerlogNodeDown
         expr: up{job="peerlog"} == 0
         for: 2m

@@ -6,6 +6,9 @@ tests:
     input_series:
       - {series: 'up{job="peerlog"}', values: 1+0x40 0+0x40}
       - {series: 'peerlog_raft_has_leader{job="leaderless"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_has_leader{job="peerlog"}', values: 1+0x81}
+      - {series: 'peerlog_raft_failure_tolerance{instance="leader"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_failure_tolerance{instance="other"}', values: NaN+0x81}
       - {series: 'peerlog_raft_is_leader{job="leader-not-scraped"}', values: 0+0x81}
       - {series: 'peerlog_raft_has_leader{job="leader-not-scraped"}', values: 1+0x81}
       - {series: peerlog_raft_is_leader, values: 1+0x81}
@@ -44,4 +47,14 @@ tests:
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{value: 19}]
+        exp_samples: [{value: 20}]
+  - name: every voter is down
+    interval: 15s
+    input_series:
+      - {series: 'up{job="peerlog"}', values: 1+0x40 0+0x40}
+      - {series: 'peerlog_raft_has_leader{job="peerlog"}', values: 1+0x40 stale}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 10m, exp_samples: []}
+      - expr: count(ALERTS{alertname="PeerlogNoLeader", alertstate="firing", severity="critical"})
+        eval_time: 12m
+        exp_samples: [{value: 1}]
