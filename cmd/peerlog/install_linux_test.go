@@ -60,7 +60,7 @@ func TestDeployReplacesDataOnAMountPoint(t *testing.T) {
 	// A real mount needs privileges. The inode shows that the directory was never moved.
 	w.run(`peerlog backup monday.backup
 		peerlog put job second
-		peerlog restore --from monday.backup --dir restored
+		peerlog restore --from monday.backup --dir restored --ignore-other-survivors
 		for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
 		mkdir mounted $STATE/data/lost+found
 		printf '#!/bin/sh\n[ "$2" = %s ]\n' $STATE/data > mounted/mountpoint
@@ -77,7 +77,7 @@ func TestDeployRefusesToMoveAMountPointWithinTheData(t *testing.T) {
 	w := startDeployedVoter(t)
 	w.run(`peerlog backup monday.backup
 		peerlog put job second
-		peerlog restore --from monday.backup --dir restored
+		peerlog restore --from monday.backup --dir restored --ignore-other-survivors
 		cp -p cluster/voter-1/key.pem restored/voter-1/
 		mkdir mounted
 		printf '#!/bin/sh\n[ "$2" = %s ]\n' $STATE/data/replica/log > mounted/mountpoint
@@ -102,7 +102,7 @@ func TestRestoreCopiedOverOldDataChangesNeither(t *testing.T) {
 	w := startDeployedVoter(t)
 	w.run(`peerlog backup monday.backup
 		peerlog put job second
-		peerlog restore --from monday.backup --dir restored
+		peerlog restore --from monday.backup --dir restored --ignore-other-survivors
 		ssh host systemctl stop peerlog@voter-1
 		cp -r restored/voter-1/. $STATE/`)
 	w.requireFailure(`timeout 30 peerlog node --config $STATE/node.toml`, "belongs to cluster")
@@ -134,7 +134,7 @@ func TestDeployReplacesDataOutsideTheNodeDirectory(t *testing.T) {
 			w := startDeployedVoter(t)
 			w.run(`peerlog backup monday.backup
 				peerlog put job second
-				peerlog restore --from monday.backup --dir restored
+				peerlog restore --from monday.backup --dir restored --ignore-other-survivors
 				for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
 				ssh host systemctl stop peerlog@voter-1
 				mkdir $STATE/../disk

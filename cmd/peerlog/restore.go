@@ -56,8 +56,8 @@ Like init, restore writes one directory for each member, under a new cluster ID.
 Each voter's directory includes its data. Stop the old cluster's voters
 before the new ones start.
 
-With --from-node, leave the other survivors running until restore has finished.
-It compares their logs, and names the newest if that is not the chosen node's.
+Leave the surviving voters and followers running until restore has finished.
+It compares their logs, and fails if one is newer than the backup or the chosen node.
 
 A backup does not know which keys were revoked after it. So restore takes the
 members from the newest old node that --config reaches, or from another flag.`,
@@ -93,7 +93,7 @@ members from the newest old node that --config reaches, or from another flag.`,
 	flags.StringVar(&options.backupPath, "from", "", "backup `FILE`")
 	flags.StringVar(&options.nodeConfigPath, "from-node", "", "`CONFIG` file of a stopped voter or follower")
 	flags.BoolVar(&options.ignoresOtherSurvivors, "ignore-other-survivors", false,
-		"with --from-node, do not ask the running nodes whether one has a newer or longer log")
+		"do not ask the running nodes whether one has a newer or longer log")
 	flags.StringVar(&options.eventsPath, "events-from", "",
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
 	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
@@ -169,6 +169,12 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 			return result, fmt.Errorf("cannot reuse the old members: %w; pass --members", err)
 		}
 		specs = newMemberSpecs(oldMembers)
+	}
+	if options.backupPath != "" && !options.ignoresOtherSurvivors {
+		progress.setStage("comparing the backup with the logs of the survivors")
+		if err := checkNoNewerWrites(ctx, options, oldClusterID, source); err != nil {
+			return result, err
+		}
 	}
 	clusterDirectory := filepath.Join(workDirectory, "cluster")
 	var members *membership.List

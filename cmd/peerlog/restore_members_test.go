@@ -37,7 +37,8 @@ func TestRestoreDoesNotReadmitARevokedKey(t *testing.T) {
 
 	restore := func(expectedCode int, arguments ...string) (output string, hasStolen bool) {
 		restored := filepath.Join(t.TempDir(), "restored")
-		output = checkCommand(t, expectedCode, append(arguments, "restore", "--from", file, "--dir", restored)...)
+		output = checkCommand(t, expectedCode, append(arguments, "restore", "--from", file, "--dir", restored,
+			"--ignore-other-survivors")...)
 		_, err := os.Stat(filepath.Join(restored, "stolen"))
 		return output, err == nil
 	}

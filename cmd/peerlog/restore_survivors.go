@@ -28,11 +28,16 @@ type logEnd struct {
 	isLowerBound bool
 	// oldestLogIndex begins the log, or is 0 if the node does not report it.
 	oldestLogIndex uint64
+	// logIndex ends the log. It is 0 unless the node is readable and has applied its whole log.
+	logIndex uint64
 }
 
 func (e logEnd) String() string {
 	if e.isLowerBound {
 		return fmt.Sprintf("%s (Raft index %d or above)", e.nodeName, e.index)
+	}
+	if e.logIndex != 0 {
+		return fmt.Sprintf("%s (term %d, Raft index %d, log index %d)", e.nodeName, e.term, e.index, e.logIndex)
 	}
 	return fmt.Sprintf("%s (term %d, Raft index %d)", e.nodeName, e.term, e.index)
 }
@@ -203,9 +208,13 @@ func newLogEnd(name string, status *node.Status) *logEnd {
 	if status.LastEntry == nil {
 		return &logEnd{nodeName: name, index: status.RaftIndex, isLowerBound: true}
 	}
-	return &logEnd{
+	end := &logEnd{
 		nodeName: name, term: status.LastEntry.Term, index: status.LastEntry.RaftIndex, oldestLogIndex: status.OldestLogIndex,
 	}
+	if status.RaftIndex == end.index {
+		end.logIndex = status.LogIndex
+	}
+	return end
 }
 
 // queryRelayMembers returns the newest of known and the relays' lists, which name the nodes that were added while the
@@ -232,4 +241,83 @@ func queryRelayMembers(ctx context.Context, config client.Config, known *members
 		return list, nil
 	}
 	return known, nil
+}
+
+// checkNoNewerWrites fails if a voter or follower that options lead to has writes after restored, a backup's position.
+func checkNoNewerWrites(
+	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID, restored *backup.Replica,
+) error {
+	configs, err := options.loadClientConfigs(clusterID)
+	if err != nil {
+		return err
+	}
+	position := restored.Store.Position()
+	own := logEnd{nodeName: "the backup", term: position.Term, index: position.RaftIndex, logIndex: position.LogIndex}
+	var ends []*logEnd
+	for _, config := range configs {
+		if _, err := identity.LoadPrivateKey(config.KeyFile); err != nil && len(configs) > 1 {
+			continue // the other key asks the same nodes
+		}
+		running, err := queryLogEnds(ctx, config, restored.Store.Members())
+		if err != nil {
+			return err
+		}
+		ends = append(ends, running...)
+	}
+	if options.membersNodeConfigPath != "" {
+		stopped, err := readStoppedLogEnd(options.membersNodeConfigPath)
+		if err != nil {
+			return err
+		}
+		ends = append(ends, stopped)
+	}
+	newest := own
+	for _, end := range ends {
+		// A log also grows by entries that hold no write, such as those of an election.
+		hasWrites := end != nil && (end.logIndex == 0 || end.logIndex > own.logIndex)
+		if hasWrites && compareLogEnds(*end, newest) > 0 {
+			newest = *end
+		}
+	}
+	if newest == own {
+		return ctx.Err()
+	}
+	return fmt.Errorf("%v has a newer log than %v. Stop that node and pass its configuration as --from-node, "+
+		"or pass --ignore-other-survivors to lose its later writes", newest, own)
+}
+
+// queryLogEnds asks the voters and followers of config, of known and of the relays' lists. A silent one yields nil.
+func queryLogEnds(ctx context.Context, config client.Config, known *membership.List) ([]*logEnd, error) {
+	addKnownSeeds(&config, known)
+	members, err := queryRelayMembers(ctx, config, known)
+	if err != nil {
+		return nil, err
+	}
+	addKnownSeeds(&config, members)
+	keyed, _, err := startClientTransport(config)
+	if err != nil {
+		return nil, err
+	}
+	defer keyed.Close()
+	ends := make([]*logEnd, len(config.Seeds))
+	var queries sync.WaitGroup
+	for index, seed := range config.Seeds {
+		if seed.Role.IsFullReplica() {
+			queries.Go(func() { ends[index] = queryLogEnd(ctx, keyed, members, seed) })
+		}
+	}
+	queries.Wait()
+	return ends, nil
+}
+
+func readStoppedLogEnd(configPath string) (*logEnd, error) {
+	end := &logEnd{nodeName: configPath}
+	_, err := useStoppedNode(configPath, func(replica *backup.Replica, _ *node.Config) error {
+		end.index, end.term = replica.Log.Last()
+		if applied := replica.Store.Position(); applied.RaftIndex == end.index {
+			end.logIndex = applied.LogIndex
+		}
+		return nil
+	})
+	return end, err
 }

@@ -231,3 +231,19 @@ func TestVoterWithoutAQuorumConfirmsTheGapOfARestore(t *testing.T) {
 	require.Eventually(t, func() bool { return isCompacted(result.LogIndex - 1) }, 30*time.Second, 100*time.Millisecond)
 	require.False(t, isCompacted(result.OldLogIndex))
 }
+
+func TestRestoreRefusesABackupThatIsOlderThanAFollower(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	file, follower := filepath.Join(t.TempDir(), "file.backup"), c.cluster.FindByName("follower-1")
+	c.run(0, "backup", file)
+	c.run(0, "put", "route", "Turin")
+	c.run(0, "wait", follower.Name)
+	c.cluster.FindByName("voter-1").Kill()
+
+	restore := []string{"restore", "--from", file, "--dir", file + ".restored"}
+	c.requireFailure(1, "follower-1 (term", append(restore, "--config", c.configPath)...)
+	require.NoError(t, follower.Stop())
+	restore = append(restore, "--members-from-node", follower.ConfigPath)
+	c.requireFailure(1, "has a newer log than the backup", restore...)
+	c.run(0, append(restore, "--ignore-other-survivors")...)
+}

@@ -58,7 +58,8 @@ func runBackupRestore(r *Run) {
 		leases.campaignAfterBackup(r)
 		old := observeHistory(r)
 		r.KillNodes(r.GetVoters()...)
-		restoreCluster(r, "--from", path, "--config", r.Cluster.GetClientConfigPath(devcluster.Sites[0]))
+		r.RunCommand(exitFailure, "restore", "--from", path, "--dir", path+".refused")
+		restoreCluster(r, "--from", path, ignoreNewerFollower)
 		old.checkSuperseded(r)
 		leases.check(r)
 		if count, _, err := r.Admin.Count(r.Context, client.Prefix(lostPrefix)); err != nil || count > 0 {
