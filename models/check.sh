@@ -1,5 +1,6 @@
 #!/bin/bash
-# Runs the quick checks of the recovery model. Arguments go to the model: see recovery/main.go.
+# Runs the quick checks of the models. Arguments go to the recovery model: see recovery/main.go.
 set -euo pipefail
 cd "$(dirname "$0")"
+[ $# -gt 0 ] || go run ./succession
 exec go run ./recovery "$@"

@@ -74,6 +74,9 @@ func formatGrants(member client.Member) string {
 	if member.Admin {
 		grants = append(grants, "admin")
 	}
+	if member.Recover {
+		grants = append(grants, "recover")
+	}
 	for _, prefix := range member.Read {
 		grants = append(grants, "read="+strconv.Quote(prefix))
 	}

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/wire"
 )
@@ -12,6 +13,10 @@ import (
 //	member:  name | key (32 bytes) | role (1 byte) | site | addresses | read | write | admin | Raft ID | learner
 //	strings: count | string...
 const minMemberBytes = 41
+
+// recoverMarker, as the last write prefix, encodes Member.Recover. Nodes of version 2 get the same log entries as all
+// others and refuse a further field, but they store a prefix and pass it on unchanged.
+const recoverMarker = "\x00peerlog:recover\x00"
 
 // Append appends the encoding of l.
 func (l *List) Append(buffer []byte) []byte {
@@ -44,7 +49,11 @@ func AppendMembers(buffer []byte, members []Member) []byte {
 		buffer = wire.AppendBytes(buffer, member.Site)
 		buffer = wire.AppendStrings(buffer, member.Addresses)
 		buffer = wire.AppendStrings(buffer, member.Read)
-		buffer = wire.AppendStrings(buffer, member.Write)
+		write := member.Write
+		if member.Recover {
+			write = append(slices.Clip(write), recoverMarker)
+		}
+		buffer = wire.AppendStrings(buffer, write)
 		buffer = wire.AppendBool(buffer, member.Admin)
 		buffer = wire.AppendUint(buffer, member.RaftID)
 		buffer = wire.AppendBool(buffer, member.Learner)
@@ -63,6 +72,10 @@ func ReadMembers(decoder *wire.Decoder) []Member {
 		member.Addresses = decoder.ReadStrings()
 		member.Read = decoder.ReadStrings()
 		member.Write = decoder.ReadStrings()
+		if last := len(member.Write) - 1; last >= 0 && member.Write[last] == recoverMarker {
+			member.Recover = true
+			member.Write = append(Prefixes(nil), member.Write[:last]...)
+		}
 		member.Admin = decoder.ReadBool()
 		member.RaftID = decoder.ReadUint()
 		member.Learner = decoder.ReadBool()

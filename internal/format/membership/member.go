@@ -63,6 +63,8 @@ type Member struct {
 	Write Prefixes `json:"write,omitempty" toml:"write,omitempty"`
 	// Admin permits membership changes, backups and compaction.
 	Admin bool `json:"admin,omitempty" toml:"admin,omitempty"`
+	// Recover permits replacing the cluster by a successor. If no member has it, the clients with Admin do.
+	Recover bool `json:"recover,omitempty" toml:"recover,omitempty"`
 
 	// RaftID is assigned to each voter by the cluster and is never reused.
 	RaftID uint64 `json:"raft_id,omitempty" toml:"-"`
