@@ -121,7 +121,7 @@ type RequestID struct {
 	// FirstPending is the lowest sequence that the client may still retry. The
 	// cluster discards the outcomes below it and refuses those sequences.
 	FirstPending uint64
-	// Name is remembered for 24 hours.
+	// Name is remembered for a time that depends on its form; see ParseRequestName.
 	Name string
 
 	// The fields below are of version 2.

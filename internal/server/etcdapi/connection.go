@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/peer"
 
@@ -11,6 +12,9 @@ import (
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/server/service"
 )
+
+// keepaliveTimeout is how long a ping or any other data may stay unacknowledged before its connection is closed.
+const keepaliveTimeout = 20 * time.Second
 
 // limitedListener closes the connections beyond a share. Until its TLS handshake names a member, and
 // always without TLS, a connection belongs to the zero key.
@@ -27,6 +31,8 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		if err != nil {
 			return nil, err
 		}
+		// gRPC sets this option only on a *net.TCPConn, and gets a wrapper.
+		setUserTimeout(raw, keepaliveTimeout)
 		conn := &connection{Conn: raw, pool: l.connections, reservation: l.connections.NewReservation(identity.Key{})}
 		if conn.reservation.Grow(1) != nil {
 			raw.Close()

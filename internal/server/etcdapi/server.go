@@ -158,7 +158,7 @@ func Start(config Config, backend Service) (*Server, error) {
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.WaitForHandlers(true),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: 20 * time.Second}),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
 	)
 	registrar := meteredRegistrar{server: s.grpc}
 	pb.RegisterKVServer(registrar, kvServer{Server: s})
