@@ -1,0 +1,64 @@
+#!/usr/bin/env bash
+# Writes the fixture of one release: the stopped nodes of every role, and its backups. See release_data_test.go.
+# The nodes use unassigned ports, so that no server answers when a test's nodes dial the addresses that they remember.
+#
+# Usage: sudo unshare --net make.sh EXECUTABLE OUTPUT.tar.gz
+set -euo pipefail
+
+peerlog=$(realpath "$1")
+output=$(realpath "$2")
+directory=$(mktemp -d)
+trap 'jobs -p | xargs -r kill; rm -rf "$directory"' EXIT
+cd "$directory"
+ip link set lo up
+
+nodes=(voter-1 voter-2 voter-3 follower-1 leaf-1 relay-1)
+for index in "${!nodes[@]}"; do
+	role=${nodes[index]%-*}
+	printf '[[members]]\nname = "%s"\nrole = "%s"\naddresses = ["127.77.0.%d:4"]\n' "${nodes[index]}" "$role" $((index + 1))
+	[ "$role" != leaf ] || echo 'read = ["truck/"]'
+done >members.toml
+printf '[[members]]\nname = "admin"\nrole = "client"\nread = [""]\nwrite = [""]\nadmin = true\n' >>members.toml
+"$peerlog" init --members members.toml --dir cluster
+export PEERLOG_CONFIG=cluster/admin/client.toml
+
+node_processes=()
+for name in "${nodes[@]}"; do
+	subcommand=node
+	[ "$name" != relay-1 ] || subcommand=relay
+	"$peerlog" "$subcommand" --config "cluster/$name/node.toml" --marker-file "$directory/$name.marker" \
+		--http-address "127.0.0.1:$((8100 + ${#node_processes[@]}))" 2>"$name.log" &
+	node_processes+=($!)
+done
+"$peerlog" wait voter-{1..3} follower-1 leaf-1
+
+mkdir expected
+"$peerlog" put truck/7/route Paris
+"$peerlog" put truck/7/route Lyon
+"$peerlog" put depot/1/stock 12
+"$peerlog" put truck/8/route Nice
+"$peerlog" del truck/8/route
+"$peerlog" log append truck/7/events departed
+"$peerlog" log append truck/7/events arrived
+"$peerlog" put invoice/1 paid --request-id invoice-1 >expected/request-result
+"$peerlog" lease grant 1h >expected/lease
+"$peerlog" put truck/7/online yes --lease "$(cat expected/lease)"
+# The command kills the holder of the lock, which therefore never releases it.
+# shellcheck disable=SC2016
+"$peerlog" lock dock/3 --ttl 1h -- sh -c 'echo "$PEERLOG_LOCK_GUARD" >expected/lock-guard; kill -KILL "$(cat holder)"' &
+echo $! >holder
+wait $! || [ -s expected/lock-guard ]
+
+"$peerlog" backup default.backup
+if "$peerlog" backup --help | grep -q -- --no-events; then
+	"$peerlog" backup --no-events no-events.backup
+fi
+"$peerlog" wait voter-{1..3} follower-1 leaf-1
+"$peerlog" verify
+kill "${node_processes[@]}"
+for process in "${node_processes[@]}"; do
+	wait "$process"
+done
+
+find cluster -name RESERVE -delete # preallocated space, which a node allocates again
+tar --create --gzip --sparse --sort=name --owner=0 --group=0 --file "$output" cluster expected ./*.backup
