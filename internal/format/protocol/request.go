@@ -49,6 +49,8 @@ const (
 	// KindClaim, of version 2, moves the first key of Prefixes[0] to Prefixes[1], under Lease. Txn has one result
 	// with the new key, or no result if the queue is empty.
 	KindClaim
+	// KindDeclareLost, of version 3, tells one voter that the voters in Name, separated by commas, are lost.
+	KindDeclareLost
 )
 
 // IsUrgent reports whether requests of kind k pass a backlog: leases, new clients and operators depend on them.
