@@ -3,4 +3,5 @@
 set -euo pipefail
 cd "$(dirname "$0")"
 [ $# -gt 0 ] || go run ./succession
+[ $# -gt 0 ] || go run ./retention
 exec go run ./recovery "$@"
