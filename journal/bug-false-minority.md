@@ -10,8 +10,13 @@ more distant majority always came too late.
 **Fix.** There is no verdict within four round trips of the connection to a minority voter, or while another voter has completed TLS and is
 about to answer. A minority view ends the delay of the other seeds' dials. A learner that knows no leader no longer prevents the verdict.
 
-**Cost.** A new client that is over 75 ms from a real minority gets its refusal later than 0.7 s. A client beside the minority, with the
-majority over 350 ms away, can still fail a request that starts before its first connection.
+**A more distant majority.** A client beside the minority still failed if the majority was over 350 ms away, because TLS completes only after two round trips.
+A completed TCP connect now postpones the verdict too, by three round trips, and so does the TLS handshake after it. The first version took the duration of any connect for a round trip.
+One that had waited for the end of a partition then delayed a refusal to 1.96 s (`TestMinorityRefusesInTimeAfterAnEarlierPartition`). A fixed delay was rejected: the kernel of a paused voter
+also completes a connect, so a paused majority on a local network would delay every refusal. The test failed at round trips of 400 and 600 ms before, and passes now.
+
+**Cost.** A new client that is over 75 ms from a real minority gets its refusal later than 0.7 s. Beyond a round trip of 0.7 s no connect completes before the
+refusal is due, so no rule can tell such a majority from an absent one. The error therefore says that no majority has answered.
 
 **Test.** `TestNearMinorityDoesNotFailWritesToADistantMajority`.
 

@@ -11,7 +11,7 @@ import (
 // describeFailureLocked says why call has no result yet.
 func (c *Client) describeFailureLocked(call *call) string {
 	if c.minorityDuration > 0 && call.needsQuorum() {
-		return "the reachable voters are a minority and have no leader"
+		return "no majority has answered: the voters that have are a minority with no leader"
 	}
 	key, isPinned := c.getPreferredNodeLocked(call.route)
 	isNameUnknown := key.IsZero() && c.config.NodeName != "" && c.directory.members != nil

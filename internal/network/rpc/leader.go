@@ -99,9 +99,21 @@ func (c *Client) awaitsVoterLocked() (isAwaited bool) {
 			continue
 		}
 		syncutil.Notify(voter.dial.wake)
-		proofTime := c.config.Transport.GetLastProofTime(key)
-		isConnecting := proofTime.After(voter.connectedAt) && time.Since(proofTime) < silenceTimeout
-		isAwaited = isAwaited || isConnecting
+		isAwaited = isAwaited || c.isAboutToAnswerLocked(voter)
 	}
 	return isAwaited
+}
+
+// isAboutToAnswerLocked reports whether a dial to voter has made progress since its last stream began.
+func (c *Client) isAboutToAnswerLocked(voter *link) bool {
+	proofTime := c.config.Transport.GetLastProofTime(voter.key)
+	if proofTime.After(voter.connectedAt) && time.Since(proofTime) < silenceTimeout {
+		return true
+	}
+	// The kernel of a paused voter completes a connect too, so the wait is only that of the remaining round trips.
+	step := c.config.Transport.GetLastDialStep(voter.key)
+	if step.RoundTrip > DefaultMinorityTimeout {
+		return false // the step has waited for the end of a partition
+	}
+	return step.EndTime.After(voter.connectedAt) && time.Since(step.EndTime) < (dialRoundTrips-1)*step.RoundTrip
 }

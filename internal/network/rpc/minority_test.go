@@ -11,7 +11,12 @@ import (
 
 func TestNearMinorityDoesNotFailWritesToADistantMajority(t *testing.T) {
 	const millisecond = time.Millisecond
-	cases := [][2]time.Duration{{200 * millisecond, 245 * millisecond}, {2 * millisecond, 250 * millisecond}}
+	cases := [][2]time.Duration{
+		{200 * millisecond, 245 * millisecond},
+		{2 * millisecond, 250 * millisecond},
+		{2 * millisecond, 400 * millisecond},
+		{2 * millisecond, 600 * millisecond},
+	}
 	for _, roundTrips := range cases {
 		t.Run(fmt.Sprint(roundTrips), func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {

@@ -173,21 +173,32 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 }
 
 func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, error) {
+	startTime := time.Now()
 	raw, err := r.connect(ctx, address)
 	r.recordConnectResult(r.peer, address, err)
 	if err != nil {
 		return nil, err
 	}
+	connectTime := time.Now()
+	r.recordDialStep(connectTime.Sub(startTime))
 	syncutil.Notify(r.progressed)
 	stopWatching := r.watchHandshake(raw)
 	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
 	stopWatching()
 	if err != nil {
+		r.recordDialStep(0) // no answer follows
 		r.querySuccessor(ctx, address, err)
 		return nil, err
 	}
+	r.recordDialStep(min(connectTime.Sub(startTime), time.Since(connectTime))) // either may include a retransmission
 	link.address = address
 	return link, nil
+}
+
+func (r *dialRace) recordDialStep(roundTrip time.Duration) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.peer.lastDialStep = DialStep{EndTime: time.Now(), RoundTrip: roundTrip}
 }
 
 func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*link, error) {

@@ -29,8 +29,9 @@ type peer struct {
 	lastMessageTime time.Time
 	lastContactTime time.Time
 	lastErr         error
-	relayLimitTime  time.Time        // when a relay last refused a circuit with ErrRelayLimit
-	lastProofTime   time.Time        // when the peer last proved its key to a dial
+	relayLimitTime  time.Time // when a relay last refused a circuit with ErrRelayLimit
+	lastProofTime   time.Time // when the peer last proved its key to a dial
+	lastDialStep    DialStep
 	version         version.Protocol // of the latest connection
 
 	// What the last successful dial found.

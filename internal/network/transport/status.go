@@ -92,6 +92,22 @@ func (t *Transport) GetLastProofTime(key identity.Key) time.Time {
 	return time.Time{}
 }
 
+// DialStep is the completed TCP connect or TLS handshake of a direct dial.
+type DialStep struct {
+	EndTime   time.Time
+	RoundTrip time.Duration // an upper estimate
+}
+
+// GetLastDialStep returns the last step that a dial to key has completed, or the zero value.
+func (t *Transport) GetLastDialStep(key identity.Key) DialStep {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.peers[peerID{key: key}]; peer != nil {
+		return peer.lastDialStep
+	}
+	return DialStep{}
+}
+
 // addStatusLocked adds one process to the status of its key.
 func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
 	status.Key, status.Path = peer.id.key, cmp.Or(status.Path, PathNone)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // A caller takes CodePermissionDenied as final, but a node's member list may lack an acknowledged change.
@@ -46,7 +47,27 @@ func (s *Service) resubmitWhenCurrent(
 		s.submitValid(ctx, caller, request, true, done)
 	}
 	s.startBlocking(ctx, caller, s.limits.waitingReads, resubmit, func(ctx context.Context) (*protocol.Response, error) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		if caller.Forward && request.IsWrite() {
+			s.cancelIfLeaderIsUnreachable(ctx, cancel)
+		}
 		return nil, s.confirmMembers(ctx, refusal, maxWait)
+	})
+}
+
+// cancelIfLeaderIsUnreachable calls cancel when the forwarder would refuse a write as unavailable. In a minority
+// that is within a second, while a shorter denialTimeout would fail the callers of a distant quorum too.
+func (s *Service) cancelIfLeaderIsUnreachable(ctx context.Context, cancel context.CancelFunc) {
+	client, isRemote := s.forwarder.(*rpc.Client)
+	if !isRemote {
+		return
+	}
+	emptyRead := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{}}
+	client.OnLeader().Submit(ctx, emptyRead, func(_ *protocol.Response, err error) {
+		if protocol.GetCode(err) == protocol.CodeUnavailable {
+			cancel()
+		}
 	})
 }
 

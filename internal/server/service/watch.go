@@ -111,45 +111,6 @@ func (s *Service) verifyStartIndex(ctx context.Context, startIndex uint64) error
 	}
 }
 
-// WatchRevisions is Watch as etcd defines it: a start in the future waits, and a compaction request hides
-// the revisions before it, previous values included.
-func (s *Service) WatchRevisions(
-	ctx context.Context, caller Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
-) error {
-	if err := s.checkWatch(ctx, caller, request); err != nil {
-		return err
-	}
-	if err := s.admitWatch(caller); err != nil {
-		return err
-	}
-	defer s.limits.watches.Release(caller.Key, 1)
-	if request.StartIndex != 0 {
-		if err := kv.CheckNotCompacted(s.config.Store, request.StartIndex); err != nil {
-			return convertError(ctx, err)
-		}
-	}
-	return s.runWatch(ctx, caller, request, func(response *protocol.WatchResponse) error {
-		if request.PreviousValue {
-			if err := s.hideCompactedValues(response.Events); err != nil {
-				return convertError(ctx, err)
-			}
-		}
-		return send(response)
-	})
-}
-
-// hideCompactedValues removes each previous value that a read just before its event could not return.
-func (s *Service) hideCompactedValues(events []protocol.WatchEvent) error {
-	for index := range events {
-		err := kv.CheckNotCompacted(s.config.Store, events[index].ModIndex-1)
-		if protocol.GetCode(err) != protocol.CodeCompacted {
-			return err
-		}
-		events[index].Previous = nil
-	}
-	return nil
-}
-
 func (s *Service) checkWatch(ctx context.Context, caller Caller, request *protocol.WatchRequest) error {
 	if err := kv.ValidateRange(request.KeyRange); err != nil && !request.IsForMemberChanges() {
 		return err

@@ -39,6 +39,9 @@ func (w *watcher) deliver(ctx context.Context, events []*event, throughIndex uin
 		if err != nil {
 			return err
 		}
+		if err := w.checkCredit(converted); err != nil {
+			return err
+		}
 		if events = events[len(converted):]; len(events) > 0 {
 			w.cursor = events[0].ModIndex - 1
 		} else {
@@ -102,14 +105,34 @@ func (w *watcher) convertResponse(ctx context.Context, events []*event) ([]proto
 
 // refuseLogIndex returns the events of converted before logIndex, or if there is none, the error for logIndex.
 func (w *watcher) refuseLogIndex(converted []protocol.WatchEvent, logIndex uint64) ([]protocol.WatchEvent, error) {
-	count := sort.Search(len(converted), func(index int) bool { return converted[index].ModIndex >= logIndex })
-	if count > 0 {
+	if count := countEventsThrough(converted, logIndex-1); count > 0 {
 		return converted[:count], nil
 	}
+	return nil, w.newTooLargeError(logIndex)
+}
+
+// countEventsThrough returns the number of events, which are in order, that are not after logIndex.
+func countEventsThrough(events []protocol.WatchEvent, logIndex uint64) int {
+	return sort.Search(len(events), func(index int) bool { return events[index].ModIndex > logIndex })
+}
+
+func (w *watcher) newTooLargeError(logIndex uint64) error {
 	err := protocol.Errorf(protocol.CodeTooLarge, "the events of log index %d exceed the %d bytes of one response; "+
 		"watch fewer keys, omit previous values, or use a client that accepts fragments", logIndex, w.hub.maxWholeIndexBytes)
 	err.Index = logIndex + 1
-	return nil, err
+	return err
+}
+
+// estimateEncodedBytes is an upper estimate of the encoding of events.
+func estimateEncodedBytes(events []protocol.WatchEvent) (byteCount int) {
+	for index := range events {
+		event := &events[index]
+		byteCount += encodedOverheadBytes + len(event.Key) + len(event.Value) + len(event.Stamp.Writer)
+		if previous := event.Previous; previous != nil {
+			byteCount += encodedOverheadBytes + len(previous.Key) + len(previous.Value)
+		}
+	}
+	return byteCount
 }
 
 // getChunkBytes doubles up to chunkBytes. A client resumes only after a whole response, so it would
@@ -132,10 +155,7 @@ func (w *watcher) convertChunk(
 			converted = append(converted, protocol.WatchEvent{
 				Change: event.Change, Stamp: event.stamp, Annotation: event.annotation, Previous: previous,
 			})
-			encodedBytes += encodedOverheadBytes + len(event.Key) + len(event.Value) + len(event.stamp.Writer)
-			if previous != nil {
-				encodedBytes += encodedOverheadBytes + len(previous.Key) + len(previous.Value)
-			}
+			encodedBytes += estimateEncodedBytes(converted[len(converted)-1:])
 			if limit := w.getChunkBytes(); encodedBytes >= limit {
 				if limit < chunkBytes {
 					w.fullChunkCount++

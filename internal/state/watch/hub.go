@@ -5,7 +5,8 @@
 //   - Neither an event nor progress is reported beyond the store's position, or
 //     beyond a gap in the log.
 //   - Responses stay within each member's share of the memory. A slow watcher
-//     delays only that member's other watchers, and only once that share is used.
+//     holds none of it if it has flow control. Otherwise it delays only that
+//     member's other watchers, and only once that share is used.
 //   - With no watcher, the hub reads nothing.
 //
 // One dispatcher follows the store, decodes each batch once and appends the
@@ -70,6 +71,7 @@ type Hub struct {
 	// replaySlots bounds the CPU, disk reads and buffers of all replays together. lookupSlots does so
 	// for previous values and searches, which thus never wait for a replay.
 	replaySlots, lookupSlots       *share.Pool
+	gapSlots                       *share.Pool  // see gapSlotCount
 	readMutex                      sync.RWMutex // read-locked in a slot, so that Close can join the readers
 	memory                         *share.Pool
 	chunks                         chunkCache
@@ -96,6 +98,7 @@ func NewHub(state *store.Store, log *wal.Log, config Config) *Hub {
 		slotCount := max(3, runtime.GOMAXPROCS(0)/4+1)
 		return config.Limits.NewPool(share.Limit{Name: name, Capacity: int64(slotCount), IsQueue: true})
 	}
+	gapLimit := share.Limit{Name: "watch_gap_slots", Capacity: gapSlotCount, IsQueue: true}
 	h := &Hub{
 		store:              state,
 		log:                log,
@@ -103,6 +106,7 @@ func NewHub(state *store.Store, log *wal.Log, config Config) *Hub {
 		wake:               make(chan struct{}, 1),
 		replaySlots:        newSlots("replay_slots"),
 		lookupSlots:        newSlots("watch_lookup_slots"),
+		gapSlots:           config.Limits.NewPool(gapLimit),
 		memory:             config.Limits.NewPool(share.Limit{Name: "watch_bytes", Capacity: memoryBytes}),
 		chunks:             chunkCache{maxBytes: int(min(memoryBytes/2, maxChunkCacheBytes))},
 		epochBytes:         int(min(memoryBytes/2, maxEpochBytes)),

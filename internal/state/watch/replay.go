@@ -71,10 +71,12 @@ func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
 	defer w.hub.chunks.removeUser()
 	for w.cursor < targetIndex {
 		raftIndex, err := w.waitForRaftIndex(ctx)
-		if err != nil {
-			return err
+		if availableIndex, isFillable := w.findFillableGap(err); isFillable {
+			err = w.fillGap(ctx, availableIndex)
+		} else if err == nil {
+			err = w.replayRange(ctx, raftIndex, targetIndex)
 		}
-		if err := w.replayRange(ctx, raftIndex, targetIndex); err != nil {
+		if err != nil {
 			return err
 		}
 	}

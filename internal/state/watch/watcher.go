@@ -43,6 +43,10 @@ type watcher struct {
 	request *protocol.WatchRequest
 	send    func(*protocol.WatchResponse) error
 
+	gapSource    GapSource   // nil without WithGapSource
+	flow         FlowControl // nil without WithFlowControl
+	neededCredit int         // see errCreditShort
+
 	cursor    uint64 // every matching event through this log index has been sent
 	sentIndex uint64 // the LogIndex of the last response
 	endIndex  uint64
@@ -83,6 +87,8 @@ func (h *Hub) Watch(
 	w.memory = h.memory.NewReservation(getOwner(ctx))
 	defer w.memory.Release()
 	w.progressRequests, _ = ctx.Value(progressKey{}).(<-chan struct{})
+	w.gapSource, _ = ctx.Value(gapSourceKey{}).(GapSource)
+	w.flow, _ = ctx.Value(flowControlKey{}).(FlowControl)
 	if request.EndIndex != 0 {
 		w.endIndex = request.EndIndex
 	}
@@ -92,25 +98,40 @@ func (h *Hub) Watch(
 		defer w.idleTimer.Stop()
 	}
 	if request.StartIndex != 0 {
-		currentIndex := w.cursor
 		w.cursor = max(request.StartIndex-1, record.InitialLogIndex)
-		if w.cursor < currentIndex { // a watch that cannot start is not confirmed
-			if _, err := w.findRaftIndex(ctx); err != nil && !errors.Is(err, store.ErrBackfillPending) {
-				return err
-			}
-		}
 	}
-	err := w.sendProgress()
+	err := w.confirmStart(ctx)
 	for err == nil && w.cursor < w.endIndex {
 		err = w.runSubscription(ctx)
-		if errors.Is(err, errMemoryShort) {
+		switch {
+		case errors.Is(err, errMemoryShort):
 			err = w.waitForMemory(ctx)
+		case errors.Is(err, errCreditShort):
+			w.flow.WaitForCredit(w.neededCredit, time.Time{})
+			err = context.Cause(ctx)
 		}
 	}
 	if err == nil && w.sentIndex < w.cursor {
 		return w.sendProgress()
 	}
 	return err
+}
+
+// confirmStart sends the first response, unless the log lacks the start and no gap source can supply it.
+func (w *watcher) confirmStart(ctx context.Context) error {
+	var err error
+	if w.request.StartIndex != 0 && w.cursor < w.hub.store.Position().LogIndex {
+		_, err = w.findRaftIndex(ctx)
+	}
+	availableIndex, isFillable := w.findFillableGap(err)
+	if err != nil && !isFillable && !errors.Is(err, store.ErrBackfillPending) {
+		return err
+	}
+	if err := w.sendProgress(); err != nil || !isFillable {
+		return err
+	}
+	// A replay would skip the gap for an unchanged key, and so hide that a restore has discarded revisions.
+	return w.fillGap(ctx, availableIndex)
 }
 
 // runSubscription delivers events until the end index or until the subscription is dropped.
