@@ -64,10 +64,6 @@ func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) 
 // ChangeMembers applies change and returns the new list. It needs the admin grant.
 // A change that would lose the quorum, or older events, fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
-	change, err := c.prepareRemoval(ctx, change)
-	if err != nil {
-		return MemberList{}, &Error{outcome: ErrNotApplied, cause: getCause(err), detail: err}
-	}
 	// A retry must have the same payload after a promotion.
 	clearRaftState := func(members []Member) (cleared []Member) {
 		for _, member := range members {

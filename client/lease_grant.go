@@ -43,16 +43,7 @@ func (b *grantingBackend) Execute(ctx context.Context, request *protocol.Request
 	}
 	combined := *request
 	combined.Lease, combined.TTL = int64(b.lease.id), b.lease.ttl
-	response, err := b.executeGrant(ctx, &combined)
-	if protocol.GetCode(err) != protocol.CodeUnsupported {
-		return response, err
-	}
-	// A cluster of version 1 needs a write of its own for the grant.
-	grant := &protocol.Request{Kind: protocol.KindGrantLease, Lease: combined.Lease, TTL: combined.TTL}
-	if _, err := b.executeGrant(ctx, grant); err != nil {
-		return nil, err
-	}
-	return b.Backend.Execute(ctx, request)
+	return b.executeGrant(ctx, &combined)
 }
 
 func (b *grantingBackend) executeGrant(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {

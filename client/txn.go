@@ -5,7 +5,6 @@ import (
 	"context"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/rpc"
@@ -270,9 +269,6 @@ func (c *Client) getTarget(request *protocol.Request, options *options) (rpc.Tar
 	}
 	if options.hasInterruptionLimit {
 		target = target.WithInterruptionLimit()
-	}
-	if options.isReplay != nil && request.ID.Name != "" {
-		target = target.WithMinVersion(version.V2)
 	}
 	if order := options.order; order != nil {
 		if order.client != c {

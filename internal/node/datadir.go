@@ -7,7 +7,6 @@ import (
 	"io"
 	"os"
 	"slices"
-	"sync"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,7 +16,6 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
-	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -53,6 +51,8 @@ type owner struct {
 	ClusterID     identity.ClusterID `json:"cluster_id"`
 	Key           identity.Key       `json:"key"`
 	Role          membership.Role    `json:"role"`
+	// ExcludesVersion2 lengthens the file, so that repairOwner of version 2 does not take the 3 for a damaged 2.
+	ExcludesVersion2 bool `json:"excludes_version_2,omitempty"`
 }
 
 func newOwner(config *Config, key identity.Key) owner {
@@ -60,6 +60,7 @@ func newOwner(config *Config, key identity.Key) owner {
 }
 
 func (o owner) encode() []byte {
+	o.ExcludesVersion2 = o.FormatVersion >= version.V3
 	content, err := json.MarshalIndent(o, "", "  ")
 	if err != nil {
 		panic(err) // each field has a text form
@@ -78,9 +79,6 @@ type DataDirectory struct {
 
 	ownerMutex syncutil.Mutex // guards owner and its file
 	owner      owner
-
-	// trustMutex keeps the format version raised while a trust record is being created.
-	trustMutex sync.Mutex
 }
 
 // OpenDataDirectory creates or opens the data directory of config, locks it, and
@@ -284,37 +282,17 @@ func (d *DataDirectory) writeOwner(next owner) error {
 	return nil
 }
 
-// RaiseFormatVersion durably makes older releases refuse the directory. A voter calls it before it
-// stores anything that they would misread, such as a loss record, which they would ignore and vote.
-func (d *DataDirectory) RaiseFormatVersion() error {
+// RaiseFormatVersion durably makes the releases below formatVersion refuse the directory. A node calls it
+// before it stores anything that they would misread.
+func (d *DataDirectory) RaiseFormatVersion(formatVersion version.Protocol) error {
 	d.ownerMutex.Lock()
 	defer d.ownerMutex.Unlock()
-	if d.owner.FormatVersion == version.Current {
+	if d.owner.FormatVersion >= formatVersion {
 		return nil
 	}
 	raised := d.owner
-	raised.FormatVersion = version.Current
+	raised.FormatVersion = formatVersion
 	return d.writeOwner(raised)
-}
-
-// lowerFormatVersion reverts RaiseFormatVersion unless the replica has a trust record.
-// The caller guarantees that the replica is at cluster version 1.
-func (d *DataDirectory) lowerFormatVersion() error {
-	if !d.trustMutex.TryLock() {
-		return nil
-	}
-	defer d.trustMutex.Unlock()
-	d.ownerMutex.Lock()
-	defer d.ownerMutex.Unlock()
-	if d.owner.FormatVersion == version.V1 {
-		return nil
-	}
-	if trust, err := d.getTrustRecord().ReadTrustRecord(); err != nil || trust != core.TrustUnverified {
-		return err
-	}
-	lowered := d.owner
-	lowered.FormatVersion = version.V1
-	return d.writeOwner(lowered)
 }
 
 // isRepairing reports whether the replica replaces a damaged one and is not yet complete.

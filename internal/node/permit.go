@@ -12,6 +12,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -120,7 +121,7 @@ func removePermit(path string) error {
 
 // stageFoundingReplica durably writes a replica that holds only members and the current cluster version.
 func (d *DataDirectory) stageFoundingReplica(members *membership.List) error {
-	if err := d.RaiseFormatVersion(); err != nil {
+	if err := d.RaiseFormatVersion(version.Current); err != nil {
 		return err
 	}
 	if err := d.fs.RemoveAll(d.join(foundingName)); err != nil {

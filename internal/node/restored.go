@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
@@ -32,7 +33,7 @@ func (d *DataDirectory) AdoptRestoredReplica(config Config) error {
 	if err := restored.Close(); err != nil {
 		return err
 	}
-	if err := d.RaiseFormatVersion(); err != nil {
+	if err := d.RaiseFormatVersion(version.Current); err != nil {
 		return storageError{err}
 	}
 	if err := d.installReplica(restoredReplica); err != nil {

@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -217,7 +218,18 @@ func (p *process) handleStorageError(err, previous error) {
 	p.setProblem(err)
 }
 
-func (p *process) openDirectory() (err error) {
+// openDirectory also makes the first release refuse the directory, before anything is stored that it would misread.
+func (p *process) openDirectory() error {
+	if err := p.lockDirectory(); err != nil {
+		return err
+	}
+	if err := p.directory.RaiseFormatVersion(version.OldestPeer); err != nil {
+		return storageError{err}
+	}
+	return nil
+}
+
+func (p *process) lockDirectory() (err error) {
 	if p.directory != nil {
 		return nil
 	}

@@ -23,7 +23,7 @@ func TestWatcherThatDoesNotReadCannotBlockShutdown(t *testing.T) {
 		require.NoError(t, err)
 		defer stream.Close()
 		request := &protocol.WatchRequest{KeyRange: protocol.NewPrefixRange(nil), StartIndex: 2}
-		encoded := protocol.AppendWatchRequest(nil, stream.Version(), request)
+		encoded := protocol.AppendWatchRequest(nil, request)
 		require.NoError(t, stream.WriteFrame(protocol.FrameWatchRequest, encoded))
 		require.NoError(t, stream.Flush())
 		put := makePut("key")

@@ -9,7 +9,7 @@ import (
 // replica's directory, so that it is quarantined, discarded and replaced together with the log.
 func (d *DataDirectory) getTrustRecord() consensus.TrustRecord {
 	return consensus.TrustRecord{
-		FS: d.fs, Path: d.join(replicaName, "trust"), BeforeCreate: d.RaiseFormatVersion, CreateMutex: &d.trustMutex,
+		FS: d.fs, Path: d.join(replicaName, "trust"),
 	}
 }
 

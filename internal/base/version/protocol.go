@@ -8,7 +8,10 @@ type Protocol uint8
 const (
 	V1 Protocol = iota + 1
 	V2
+	V3
 
 	// Current is the highest version of this build.
-	Current = V2
+	Current = V3
+	// OldestPeer is the lowest version of a running node or client that this build accepts. It reads the data of all.
+	OldestPeer = V2
 )

@@ -3,7 +3,6 @@ package protocol
 import (
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
@@ -112,18 +111,12 @@ func readVersion(decoder *wire.Decoder) {
 
 // AppendRequest appends the encoding of request.
 func AppendRequest(buffer []byte, request *Request) []byte {
-	header := AppendRequestHeader(buffer, version.Current, request.ID, request.Origin, request.Read)
+	header := AppendRequestHeader(buffer, request.ID, request.Origin, request.Read)
 	return AppendRequestBody(header, request)
 }
 
-// AppendRequestHeader appends the first part of an encoded request, for a reader of readerVersion.
-func AppendRequestHeader(
-	buffer []byte, readerVersion version.Protocol, id RequestID, origin Origin, read ReadOptions,
-) []byte {
-	if readerVersion < version.V2 {
-		id.Call, read.MinRaftIndex, read.MaxWait = 0, 0, 0
-		id.SessionTime, id.Fence = 0, Fence{}
-	}
+// AppendRequestHeader appends the first part of an encoded request,.
+func AppendRequestHeader(buffer []byte, id RequestID, origin Origin, read ReadOptions) []byte {
 	hasSession := id.Session|id.Sequence|id.FirstPending != 0
 	buffer = append(buffer, FormatVersion)
 	buffer = wire.AppendUint(buffer, bitIf(hasSession, headerSession)|bitIf(id.Name != "", headerName)|

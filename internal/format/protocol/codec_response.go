@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -54,13 +53,10 @@ const (
 
 const minKeyValueBytes = 6
 
-// AppendResponse appends the encoding of response for a reader of readerVersion.
-func AppendResponse(buffer []byte, readerVersion version.Protocol, response *Response) []byte {
+// AppendResponse appends the encoding of response.
+func AppendResponse(buffer []byte, response *Response) []byte {
 	raftIndex, isReplay := response.RaftIndex, response.IsReplay
-	if readerVersion < version.V2 {
-		raftIndex, isReplay = 0, false
-	}
-	hasOwner := readerVersion >= version.V2 && response.Lease != nil && !response.Lease.Owner.IsZero()
+	hasOwner := response.Lease != nil && !response.Lease.Owner.IsZero()
 	buffer = append(buffer, FormatVersion)
 	buffer = wire.AppendUint(buffer, bitIf(response.Txn != nil, responseTxn)|bitIf(response.Session != 0, responseSession)|
 		bitIf(response.Lease != nil, responseLease)|bitIf(len(response.Leases) > 0, responseLeases)|
@@ -238,12 +234,9 @@ func ConvertError(err error, fallback Code) *Error {
 	return &Error{Code: fallback, Message: err.Error()}
 }
 
-// AppendError appends the encoding of err for a reader of readerVersion.
-func AppendError(buffer []byte, readerVersion version.Protocol, err *Error) []byte {
-	if err.Code == CodeBehind && readerVersion < version.V2 {
-		err = &Error{Code: CodeUnavailable, Message: err.Message}
-	}
-	hasPosition := err.LogIndex|err.RaftIndex != 0 && readerVersion >= version.V2
+// AppendError appends the encoding of err.
+func AppendError(buffer []byte, err *Error) []byte {
+	hasPosition := err.LogIndex|err.RaftIndex != 0
 	buffer = append(buffer, FormatVersion, byte(err.Code))
 	buffer = wire.AppendUint(buffer, bitIf(!err.Leader.IsZero(), errorLeader)|bitIf(err.Index != 0, errorIndex)|
 		bitIf(hasPosition, errorPosition))

@@ -83,16 +83,13 @@ const (
 	viewFieldsEnd
 )
 
-// AppendView appends the encoding of view for a reader of readerVersion.
-func AppendView(buffer []byte, readerVersion version.Protocol, view *View) []byte {
+// AppendView appends the encoding of view.
+func AppendView(buffer []byte, view *View) []byte {
 	buffer = wire.AppendUint(append(buffer, FormatVersion), view.Term)
 	buffer = wire.AppendUint(append(buffer, view.Leader[:]...), view.MembersVersion)
 	clusterVersion := uint64(view.ClusterVersion)
-	if readerVersion < version.V2 {
-		clusterVersion = 0
-	}
 	fields := bitIf(view.IsInMinority, viewInMinority) | bitIf(clusterVersion != 0, viewClusterVersion)
-	fields |= bitIf(view.IsLagging && readerVersion >= version.V2, viewLagging)
+	fields |= bitIf(view.IsLagging, viewLagging)
 	return appendOptionalUint(wire.AppendUint(buffer, fields), clusterVersion)
 }
 

@@ -78,7 +78,7 @@ func FuzzRequest(f *testing.F) {
 func FuzzResponse(f *testing.F) {
 	members, err := membership.NewList([]membership.Member{sampleVoter})
 	require.NoError(f, err)
-	checkCodec(f, bindVersion(AppendResponse),
+	checkCodec(f, AppendResponse,
 		DecodeResponse,
 		&Response{Txn: &TxnResult{}},
 		&Response{
@@ -93,13 +93,13 @@ func FuzzResponse(f *testing.F) {
 }
 
 func FuzzError(f *testing.F) {
-	checkCodec(f, bindVersion(AppendError),
+	checkCodec(f, AppendError,
 		DecodeError, &Error{Code: CodeOverloaded},
 		&Error{Code: CodeNotLeader, Message: "m", Leader: identity.Key{1}, Index: 2})
 }
 
 func FuzzWatchRequest(f *testing.F) {
-	checkCodec(f, bindVersion(AppendWatchRequest),
+	checkCodec(f, AppendWatchRequest,
 		DecodeWatchRequest, &WatchRequest{}, &WatchRequest{
 			KeyRange: NewPrefixRange([]byte("p")), StartIndex: 1, EndIndex: 2, ProgressInterval: 3,
 			IncludeEvents: true, OmitPuts: true, OmitDeletes: true, PreviousValue: true,
@@ -137,11 +137,11 @@ func TestStoredFormatsAreStable(t *testing.T) {
 	put := &Request{Kind: KindTxn, Txn: &Txn{Then: []Operation{{Kind: OperationPut, KeyRange: KeyRange{Key: []byte("k")}, Value: []byte("v")}}}}
 	require.Equal(t, "010100010202016b017600", hex.EncodeToString(AppendRequestBody(nil, put)))
 	response := &Response{LogIndex: 300, Txn: &TxnResult{Succeeded: true, Results: []OperationResult{{LogIndex: 300}}}}
-	require.Equal(t, "0101ac02010100", hex.EncodeToString(AppendResponse(nil, version.V1, response)))
+	require.Equal(t, "0101ac02010100", hex.EncodeToString(AppendResponse(nil, response)))
 }
 
 func FuzzView(f *testing.F) {
-	checkCodec(f, bindVersion(AppendView), DecodeView, &View{},
+	checkCodec(f, AppendView, DecodeView, &View{},
 		&View{Term: 300, Leader: identity.Key{1}, MembersVersion: 2, IsInMinority: true, ClusterVersion: version.V2})
 }
 
@@ -175,13 +175,4 @@ func TestMessagesAreSplitAndJoined(t *testing.T) {
 // bindVersion returns the encoder for a reader of the current version.
 func bindVersion[T any](encode func([]byte, version.Protocol, *T) []byte) func([]byte, *T) []byte {
 	return func(buffer []byte, value *T) []byte { return encode(buffer, version.Current, value) }
-}
-
-func TestLeaseOwnerIsOmittedForVersion1(t *testing.T) {
-	response := &Response{Lease: &Lease{ID: 1, Owner: identity.Key{2}}}
-	decoded, err := DecodeResponse(AppendResponse(nil, version.V2, response))
-	require.NoError(t, err)
-	require.Equal(t, response.Lease, decoded.Lease)
-	expected := AppendResponse(nil, version.V1, &Response{Lease: &Lease{ID: 1}})
-	require.Equal(t, expected, AppendResponse(nil, version.V1, response))
 }

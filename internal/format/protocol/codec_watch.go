@@ -14,7 +14,7 @@ import (
 // watch response: version | log index | count | event... | [is stale]
 // event:          kind | [time | writer] | [purpose | claim index] | key value | has previous | [key value]
 //
-// From protocol version 2, eventHasStamp is set in kind if the stamp differs from the previous event's.
+// eventHasStamp is set in kind if the stamp differs from the previous event's.
 // From protocol version 3, so is eventHasAnnotation if the annotation does.
 const (
 	watchIncludeEvents = 1 << iota
@@ -22,7 +22,7 @@ const (
 	watchOmitDeletes
 	watchPreviousValue
 	watchSince
-	watchAllowsPartial // from protocol version 2
+	watchAllowsPartial
 	watchMemberChanges
 	watchEndsAtOfflineGap
 	watchFieldsEnd
@@ -34,16 +34,16 @@ const (
 	eventHasAnnotation = 0x40
 )
 
-// AppendWatchRequest appends the encoding of request for a reader of readerVersion.
-func AppendWatchRequest(buffer []byte, readerVersion version.Protocol, request *WatchRequest) []byte {
+// AppendWatchRequest appends the encoding of request.
+func AppendWatchRequest(buffer []byte, request *WatchRequest) []byte {
 	buffer = append(buffer, FormatVersion)
 	buffer = wire.AppendUint(buffer, bitIf(request.IncludeEvents, watchIncludeEvents)|
 		bitIf(request.OmitPuts, watchOmitPuts)|
 		bitIf(request.OmitDeletes, watchOmitDeletes)|bitIf(request.PreviousValue, watchPreviousValue)|
 		bitIf(request.SinceUnixMillis != 0, watchSince)|
-		bitIf(request.IncludeMemberChanges && readerVersion >= version.V2, watchMemberChanges)|
-		bitIf(request.EndsAtOfflineGap && readerVersion >= version.V2, watchEndsAtOfflineGap)|
-		bitIf(request.AllowsPartial && readerVersion >= version.V2, watchAllowsPartial))
+		bitIf(request.IncludeMemberChanges, watchMemberChanges)|
+		bitIf(request.EndsAtOfflineGap, watchEndsAtOfflineGap)|
+		bitIf(request.AllowsPartial, watchAllowsPartial))
 	buffer = wire.AppendBytes(buffer, request.Key)
 	buffer = wire.AppendBytes(buffer, request.End)
 	buffer = wire.AppendUint(buffer, request.StartIndex)
@@ -93,14 +93,14 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 	for index := range response.Events {
 		event := &response.Events[index]
 		kindOffset := len(buffer)
-		if event.Stamp == stamp || readerVersion < version.V2 {
+		if event.Stamp == stamp {
 			buffer = append(buffer, byte(event.Kind))
 		} else {
 			stamp = event.Stamp
 			buffer = append(buffer, byte(event.Kind)|eventHasStamp)
 			buffer = wire.AppendBytes(wire.AppendInt(buffer, stamp.UnixMillis), stamp.Writer)
 		}
-		if event.Annotation != annotation && readerVersion > version.V2 {
+		if event.Annotation != annotation && readerVersion >= version.V3 {
 			annotation = event.Annotation
 			buffer[kindOffset] |= eventHasAnnotation
 			buffer = wire.AppendUint(append(buffer, byte(annotation.Purpose)), annotation.ClaimIndex)
@@ -111,7 +111,7 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 			buffer = appendKeyValue(buffer, event.Previous)
 		}
 	}
-	if response.IsStale && len(response.Events) == 0 && readerVersion >= version.V2 {
+	if response.IsStale && len(response.Events) == 0 {
 		buffer = wire.AppendBool(buffer, true)
 	}
 	return buffer

@@ -9,29 +9,25 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-func TestStampsReachOnlyReadersOfVersion2(t *testing.T) {
-	stamped, plain := &WatchResponse{}, &WatchResponse{}
+func TestAnnotationsReachOnlyReadersOfVersion3(t *testing.T) {
+	annotated, stamped := &WatchResponse{}, &WatchResponse{}
 	first, second := record.Stamp{Writer: "a", UnixMillis: 5}, record.Stamp{Writer: "b", UnixMillis: 5}
-	for _, stamp := range []record.Stamp{{}, first, first, second, {}} {
-		change := record.Change{Kind: record.KindEvent}
-		stamped.Events = append(stamped.Events, WatchEvent{Change: change, Stamp: stamp})
-		plain.Events = append(plain.Events, WatchEvent{Change: change})
+	for index, stamp := range []record.Stamp{{}, first, first, second, {}} {
+		event := WatchEvent{Change: record.Change{Kind: record.KindEvent}, Stamp: stamp}
+		stamped.Events = append(stamped.Events, event)
+		event.Annotation = record.Annotation{Purpose: record.Purpose(index / 2), ClaimIndex: uint64(index / 4)}
+		annotated.Events = append(annotated.Events, event)
 	}
-	decoded, err := DecodeWatchResponse(AppendWatchResponse(nil, version.V2, stamped))
-	require.NoError(t, err)
-	require.Equal(t, stamped, decoded)
-	require.Equal(t, AppendWatchResponse(nil, version.V1, plain), AppendWatchResponse(nil, version.V1, stamped))
+	for readerVersion, expected := range map[version.Protocol]*WatchResponse{version.V2: stamped, version.V3: annotated} {
+		decoded, err := DecodeWatchResponse(AppendWatchResponse(nil, readerVersion, annotated))
+		require.NoError(t, err)
+		require.Equal(t, expected, decoded)
+	}
 }
 
-func TestWatchByTimeNeedsVersion2(t *testing.T) {
-	request := &WatchRequest{KeyRange: NewPrefixRange(nil), IncludeMemberChanges: true}
-	require.Equal(t, version.V1, request.GetMinVersion())
-	require.Equal(t,
-		AppendWatchRequest(nil, version.V1, &WatchRequest{KeyRange: request.KeyRange}),
-		AppendWatchRequest(nil, version.V1, request))
-	request.SinceUnixMillis = 5
-	require.Equal(t, version.V2, request.GetMinVersion())
-	decoded, err := DecodeWatchRequest(AppendWatchRequest(nil, version.V2, request))
+func TestWatchByTimeSurvivesARoundTrip(t *testing.T) {
+	request := &WatchRequest{KeyRange: NewPrefixRange(nil), IncludeMemberChanges: true, SinceUnixMillis: 5}
+	decoded, err := DecodeWatchRequest(AppendWatchRequest(nil, request))
 	require.NoError(t, err)
 	require.Equal(t, request, decoded)
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -39,8 +38,6 @@ type fakeCluster struct {
 	members   *membership.List
 	voters    []*fakeNode
 	leaf      *fakeNode
-	// clientVersion, if set, limits the connections of new clients to that version.
-	clientVersion version.Protocol
 	// memberListDelay is how long a client takes to receive a member list.
 	memberListDelay time.Duration
 
@@ -77,32 +74,21 @@ type fakeNode struct {
 	appliedChanged chan struct{}
 }
 
-func startFakeCluster(t *testing.T) *fakeCluster { return startMixedCluster(t, false) }
-
-// startMixedCluster starts the nodes in releasedNames with protocol version 1.
-func startMixedCluster(t *testing.T, isClientAdmin bool, releasedNames ...string) *fakeCluster {
+func startFakeCluster(t *testing.T) *fakeCluster {
 	c := &fakeCluster{
 		t: t, network: simnet.New(), clusterID: identity.NewClusterID(), clientKey: identity.GeneratePrivateKey(),
 		sessions: map[uint64]map[uint64]uint64{},
 	}
 	c.network.SetDefaultDelay(oneWayDelay)
 	members := []membership.Member{{Name: "client", Key: c.clientKey.Public(), Role: membership.RoleClient}}
-	if isClientAdmin {
-		members[0].Admin, members[0].Read = true, membership.AllPrefixes
-	}
 	var nodes []*fakeNode
 	for _, name := range []string{"v0", "v1", "v2", "leaf"} {
 		privateKey, role := identity.GeneratePrivateKey(), membership.RoleVoter
 		if name == "leaf" {
 			role = membership.RoleLeaf
 		}
-		var maxVersion version.Protocol
-		if slices.Contains(releasedNames, name) {
-			maxVersion = version.V1
-		}
 		keyed, err := transport.New(transport.Config{
 			PrivateKey: privateKey, ClusterID: c.clusterID, Role: role, Network: c.network.Host(name), ListenAddress: name + ":1",
-			MaxVersion: maxVersion,
 		})
 		require.NoError(t, err)
 		nodes = append(nodes, &fakeNode{cluster: c, name: name, key: privateKey.Public(), transport: keyed})
@@ -153,7 +139,7 @@ func (c *fakeCluster) newSeededClient(config rpc.Config, nodes ...*fakeNode) *rp
 	}
 	keyed, err := transport.New(transport.Config{
 		PrivateKey: c.clientKey, ClusterID: c.clusterID, Role: membership.RoleClient, Network: clientNetwork{c.network.Host("client"), c},
-		Seeds: seeds, MaxVersion: c.clientVersion,
+		Seeds: seeds,
 	})
 	require.NoError(c.t, err)
 	require.NoError(c.t, keyed.Start())

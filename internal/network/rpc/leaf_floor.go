@@ -48,7 +48,7 @@ func (c *Client) prepareLeafReadLocked(call *call) (floor position, maxWait time
 		// The read of an offline leaf must succeed within timeout, including the ticks that its last retries wait for.
 		maxStallTimeout := (timeout - 3*tickInterval) / 2
 		call.leafRead = &leafRead{
-			floor:           c.floor.position,
+			floor:           c.floor,
 			stallTimeout:    min(leafStallTimeout, max(minLeafStallTimeout, maxStallTimeout)),
 			hasShortTimeout: maxStallTimeout < minLeafStallTimeout,
 		}

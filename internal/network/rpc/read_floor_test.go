@@ -69,25 +69,6 @@ func TestLocalReadsStayOnTheLeafAndFollowOnlyItsResults(t *testing.T) {
 	})
 }
 
-func TestLeaseReadIsLinearizableUntilARaftIndexCoversEarlierResults(t *testing.T) {
-	runWithClient(t, rpc.Config{NodeName: "v2"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
-		options := make(chan protocol.ReadOptions, 1)
-		cluster.voters[2].setIntercept(func(request *protocol.Request, done doneFunc) bool {
-			options <- request.Read
-			done(&protocol.Response{RaftIndex: 7}, nil)
-			return true
-		})
-		listLocally := &protocol.Request{Kind: protocol.KindListLeases, Read: protocol.ReadOptions{Local: true}}
-		// Like one of version 1, this leader reports no Raft index.
-		requireSuccess(t, client, &protocol.Request{Kind: protocol.KindRenewLease, Lease: 1})
-		requireSuccess(t, client, listLocally)
-		require.False(t, (<-options).Local)
-		requireSuccess(t, client, listLocally)
-		expected := protocol.ReadOptions{Local: true, MinIndex: 2, MinRaftIndex: 7, MaxWait: protocol.FallbackWait}
-		require.Equal(t, expected, <-options)
-	})
-}
-
 func TestLocalReadOutlastsTheLagOfANodeThatRaisesItsMinIndex(t *testing.T) {
 	for name, isPinned := range map[string]bool{"pinned": true, "only reachable node": false} {
 		t.Run(name, func(t *testing.T) {

@@ -4,7 +4,6 @@ import (
 	"errors"
 
 	"github.com/delvane/peerlog/internal/base/resume"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -35,7 +34,7 @@ func (s *resumeState) writeOffer(stream *transport.Stream) error {
 
 func writeChunkOffer(stream *transport.Stream, chunks *resume.Cache) error {
 	offer := chunks.EncodeOffer()
-	if len(offer) == 0 || stream.Version() < version.V2 {
+	if len(offer) == 0 {
 		return nil
 	}
 	return stream.WriteFrame(protocol.FrameChunkOffer, offer)

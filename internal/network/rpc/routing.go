@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -31,10 +30,6 @@ func (c *Client) selectNode(ctx context.Context, route route) (identity.Key, err
 // dispatchLocked queues a waiting call on a link, finishes it, or adds it to c.waiting.
 func (c *Client) dispatchLocked(call *call) {
 	link := c.selectLinkLocked(call)
-	if link != nil && call.minClusterVersion > max(link.view.ClusterVersion, version.V1) && !call.retry.isUnknown {
-		c.refuseLocked(call, protocol.NewVersionError(call.minClusterVersion, max(link.view.ClusterVersion, version.V1)))
-		return
-	}
 	isReady := link != nil && !call.mustAwaitPredecessor(link)
 	if isReady {
 		isReady = c.joinSessionLocked(call, link)

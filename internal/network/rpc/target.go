@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -14,7 +13,6 @@ type Target struct {
 	route         route
 	allowsAnyNode bool
 	order         *Order
-	minVersion    version.Protocol
 
 	hasInterruptionLimit bool
 }
@@ -37,12 +35,6 @@ func (t Target) WithAnyNode() Target {
 // WithOrder adds the writes to order, which must be of the same Client.
 func (t Target) WithOrder(order *Order) Target {
 	t.order = order
-	return t
-}
-
-// WithMinVersion fails a request with CodeUnsupported instead of sending it to an older node.
-func (t Target) WithMinVersion(minVersion version.Protocol) Target {
-	t.minVersion = minVersion
 	return t
 }
 

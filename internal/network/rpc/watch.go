@@ -9,7 +9,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/resume"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -109,9 +108,7 @@ func (w *watch) run(ctx context.Context) error {
 			backoff, route, search, returnIndex = 0, w.route, nil, 0
 		}
 		cause, isInterrupted := errors.AsType[interruption](err)
-		// A node that omits a member change lacks a part of the log too.
-		code := protocol.GetCode(cause.error)
-		isCompacted := isInterrupted && (code == protocol.CodeCompacted || code == protocol.CodeUnsupported)
+		isCompacted := isInterrupted && protocol.GetCode(cause.error) == protocol.CodeCompacted
 		if isCompacted && search == nil {
 			if route.isLeader || !route.node.IsZero() || c.config.NodeOnly && !route.isOnVoter {
 				return cause.error
@@ -125,15 +122,12 @@ func (w *watch) run(ctx context.Context) error {
 			}
 		}
 		// A voter that cannot serve the watch must not hold up the search.
-		isVoterUnfit := search != nil && !route.node.IsZero() &&
-			(isInterrupted || protocol.GetCode(err) == protocol.CodeUnsupported)
+		isVoterUnfit := search != nil && !route.node.IsZero() && isInterrupted
 		switch {
 		case isCompacted:
 			search.recordRefusal(node, cause.error)
-		case isVoterUnfit && isInterrupted:
-			search.recordFailure(w.isConfirmed)
 		case isVoterUnfit:
-			search.removeCandidate(node)
+			search.recordFailure(w.isConfirmed)
 		}
 		switch {
 		case ctx.Err() != nil: // a watch that its caller ends says nothing about its node
@@ -176,9 +170,6 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	defer context.AfterFunc(w.client.getWatchContext(route, node), func() { stream.Close() })()
-	if minVersion := w.request.GetMinVersion(); minVersion > stream.Version() {
-		return protocol.NewVersionError(minVersion, stream.Version())
-	}
 	request := w.request
 	endsEarly := returnIndex != 0 && (request.EndIndex == 0 || returnIndex <= request.EndIndex)
 	if endsEarly {
@@ -212,7 +203,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 			}
 			return nil
 		case protocol.FrameWatchResponse:
-			err = w.deliverMessage(ctx, node, stream.Version(), message)
+			err = w.deliverMessage(node, message)
 		case protocol.FrameError:
 			err = decodeWatchError(message)
 		default:
@@ -240,7 +231,7 @@ func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRe
 	if err := writeChunkOffer(stream, &w.chunks); err != nil {
 		return err
 	}
-	encoded := protocol.AppendWatchRequest(nil, stream.Version(), request)
+	encoded := protocol.AppendWatchRequest(nil, request)
 	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }
 
@@ -256,22 +247,12 @@ func decodeWatchError(message []byte) error {
 	}
 }
 
-// deliverMessage delivers the response in message, or its part before an omitted member change.
-func (w *watch) deliverMessage(
-	ctx context.Context, node identity.Key, nodeVersion version.Protocol, message []byte,
-) error {
+func (w *watch) deliverMessage(node identity.Key, message []byte) error {
 	response, err := protocol.DecodeWatchResponse(message)
 	if err != nil {
 		return err
 	}
-	var refusal error
-	if nodeVersion == version.V1 {
-		refusal = w.truncateAtOmission(ctx, node, response)
-	}
-	if err := w.deliver(node, response); err != nil {
-		return err
-	}
-	return refusal
+	return w.deliver(node, response)
 }
 
 // deliver passes one response to send, unless it only repeats progress that the caller did not ask for.

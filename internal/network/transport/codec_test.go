@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
@@ -45,8 +44,7 @@ func FuzzHello(f *testing.F) {
 		dialSequence: 300, relay: identity.Key{3}, record: []byte("record"),
 		memberState: memberState{listedVersion: 4, summary: []uint64{5, 6}},
 	}
-	decode := func(data []byte) (hello, error) { return decodeHello(data, version.V2) }
-	fuzzRoundTrip(f, sample, func(h hello) []byte { return h.encode(version.V2) }, decode)
+	fuzzRoundTrip(f, sample, func(h hello) []byte { return h.encode() }, decodeHello)
 }
 
 func FuzzIncomingCircuit(f *testing.F) {
@@ -103,7 +101,7 @@ func FuzzAddressRecord(f *testing.F) {
 }
 
 func TestHelloOfAnotherVersion(t *testing.T) {
-	_, err := decodeHello([]byte{9, 1, 2, 3}, version.V1)
+	_, err := decodeHello([]byte{9, 1, 2, 3})
 	require.ErrorIs(t, err, ErrVersion)
 }
 

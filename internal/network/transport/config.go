@@ -49,6 +49,8 @@ type Config struct {
 	MaxVersion version.Protocol
 	// MaxClusterVersion is the highest cluster version that this voter accepts. The default is MaxVersion.
 	MaxClusterVersion version.Protocol
+	// MembersDigest lets voters compare the member lists that they have not received through the log.
+	MembersDigest MembersDigest
 	// MaxSockets bounds the accepted connections, and MaxClientStreams the inbound request and watch streams.
 	// Each member has a share of both, which Limits reports. 0 is no limit.
 	MaxSockets, MaxClientStreams int64

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
@@ -72,7 +71,7 @@ func computeTicket(clusterID identity.ClusterID, dialer, acceptor identity.Key) 
 //
 //	version (1) | cluster ID (16) | boot ID (16) | role (1) | lane (1) | dial sequence (varint) |
 //	relay key (32, zero if direct) | the sender's address record (length-prefixed, empty from a client) |
-//	a memberState, if the connection has version 2
+//	a memberState
 type hello struct {
 	clusterID    identity.ClusterID
 	bootID       identity.BootID
@@ -84,17 +83,14 @@ type hello struct {
 	memberState
 }
 
-func (h *hello) encode(connectionVersion version.Protocol) []byte {
+func (h *hello) encode() []byte {
 	encoded := append(append([]byte{protocolVersion}, h.clusterID[:]...), h.bootID[:]...)
 	encoded = wire.AppendUint(append(encoded, byte(h.role), byte(h.lane)), h.dialSequence)
 	encoded = wire.AppendBytes(append(encoded, h.relay[:]...), h.record)
-	if connectionVersion >= version.V2 {
-		encoded = appendMemberState(encoded, h.memberState)
-	}
-	return encoded
+	return appendMemberState(encoded, h.memberState)
 }
 
-func decodeHello(data []byte, connectionVersion version.Protocol) (decoded hello, err error) {
+func decodeHello(data []byte) (decoded hello, err error) {
 	decoder := wire.NewDecoder(data)
 	if version := decoder.ReadUint8(); decoder.Err() == nil && version != protocolVersion {
 		return decoded, newVersionRefusal(version)
@@ -106,9 +102,7 @@ func decodeHello(data []byte, connectionVersion version.Protocol) (decoded hello
 	decoded.dialSequence = decoder.ReadUint()
 	decoder.ReadFixed(decoded.relay[:])
 	decoded.record = decoder.ReadBytes()
-	if connectionVersion >= version.V2 {
-		decoded.memberState = readMemberState(decoder)
-	}
+	decoded.memberState = readMemberState(decoder)
 	if err := decoder.Finish(); err != nil {
 		return hello{}, fmt.Errorf("decode hello: %w", err)
 	}

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
@@ -103,7 +102,7 @@ func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
 
 // isOutdatedRefusal relies on writeRefusal, which says ErrRemoved if its list is newer than listedVersion.
 func (t *Transport) isOutdatedRefusal(link *link, err error) bool {
-	if !errors.Is(err, ErrNotMember) || errors.Is(err, ErrRemoved) || link.getVersion() < version.V2 {
+	if !errors.Is(err, ErrNotMember) || errors.Is(err, ErrRemoved) {
 		return false
 	}
 	t.mutex.Lock()
@@ -150,7 +149,7 @@ func (t *Transport) qualifyRefusal(link *link, received *hello, refusal error) e
 // removed, and if it was a voter, the links that prove it. The dialer sees a close if a write fails.
 func (t *Transport) writeRefusal(link *link, dialer memberState, refusal error) {
 	_ = link.SetWriteDeadline(time.Now().Add(handshakeTimeout))
-	if errors.Is(refusal, ErrNotMember) && link.getVersion() >= version.V2 {
+	if errors.Is(refusal, ErrNotMember) {
 		if proof := dialer.summary.ListMissing(t.getChain().ListRemovalProof(link.peerKey)); len(proof) > 0 {
 			_ = writeLinks(link, proof, nil)
 		}
@@ -205,9 +204,6 @@ func (t *Transport) queryLinks(key identity.Key, address string) error {
 	}
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { link.Close() })()
-	if link.getVersion() < version.V2 {
-		return fmt.Errorf("%w: a link query needs version %d", ErrVersion, version.V2)
-	}
 	t.mutex.Lock()
 	state := t.getMemberStateLocked()
 	t.mutex.Unlock()

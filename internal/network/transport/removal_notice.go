@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
@@ -68,7 +67,7 @@ func (t *Transport) forwardRemovalNotice(link *link) {
 	t.mutex.Lock()
 	for _, key := range t.voters {
 		if peer := t.peers[peerID{key: key}]; peer != nil {
-			if conn := peer.lanes[laneControl].selectConnection(); conn != nil && conn.version >= version.V2 {
+			if conn := peer.lanes[laneControl].selectConnection(); conn != nil {
 				voters = append(voters, conn)
 			}
 		}

@@ -54,7 +54,7 @@ type streamTypeInfo struct {
 	windowBytes   int
 	maxStreams    int // inbound, per connection
 	isPaced       bool
-	minVersion    version.Protocol // 0 is version 1
+	minVersion    version.Protocol // 0 if every peer has the type
 }
 
 var streamTypes = [streamTypeCount]streamTypeInfo{
@@ -91,19 +91,19 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 		maxFrameBytes: 32 << 10, windowBytes: 256 << 10,
 	},
 	StreamBackfill: {
-		name: "backfill", lane: laneData, maxStreams: 8, isPaced: true, minVersion: version.V2,
+		name: "backfill", lane: laneData, maxStreams: 8, isPaced: true,
 		maxFrameBytes: 32 << 10, windowBytes: bulkWindowBytes,
 	},
 	StreamTunnel: {
-		name: "tunnel", lane: laneData, maxStreams: 16, minVersion: version.V2,
+		name: "tunnel", lane: laneData, maxStreams: 16,
 		maxFrameBytes: 64 << 10, windowBytes: 4 << 20,
 	},
 	StreamTunnelExit: {
-		name: "tunnel-exit", lane: laneData, maxStreams: 16384, minVersion: version.V2,
+		name: "tunnel-exit", lane: laneData, maxStreams: 16384,
 		maxFrameBytes: 64 << 10, windowBytes: 4 << 20,
 	},
 	StreamLagNotice: {
-		name: "lag-notice", lane: laneControl, maxStreams: 64, minVersion: version.V2,
+		name: "lag-notice", lane: laneControl, maxStreams: 64,
 		maxFrameBytes: 1 << 10, windowBytes: 64 << 10,
 	},
 }

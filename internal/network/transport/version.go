@@ -1,7 +1,7 @@
 package transport
 
 import (
-	"cmp"
+	"crypto/sha256"
 	"fmt"
 	"time"
 
@@ -11,8 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
-// The version of a connection is negotiated by TLS ALPN, because a version 1 peer refuses
-// any extension of the hello. Such a peer offers no protocol name and selects none.
+// The version of a connection is negotiated by TLS ALPN. A peer of version 1 offers no protocol name and selects none.
 
 func formatProtocolName(protocolVersion version.Protocol) string {
 	return fmt.Sprint("peerlog/", protocolVersion)
@@ -36,6 +35,15 @@ func (l *link) getVersion() version.Protocol {
 		}
 	}
 	return version.V1
+}
+
+// checkVersion refuses a peer of version 1, which crypto/tls accepts although it negotiates no protocol name.
+func (l *link) checkVersion() error {
+	if l.getVersion() >= version.OldestPeer {
+		return nil
+	}
+	return newRefusal(ErrVersion, time.Minute,
+		"one end has protocol version 1, and the other needs at least %d; upgrade the older one", version.OldestPeer)
 }
 
 // Version returns the highest protocol version that both ends of the stream have.
@@ -66,7 +74,7 @@ func (t *Transport) GetMaxClusterVersion(key identity.Key) version.Protocol {
 	if peer := t.peers[peerID{key: key}]; peer != nil {
 		for conn := range peer.allConnections {
 			if conn.isUsable() && !conn.isStalled.Load() {
-				highest = max(highest, conn.maxClusterVersion)
+				highest = max(highest, t.getAcceptedVersionLocked(conn))
 			}
 		}
 	}
@@ -95,33 +103,79 @@ func (t *Transport) checkVoterVersionLocked(peerRole membership.Role, peerVersio
 	return nil
 }
 
-// reportMaxClusterVersionLocked tells another voter how far it may raise the cluster version.
-func (t *Transport) reportMaxClusterVersionLocked(conn *connection) {
-	switch {
-	case !t.hasRole(membership.RoleVoter) || conn.peerRole != membership.RoleVoter:
-	case conn.version == version.V1:
-		conn.maxClusterVersion = version.V1
-	default:
-		conn.sendNotice(messageMaxClusterVersion, []byte{byte(t.config.MaxClusterVersion)})
+// MembersDigest identifies the member list with which a voter has opened its storage.
+type MembersDigest struct {
+	Version uint64
+	Hash    [sha256.Size]byte
+}
+
+// NewMembersDigest returns the digest of members, which may be nil.
+func NewMembersDigest(members *membership.List) MembersDigest {
+	if members == nil {
+		return MembersDigest{}
 	}
+	return MembersDigest{Version: members.Version(), Hash: sha256.Sum256(members.Append(nil))}
+}
+
+// hasOtherFoundersLocked reports whether the voter of conn has another member list under the number of this
+// voter's current one. Version 1 never compared the founders' files. A logged change has the whole list, and ends that.
+func (t *Transport) hasOtherFoundersLocked(conn *connection) bool {
+	own, other := t.config.MembersDigest, conn.membersDigest
+	isCurrent := t.members != nil && t.members.Version() == own.Version
+	isComparable := own != MembersDigest{} && other != MembersDigest{} && other.Version == own.Version
+	return isCurrent && isComparable && other.Hash != own.Hash
+}
+
+// getAcceptedVersionLocked returns the highest cluster version that the voter of conn permits.
+func (t *Transport) getAcceptedVersionLocked(conn *connection) version.Protocol {
+	if t.hasOtherFoundersLocked(conn) {
+		return min(conn.maxClusterVersion, version.V2)
+	}
+	return conn.maxClusterVersion
+}
+
+// reportMaxClusterVersionLocked tells another voter how far it may raise the cluster version.
+//
+//	version (1) | from protocol version 3: member list version (varint) | hash of that list (32)
+func (t *Transport) reportMaxClusterVersionLocked(conn *connection) {
+	if !t.hasRole(membership.RoleVoter) || conn.peerRole != membership.RoleVoter {
+		return
+	}
+	body := []byte{byte(t.config.MaxClusterVersion)}
+	if conn.version >= version.V3 {
+		body = wire.AppendUint(body, t.config.MembersDigest.Version)
+		body = append(body, t.config.MembersDigest.Hash[:]...)
+	}
+	conn.sendNotice(messageMaxClusterVersion, body)
 }
 
 func (t *Transport) handleMaxClusterVersion(conn *connection, body []byte) error {
 	decoder := wire.NewDecoder(body)
 	reported := version.Protocol(decoder.ReadUint8())
+	var digest MembersDigest
+	if conn.version >= version.V3 {
+		digest.Version = decoder.ReadUint()
+		decoder.ReadFixed(digest.Hash[:])
+	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode maximum cluster version: %w", err)
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	conn.maxClusterVersion = reported
+	conn.membersDigest = digest
+	if t.hasOtherFoundersLocked(conn) {
+		t.metrics.linkConflicts.Inc()
+		t.logger.Error("another voter was founded from a different member file, so grants depend on the leader and the "+
+			"cluster version cannot rise; make the voter with the right list the leader, and change any member",
+			"voter", conn.peer.id.key)
+	}
 	return nil
 }
 
 // checkVersion refuses a stream type that the other end of a connection does not have.
 func (t StreamType) checkVersion(connectionVersion version.Protocol) error {
-	minVersion := cmp.Or(streamTypes[t].minVersion, version.V1)
-	if connectionVersion < minVersion {
+	if minVersion := streamTypes[t].minVersion; connectionVersion < minVersion {
 		return fmt.Errorf("%w: a %s stream needs version %d, and the connection has version %d",
 			ErrVersion, t, minVersion, connectionVersion)
 	}

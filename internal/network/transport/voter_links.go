@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
@@ -108,7 +107,7 @@ func (t *Transport) learnLinks(links []voterchain.Link, sender identity.Key) err
 // sendLinksLocked sends the links that the peer of conn lacks. If the queue is full, the next tick repeats it.
 func (t *Transport) sendLinksLocked(conn *connection) (hasSent bool) {
 	chain := t.getChain()
-	if conn.version < version.V2 || conn.sentChain == chain {
+	if conn.sentChain == chain {
 		return false
 	}
 	links := chain.GetLinks()

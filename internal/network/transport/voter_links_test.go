@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -286,20 +285,6 @@ func TestConflictIsReportedAndNotAdopted(t *testing.T) {
 		require.Equal(t, voterchain.NewVoterList(c.members), relay.GetVoterList())
 		relay.shutDown()
 		require.Contains(t, log.String(), voterchain.ErrConflict.Error())
-	})
-}
-
-func TestVersion1PeerIsSentNoLinks(t *testing.T) {
-	t.Parallel()
-	runCluster(t, "voter1 voter2 voter3 follower1", func(t *testing.T, c *cluster) {
-		follower := c.nodes["follower1"]
-		follower.config.MaxVersion = version.V1
-		c.startAll()
-		stream := follower.connect(t, c.nodes["voter3"], transport.StreamFeed)
-		c.replaceVoter("voter1", "voter4")
-		require.NoError(t, exchangeFrame(stream))
-		follower.connect(t, c.nodes["voter4"], transport.StreamFeed)
-		require.Zero(t, follower.GetVoterChangeVersion())
 	})
 }
 

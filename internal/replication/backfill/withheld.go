@@ -2,7 +2,6 @@ package backfill
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math"
 	"strings"
@@ -10,10 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
-	"github.com/delvane/peerlog/internal/network/transport"
-	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -55,10 +51,6 @@ func (f *Filler) updateHolders(ctx context.Context, planned *plan) {
 		switch reply := planned.answers[voter.Key]; {
 		case reply.err != nil: // a holder is silent while it restarts for its upgrade
 			state, oldestIndex = f.holders[gap].holdings[voter.Key], f.holders[gap].oldestIndexes[voter.Key]
-		case reply.isUnsupported && !f.lacksGap(ctx, planned, voter.Key):
-			firstIndex := max(gap.After.LogIndex, record.InitialLogIndex) + 1
-			state = holdingConfirmed
-			oldestIndex = max(firstIndex, probeCompaction(ctx, f.config.Transport, voter.Key, firstIndex))
 		}
 		holders.holdings[voter.Key], holders.oldestIndexes[voter.Key] = state, oldestIndex
 		if state == holdingConfirmed && oldestIndex < lowestIndex {
@@ -129,55 +121,4 @@ func newWithheldError(gap store.Gap, holders gapHolders) error {
 	}
 	return fmt.Errorf("only the voters %s, which run protocol version 1, have the log through index %d; "+
 		"upgrade one of them and keep its disk", strings.Join(holders.confirmedNames, ", "), gap.Through.LogIndex)
-}
-
-// lacksGap reports whether voter denies having the end of the gap of planned.
-func (f *Filler) lacksGap(ctx context.Context, planned *plan, voter identity.Key) bool {
-	through, role := planned.gap.Through, planned.self.Role
-	if probeCompaction(ctx, f.config.Transport, voter, through.LogIndex) == 0 {
-		return false
-	}
-	// Version 1 also refuses a watch below an etcd Compact, so its feed must confirm the denial.
-	// That question would end a subscription to voter, and the first entry has no events.
-	isUpstream := role != membership.RoleVoter && voter == f.config.GetUpstream()
-	if isUpstream || through.RaftIndex == 1 {
-		return true
-	}
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	return feed.LacksLogAfter(ctx, f.config.Transport, role, voter, through.RaftIndex-1)
-}
-
-// probeCompaction returns the oldest available log index of voter if it refuses a watch of logIndex as compacted,
-// and otherwise 0. A log of version 1 has no gaps, so it then has no earlier index either.
-func probeCompaction(ctx context.Context, t *transport.Transport, voter identity.Key, logIndex uint64) uint64 {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
-	defer cancel()
-	stream, err := t.OpenStream(ctx, voter, transport.StreamWatch)
-	if err != nil {
-		return 0
-	}
-	defer stream.Close()
-	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	request := protocol.WatchRequest{
-		KeyRange: protocol.NewPrefixRange(nil), StartIndex: logIndex, EndIndex: logIndex, OmitPuts: true, OmitDeletes: true,
-	}
-	encoded := protocol.AppendWatchRequest(nil, stream.Version(), &request)
-	err = errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
-	var frameType uint8
-	var message []byte
-	for err == nil && frameType != protocol.FrameError && frameType != protocol.FrameWatchEnd {
-		frameType, message, err = stream.ReadFrame()
-	}
-	if err != nil || frameType != protocol.FrameError {
-		return 0
-	}
-	if _, message, err = protocol.SplitCallID(message); err != nil {
-		return 0
-	}
-	refusal, err := protocol.DecodeError(message)
-	if err != nil || refusal.Code != protocol.CodeCompacted {
-		return 0
-	}
-	return refusal.Index
 }

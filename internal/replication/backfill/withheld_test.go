@@ -44,7 +44,7 @@ func (n *testNode) startReleasedFrom(oldestIndex uint64) {
 		if _, _, err := stream.ReadFrame(); err != nil {
 			return
 		}
-		message := protocol.AppendError([]byte{0}, version.V1, protocol.NewCompactedError(1, oldestIndex))
+		message := protocol.AppendError([]byte{0}, protocol.NewCompactedError(1, oldestIndex))
 		_ = stream.WriteFrame(protocol.FrameError, message) // the requester may have left
 		_ = stream.Flush()
 		_, _, _ = stream.ReadFrame()
@@ -55,44 +55,6 @@ func (c *testCluster) isCompleteForGuard(n *testNode) bool {
 	guard := NewGuard(c.voters[0].filler)
 	guard.SurveyVoters(c.t.Context(), []identity.Key{c.voters[0].member.Key, n.member.Key})
 	return guard.IsComplete(n.member.Key)
-}
-
-func TestGapThatOnlyReleasedVotersHoldIsNotTakenForLost(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		first, second, last := c.voters[0], c.voters[1], c.voters[2]
-		c.appendEvents(20, first, last)
-		second.installFrom(last)
-		first.startReleased()
-		last.startReleased()
-		c.startNodes(second)
-		second.waitUntilComplete(time.Second) // a majority has the log, so the upgrade may go on
-		require.True(t, second.filler.GetStatus().IsWithheld)
-		require.ErrorContains(t, second.GetWithheldError(), "voter-0, voter-2")
-
-		first.stop()
-		time.Sleep(10 * time.Second)
-		require.ErrorContains(t, second.GetWithheldError(), "voter-0, voter-2")
-		erased := c.newNode(first.member.Name, first.member.Role)
-		erased.member, erased.privateKey, c.voters[0] = first.member, first.privateKey, erased
-		erased.installFrom(last)
-		c.startNodes(erased)
-		time.Sleep(time.Minute)
-		for _, voter := range c.voters[:2] {
-			require.False(t, voter.filler.GetStatus().IsComplete)
-			require.Contains(t, voter.filler.GetStatus().Error, "only the voters voter-2")
-		}
-		require.False(t, c.isCompleteForGuard(second))
-
-		last.stop()
-		last.maxVersion = version.V2
-		c.startNodes(last)
-		for _, voter := range c.voters {
-			voter.waitUntilComplete(10 * time.Second)
-			voter.requireEventsFrom(0)
-			require.NoError(t, voter.GetWithheldError())
-		}
-		require.True(t, c.isCompleteForGuard(second))
-	})
 }
 
 func TestGapThatReleasedVotersLackDoesNotBlockTheUpgrade(t *testing.T) {
@@ -195,26 +157,6 @@ func TestGapThatEveryVoterHasDeniedIsNotWithheldAfterARestart(t *testing.T) {
 	}
 }
 
-func TestGuardDoesNotCountAReleasedVoterWhileAMinorityHoldsTheLog(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		leader, lacking, holder := c.voters[0], c.voters[1], c.voters[2]
-		c.appendEvents(20, holder)
-		leader.installFrom(holder)
-		lacking.installFrom(holder)
-		lacking.startReleased()
-		holder.startReleased()
-		c.startNodes(leader)
-		time.Sleep(time.Minute)
-		require.False(t, c.isCompleteForGuard(lacking))
-
-		holder.stop()
-		holder.maxVersion = version.V2
-		c.startNodes(holder)
-		leader.waitUntilComplete(time.Minute)
-		require.True(t, c.isCompleteForGuard(lacking))
-	})
-}
-
 func TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		leader := c.voters[0]
@@ -230,42 +172,6 @@ func TestGuardDoesNotCountReleasedVotersForTheRemovalOfTheLeader(t *testing.T) {
 		guard := NewGuard(leader.filler)
 		guard.SurveyVoters(t.Context(), remaining)
 		require.False(t, guard.IsComplete(remaining[0]) || guard.IsComplete(remaining[1]))
-	})
-}
-
-func TestRemovalOfAHolderEndsTheCompletenessAtOnce(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		lacking, holders := c.voters[0], c.voters[1:]
-		c.appendEvents(20, holders...)
-		lacking.installFrom(holders[0])
-		for _, holder := range holders {
-			holder.startReleased()
-		}
-		c.startNodes(lacking)
-		lacking.waitUntilComplete(time.Minute)
-
-		members, err := c.members.Replace(c.members.Members()[:len(c.members.Members())-1])
-		require.NoError(t, err)
-		c.addEntry(&record.Batch{Members: members})
-		c.appendEvents(0, lacking)
-		require.False(t, lacking.filler.GetStatus().IsComplete)
-	})
-}
-
-func TestVoterWithOnlyTheEndOfAGapIsNoHolder(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		erased, partial, holder := c.voters[0], c.voters[1], c.voters[2]
-		c.appendEvents(20, holder)
-		partial.installFrom(holder)
-		partialIndex := c.logIndex + 1
-		c.appendEvents(5, partial, holder)
-		erased.installFrom(holder)
-		partial.startReleasedFrom(partialIndex)
-		holder.startReleasedFrom(record.InitialLogIndex + 1)
-		c.startNodes(erased)
-		time.Sleep(time.Minute)
-		require.False(t, erased.filler.GetStatus().IsComplete)
-		require.Contains(t, erased.filler.GetStatus().Error, "only the voters voter-2,")
 	})
 }
 

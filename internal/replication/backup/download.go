@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/fragment"
@@ -113,9 +112,6 @@ func receiveRecords(
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	if requestType != messageRequest && stream.Version() < version.V2 {
-		return protocol.Errorf(protocol.CodeUnsupported, "it runs protocol version 1, which cannot send events")
-	}
 	conn := fragment.NewConn(stream)
 	err = conn.WriteMessage(requestType, request)
 	for receivedBytes := 0; err == nil; {

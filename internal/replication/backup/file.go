@@ -25,8 +25,8 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-// File format. Integers are little-endian. Version 1 has no events section, and is
-// still written for a backup without events.
+// File format. Integers are little-endian. Version 1 has no events section, and version 2 has one. Version 3
+// has one unless omitsEventsFlag is set; it keeps earlier releases from restoring a state that they would misread.
 //
 //	file:    header | chunks section | events section | SHA-256 of all before it
 //	header:  "peerlog backup\n" | version (1 byte) | cluster ID (16 bytes) | creation time (8 bytes, Unix seconds)
@@ -37,6 +37,8 @@ const (
 	fileMagic            = "peerlog backup\n"
 	versionWithoutEvents = 1
 	versionWithEvents    = 2
+	currentFileVersion   = 3
+	omitsEventsFlag      = 0x80
 	headerBytes          = len(fileMagic) + 1 + len(identity.ClusterID{}) + 8
 	// maxRecordBytes also holds the largest request's events, coalesced with a full batch.
 	maxRecordBytes = store.MaxChunkBytes
@@ -121,9 +123,9 @@ type fileWriter struct {
 func newFileWriter(output io.Writer, clusterID identity.ClusterID, now time.Time, hasEvents bool) (*fileWriter, error) {
 	summary := Summary{ClusterID: clusterID, CreationTime: time.Unix(now.Unix(), 0).UTC()}
 	w := &fileWriter{fileContent: fileContent{digest: sha256.New(), summary: summary}, output: output}
-	version := byte(versionWithoutEvents)
-	if hasEvents {
-		version = versionWithEvents
+	version := byte(currentFileVersion)
+	if !hasEvents {
+		version |= omitsEventsFlag
 	}
 	header := append(append([]byte(fileMagic), version), clusterID[:]...)
 	return w, w.write(binary.LittleEndian.AppendUint64(header, uint64(now.Unix())))
@@ -218,10 +220,15 @@ func (r *fileReader) readHeader() error {
 		return fmt.Errorf("%w: the file does not start with %q", ErrInvalid, fileMagic)
 	case err != nil:
 		return err
-	case fields[0] != versionWithoutEvents && fields[0] != versionWithEvents:
-		return fmt.Errorf("%w: the file has format version %d; this release reads versions 1 and 2", ErrInvalid, fields[0])
 	}
-	r.hasEvents = fields[0] == versionWithEvents
+	switch fields[0] {
+	case versionWithoutEvents, currentFileVersion | omitsEventsFlag:
+	case versionWithEvents, currentFileVersion:
+		r.hasEvents = true
+	default:
+		return fmt.Errorf("%w: the file has format version %d; this release reads versions 1 to %d",
+			ErrInvalid, fields[0]&^omitsEventsFlag, currentFileVersion)
+	}
 	fields = fields[1+copy(r.summary.ClusterID[:], fields[1:]):]
 	r.summary.CreationTime = time.Unix(int64(binary.LittleEndian.Uint64(fields)), 0).UTC()
 	return nil

@@ -9,10 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/state/kv"
+	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -36,7 +38,8 @@ func commitLockLease(t *testing.T, replica *Replica, lease int64, keyCount int) 
 	requests := []*protocol.Request{{Kind: protocol.KindGrantLease, Lease: lease, TTL: time.Hour}}
 	addPut := func(key []byte) {
 		put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: key}, Lease: lease}
-		txn := &protocol.Txn{Then: []protocol.Operation{put}}
+		isMissing := protocol.Compare{KeyRange: put.KeyRange, Field: protocol.FieldCreateIndex} // as a lock's join has
+		txn := &protocol.Txn{Compares: []protocol.Compare{isMissing}, Then: []protocol.Operation{put}}
 		requests = append(requests, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
 	}
 	addPut(fmt.Appendf(nil, "dock/%x", lease))
@@ -45,6 +48,13 @@ func commitLockLease(t *testing.T, replica *Replica, lease int64, keyCount int) 
 		_, _ = rand.Read(key)
 		addPut(key)
 	}
+	position := replica.Store.Position()
+	raise := record.Batch{
+		BaseLogIndex: position.LogIndex,
+		LastLogIndex: position.LogIndex,
+		Changes:      []record.Change{store.NewClusterVersionChange(version.Current, 0)},
+	}
+	require.NoError(t, replica.commitEntries(wal.Entry{Index: position.RaftIndex + 1, Term: 1, Data: raise.Encode()}))
 	evaluator := kv.NewEvaluator(replica.Store, nil, 1000)
 	access, err := kv.NewAccess(replica.Store.Members(), identity.Key{1}, protocol.Origin{})
 	require.NoError(t, err)

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -21,10 +20,6 @@ type TrustRecord struct {
 	FS vfs.FS
 	// Path must be moved, copied and deleted together with the log and the store.
 	Path string
-	// BeforeCreate, if not nil, makes releases that would ignore the file refuse the data directory.
-	BeforeCreate func() error
-	// CreateMutex, if not nil, is held from the call of BeforeCreate until the file exists.
-	CreateMutex *sync.Mutex
 }
 
 // ReadTrustRecord implements core.Disk.
@@ -49,15 +44,6 @@ func (r TrustRecord) WriteTrustRecord(trust core.Trust) error {
 			return err
 		}
 		return disk.SyncDirectory(r.FS, r.FS.PathDir(r.Path))
-	}
-	if r.CreateMutex != nil {
-		r.CreateMutex.Lock()
-		defer r.CreateMutex.Unlock()
-	}
-	if r.BeforeCreate != nil {
-		if err := r.BeforeCreate(); err != nil {
-			return err
-		}
 	}
 	return disk.ReplaceFile(r.FS, r.Path, []byte(encodeTrust(trust)))
 }

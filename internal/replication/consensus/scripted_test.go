@@ -10,7 +10,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -114,24 +113,6 @@ func TestMessageInAnotherVotersNameIsDropped(t *testing.T) {
 		}
 		require.Equal(c.t, term, sendAs(others[1]))
 		require.Equal(c.t, term+5, sendAs(others[0]))
-	})
-}
-
-// The joint recovery of version 1 relies on this.
-func TestPreVoteRaisesTheTermBelowClusterVersion2(t *testing.T) {
-	t.Parallel()
-	runCluster(t, 3, 1, func(c *testCluster) {
-		c.initialVersion = version.V1
-		startVoters(c.voters)
-		c.waitUntilReadable(c.voters)
-		v := c.waitForLeader(c.voters)
-		peers, closeAll := c.replaceByScripts(exclude(c.voters, v))
-		defer closeAll()
-		peers[0].send(v, core.Message{Kind: core.KindPreVote, Term: 10, Index: 100, LogTerm: 9})
-		require.False(c.t, peers[0].receive(core.KindPreVoteResponse).Flags.Has(core.FlagRejected))
-		v.cutPower()
-		v.start()
-		require.EqualValues(c.t, 9, v.node.GetStatus().Term)
 	})
 }
 

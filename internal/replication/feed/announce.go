@@ -23,7 +23,7 @@ const (
 	relayedLoad = 2
 )
 
-func (c *child) canPause() bool { return canPauseStream(c.role, c.stream) }
+func (c *child) canPause() bool { return canPauseStream(c.role) }
 
 // setLoad replaces this stream's part of the server's load, and returns the load of the other streams.
 func (s *sender) setLoad(load int) (otherLoad int) {

@@ -6,13 +6,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-func TestLeafGetsCompactionsOnlyFromClusterVersion2(t *testing.T) {
+func TestLeafGetsCompactions(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		c.addNode(voter, "")
 		truck := c.addNode(membership.RoleLeaf, "", "truck/")
@@ -27,8 +26,6 @@ func TestLeafGetsCompactionsOnlyFromClusterVersion2(t *testing.T) {
 		}
 		c.put(10, "truck/key")
 		c.checkConverges(time.Minute, truck)
-		require.False(t, checkCompactionArrives())
-		c.commit(&record.Batch{Changes: []record.Change{store.NewClusterVersionChange(version.V2, 0)}})
 		require.True(t, checkCompactionArrives())
 	})
 }

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -66,15 +65,6 @@ func (s *sender) checkStagedHistory(ctx context.Context, cursor []byte) ([]byte,
 		return nil, err
 	}
 	return cursor, nil
-}
-
-// checkHeldValues returns cursor, or one that asks for every value if nothing can show that the child at position
-// holds those of a lost history: the log no longer has position, and a child of protocol version 1 checks no hash.
-func (s *sender) checkHeldValues(cursor []byte, position store.Position) ([]byte, error) {
-	if s.stream.Version() >= version.V2 || position.RaftIndex >= getReplayBase(s.store) {
-		return cursor, nil
-	}
-	return store.ClearHeldValues(cursor)
 }
 
 func (s *sender) reportDivergence(text string) error {

@@ -115,52 +115,6 @@ func TestSnapshotRevealsALostHistoryWithRepeatedTerms(t *testing.T) {
 	}
 }
 
-func TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory(t *testing.T) {
-	for _, isUpstreamOlder := range []bool{false, true} {
-		t.Run(fmt.Sprint("older upstream=", isUpstreamOlder), func(t *testing.T) {
-			runTest(t, func(_ *testing.T, c *testCluster) {
-				source := c.addNode(voter, "")
-				children := []*testNode{c.addNode(follower, ""), c.addNode(leaf, "", "key/")}
-				source.retentionBytes = 64 << 10
-				for _, node := range c.nodes {
-					if (node == source) == isUpstreamOlder {
-						node.maxVersion = version.V1
-					}
-				}
-				c.start()
-				c.repeatLostTerm(source, "key/lost", children...)
-				for _, child := range children {
-					child.start()
-					c.checkConverges(20*time.Second, child)
-					child.stop()
-				}
-			})
-		})
-	}
-}
-
-// The log has the leaf's position, so the upstream omits what the cursor allows, as the first release always does.
-func TestLeafAsksAnOlderUpstreamForEveryValue(t *testing.T) {
-	for _, upstreamVersion := range []version.Protocol{version.V1, version.V2} {
-		t.Run(fmt.Sprint("version=", upstreamVersion), func(t *testing.T) {
-			runTest(t, func(t *testing.T, c *testCluster) {
-				const heldBytes = 256 << 10
-				source, truck := c.addNode(voter, ""), c.addNode(leaf, "", "key/")
-				source.maxVersion = upstreamVersion
-				c.start()
-				c.preload("key/", heldBytes)
-				c.checkConverges(5*time.Second, truck)
-				truck.stop()
-				truck.Read = []string{"key/", "other/"}
-				c.commitMembers(c.listMembers())
-				truck.start()
-				c.checkConverges(5*time.Second, truck)
-				require.Equal(t, upstreamVersion == version.V1, truck.getReceivedBytes() > heldBytes)
-			})
-		})
-	}
-}
-
 func TestStagedSnapshotOfLostHistoryIsNotResumed(t *testing.T) {
 	for name, newCount := range map[string]int{"ahead": 1, "behind": 10} {
 		t.Run(name, func(t *testing.T) {
@@ -230,11 +184,11 @@ func TestHealthyChildSurvivesAContradictingSnapshot(t *testing.T) {
 		upstreamVersion version.Protocol
 		confirmsReads   bool
 	}{
-		"lower term":                 {"other", 1, version.V2, false},
-		"lower term, older upstream": {"other", 1, version.V1, false},
-		"lower term, another value":  {"key/a", 1, version.V2, false},
-		"same term, another value":   {"key/a", 0, version.V2, false},
-		"one current upstream":       {"key/a", 0, version.V2, true},
+		"lower term":                 {"other", 1, version.Current, false},
+		"lower term, older upstream": {"other", 1, version.V2, false},
+		"lower term, another value":  {"key/a", 1, version.Current, false},
+		"same term, another value":   {"key/a", 0, version.Current, false},
+		"one current upstream":       {"key/a", 0, version.Current, true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runTest(t, func(t *testing.T, c *testCluster) {

@@ -9,7 +9,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -60,14 +59,7 @@ func (i *importer) acceptOffer(ctx context.Context, payload []byte) error {
 		cancel()
 		i.isUpstreamCurrent = err == nil
 	}
-	cursor := i.staged.Cursor()
-	// An upstream of protocol version 1 sends no hash, so a value of a lost history would go unnoticed.
-	if i.link.stream.Version() < version.V2 {
-		if cursor, err = store.ClearHeldValues(cursor); err != nil {
-			return err
-		}
-	}
-	return i.link.conn.WriteMessage(messageCursor, cursor)
+	return i.link.conn.WriteMessage(messageCursor, i.staged.Cursor())
 }
 
 func (i *importer) addChunk(payload []byte) error {

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -66,7 +65,8 @@ func (r *receiver) joinUpstream(
 
 func (a *attachment) exchangeJoin(join joinRequest, replyTimeout time.Duration) (acceptance, error) {
 	r := a.receiver
-	join.version, join.role, join.pinnedName = min(a.stream.Version(), version.V2), r.role, r.pinnedName
+	join.role = r.role
+	join.pinnedName = r.pinnedName
 	join.membersVersion, join.raftIndex = getVersion(r.getMembers()), r.replica.store.Position().RaftIndex
 	join.clock = r.freshness.getClock()
 	if err := a.sendChunkOffer(); err != nil {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/fragment"
@@ -37,15 +36,15 @@ type link struct {
 
 func newLink(r *receiver, stream *transport.Stream) *link {
 	conn := fragment.NewResumingConn(stream, &r.chunks)
-	view := newSource(stream.Peer(), canPauseStream(r.role, stream), conn.GetReceivedBytes)
+	view := newSource(stream.Peer(), canPauseStream(r.role), conn.GetReceivedBytes)
 	view.getArrivedBytes = stream.GetArrivedBytes
 	view.getSlowTransferAge = stream.GetSlowTransferAge
 	return &link{receiver: r, stream: stream, conn: conn, source: view}
 }
 
-// canPauseStream reports whether both ends of the stream of a child with role know pauses and announcements.
-func canPauseStream(role membership.Role, stream *transport.Stream) bool {
-	return (role == membership.RoleFollower || role == membership.RoleLeaf) && stream.Version() >= version.V2
+// canPauseStream reports whether the stream of a child with role has pauses and announcements.
+func canPauseStream(role membership.Role) bool {
+	return role == membership.RoleFollower || role == membership.RoleLeaf
 }
 
 func (l *link) getKey() identity.Key { return l.stream.Peer() }
@@ -65,7 +64,7 @@ func (l *link) readMessage() (messageType uint8, payload []byte, err error) {
 // sendChunkOffer precedes the first message of the stream.
 func (l *link) sendChunkOffer() error {
 	offer := l.receiver.chunks.EncodeOffer()
-	if len(offer) == 0 || l.stream.Version() < version.V2 {
+	if len(offer) == 0 {
 		return nil
 	}
 	return l.conn.WriteMessage(messageChunkOffer, offer)

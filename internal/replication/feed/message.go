@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -114,7 +113,6 @@ func readKey(decoder *wire.Decoder) (key identity.Key) {
 }
 
 type joinRequest struct {
-	version        version.Protocol
 	role           membership.Role
 	membersVersion uint64
 	raftIndex      uint64
@@ -125,28 +123,24 @@ type joinRequest struct {
 	pinnedName  string // from version 2
 }
 
+const joinFormat = 2
+
 func (m joinRequest) encode() []byte {
-	buffer := []byte{byte(m.version), byte(m.role)}
+	buffer := []byte{joinFormat, byte(m.role)}
 	buffer = appendNumbers(buffer, m.membersVersion, m.raftIndex, m.resumeIndex, uint64(m.maxCost))
 	buffer = wire.AppendInt(buffer, int64(m.clock))
-	if m.version >= version.V2 {
-		buffer = wire.AppendBytes(buffer, m.pinnedName)
-	}
-	return buffer
+	return wire.AppendBytes(buffer, m.pinnedName)
 }
 
 func readJoinRequest(d *wire.Decoder) joinRequest {
-	number := d.ReadUint()
-	if number != uint64(version.V1) && number != uint64(version.V2) {
-		d.Failf("feed protocol version is %d, expected %d or %d", number, version.V1, version.V2)
+	if number := d.ReadUint(); number != joinFormat {
+		d.Failf("feed protocol version is %d, expected %d", number, joinFormat)
 	}
 	m := joinRequest{
-		version: version.Protocol(number), role: membership.Role(d.ReadUint8()), membersVersion: d.ReadUint(),
+		role: membership.Role(d.ReadUint8()), membersVersion: d.ReadUint(),
 		raftIndex: d.ReadUint(), resumeIndex: d.ReadUint(), maxCost: readNumber(d), clock: readDuration(d),
 	}
-	if m.version >= version.V2 {
-		m.pinnedName = d.ReadString()
-	}
+	m.pinnedName = d.ReadString()
 	return m
 }
 

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -29,8 +28,8 @@ func checkStable[T interface{ encode() []byte }](t *testing.T, payload []byte, r
 func FuzzMessages(f *testing.F) {
 	members, err := membership.NewList([]membership.Member{{Name: "a", Key: identity.Key{1}, Role: voter}})
 	require.NoError(f, err)
-	f.Add(joinRequest{version: version.V1, role: leaf, raftIndex: 3, maxCost: 5, clock: 6}.encode())
-	f.Add(joinRequest{version: version.V2, role: leaf, resumeIndex: 4, pinnedName: "depot"}.encode())
+	f.Add(joinRequest{role: leaf, raftIndex: 3, maxCost: 5, clock: 6}.encode())
+	f.Add(joinRequest{role: leaf, resumeIndex: 4, pinnedName: "depot"}.encode())
 	f.Add(announcement{raftIndex: 1, clusterTime: 2, load: 3, isAvailable: true}.encode())
 	f.Add(acceptance{1, 2, 3, 4, members}.encode())
 	f.Add((&refusal{refusedFull, 2, "full", []vacancy{{identity.Key{3}, 4}}, identity.Key{5}, members}).encode())

@@ -12,7 +12,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -187,10 +186,6 @@ func (n *neighborSet) openLink(ctx context.Context, key identity.Key) (*link, er
 	stream, err := n.receiver.transport.OpenStream(ctx, key, transport.StreamFeed)
 	if err != nil {
 		return nil, err
-	}
-	if stream.Version() < version.V2 {
-		stream.Close()
-		return nil, fmt.Errorf("%w: it has protocol version %d", errUnsuitableNeighbor, stream.Version())
 	}
 	l := newLink(n.receiver, stream)
 	l.flow = flowPaused

@@ -1,14 +1,12 @@
 package feed
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/fragment"
@@ -56,47 +54,19 @@ func TestFollowerPullsWhileItsPathToTheVoterIsBroken(t *testing.T) {
 		},
 	}
 	for name, startFault := range faults {
-		for _, upstreamVersion := range []version.Protocol{version.V1, version.V2} {
-			t.Run(name+"/"+fmt.Sprint(upstreamVersion), func(t *testing.T) {
-				runTest(t, func(t *testing.T, c *testCluster) {
-					inner, node := c.startTwoLevels()
-					upstream := node.findUpstream()
-					if upstreamVersion == version.V1 {
-						upstream = c.restartUpstreamAsVersion1(node, inner)
-					}
-					c.checkLag(node, time.Second, 60*time.Millisecond)
-					pullCount := node.subscriber.GetStatus().PullCount
-					startFault(c, upstream)
-					c.checkLag(node, 5*time.Second, 250*time.Millisecond)
-					require.Greater(t, node.subscriber.GetStatus().PullCount, pullCount)
-					c.checkConverges(time.Second, node)
-				})
+		t.Run(name, func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				_, node := c.startTwoLevels()
+				upstream := node.findUpstream()
+				c.checkLag(node, time.Second, 60*time.Millisecond)
+				pullCount := node.subscriber.GetStatus().PullCount
+				startFault(c, upstream)
+				c.checkLag(node, 5*time.Second, 250*time.Millisecond)
+				require.Greater(t, node.subscriber.GetStatus().PullCount, pullCount)
+				c.checkConverges(time.Second, node)
 			})
-		}
+		})
 	}
-}
-
-// restartUpstreamAsVersion1 keeps node from the other followers meanwhile, so that it returns to the same upstream.
-func (c *testCluster) restartUpstreamAsVersion1(node *testNode, inner []*testNode) *testNode {
-	upstream := node.findUpstream()
-	node.stop()
-	upstream.stop()
-	upstream.maxVersion = version.V1
-	upstream.start()
-	c.checkConverges(10*time.Second, upstream)
-	for _, other := range inner {
-		if other != upstream {
-			c.network.Partition([]string{node.host}, []string{other.host})
-		}
-	}
-	time.Sleep(time.Second)
-	node.start()
-	c.waitUntil(time.Minute, "the node uses its upstream", func() bool { return node.findUpstream() == upstream })
-	c.network.Heal()
-	c.waitUntil(time.Minute, "the node has two neighbors", func() bool {
-		return node.subscriber.GetStatus().NeighborCount == 2
-	})
-	return upstream
 }
 
 func TestPausedUpstreamKeepsReadsAndStalenessCorrect(t *testing.T) {
@@ -132,7 +102,7 @@ func TestPausedUpstreamClaimsNoFreshnessForEntriesThatTheChildLacks(t *testing.T
 		c.start()
 		c.checkConverges(5*time.Second, node)
 		conn := c.openRawStream(node, source)
-		join := joinRequest{version: version.V2, role: follower, maxCost: maxCost}
+		join := joinRequest{role: follower, maxCost: maxCost}
 		require.NoError(t, conn.WriteMessage(messageJoin, join.encode()))
 		require.NoError(t, conn.WriteMessage(messageStart, node.encodeStart()))
 		require.NoError(t, conn.WriteMessage(messagePause))

@@ -25,7 +25,7 @@ func (c *testCluster) waitForUpstreamRole(timeout time.Duration, role membership
 
 func TestLeafUsesAFollowerOnlyWhileNoOtherVoterIsReachable(t *testing.T) {
 	t.Parallel()
-	for _, leafVersion := range []version.Protocol{version.V1, version.V2} {
+	for _, leafVersion := range []version.Protocol{version.V2, version.Current} {
 		t.Run(fmt.Sprint(leafVersion), func(t *testing.T) {
 			runTest(t, func(t *testing.T, c *testCluster) {
 				voters, truck := c.addNodes(3, voter), c.addNode(leaf, "", "a")

@@ -55,7 +55,7 @@ type source struct {
 	announced     announcement  // its raftIndex also covers the received entries
 	samples       []indexSample // of announced.raftIndex, oldest first; at most one is older than switchDelay
 	receivedIndex uint64
-	// isBehind comes from the heartbeats of a version 1 upstream, which announces nothing.
+	// isBehind comes from the heartbeats of an upstream that announces nothing, as a voter's does.
 	isBehind bool
 	// rate is the bytes per second at which it last delivered a backlog, at rateTime.
 	rate     float64

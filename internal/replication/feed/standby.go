@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
@@ -64,10 +63,7 @@ func (r *receiver) observeBusyWindow(ctx context.Context) bool {
 func (r *receiver) canOpenStandby() bool {
 	status := r.getStatus()
 	upstream := r.getMembers().FindByKey(status.Upstream)
-	if status.State != StateLive || upstream == nil || upstream.Role != membership.RoleVoter {
-		return false
-	}
-	return r.transport.GetPeerVersion(upstream.Key) >= version.V2
+	return status.State == StateLive && upstream != nil && upstream.Role == membership.RoleVoter
 }
 
 func (r *receiver) isFedByFollower() bool {

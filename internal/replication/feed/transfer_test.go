@@ -160,8 +160,8 @@ func TestSnapshotWaitsForTheUpstreamThatCanResumeIt(t *testing.T) {
 
 func TestReturningNodeGetsTheSmallerTransfer(t *testing.T) {
 	skipUnderRace(t)
-	t.Run("version 1", func(t *testing.T) { checkReturningNode(t, version.V1) })
 	t.Run("version 2", func(t *testing.T) { checkReturningNode(t, version.V2) })
+	t.Run("current version", func(t *testing.T) { checkReturningNode(t, version.Current) })
 }
 
 func checkReturningNode(t *testing.T, clusterVersion version.Protocol) {

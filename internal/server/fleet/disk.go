@@ -6,23 +6,16 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
-
-// unreportedHeadroomBytes stands for the room of a voter of version 1, which reports none.
-const unreportedHeadroomBytes = 1 << 60
 
 // QueryDiskHeadroom asks voter for its VoterReport.DiskHeadroomBytes.
 func QueryDiskHeadroom(ctx context.Context, t *transport.Transport, voter identity.Key) (int64, error) {
 	result := queryNode(ctx, t, voter, query{})
 	if result.err != nil {
 		return 0, result.err
-	}
-	if t.GetPeerVersion(voter) < version.V2 {
-		return unreportedHeadroomBytes, nil
 	}
 	return result.reply.voter.DiskHeadroomBytes, nil
 }

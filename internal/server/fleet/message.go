@@ -119,9 +119,6 @@ func appendReport(buffer []byte, protocolVersion version.Protocol, r *Report) []
 	buffer = appendDuration(wire.AppendUint(buffer, r.LogIndex), r.Staleness)
 	buffer = appendDuration(appendKey(appendKey(buffer, r.Upstream), r.Relay), r.RTT)
 	buffer = wire.AppendUint(wire.AppendUint(appendDuration(buffer, r.age), r.hopCount), r.lag)
-	if protocolVersion < version.V2 {
-		return buffer
-	}
 	return appendTime(wire.AppendUint(buffer, r.OldestLogIndex), r.OldestTime)
 }
 
@@ -132,9 +129,8 @@ func readReport(d *wire.Decoder, protocolVersion version.Protocol) Report {
 		LogIndex: d.ReadUint(), Staleness: readSignedDuration(d), Upstream: readKey(d), Relay: readKey(d), RTT: readDuration(d),
 		age: readDuration(d), hopCount: min(d.ReadUint(), membership.MaxMembers), lag: d.ReadUint(),
 	}
-	if protocolVersion >= version.V2 {
-		r.OldestLogIndex, r.OldestTime = d.ReadUint(), readTime(d)
-	}
+	r.OldestLogIndex = d.ReadUint()
+	r.OldestTime = readTime(d)
 	return r
 }
 
@@ -190,9 +186,7 @@ func (r *queryReply) encode(protocolVersion version.Protocol) []byte {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, sample.LogIndex), sample.WritesPerSecond)
 		buffer = appendDuration(appendDuration(buffer, sample.CommitP50), sample.CommitP99)
 	}
-	if protocolVersion >= version.V2 {
-		buffer = wire.AppendInt(appendDuration(buffer, r.tableAge), r.voter.DiskHeadroomBytes)
-	}
+	buffer = wire.AppendInt(appendDuration(buffer, r.tableAge), r.voter.DiskHeadroomBytes)
 	return appendReports(buffer, protocolVersion, r.reports)
 }
 
@@ -207,9 +201,8 @@ func readQueryReply(d *wire.Decoder, protocolVersion version.Protocol, sender id
 	for range d.ReadCount(4) {
 		r.voter.Writes = append(r.voter.Writes, WriteSample{d.ReadUint(), d.ReadUint(), readDuration(d), readDuration(d)})
 	}
-	if protocolVersion >= version.V2 {
-		r.tableAge, r.voter.DiskHeadroomBytes = readDuration(d), d.ReadInt()
-	}
+	r.tableAge = readDuration(d)
+	r.voter.DiskHeadroomBytes = d.ReadInt()
 	r.reports = readReports(d, protocolVersion, sender)
 	return r
 }

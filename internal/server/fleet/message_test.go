@@ -19,14 +19,6 @@ func newSampleReport(sender identity.Key) Report {
 	}
 }
 
-func TestVersion1ReportEndsWithTheLag(t *testing.T) {
-	report := newSampleReport(identity.Key{1})
-	encoded := appendReport(nil, version.V1, &report)
-	require.Equal(t, []byte{2, 5}, encoded[len(encoded)-2:])
-	report.OldestLogIndex, report.OldestTime = 0, time.Time{}
-	require.Equal(t, report, readReport(wire.NewDecoder(encoded), version.V1))
-}
-
 // FuzzDecode checks that whatever decodes survives a second round trip.
 func FuzzDecode(f *testing.F) {
 	sender := identity.Key{1}

@@ -73,11 +73,11 @@ func TestOldestIndexCrossesEveryHopOfVersion2(t *testing.T) {
 		time.Sleep(3 * reportInterval)
 		require.Equal(t, "12,827 (3h)", c.collectNode("leaf1").FormatOldest())
 
-		c.nodes["follower1"].config.MaxVersion = version.V1
+		c.nodes["follower1"].config.MaxVersion = version.V2
 		c.restartNode("follower1")
 		time.Sleep(time.Minute)
 		leaf := c.collectNode("leaf1")
-		require.Equal(t, []any{HealthOK, unknownText}, []any{leaf.Health, leaf.FormatOldest()})
+		require.Equal(t, []any{HealthOK, "12,827 (3h)"}, []any{leaf.Health, leaf.FormatOldest()})
 	})
 }
 

@@ -59,9 +59,9 @@ func (r *reply) encode(buffer []byte, readerVersion version.Protocol) (frameType
 	case r.isCommit:
 		return protocol.FrameCommitted, buffer
 	case r.refusal != nil:
-		return errorType, protocol.AppendError(wire.AppendUint(buffer, r.callID), readerVersion, r.refusal)
+		return errorType, protocol.AppendError(wire.AppendUint(buffer, r.callID), r.refusal)
 	default:
-		return responseType, protocol.AppendResponse(wire.AppendUint(buffer, r.callID), readerVersion, r.response)
+		return responseType, protocol.AppendResponse(wire.AppendUint(buffer, r.callID), r.response)
 	}
 }
 
@@ -122,9 +122,7 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 func (r *requestStream) readRequests(ctx context.Context) error {
 	assembler := r.newAssembler()
 	defer assembler.reservation.Release()
-	if r.stream.Version() >= version.V2 {
-		defer assembler.assembler.SavePartial(r.chunks, r.stream)
-	}
+	defer assembler.assembler.SavePartial(r.chunks, r.stream)
 	offerReservation := r.server.getMemory().NewResumeReservation(r.caller.Key)
 	defer offerReservation.Release()
 	refuse := func(callID uint64, err error) { r.refuseUnread(ctx, callID, err) }
@@ -329,7 +327,7 @@ func (r *requestStream) notify(view protocol.View, isHeartbeatDue bool) {
 func (r *requestStream) writeReplies(ctx context.Context) error {
 	writer := protocol.MessageWriter{Stream: r.stream, Offer: &r.offer}
 	// The offer precedes the first view, which a client awaits before it repeats a request.
-	if offer := r.chunks.EncodeOffer(); len(offer) > 0 && r.stream.Version() >= version.V2 {
+	if offer := r.chunks.EncodeOffer(); len(offer) > 0 {
 		if err := writer.Write(protocol.FrameChunkOffer, nil, offer); err != nil {
 			return err
 		}
@@ -394,7 +392,7 @@ func (r *requestStream) writeClusterState(writer *protocol.MessageWriter, needsV
 		r.mutex.Lock()
 		r.sentView = view
 		r.mutex.Unlock()
-		if err := writer.Write(protocol.FrameView, nil, protocol.AppendView(nil, r.stream.Version(), &view)); err != nil {
+		if err := writer.Write(protocol.FrameView, nil, protocol.AppendView(nil, &view)); err != nil {
 			return err
 		}
 	}

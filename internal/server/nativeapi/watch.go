@@ -62,6 +62,6 @@ func (s *Server) serveWatch(ctx context.Context, stream *transport.Stream) {
 		_ = send(protocol.FrameWatchEnd, nil)
 	} else {
 		refusal := protocol.ConvertError(err, protocol.CodeUnavailable)
-		_ = send(protocol.FrameError, protocol.AppendError([]byte{0}, stream.Version(), refusal))
+		_ = send(protocol.FrameError, protocol.AppendError([]byte{0}, refusal))
 	}
 }

@@ -98,7 +98,8 @@ func TestLeaderSlowsWritesWhileCleaningIsBehind(t *testing.T) {
 			InitialMembers: config.Store.Members(), FS: &storetest.SmallDisk{FS: stalledCleaningFS{vfs.NewMem(), resumed}, TotalBytes: 1 << 20},
 		})
 		config.Store, config.Log = replica.Store, replica.Log
-		batch := record.Batch{BaseLogIndex: 1, LastLogIndex: 1, Changes: []record.Change{{Kind: record.KindSystemPut, KeyValue: record.KeyValue{Key: []byte("key")}}}}
+		raise := store.NewClusterVersionChange(version.Current, 0)
+		batch := record.Batch{BaseLogIndex: 1, LastLogIndex: 1, Changes: []record.Change{raise}}
 		for index := uint64(1); replica.Log.Size() < 990<<10; index++ {
 			require.NoError(t, replica.Commit([]wal.Entry{{Index: index, Term: 1, Control: make([]byte, 4<<10), Data: batch.Encode()}}))
 		}

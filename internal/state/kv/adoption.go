@@ -3,7 +3,6 @@ package kv
 import (
 	"bytes"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -43,7 +42,7 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 		return err
 	}
 	put := findContenderPut(txn)
-	if put == nil || e.ClusterVersion() < version.V2 {
+	if put == nil {
 		return nil
 	}
 	key := makeAttachmentKey(put.Lease, put.Key)

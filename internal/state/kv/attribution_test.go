@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -131,16 +130,6 @@ func TestClockThatWasAheadBlocksNoLaterUUID(t *testing.T) {
 		f.setWallTime(forgotten)
 		f.requireRefusal(protocol.CodeRequestIDExpired, makeTimedRequest(forgotten))
 	}
-}
-
-func TestVersion1ClusterKeepsTheSingleHorizon(t *testing.T) {
-	f := newFixtureAtVersion(t, version.V1)
-	f.setWallTime(sampleWallTime)
-	f.mustEvaluate(makeTimedRequest(sampleWallTime))
-	f.advanceClock(namedRetention + 1)
-	horizon, err := readSystemNumber(f.replica.Store, tagHorizon)
-	require.NoError(t, err)
-	require.EqualValues(t, sampleWallTime.UnixMilli(), horizon)
 }
 
 func TestForgottenTimesStayBoundedAndComplete(t *testing.T) {

@@ -7,7 +7,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -39,13 +38,6 @@ func TestFenceRefusesOnlyLowerEpochsOfItsOwner(t *testing.T) {
 	f.advanceClock(2 * protocol.FenceRetention)
 	f.mustEvaluate(makeFencedPut(5, 0))
 	require.Equal(t, []string{"ng"}, f.listKeys(store.SpaceSystem))
-}
-
-func TestFenceStoresNothingAtClusterVersion1(t *testing.T) {
-	f := newFixtureAtVersion(t, version.V1)
-	f.mustEvaluate(makeFencedPut(5, 7))
-	f.commit()
-	require.Empty(t, f.listKeys(store.SpaceSystem))
 }
 
 func TestRenewalRaisesTheFenceAndIsNeverRefusedByIt(t *testing.T) {

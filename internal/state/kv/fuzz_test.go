@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -71,7 +70,7 @@ func FuzzRequestsStayWithinGrants(f *testing.F) {
 		for _, encoded := range [][]byte{first, second} {
 			response := leader.executeEncoded(access, encoded)
 			if response != nil && !bytes.Contains(slices.Concat(first, second), []byte(hiddenValue)) {
-				require.NotContains(t, string(protocol.AppendResponse(nil, version.Current, response)), hiddenValue)
+				require.NotContains(t, string(protocol.AppendResponse(nil, response)), hiddenValue)
 			}
 		}
 		leader.advanceClock(2 * namedRetention)

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -98,7 +97,6 @@ func TestWriteKeepsItsNewLeaseOnlyIfAKeyChanges(t *testing.T) {
 	f.requireRefusal(protocol.CodeLeaseExists, request)
 	f.advanceClock(time.Minute)
 	require.Empty(t, f.listKeys(store.SpaceUser))
-	newFixtureAtVersion(t, version.V1).requireRefusal(protocol.CodeUnsupported, request)
 }
 
 func TestClaimChecksItsArgumentsAndGrants(t *testing.T) {

@@ -39,9 +39,6 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	}
 	next, err := applyMemberChange(e.members, change)
 	if err == nil {
-		err = e.checkVoterChangeDuringUpgrade(next)
-	}
-	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
 	}
 	if errors.Is(err, errStalledVoters) || errors.Is(err, errVerifyingVoters) { // both may end soon, so the client retries

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -58,7 +57,7 @@ func makeDigestKey(tag byte, scope identity.Key, name string, digestBytes int) [
 func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	e.overlay.work.total += namedWork
 	name := write.Request.ID.Name
-	if write.Access.Scope.IsZero() && !write.Access.Sender.Role.IsFullReplica() && e.ClusterVersion() >= version.V2 {
+	if write.Access.Scope.IsZero() && !write.Access.Sender.Role.IsFullReplica() {
 		return e.evaluateNamedOfLeaf(write)
 	}
 	// Cluster version 1 has stored every kind of name under this key.
@@ -77,13 +76,8 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	switch {
 	case parsed.Producer != "":
 		return e.evaluateSequenced(write, parsed)
-	case uuidMillis == 0:
-	case e.ClusterVersion() >= version.V2:
+	case uuidMillis != 0:
 		return e.evaluateTimed(write, id, uuidMillis)
-	default:
-		if err := e.checkUUIDTime(write, uuidMillis, maxUUIDSkew); err != nil {
-			return nil, err
-		}
 	}
 	return e.executeString(key, write, uuidMillis, cmp.Or(parsed.Window, namedRetention))
 }
@@ -178,10 +172,6 @@ func (e *Evaluator) executeString(
 		return nil, err
 	}
 	return e.executeNamed(key, write, uuidMillis, func() error {
-		if !e.countsOwners() {
-			e.scheduleExpiry(key, e.now+window)
-			return e.addToNumber([]byte{tagCount, tagNamed}, 1)
-		}
 		e.putSystem(makeSystemKey(tagExpiry, uint64(e.now+window), key), owner[:])
 		return e.addHeld(tagNamed, owner, 1)
 	})
@@ -215,10 +205,8 @@ func (e *Evaluator) executeNamed(
 		return response, err
 	}
 	header := wire.AppendUint(wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest()), uuidMillis)
-	if e.ClusterVersion() >= version.V2 {
-		header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
-		header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
-	}
+	header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
+	header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
 	e.putSystem(key, e.appendOutcome(header, response, err))
 	return response, err
 }
@@ -279,12 +267,8 @@ func (e *Evaluator) releaseNameOfVersion1(key []byte) error {
 	if _, err := readSystemValue(e.overlay, key, expired.decode); err != nil {
 		return err
 	}
-	timesKey := []byte{tagForgotten}
-	if e.ClusterVersion() < version.V2 { // a leader of version 1 reads only the horizon
-		timesKey = []byte{tagHorizon}
-	}
 	if expired.uuidMillis != 0 {
-		if err := e.forgetTimes(timesKey, expired.uuidMillis); err != nil {
+		if err := e.forgetTimes([]byte{tagForgotten}, expired.uuidMillis); err != nil {
 			return err
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -105,7 +104,7 @@ func (e *Evaluator) recordLeafScope(write *Write) error {
 // checkLeafOutcomes is the reverse of checkSharedOutcome. A leaf can so block only a write that it has made itself,
 // with the same name and payload, and the other caller gets an error.
 func (e *Evaluator) checkLeafOutcomes(write *Write) error {
-	if !write.Access.Scope.IsZero() || !mayChangeKeys(write.Request) || e.ClusterVersion() < version.V2 {
+	if !write.Access.Scope.IsZero() || !mayChangeKeys(write.Request) {
 		return nil
 	}
 	index, err := e.loadLeafScopes()

@@ -8,7 +8,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -58,9 +57,6 @@ func (p *producer) makeOutcomePrefix() []byte {
 }
 
 func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (*protocol.Response, error) {
-	if e.ClusterVersion() < version.V2 {
-		return nil, protocol.NewVersionError(version.V2, e.ClusterVersion())
-	}
 	current := &producer{key: makeDigestKey(tagProducer, write.Access.Scope, name.Producer, producerDigestBytes)}
 	key := binary.BigEndian.AppendUint64(current.makeOutcomePrefix(), name.Sequence)
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {

@@ -31,9 +31,9 @@ func isFinal(err error) bool {
 // appendOutcome encodes an outcome so that every voter of the cluster version can replay it.
 func (e *Evaluator) appendOutcome(buffer []byte, response *protocol.Response, err error) []byte {
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
-		return protocol.AppendError(append(buffer, outcomeError), e.ClusterVersion(), refusal)
+		return protocol.AppendError(append(buffer, outcomeError), refusal)
 	}
-	return protocol.AppendResponse(append(buffer, outcomeResponse), e.ClusterVersion(), response)
+	return protocol.AppendResponse(append(buffer, outcomeResponse), response)
 }
 
 func decodeOutcome(outcome []byte) (*protocol.Response, error) {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -35,7 +34,7 @@ func isJoinedKey(attachment record.KeyValue) bool {
 
 // getAttachmentValue takes a nil access for an import, whose keys may be locks.
 func (e *Evaluator) getAttachmentValue(key []byte, id int64, access *Access) []byte {
-	if access != nil && isAmbiguousKey(key, id) && e.ClusterVersion() >= version.V2 {
+	if access != nil && isAmbiguousKey(key, id) {
 		return plainKeyValue
 	}
 	return nil

@@ -6,7 +6,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -212,6 +211,3 @@ func (e *Evaluator) countKey(key []byte, owner identity.Key, delta int64) error 
 		return e.addToNumber([]byte{tagCount, key[0]}, delta)
 	}
 }
-
-// countsOwners is false while a leader of version 1 could follow, which would not update those counts.
-func (e *Evaluator) countsOwners() bool { return e.ClusterVersion() >= version.V2 }

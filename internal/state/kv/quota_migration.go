@@ -46,18 +46,12 @@ func (e *Evaluator) hasSystemPrefix(prefix ...byte) (isFound bool, err error) {
 }
 
 func (e *Evaluator) isCountedForOwner(key []byte) (bool, error) {
-	if !e.countsOwners() {
-		return false, nil
-	}
 	start, err := e.findUncountedStart(key[0])
 	return start == nil || bytes.Compare(key, start) < 0, err
 }
 
 // migrateCounts adds one step of each unfinished migration to the current batch. After an error, roll back.
 func (e *Evaluator) migrateCounts() error {
-	if !e.countsOwners() {
-		return nil
-	}
 	return cmp.Or(e.migrateTag(tagLease), e.migrateTag(tagSession))
 }
 

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -12,7 +13,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -149,7 +149,7 @@ func TestMemberAtItsShareIsRefusedAloneAndItsRemovalFreesIt(t *testing.T) {
 }
 
 func TestCountsOfVersion1AreMigratedWhileTheyChange(t *testing.T) {
-	f, random := newFixtureAtVersion(t, version.V1), rand.New(rand.NewPCG(1, 0))
+	f, random := newFixture(t), rand.New(rand.NewPCG(1, 0))
 	f.startLeader(100)
 	owners, expected := map[int64]identity.Key{}, map[identity.Key]int64{}
 	toggleLease := func() {
@@ -171,19 +171,16 @@ func TestCountsOfVersion1AreMigratedWhileTheyChange(t *testing.T) {
 		toggleLease()
 	}
 	f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession})
-	names := []string{"job", makeTimedName(wallEpoch, 1)}
-	for _, name := range names {
-		f.requireNamedCode(0, truckKey, name)
-	}
-	f.requireNamedCode(protocol.CodeUnsupported, truckKey, protocol.FormatSequenceName("outbox", 1))
-	f.advanceClock(time.Second)
-	hasNewKeys, err := f.evaluator.hasSystemPrefix(tagHeld)
-	require.NoError(t, err)
-	require.False(t, hasNewKeys, "a leader of version 1 would not update them")
-
-	f.maxClusterVersions = map[identity.Key]version.Protocol{{1}: version.V2, {2}: version.V2, {3}: version.V2}
-	f.evaluator.RaiseClusterVersion()
 	f.commit()
+	for _, tag := range []byte{tagHeld, tagMigration} { // version 1 had neither
+		err := scanSystemPrefix(f.evaluator.state, []byte{tag}, systemKeysQuery, func(stored record.KeyValue) bool {
+			f.evaluator.deleteSystem(slices.Clone(stored.Key))
+			return true
+		})
+		require.NoError(t, err)
+	}
+	f.commit()
+	f.startLeader(100)
 	for range 8 {
 		for range 100 {
 			toggleLease()
@@ -195,17 +192,7 @@ func TestCountsOfVersion1AreMigratedWhileTheyChange(t *testing.T) {
 		require.Equal(t, count, f.getHeld(tagLease, owner))
 	}
 	require.EqualValues(t, 1, f.getHeld(tagSession, adminKey))
-	for _, name := range names {
-		response, err := f.putNamed(truckKey, name)
-		require.NoError(t, err)
-		require.True(t, response.IsReplay, name)
-	}
-	f.requireNamedCode(0, truckKey, "later")
-	f.finishExpiry(namedRetention + 1)
-	require.EqualValues(t, 1, f.getHeld(tagNamed, truckKey))
-	f.requireExactCounts(tagLease, tagSession, tagNamed)
-	f.evaluator.getWallTime = func() time.Time { return wallEpoch }
-	f.requireNamedCode(protocol.CodeRequestIDExpired, truckKey, names[1])
+	f.requireExactCounts(tagLease, tagSession)
 }
 
 func TestGrowthRefusalLeavesDeletesRetriesAndTheRequestID(t *testing.T) {

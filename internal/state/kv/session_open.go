@@ -3,7 +3,6 @@ package kv
 import (
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -53,7 +52,7 @@ func (e *Evaluator) loadOrOpenSession(write *Write) (*session, error) {
 func (e *Evaluator) isNewSession(id protocol.RequestID) (bool, error) {
 	skew := e.getWallTime().Sub(time.UnixMilli(int64(id.SessionTime))).Abs()
 	isOfClient := id.Session&protocol.LeaderSessionBit == 0 && !id.IsOrdered
-	if !isOfClient || skew > maxOpeningSkew || e.ClusterVersion() < version.V2 {
+	if !isOfClient || skew > maxOpeningSkew {
 		return false, nil
 	}
 	horizon, err := readSystemNumber(e.overlay, tagOpeningHorizon)

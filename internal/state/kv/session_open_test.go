@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -41,5 +40,4 @@ func TestWriteDoesNotOpenASessionThatCouldBeMistaken(t *testing.T) {
 	f.requireRefusal(protocol.CodeRequestIDExpired, makeOpeningPut(5, now.Add(time.Hour)))
 	f.requireRefusal(protocol.CodeRequestIDExpired, makeOpeningPut(5, now.Add(-time.Hour)))
 	f.requireRefusal(protocol.CodeRequestIDExpired, makeOpeningPut(5|protocol.LeaderSessionBit, now))
-	newFixtureAtVersion(t, version.V1).requireRefusal(protocol.CodeRequestIDExpired, makeOpeningPut(5, now))
 }

@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -74,8 +73,8 @@ func TestOverlayMatchesImmediateApplication(t *testing.T) {
 				errorCount++
 				continue
 			}
-			require.Equal(t, protocol.AppendResponse(nil, version.Current, expected),
-				protocol.AppendResponse(nil, version.Current, actual), "seed %d", seed)
+			require.Equal(t, protocol.AppendResponse(nil, expected),
+				protocol.AppendResponse(nil, actual), "seed %d", seed)
 			if random.IntN(3) == 0 {
 				lazy.finishBatch()
 			}

@@ -1,7 +1,6 @@
 package kv
 
 import (
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -30,7 +29,7 @@ func listVoterLinks(source view) (links []voterchain.Link, err error) {
 // link of the change before, so whoever holds this entry can prove its list, even after the signers are gone.
 func (e *Evaluator) logVoterChange(next *membership.List) error {
 	previousVoters, nextVoters := voterchain.NewVoterList(e.members), voterchain.NewVoterList(next)
-	if previousVoters.Keys.Equal(nextVoters.Keys) || e.ClusterVersion() < version.V2 {
+	if previousVoters.Keys.Equal(nextVoters.Keys) {
 		return nil
 	}
 	links, err := listVoterLinks(e.overlay)

@@ -145,10 +145,6 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 		if protocol.GetCode(err) == protocol.CodeUnknownOutcome {
 			a.state = keyUnknown
 		}
-		if protocol.GetCode(err) == protocol.CodeUnsupported && a.KnownIndex != 0 { // at cluster version 1
-			a.KnownIndex = 0
-			continue
-		}
 		if protocol.GetCode(err) == protocol.CodePermissionDenied && a.readsPlainHolder {
 			a.readsPlainHolder = false
 			continue

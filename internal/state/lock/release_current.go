@@ -41,18 +41,6 @@ func ReleaseCurrent(
 			conditions = []protocol.Compare{hasToken, newBoundCompare(key, response.LogIndex)}
 		}
 		response, isDone, err := releaseUnchanged(ctx, backend, conditions, release, requestID)
-		if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 has no bound or conditional request
-			if requestID != "" {
-				id := protocol.RequestID{Name: requestID}
-				return backend.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, ID: id, Txn: release})
-			}
-			// The token alone, which a resume keeps, is only for a key whose puts have defeated the mod index twice.
-			conditions = []protocol.Compare{isUnchanged}
-			if token != 0 {
-				conditions[0] = hasToken
-			}
-			response, isDone, err = releaseUnchanged(ctx, backend, conditions, release, "")
-		}
 		if err != nil || isDone {
 			return response, err
 		}

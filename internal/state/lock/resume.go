@@ -69,10 +69,6 @@ func (a *attempt) checkReplay(ctx context.Context) error {
 		return nil
 	}
 	first, err := a.executeConditional(ctx, newHeldCompare(&protocol.Lock{Key: a.key}))
-	if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 cannot store a grant
-		a.RequestID = ""
-		return nil
-	}
 	if first != nil {
 		return replayError{grant: *first}
 	}
@@ -124,10 +120,6 @@ func (a *attempt) withdrawSharedKey() (isGone bool) {
 		Else:     []protocol.Operation{readKey},
 	}
 	response, err := a.executeWithRetries(txn)
-	if protocol.GetCode(err) == protocol.CodeUnsupported { // cluster version 1 records no adoption
-		txn.Compares = txn.Compares[:1]
-		response, err = a.executeWithRetries(txn)
-	}
 	if err != nil {
 		return false
 	}

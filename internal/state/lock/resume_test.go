@@ -107,7 +107,7 @@ func TestDelayedJoinOfAStoppedNodeDoesNotTakeAReleasedLock(t *testing.T) {
 }
 
 func TestLiveCallJoinsThroughANodeThatLags(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+	for _, clusterVersion := range []version.Protocol{version.V2, version.Current} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBackend(t, clusterVersion)
 			request := lock.Request{Name: name, Lease: 1, KnownIndex: b.replica.Position().LogIndex}
@@ -219,7 +219,7 @@ func TestDuplicateDoesNotTakeAReleasedLock(t *testing.T) {
 }
 
 func TestRequestIDOfAFailedAttemptWaitsAgain(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+	for _, clusterVersion := range []version.Protocol{version.V2, version.Current} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBackend(t, clusterVersion)
 			holder, failed := startAttempt(t, b, 2), startNamedAttempt(t, b, 1)
@@ -267,24 +267,8 @@ func TestDelayedReleaseKeepsALaterHold(t *testing.T) {
 	}
 }
 
-func TestDelayedReleaseKeepsAResumedHoldAtVersion1(t *testing.T) {
-	for delayedNumber := 1; delayedNumber <= 3; delayedNumber++ {
-		synctest.Test(t, func(t *testing.T) {
-			b := newBackend(t, version.V1)
-			key, delaying := startAttempt(t, b, 1).lock.Key, b.delayRequest(delayedNumber)
-			ctx, cancel := context.WithCancel(t.Context())
-			go func() { _, _ = lock.ReleaseCurrent(ctx, delaying, key, lock.NewDeleteTxn(key), "") }()
-			synctest.Wait()
-			cancel()
-			later := startAttempt(t, b, 1)
-			delaying.endDelay()
-			require.True(t, b.release(later.lock))
-		})
-	}
-}
-
 func TestReleaseEndsWhileItsKeyIsPutInEveryRoundTrip(t *testing.T) {
-	for clusterVersion, maxRequestCount := range map[version.Protocol]int{version.V1: 8, version.Current: 2} {
+	for clusterVersion, maxRequestCount := range map[version.Protocol]int{version.V2: 2, version.Current: 2} {
 		for _, requestID := range []string{"", "unlock"} {
 			synctest.Test(t, func(t *testing.T) {
 				b := newBackend(t, clusterVersion)
@@ -303,7 +287,7 @@ func TestReleaseEndsWhileItsKeyIsPutInEveryRoundTrip(t *testing.T) {
 }
 
 func TestLiveReleaseOutlastsAPutAndReplaysItsRequestID(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
+	for _, clusterVersion := range []version.Protocol{version.V2, version.Current} {
 		synctest.Test(t, func(t *testing.T) {
 			b := newBackend(t, clusterVersion)
 			held, delaying := startAttempt(t, b, 1).lock, b.delayRequest(2)

@@ -9,10 +9,3 @@ func DecodeStagedPosition(encodedCursor []byte) (Position, error) {
 	}
 	return receiver.progress.state.Position, nil
 }
-
-// ClearHeldValues returns an Import.Cursor for which an export omits no value.
-func ClearHeldValues(encodedCursor []byte) ([]byte, error) {
-	receiver, err := decodeCursor(encodedCursor)
-	receiver.logIndex = 0
-	return receiver.encode(), err
-}

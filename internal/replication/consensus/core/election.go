@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 )
 
 const (
@@ -203,11 +202,6 @@ func (m *Machine) handleVoteRequest(request *Message) {
 
 func (m *Machine) preparePreVote(request *Message) {
 	e, r := &m.election, m.replica
-	if r.applied.ClusterVersion < version.V2 && request.Term > r.state.Term+1 {
-		// Voters of version 1 recover on the assumption that a pre-vote for term T syncs term T-1.
-		r.raft.raiseTerm(request.From, request.Term-1)
-		m.processReady()
-	}
 	candidateLast, ownLast := request.getEntryID(), r.tail.getLast()
 	if request.Term <= r.state.Term || ownLast.isAfter(candidateLast) {
 		return
@@ -237,8 +231,7 @@ func (m *Machine) handleVoteResponse(sender *peer, bootID identity.BootID, respo
 		m.step(response)
 		return
 	}
-	// Voters of version 1 do not echo the sequence.
-	isEchoed := response.Sequence == m.processID || response.Sequence == 0 && r.applied.ClusterVersion < version.V2
+	isEchoed := response.Sequence == m.processID
 	if response.Kind == KindVoteResponse && !isEchoed || response.Kind == KindPreVoteResponse && m.election.hasYielded {
 		return
 	}

@@ -4,7 +4,6 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 )
 
 // report is a peer's answer to a poll. No rule of safety depends on one: reports
@@ -61,11 +60,9 @@ func (m *Machine) buildReport() *Message {
 		message.Term, last = m.copy.getTerm(), m.copy.getLast()
 	}
 	message.LogTerm, message.Index = last.Term, last.Index
-	// A voter of version 1 would wait for the vote of a healthy one in a joint recovery.
-	refusesJointRecovery := applied.ClusterVersion < version.V2 && !m.isLeader()
 	message.Flags = selectFlag(FlagIsLeader, m.isLeader()) |
 		selectFlag(FlagHasLeader, m.hasLiveLeader()) |
-		selectFlag(FlagUnhealthy, !m.isHealthy() || refusesJointRecovery) |
+		selectFlag(FlagUnhealthy, !m.isHealthy()) |
 		selectFlag(FlagCopying, m.mode == modeCopy) |
 		selectFlag(FlagForced, m.isForced || m.isStartingForcedTerm())
 	return message

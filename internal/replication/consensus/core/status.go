@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -160,7 +159,7 @@ func (m *Machine) findProblem() string {
 	case reachable.hasVerifiedMajority() || reachable.byTrust[TrustVerified] == reachableCount:
 		return ""
 	case reachable.isQuorum(m.isRecoveryForced()):
-		return m.describeMixedVersions()
+		return ""
 	case reachable.byTrust[TrustFounding] == reachableCount:
 		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
 			"and all are required", reachableCount, reachable.voterCount)
@@ -175,15 +174,6 @@ func (m *Machine) describeMissingList() string {
 	}
 	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
 		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
-}
-
-func (m *Machine) describeMixedVersions() string {
-	hasWaited := m.now-max(m.election.lastLeaderTick, 0) > problemTicks+2*RecoveryWaitTicks
-	if m.getApplied().ClusterVersion >= version.V2 || !hasWaited {
-		return ""
-	}
-	return "too few voters are verified, and voters of the previous release cannot recover " +
-		"together with newer ones: upgrade the remaining voters"
 }
 
 func (m *Machine) describeMissingDisks(reachable tally, reachableCount int) string {
