@@ -100,6 +100,7 @@ func newLogFollowCommand() *cobra.Command {
 		Args:    requireArguments("[PREFIX]"),
 	}
 	events, kinds := addEventFlags(command, "the next one"), addKindFlag(command)
+	addProgressFlag(command, events)
 	addMembersFlag(command, events, kinds)
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		return events.follow(ctx, in, getOptionalPrefix(arguments), kinds.getOption())

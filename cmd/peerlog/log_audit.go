@@ -2,8 +2,6 @@ package main
 
 import (
 	"cmp"
-	"fmt"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -13,25 +11,6 @@ import (
 
 // timeLayout is RFC 3339 with milliseconds, so that the times of a column have one width.
 const timeLayout = "2006-01-02T15:04:05.000Z07:00"
-
-// sinceFlag is a time, given as such or as a duration before now.
-type sinceFlag struct{ time.Time }
-
-func (f *sinceFlag) String() string { return "" }
-func (f *sinceFlag) Type() string   { return "time" }
-
-// Set needs a time zone, because the machines of a fleet differ in theirs.
-func (f *sinceFlag) Set(text string) error {
-	if age, err := time.ParseDuration(text); err == nil && age >= 0 {
-		f.Time = time.Now().Add(-age)
-		return nil
-	}
-	if err := f.UnmarshalText([]byte(text)); err != nil {
-		return fmt.Errorf("expected a duration such as 10m or 48h, or a time with its zone such as %s",
-			time.Now().UTC().Format(time.RFC3339))
-	}
-	return nil
-}
 
 func addMembersFlag(command *cobra.Command, events *eventFlags, kinds *kindFlag) {
 	command.Flags().BoolVar(&events.isForMembers, "members", false,

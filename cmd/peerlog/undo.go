@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -24,6 +23,8 @@ type undoOptions struct {
 	selection              undo.Selection
 	backupPath             string
 	isDryRun, skipsChanged bool
+	// isSingleKey means that the command names one key, which it then reverts even if it is a consumer's cursor.
+	isSingleKey bool
 }
 
 func newUndoCommand() *cobra.Command {
@@ -59,10 +60,16 @@ Nothing is written if such a value is missing, or if a later write has changed o
 		if in.hasFlag("index") {
 			selection.FirstIndex, selection.LastIndex = options.index, options.index
 		}
-		selection.Since = options.since.Time
+		options.isSingleKey = keyFlags.isSingleKey()
 		hasNoStart := selection.FirstIndex == 0 && !in.hasFlag("since")
 		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
 			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
+		}
+		if in.hasFlag("since") {
+			if selection.Now, err = getLeaderTime(ctx, in); err != nil && options.since.isAge {
+				return &exitError{exitNotApplied, fmt.Errorf("%w; pass a time with its zone, or --from-index", err)}
+			}
+			selection.Since = options.since.getTime(selection.Now)
 		}
 		if selection.ReadablePrefixes, err = getReadablePrefixes(ctx, in); err != nil {
 			return &exitError{exitNotApplied, err}
@@ -91,9 +98,6 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		return &exitError{exitNotApplied, err}
 	}
 	plan, err := undo.NewPlan(ctx, in.client, options.selection)
-	if err == nil && plan.IsClaimSearchPartial && in.config.NodeOnly {
-		err = errors.New("the log of that node is incomplete, so it may lack the claim of a job; omit --node and node_only")
-	}
 	if err == nil && options.backupPath != "" && plan.CountUnresolved() > 0 {
 		err = resolveFromBackup(ctx, in, plan, options.backupPath)
 	}
@@ -104,6 +108,9 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		return &exitError{exitNotApplied, err}
 	}
 	steps := plan.ListSteps()
+	for _, step := range steps {
+		step.IsCursor = step.IsCursor && !options.isSingleKey
+	}
 	if options.isDryRun {
 		for _, step := range steps {
 			action := describeUndoStep(step)
@@ -111,9 +118,16 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		}
 	}
 	keyCount := len(steps)
+	steps = slices.DeleteFunc(steps, func(step *undo.Step) bool {
+		if step.IsCursor && !options.isDryRun {
+			fmt.Fprintf(in.command.ErrOrStderr(), "peerlog: key %q is a consumer's cursor, and stays; "+
+				"to repeat its events, undo that key alone\n", step.Key)
+		}
+		return step.IsCursor
+	})
 	if options.skipsChanged {
 		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool {
-			return step.IsChangedLater || step.IsLeaseBound || step.IsClaimUnknown()
+			return step.IsChangedLater || step.IsLeaseBound || step.ClaimProblem != undo.NoClaimProblem
 		})
 	}
 	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
@@ -129,26 +143,23 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		return &exitError{code, fmt.Errorf("%w\n%d of %d keys are reverted. To continue, pass --from-index %d "+
 			"--through-index %d --skip-changed", err, appliedCount, len(steps), plan.FirstIndex, plan.LastIndex)}
 	}
-	if err := plan.RecheckCompactedClaims(ctx, in.client, steps); err != nil {
-		return &exitError{exitUnknownOutcome, fmt.Errorf(
-			"%d keys are reverted, but a deleted one may be a job that you must put again: %w", appliedCount, err)}
-	}
 	skippedCount := keyCount - appliedCount
-	revertedCount := len(slices.DeleteFunc(steps, (*undo.Step).IsSpeculative))
-	in.printResult(map[string]int{"reverted": revertedCount, "skipped": skippedCount},
-		"reverted %d, skipped %d", revertedCount, skippedCount)
+	in.printResult(map[string]int{"reverted": appliedCount, "skipped": skippedCount},
+		"reverted %d, skipped %d", appliedCount, skippedCount)
 	return nil
 }
 
 func describeUndoStep(step *undo.Step) string {
 	switch {
+	case step.IsCursor:
+		return "cursor"
 	case step.IsChangedLater:
 		return "changed-later"
 	case step.IsUnresolved:
 		return "value-missing"
 	case step.IsLeaseBound:
 		return "lease-bound"
-	case step.IsClaimUnknown():
+	case step.ClaimProblem != undo.NoClaimProblem:
 		return "claim-unknown"
 	case step.HasLostLease:
 		return "lease-ended"
@@ -167,7 +178,7 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 				"all such keys, and --skip-changed reverts the others", step.Key)}
 		case step.IsLeaseBound:
 			return &exitError{exitNotApplied, newLeaseBoundError(step)}
-		case step.IsClaimUnknown():
+		case step.ClaimProblem != undo.NoClaimProblem:
 			return &exitError{exitNotApplied, newUnknownClaimError(step)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
@@ -190,28 +201,20 @@ func newLeaseBoundError(step *undo.Step) error {
 
 func newUnknownClaimError(step *undo.Step) error {
 	const advice = "--dry-run lists all such keys, and --skip-changed reverts the others"
-	if step.SelectedClaimIndex != 0 {
-		return fmt.Errorf("log index %d seems to have claimed a selected put of key %q, which may return as a job; "+
-			"delete that claim, or run undo after it has ended; %s", step.SelectedClaimIndex, step.Key, advice)
-	}
-	if step.HiddenClaimIndex != 0 {
-		return fmt.Errorf("log index %d may have claimed key %q as a job, outside your read prefixes; "+
-			"run undo as a member that may read every key, or use del if the key is no job; %s",
-			step.HiddenClaimIndex, step.Key, advice)
-	}
-	if step.MayHaveDroppedJob {
-		return fmt.Errorf("key %q may be a job whose claim has left the log, and has ended since; put the job again, "+
-			"or use del if the key is no job; a member that may read every key, through a node that reports writers, "+
-			"is refused less often; %s", step.Key, advice)
-	}
-	if step.ReplacingClaimIndex != 0 {
+	switch step.ClaimProblem {
+	case undo.ClaimHoldsSelectedPut:
+		return fmt.Errorf("log index %d has claimed a selected put of key %q, which may return as a job; "+
+			"delete that claim, or run undo after it has ended; %s", step.ClaimIndex, step.Key, advice)
+	case undo.ClaimReplacedLiveClaim:
 		return fmt.Errorf("log index %d has claimed a selected put of key %q, so the job of an earlier claim cannot return; "+
-			"run undo after the earlier claim has ended, or use del if there is none; %s",
-			step.ReplacingClaimIndex, step.Key, advice)
+			"run undo after the earlier claim has ended; %s", step.ClaimIndex, step.Key, advice)
+	case undo.ClaimNotFound:
+		return fmt.Errorf("key %q is a job whose claim has left the log or is outside your read prefixes; run undo as a "+
+			"member that may read every key, put the job again, or use del if it is complete; %s", step.Key, advice)
+	default:
+		return fmt.Errorf("key %q may be a claimed job, because log index %d comes from a node below protocol version 3; "+
+			"put the job again, or use del if the key is no job; %s", step.Key, step.ClaimIndex, advice)
 	}
-	return fmt.Errorf("key %q seems to have an ended claim, but its job may have been cancelled or is older "+
-		"than the log, or the node reports no writers; delete the key, or put the value that log index %d claimed; %s",
-		step.Key, step.AmbiguousClaimIndex, advice)
 }
 
 // resolveFromBackup unpacks the backup beside its file, where there is more likely room for it than in /tmp.

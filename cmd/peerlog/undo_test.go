@@ -128,13 +128,7 @@ func TestUndoNeedsABackupForAValueOlderThanTheLog(t *testing.T) {
 	c.requireFailure(exitNotApplied, `the earlier value of key "job/1" is older than the log`, undo...)
 	c.requireOutput("reverted 1, skipped 0\n", append(undo, "--backup", path)...)
 	creation := commitOperations(t, opened, client.OpPut("job/2", nil))
-	c.requireFailure(exitNotApplied, "omit --node", "undo", "job/2", "--index", creation, "--node", "voter-1")
-	pinned := c.newCommand(t.Context(), "undo", "job/2", "--index", creation)
-	pinned.Env, pinned.Stderr = append(pinned.Env, "PEERLOG_NODE=voter-1", "PEERLOG_NODE_ONLY=true"), nil
-	output, err := pinned.CombinedOutput()
-	require.EqualError(t, err, fmt.Sprint("exit status ", exitNotApplied))
-	require.Contains(t, string(output), "omit --node and node_only")
-	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/2", "--index", creation) // searches for a claim
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/2", "--index", creation, "--node", "voter-1")
 	require.Equal(t, expected, listValues(t, opened))
 }
 
@@ -242,9 +236,9 @@ func TestUndoRefusesAKeyWhoseClaimMayBeUnreadable(t *testing.T) {
 	require.Equal(t, queuedJob, listValues(t, opened))
 
 	commitOperations(t, opened, client.OpPut("job/2", nil))
-	c.run(0, "del", producer, "job/2") // looks like a claim under a read grant that was removed since
+	c.run(0, "del", producer, "job/2")
 	mistake = commitOperations(t, opened, client.OpPut("job/2", nil))
-	c.requireFailure(exitNotApplied, "outside your read prefixes", "undo", producer, "job/2", "--index", mistake)
+	c.requireOutput("reverted 1, skipped 0\n", "undo", producer, "job/2", "--index", mistake)
 }
 
 func TestUndoRevivesNoCancelledJob(t *testing.T) {
@@ -257,11 +251,11 @@ func TestUndoRevivesNoCancelledJob(t *testing.T) {
 		if isClaimLive {
 			c.requireOutput("reverted 1, skipped 0\n", undo...)
 			require.NoError(t, claim.GetLease().Revoke(t.Context()))
-			require.Empty(t, listValues(t, opened))
 		} else {
 			require.NoError(t, claim.GetLease().Revoke(t.Context()))
-			c.requireFailure(exitNotApplied, "may have been cancelled", undo...)
+			c.requireOutput("reverted 1, skipped 0\n", undo...)
 		}
+		require.Empty(t, listValues(t, opened))
 	}
 }
 
@@ -292,21 +286,6 @@ func TestUndoFailsIfAClaimEndsAfterThePlan(t *testing.T) {
 	require.ErrorIs(t, err, client.ErrCompareFailed)
 }
 
-func TestJobReturnsAfterAnUndoThatMissesItsLiveClaim(t *testing.T) {
-	_, opened := startWithShortHistory(t)
-	claim := claimJob(t, opened)
-	mistake, err := opened.Put(t.Context(), claim.JobKey, []byte("wrong"))
-	require.NoError(t, err)
-	// With no ReadablePrefixes the claim is missed, like one that has left the log.
-	selection := undo.Selection{Keys: client.Key(claim.JobKey), FirstIndex: mistake}
-	plan, err := undo.NewPlan(t.Context(), opened, selection)
-	require.NoError(t, err)
-	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
-	require.NoError(t, err)
-	require.NoError(t, claim.GetLease().Revoke(t.Context()))
-	require.Equal(t, queuedJob, listValues(t, opened))
-}
-
 func TestUndoFailsOnALeafThatMayLackAClaim(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1})
 	c.run(0, "put", "truck/1/job/1", "work")
@@ -324,35 +303,27 @@ func TestUndoFailsOnALeafThatMayLackAClaim(t *testing.T) {
 
 func TestUndoTakesNoOtherTransactionForAClaim(t *testing.T) {
 	c, opened := startWithShortHistory(t)
-	for _, isDeleteFirst := range []bool{true, false} {
+	for _, shape := range []string{"other value", "put first", "that of a claim"} {
 		commitOperations(t, opened, client.OpPut("job/1", []byte("work")))
 		// The revocation of a lease with a claim has the same writer as an expiry.
 		commitOperations(t, opened, client.OpPut("queue/1", nil))
 		claim, err := opened.Claim(t.Context(), "queue/", "running/", time.Hour)
 		require.NoError(t, err)
 		deletion := client.OpDelete("job/1")
-		if isDeleteFirst {
+		move := client.OpPut("owner/1", []byte("work")).WithLease(claim.Lease)
+		switch shape {
+		case "other value":
 			commitOperations(t, opened, deletion, client.OpPut("owner/1", []byte("truck-7")).WithLease(claim.Lease))
-		} else {
-			commitOperations(t, opened, client.OpPut("owner/1", []byte("work")).WithLease(claim.Lease), deletion)
+		case "put first":
+			commitOperations(t, opened, move, deletion)
+		default:
+			commitOperations(t, opened, deletion, move)
 		}
 		mistake := commitOperations(t, opened, client.OpPut("job/1", []byte("wrong")))
 		require.NoError(t, claim.GetLease().Revoke(t.Context()))
 		c.requireOutput("reverted 1, skipped 0\n", "undo", "job/1", "--index", mistake)
 		require.Empty(t, listValues(t, opened))
 	}
-}
-
-func TestUndoFindsAClaimBeforeManyDeletes(t *testing.T) {
-	c, opened := startWithShortHistory(t)
-	claim := claimJob(t, opened)
-	for range 10 {
-		commitOperations(t, opened, client.OpPut(claim.JobKey, nil))
-		commitOperations(t, opened, client.OpDelete(claim.JobKey))
-	}
-	putIndex := commitOperations(t, opened, client.OpPut(claim.JobKey, nil))
-	require.NoError(t, claim.GetLease().Revoke(t.Context()))
-	c.requireFailure(exitNotApplied, "may have been cancelled", "undo", claim.JobKey, "--index", putIndex)
 }
 
 func TestUndoRefusesAPutThatALiveClaimHolds(t *testing.T) {
@@ -393,14 +364,14 @@ func TestUndoLosesNoJobWhoseClaimHasLeftTheLog(t *testing.T) {
 	require.NoError(t, recentClaim.GetLease().Revoke(t.Context()))
 	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/4", "--index", mistake)
 
-	// No expiry can follow the latest write, so its undo needs no grant for every key.
+	// A put that has superseded no job needs no grant for every key.
 	latestIndex, err := opened.Put(t.Context(), "job/5", nil)
 	require.NoError(t, err)
 	c.requireOutput("reverted 1, skipped 0\n", "undo", "job/5", "--index", fmt.Sprint(latestIndex), producer)
 
 	mistake = commitOperations(t, opened, client.OpPut(liveClaim.JobKey, nil))
 	commitOperations(t, opened, client.OpDelete(liveClaim.JobKey), client.OpDelete(recentClaim.JobKey))
-	c.requireOutput("reverted 0, skipped 0\n", "undo", liveClaim.JobKey, "--from-index", mistake)
+	c.requireOutput("reverted 1, skipped 0\n", "undo", liveClaim.JobKey, "--from-index", mistake)
 	require.NoError(t, liveClaim.GetLease().Revoke(t.Context()))
 	require.Equal(t, queuedJob, listValues(t, opened))
 
@@ -410,7 +381,8 @@ func TestUndoLosesNoJobWhoseClaimHasLeftTheLog(t *testing.T) {
 	plan, err := undo.NewPlan(t.Context(), opened, selection)
 	require.NoError(t, err)
 	require.NoError(t, endedClaim.GetLease().Revoke(t.Context()))
-	require.ErrorContains(t, plan.RecheckCompactedClaims(t.Context(), opened, plan.ListSteps()), "may have ended a claim")
+	_, err = undo.Apply(t.Context(), opened, plan.ListSteps())
+	require.ErrorIs(t, err, client.ErrCompareFailed)
 	arguments := []string{"undo", "job/2", "--index", fmt.Sprint(putIndex)}
 	c.requireFailure(exitNotApplied, "whose claim has left the log", arguments...)
 	c.requireFailure(exitNotApplied, "whose claim has left the log", append(arguments, producer)...)
@@ -485,4 +457,43 @@ func TestUndoSplitsAWriteAboveALowRequestLimit(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, keyCount+smallKeyCount, count)
 	require.Less(t, logIndex-deletion.LogIndex, uint64(20), "the writes must grow again for the small keys")
+}
+
+func TestUndoRewindsAConsumerOnlyByItsName(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	firstIndex := commitOperations(t, opened, client.OpAppend("done/1", []byte("delivery")))
+	billDeliveries := func() (invoiceCount int) {
+		endIndex, err := opened.GetLogIndex(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, opened.ConsumeLog(t.Context(), "cursor", client.Prefix("done/"),
+			func(client.Event) ([]client.Op, error) {
+				invoiceCount++
+				return []client.Op{client.OpAppend("invoice", nil), client.OpPut("job/total", []byte("1"))}, nil
+			}, client.ThroughIndex(endIndex)))
+		return invoiceCount
+	}
+	require.Equal(t, 1, billDeliveries())
+
+	arguments := []string{"undo", "--prefix", "", "--from-index", firstIndex}
+	c.requireOutput("cursor\tcursor\ndelete\tjob/total\ndelete\tother\n", append(arguments, "--dry-run")...)
+	stdout, stderr := c.run(0, arguments...)
+	require.Equal(t, "reverted 2, skipped 1\n", stdout)
+	require.Contains(t, stderr, `key "cursor" is a consumer's cursor`)
+	require.Zero(t, billDeliveries())
+
+	c.requireOutput("reverted 1, skipped 0\n", "undo", "cursor", "--from-index", firstIndex)
+	require.Equal(t, 1, billDeliveries())
+}
+
+func TestUndoSeesThePurposesOfALeafsKeys(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1})
+	c.run(0, "wait", "leaf-1")
+	c.run(0, "put", "truck/1/route", "old")
+	c.run(0, "del", "truck/1/route") // without its purpose, this could be a claim
+	var wrong struct {
+		LogIndex uint64 `json:"log_index"`
+	}
+	c.runJSON(0, &wrong, "put", "truck/1/route", "wrong")
+	c.requireOutput("reverted 1, skipped 0\n",
+		"undo", "truck/1/route", "--index", fmt.Sprint(wrong.LogIndex), "--node", "leaf-1")
 }

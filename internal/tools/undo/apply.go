@@ -36,11 +36,6 @@ func Apply(ctx context.Context, c *client.Client, steps []*Step) (appliedCount i
 			return appliedCount, fmt.Errorf("%w: a key from %q to %q, or its claim, has just been changed",
 				client.ErrCompareFailed, steps[appliedCount].Key, steps[appliedCount+len(txn.Then)-1].Key)
 		}
-		for _, step := range steps[appliedCount:][:len(txn.Then)] {
-			if step.modIndex != 0 {
-				step.revertIndex = result.LogIndex
-			}
-		}
 		appliedCount += len(txn.Then)
 		maxStepCount = min(2*maxStepCount, maxStepsPerWrite) // the next values may be smaller
 	}
@@ -69,7 +64,7 @@ func newTxn(steps []*Step) (txn client.Txn) {
 		txn.If = append(txn.If, compares...)
 		txn.Then = append(txn.Then, operation)
 	}
-	// The marker tells the leader that the reverted puts cancel no claimed job, also one that was not found.
+	// The marker tells the leader that the reverted puts cancel no claimed job.
 	txn.If = append(txn.If, client.Version(steps[0].Key).Less(protocol.EncodeUndoBound(steps[0].selectionIndex)))
 	return txn
 }

@@ -19,6 +19,8 @@ type Selection struct {
 	// The changes start at FirstIndex, or else at Since. They end with LastIndex, or if that is 0 with the newest.
 	FirstIndex, LastIndex uint64
 	Since                 time.Time
+	// Now, if set, is the leader's time, after which no change that Since selects can have happened.
+	Now time.Time
 	// ReadablePrefixes are the caller's read grants, within which the claims of the selected keys are searched.
 	ReadablePrefixes []string
 }
@@ -37,24 +39,15 @@ type Step struct {
 	// IsLeaseBound means that the step would recreate, delete or replace a key of a lease. That may be a lock or a claim,
 	// which a put cannot restore and a delete destroys: the create index is its token, and the claim holds a job.
 	IsLeaseBound bool
-	// HiddenClaimIndex, unless 0, is an earlier delete of the key that may be a claim outside ReadablePrefixes.
-	HiddenClaimIndex uint64
-	// AmbiguousClaimIndex, unless 0, is an ended claim whose job may have been cancelled before the selection,
-	// or whose value cannot be compared with that of the job.
-	AmbiguousClaimIndex uint64
-	// SelectedClaimIndex, unless 0, is a claim of a selected put, whose job can return after the selection.
-	SelectedClaimIndex uint64
-	// ReplacingClaimIndex, unless 0, is an ended claim of a selected put. It has replaced an earlier claim that is live,
-	// or may be, as the key's latest. No write lets the job of that earlier claim return.
-	ReplacingClaimIndex uint64
-	// MayHaveDroppedJob means that a claim of the key may be older than the log, and have ended after the key's creation.
-	MayHaveDroppedJob bool
+	// IsCursor means that a consumer has saved its position in the key. It would repeat its effects from an earlier one.
+	IsCursor bool
+	// ClaimProblem, if set, concerns the write at ClaimIndex.
+	ClaimProblem ClaimProblem
+	ClaimIndex   uint64
 
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
 	wasDeleted     bool
-	// isWriterUnknown means that the first selected change has no writer.
-	isWriterUnknown bool
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
 	wasExpired bool
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
@@ -62,28 +55,23 @@ type Step struct {
 	lease    client.LeaseID
 	// liveClaim is the claim of the job whose key the step deletes. If it ends first, the job does not return.
 	liveClaim *client.KeyValue
-	// mayHaveCompactedClaim means that a live claim may be older than the log. A delete lets its job return again.
-	mayHaveCompactedClaim bool
-	// revertIndex is the log index at which Apply has replaced or deleted the key, or 0.
-	revertIndex uint64
-	// selectedDeletes are the members' deletes of a key that the selection created.
-	selectedDeletes []deletion
+	// firstPurpose and supersededClaimIndex are those of the first selected change.
+	firstPurpose         client.Purpose
+	supersededClaimIndex uint64
+	// lastDequeue is the last selected delete that may be a claim's.
+	lastDequeue *client.Event
 }
 
-// isCreated reports whether the key of step, which may be nil, did not exist before the selection.
-func isCreated(step *Step) bool { return step != nil && step.Earlier == nil && !step.IsUnresolved }
+// isCreated reports whether the key of step did not exist before the selection.
+func isCreated(step *Step) bool { return step.Earlier == nil && !step.IsUnresolved }
 
 // IsNoOp reports whether the key is absent, and stays so because the lease of Earlier has ended.
 func (s *Step) IsNoOp() bool { return s.HasLostLease && s.modIndex == 0 }
 
-// IsClaimUnknown reports whether the log leaves open if the key ends up deleted or with a claimed job.
-func (s *Step) IsClaimUnknown() bool {
-	return s.HiddenClaimIndex != 0 || s.AmbiguousClaimIndex != 0 || s.SelectedClaimIndex != 0 ||
-		s.ReplacingClaimIndex != 0 || s.MayHaveDroppedJob
+func (s *Step) setClaimProblem(problem ClaimProblem, logIndex uint64) {
+	s.ClaimProblem = problem
+	s.ClaimIndex = logIndex
 }
-
-// IsSpeculative reports whether the step deletes an absent key, only in case a claim of it has left the log.
-func (s *Step) IsSpeculative() bool { return s.mayHaveCompactedClaim && s.modIndex == 0 }
 
 // Plan has one step for each key that the selected changes left different, or may have.
 type Plan struct {
@@ -92,14 +80,6 @@ type Plan struct {
 	FirstIndex, LastIndex uint64
 	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until FirstIndex.
 	SearchedIndex uint64
-	// IsClaimSearchPartial means that a claim of a created key may be older than the log that was read.
-	IsClaimSearchPartial bool
-	// claimSearchIndex is the end of the last gap in that search.
-	claimSearchIndex uint64
-	// unknownDeleteIndex is the last delete with no writer that findLastExpiryOfOldKey has read, or 0.
-	unknownDeleteIndex uint64
-	// currentIndex is the end of the log that was read.
-	currentIndex uint64
 }
 
 // NewPlan reads the log, and changes nothing.
@@ -111,26 +91,29 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	if index := max(selection.FirstIndex, selection.LastIndex); index > currentIndex {
 		return nil, fmt.Errorf("%w: %d is above the current index %d", client.ErrFutureIndex, index, currentIndex)
 	}
-	p := &Plan{steps: map[string]*Step{}, currentIndex: currentIndex}
+	p := &Plan{steps: map[string]*Step{}}
 	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
 	if err := p.searchLog(ctx, c, selection.Keys); err != nil {
 		return nil, err
 	}
-	if err := p.findSupersededJobs(ctx, c, selection, currentIndex); err != nil {
-		return nil, err
+	claims := claimResolver{
+		client:       c,
+		selection:    selection,
+		firstIndex:   p.FirstIndex,
+		lastIndex:    p.LastIndex,
+		currentIndex: currentIndex,
 	}
-	for _, step := range p.steps {
-		if err := p.findSelectedClaim(ctx, c, selection, step, currentIndex); err != nil {
-			return nil, err
-		}
+	createdSteps := slices.DeleteFunc(p.ListSteps(), func(step *Step) bool { return !isCreated(step) })
+	if err := claims.resolveSteps(ctx, createdSteps); err != nil {
+		return nil, err
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
 		if step.Earlier != nil {
 			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
 		}
-		mayHaveJob := step.liveClaim != nil || step.IsClaimUnknown() || step.mayHaveCompactedClaim && !step.IsChangedLater
+		mayHaveJob := step.liveClaim != nil || step.ClaimProblem != NoClaimProblem
 		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob // created and deleted again
 	})
 	for _, step := range p.steps {
@@ -150,7 +133,6 @@ func (p *Plan) ListSteps() (steps []*Step) {
 func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Selection, currentIndex uint64) error {
 	startIndex := selection.FirstIndex
 	if startIndex == 0 {
-		// A search by time alone would also omit later changes, if the leader's clock has stepped back.
 		events := c.Watch(ctx, selection.Keys, client.Since(selection.Since), client.ThroughIndex(currentIndex))
 		for event, err := range events {
 			if err != nil {
@@ -165,13 +147,17 @@ func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Sele
 	}
 	p.FirstIndex, p.LastIndex = startIndex, cmp.Or(selection.LastIndex, currentIndex)
 	options := []client.WatchOption{client.FromIndex(startIndex), client.ThroughIndex(currentIndex), client.WithPrevious()}
+	times := timeChecker{since: selection.Since, now: selection.Now}
 	for event, err := range c.Watch(ctx, selection.Keys, options...) {
 		if err != nil {
 			return err
 		}
 		p.addChange(&event)
+		if event.ModIndex <= p.LastIndex {
+			times.addChange(&event)
+		}
 	}
-	return nil
+	return times.check(startIndex)
 }
 
 func (p *Plan) addChange(event *client.Event) {
@@ -190,15 +176,17 @@ func (p *Plan) addChange(event *client.Event) {
 	}
 	if step == nil {
 		step = &Step{Key: event.Key, IsUnresolved: event.IsPreviousUnavailable, firstIndex: event.ModIndex}
-		step.isWriterUnknown = event.Writer == ""
+		step.firstPurpose = event.Purpose
+		step.supersededClaimIndex = event.ClaimIndex
 		if event.Previous != nil {
 			step.Earlier = cloneKeyValue(event.Previous)
 		}
 		p.steps[event.Key] = step
 	}
-	if event.Type == client.EventDelete && event.Writer != client.ClusterWriter && isCreated(step) {
-		step.selectedDeletes = append(step.selectedDeletes, deletion{logIndex: event.ModIndex, writer: event.Writer})
+	if mayBeDequeue(event) {
+		step.lastDequeue = &client.Event{KeyValue: client.KeyValue{ModIndex: event.ModIndex}, Purpose: event.Purpose}
 	}
+	step.IsCursor = step.IsCursor || event.Purpose == client.PurposeCursor
 	step.modIndex, step.lease = 0, 0
 	if event.Type == client.EventPut {
 		step.modIndex, step.lease = event.ModIndex, event.Lease
