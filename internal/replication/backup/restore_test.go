@@ -40,6 +40,7 @@ func commitLockLease(t *testing.T, replica *Replica, lease int64, keyCount int) 
 		put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: key}, Lease: lease}
 		isMissing := protocol.Compare{KeyRange: put.KeyRange, Field: protocol.FieldCreateIndex} // as a lock's join has
 		txn := &protocol.Txn{Compares: []protocol.Compare{isMissing}, Then: []protocol.Operation{put}}
+		txn.Else = []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: put.KeyRange}}
 		requests = append(requests, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
 	}
 	addPut(fmt.Appendf(nil, "dock/%x", lease))
