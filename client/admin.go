@@ -115,6 +115,13 @@ type NodeStatus struct {
 	LogIndex uint64 `json:"log_index"`
 	// Time is the node's wall time, or zero below protocol version 3.
 	Time time.Time `json:"time"`
+	// Disk is how far a voter can trust its disk: "lost", "founding", "unverified" or "verified".
+	// It is empty on other nodes, and below protocol version 3.
+	Disk string `json:"disk"`
+	// AwaitedVoters names the voters that a recovery waits for, once this voter has had no leader for 3 s.
+	AwaitedVoters []string `json:"awaited_voters"`
+	// DeclaredLostVoters names the voters of this voter's declaration; see [Client.DeclareVotersLost].
+	DeclaredLostVoters []string `json:"declared_lost_voters"`
 	// Document is the whole status, as served at /status.
 	Document json.RawMessage `json:"-"`
 }

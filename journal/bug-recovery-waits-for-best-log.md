@@ -8,6 +8,8 @@
 
 **Fix.** A recovery is an ordinary election with a larger quorum, so it has no coordinator. A voter with a better log delays the others by at most 6 s.
 
+Since a recovery [needs every voter](unanimous-recovery.md), a voter with a hung disk holds it up again, but the status names it, and a declaration ends the wait.
+
 **Cost.** None beyond that of [the quorum rule](recovery.md#one-quorum-rule).
 
 **Tests.** `TestRebootedVotersElectLeaderWhenLongestLogHasHungDisk` and `TestRebootedVotersElectLeaderWhenOneIsPartlyCutOff`, which fail with the patch `defer-to-best-log`.

@@ -23,6 +23,11 @@ groups:
         for: 2m
         labels: {severity: warning}
         annotations: {summary: "The leader cannot reach {{ $value }} of the other voters."}
+      - alert: PeerlogRecoveryNeedsOperator
+        expr: max by (job) (peerlog_raft_silent_voters) > 0
+        for: 1h
+        labels: {severity: critical}
+        annotations: {summary: "A voter has been down for an hour, so writes would not resume by themselves after a power loss."}
       - alert: PeerlogFrequentElections
         expr: max by (job) (increase(peerlog_raft_leader_changes_total[15m])) > 3
         for: 15m

@@ -36,6 +36,11 @@ type Status struct {
 	// State is a voter's Raft state, or the feed state of any other node.
 	State    string `json:"state"`
 	IsLeader bool   `json:"is_leader"`
+	// Disk is how far a voter can trust its disk: "lost", "founding", "unverified" or "verified".
+	Disk string `json:"disk,omitempty"`
+	// AwaitedVoters names the voters that a recovery waits for, and DeclaredLostVoters those that it may omit.
+	AwaitedVoters      []string `json:"awaited_voters,omitempty"`
+	DeclaredLostVoters []string `json:"declared_lost_voters,omitempty"`
 	// Leader is the leader's key, on a voter that knows it.
 	Leader string `json:"leader"`
 	// HandoverCause says why the voter named Predecessor has handed over to this leader, if it did so by itself.
@@ -159,6 +164,10 @@ func (i *instance) addConsensusStatus(status *Status) {
 	raft := i.consensus.GetStatus()
 	status.State, status.IsLeader, status.Term, status.Leader = raft.State, raft.IsLeader, raft.Term, formatOptionalKey(raft.Leader)
 	status.HandoverCause, status.Predecessor = raft.HandoverCause.String(), raft.Predecessor
+	status.AwaitedVoters, status.DeclaredLostVoters = raft.AwaitedVoters, raft.DeclaredLostVoters
+	if raft.State != consensus.StateStopped {
+		status.Disk = raft.Trust.String()
+	}
 	for _, peer := range raft.Peers {
 		status.Voters = append(status.Voters, VoterStatus{
 			Key: peer.Key, LagBatches: raft.CommitIndex - min(peer.MatchIndex, raft.CommitIndex), IsActive: peer.IsActive, IsLearner: peer.IsLearner,

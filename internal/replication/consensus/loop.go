@@ -56,6 +56,8 @@ func (l *loop) run() {
 			handleEvent = l.handleTick
 		case request := <-l.handovers:
 			handleEvent = func() { l.startHandover(request) }
+		case request := <-l.declarations:
+			handleEvent = func() { request.result <- l.machine.DeclareLost(request.names) }
 		case loaded := <-l.copied:
 			handleEvent = func() { l.machine.FinishCopy(loaded) }
 		case <-l.ctx.Done():

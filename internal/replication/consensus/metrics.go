@@ -64,6 +64,8 @@ func newMetrics(n *Node) (*metrics, error) {
 			Name: "peerlog_raft_slowness_seconds",
 			Help: "The latency that this voter's disk, processors and paths add to a write while it leads.",
 		}, func() float64 { return n.GetStatus().Slowness.Seconds() }),
+		newGauge("silent_voters", "On the leader, the other voters that a recovery after a power loss would wait for.",
+			countSilentVoters),
 		newGauge("term", "The current Raft term.", func(status Status) uint64 { return status.Term }),
 		newGauge("commit_index", "The highest raft index known to be committed.", func(status Status) uint64 { return status.CommitIndex }),
 	} {
@@ -74,6 +76,17 @@ func newMetrics(n *Node) (*metrics, error) {
 		m.registered = append(m.registered, collector)
 	}
 	return m, nil
+}
+
+// countSilentVoters counts the voters that take no part in Raft, or whose storage is stalled. It is 0 on a follower.
+func countSilentVoters(status Status) (count uint64) {
+	for _, peer := range status.Peers {
+		takesPart := peer.IsActive || peer.IsVerifying
+		if !peer.IsLearner && (!takesPart || peer.IsStalled) {
+			count++
+		}
+	}
+	return count
 }
 
 // unregister lets another Node use the same Registerer.

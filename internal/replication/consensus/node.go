@@ -59,11 +59,12 @@ type Node struct {
 	stopped    chan struct{} // closed once the loop has answered every waiter
 	finished   chan struct{} // closed once every goroutine has returned
 
-	inbox      chan envelope
-	inboxBytes *semaphore.Weighted
-	proposals  *queue[core.Proposal]
-	handovers  chan *handover
-	nextRead   atomic.Pointer[ReadRound] // the round that new reads join, or nil
+	inbox        chan envelope
+	inboxBytes   *semaphore.Weighted
+	proposals    *queue[core.Proposal]
+	handovers    chan *handover
+	declarations chan declarationRequest
+	nextRead     atomic.Pointer[ReadRound] // the round that new reads join, or nil
 
 	// unwrittenBytes is the size of the entries in inbox and in the log writer's queue.
 	unwrittenBytes atomic.Int64
@@ -97,7 +98,7 @@ func Start(config Config) (*Node, error) {
 		stopped: make(chan struct{}), finished: make(chan struct{}), failed: make(chan struct{}),
 		inbox: make(chan envelope, inboxCapacity), inboxBytes: semaphore.NewWeighted(maxInboxBytes),
 		proposals: newQueue[core.Proposal](), handovers: make(chan *handover),
-		leadershipChanged: make(chan struct{}),
+		leadershipChanged: make(chan struct{}), declarations: make(chan declarationRequest),
 	}
 	n.status.Store(&Status{})
 	if n.metrics, err = newMetrics(n); err != nil {

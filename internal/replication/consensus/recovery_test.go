@@ -113,6 +113,17 @@ func TestLostDiskDoesNotCompleteQuorum(t *testing.T) {
 	}
 }
 
+// declareLost sends the declaration to every running voter.
+func (c *testCluster) declareLost(lost ...*testVoter) {
+	var names []string
+	for _, v := range lost {
+		names = append(names, v.name)
+	}
+	for _, v := range c.getRunning() {
+		require.NoError(c.t, v.node.DeclareLost(c.t.Context(), names))
+	}
+}
+
 func TestRecoveryQuorumElectsTheBestLog(t *testing.T) {
 	runDiskLoss(t, false, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
 		for _, v := range c.voters {
@@ -123,9 +134,10 @@ func TestRecoveryQuorumElectsTheBestLog(t *testing.T) {
 		c.waitUntil("the holder has applied its log", func() bool {
 			return holders[1].store.Position().LogIndex == acknowledgedIndex
 		})
-		require.Nil(c.t, findLeader(c.voters))
 		bestLog := readLogIndexes(c.t, holders[1].store)
-		// The others copy that log during the recovery wait (R8), after which any of them may win.
+		c.requireNoLeader(c.voters, 10*time.Second)
+		c.declareLost(holders[0])
+		// The others have copied that log (R8), so any of them may win.
 		require.Equal(c.t, bestLog, readLogIndexes(c.t, c.waitForLeader(c.voters).store))
 		holders[0].start()
 		c.verify()
@@ -169,7 +181,16 @@ func TestPowerLossOnEveryVoter(t *testing.T) {
 		c.requireNoLeader(c.voters, 4*time.Second)
 		require.Contains(c.t, c.voters[0].node.GetStatus().Problem, "recovery requires 5 with data")
 		c.voters[4].start()
-		c.waitForLeader(c.voters)
+		c.requireNoLeader(c.voters, 10*time.Second)
+		lostNames := []string{c.voters[5].name, c.voters[6].name}
+		require.Equal(c.t, lostNames, c.voters[0].node.GetStatus().AwaitedVoters)
+		c.declareLost(c.voters[5:]...)
+		require.Equal(c.t, lostNames, c.voters[0].node.GetStatus().DeclaredLostVoters)
+		leader := c.waitForLeader(c.voters)
+		c.waitUntilReadable(c.voters[:5])
+		time.Sleep(time.Second)
+		require.Empty(c.t, c.voters[0].node.GetStatus().DeclaredLostVoters)
+		require.EqualValues(c.t, 2, countSilentVoters(leader.node.GetStatus()))
 		startVoters(c.voters[5:])
 		c.verify()
 	})

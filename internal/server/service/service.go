@@ -275,6 +275,10 @@ func (s *Service) submitValid(
 		s.startBlocking(ctx, caller, s.limits.adminWaits, done, func(ctx context.Context) (*protocol.Response, error) {
 			return &protocol.Response{LogIndex: s.GetLogIndex()}, s.transferLeadership(ctx, request, access)
 		})
+	case request.Kind == protocol.KindDeclareLost:
+		s.startBlocking(ctx, caller, s.limits.adminWaits, done, func(ctx context.Context) (*protocol.Response, error) {
+			return s.declareLost(ctx, request)
+		})
 	default:
 		s.startRead(ctx, pendingRead{caller: caller, request: request, done: done}, false)
 	}

@@ -167,10 +167,13 @@ func rebootPartlyRepairedVoters(r *Run) {
 	})
 }
 
-// measureRecovery starts voters, and waits for a write while the others are still impaired.
-func measureRecovery(r *Run, voters []*Node) {
+// measureRecovery starts voters, declares the lost ones, and waits for a write while a voter is still impaired.
+func measureRecovery(r *Run, voters []*Node, lost ...*Node) {
 	start := r.Now()
 	r.StartNodes(voters...)
+	if len(lost) > 0 {
+		r.declareLost(voters, lost...)
+	}
 	r.WaitForWrites()
 	r.Measure(Limit{Name: "writes resume without an impaired voter", Max: healedRecovery.Max}, start)
 }
@@ -184,7 +187,7 @@ func hangDiskOfLongestLog(r *Run) {
 		r.StartNodes(leader)
 		r.WaitForStatus(leader, "has opened its storage", func(status node.Status) bool { return status.State != "stopped" })
 		heal := r.SetDiskFaults(faultfs.Faults{StallSyncs: true}, leader)
-		measureRecovery(r, nonLeaders)
+		measureRecovery(r, nonLeaders, leader)
 		heal()
 		r.WaitForCatchUp(r.GetVoters()...)
 	})

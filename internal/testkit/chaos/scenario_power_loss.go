@@ -55,7 +55,8 @@ func runPowerLoss(r *Run) {
 	}
 }
 
-// cyclePower cuts the power of nodes and starts them again. lateVoterCount of them return only after writes have resumed.
+// cyclePower cuts the power of nodes and starts them again. lateVoterCount of them are declared
+// lost, and return only after writes have resumed.
 func cyclePower(r *Run, phase Phase, nodes []*Node, lateVoterCount int) {
 	countDamage := r.watchLog(logDamageFound, nodes...)
 	phase.Name = "cut the power of " + formatNames(nodes)
@@ -65,7 +66,11 @@ func cyclePower(r *Run, phase Phase, nodes []*Node, lateVoterCount int) {
 		r.CutPower(nodes...)
 		healDisks()
 		start := r.Now()
-		r.StartNodes(Exclude(nodes, Shuffle(r, r.GetVoters())[:lateVoterCount]...)...)
+		lateVoters := Shuffle(r, r.GetVoters())[:lateVoterCount]
+		r.StartNodes(Exclude(nodes, lateVoters...)...)
+		if lateVoterCount > 0 {
+			r.declareLost(Exclude(r.GetVoters(), lateVoters...), lateVoters...)
+		}
 		r.WaitForWrites()
 		if phase.AllowsErrors {
 			r.Measure(powerRecovery, start)

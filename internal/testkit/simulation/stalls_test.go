@@ -27,6 +27,11 @@ func TestRebootedVotersElectLeaderWhenLongestLogHasHungDisk(t *testing.T) {
 		time.Sleep(time.Second)
 		defer stallDisks(leader)()
 		restartMachines(exclude(c.listVoters(), leader)...)
+		c.requireRefusal()
+		status, err := c.fetchStatus(t.Context(), exclude(c.listVoters(), leader)[0])
+		require.NoError(t, err)
+		require.Equal(t, listMachineNames(leader), status.AwaitedVoters)
+		require.Equal(t, 6, c.declareLost(leader))
 		c.requirePut("later")
 	})
 }

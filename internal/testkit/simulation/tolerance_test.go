@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -187,7 +188,8 @@ func (c *cluster) checkQuorum(margin int, absent ...*machine) error {
 	return nil
 }
 
-// checkProgressIsPromised returns nil if the voters outside absent must commit a write once they are connected.
+// checkProgressIsPromised returns nil if the voters outside absent must commit a write once they are connected,
+// and absent is declared lost.
 func (c *cluster) checkProgressIsPromised(absent ...*machine) error {
 	return c.checkQuorum(1, absent...)
 }
@@ -322,7 +324,32 @@ func (c *cluster) verifyProgressDuringOutage() {
 		err := c.execute(c.admin, c.newInsert(), time.Second).Err
 		if err == nil {
 			c.counters.add("recoveries during an outage", 1)
+		} else if c.declareLost(current.absent...) > 0 {
+			c.counters.add("declarations", 1)
 		}
 		return err
 	})
+}
+
+// declareLost sends the declaration to each other voter, and returns how many have accepted it.
+// Each gets only the names of the voters that its list has, because a voter change may be in progress.
+func (c *cluster) declareLost(lost ...*machine) (acceptedCount int) {
+	var accepted atomic.Int64
+	var senders sync.WaitGroup
+	for _, m := range exclude(c.listVoters(), lost...) {
+		senders.Go(func() {
+			ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+			defer cancel()
+			var names []string
+			for _, other := range lost {
+				withOther := append(slices.Clone(names), other.member.Name)
+				if c.admin.DeclareVotersLost(ctx, m.member.Key, withOther) == nil {
+					names = withOther
+				}
+			}
+			accepted.Add(int64(min(len(names), 1)))
+		})
+	}
+	senders.Wait()
+	return int(accepted.Load())
 }

@@ -2,11 +2,14 @@ package core
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 // Describe returns the protocol state as one line. It leaves out the timers, the reports,
@@ -19,6 +22,9 @@ func (m *Machine) Describe() string {
 	}
 	if m.isForced {
 		text.WriteString(" forced")
+	}
+	if len(m.declaration.raftIDs) > 0 {
+		fmt.Fprintf(&text, " declared=%v", m.declaration.raftIDs)
 	}
 	if m.mode == modeCopy {
 		fmt.Fprintf(&text, " copying term=%d applied=%d", m.copy.getTerm(), m.copy.applied.Index)
@@ -49,6 +55,20 @@ func (m *Machine) Describe() string {
 		})
 	}
 	return text.String()
+}
+
+// ListOmittedVoters returns the keys of the voters that a quorum at this voter may omit now.
+func (m *Machine) ListOmittedVoters() (keys []identity.Key) {
+	raftIDs := m.listLostVoters()
+	if m.isLeader() {
+		raftIDs = append(raftIDs, m.getAckRule().lostIDs...)
+	}
+	for _, voter := range m.voters {
+		if slices.Contains(raftIDs, voter.id) {
+			keys = append(keys, voter.key)
+		}
+	}
+	return keys
 }
 
 // String returns "index@term".

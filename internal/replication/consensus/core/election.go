@@ -13,8 +13,7 @@ const (
 	// Voters yield fully only during the first contentionTicks without a leader: the best
 	// candidate may be one that can send but not receive.
 	contentionTicks = 3 * ElectionTicks
-	// RecoveryWaitTicks is for how long a recovery quorum waits for absent voters. Each one
-	// that arrives lets it tolerate one more old disk.
+	// RecoveryWaitTicks is for how long a recovery quorum waits for voters that it does not need.
 	RecoveryWaitTicks = 10 * ElectionTicks
 )
 
@@ -253,13 +252,16 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 		return
 	}
 	voter.grant, voter.startBootID = trust, bootID
-	isForced := m.isRecoveryForced()
-	grants := m.tallyVoters(func(voter *peer) Trust { return voter.grant })
-	if !grants.isQuorum(isForced) || !grants.hasVerifiedMajority() && !m.checkRecoveryWait() {
+	rule := m.getElectionRule()
+	grants := rule.tallyVoters(m.voters, func(voter *peer) Trust { return voter.grant })
+	if !rule.accepts(grants) {
+		return
+	}
+	if !grants.hasVerifiedMajority() && !m.checkRecoveryWait(grants) {
 		return
 	}
 	// A small list is its own recovery quorum, so only the operator can tell that its disks have forgotten terms.
-	if (!grants.isQuorum(false) || isForced && m.hasUnverifiedSmallList()) && !m.election.hasSkippedTerms {
+	if (!grants.isQuorum() || rule.isForced && m.hasUnverifiedSmallList()) && !m.election.hasSkippedTerms {
 		m.skipTerms()
 		return
 	}
@@ -269,7 +271,7 @@ func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Mes
 		}
 	}
 	if response.Kind == KindVoteResponse {
-		m.beginTerm(grants, isForced)
+		m.beginTerm(grants, rule)
 	}
 	m.clearGrants()
 }
@@ -281,16 +283,14 @@ func (m *Machine) hasUnverifiedSmallList() bool {
 }
 
 // checkRecoveryWait reports whether a quorum that needs unverified voters has waited long enough.
-// R6 tolerates one old disk without any wait, so each delay here is bounded.
-func (m *Machine) checkRecoveryWait() bool {
+// R6 is safe without any wait, so each delay here is bounded.
+func (m *Machine) checkRecoveryWait(grants tally) bool {
 	e := &m.election
 	if e.recoveryTick == 0 {
 		e.recoveryTick = max(m.now, 1)
 	}
 	waitedTicks := m.now - e.recoveryTick
-	absentCount := m.countOtherVoters(func(p *peer) bool {
-		return p.grant == trustAbsent && (!m.hasReport(p) || p.report.trust != TrustLost)
-	})
+	absentCount := grants.countAwaited() // 0 unless the recovery is forced
 	switch {
 	case m.hasUnlistedSource(), absentCount > 0 && m.now-e.rejectionTick <= RecoveryWaitTicks:
 		// Another voter has a better log, and gets the time to win with it.

@@ -19,7 +19,7 @@ func (m *Machine) isRecoveryForced() bool {
 
 // isStartingForcedTerm reports whether this voter leads with a forced quorum that has not committed anything yet.
 func (m *Machine) isStartingForcedTerm() bool {
-	return m.isLeader() && m.leader.isForced && m.isStartingTerm()
+	return m.isLeader() && m.leader.electionRule.isForced && m.isStartingTerm()
 }
 
 // observeLeader ends the permission once a leader, whose message or report has flags, no longer depends on it.

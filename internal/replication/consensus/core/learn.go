@@ -80,7 +80,8 @@ func (m *Machine) learnCommit() {
 			voter.announced.record(min(announced.entry.Index, limit), trust)
 		}
 	}
-	index := m.findQuorumIndex(func(voter *peer) *position { return &voter.announced }, false)
+	// Only the leader knows which voters its election has omitted as lost.
+	index := quorumRule{}.findQuorumIndex(m.voters, func(voter *peer) *position { return &voter.announced })
 	// The local entry at index may be a leftover of an earlier term.
 	if index > r.state.Commit && r.tail.contains(EntryID{Term: term, Index: index}) {
 		r.raft.commit(r.leader, term, index)

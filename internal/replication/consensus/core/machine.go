@@ -48,7 +48,8 @@ type Machine struct {
 	processID    uint64
 	hasBootEntry bool
 	// isForced is Config.ForceRecovery, until the voter sees a leader that does not depend on it.
-	isForced bool
+	isForced    bool
+	declaration declaration
 
 	// readWaitTicks is the age of the read of the store that holds up proposals.
 	readWaitTicks int64
@@ -109,6 +110,7 @@ func (m *Machine) Tick() {
 	} else {
 		m.tickCopy()
 	}
+	m.tickDeclaration()
 	m.tickPolls()
 	m.tickSource()
 	m.tickVoterChange()

@@ -6,42 +6,87 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestQuorumSizes(t *testing.T) {
-	findSmallest := func(trust Trust, isForced bool) (sizes []int) {
-		for voterCount := 1; voterCount <= 9; voterCount++ {
-			responses := tally{voterCount: voterCount}
-			for !responses.isQuorum(isForced) {
-				responses.byTrust[trust]++
+// listSmallestQuorums returns, for 1 to 9 voters, how many responses of trust rule needs if areOthersLost or not.
+func listSmallestQuorums(rule quorumRule, trust Trust, areOthersLost bool) (sizes []int) {
+	for voterCount := 1; voterCount <= 9; voterCount++ {
+		for responseCount := 0; responseCount <= voterCount; responseCount++ {
+			var responses tally
+			for range responseCount {
+				responses.add(trust, false)
 			}
-			sizes = append(sizes, responses.byTrust[trust])
+			for range voterCount - responseCount {
+				responses.add(trustAbsent, areOthersLost)
+			}
+			if rule.accepts(responses) {
+				sizes = append(sizes, responseCount)
+				break
+			}
 		}
-		return sizes
 	}
-	require.Equal(t, []int{1, 2, 2, 3, 3, 4, 4, 5, 5}, findSmallest(TrustVerified, false))
-	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, findSmallest(TrustUnverified, false))
-	require.Equal(t, []int{1, 2, 2, 3, 3, 4, 4, 5, 5}, findSmallest(TrustUnverified, true))
-	require.Equal(t, []int{1, 2, 3, 4, 5, 6, 7, 8, 9}, findSmallest(TrustFounding, true))
+	return sizes
+}
+
+func TestQuorumSizes(t *testing.T) {
+	majorities, wholeLists := []int{1, 2, 2, 3, 3, 4, 4, 5, 5}, []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
+	forced := quorumRule{isForced: true}
+	require.Equal(t, majorities, listSmallestQuorums(quorumRule{}, TrustVerified, false))
+	require.Equal(t, wholeLists, listSmallestQuorums(quorumRule{}, TrustUnverified, false))
+	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, listSmallestQuorums(quorumRule{}, TrustUnverified, true))
+	require.Equal(t, majorities, listSmallestQuorums(forced, TrustUnverified, false))
+	require.Equal(t, wholeLists, listSmallestQuorums(forced, TrustFounding, true))
+}
+
+// forEachTally calls check with every tally of 1 to 9 voters.
+func forEachTally(check func(responses tally)) {
+	for voterCount := 1; voterCount <= 9; voterCount++ {
+		for verifiedCount := range voterCount + 1 {
+			for unverifiedCount := range voterCount - verifiedCount + 1 {
+				for foundingCount := range voterCount - verifiedCount - unverifiedCount + 1 {
+					for lostCount := range voterCount - verifiedCount - unverifiedCount - foundingCount + 1 {
+						check(tally{
+							voterCount: voterCount, verifiedCount: verifiedCount, unverifiedCount: unverifiedCount,
+							foundingCount: foundingCount, lostCount: lostCount,
+						})
+					}
+				}
+			}
+		}
+	}
 }
 
 func TestLostVotersCompleteNoQuorum(t *testing.T) {
-	for voterCount := 1; voterCount <= 9; voterCount++ {
-		responses := tally{voterCount: voterCount}
-		responses.byTrust[TrustVerified] = voterCount / 2
-		responses.byTrust[TrustLost] = voterCount - voterCount/2
-		require.False(t, responses.isQuorum(true), "%d voters", voterCount)
-	}
+	forEachTally(func(responses tally) {
+		if responses.countResponses() < countMajority(responses.voterCount) {
+			require.False(t, responses.isForcedQuorum(), "%+v", responses)
+		}
+	})
+}
+
+// So a list with voters of both versions keeps the promise of protocol version 2.
+func TestEveryQuorumIsOneOfProtocolVersion2(t *testing.T) {
+	forEachTally(func(responses tally) {
+		majority := responses.voterCount/2 + 1
+		wasQuorum := responses.verifiedCount >= majority || responses.countWithData() > majority ||
+			responses.countResponses() == responses.voterCount
+		require.True(t, wasQuorum || !responses.isQuorum(), "%+v", responses)
+	})
 }
 
 func TestQuorumIndexCountsEachResponseWithItsOwnTrust(t *testing.T) {
-	m := &Machine{voters: []*peer{{}, {}, {}, {}, {}}}
-	find := func() uint64 { return m.findQuorumIndex(func(p *peer) *position { return &p.acks }, false) }
-	for _, voter := range m.voters[:3] {
+	voters := []*peer{{id: 1}, {id: 2}, {id: 3}, {id: 4}, {id: 5}}
+	findIndex := func(lostIDs ...uint64) uint64 {
+		return quorumRule{lostIDs: lostIDs}.findQuorumIndex(voters, func(p *peer) *position { return &p.acks })
+	}
+	for _, voter := range voters[:3] {
 		voter.acks.record(5, TrustVerified)
 		voter.acks.record(9, TrustUnverified)
 	}
-	require.EqualValues(t, 5, find())
-	m.voters[3].acks.record(8, TrustFounding)
-	require.EqualValues(t, 5, find())
-	m.voters[4].acks.record(7, TrustUnverified)
-	require.EqualValues(t, 7, find())
+	require.EqualValues(t, 5, findIndex())
+	voters[3].acks.record(8, TrustFounding)
+	require.EqualValues(t, 5, findIndex(5))
+	voters[3].acks.record(8, TrustUnverified)
+	require.EqualValues(t, 5, findIndex())
+	require.EqualValues(t, 8, findIndex(5))
+	voters[4].acks.record(7, TrustUnverified)
+	require.EqualValues(t, 7, findIndex())
 }

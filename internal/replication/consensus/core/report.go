@@ -6,8 +6,8 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 )
 
-// report is a peer's answer to a poll. No rule of safety depends on one: reports
-// decide when to copy or stop, when a voter change is complete, and what the status says.
+// report is a peer's answer to a poll. Reports decide when to copy or stop, when a voter change is
+// complete, what the status says, and which voters a recovery quorum may omit as lost.
 type report struct {
 	tick           int64
 	trust          Trust
@@ -25,6 +25,9 @@ func (m *Machine) handleReport(sender *peer, message *Message) {
 		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term, lastTerm: message.LogTerm,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
 		conflictCount: sender.report.conflictCount + 1,
+	}
+	if !message.Flags.Has(FlagUnhealthy) {
+		sender.healthyReportTick = m.now
 	}
 	if message.Flags.Has(FlagIsLeader) {
 		m.observeLeader(message.Flags)

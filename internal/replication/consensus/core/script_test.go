@@ -25,6 +25,7 @@ import (
 //	cluster FOUNDERS SPARES [VERSION]  new cluster; nothing runs
 //	found V                            starts the founders, and makes V the leader
 //	start, force V...                  starts a process, with --force-recovery for the latter
+//	declare V...                       tells every other running voter that these are lost
 //	kill, reboot V...                  stops it; a reboot also loses the marker
 //	erase, permit V...                 stops it, and replaces the disk by an empty one or a permit
 //	save, restore, return NAME V...    copies the disk; stops and restores it; the same with its marker
@@ -158,6 +159,8 @@ func (s *script) runCommand(command string, arguments []string) {
 		s.propose(command+" "+arguments[0], "", nil, func(members []membership.Member) []membership.Member {
 			return editMembers(members, command, s.parseVoter(arguments[0]).DescribeMember())
 		})
+	case "declare":
+		s.declareLost(s.parseVoters(arguments))
 	case "status":
 		s.printStatus(s.parseVoters(arguments))
 	default:
@@ -203,6 +206,24 @@ func (s *script) runVoterCommand(command string, v *coretest.Voter) {
 		s.printf("%d: %s", v.ID, v.Machine.Describe())
 	default:
 		s.t.Fatalf("unknown command %q", command)
+	}
+}
+
+// declareLost prints each distinct refusal once.
+func (s *script) declareLost(lost []*coretest.Voter) {
+	var names, refusals []string
+	for _, v := range lost {
+		names = append(names, v.DescribeMember().Name)
+	}
+	for _, v := range s.Voters {
+		if v.Process == nil || slices.Contains(lost, v) {
+			continue
+		}
+		err := v.Machine.DeclareLost(names)
+		if err != nil && !slices.Contains(refusals, err.Error()) {
+			refusals = append(refusals, err.Error())
+			s.printf("declare: %v", err)
+		}
 	}
 }
 
@@ -391,6 +412,7 @@ func TestSeedReplaysExactly(t *testing.T) {
 		write a
 		reboot 1 2 3 4 5
 		start 2 3 4 5
+		declare 1
 		wait 5s
 		write b
 		describe 2 3 4 5`

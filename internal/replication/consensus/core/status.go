@@ -1,7 +1,6 @@
 package core
 
 import (
-	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -50,6 +49,9 @@ type Status struct {
 	Slowness time.Duration
 	// Problem says why the reachable voters are no quorum, or that a read hangs, or is empty.
 	Problem string
+	// AwaitedVoters names the voters that a recovery waits for, because they are unreachable, copy or have a stalled
+	// disk. It is set together with Problem. DeclaredLostVoters names those of this voter's declaration.
+	AwaitedVoters, DeclaredLostVoters []string
 }
 
 // PeerProgress is the leader's view of another voter.
@@ -92,8 +94,9 @@ func (m *Machine) publishStatus() {
 		}
 	}
 	if m.now-max(m.election.lastLeaderTick, 0) > problemTicks {
-		status.Problem = m.findProblem()
+		status.Problem, status.AwaitedVoters = m.findProblem()
 	}
+	status.DeclaredLostVoters = m.listVoterNames(m.declaration.raftIDs)
 	if m.readWaitTicks > problemTicks {
 		status.Problem = "a read from this voter's disk has not returned"
 	}
@@ -132,63 +135,4 @@ func (m *Machine) describeReplica(status *Status) {
 	default:
 		status.State = StateCandidate
 	}
-}
-
-// findProblem says why the reachable voters are no quorum, unless all that is missing is connectivity.
-func (m *Machine) findProblem() string {
-	if m.members == nil {
-		return m.describeMissingList()
-	}
-	if m.self.id == 0 || m.isLeaderReported() || m.hasUnlistedSource() {
-		return ""
-	}
-	reachableCount := 0
-	reachable := m.tallyVoters(func(voter *peer) Trust {
-		switch {
-		case voter == m.self:
-			reachableCount++
-			return m.trust
-		case m.hasReport(voter):
-			reachableCount++
-			return voter.report.trust
-		default:
-			return trustAbsent
-		}
-	})
-	switch {
-	case reachable.hasVerifiedMajority() || reachable.byTrust[TrustVerified] == reachableCount:
-		return ""
-	case reachable.isQuorum(m.isRecoveryForced()):
-		return ""
-	case reachable.byTrust[TrustFounding] == reachableCount:
-		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
-			"and all are required", reachableCount, reachable.voterCount)
-	default:
-		return m.describeMissingDisks(reachable, reachableCount)
-	}
-}
-
-func (m *Machine) describeMissingList() string {
-	if m.now-m.copy.progressTick <= problemTicks {
-		return ""
-	}
-	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
-		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
-}
-
-func (m *Machine) describeMissingDisks(reachable tally, reachableCount int) string {
-	withDataCount := reachable.countAtLeast(TrustUnverified)
-	lostCount := reachableCount - withDataCount
-	remedy := "start the missing voters"
-	switch {
-	case withDataCount >= m.getMajority():
-		remedy += ", or restart one voter with `peerlog node --force-recovery`, " +
-			"which loses acknowledged writes if one of these disks is an old copy"
-	case withDataCount > 0 && reachable.voterCount-lostCount < m.getMajority():
-		// Even with every absent voter, no majority has data.
-		remedy = "create a new cluster with `peerlog restore --from-node` or from a backup"
-	}
-	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, "+
-		"%d of those have data, and recovery requires %d with data; %s",
-		reachableCount, reachable.voterCount, withDataCount, countRecoveryQuorum(reachable.voterCount), remedy)
 }

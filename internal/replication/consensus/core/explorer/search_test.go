@@ -55,6 +55,10 @@ var searches = []search{
 		faults: []action{actionErase, actionRollBack}, budget: budget{runs: 1, faults: 1, changes: 1}, isLarge: true,
 	},
 	{
+		name: "two-old-disks", founderCount: 5,
+		faults: []action{actionRollBack}, budget: budget{runs: 2, faults: 2}, isLarge: true,
+	},
+	{
 		name: "hung-disks", founderCount: 5,
 		faults: []action{actionReboot, actionHang}, budget: budget{faults: 2}, isLarge: true,
 	},
@@ -177,7 +181,7 @@ func (c search) visitState(s state) (result visit) {
 		}
 	}
 	for _, set := range listSubsets(c.getVoterCount(), 1) {
-		if set&hung == 0 && w.isProgressPromised(set) {
+		if set&hung == 0 && w.isProgressPromised(set, true) {
 			result.progressChecks = append(result.progressChecks, s.extend(budget{},
 				step{action: actionConnect, voters: set | hung}, step{action: actionCheckProgress, voters: set}))
 		}

@@ -103,6 +103,8 @@ const (
 	// actionRun connects step.voters and ticks only them, until they have
 	// converged or for step.number ticks. Each of them then reads and writes.
 	actionRun action = "run"
+	// actionDeclare tells every other running voter that step.voters are lost, whether or not they are.
+	actionDeclare action = "declare"
 	// actionCheckProgress repairs step.voters and the links among them, and runs the liveness oracle.
 	actionCheckProgress action = "check-progress"
 	// actionCheckConvergence repairs everything, and requires that every member catches up.

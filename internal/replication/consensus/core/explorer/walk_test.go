@@ -220,12 +220,14 @@ func (k walker) isAllowed(s step) bool {
 	}
 	switch s.action {
 	case actionErase:
-		return canLoseDisk
+		return canLoseDisk && k.canTolerate(0, s.voters)
+	case actionDeclare:
+		return k.canTolerate(0, s.voters)
 	case actionMove:
 		target := k.otherMachines[k.listVoters(s.voters)[0].ID]
-		return canLoseDisk && (!hasData(target.Image) || k.canTolerateOldDisk(s.voters))
+		return canLoseDisk && (!hasData(target.Image) || k.canTolerate(s.voters, 0))
 	case actionPermit, actionRestore, actionRollBack, actionMoveWithDisk:
-		return canLoseDisk && k.canTolerateOldDisk(s.voters)
+		return canLoseDisk && k.canTolerate(s.voters, 0)
 	case actionForce:
 		return k.tolerance.old == 0
 	case actionRemove:
@@ -251,12 +253,12 @@ func mapInParallel[T any](count int, compute func(index int) T) []T {
 }
 
 // runWalks fails t with the first seed of each kind of defect, and returns counts of what the walks did.
-func runWalks(t *testing.T, canExceedTolerance bool) map[string]int {
+func runWalks(t *testing.T, runSeed func(seed uint64) *world) map[string]int {
 	const batchSize = 500
 	counts := map[string]int{}
 	for start := 0; start < *seedCount && !t.Failed(); start += batchSize {
 		worlds := mapInParallel(min(batchSize, *seedCount-start), func(index int) *world {
-			return runWalk(*firstSeed+uint64(start+index), canExceedTolerance)
+			return runSeed(*firstSeed + uint64(start+index))
 		})
 		for _, w := range worlds {
 			counts["walks"]++
@@ -265,6 +267,8 @@ func runWalks(t *testing.T, canExceedTolerance bool) map[string]int {
 			counts["reads"] += w.history.readCount
 			counts["member lists"] += int(w.getCommittedList().Version()) - 1
 			counts["progress checks"] += w.progressCheckCount
+			counts["declarations"] += w.declarationCount
+			counts["several old disks"] += min(w.severalOldDiskCount, 1)
 			switch {
 			case w.hasDefect():
 				counts[w.getFailureKind()]++
@@ -282,11 +286,13 @@ func runWalks(t *testing.T, canExceedTolerance bool) map[string]int {
 }
 
 func TestWalksWithinTolerance(t *testing.T) {
-	counts := runWalks(t, false)
+	counts := runWalks(t, func(seed uint64) *world { return runWalk(seed, false) })
 	for _, name := range []string{"writes", "reads", "progress checks"} {
 		require.Positive(t, counts[name], name)
 	}
 }
 
 // Every oracle applies until a walk exceeds the tolerance. The counts show what can happen afterwards.
-func TestWalksBeyondTolerance(t *testing.T) { runWalks(t, true) }
+func TestWalksBeyondTolerance(t *testing.T) {
+	runWalks(t, func(seed uint64) *world { return runWalk(seed, true) })
+}

@@ -35,6 +35,10 @@ type world struct {
 	failure error
 	// progressCheckCount counts the liveness checks whose precondition held.
 	progressCheckCount int
+	// declarationCount counts the declarations that a voter has accepted.
+	declarationCount int
+	// severalOldDiskCount counts the old disks that were installed beside another, within the tolerance.
+	severalOldDiskCount int
 	// messageLog, if set, receives every delivered message.
 	messageLog io.Writer
 
@@ -163,6 +167,8 @@ func (w *world) performClusterStep(s step) {
 		w.tickUntil(w.getEveryVoter(), s.number, func() bool { return false })
 	case actionRun:
 		w.run(s.voters, s.number)
+	case actionDeclare:
+		w.declareLost(s.voters, w.getEveryVoter())
 	case actionCheckProgress:
 		w.checkProgress(s.voters)
 	case actionCheckConvergence:

@@ -1,0 +1,116 @@
+package core
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+// reachability is what the recent reports say about the voters of the applied list.
+type reachability struct {
+	// reachable counts each voter that has reported. healthy omits those that have copied or had a stalled disk
+	// for all of the last problemTicks. A shorter period would omit each voter in turn, as they copy from each other.
+	reachable, healthy tally
+	reachableCount     int
+	// awaitedIDs holds the voters that healthy counts as awaited.
+	awaitedIDs []uint64
+}
+
+func (m *Machine) assessReachability(rule quorumRule) reachability {
+	var result reachability
+	for _, voter := range m.voters {
+		reachableTrust, isHealthy := trustAbsent, false
+		switch {
+		case voter == m.self:
+			result.reachableCount++
+			reachableTrust, isHealthy = m.trust, true
+		case m.hasReport(voter):
+			result.reachableCount++
+			reachableTrust, isHealthy = voter.report.trust, m.now-voter.healthyReportTick <= problemTicks
+		}
+		healthyTrust := trustAbsent
+		if isHealthy {
+			healthyTrust = reachableTrust
+		}
+		isLost := slices.Contains(rule.lostIDs, voter.id)
+		result.reachable.add(reachableTrust, isLost)
+		result.healthy.add(healthyTrust, isLost)
+		if healthyTrust == trustAbsent && !isLost {
+			result.awaitedIDs = append(result.awaitedIDs, voter.id)
+		}
+	}
+	return result
+}
+
+// findProblem says why the reachable voters are no quorum, unless all that is missing is connectivity.
+// If a recovery waits for some voters, it also returns their names.
+func (m *Machine) findProblem() (problem string, awaitedNames []string) {
+	if m.members == nil {
+		return m.describeMissingList(), nil
+	}
+	if m.self.id == 0 || m.isLeaderReported() || m.hasUnlistedSource() {
+		return "", nil
+	}
+	rule := m.getElectionRule()
+	voters := m.assessReachability(rule)
+	switch {
+	case voters.reachable.hasVerifiedMajority(), voters.reachable.verifiedCount == voters.reachableCount:
+		return "", nil
+	case rule.accepts(voters.healthy):
+		return "", nil
+	}
+	awaitedNames = m.listVoterNames(voters.awaitedIDs)
+	if voters.reachable.foundingCount == voters.reachableCount {
+		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
+			"and all are required", voters.reachableCount, len(m.voters)), awaitedNames
+	}
+	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, "+
+		"and %d of those have data; %s", voters.reachableCount, len(m.voters), voters.reachable.countWithData(),
+		voters.describeRemedy(awaitedNames)), awaitedNames
+}
+
+func (r reachability) describeRemedy(awaitedNames []string) string {
+	voterCount, withDataCount := r.reachable.voterCount, r.reachable.countWithData()
+	requiredCount := CountRecoveryQuorum(voterCount)
+	absentCount := voterCount - r.reachableCount
+	awaited := "recovery waits for " + strings.Join(awaitedNames, ", ")
+	const forceRemedy = "restart one voter with `peerlog node --force-recovery`, " +
+		"which loses acknowledged writes if one of these disks is an old copy"
+	switch {
+	case len(awaitedNames) > 0 && r.healthy.countWithData() >= requiredCount:
+		return awaited + ": start or repair them, or declare them lost with `peerlog recover`"
+	case len(awaitedNames) > 0 && withDataCount >= requiredCount:
+		return awaited + ", which are unreachable, still copy or have a stalled disk"
+	case withDataCount >= countMajority(voterCount):
+		return fmt.Sprintf("recovery requires %d with data; start the missing voters, or %s", requiredCount, forceRemedy)
+	case withDataCount > 0 && withDataCount+absentCount < countMajority(voterCount):
+		// Even with every absent voter, no majority has data.
+		return fmt.Sprintf("recovery requires %d with data; "+
+			"create a new cluster with `peerlog restore --from-node` or from a backup", requiredCount)
+	default:
+		return fmt.Sprintf("recovery requires %d with data; start the missing voters", requiredCount)
+	}
+}
+
+func (m *Machine) describeMissingList() string {
+	if m.now-m.copy.progressTick <= problemTicks {
+		return ""
+	}
+	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
+		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
+}
+
+// listVoterNames returns the names of the voters with raftIDs, in member list order.
+func (m *Machine) listVoterNames(raftIDs []uint64) (names []string) {
+	if len(raftIDs) == 0 {
+		return nil
+	}
+	for _, member := range m.members.FilterByRole(membership.RoleVoter) {
+		if slices.Contains(raftIDs, member.RaftID) {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
