@@ -8,3 +8,5 @@
 **Not fixed** (`undo_of_moved_key`). The events could carry a mark, which needs a new protocol field and does not cover the existing log.
 A build that reported every such key as `claim-unknown` was tried and dropped. It also refused the undo of a put that has superseded a real job,
 which the manual promises, so `TestUndoOfAPutRestoresTheJobThatItSuperseded` and two other tests failed.
+
+**Fixed later** by [the purposes of changes](undo-purposes.md). The test is `TestUndoTakesNoOtherTransactionForAClaim`.
