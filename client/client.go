@@ -36,10 +36,10 @@ import (
 // Client is a connection to a cluster. It is safe for concurrent use, and one
 // is enough for a process: concurrent requests are batched.
 type Client struct {
-	transport *transport.Transport
-	rpc       *rpc.Client
-	spare     *rpc.Spare
-	fenceFile string // empty without Config.SharesWriteFence
+	transport  *transport.Transport
+	rpc        *rpc.Client
+	spare      *rpc.Spare
+	fenceFiles *fenceFiles // nil without Config.SharesWriteFence
 
 	ctx    context.Context // ends in Close
 	cancel context.CancelCauseFunc
@@ -69,12 +69,12 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
-	var fenceFile string
+	var fences *fenceFiles
 	if config.PeerCacheFile != "" || config.KeyFile != "" {
 		cache := transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
 		transportConfig.PeerCache = cache
 		if config.SharesWriteFence {
-			fenceFile = string(cache) + fenceFileSuffix
+			fences = loadFenceFiles(string(cache))
 		}
 	}
 	if config.Dial != nil {
@@ -84,8 +84,8 @@ func New(config Config) (*Client, error) {
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
 	rpcConfig.LossRemedy = config.LossRemedy
-	if fenceFile != "" {
-		rpcConfig.Fence = loadFence(fenceFile)
+	if fences != nil {
+		rpcConfig.InheritedFences = fences.loaded
 	}
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
@@ -107,7 +107,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
-	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFile: fenceFile}
+	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFiles: fences}
 	c.spare = rpc.NewSpare(c.rpc)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
@@ -134,7 +134,7 @@ func (c *Client) Close() error {
 	c.mutex.Unlock()
 	c.rpc.Close()
 	c.goroutines.Wait()
-	return errors.Join(c.saveFence(), c.spare.Close(), c.transport.Close())
+	return errors.Join(c.saveFences(), c.spare.Close(), c.transport.Close())
 }
 
 // startGoroutine runs task, which must end with c.ctx, unless the client is closed.

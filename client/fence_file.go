@@ -5,7 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"strconv"
+	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -13,39 +14,71 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-const (
-	fenceFileSuffix = ".fence"
-	// sharedFenceID is the fence of every client with Config.SharesWriteFence. The cluster separates the keys.
-	sharedFenceID = 1
-)
+// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
+const fenceFormat = ".fence-%x-%d"
 
-// loadFence returns the shared fence, with the epoch of the file at path if that is readable and recent. With an old
-// epoch the cluster would keep the fence for ever, which costs each client without the file a retry.
-func loadFence(path string) protocol.Fence {
-	fence := protocol.Fence{ID: sharedFenceID}
-	if info, err := os.Stat(path); err == nil && time.Since(info.ModTime()) < protocol.FenceRetention {
-		content, _ := os.ReadFile(path)
-		fence.Epoch, _ = strconv.ParseUint(strings.TrimSpace(string(content)), 10, 63)
-	}
-	return fence
+// fenceFiles passes write fences between processes. One that ends after an unknown outcome leaves an empty file beside
+// the peer cache. The next raises that fence, which no live process uses, and deletes the file.
+type fenceFiles struct {
+	cachePath string
+	loaded    []protocol.Fence
 }
 
-// saveFence passes the epoch to the next process, if a write of c has had an unknown outcome.
-func (c *Client) saveFence() error {
-	fence, isRaised := c.rpc.GetFence()
-	if c.fenceFile == "" || !isRaised || fence.Epoch <= loadFence(c.fenceFile).Epoch {
-		return nil
+// loadFenceFiles lists the fences beside cachePath, and deletes those that are too old for any attempt to survive.
+func loadFenceFiles(cachePath string) *fenceFiles {
+	files := &fenceFiles{cachePath: cachePath}
+	entries, _ := os.ReadDir(filepath.Dir(cachePath)) // save reports a directory that cannot be used
+	for _, entry := range entries {
+		suffix, hasPrefix := strings.CutPrefix(entry.Name(), filepath.Base(cachePath))
+		if !hasPrefix {
+			continue
+		}
+		var fence protocol.Fence
+		if _, err := fmt.Sscanf(suffix, fenceFormat, &fence.ID, &fence.Epoch); err != nil {
+			continue
+		}
+		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > protocol.FenceRetention {
+			_ = os.Remove(files.getPath(fence))
+			continue
+		}
+		files.loaded = append(files.loaded, fence)
 	}
-	if err := configfile.Replace(c.fenceFile, fmt.Appendln(nil, fence.Epoch), 0o644); err != nil {
-		return fmt.Errorf("the write can apply after those of the next process; use a writable peer_cache_file: %w", err)
+	return files
+}
+
+func (f *fenceFiles) getPath(fence protocol.Fence) string {
+	return f.cachePath + fmt.Sprintf(fenceFormat, fence.ID, fence.Epoch)
+}
+
+// save deletes the file of each loaded fence that is not in unrecorded, and creates those of the new ones.
+func (f *fenceFiles) save(unrecorded []protocol.Fence) error {
+	for _, fence := range f.loaded {
+		if !slices.Contains(unrecorded, fence) {
+			_ = os.Remove(f.getPath(fence)) // a file that stays only costs the next process one commit
+		}
+	}
+	for _, fence := range unrecorded {
+		if slices.Contains(f.loaded, fence) {
+			continue
+		}
+		if err := configfile.Replace(f.getPath(fence), nil, 0o644); err != nil {
+			return fmt.Errorf("the write can apply after those of the next process; use a writable peer_cache_file: %w", err)
+		}
 	}
 	return nil
+}
+
+func (c *Client) saveFences() error {
+	if c.fenceFiles == nil {
+		return nil
+	}
+	return c.fenceFiles.save(c.rpc.ListUnrecordedFences())
 }
 
 // FenceAbandonedWrites returns once each earlier write with an unknown outcome has applied or can no longer apply.
 // Every write has that effect, so this is for a caller that decides from a read whether to write at all.
 func (c *Client) FenceAbandonedWrites(ctx context.Context) error {
-	if fence, _ := c.rpc.GetFence(); fence.Epoch == 0 {
+	if len(c.rpc.ListUnrecordedFences()) == 0 {
 		return nil
 	}
 	// No lease has the ID 0, so this write, which needs no grant, only records the epoch.

@@ -4,9 +4,13 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/network/transport"
 )
+
+// maxRefusalAge is how long an attempt of a write may be pending while the refusal before it counts as the cause.
+const maxRefusalAge = 250 * time.Millisecond
 
 // describeFailureLocked says why call has no result yet.
 func (c *Client) describeFailureLocked(call *call) string {
@@ -41,6 +45,9 @@ func (c *Client) describeFailureLocked(call *call) string {
 		return fmt.Sprintf("no node is reachable; node %s: %v", c.directory.getName(example.key), example.dial.getError())
 	case call.route.isLeader && needed == nil:
 		return fmt.Sprintf("none of the %d reachable nodes knows a leader", usableCount)
+	case call.isWrite() && call.link != nil && c.clock.now-call.sentAt >= maxRefusalAge:
+		age := (c.clock.now - call.sentAt).Round(tickInterval)
+		return fmt.Sprintf("node %s has not answered for %v", c.directory.getName(call.link.key), age)
 	case call.retry.lastError != nil:
 		return call.retry.lastError.Message
 	default:

@@ -1,42 +1,154 @@
 package rpc
 
 import (
-	"time"
+	"errors"
+	"math/rand/v2"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// raiseFenceLocked makes every later attempt exclude those that were sent so far. The epoch follows the wall clock
-// so that, of the processes that share a fence, the last to raise it has the highest.
-func (c *Client) raiseFenceLocked() {
-	c.fence.Epoch = max(c.fence.Epoch+1, uint64(time.Now().UnixMilli()))
-	c.isFenceRaised = true
-	if c.pendingRevocationCount > 0 {
-		c.revocationEpoch = c.fence.Epoch
+// writeFence is the client's side of protocol.Fence. Client.mutex guards it. It keeps two rules:
+//
+//   - A write that starts after an unknown outcome has a higher epoch than every attempt of the abandoned write.
+//   - No attempt takes a faster path than a pending one with a lower epoch, unless that one has a fast path too. The
+//     leader cannot tell a pending attempt from an abandoned one, so it would refuse it after its whole upload.
+type writeFence struct {
+	current protocol.Fence
+	// recordedEpoch is the highest epoch that the cluster is known to have committed.
+	recordedEpoch uint64
+
+	// revocationEpoch excludes every abandoned revocation. It is 0 once a renewal with it has succeeded.
+	revocationEpoch        uint64
+	pendingRevocationCount int
+
+	// singlePathCount counts the attempts in flight that may not be spread, and outdatedCount those of them whose
+	// epoch is below the current one.
+	singlePathCount, outdatedCount int
+
+	// inherited has the fences of ended processes that the cluster is not known to have raised. No write starts before.
+	inherited []protocol.Fence
+	// raisingCount counts the pending requests that raise them.
+	raisingCount int
+}
+
+func newWriteFence(inherited []protocol.Fence) writeFence {
+	return writeFence{current: protocol.Fence{ID: rand.Uint64() | 1}, inherited: slices.Clone(inherited)}
+}
+
+// raise makes every later attempt exclude those that were sent so far.
+func (f *writeFence) raise() {
+	f.current.Epoch++
+	f.outdatedCount = f.singlePathCount
+	if f.pendingRevocationCount > 0 {
+		f.revocationEpoch = f.current.Epoch
 	}
 }
 
-// startFencingLocked makes a renewal exclude the abandoned revocations. It does not get the current epoch: a renewal
-// overtakes the leader's queue, so after any timeout it would make the leader refuse this client's queued writes.
-func (c *Client) startFencingLocked(call *call) {
+// allowsSpreading reports whether a new attempt may take another path than the pending ones.
+func (f *writeFence) allowsSpreading() bool { return f.outdatedCount == 0 }
+
+// getRenewalFence returns the fence that makes a renewal exclude the abandoned revocations, or zero. It is not the
+// current one: a renewal overtakes the leader's queue, so after any timeout it would exclude the queued writes.
+func (f *writeFence) getRenewalFence() protocol.Fence {
+	if f.revocationEpoch == 0 {
+		return protocol.Fence{}
+	}
+	return protocol.Fence{ID: f.current.ID, Epoch: f.revocationEpoch}
+}
+
+func (f *writeFence) startCall(started *call) {
 	switch {
-	case call.kind == protocol.KindRevokeLease:
-		c.pendingRevocationCount++
-	case call.kind == protocol.KindRenewLease && c.revocationEpoch != 0:
-		call.id.Fence = protocol.Fence{ID: c.fence.ID, Epoch: c.revocationEpoch}
+	case started.purpose == purposeFence:
+	case started.kind == protocol.KindRevokeLease:
+		f.pendingRevocationCount++
+	case started.kind == protocol.KindRenewLease && f.revocationEpoch != 0:
+		started.id.Fence = f.getRenewalFence()
 	}
 }
 
-// finishFencingLocked updates the fence with the result of call.
-func (c *Client) finishFencingLocked(call *call) {
-	if call.effect == effectOnce && call.err != nil && call.retry.isUnknown {
-		c.raiseFenceLocked()
+// startAttempt gives the current fence to the attempt of write that is about to be sent, and to its copy.
+func (f *writeFence) startAttempt(write *call) {
+	write.id.Fence = f.current
+	if !write.isSpreadable() {
+		write.countedBy = f
+		f.singlePathCount++
+	}
+}
+
+// endAttempt follows each startAttempt that has set write.countedBy.
+func (f *writeFence) endAttempt(write *call) {
+	write.countedBy = nil
+	f.singlePathCount--
+	if write.id.Fence.Epoch < f.current.Epoch {
+		f.outdatedCount--
+	}
+}
+
+// finishCall updates the fence with the result of finished.
+func (f *writeFence) finishCall(finished *call) {
+	sent := finished.id.Fence
+	isEvaluated := finished.err == nil || protocol.GetCode(finished.err).ReportsAbsence()
+	switch {
+	case finished.purpose == purposeFence:
+		f.raisingCount--
+		if isEvaluated {
+			f.inherited = slices.DeleteFunc(f.inherited, func(other protocol.Fence) bool { return other == sent })
+		}
+		return
+	case finished.effect != effectOnce:
+	case isEvaluated:
+		f.recordedEpoch = max(f.recordedEpoch, sent.Epoch)
+	case finished.retry.isUnknown:
+		f.raise()
 	}
 	switch {
-	case call.kind == protocol.KindRevokeLease:
-		c.pendingRevocationCount--
-	case call.kind == protocol.KindRenewLease && call.err == nil && call.id.Fence.Epoch == c.revocationEpoch:
-		c.revocationEpoch = 0 // it is committed, so later renewals may skip the log again
+	case finished.kind == protocol.KindRevokeLease:
+		f.pendingRevocationCount--
+	case finished.kind == protocol.KindRenewLease && finished.err == nil && sent.Epoch == f.revocationEpoch:
+		f.revocationEpoch = 0 // it is committed, so later renewals may skip the log again
+	}
+}
+
+// passInheritedFencesLocked reports whether waiting may be sent. Otherwise the inherited fences are being raised.
+func (c *Client) passInheritedFencesLocked(waiting *call) bool {
+	if len(c.fence.inherited) == 0 || !waiting.isWrite() || waiting.purpose != purposeRequest {
+		return true
+	}
+	if c.fence.raisingCount > 0 {
+		return false
+	}
+	for _, inherited := range slices.Clone(c.fence.inherited) {
+		// No lease has the ID 0, so this write, which needs no grant, only records the epoch.
+		request := &protocol.Request{Kind: protocol.KindRevokeLease, ID: protocol.RequestID{Fence: inherited}}
+		raising, err := c.OnLeader().newCall(c.ctx, request)
+		if err != nil {
+			break // the client is closed
+		}
+		raising.purpose, raising.effect, raising.chargedBytes = purposeFence, effectRepeatable, 0
+		raising.done = func(_ *protocol.Response, err error) { c.handleRaisedFence(err) }
+		c.fence.raisingCount++
+		c.startLocked(raising)
+	}
+	return false
+}
+
+// handleRaisedFence releases the waiting writes, or refuses them if no retry can raise an inherited fence.
+func (c *Client) handleRaisedFence(err error) {
+	c.mutex.Lock()
+	defer c.unlockAndDeliver()
+	if len(c.fence.inherited) == 0 {
+		c.dispatchWaitingLocked(true)
+		return
+	}
+	refusal, isTyped := errors.AsType[*protocol.Error](err)
+	if !isTyped || refusal.Code.IsRetryable() || refusal.Code.ReportsAbsence() {
+		return
+	}
+	for waiting := range c.pending.all {
+		if waiting.isWrite() && waiting.purpose == purposeRequest {
+			c.refuseLocked(waiting, refusal)
+		}
 	}
 }
 
@@ -45,12 +157,17 @@ func (c *Client) finishFencingLocked(call *call) {
 func (c *Client) RaiseFence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.raiseFenceLocked()
+	c.fence.raise()
 }
 
-// GetFence returns the fence for the Config of a client that continues the writes of c, and whether c has raised it.
-func (c *Client) GetFence() (_ protocol.Fence, isRaised bool) {
+// ListUnrecordedFences returns the fences, inherited or of c, below which an abandoned write may still apply.
+// They are the Config.InheritedFences of a client that continues the writes of c.
+func (c *Client) ListUnrecordedFences() []protocol.Fence {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.fence, c.isFenceRaised
+	fences := slices.Clone(c.fence.inherited)
+	if c.fence.recordedEpoch < c.fence.current.Epoch {
+		fences = append(fences, c.fence.current)
+	}
+	return fences
 }

@@ -3,6 +3,7 @@ package rpc_test
 import (
 	"context"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -27,8 +28,7 @@ func TestCancelledWriteIsNotResentWithTheRaisedFence(t *testing.T) {
 			client.Submit(ctx, newPut("cancelled"), func(*protocol.Response, error) {})
 			time.Sleep(time.Second + 7*time.Millisecond)
 			cluster.update(func() { require.Len(t, epochs, 1) })
-			fence, _ := client.GetFence()
-			require.Greater(t, fence.Epoch, epochs[0])
+			require.Greater(t, client.ListUnrecordedFences()[0].Epoch, epochs[0])
 		}
 	})
 }
@@ -49,5 +49,57 @@ func TestFencedWriteIsResentAfterTheRetryTimeout(t *testing.T) {
 			return true
 		})
 		requireSuccess(t, client, newPut("overtaken"))
+	})
+}
+
+func TestTimeoutOfAResentWriteDoesNotQuoteItsEarlierRefusal(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		attemptCount := 0
+		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+			if request.Kind != protocol.KindTxn {
+				return false
+			}
+			if attemptCount++; attemptCount == 1 {
+				done(nil, protocol.NewFencedError(0, 1))
+			} else {
+				time.AfterFunc(3*time.Second, func() { done(&protocol.Response{}, nil) })
+			}
+			return true
+		})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		defer cancel()
+		_, err := client.Execute(ctx, newPut("slow"))
+		require.ErrorContains(t, err, "node v0 has not answered")
+		time.Sleep(3 * time.Second)
+	})
+}
+
+func TestNoWriteIsSentBeforeTheInheritedFencesAreRaised(t *testing.T) {
+	inherited := []protocol.Fence{{ID: 3, Epoch: 1}, {ID: 5, Epoch: 7}}
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		client := cluster.newClient(rpc.Config{InheritedFences: inherited})
+		refusal := protocol.CodeUnavailable
+		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
+			switch {
+			case request.ID.Fence == inherited[0]:
+				done(nil, protocol.Errorf(protocol.CodeLeaseNotFound, "no lease"))
+			case request.ID.Fence == inherited[1]:
+				done(nil, protocol.Errorf(refusal, "refused"))
+			default:
+				return false
+			}
+			return true
+		})
+		for _, code := range []protocol.Code{protocol.CodeUnavailable, protocol.CodeQuotaExceeded} {
+			cluster.update(func() { refusal = code })
+			_, err := client.Execute(t.Context(), newPut("held"))
+			require.Equal(t, code, protocol.GetCode(err))
+			require.Equal(t, inherited[1:], client.ListUnrecordedFences())
+		}
+		cluster.update(func() { refusal = protocol.CodeLeaseNotFound })
+		requireSuccess(t, client, newPut("sent"))
+		require.Equal(t, []string{"sent"}, cluster.listAppliedKeys())
+		require.Empty(t, client.ListUnrecordedFences())
 	})
 }

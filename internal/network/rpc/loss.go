@@ -133,6 +133,9 @@ func (c *Client) listSpreadPathsLocked() {
 	}
 }
 
+// isSpreadingLocked reports whether a new attempt may use the tunnels.
+func (c *Client) isSpreadingLocked() bool { return len(c.loss.paths) > 0 && c.fence.allowsSpreading() }
+
 // isSpreadable reports whether call is a write that can take any path, and whose attempts the leader recognizes.
 func (call *call) isSpreadable() bool {
 	isIdempotent := call.effect == effectOnce || call.kind == protocol.KindRenewLease

@@ -41,7 +41,7 @@ func TestOrderSendsItsBacklogInPartsAndInOrder(t *testing.T) {
 			return false
 		})
 		results := submitBacklog(t, client, cancelledKey)
-		var expectedKeys []string
+		expectedKeys := cluster.listAppliedKeys()[:1]
 		for key := range backlogWriteCount {
 			if err := <-results; err != nil {
 				require.ErrorIs(t, err, context.Canceled)

@@ -80,9 +80,6 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		if call.isWrite() && refusal.Code == protocol.CodeOverloaded {
 			c.overload.recordRefusal(call, c.clock.now)
 		}
-		if call.effect == effectOnce { // another client of a shared fence may have raised it
-			c.fence.Epoch = max(c.fence.Epoch, refusal.GetFenceEpoch())
-		}
 		// Only repeated refusals of one leader count while it serves other writes.
 		if call.retry.refuser != link.key || call.retry.refuserTerm != link.view.Term {
 			call.retry.refuser, call.retry.refuserTerm = link.key, link.view.Term
@@ -202,7 +199,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
 	call.setState(callFinished, nil)
 	call.response, call.err, call.body = response, err, nil
-	c.finishFencingLocked(call)
+	c.fence.finishCall(call)
 	call.leaveSession()
 	if call.order != nil {
 		call.order.removeCall(call)

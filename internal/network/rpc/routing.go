@@ -30,7 +30,7 @@ func (c *Client) selectNode(ctx context.Context, route route) (identity.Key, err
 // dispatchLocked queues a waiting call on a link, finishes it, or adds it to c.waiting.
 func (c *Client) dispatchLocked(call *call) {
 	link := c.selectLinkLocked(call)
-	isReady := link != nil && !call.mustAwaitPredecessor(link)
+	isReady := link != nil && !call.mustAwaitPredecessor(link) && c.passInheritedFencesLocked(call)
 	if isReady {
 		isReady = c.joinSessionLocked(call, link)
 	}

@@ -75,7 +75,7 @@ func (c *Client) selectWriteLinkLocked(call *call) *link {
 		return c.leader
 	case call.purpose == purposeSelection:
 		return nil // a watch has its own stream
-	case c.config.LossRemedy == LossSpread && len(c.loss.paths) > 0 && call.isSpreadable():
+	case c.config.LossRemedy == LossSpread && c.isSpreadingLocked() && call.isSpreadable():
 		return c.loss.takeTurn(c.loss.paths)
 	case c.leader == nil && c.clock.now > call.startedAt && call.retry.lastError == nil:
 		// A seed of this site would have answered within a tick, and nothing tells which of the others is one.
