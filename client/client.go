@@ -10,8 +10,7 @@
 //   - A request that no node can serve fails after [Config.RetryTimeout].
 //   - Reads are linearizable unless given [Local]. A local read may lag, but
 //     never reflects less than an earlier result or watch event of the same Client.
-//     A Client of a leaf keeps its local reads and watches there, and counts only that leaf's results
-//     while the leaf makes no progress, so that it can read offline.
+//     A Client of a leaf keeps its local reads and watches there. [AllowOlder] reads a leaf that is behind.
 //   - A watch delivers every event once and in order, or ends with an error.
 //
 // The log index numbers the writes of a cluster. Every result reports the index

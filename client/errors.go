@@ -43,8 +43,11 @@ var (
 )
 
 // ErrBehind means that no usable node has reached the minimum index of a local read.
-// [Error] has both indexes. It also matches [ErrUnavailable].
+// [AllowOlder] drops the part of that minimum which comes from earlier results. [Error] has both indexes.
+// It also matches [ErrUnavailable].
 var ErrBehind = fmt.Errorf("%w: the node is behind", ErrUnavailable)
+
+const behindAdvice = "to accept an older state, read with AllowOlder (--allow-older) and no minimum index"
 
 var causesByCode = map[protocol.Code]error{
 	protocol.CodeNotLeader:          ErrUnavailable,
@@ -113,6 +116,7 @@ func convertError(err error, isWrite bool) error {
 		converted.cause = getCause(err)
 		if code == protocol.CodeBehind {
 			converted.MinIndex, converted.NodeIndex = typed.Index, typed.LogIndex
+			converted.detail = fmt.Errorf("%w; %s", err, behindAdvice)
 		} else {
 			converted.OldestIndex = typed.Index
 		}

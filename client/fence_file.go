@@ -14,8 +14,13 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
-const fenceFormat = ".fence-%x-%d"
+const (
+	// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
+	fenceFormat = ".fence-%x-%d"
+	// All commands of protocol version 2 share the fence sharedFenceID, and keep its epoch in one file.
+	sharedFenceID     = 1
+	sharedFenceSuffix = ".fence"
+)
 
 // fenceFiles passes write fences between processes. One that ends after an unknown outcome leaves an empty file beside
 // the peer cache. The next raises that fence, which no live process uses, and deletes the file.
@@ -33,9 +38,9 @@ func loadFenceFiles(cachePath string) *fenceFiles {
 		if !hasPrefix {
 			continue
 		}
-		var fence protocol.Fence
-		if _, err := fmt.Sscanf(suffix, fenceFormat, &fence.ID, &fence.Epoch); err != nil {
-			continue
+		fence, err := files.readFence(suffix)
+		if err != nil {
+			continue // another file of the directory
 		}
 		if info, err := entry.Info(); err == nil && time.Since(info.ModTime()) > protocol.FenceRetention {
 			_ = os.Remove(files.getPath(fence))
@@ -46,7 +51,21 @@ func loadFenceFiles(cachePath string) *fenceFiles {
 	return files
 }
 
+func (f *fenceFiles) readFence(suffix string) (fence protocol.Fence, err error) {
+	if suffix != sharedFenceSuffix {
+		_, err = fmt.Sscanf(suffix, fenceFormat, &fence.ID, &fence.Epoch)
+		return fence, err
+	}
+	content, _ := os.ReadFile(f.cachePath + suffix) // the scan of no content fails
+	fence.ID = sharedFenceID
+	_, err = fmt.Sscan(string(content), &fence.Epoch)
+	return fence, err
+}
+
 func (f *fenceFiles) getPath(fence protocol.Fence) string {
+	if fence.ID == sharedFenceID {
+		return f.cachePath + sharedFenceSuffix
+	}
 	return f.cachePath + fmt.Sprintf(fenceFormat, fence.ID, fence.Epoch)
 }
 

@@ -114,6 +114,7 @@ func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOptio
 			rangeOptions.AtIndex = logIndex
 			collected.allowsAnyNode = collected.allowsAnyNode || !collected.read.Local
 			collected.read = protocol.ReadOptions{Local: true, MinIndex: logIndex}
+			collected.read.AllowsOlder = true // later results do not change what that index holds
 		}
 	}
 }

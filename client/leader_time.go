@@ -14,7 +14,7 @@ const leaderPollInterval = 100 * time.Millisecond
 // GetLeaderTime returns the leader's wall time, which is the clock of [Event.Time]. Derive the argument of [Since]
 // from it, because the caller's clock may differ. It waits for a leader until ctx ends.
 func (c *Client) GetLeaderTime(ctx context.Context) (time.Time, error) {
-	list, err := c.ListMembers(ctx, Local())
+	list, err := c.ListMembers(ctx, AllowOlder())
 	if err != nil {
 		return time.Time{}, err
 	}

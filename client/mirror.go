@@ -34,7 +34,7 @@ type Mirror struct {
 }
 
 // NewMirror lists keys, and then follows their changes until [Mirror.Close]. ctx bounds the first listing only.
-// With [Local], a client of a leaf can start a mirror offline.
+// With [AllowOlder], a client of a leaf can start a mirror offline.
 func (c *Client) NewMirror(ctx context.Context, keys Range, options ...ConsistencyOption) (*Mirror, error) {
 	m := &Mirror{client: c, keys: keys, changed: make(chan struct{})}
 	for _, option := range options {

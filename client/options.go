@@ -69,9 +69,15 @@ func (ConsistencyOption) isReadOption()           {}
 func (ConsistencyOption) isTxnOption()            {}
 
 // Local reads the state of one node, which may lag. It needs no quorum, so it works offline.
-// It reflects every result and watch event that the Client has returned; if [Config.Node] is
-// a leaf, only those from that leaf. If no usable node has them, the error is [ErrBehind].
+// It reflects every result and watch event that the Client has returned. If no usable
+// node has them, the error is [ErrBehind].
 func Local() ConsistencyOption { return func(o *options) { o.read.Local = true } }
+
+// AllowOlder is a [Local] read that may reflect less than the Client's earlier results, its own writes included.
+// So it can read a leaf that went offline before it received them. [MinIndex] and [MaxStaleness] still apply.
+func AllowOlder() ConsistencyOption {
+	return func(o *options) { o.read.Local, o.read.AllowsOlder = true, true }
+}
 
 // MinIndex waits until the node has applied logIndex. With [Local] and the index
 // of a write, the read reflects that write.

@@ -71,6 +71,8 @@ type Batch struct {
 	// IsStale is set in a batch with no events if its node is cut off or lags, so that the cluster may have later
 	// events. A node takes up to 3 s to notice, and one of version 1 never sets it.
 	IsStale bool
+	// IsOffline is set with IsStale if the node is not in contact with a leader, and does not merely lag.
+	IsOffline bool
 }
 
 // WatchOption modifies a watch.
@@ -213,7 +215,9 @@ func (c *Client) resolveWatchStart(ctx context.Context, request *protocol.WatchR
 		return nil
 	}
 	logIndex, err := c.GetLogIndex(ctx, Local())
-	if err != nil {
+	if behind, isTyped := errors.AsType[*Error](err); isTyped && errors.Is(err, ErrBehind) {
+		logIndex = behind.MinIndex // the watch waits there for a node that is offline
+	} else if err != nil {
 		return err
 	}
 	hasEnded := request.EndIndex != 0 && request.EndIndex <= logIndex
@@ -256,7 +260,12 @@ func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func
 }
 
 func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
-	batch := Batch{LogIndex: response.LogIndex, Events: make([]Event, len(response.Events)), IsStale: response.IsStale}
+	batch := Batch{
+		LogIndex:  response.LogIndex,
+		Events:    make([]Event, len(response.Events)),
+		IsStale:   response.IsStale,
+		IsOffline: response.IsOffline,
+	}
 	for index := range response.Events {
 		source := &response.Events[index]
 		batch.Events[index] = Event{Type: EventType(source.Kind), KeyValue: convertKeyValue(&source.KeyValue)}

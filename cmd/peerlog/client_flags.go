@@ -26,6 +26,7 @@ type invocation struct {
 	retryTimeout time.Duration
 	requestID    string
 	isLocal      bool
+	allowsOlder  bool
 	minIndex     uint64
 	maxStaleness time.Duration
 
@@ -62,6 +63,8 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 	}
 	if extra&readFlags != 0 {
 		flags.BoolVar(&in.isLocal, "local", false, "read one node's own state, which may lag")
+		flags.BoolVar(&in.allowsOlder, "allow-older", false,
+			"like --local, and accept a state that is older than the command's earlier results")
 		flags.Uint64Var(&in.minIndex, "min-index", 0, "wait until the node has applied this log `index`")
 		flags.DurationVar(&in.maxStaleness, "max-staleness", 0, "read locally, but at most this far behind")
 	}
@@ -91,6 +94,7 @@ func (in *invocation) open(extra flagSet) error {
 	case in.hasFlag("node") && in.node == "":
 		return newUsageError("--node is empty")
 	}
+	in.isLocal = in.isLocal || in.allowsOlder
 	debug.SetGCPercent(clientGCPercent)
 	config, err := loadClientConfig(in.configPath)
 	path, _ := getConfigPath(in.configPath, "client") // err covers its failure
@@ -117,6 +121,9 @@ func (in *invocation) hasFlag(name string) bool { return in.command.Flags().Chan
 // getConsistency returns the read flags as options of type T, which ConsistencyOption must implement.
 func getConsistency[T any](in *invocation) []T {
 	options := []T{any(client.MinIndex(in.minIndex)).(T)}
+	if in.allowsOlder {
+		options = append(options, any(client.AllowOlder()).(T))
+	}
 	if in.hasFlag("max-staleness") {
 		return append(options, any(client.MaxStaleness(in.maxStaleness)).(T))
 	}

@@ -135,7 +135,7 @@ func (p *eventPrinter) printUntilGap(
 	hasWaited := p.stalledCount > 1 // the confirmation counts as one
 	gap := logGap{
 		cause: err, availableIndex: availableIndex, isAfterStart: p.nextIndex > startIndex,
-		isUnchecked: errors.Is(err, client.ErrUnavailable) || (hasWaited && p.isStale),
+		isUnchecked: errors.Is(err, client.ErrUnavailable) || (hasWaited && p.isOffline),
 	}
 	if gap.isUnchecked {
 		if p.in.isLocal || !errors.Is(err, client.ErrUnavailable) { // otherwise err tells which voters are silent

@@ -6,16 +6,13 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -57,6 +54,7 @@ have been promoted. The default is all voters.`,
 }
 
 func waitForNodes(ctx context.Context, in *invocation, names []string, progress *progressReporter) error {
+	startTime := time.Now()
 	var list client.MemberList
 	var logIndex uint64
 	err := pollUntilReady(ctx, progress, "the cluster", func() (err error) {
@@ -72,9 +70,8 @@ func waitForNodes(ctx context.Context, in *invocation, names []string, progress 
 	if err != nil {
 		return err
 	}
-	raftIndex := queryRaftIndex(ctx, in, list.Members)
 	waitForMember := func(member client.Member) error {
-		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, raftIndex, list.Version) }
+		check := func() error { return checkCaughtUp(ctx, in, member, logIndex, startTime) }
 		return pollUntilReady(ctx, progress, member.Name, check)
 	}
 	var readyNames []string
@@ -169,35 +166,10 @@ func findStorageFailure(ctx context.Context, in *invocation, key client.PublicKe
 	return failure
 }
 
-// queryRaftIndex returns a Raft index that includes every acknowledged write, or math.MaxUint64 if no voter tells one.
-func queryRaftIndex(ctx context.Context, in *invocation, members []client.Member) uint64 {
-	const queryTimeout = 5 * time.Second
-	ctx, cancel := context.WithTimeout(rpc.WithReadBarrier(ctx), queryTimeout)
-	defer cancel()
-	indexes := make(chan uint64, len(members))
-	var queries sync.WaitGroup
-	for _, member := range members {
-		if member.Role != client.RoleVoter {
-			continue
-		}
-		queries.Go(func() {
-			var status node.Status
-			reply, err := in.client.GetStatus(ctx, member.Key)
-			if err == nil && json.Unmarshal(reply.Document, &status) == nil && status.IsReady {
-				indexes <- status.RaftIndex
-				cancel()
-			}
-		})
-	}
-	queries.Wait()
-	if len(indexes) == 0 {
-		return math.MaxUint64
-	}
-	return <-indexes
-}
-
+// checkCaughtUp returns nil if member is ready, and has applied every write acknowledged before startTime.
+// logIndex only explains a lag: a lease raises no log index, and a lost history can have a higher one.
 func checkCaughtUp(
-	ctx context.Context, in *invocation, member client.Member, logIndex, raftIndex, membersVersion uint64,
+	ctx context.Context, in *invocation, member client.Member, logIndex uint64, startTime time.Time,
 ) error {
 	reply, err := in.client.GetStatus(ctx, member.Key)
 	if err != nil {
@@ -210,22 +182,18 @@ func checkCaughtUp(
 	if !status.IsReady || status.LogIndex < logIndex {
 		return errors.New(cmp.Or(status.FormatNote(), fmt.Sprintf("it is at log index %d of %d", status.LogIndex, logIndex)))
 	}
-	if status.MembersVersion < membersVersion { // at cluster version 1, a member change raises no log index
-		return fmt.Errorf("it has version %d of the member list, expected %d", status.MembersVersion, membersVersion)
-	}
-	if status.Backfill != nil && !status.Backfill.IsComplete { // a node of protocol version 1 has no backfill
+	if status.Backfill != nil && !status.Backfill.IsComplete {
 		return errors.New(cmp.Or(status.FormatNote(), "it is checking its log for gaps"))
 	}
-	if !member.Role.IsFullReplica() {
-		return nil
-	}
-	if !member.Learner { // a lease's grant or revocation may raise no log index
-		if status.RaftIndex >= raftIndex { // a read would wait for the later writes too
-			return nil
+	if member.Learner {
+		if err := checkPromoted(ctx, in, member); err != nil {
+			return err
 		}
-		_, err := in.client.GetStatus(rpc.WithReadBarrier(ctx), member.Key)
-		return err
 	}
+	return in.client.ConfirmCurrent(ctx, member.Key, time.Since(startTime))
+}
+
+func checkPromoted(ctx context.Context, in *invocation, member client.Member) error {
 	list, err := in.client.ListMembers(ctx)
 	if err == nil {
 		member, err = findMemberByName(list.Members, member.Name)

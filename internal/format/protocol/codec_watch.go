@@ -82,6 +82,12 @@ func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
 	return request, nil
 }
 
+// A watch response with no event may end with one of these bytes.
+const (
+	markOffline = 1
+	markLagging = 2
+)
+
 // AppendWatchResponse appends the encoding of response for a reader of readerVersion.
 func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response *WatchResponse) []byte {
 	buffer = slices.Grow(buffer, estimateEventBytes(response.Events)) // append alone would allocate five times that
@@ -111,8 +117,12 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 			buffer = appendKeyValue(buffer, event.Previous)
 		}
 	}
-	if response.IsStale && len(response.Events) == 0 {
-		buffer = wire.AppendBool(buffer, true)
+	switch {
+	case len(response.Events) > 0:
+	case response.IsOffline:
+		buffer = append(buffer, markOffline)
+	case response.IsStale && readerVersion >= version.V3: // version 2 takes any mark for markOffline
+		buffer = append(buffer, markLagging)
 	}
 	return buffer
 }
@@ -160,7 +170,13 @@ func DecodeWatchResponse(encoded []byte) (*WatchResponse, error) {
 			event.Previous = new(readKeyValue(decoder))
 		}
 	}
-	response.IsStale = len(response.Events) == 0 && decoder.Len() > 0 && decoder.ReadBool()
+	if len(response.Events) == 0 && decoder.Len() > 0 {
+		mark := decoder.ReadUint8()
+		if mark != markOffline && mark != markLagging {
+			decoder.Failf("unknown progress mark %d", mark)
+		}
+		response.IsStale, response.IsOffline = true, mark == markOffline
+	}
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode watch response: %w", err)
 	}

@@ -1,7 +1,8 @@
 package protocol
 
-// FeedActivity tells a client whether a leaf that lacks its earlier results is slow or offline. A leaf sends it
-// in Response.Status of a local read, where earlier clients ignore it. They would reject a new field.
+// FeedActivity tells a client of protocol version 2 whether a leaf that lacks its earlier results is slow or offline.
+// Without it, such a client would accept an older state during a long transfer. A leaf sends it in Response.Status of
+// a local read. Later clients ignore it, because they never exempt a leaf from their read floor.
 type FeedActivity string
 
 // The activities.

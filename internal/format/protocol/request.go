@@ -159,6 +159,8 @@ type ReadOptions struct {
 	// MaxStaleness, if positive, makes a local read reflect every write that was
 	// acknowledged at least that long before the read began.
 	MaxStaleness time.Duration
+	// AllowsOlder exempts a local read from the client's read floor. It is not sent.
+	AllowsOlder bool
 
 	// The fields below are of version 2.
 

@@ -79,8 +79,10 @@ type WatchResponse struct {
 	// delivered. A watch resumes at LogIndex+1.
 	LogIndex uint64
 	Events   []WatchEvent
-	// IsStale, of version 2, marks a response with no event from a node that is not in contact with a leader.
+	// IsStale marks a response with no event from a node that lags or is offline.
 	IsStale bool
+	// IsOffline, which implies IsStale, means that the node is not in contact with a leader.
+	IsOffline bool
 }
 
 // IsPartial reports whether the last event is at LogIndex+1, and the next response has more events of that index.

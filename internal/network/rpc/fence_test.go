@@ -83,7 +83,7 @@ func TestNoWriteIsSentBeforeTheInheritedFencesAreRaised(t *testing.T) {
 		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
 			switch {
 			case request.ID.Fence == inherited[0]:
-				done(nil, protocol.Errorf(protocol.CodeLeaseNotFound, "no lease"))
+				done(nil, protocol.NewFencedError(1, 2))
 			case request.ID.Fence == inherited[1]:
 				done(nil, protocol.Errorf(refusal, "refused"))
 			default:

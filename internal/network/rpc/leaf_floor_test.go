@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
@@ -25,41 +26,33 @@ func TestLocalReadWaitsForALeafThatMakesProgress(t *testing.T) {
 	})
 }
 
-func TestStalledLeafIsReadWithinTheDeadlineAndLaterWithoutDelay(t *testing.T) {
+func TestStalledLeafServesOnlyAReadThatAcceptsAnOlderState(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		requireReadFrom(t, client, true, "leaf", 2)
 		cluster.update(func() { cluster.leaf.stalledAt = 2 })
 		requireSuccess(t, client, newPut("unseen by the leaf"))
-		ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
-		defer cancel()
-		_, err := client.Execute(ctx, newRead(true))
-		require.NoError(t, err)
-
-		time.Sleep(2 * time.Second)
-		startTime := time.Now()
-		requireReadFrom(t, client, true, "leaf", 2)
-		require.Equal(t, 2*oneWayDelay, time.Since(startTime))
-	})
-}
-
-func TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline(t *testing.T) {
-	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
-		requireReadFrom(t, client, true, "leaf", 2)
-		cluster.update(func() { cluster.leaf.stalledAt = 2 })
-		requireSuccess(t, client, newPut("unseen by the leaf"))
-		readBriefly := func() error {
-			ctx, cancel := context.WithTimeout(t.Context(), 30*time.Millisecond)
-			defer cancel()
+		for _, timeout := range []time.Duration{30 * time.Millisecond, 500 * time.Millisecond, 3 * time.Second} {
+			ctx, cancel := context.WithTimeout(t.Context(), timeout)
 			_, err := client.Execute(ctx, newRead(true))
-			return err
+			cancel()
+			require.ErrorIs(t, err, context.DeadlineExceeded)
 		}
-		require.Error(t, readBriefly())
-		time.Sleep(50 * time.Millisecond)
-		require.NoError(t, readBriefly(), "the leaf is offline by now")
+		_, err := client.Execute(t.Context(), newRead(true))
+		require.Equal(t, protocol.CodeBehind, protocol.GetCode(err))
+
+		startTime := time.Now()
+		olderRead := newRead(true)
+		olderRead.Read.AllowsOlder = true
+		response, err := client.Execute(t.Context(), olderRead)
+		require.NoError(t, err)
+		require.Equal(t, uint64(2), response.LogIndex)
+		require.Equal(t, 2*oneWayDelay, time.Since(startTime))
+		_, err = client.Execute(t.Context(), newRead(true))
+		require.Equal(t, protocol.CodeBehind, protocol.GetCode(err), "the older result must not lower the floor")
 	})
 }
 
-func TestPauseOfALeafDoesNotCountAsAStall(t *testing.T) {
+func TestLocalReadWaitsForAPausedLeaf(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		requireReadFrom(t, client, true, "leaf", 2)
 		cluster.update(func() { cluster.leaf.stalledAt = 2 })
@@ -72,17 +65,12 @@ func TestPauseOfALeafDoesNotCountAsAStall(t *testing.T) {
 	})
 }
 
-// Such a leaf receives nothing, so it reports protocol.FeedUnknown, as the fake leaf does.
 func TestLocalReadWaitsForALeafWithASlowUpstream(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		cluster.update(func() { cluster.leaf.stalledAt = 2 })
 		requireSuccess(t, client, newPut("takes 3 s to reach the leaf"))
 		timer := time.AfterFunc(3*time.Second, func() { cluster.update(func() { cluster.leaf.stalledAt++ }) })
 		defer timer.Stop()
-		response, err := client.Execute(t.Context(), newRead(true))
-		require.NoError(t, err)
-		if response.LogIndex < 3 {
-			t.Skipf("expected failure (README, Reads on a slow leaf): log index %d, expected 3", response.LogIndex)
-		}
+		requireReadFrom(t, client, true, "leaf", 3)
 	})
 }

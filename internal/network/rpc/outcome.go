@@ -51,10 +51,6 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 	link := call.link
 	switch {
 	case refusal == nil:
-		if behind := checkLeafResponse(call, response); behind != nil {
-			c.retryLocked(call, behind)
-			return
-		}
 		c.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
 		link.recordSuccess(call)
 		if call.session != nil {
@@ -66,6 +62,8 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		}
 		call.node = link.key
 		c.finishLocked(call, response, nil)
+	case call.purpose == purposeFence && refusal.GetFenceEpoch() != 0: // the fence is already higher
+		c.finishLocked(call, nil, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)
 	case !refusal.Code.IsRetryable():

@@ -51,12 +51,11 @@ func TestLocalReadFailsWithBothIndexesIfNoNodeIsUsable(t *testing.T) {
 	})
 }
 
-func TestLocalReadsStayOnTheLeafAndFollowOnlyItsResults(t *testing.T) {
+func TestLocalReadsStayOnTheLeaf(t *testing.T) {
 	runWithClient(t, rpc.Config{NodeName: "leaf"}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		cluster.update(func() { cluster.leaf.stalledAt = 2 })
 		requireSuccess(t, client, newPut("unseen by the leaf"))
 		requireReadFrom(t, client, false, "v0", 3)
-		requireReadFrom(t, client, true, "leaf", 2)
 		cluster.update(func() { cluster.leaf.stalledAt = 0 })
 		requireReadFrom(t, client, true, "leaf", 3)
 

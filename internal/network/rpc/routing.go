@@ -226,10 +226,6 @@ func (c *Client) getConfiguredNodeLocked() (key identity.Key, isLeaf bool) {
 func (c *Client) isConfiguredLeaf(node identity.Key) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isConfiguredLeafLocked(node)
-}
-
-func (c *Client) isConfiguredLeafLocked(node identity.Key) bool {
 	key, isLeaf := c.getConfiguredNodeLocked()
 	return isLeaf && key == node
 }

@@ -110,8 +110,11 @@ func (w *watch) run(ctx context.Context) error {
 		cause, isInterrupted := errors.AsType[interruption](err)
 		isCompacted := isInterrupted && protocol.GetCode(cause.error) == protocol.CodeCompacted
 		if isCompacted && search == nil {
-			if route.isLeader || !route.node.IsZero() || c.config.NodeOnly && !route.isOnVoter {
+			if route.isLeader || !route.node.IsZero() { // the caller asks what that node holds
 				return cause.error
+			}
+			if c.config.NodeOnly && !route.isOnVoter {
+				return w.explainGap(ctx, cause.error)
 			}
 			search = &logSearch{
 				client: c, readsEvents: w.request.IncludeEvents, availableIndexes: map[identity.Key]uint64{},
@@ -290,7 +293,7 @@ func (w *watch) deliver(node identity.Key, response *protocol.WatchResponse) err
 		return nil
 	}
 	if count := len(response.Events); count > 0 {
-		w.client.observeEvent(node, response.Events[count-1].ModIndex)
+		w.client.observeEvent(response.Events[count-1].ModIndex)
 	}
 	w.sentAt = time.Now()
 	return w.send(response)

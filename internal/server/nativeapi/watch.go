@@ -8,6 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/service"
+	"github.com/delvane/peerlog/internal/state/watch"
 )
 
 const (
@@ -51,7 +52,8 @@ func (s *Server) serveWatch(ctx context.Context, stream *transport.Stream) {
 		if request.ProgressInterval > 0 {
 			request.ProgressInterval = max(request.ProgressInterval, minProgressInterval)
 		}
-		err = s.backend.Watch(ctx, service.Caller{Key: stream.Peer()}, request, func(response *protocol.WatchResponse) error {
+		watchCtx, caller := watch.WithFlowControl(ctx, stream), service.Caller{Key: stream.Peer()}
+		err = s.backend.Watch(watchCtx, caller, request, func(response *protocol.WatchResponse) error {
 			encoded := protocol.AppendWatchResponse(nil, stream.Version(), response)
 			defer s.getMemory().HoldEvents(stream.Peer(), len(encoded), cancel).Release()
 			return send(protocol.FrameWatchResponse, encoded)

@@ -4,10 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/state/kv"
@@ -22,26 +20,6 @@ const (
 	// asks for progress, which a leaf with idle prefixes otherwise gets only slowly.
 	minIndexGrace = 10 * time.Millisecond
 )
-
-// freshness records that the store reflects every write acknowledged before a time.
-type freshness struct {
-	mutex     sync.Mutex
-	confirmed time.Time
-}
-
-func (f *freshness) advance(to time.Time) {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if to.After(f.confirmed) {
-		f.confirmed = to
-	}
-}
-
-func (f *freshness) isWithin(bound time.Duration) bool {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	return suspend.Since(f.confirmed) <= bound
-}
 
 func getReadOptions(request *protocol.Request) protocol.ReadOptions {
 	if request.Kind == protocol.KindGetStateHash {
@@ -74,6 +52,7 @@ func (s *Service) readAuthorized(
 	return response, err
 }
 
+// getFeedActivity is for clients of protocol version 2. See protocol.FeedActivity.
 func (s *Service) getFeedActivity(request *protocol.Request) protocol.FeedActivity {
 	if subscriber, hasFeed := s.config.Replica.(*feed.Subscriber); hasFeed && request.Read.Local {
 		return subscriber.GetActivity()
@@ -255,7 +234,7 @@ func (s *Service) isCurrent(options protocol.ReadOptions) bool {
 
 func (s *Service) needsConfirmation(options protocol.ReadOptions) bool {
 	if options.MaxStaleness > 0 {
-		return !s.freshness.isWithin(options.MaxStaleness)
+		return !s.freshness.isWithin(options.MaxStaleness, s.config.Store.Position().RaftIndex)
 	}
 	return !options.Local
 }
@@ -319,7 +298,16 @@ func newBehindError(position store.Position, options protocol.ReadOptions) error
 // confirmCurrent waits until the store reflects every write acknowledged before the call.
 func (s *Service) confirmCurrent(ctx context.Context) error {
 	start := time.Now()
-	if err := waitForAcknowledgedWrites(ctx, &s.config); err != nil {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	err := waitForReadIndex(ctx, s.config.Store, func(ctx context.Context) (uint64, error) {
+		readIndex, err := s.config.Replica.ReadIndex(ctx)
+		if err == nil {
+			s.freshness.recordReadIndex(start, readIndex, s.config.Store.Position().RaftIndex)
+		}
+		return readIndex, err
+	})
+	if err != nil {
 		return err
 	}
 	s.freshness.advance(start)

@@ -32,8 +32,11 @@ func (s *Service) Watch(
 		ctx = watch.WithLeaderCheck(ctx, s.HasLeader)
 	}
 	return s.watchLog(ctx, caller, request, func(response *protocol.WatchResponse) error {
-		if len(response.Events) == 0 && !s.HasLeader() {
-			response = &protocol.WatchResponse{LogIndex: response.LogIndex, IsStale: true}
+		if len(response.Events) == 0 {
+			isOffline := !s.HasLeader()
+			response = &protocol.WatchResponse{
+				LogIndex: response.LogIndex, IsStale: isOffline || s.isLagging(), IsOffline: isOffline,
+			}
 		}
 		return send(response)
 	})

@@ -15,6 +15,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/testkit/history"
@@ -83,9 +84,10 @@ func (s EventSource) readEvents(ctx context.Context, throughIndex uint64) (histo
 		Node: s.Member.Name, Prefix: s.Prefix, ThroughIndex: throughIndex,
 		IsVoter: s.Member.Role == membership.RoleVoter, JoinIndex: s.JoinIndex,
 	}
+	watchCtx := rpc.WithWatchNode(ctx, s.Member.Key) // the node's own refusals, whatever the voters hold
 	for nextIndex := uint64(1); nextIndex <= throughIndex; {
 		var err error
-		nextIndex, err = s.readRange(ctx, &read, nextIndex)
+		nextIndex, err = s.readRange(watchCtx, &read, nextIndex)
 		if err == nil {
 			break
 		}

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/testkit/history"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
@@ -101,9 +100,8 @@ type nativeFrontEnd struct {
 	name   string
 	client *client.Client
 	host   *netproxy.Host
-	// observer, if not nil, checks the client's local reads. With isOnLeaf they need not reflect its writes.
+	// observer, if not nil, checks the client's local reads.
 	observer *history.Observer
-	isOnLeaf bool
 }
 
 // newNativeFrontEnd returns a client whose reads and watches use only n, or any node if n is nil.
@@ -119,7 +117,6 @@ func (r *Run) newNativeFrontEnd(name, site string, n *Node, configure ...func(*c
 		client:   created,
 		host:     host,
 		observer: history.NewObserver(name, report),
-		isOnLeaf: n != nil && n.Role == membership.RoleLeaf,
 	}
 }
 
@@ -127,7 +124,7 @@ func (r *Run) newNativeFrontEnd(name, site string, n *Node, configure ...func(*c
 func (f *nativeFrontEnd) beginObservation(t transaction) (finish func(logIndex uint64)) {
 	isWrite := t.value != nil || t.isDelete
 	switch {
-	case f.observer == nil || (isWrite && f.isOnLeaf):
+	case f.observer == nil:
 		return func(uint64) {}
 	case t.isLocal && !isWrite:
 		return f.observer.BeginRead("local read").FinishKeys

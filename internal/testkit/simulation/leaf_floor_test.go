@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"iter"
 	"testing"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/node"
 )
 
-func TestLeafReadsReflectEarlierResultsUnlessOffline(t *testing.T) {
+func TestLeafReadsReflectEarlierResultsUnlessTheyAllowOlder(t *testing.T) {
 	spec := describeNode("leaf", membership.RoleLeaf, "B")
 	spec.Member.Read = membership.Prefixes{leafPrefix}
 	runScript(t, settings{VoterCount: 3}, []node.MemberSpec{spec}, func(t *testing.T, c *cluster) {
@@ -36,9 +37,11 @@ func TestLeafReadsReflectEarlierResultsUnlessOffline(t *testing.T) {
 			writtenIndex, err := truck.Put(t.Context(), "unrelated", nil)
 			require.NoError(t, err)
 			ctx, cancel := context.WithTimeout(t.Context(), timeout)
+			_, err = truck.Get(ctx, key, client.AllowOlder())
+			require.NoError(t, err, "timeout %v", timeout)
 			_, err = truck.Get(ctx, key, client.Local())
 			cancel()
-			require.NoError(t, err, "timeout %v", timeout)
+			require.Error(t, err, "timeout %v", timeout)
 			heal()
 			c.requireWithin(time.Minute, "the leaf catches up", func(ctx context.Context) error {
 				_, err := truck.Get(ctx, key, client.Local(), client.MinIndex(writtenIndex))
@@ -113,7 +116,7 @@ func TestLeafThatGoesOfflineWithinALargeValueIsReadable(t *testing.T) {
 		defer c.network.partition(getHosts(leaf), getHosts(c.listVoters()...))()
 		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 		defer cancel()
-		actual, err := truck.Get(ctx, key, client.Local())
+		actual, err := truck.Get(ctx, key, client.AllowOlder())
 		require.NoError(c.t, err)
 		require.Less(c.t, len(actual.Value), 200_000)
 	})
@@ -129,7 +132,7 @@ func TestOfflineLeafWithAHungDiskIsReadable(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 5*time.Second)
 		defer cancel()
-		actual, err := truck.Get(ctx, key, client.Local())
+		actual, err := truck.Get(ctx, key, client.AllowOlder())
 		require.NoError(c.t, err)
 		require.NotEqual(c.t, "newer", string(actual.Value), "the leaf must have an unapplied entry")
 	})
@@ -143,7 +146,23 @@ func TestFirstReadOfAnOfflineLeafMeetsAShortDeadline(t *testing.T) {
 		require.NoError(c.t, err)
 		ctx, cancel := context.WithTimeout(c.t.Context(), 20*time.Millisecond)
 		defer cancel()
-		_, err = truck.Get(ctx, key, client.Local())
+		_, err = truck.Get(ctx, key, client.AllowOlder())
 		require.NoError(c.t, err)
+	})
+}
+
+func TestWatchOfAnOfflineLeafStartsAfterTheEarlierResults(t *testing.T) {
+	runWithLeafClient(t, func(c *cluster, leaf *machine, truck *siteClient, key string) {
+		heal := c.network.partition(getHosts(leaf), getHosts(c.listVoters()...))
+		_, err := truck.Put(c.t.Context(), key, []byte("before"))
+		require.NoError(c.t, err)
+		next, stop := iter.Pull2(truck.Watch(c.t.Context(), client.Key(key)))
+		defer stop()
+		heal()
+		_, err = truck.Put(c.t.Context(), key, []byte("after"))
+		require.NoError(c.t, err)
+		event, err, _ := next()
+		require.NoError(c.t, err)
+		require.Equal(c.t, "after", string(event.Value))
 	})
 }

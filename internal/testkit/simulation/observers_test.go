@@ -14,7 +14,7 @@ type observedClient struct {
 	*siteClient
 	observer *history.Observer
 	counters *counters
-	// isOnLeaf limits the promise to the client's local reads and watches.
+	// isOnLeaf omits the local reads of leases, which a leaf does not hold.
 	isOnLeaf bool
 }
 
@@ -37,7 +37,9 @@ func (w *workload) startObservers() {
 		w.startWorker(400*time.Millisecond, func(random *rand.Rand) {
 			ctx, cancel := context.WithTimeout(w.ctx, 2*time.Second)
 			defer cancel()
-			if !observed.isOnLeaf {
+			if observed.isOnLeaf {
+				drawItem(random, observed.observeWrite, observed.observeCurrentState)(ctx)
+			} else {
 				drawItem(random, observed.observeWrite, observed.observeLease, observed.observeCurrentState)(ctx)
 			}
 			observed.readLocally(ctx)

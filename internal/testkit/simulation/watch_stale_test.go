@@ -32,6 +32,7 @@ func TestProgressOfACutOffNodeIsStale(t *testing.T) {
 					batch, err, _ := next()
 					require.NoError(t, err, "no batch from %s has IsStale %v", watched.name, isStale)
 					if batch.IsStale == isStale {
+						require.Equal(t, isStale, batch.IsOffline)
 						return
 					}
 				}
@@ -47,7 +48,6 @@ func TestProgressOfACutOffNodeIsStale(t *testing.T) {
 
 func TestProgressOfALaggingVoterIsStale(t *testing.T) {
 	const batchCount = 12
-	isStale := false
 	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
 		c.requirePut(registerKeys[0])
 		voters := c.listMachines(membership.RoleVoter)
@@ -62,14 +62,14 @@ func TestProgressOfALaggingVoterIsStale(t *testing.T) {
 		next, stop := iter.Pull2(reader.WatchBatches(t.Context(), client.Prefix("idle/"), client.WithProgress(time.Second)))
 		defer stop()
 		defer addDiskFault([]*machine{watched}, int64(20*time.Second), getExtraSyncDelay)()
+		var batch client.Batch
 		for range batchCount {
 			c.requirePut(registerKeys[0])
-			batch, err, _ := next()
+			var err error
+			batch, err, _ = next()
 			require.NoError(t, err)
-			isStale = batch.IsStale
 		}
+		require.True(t, batch.IsStale)
+		require.False(t, batch.IsOffline)
 	})
-	if !isStale {
-		t.Skipf("expected failure (README, No stale mark on a lagging voter): batch %d lacks IsStale", batchCount)
-	}
 }
