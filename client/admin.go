@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/json"
 	"slices"
 	"time"
@@ -29,6 +30,8 @@ type Member = membership.Member
 type MemberList struct {
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
+	// IsReplay is set by [Client.ChangeMembers] like [TxnResult.IsReplay].
+	IsReplay bool `json:"is_replay,omitempty"`
 }
 
 // MemberChange is applied atomically. It may change at most one voter.
@@ -46,6 +49,12 @@ type MemberChange struct {
 	// the log. Appended events that only that voter holds are then lost.
 	// It also permits a change that leaves no admin or no relay.
 	Force bool
+	// EndsLeases ends the leases of each client or leaf whose key Update changes, which deletes their keys. Otherwise
+	// the leases pass to the new key, except under a leader of protocol version 2, which always ends them.
+	EndsLeases bool
+	// Intent, if set, is what a [RequestID] covers instead of the other fields. Set it to the input from which you
+	// derive the change, so that a repetition returns the first result even if it has derived another change.
+	Intent string
 }
 
 func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) (MemberList, error) {
@@ -53,7 +62,11 @@ func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) 
 	if err != nil {
 		return MemberList{}, err
 	}
-	return MemberList{Version: response.Members.Version(), Members: slices.Clone(response.Members.Members())}, nil
+	return MemberList{
+		Version:  response.Members.Version(),
+		Members:  slices.Clone(response.Members.Members()),
+		IsReplay: response.IsReplay,
+	}, nil
 }
 
 // ListMembers returns the member list.
@@ -72,18 +85,20 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 		}
 		return cleared
 	}
-	updated := clearRaftState(change.Update)
-	if len(updated) > 0 && rpc.HasNoOpMarker(ctx) {
-		updated[0].Learner = true // a leader of any version ignores it
-	}
 	var expectedHash uint64
 	if len(change.Expected) > 0 {
 		expectedHash = membership.HashMembers(change.Expected)
 	}
+	var intentDigest string
+	if change.Intent != "" {
+		digest := sha256.Sum256([]byte(change.Intent))
+		intentDigest = string(digest[:])
+	}
 	return c.executeMembers(ctx, &protocol.Request{
 		Kind: protocol.KindChangeMembers, ID: getRequestID(id), Index: expectedHash,
+		Name: intentDigest, IncludeKeys: change.EndsLeases,
 		MemberChange: &protocol.MemberChange{
-			Add: clearRaftState(change.Add), Update: updated,
+			Add: clearRaftState(change.Add), Update: clearRaftState(change.Update),
 			Remove: change.Remove, Force: change.Force,
 		},
 	})

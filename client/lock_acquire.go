@@ -71,7 +71,7 @@ func (l *Lease) TryLock(ctx context.Context, name string, options ...LockOption)
 // GetLockHolder returns the key that holds the lock name. Its CreateIndex is the holder's token. If the lock is
 // free, the error is [ErrKeyNotFound].
 func (c *Client) GetLockHolder(ctx context.Context, name string) (GetResult, error) {
-	holder, logIndex, err := lock.GetHolder(ctx, c.getLockBackend(), []byte(name))
+	holder, logIndex, err := lock.GetLockHolder(ctx, c.getLockBackend(), []byte(name))
 	if err != nil {
 		return GetResult{}, convertError(err, false)
 	}
@@ -159,7 +159,7 @@ func convertAcquireError(ctx context.Context, err error) error {
 	}
 	code := protocol.GetCode(err)
 	converted := &Error{outcome: ErrNotApplied, cause: getCause(err), detail: err}
-	if _, isBusy := errors.AsType[*lock.BusyError](err); isBusy {
+	if _, isBusy := errors.AsType[*lock.BusyError](err); isBusy || code == protocol.CodeLockHeld {
 		converted.cause = ErrLocked
 	}
 	if code == protocol.CodeKeyNotFound {

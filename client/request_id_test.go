@@ -1,12 +1,17 @@
 package client_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 )
 
 func TestRequestIDConflictIsItsOwnOutcome(t *testing.T) {
@@ -58,8 +63,19 @@ func TestEachKindOfRequestIDAppliesOnce(t *testing.T) {
 }
 
 func TestRequestIDTooOldToCheckIsAnUnknownOutcome(t *testing.T) {
-	c, ctx, key := openClient(t), t.Context(), newPrefix()
+	limitIDs := func(_ *membership.Member, config *node.Config) { config.MaxNamedRequests = 2 }
+	cluster := clustertest.Start(t, devcluster.Options{Voters: 1, ConfigureNode: limitIDs})
+	c := openClient(t, func(config *client.Config) {
+		loaded := must(client.LoadConfig(cluster.GetClientConfigPath("A")))
+		loaded.RetryTimeout = config.RetryTimeout
+		*config = loaded
+	})
+	ctx, key := t.Context(), newPrefix()
 	const old = client.RequestID("01000000-0000-7000-8000-000000000000")
+	must(c.Put(ctx, key, nil, old))
+	for number := range 8 { // later IDs, which evict it
+		must(c.Put(ctx, key, nil, client.RequestID(fmt.Sprintf("01100000-000%d-7000-8000-000000000000", number))))
+	}
 	order := c.NewOrder()
 	for _, options := range [][]client.PutOption{{old}, {old, client.InOrder(order)}} {
 		_, err := c.Put(ctx, key, nil, options...)

@@ -22,7 +22,7 @@ func newMemberCommand() *cobra.Command {
 		Short: "List and change the members",
 		Long: `List and change the members. A change needs the admin grant, is atomic, and may add or remove at most one voter.
 
---file takes TOML:
+--file takes the output of list --json, or TOML:
 
   [[members]]
   name = "truck-7"
@@ -86,6 +86,9 @@ func formatGrants(member client.Member) string {
 	return strings.Join(grants, " ")
 }
 
+// memberFieldFlags are the flags that each set one field of a member.
+var memberFieldFlags = []string{"key", "site", "address", "read", "write", "admin", "recover"}
+
 // addMemberFlags returns the member that the flags fill, and the path of --file.
 func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 	member, flags := &client.Member{}, command.Flags()
@@ -95,8 +98,10 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 	flags.StringArrayVar((*[]string)(&member.Read), "read", nil, "`prefix` that a client may read or a leaf holds, '' for all keys; repeatable")
 	flags.StringArrayVar((*[]string)(&member.Write), "write", nil, "`prefix` that the member may write, '' for all keys; repeatable")
 	flags.BoolVar(&member.Admin, "admin", false, "permit member changes and backups")
-	path := flags.String("file", "", "TOML `file` of [[members]], instead of NAME")
-	for _, name := range []string{"key", "site", "address", "read", "write", "admin"} {
+	flags.BoolVar(&member.Recover, "recover", false,
+		"permit peerlog recover (default: every admin client, while no member has this grant)")
+	path := flags.String("file", "", "TOML or JSON `file` of members, instead of NAME")
+	for _, name := range memberFieldFlags {
 		command.MarkFlagsMutuallyExclusive("file", name)
 	}
 	return member, path
@@ -120,19 +125,28 @@ func loadMembers(
 	return members, content, err
 }
 
-// changeMembers applies change, prints a summary and returns the new list.
-func changeMembers(ctx context.Context, in *invocation, verb string, change client.MemberChange) (list client.MemberList, err error) {
+// changeMembers applies change, which changes changeCount members, prints a summary and returns the new list.
+func changeMembers(
+	ctx context.Context, in *invocation, verb string, changeCount int, change client.MemberChange,
+) (list client.MemberList, err error) {
 	err = in.runWrite(func(id client.RequestID) (err error) {
 		list, err = in.client.ChangeMembers(ctx, change, id)
+		if in.isReplay != nil {
+			*in.isReplay = list.IsReplay
+		}
 		return err
 	})
 	if err == nil {
-		printChangeSummary(in, verb, len(change.Add)+len(change.Update)+len(change.Remove), list)
+		printChangeSummary(in, verb, changeCount, list)
 	}
 	return list, err
 }
 
 func printChangeSummary(in *invocation, verb string, changeCount int, list client.MemberList) {
+	if list.IsReplay { // the earlier command may have found another changeCount
+		in.printResult(list, "%s earlier; that left the member list at version %d", verb, list.Version)
+		return
+	}
 	in.printResult(list, "%s %d; the member list is at version %d", verb, changeCount, list.Version)
 }
 
@@ -143,8 +157,10 @@ func newMemberUpdateCommand() *cobra.Command {
 		Long: `Change the key, site, addresses or grants of members.
 
 Each flag replaces its field and leaves the others. An entry of --file replaces the whole member,
-and must state each of read, write and admin that the member has.
+and must state each of read, write, admin and recover that the member has.
 It prints what changes, and does nothing if the members already are as given.
+A new key takes over the member's leases and request IDs. For a stolen key, add --end-leases,
+which also frees the member's locks and claims.
 To change a role, or the key of a voter, add a new member and remove the old one.`,
 		Example: `  peerlog member update truck-7 --key $NEW_KEY
   peerlog member update truck-7 --read truck/7/ --read depot/north/
@@ -156,6 +172,8 @@ To change a role, or the key of a voter, add a new member and remove the old one
 	cleared := command.Flags().StringSlice("clear", nil, "`fields` to empty: address, read or write")
 	command.MarkFlagsMutuallyExclusive("file", "clear")
 	isForced := command.Flags().Bool("force", false, "take the admin grant from the last admin")
+	endsLeases := command.Flags().Bool("end-leases", false,
+		"end the leases of a client or leaf whose key changes, which deletes their keys")
 	isDryRun := addDryRunFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		members, content, err := loadMembers(*path, arguments, membership.ValidateMembers)
@@ -166,7 +184,9 @@ To change a role, or the key of a voter, add a new member and remove the old one
 		if err != nil {
 			return err
 		}
-		change.Force = *isForced
+		change.Force, change.EndsLeases = *isForced, *endsLeases
+		change.Intent = encodeIntent("update",
+			arguments, members, changes, listSetFields(in), *cleared, *isForced, *endsLeases)
 		current, err := listMembersBeforeChange(ctx, in)
 		if err != nil {
 			return err
@@ -179,10 +199,10 @@ To change a role, or the key of a voter, add a new member and remove the old one
 			return err
 		}
 		reportPlan(in, diffs, *isDryRun)
-		if *isDryRun {
-			return nil
+		if err := checkRotations(ctx, in, current, diffs, *endsLeases); err != nil || *isDryRun {
+			return err
 		}
-		return applyMemberUpdate(ctx, in, current, change, len(diffs) > 0)
+		return applyMemberUpdate(ctx, in, current, change, len(diffs))
 	})
 }
 
@@ -213,6 +233,7 @@ func mergeMember(
 		"read":    func() { member.Read = changes.Read },
 		"write":   func() { member.Write = changes.Write },
 		"admin":   func() { member.Admin = changes.Admin },
+		"recover": func() { member.Recover = changes.Recover },
 	} {
 		if in.hasFlag(field) || slices.Contains(cleared, field) {
 			replace()
@@ -245,7 +266,7 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 		Example:           `  peerlog member remove truck-7 truck-8`,
 		ValidArgsFunction: completeMembers(),
 	}
-	path := command.Flags().String("file", "", "TOML `file` of [[members]], instead of NAME")
+	path := command.Flags().String("file", "", "TOML or JSON `file` of members, instead of NAME")
 	isForced := command.Flags().Bool("force", false,
 		"remove the last admin or relay, or a voter whose older events are then lost")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
@@ -256,7 +277,7 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 		for _, member := range members {
 			names = append(names, member.Name)
 		}
-		_, err = changeMembers(ctx, in, "removed", client.MemberChange{Remove: names, Force: *isForced})
+		_, err = changeMembers(ctx, in, "removed", len(names), client.MemberChange{Remove: names, Force: *isForced})
 		return err
 	})
 }

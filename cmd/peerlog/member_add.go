@@ -58,21 +58,22 @@ An entry of --file that is a member already is skipped, so the command can be re
 				return newUsageError("%w", err)
 			}
 		}
+		change := client.MemberChange{Add: members, Intent: encodeIntent("add", members)}
 		if *path == "" && !*isDryRun {
-			return addMembers(ctx, in, members, *directory)
+			return addMembers(ctx, in, change, *directory)
 		}
-		return addMissingMembers(ctx, in, members, *directory, *isDryRun)
+		return addMissingMembers(ctx, in, change, *directory, *isDryRun)
 	})
 }
 
 func addMissingMembers(
-	ctx context.Context, in *invocation, members []client.Member, directory string, isDryRun bool,
+	ctx context.Context, in *invocation, change client.MemberChange, directory string, isDryRun bool,
 ) error {
 	current, err := listMembersBeforeChange(ctx, in)
 	if err != nil {
 		return err
 	}
-	missing, existing, err := splitMissingMembers(current, members)
+	missing, existing, err := splitMissingMembers(current, change.Add)
 	if err != nil {
 		return err
 	}
@@ -91,10 +92,11 @@ func addMissingMembers(
 	if isDryRun {
 		return nil
 	}
-	if len(diffs) == 0 {
-		return finishEmptyPlan(ctx, in, current)
+	change.Add = missing
+	if len(missing) == 0 {
+		return recordNoOpChange(ctx, in, "added", current, change)
 	}
-	return addMembers(ctx, in, missing, directory)
+	return addMembers(ctx, in, change, directory)
 }
 
 // isAwaitingConfig reports whether an earlier call has prepared the directory of member, and then was interrupted.
@@ -105,7 +107,8 @@ func isAwaitingConfig(directory string, member client.Member) bool {
 	return directoryErr == nil && errors.Is(fileErr, os.ErrNotExist)
 }
 
-func addMembers(ctx context.Context, in *invocation, members []client.Member, directory string) error {
+func addMembers(ctx context.Context, in *invocation, change client.MemberChange, directory string) error {
+	members := change.Add
 	if directory != "" {
 		for index := range members {
 			if err := prepareMemberDirectory(directory, &members[index]); err != nil {
@@ -113,12 +116,16 @@ func addMembers(ctx context.Context, in *invocation, members []client.Member, di
 			}
 		}
 	}
-	list, err := changeMembers(ctx, in, "added", client.MemberChange{Add: members})
+	list, err := changeMembers(ctx, in, "added", len(members), change)
 	if err != nil {
 		return err
 	}
 	if directory != "" {
 		for _, member := range members {
+			if added, _ := findMemberByName(list.Members, member.Name); added.Key != member.Key {
+				return &exitError{exitRequestIDConflict, fmt.Errorf("an earlier command with --request-id %s has added %s "+
+					"with the key %s, and not the one in %s", in.requestID, member.Name, added.Key, directory)}
+			}
 			if err := writeMemberConfig(in, directory, member, list.Members); err != nil {
 				return fmt.Errorf("%s is now a member, but its config file was not written (peerlog member config prints it): %w", member.Name, err)
 			}

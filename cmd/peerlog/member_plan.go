@@ -3,7 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
-	"errors"
+	"encoding/json"
 	"fmt"
 	"slices"
 	"strings"
@@ -12,8 +12,9 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/node"
 )
 
 func addDryRunFlag(command *cobra.Command) *bool {
@@ -84,59 +85,49 @@ func reportPlan(in *invocation, diffs []membership.Diff, isDryRun bool) {
 	}
 }
 
+// encodeIntent returns the input of a command as its client.MemberChange.Intent. The change itself also depends on the
+// current members and on generated keys, so it differs when the command is repeated.
+func encodeIntent(input ...any) string {
+	encoded, err := json.Marshal(input)
+	invariants.Assert(err == nil, "the input of a member change has no JSON encoding: %v", err)
+	return string(encoded)
+}
+
+// listSetFields tells a flag with a zero value, such as --admin=false, from an omitted one.
+func listSetFields(in *invocation) []string {
+	return slices.DeleteFunc(slices.Clone(memberFieldFlags), func(name string) bool { return !in.hasFlag(name) })
+}
+
 // recordNoOpChange ends a command whose change leaves the members of current as they are. With --request-id it still
 // sends change: if the cluster did not record the ID, a repetition would revert the changes made in between.
 func recordNoOpChange(
 	ctx context.Context, in *invocation, verb string, current client.MemberList, change client.MemberChange,
-) (err error) {
-	if in.requestID != "" {
-		err = in.runWrite(func(id client.RequestID) (err error) {
-			current, err = in.client.ChangeMembers(ctx, change, id)
-			return err
-		})
-	}
-	if err == nil {
+) error {
+	if in.requestID == "" {
 		printChangeSummary(in, verb, 0, current)
+		return nil
 	}
+	_, err := changeMembers(ctx, in, verb, 0, change)
 	return err
 }
 
-// finishEmptyPlan ends a member add that has found no missing member.
-func finishEmptyPlan(ctx context.Context, in *invocation, current client.MemberList) error {
-	err := recordNoOpChange(ctx, in, "added", current, client.MemberChange{})
-	if !errors.Is(err, client.ErrRequestIDConflict) {
+// applyMemberUpdate sends change, in which diffCount members differ from those of current.
+func applyMemberUpdate(
+	ctx context.Context, in *invocation, current client.MemberList, change client.MemberChange, diffCount int,
+) error {
+	if diffCount > 0 {
+		_, err := changeMembers(ctx, in, "updated", len(change.Update), change)
 		return err
 	}
-	// The call that added the members has recorded those that were missing then, which are unknown now.
-	printChangeSummary(in, "added", 0, current)
-	return nil
-}
-
-// applyMemberUpdate sends change, and prints the result of the first call with the same request ID.
-// An update with no diff is recorded with a marker, so the payload that matches the ID identifies that result.
-func applyMemberUpdate(
-	ctx context.Context, in *invocation, current client.MemberList, change client.MemberChange, hasDiff bool,
-) error {
-	noOpChange := client.MemberChange{Update: change.Update}
+	change.Expected = nil
 	for _, updated := range change.Update {
 		member, err := findMemberByName(current.Members, updated.Name)
 		if err != nil {
 			return err
 		}
-		noOpChange.Expected = append(noOpChange.Expected, member) // so it reverts no concurrent change
+		change.Expected = append(change.Expected, member) // so it reverts no concurrent change
 	}
-	sendChange := func(hasDiff bool) error {
-		if !hasDiff {
-			return recordNoOpChange(rpc.WithNoOpMarker(ctx), in, "updated", current, noOpChange)
-		}
-		_, err := changeMembers(ctx, in, "updated", change)
-		return err
-	}
-	err := sendChange(hasDiff)
-	if errors.Is(err, client.ErrRequestIDConflict) && sendChange(!hasDiff) == nil {
-		return nil
-	}
-	return err
+	return recordNoOpChange(ctx, in, "updated", current, change)
 }
 
 // checkGrantsAreStated refuses an entry of the file at path that would remove a grant only by omitting its field.
@@ -145,9 +136,15 @@ func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) 
 		return nil
 	}
 	var file struct {
-		Members []map[string]any `toml:"members"`
+		Members []map[string]any `json:"members" toml:"members"`
 	}
-	if err := configfile.Decode(path, content, &file); err != nil {
+	var err error
+	if node.IsJSONMembersFile(content) {
+		err = json.Unmarshal(content, &file)
+	} else {
+		err = configfile.Decode(path, content, &file)
+	}
+	if err != nil {
 		return err
 	}
 	stated := map[string]map[string]any{}
@@ -160,8 +157,13 @@ func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) 
 	}
 	for _, diff := range diffs {
 		before := diff.Before
-		isGranted := map[string]bool{"read": len(before.Read) > 0, "write": len(before.Write) > 0, "admin": before.Admin}
-		for _, field := range []string{"read", "write", "admin"} {
+		isGranted := map[string]bool{
+			"read":    len(before.Read) > 0,
+			"write":   len(before.Write) > 0,
+			"admin":   before.Admin,
+			"recover": before.Recover,
+		}
+		for _, field := range []string{"read", "write", "admin", "recover"} {
 			if isGranted[field] && stated[before.Name][field] == nil {
 				return newUsageError("%s: the entry of %s omits %s, which would remove that grant; "+
 					"repeat its value, or set it to [] or false", path, before.Name, field)

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -131,29 +132,78 @@ func TestMemberCommandWithNoDiffRecordsItsRequestID(t *testing.T) {
 
 	grant := []string{"member", "update", "app", "--write", "t/", "--request-id", "grant"}
 	c.run(0, grant...)
+	c.run(0, "put", "key", "value", "--request-id", "put-1")
+	c.requireFailure(exitRequestIDConflict, "put-1", "member", "add", "--file", path, "--request-id=put-1")
 	c.run(0, "member", "update", "app", "--clear", "write")
 	output, _ := c.run(0, grant...)
-	require.Contains(t, output, "updated 0")
-	c.run(0, "put", "key", "value", "--request-id", "put-1")
+	require.Contains(t, output, "updated earlier")
 	c.requireFailure(exitRequestIDConflict, "put-1", "member", "update", "app", "--clear=write", "--request-id=put-1")
 	members, _ := c.run(0, "member", "list")
 	require.NotContains(t, members, `write="t/"`)
 
 	c.run(0, "member", "remove", "app")
-	c.requireFailure(exitRequestIDConflict, "add-2", "member", "add", "--file", path, "--request-id", "add-2")
+	for _, id := range []string{"add-1", "add-2"} {
+		output, _ = c.run(0, "member", "add", "--file", path, "--request-id", id)
+		require.Contains(t, output, "added earlier")
+	}
+	members, _ = c.run(0, "member", "list")
+	require.NotContains(t, members, "app")
 }
 
-func TestRepeatedMemberUpdateWithOtherForceFlagPrintsNoWrongCount(t *testing.T) {
+func TestRepeatedMemberUpdateNeedsTheSameInput(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	c.run(0, "member", "add", "app", "--role", "client", "--key", identity.GeneratePrivateKey().Public().String())
-	update := []string{"member", "update", "app", "--write", "t/", "--request-id"}
-	c.run(0, append(update, "changed")...)
-	c.requireFailure(exitRequestIDConflict, "changed", append(update, "changed", "--force")...)
-	output, _ := c.run(0, append(update, "changed")...)
-	require.Contains(t, output, "updated 1")
+	update := []string{"member", "update", "app", "--write", "t/", "--request-id", "grant"}
+	c.requireOutput("updated 1; the member list is at version 3\n", update...)
+	for _, flag := range []string{"--force", "--end-leases", "--admin=false", "--write=u/", "--clear=read"} {
+		c.requireFailure(exitRequestIDConflict, "grant", append(update, flag)...)
+	}
+	c.run(0, "member", "update", "app", "--site", "B")
+	c.requireOutput("updated earlier; that left the member list at version 3\n", update...)
+}
 
-	c.run(0, append(update, "unchanged")...)
-	c.run(0, "member", "update", "app", "--clear", "write")
-	output, _ = c.run(0, append(update, "unchanged", "--force")...)
-	require.Contains(t, output, "updated 0")
+func TestRepeatedMemberAddWritesNoConfigForAnotherKey(t *testing.T) {
+	c, directory := startCommandLine(t, devcluster.Options{Voters: 1}), t.TempDir()
+	add := []string{"member", "add", "app", "--role", "client", "--request-id", "add", "--dir"}
+	c.run(0, append(add, t.TempDir())...)
+	c.requireFailure(exitRequestIDConflict, "has added app with the key", append(add, directory)...)
+	require.NoFileExists(t, filepath.Join(directory, "app", node.ClientConfigName))
+}
+
+func TestNewKeyKeepsTheLeasedKeysUnlessTheyAreToEnd(t *testing.T) {
+	c, directory := startCommandLine(t, devcluster.Options{Voters: 1}), t.TempDir()
+	c.run(0, "member", "add", "app", "--role", "client", "--read", "t/", "--write", "t/", "--dir", directory)
+	app := c
+	app.configPath = filepath.Join(directory, "app", node.ClientConfigName)
+	output, _ := app.run(0, "lease", "grant", "24h")
+	lease := strings.TrimSpace(output)
+	put := []string{"put", "t/route", "Lyon", "--lease", lease, "--request-id", "put-1"}
+	app.run(0, put...)
+
+	keyPath, key := filepath.Join(directory, "app", node.KeyFileName), identity.GeneratePrivateKey()
+	require.NoError(t, os.Remove(keyPath))
+	require.NoError(t, key.Save(keyPath))
+	_, notes := c.run(0, "member", "update", "app", "--key", key.Public().String())
+	require.Contains(t, notes, "the leases of app pass to the new key")
+	app.run(0, "lease", "renew", lease)
+	_, notes = app.run(0, put...)
+	require.Contains(t, notes, "nothing changed")
+	app.run(0, "get", "t/route")
+
+	c.run(0, "member", "update", "app", "--key", identity.GeneratePrivateKey().Public().String(), "--end-leases")
+	c.run(exitNoMatch, "get", "t/route")
+}
+
+func TestMemberListInJSONCanBeFedBack(t *testing.T) {
+	c, path := startCommandLine(t, devcluster.Options{Voters: 1}), filepath.Join(t.TempDir(), "members.json")
+	key := identity.GeneratePrivateKey().Public().String()
+	c.run(0, "member", "add", "app", "--role", "client", "--key", key, "--read", "\xff/", "--read", "a&b/")
+	before, _ := c.run(0, "member", "list")
+	listed, _ := c.run(0, "member", "list", "--json")
+	require.NoError(t, os.WriteFile(path, []byte(listed), 0o600))
+
+	c.requireOutput("updated 0; the member list is at version 2\n", "member", "update", "--file", path)
+	c.run(0, "member", "remove", "app")
+	c.run(0, "member", "add", "--file", path)
+	c.requireOutput(before, "member", "list")
 }

@@ -1,9 +1,12 @@
 package node
 
 import (
+	"bytes"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
@@ -29,6 +32,13 @@ func LoadMembersFile(path string, validate func([]membership.Member) error) ([]m
 func DecodeMembersFile(
 	path string, content []byte, validate func([]membership.Member) error,
 ) ([]membership.Member, error) {
+	if IsJSONMembersFile(content) {
+		members, err := decodeMembersJSON(content, validate)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", path, err)
+		}
+		return members, nil
+	}
 	var file MembersFile
 	err := configfile.DecodeAndValidate(path, content, &file, nil, func() error {
 		if len(file.Members) == 0 {
@@ -44,6 +54,35 @@ func DecodeMembersFile(
 		return nil, err
 	}
 	return file.Members, nil
+}
+
+// IsJSONMembersFile tells the output of `peerlog member list --json` from TOML, which cannot begin with a brace.
+// Only the former can hold a prefix that is not UTF-8.
+func IsJSONMembersFile(content []byte) bool {
+	return bytes.HasPrefix(bytes.TrimSpace(content), []byte("{"))
+}
+
+func decodeMembersJSON(content []byte, validate func([]membership.Member) error) ([]membership.Member, error) {
+	var file struct {
+		Version uint64              `json:"version"`
+		Members []membership.Member `json:"members"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(content))
+	decoder.DisallowUnknownFields()
+	if err := decoder.Decode(&file); err != nil {
+		return nil, err
+	}
+	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
+		return nil, errors.New("the file has more than one JSON document")
+	}
+	if len(file.Members) == 0 {
+		return nil, errors.New(`"members" is empty`)
+	}
+	for index := range file.Members { // the cluster sets these fields
+		file.Members[index].RaftID = 0
+		file.Members[index].Learner = false
+	}
+	return file.Members, validate(file.Members)
 }
 
 // ValidateNewMembers verifies members whose directories are to be written. They need no keys yet.

@@ -39,6 +39,8 @@ const (
 	CodeBehind                            // the node has not applied the minimum index; version 1 gets CodeUnavailable
 	// CodeRequestNameExpired is CodeRequestIDExpired for the name of an ordered request, whose session stays valid.
 	CodeRequestNameExpired
+	// CodeLockHeld, of version 3, refuses a transaction that would take a lock whose holder it does not read.
+	CodeLockHeld
 )
 
 // Error is an error that crosses the wire.

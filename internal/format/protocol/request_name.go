@@ -13,7 +13,13 @@ import (
 //	peerlog:window:DURATION:NAME       a string that is remembered for DURATION
 //	a UUIDv7                           a timed ID
 //	anything else                      a string that is remembered for MaxRequestWindow
+//
+// An etcd caller without a certificate may append ";scope=LEAF" to each form. See CutRequestScope.
 const (
+	scopeSeparator = ";scope="
+	// lockLeasePrefix begins the name that an etcd listener gives to a Lock or Campaign whose lease it has granted.
+	lockLeasePrefix = "lock of lease "
+
 	sequencePrefix = "peerlog:sequence:"
 	windowPrefix   = "peerlog:window:"
 
@@ -67,3 +73,28 @@ func ParseRequestName(name string) (RequestName, error) {
 	}
 	return RequestName{}, nil
 }
+
+// FormatScopedName returns name in the scope of the leaf with the member name leafName.
+func FormatScopedName(name, leafName string) string { return name + scopeSeparator + leafName }
+
+// CutRequestScope is the reverse of FormatScopedName. The scope is part of the name, and not a field of its own,
+// because a node of version 2 would drop a field and so change the scope of the requests that it forwards.
+func CutRequestScope(name string) (unscoped, leafName string, hasScope bool) {
+	index := strings.LastIndex(name, scopeSeparator)
+	if index < 0 {
+		return name, "", false
+	}
+	return name[:index], name[index+len(scopeSeparator):], true
+}
+
+// FormatLockLeaseName returns the name of the Lock or Campaign for which the request grantName has granted lease.
+func FormatLockLeaseName(lease int64, grantName string) string {
+	name := lockLeasePrefix + strconv.FormatInt(lease, 16)
+	if _, leafName, hasScope := CutRequestScope(grantName); hasScope {
+		return FormatScopedName(name, leafName)
+	}
+	return name
+}
+
+// IsLockLeaseName reports whether name has the form of FormatLockLeaseName.
+func IsLockLeaseName(name string) bool { return strings.HasPrefix(name, lockLeasePrefix) }

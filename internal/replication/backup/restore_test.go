@@ -72,8 +72,8 @@ func TestRestoreEndsLargeLeasesInBoundedEntries(t *testing.T) {
 	const logIndex, keyCount = 100_000, 1200
 	source, voter, members := openMemoryReplica(t), openMemoryReplica(t), makeSingleVoterList(t)
 	expectedEvents := appendEvents(t, source, 3, members)
-	commitLockLease(t, source, 1<<60, keyCount)
-	commitLockLease(t, source, 1<<61, keyCount)
+	commitLockLease(t, source, protocol.MinRandomLeaseID, keyCount)
+	commitLockLease(t, source, protocol.MinRandomLeaseID+1, keyCount)
 	foundingBackup := saveReplica(t, source)
 	require.NoError(t, source.Rebase(members, logIndex))
 	require.NoError(t, voter.CopyRebased(t.Context(), source))

@@ -37,6 +37,7 @@ var statusCodes = map[protocol.Code]codes.Code{
 	protocol.CodeTooLarge:          codes.InvalidArgument,
 	protocol.CodeRequestIDConflict: codes.AlreadyExists,
 	protocol.CodeRequestIDExpired:  codes.FailedPrecondition,
+	protocol.CodeLockHeld:          codes.Aborted,
 	protocol.CodeNotHeld:           codes.FailedPrecondition,
 	protocol.CodeQuotaExceeded:     codes.ResourceExhausted,
 }

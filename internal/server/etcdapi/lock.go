@@ -3,7 +3,6 @@ package etcdapi
 import (
 	"context"
 	"errors"
-	"fmt"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -54,7 +53,7 @@ func (s *Server) acquireHold(ctx context.Context, request *acquireRequest, isCam
 		}
 		lease = response.Lease.ID
 		if requestID != "" { // which now names the lease
-			requestID = fmt.Sprintf("lock of lease %x", lease)
+			requestID = protocol.FormatLockLeaseName(lease, requestID)
 			prepareJoin = func(ctx context.Context) error { return refreshLockLease(ctx, backend, lease) }
 		}
 	}

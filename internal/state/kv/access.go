@@ -15,9 +15,8 @@ type Access struct {
 	// Principal is the caller. It differs from Sender only for a forwarded write of
 	// a caller with a certificate, and then both need the grant.
 	Principal *membership.Member
-	// Scope separates the named request IDs of different callers. It is zero for
-	// loopback etcd callers, so that they can retry through any voter or follower. See evaluateNamedOfLeaf.
-	Scope identity.Key
+	// Caller is the key with which the caller has authenticated. It is zero for a loopback etcd caller.
+	Caller identity.Key
 
 	// members is the list that Sender and Principal come from.
 	members *membership.List
@@ -30,7 +29,7 @@ func NewAccess(members *membership.List, sender identity.Key, origin protocol.Or
 	case member == nil:
 		return Access{}, newNotMemberError(sender)
 	case !origin.Forwarded:
-		return Access{Sender: member, Principal: member, Scope: sender, members: members}, nil
+		return Access{Sender: member, Principal: member, Caller: sender, members: members}, nil
 	case member.Role.IsFullReplica() || (member.Role == membership.RoleLeaf && origin.Key.IsZero()):
 		return NewListenerAccess(members, sender, origin.Key)
 	default: // a leaf is not trusted to vouch for another key
@@ -42,10 +41,15 @@ func NewAccess(members *membership.List, sender identity.Key, origin protocol.Or
 func NewListenerAccess(members *membership.List, node, caller identity.Key) (Access, error) {
 	if caller.IsZero() {
 		access, err := NewAccess(members, node, protocol.Origin{})
-		access.Scope = caller
+		access.Caller = caller
 		return access, err
 	}
-	access := Access{Sender: members.FindByKey(node), Principal: members.FindByKey(caller), Scope: caller, members: members}
+	access := Access{
+		Sender:    members.FindByKey(node),
+		Principal: members.FindByKey(caller),
+		Caller:    caller,
+		members:   members,
+	}
 	switch {
 	case access.Sender == nil:
 		return Access{}, newNotMemberError(node)

@@ -12,7 +12,11 @@ import (
 // So the adoption is recorded, as the value of the key's attachment to its lease. A key that clientv3 has put
 // itself counts as adopted too, because a later call of the Lock service may resume it and then fail.
 
-var adoptedValue = []byte{1}
+var (
+	adoptedValue = []byte{1}
+	// adoptedValueOfVersion2 is what a leader of version 2 writes instead for some keys of a chosen lease ID.
+	adoptedValueOfVersion2 = []byte{4}
+)
 
 // findContenderPut returns the put of txn if txn has the form with which clientv3 joins a queue, and otherwise nil.
 func findContenderPut(txn *protocol.Txn) *protocol.Operation {
@@ -38,9 +42,6 @@ func findLeasedCreation(txn *protocol.Txn) *protocol.Operation {
 
 // recordAdoption takes a transaction whose branch has been executed.
 func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
-	if err := e.unmarkContenders(txn); err != nil {
-		return err
-	}
 	put := findContenderPut(txn)
 	if put == nil {
 		return nil
@@ -48,11 +49,7 @@ func (e *Evaluator) recordAdoption(txn *protocol.Txn) error {
 	key := makeAttachmentKey(put.Lease, put.Key)
 	attachment, isAttached, err := e.overlay.Get(key, systemQuery)
 	if isAttached && isAdoptable(attachment) {
-		value := adoptedValue
-		if isJoinedKey(attachment) {
-			value = adoptedJoinedKeyValue
-		}
-		e.putSystem(key, value)
+		e.putSystem(key, adoptedValue)
 	}
 	return err
 }
@@ -64,5 +61,5 @@ func isUnadopted(source view, compare *protocol.Compare) (bool, error) {
 }
 
 func isAdoptable(attachment record.KeyValue) bool {
-	return len(attachment.Value) == 0 || bytes.Equal(attachment.Value, joinedKeyValue)
+	return !bytes.Equal(attachment.Value, adoptedValue) && !bytes.Equal(attachment.Value, adoptedValueOfVersion2)
 }

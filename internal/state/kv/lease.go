@@ -40,11 +40,16 @@ func isContenderKey(key []byte, id int64) bool {
 	return bytes.HasSuffix(key, strconv.AppendInt(append(buffer[:0], '/'), id, 16))
 }
 
+// isGeneratedContenderKey is isContenderKey for an ID that the cluster chose. An ID that the caller chose, such as 7,
+// may end a key such as truck/7 by coincidence.
+func isGeneratedContenderKey(key []byte, id int64) bool {
+	return id >= protocol.MinRandomLeaseID && isContenderKey(key, id)
+}
+
 // keepsLeaseByDefault reports whether a put with no lease leaves key attached to the lease id. Without its lease, the
 // key of a lock would block that lock forever, and a claimed job would never return.
 func keepsLeaseByDefault(source view, key []byte, id int64) (bool, error) {
-	// A small ID that the caller chose may end a key by coincidence.
-	if id >= protocol.MinRandomLeaseID && isContenderKey(key, id) {
+	if isGeneratedContenderKey(key, id) {
 		return true, nil
 	}
 	return hasClaim(source, id, key)
@@ -80,9 +85,14 @@ func loadLease(source view, id int64, access *Access) (*lease, error) {
 	case loaded.owner == importedOwner:
 		// Another member's key on the lease would keep its holder from renewing it.
 		return loaded, access.checkLeaseKeys(source, loaded)
-	default:
-		return loaded, access.checkLeaseOwner(loaded)
+	case access.members.FindByKey(loaded.owner) != nil:
+		return loaded, access.checkLeaseOwner(loaded, nil)
 	}
+	var transfer leaseTransfer
+	if _, err := readSystemValue(source, []byte{tagLeaseTransfer}, transfer.decode); err != nil {
+		return nil, err
+	}
+	return loaded, access.checkLeaseOwner(loaded, transfer.rotations)
 }
 
 // loadLeaseToControl is loadLease for a renewal or revocation, which affect every key of the lease.
@@ -196,7 +206,7 @@ func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) e
 			return err
 		}
 		e.putLease(target)
-		e.putSystem(makeAttachmentKey(to, key), e.getAttachmentValue(key, to, access))
+		e.putSystem(makeAttachmentKey(to, key), nil)
 	}
 	if from != 0 {
 		source, err := loadLease(e.overlay, from, nil)

@@ -16,13 +16,15 @@ func mayWriteEveryKey(member *membership.Member) bool {
 
 func (a *Access) mayWriteEveryKey() bool { return a.findDenied(mayWriteEveryKey) == nil }
 
-func (a *Access) mayUseLease(owner identity.Key) bool {
+// mayUseLease takes the rotations of an unfinished leaseTransfer.
+func (a *Access) mayUseLease(owner identity.Key, rotations keyRotations) bool {
+	owner = rotations.getCurrentKey(owner, a.members)
 	if owner == a.Principal.Key || a.mayWriteEveryKey() {
 		return true
 	}
 	// The owner of a loopback etcd caller's lease is the node that it happened to call. The caller may move to any
 	// other voter or follower, also after the removal of the first. Those nodes may vouch for any key anyway.
-	isLoopback := a.Scope.IsZero()
+	isLoopback := a.Caller.IsZero()
 	if !isLoopback || !a.Sender.Role.IsFullReplica() {
 		return false
 	}
@@ -30,8 +32,8 @@ func (a *Access) mayUseLease(owner identity.Key) bool {
 	return ownerMember == nil || ownerMember.Role.IsFullReplica()
 }
 
-func (a *Access) checkLeaseOwner(used *lease) error {
-	if used.owner == importedOwner || a.mayUseLease(used.owner) {
+func (a *Access) checkLeaseOwner(used *lease, rotations keyRotations) error {
+	if used.owner == importedOwner || a.mayUseLease(used.owner, rotations) {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodePermissionDenied, "lease %x belongs to another member", used.id)

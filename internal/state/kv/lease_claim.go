@@ -18,9 +18,6 @@ import (
 // maxSkippedJobs bounds the keys at the front of a queue that a claim skips.
 const maxSkippedJobs = 1024
 
-// maxOversizedJobs bounds the values above maxOutcomeBytes that a claim reads, because other writes wait meanwhile.
-const maxOversizedJobs = 8
-
 var userKeysQuery = store.Query{KeysOnly: true}
 
 func makeClaimKey(id int64, key []byte) []byte { return makeSystemKey(tagClaim, uint64(id), key) }
@@ -89,7 +86,7 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 // It also skips a job whose claimed key or value is too large, and returns that as the error if it finds no other job.
 func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, claimedKey []byte, err error) {
 	var visitErr, oversizedErr error
-	skippedCount, oversizedCount := 0, 0
+	skippedCount := 0
 	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(queued record.KeyValue) bool {
 		candidate := slices.Concat(claims, queued.Key[len(queue):])
 		isClaimed := false
@@ -98,13 +95,18 @@ func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, 
 			isClaimed, visitErr = keyExists(t.source, candidate)
 		}
 		if sizeErr == nil && visitErr == nil && !isClaimed {
-			queued, _, visitErr = t.source.Get(queued.Key, store.Query{})
-			resultBytes := getSize(&record.KeyValue{Key: candidate, Value: queued.Value})
-			if resultBytes <= t.remainingBytes {
-				job, claimedKey, oversizedErr = queued, candidate, nil
+			// Other writes wait meanwhile, so the value of a job is read only once it is known to fit.
+			var valueLength int
+			_, _, visitErr = t.source.Get(queued.Key, store.Query{KeysOnly: true, ValueLength: &valueLength})
+			resultBytes := getSize(&record.KeyValue{Key: candidate}) + valueLength
+			if visitErr != nil {
 				return false
 			}
-			oversizedCount++
+			if resultBytes <= t.remainingBytes {
+				job, _, visitErr = t.source.Get(queued.Key, store.Query{})
+				claimedKey, oversizedErr = candidate, nil
+				return false
+			}
 			sizeErr = protocol.Errorf(protocol.CodeTooLarge,
 				"its result of %d bytes is above the limit of %d bytes", resultBytes, t.remainingBytes)
 		}
@@ -116,7 +118,7 @@ func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, 
 			visitErr = protocol.Errorf(protocol.CodeTooLarge,
 				"the first %d keys of the queue %q also exist under %q; a claim skips no more", skippedCount, queue, claims)
 		}
-		return visitErr == nil && oversizedCount < maxOversizedJobs
+		return visitErr == nil
 	})
 	return job, claimedKey, cmp.Or(err, oversizedErr, visitErr)
 }

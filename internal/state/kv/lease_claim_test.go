@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -239,17 +240,19 @@ func TestClaimSkipsAJobAboveTheResultLimit(t *testing.T) {
 func TestClaimSkipsManyOversizedJobs(t *testing.T) {
 	f := newFixture(t)
 	oversizedValue := strings.Repeat("x", maxOutcomeBytes)
-	for number := range maxOversizedJobs {
+	for number := range 12 {
 		put := makeTxn(makePut(fmt.Sprint("job/", number), oversizedValue))
 		_, err := f.evaluator.Evaluate(&Write{Request: put, Access: *f.getAccess(adminKey)})
 		require.NoError(t, err)
-		f.commit()
+		if number < 10 { // the last ones stay in the overlay
+			f.commit()
+		}
 	}
 	f.mustEvaluate(makeTxn(makePut("job/small", "")))
+	workBefore := f.evaluator.GetWork()
 	response, err := f.evaluateAs(adminKey, makeClaim("job/", "run/", 0, time.Second))
-	if protocol.GetCode(err) == protocol.CodeTooLarge {
-		t.Skipf("expected failure (README, Oversized jobs): %v", err)
-	}
+	oversizedWork := getByteWork(&record.KeyValue{Value: []byte(oversizedValue)})
+	require.Less(t, f.evaluator.GetWork()-workBefore, int64(oversizedWork), "no oversized value is read")
 	require.NoError(t, err)
 	require.Equal(t, "run/small", string(response.Txn.Results[0].KeyValues[0].Key))
 }

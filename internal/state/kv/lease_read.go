@@ -16,7 +16,7 @@ type LeaseSource interface {
 
 // GetLease answers KindGetLease. It lists only the keys that access may read.
 func GetLease(source LeaseSource, id int64, includeKeys bool, access *Access) (*protocol.Response, error) {
-	ranges := []store.SystemRange{{Prefix: makeLeaseKey(id)}}
+	ranges := []store.SystemRange{{Prefix: makeLeaseKey(id)}, {Prefix: []byte{tagLeaseTransfer}}}
 	if includeKeys {
 		ranges = append(ranges, store.SystemRange{Prefix: makeAttachmentKey(id, nil), KeysOnly: true})
 	}
@@ -33,13 +33,22 @@ func GetLease(source LeaseSource, id int64, includeKeys bool, access *Access) (*
 	if err := decodeSystemValue(results[0][0], found.decode); err != nil {
 		return nil, err
 	}
-	if err := access.checkLeaseOwner(found); err != nil {
+	rotations, err := decodeRotations(results[1])
+	if err != nil {
+		return nil, err
+	}
+	if err := access.checkLeaseOwner(found, rotations); err != nil {
 		return nil, err
 	}
 	remaining := found.deadline - LeaseSlack - (position.ClusterTime + clockLag)
-	result := &protocol.Lease{ID: id, TTL: found.ttl, Remaining: min(max(remaining, 0), found.ttl), Owner: found.owner}
+	result := &protocol.Lease{
+		ID:        id,
+		TTL:       found.ttl,
+		Remaining: min(max(remaining, 0), found.ttl),
+		Owner:     rotations.getCurrentKey(found.owner, access.members),
+	}
 	if includeKeys {
-		for _, attachment := range results[1] {
+		for _, attachment := range results[2] {
 			key := attachment.Key[taggedKeyBytes:]
 			if access.CheckRead(protocol.KeyRange{Key: key}) == nil {
 				result.Keys = append(result.Keys, key)
@@ -52,7 +61,13 @@ func GetLease(source LeaseSource, id int64, includeKeys bool, access *Access) (*
 // ListLeases answers KindListLeases with the IDs of the leases that access may use.
 func ListLeases(source LeaseSource, access *Access) (*protocol.Response, error) {
 	mayUseAll := access.mayWriteEveryKey()
-	results, position, err := source.ReadSystem(store.SystemRange{Prefix: []byte{tagLease}, KeysOnly: mayUseAll})
+	results, position, err := source.ReadSystem(
+		store.SystemRange{Prefix: []byte{tagLease}, KeysOnly: mayUseAll},
+		store.SystemRange{Prefix: []byte{tagLeaseTransfer}})
+	if err != nil {
+		return nil, err
+	}
+	rotations, err := decodeRotations(results[1])
 	if err != nil {
 		return nil, err
 	}
@@ -64,9 +79,19 @@ func ListLeases(source LeaseSource, access *Access) (*protocol.Response, error) 
 				return nil, err
 			}
 		}
-		if mayUseAll || access.mayUseLease(listed.owner) {
+		if mayUseAll || access.mayUseLease(listed.owner, rotations) {
 			response.Leases = append(response.Leases, int64(getKeyNumber(keyValue.Key)))
 		}
 	}
 	return response, nil
+}
+
+// decodeRotations takes the result of a read of the leaseTransfer, which is empty if none is running.
+func decodeRotations(stored []record.KeyValue) (keyRotations, error) {
+	if len(stored) == 0 {
+		return nil, nil
+	}
+	var transfer leaseTransfer
+	err := decodeSystemValue(stored[0], transfer.decode)
+	return transfer.rotations, err
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -37,71 +38,109 @@ func (e *Evaluator) putLeaseSweep(sweep *leaseSweep) {
 	e.putSystem([]byte{tagLeaseSweep}, value)
 }
 
-// scheduleLeaseSweep starts to end the leases of the members of previous that next lacks. The leases of a voter or
-// follower stay: they are those of its etcd callers, who continue through other nodes.
-func (e *Evaluator) scheduleLeaseSweep(previous, next *membership.List) error {
+// scheduleLeaseSweep starts to transfer the leases of rotations, and to end those of the other keys of previous that
+// next lacks. The leases of a voter or follower never end: they are those of its etcd callers, who continue through
+// other nodes.
+func (e *Evaluator) scheduleLeaseSweep(previous, next *membership.List, rotations keyRotations) error {
+	if hasLeases, err := e.HasLeases(); !hasLeases {
+		return err
+	}
 	var removed []identity.Key
 	for _, member := range previous.Members() {
-		if next.FindByKey(member.Key) == nil && !member.Role.IsFullReplica() {
+		_, isRotated := rotations[member.Key]
+		if next.FindByKey(member.Key) == nil && !isRotated && !member.Role.IsFullReplica() {
 			removed = append(removed, member.Key)
 		}
 	}
-	hasLeases, err := e.HasLeases()
-	if len(removed) == 0 || !hasLeases {
+	formerKeys, err := e.scheduleLeaseTransfer(rotations, removed)
+	if len(removed) == 0 || err != nil {
 		return err
 	}
 	var unfinished leaseSweep
 	if _, err := readSystemValue(e.overlay, []byte{tagLeaseSweep}, unfinished.decode); err != nil {
 		return err
 	}
-	e.putLeaseSweep(&leaseSweep{owners: append(unfinished.owners, removed...)})
+	e.putLeaseSweep(&leaseSweep{owners: slices.Concat(unfinished.owners, removed, formerKeys)})
 	return nil
 }
 
-// changeMembersAndEndLeases puts the first step of the sweep into the batch of the change, so with few leases they
-// end together with their owner's membership.
-func (e *Evaluator) changeMembersAndEndLeases(change *protocol.MemberChange) (*membership.List, error) {
+// changeMembersAndLeases executes a KindChangeMembers. It puts the first step of the sweep into the batch of the
+// change, so with few leases they end together with their owner's membership.
+func (e *Evaluator) changeMembersAndLeases(request *protocol.Request) (*membership.List, error) {
 	previous := e.members
-	next, err := e.changeMembers(change)
+	next, err := e.changeMembers(request.MemberChange)
 	if err != nil {
 		return nil, err
 	}
-	if err = e.scheduleLeaseSweep(previous, next); err == nil {
-		err = e.sweepLeases()
-	}
-	if err != nil {
+	if err := e.updateOwners(previous, request); err != nil {
 		e.members, e.newMembers = previous, nil
 		return nil, err
 	}
 	return next, nil
 }
 
-// sweepLeases adds one step of the sweep, if there is one, to the current batch. After an error, roll back.
+// updateOwners follows the change of request, which has replaced the member list previous.
+func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Request) error {
+	rotations := listRotations(previous, request.MemberChange.Update)
+	// A leader of version 2 would look for the outcomes of a member under its current key.
+	if e.ClusterVersion() >= version.V3 {
+		if err := e.recordFirstKeys(e.members, rotations); err != nil {
+			return err
+		}
+	}
+	if request.EndsLeases() {
+		rotations = nil
+	}
+	if err := e.scheduleLeaseSweep(previous, e.members, rotations); err != nil {
+		return err
+	}
+	return e.sweepLeases()
+}
+
+// sweepLeases adds one step of the transfer and of the sweep, if there are any, to the current batch.
+// After an error, roll back.
 func (e *Evaluator) sweepLeases() error {
+	if err := e.transferLeases(); err != nil {
+		return err
+	}
 	var sweep leaseSweep
 	isScheduled, err := readSystemValue(e.overlay, []byte{tagLeaseSweep}, sweep.decode)
 	if !isScheduled || err != nil {
 		return err
 	}
-	leases, err := e.loadLeases(sweep.nextID, maxLeasesPerSweepStep+1)
-	if err != nil {
-		return err
-	}
-	for index, visited := range leases {
-		if index == maxLeasesPerSweepStep || e.size >= BatchBytes {
-			sweep.nextID = uint64(visited.id)
-			e.putLeaseSweep(&sweep)
+	isComplete, err := e.visitLeases(&sweep.nextID, func(visited *lease) error {
+		// An owner that was added again may have new leases.
+		if e.members.FindByKey(visited.owner) != nil || !slices.Contains(sweep.owners, visited.owner) {
 			return nil
 		}
-		// An owner that was added again may have new leases.
-		if e.members.FindByKey(visited.owner) == nil && slices.Contains(sweep.owners, visited.owner) {
-			if err := e.revokeLease(visited.id, nil); err != nil {
-				return err
-			}
+		return e.revokeLease(visited.id, nil)
+	})
+	switch {
+	case err != nil:
+	case isComplete:
+		e.deleteSystem([]byte{tagLeaseSweep})
+	default:
+		e.putLeaseSweep(&sweep)
+	}
+	return err
+}
+
+// visitLeases passes the leases of one step to visit, from *nextID on, and advances *nextID.
+func (e *Evaluator) visitLeases(nextID *uint64, visit func(*lease) error) (isComplete bool, err error) {
+	leases, err := e.loadLeases(*nextID, maxLeasesPerSweepStep+1)
+	if err != nil {
+		return false, err
+	}
+	for index := range leases {
+		if index == maxLeasesPerSweepStep || e.size >= BatchBytes {
+			*nextID = uint64(leases[index].id)
+			return false, nil
+		}
+		if err := visit(&leases[index]); err != nil {
+			return false, err
 		}
 	}
-	e.deleteSystem([]byte{tagLeaseSweep})
-	return nil
+	return true, nil
 }
 
 // loadLeases returns up to limit leases, from firstID on in the order of their keys.

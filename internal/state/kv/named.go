@@ -56,99 +56,38 @@ func makeDigestKey(tag byte, scope identity.Key, name string, digestBytes int) [
 // evaluateNamed applies write unless its name has an outcome, or may have had one.
 func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	e.overlay.work.total += namedWork
-	name := write.Request.ID.Name
-	if write.Access.Scope.IsZero() && !write.Access.Sender.Role.IsFullReplica() {
-		return e.evaluateNamedOfLeaf(write)
+	keys, err := e.loadFirstKeys()
+	if err != nil {
+		return nil, err
 	}
-	// Cluster version 1 has stored every kind of name under this key.
-	key := makeDigestKey(tagNamed, write.Access.Scope, name, namedDigestBytes)
+	resolved, err := e.resolveName(write, keys)
+	if err != nil {
+		return nil, err
+	}
+	if response, isFound, err := e.replayOfVersion1(write); isFound || err != nil {
+		return response, err
+	}
+	if resolved.lacksScope {
+		return e.replayWithoutScope(write, resolved)
+	}
+	write.scope = resolved.scope
+	write.owner = cmp.Or(resolved.scope, keys.getFirstKey(write.Access.Principal.Key))
+	// Cluster version 1 has stored every kind of name under this key, and version 2 a UUIDv7 with a scope.
+	key := makeDigestKey(tagNamed, resolved.scope, resolved.name, namedDigestBytes)
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
-	if err := e.checkLeafOutcomes(write); err != nil {
-		return nil, err
-	}
-	parsed, err := protocol.ParseRequestName(name)
+	parsed, err := protocol.ParseRequestName(resolved.name)
 	if err != nil {
 		return nil, err
 	}
-	id, uuidMillis := parseTimedID(name)
-	switch {
-	case parsed.Producer != "":
+	if parsed.Producer != "" {
 		return e.evaluateSequenced(write, parsed)
-	case uuidMillis != 0:
+	}
+	if id, uuidMillis := parseTimedID(resolved.timedName); uuidMillis != 0 {
 		return e.evaluateTimed(write, id, uuidMillis)
 	}
-	return e.executeString(key, write, uuidMillis, cmp.Or(parsed.Window, namedRetention))
-}
-
-// evaluateNamedOfLeaf gives the loopback callers of a leaf the scope of that leaf, because it is not trusted with the
-// names of others. Cluster version 1 has stored their outcomes in the shared scope.
-func (e *Evaluator) evaluateNamedOfLeaf(write *Write) (*protocol.Response, error) {
-	var shared namedRequest
-	sharedKey := makeDigestKey(tagNamed, write.Access.Scope, write.Request.ID.Name, namedDigestBytes)
-	isFound, err := readSystemValue(e.overlay, sharedKey, shared.decode)
-	if err != nil {
-		return nil, err
-	}
-	if isFound && shared.digestRest == nil {
-		return e.replayStored(&shared, write)
-	}
-	if err := e.checkSharedOutcome(write); err != nil {
-		return nil, err
-	}
-	if err := e.recordLeafScope(write); err != nil {
-		return nil, err
-	}
-	scoped := *write
-	scoped.Access.Scope = write.Access.Sender.Key
-	return e.evaluateNamed(&scoped)
-}
-
-// checkSharedOutcome refuses the write of a leaf's caller if the shared scope has an outcome with its name and
-// payload, and the leaf's scope has none. It may be a retry, which must not apply, or the write of another caller,
-// which must not get that outcome.
-func (e *Evaluator) checkSharedOutcome(write *Write) error {
-	if !mayChangeKeys(write.Request) { // unrelated lease grants often have equal payloads
-		return nil
-	}
-	return e.checkForeignOutcome(write, write.Access.Sender.Key, identity.Key{})
-}
-
-// checkForeignOutcome refuses write if foreignScope has an outcome with its name and payload, and ownScope has none.
-func (e *Evaluator) checkForeignOutcome(write *Write, ownScope, foreignScope identity.Key) error {
-	name := write.Request.ID.Name
-	outcome, err := e.findEqualOutcome(write, foreignScope)
-	if err != nil || outcome == nil {
-		return err
-	}
-	// A caller must not block a write that it may not make. No grant is checked for a lease that does not exist yet.
-	_, refusal := decodeOutcome(outcome)
-	code := protocol.GetCode(refusal)
-	isRevocationOfLeaf := write.Request.Kind == protocol.KindRevokeLease && !foreignScope.IsZero()
-	if code == protocol.CodePermissionDenied || code == protocol.CodeLeaseNotFound && isRevocationOfLeaf {
-		return nil
-	}
-	_, hasOwnOutcome, err := e.overlay.Get(makeOutcomeKey(ownScope, name), systemKeysQuery)
-	if err != nil || hasOwnOutcome {
-		return err
-	}
-	return newForeignOutcomeError(name)
-}
-
-// findEqualOutcome returns the outcome that scope has for the name and payload of write, or nil.
-func (e *Evaluator) findEqualOutcome(write *Write, scope identity.Key) ([]byte, error) {
-	var stored namedRequest
-	isFound, err := readSystemValue(e.overlay, makeOutcomeKey(scope, write.Request.ID.Name), stored.decode)
-	if err != nil || !isFound || !stored.hasPayload(&write.PayloadHash) {
-		return nil, err
-	}
-	return stored.outcome, nil
-}
-
-func newForeignOutcomeError(name string) error {
-	return protocol.Errorf(protocol.CodeRequestIDConflict,
-		"request ID %q was already used for the same request through another node, which has its result", name)
+	return e.executeString(key, write, cmp.Or(parsed.Window, namedRetention))
 }
 
 // makeOutcomeKey returns the key at which cluster version 2 stores the outcome of name in scope.
@@ -164,14 +103,12 @@ func makeOutcomeKey(scope identity.Key, name string) []byte {
 }
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.
-func (e *Evaluator) executeString(
-	key []byte, write *Write, uuidMillis uint64, window time.Duration,
-) (*protocol.Response, error) {
-	owner := write.Access.Principal.Key
+func (e *Evaluator) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
+	owner := write.owner
 	if err := e.checkShareOfRequest(e.quotas.strings, owner, write); err != nil {
 		return nil, err
 	}
-	return e.executeNamed(key, write, uuidMillis, func() error {
+	return e.executeNamed(key, write, func() error {
 		e.putSystem(makeSystemKey(tagExpiry, uint64(e.now+window), key), owner[:])
 		return e.addHeld(tagNamed, owner, 1)
 	})
@@ -186,9 +123,7 @@ func (e *Evaluator) checkShareOfRequest(limit quota, owner identity.Key, write *
 }
 
 // executeNamed executes write and stores its outcome at key. register adds the counts and the expiry of that key.
-func (e *Evaluator) executeNamed(
-	key []byte, write *Write, uuidMillis uint64, register func() error,
-) (*protocol.Response, error) {
+func (e *Evaluator) executeNamed(key []byte, write *Write, register func() error) (*protocol.Response, error) {
 	start := e.createSavepoint()
 	if err := register(); err != nil {
 		e.rollBack(start)
@@ -204,7 +139,8 @@ func (e *Evaluator) executeNamed(
 		e.rollBack(start)
 		return response, err
 	}
-	header := wire.AppendUint(wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest()), uuidMillis)
+	header := wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest())
+	header = wire.AppendUint(header, 0) // only cluster version 1 stored a UUIDv7 time here
 	header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
 	header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
 	e.putSystem(key, e.appendOutcome(header, response, err))

@@ -57,7 +57,7 @@ func (p *producer) makeOutcomePrefix() []byte {
 }
 
 func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (*protocol.Response, error) {
-	current := &producer{key: makeDigestKey(tagProducer, write.Access.Scope, name.Producer, producerDigestBytes)}
+	current := &producer{key: makeDigestKey(tagProducer, write.scope, name.Producer, producerDigestBytes)}
 	key := binary.BigEndian.AppendUint64(current.makeOutcomePrefix(), name.Sequence)
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
 		return response, err
@@ -78,7 +78,7 @@ func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (
 	if err := e.checkShareOfRequest(e.quotas.sequenced, current.owner, write); err != nil {
 		return nil, err
 	}
-	return e.executeNamed(key, write, 0, func() error {
+	return e.executeNamed(key, write, func() error {
 		if !exists {
 			if err := e.addHeld(tagProducer, current.owner, 1); err != nil {
 				return err
@@ -96,8 +96,9 @@ func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (
 
 // admitProducer initializes a producer that has no record, unless it has expired or its owner has too many.
 func (e *Evaluator) admitProducer(created *producer, write *Write, name string) error {
-	created.owner = write.Access.Principal.Key
-	_, created.uuidMillis = parseTimedID(name)
+	created.owner = write.owner
+	unscoped, _, _ := protocol.CutRequestScope(name)
+	_, created.uuidMillis = parseTimedID(unscoped)
 	if created.uuidMillis != 0 {
 		hasExpired, err := e.isForgotten(created.uuidMillis, []byte{tagForgottenProducers})
 		if err != nil {

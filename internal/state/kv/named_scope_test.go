@@ -1,6 +1,8 @@
 package kv
 
 import (
+	"cmp"
+	"slices"
 	"testing"
 	"time"
 
@@ -35,67 +37,116 @@ func (f *fixture) finishUpgrade() {
 	require.Equal(f.t, version.Current, f.evaluator.ClusterVersion())
 }
 
-func TestLoopbackCallersOfALeafHaveTheirOwnScope(t *testing.T) {
-	for _, name := range []string{"session", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
-		for _, nodes := range [][]identity.Key{{truck2Key, {1}}, {{1}, truck2Key}} {
-			f := newFixture(t)
-			leases := map[identity.Key]int64{}
-			for _, node := range nodes {
-				leases[node] = f.grantThroughLoopback(node, name)
+var scopeVoterKey = identity.Key{1}
+
+// listNameForms returns an ID of each form, whose time is that of the wall clock.
+func listNameForms() []string {
+	return []string{"put-1", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox", "peerlog:window:1m:put-1"}
+}
+
+func makeLeafPut(name string) *protocol.Request {
+	return withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", "1")))
+}
+
+func TestRetryAppliesOnceWhicheverNodesItPasses(t *testing.T) {
+	otherLeaf := identity.Key{13}
+	nodes := []identity.Key{scopeVoterKey, {2}, truck2Key, otherLeaf}
+	acceptingNodes := map[string][]identity.Key{
+		"":              {scopeVoterKey, {2}},
+		";scope=truck2": {scopeVoterKey, {2}, truck2Key},
+		";scope=truck3": {scopeVoterKey, {2}, otherLeaf},
+		";scope=truck":  nil, // a client
+		";scope=":       nil,
+	}
+	f := newFixture(t)
+	f.addSecondLeaf()
+	requests := []protocol.Request{*makeLeafPut(""), {Kind: protocol.KindGrantLease, TTL: time.Hour}}
+	for suffix, accepting := range acceptingNodes {
+		for firstIndex := range nodes {
+			for _, request := range requests {
+				for _, name := range listNameForms() {
+					f.evaluator = NewEvaluator(f.replica.Store, f, 1000) // discards the previous case
+					request.ID.Name = name + suffix
+					var first *protocol.Response
+					for index := range 2 * len(nodes) {
+						node := nodes[(firstIndex+index)%len(nodes)]
+						response, err := f.evaluateLoopback(node, &request)
+						if !slices.Contains(accepting, node) {
+							require.Equal(t, protocol.CodeInvalidArgument, protocol.GetCode(err), request.ID.Name)
+							continue
+						}
+						require.NoError(t, err)
+						require.Equal(t, first != nil, response.IsReplay, request.ID.Name)
+						first = cmp.Or(first, response)
+						require.Equal(t, first.Lease, response.Lease)
+					}
+					require.LessOrEqual(t, f.evaluator.logIndex, f.replica.Position().LogIndex+1)
+				}
 			}
-			require.NotEqual(t, leases[truck2Key], leases[identity.Key{1}])
-			require.Equal(t, leases[truck2Key], f.grantThroughLoopback(truck2Key, name))
-			require.Equal(t, leases[identity.Key{1}], f.grantThroughLoopback(identity.Key{2}, name), "another voter")
 		}
 	}
 }
 
-func TestRetryThatMovesFromAVoterToALeafIsRefused(t *testing.T) {
-	voterKey := identity.Key{1}
-	for _, name := range []string{"put-1", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
-		putValue := func(f *fixture, node identity.Key, value string) (*protocol.Response, error) {
-			return f.evaluateLoopback(node, withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", value))))
-		}
-		f := newFixture(t)
-		first, err := putValue(f, voterKey, "value")
+func TestEvictedIDOfALeafIsRefusedThroughAVoter(t *testing.T) {
+	f := newFixture(t)
+	f.startLeader(10)
+	makeRequest := func(number uint64) *protocol.Request {
+		return makeLeafPut(makeTimedName(wallEpoch.Add(time.Duration(number)*time.Millisecond), number) + ";scope=truck2")
+	}
+	for number := range uint64(100) {
+		_, err := f.evaluateLoopback(truck2Key, makeRequest(number))
 		require.NoError(t, err)
-		_, err = putValue(f, truck2Key, "value")
-		require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
-		unrelated, err := putValue(f, truck2Key, "another value")
-		require.NoError(t, err)
-		require.Equal(t, first.LogIndex+1, unrelated.LogIndex)
+	}
+	_, err := f.evaluateLoopback(scopeVoterKey, makeRequest(0))
+	require.Equal(t, protocol.CodeRequestIDExpired, protocol.GetCode(err))
+}
 
-		f = newFixture(t)
-		first, err = putValue(f, truck2Key, "value")
+func TestLeafBlocksNoWriteOfAnotherScope(t *testing.T) {
+	revocation := &protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7}
+	for _, request := range []*protocol.Request{makeLeafPut(""), revocation} {
+		f := newFixture(t)
+		f.evaluator = NewEvaluator(f.replica.Store, f, 1000)
+		evaluate := func(node identity.Key, name string) (*protocol.Response, error) {
+			_, _ = f.evaluateLoopback(node, &protocol.Request{Kind: protocol.KindGrantLease, Lease: 7, TTL: time.Hour})
+			return f.evaluateLoopback(node, withID(protocol.RequestID{Name: name}, request))
+		}
+		_, err := evaluate(truck2Key, "predicted")
+		require.ErrorContains(t, err, `"ID;scope=truck2"`)
+		_, err = evaluate(truck2Key, "predicted;scope=truck2")
 		require.NoError(t, err)
-		trusted, err := putValue(f, voterKey, "another value")
-		require.NoError(t, err, "a leaf must not block another write of a voter's caller")
-		require.False(t, trusted.IsReplay)
-		replay, err := putValue(f, truck2Key, "value")
+		response, err := evaluate(scopeVoterKey, "predicted")
 		require.NoError(t, err)
-		require.Equal(t, first.LogIndex, replay.LogIndex)
+		require.False(t, response.IsReplay)
 	}
 }
 
-func TestRetryThatMovesFromALeafToAVoterIsRefused(t *testing.T) {
-	voterKey := identity.Key{1}
-	for _, name := range []string{"put-1", uuid.Must(uuid.NewV7()).String(), "peerlog:sequence:1:outbox"} {
-		f := newFixture(t)
-		sendPut := func(node identity.Key, name string) protocol.Code {
-			_, err := f.evaluateLoopback(node, withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", "1"))))
-			return protocol.GetCode(err)
-		}
-		require.Zero(t, sendPut(voterKey, "earlier"))
-		require.Zero(t, sendPut(truck2Key, name))
-		require.Equal(t, protocol.CodeRequestIDConflict, sendPut(voterKey, name))
+func TestRetryThroughALeafFindsItsOutcomeOfVersion2(t *testing.T) {
+	for _, suffix := range []string{"", ";scope=truck2"} {
+		for _, name := range listNameForms() {
+			f := newFixtureAtVersion(t, version.V2)
+			first, err := f.evaluateLoopback(truck2Key, makeLeafPut(name+suffix))
+			require.NoError(t, err)
+			f.commit()
+			f.maxClusterVersions = map[identity.Key]version.Protocol{{1}: version.V3, {2}: version.V3, {3}: version.V3}
+			f.evaluator.RaiseClusterVersion()
+			f.commit()
+			require.Equal(t, version.V3, f.evaluator.ClusterVersion())
 
-		removal := &protocol.MemberChange{Remove: []string{f.replica.Members().FindByKey(truck2Key).Name}}
-		f.mustEvaluate(&protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: removal})
-		f.commit()
-		f.changeLeader()
-		require.Equal(t, protocol.CodeRequestIDConflict, sendPut(voterKey, name))
-		require.Zero(t, sendPut(voterKey, "later"))
+			retry, err := f.evaluateLoopback(truck2Key, makeLeafPut(name+suffix))
+			require.NoError(t, err)
+			require.True(t, retry.IsReplay)
+			require.Equal(t, first.LogIndex, retry.LogIndex)
+		}
 	}
+}
+
+func TestLockOfALeafOfVersion2HasOneOutcome(t *testing.T) {
+	f := newFixture(t)
+	_, err := f.evaluateLoopback(truck2Key, makeLeafPut("lock of lease 2a"))
+	require.NoError(t, err)
+	retry, err := f.evaluateLoopback(scopeVoterKey, makeLeafPut(protocol.FormatLockLeaseName(0x2a, "a;scope=truck2")))
+	require.NoError(t, err)
+	require.True(t, retry.IsReplay)
 }
 
 // addSecondLeaf adds a leaf with the grants of truck2Key.
@@ -107,54 +158,16 @@ func (f *fixture) addSecondLeaf() identity.Key {
 	return leaf.Key
 }
 
-func TestTimedRetryThatMovesBetweenLeavesAppliesOnce(t *testing.T) {
-	f := newFixture(t)
-	otherLeaf, id := f.addSecondLeaf(), protocol.RequestID{Name: uuid.Must(uuid.NewV7()).String()}
-	put := withID(id, makeTxn(makePut("truck/2/a", "1")))
-	first, err := f.evaluateLoopback(truck2Key, put)
-	require.NoError(t, err)
-	for range 2 {
-		_, err = f.evaluateLoopback(otherLeaf, put)
-		require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
-		f.commit()
-		f.changeLeader()
-	}
-	replay, err := f.evaluateLoopback(truck2Key, put)
-	require.NoError(t, err)
-	require.True(t, replay.IsReplay)
-	require.Equal(t, first.LogIndex, f.replica.Position().LogIndex)
-}
-
 func TestLeavesWithEqualIDsKeepTheirOwnResults(t *testing.T) {
 	f := newFixture(t)
-	otherLeaf := f.addSecondLeaf()
-	// hasApplied puts value if the key's version is below versionLimit.
-	hasApplied := func(leaf identity.Key, name, value string, versionLimit int64) bool {
-		request := withID(protocol.RequestID{Name: name}, makeTxn(makePut("truck/2/a", value)))
-		request.Txn.Compares = []protocol.Compare{{
-			KeyRange: makeKey("truck/2/a"), Field: protocol.FieldVersion, Relation: protocol.RelationLess, Number: versionLimit,
-		}}
-		response, err := f.evaluateLoopback(leaf, request)
-		require.NoError(t, err)
-		require.False(t, response.IsReplay)
-		return response.Txn.Succeeded
-	}
-	name := uuid.Must(uuid.NewV7()).String()
-	require.True(t, hasApplied(truck2Key, name, "claimed", 1))
-	require.False(t, hasApplied(otherLeaf, name, "claimed", 1), "the second claim")
-
-	name = uuid.Must(uuid.NewV7()).String()
-	require.False(t, hasApplied(truck2Key, name, "claimed", 1))
-	f.mustEvaluate(makeTxn(protocol.Operation{Kind: protocol.OperationDelete, KeyRange: makeKey("truck/2/a")}))
-	require.True(t, hasApplied(otherLeaf, name, "claimed", 1), "a claim after another leaf's failed one")
-
-	name = uuid.Must(uuid.NewV7()).String()
-	require.True(t, hasApplied(truck2Key, name, "1", 100))
-	require.True(t, hasApplied(otherLeaf, name, "2", 100), "another payload")
-
-	for _, name := range []string{"put-1", "peerlog:sequence:1:outbox"} {
-		require.True(t, hasApplied(truck2Key, name, "1", 100))
-		require.True(t, hasApplied(otherLeaf, name, "1", 100), name)
+	leaves := map[string]identity.Key{"truck2": truck2Key, "truck3": f.addSecondLeaf()}
+	f.evaluator = NewEvaluator(f.replica.Store, f, 1000)
+	for _, name := range listNameForms() {
+		for leafName, leaf := range leaves {
+			response, err := f.evaluateLoopback(leaf, makeLeafPut(protocol.FormatScopedName(name, leafName)))
+			require.NoError(t, err)
+			require.False(t, response.IsReplay)
+		}
 	}
 }
 
@@ -198,53 +211,4 @@ func TestPutThatKeepsAValueOrLeaseNeedsAReadGrant(t *testing.T) {
 			require.Equal(t, expected, protocol.GetCode(access.Authorize(makeTxn(put))))
 		}
 	}
-}
-
-func TestOutcomeOfVersion1ForACollidingPayloadIsRefused(t *testing.T) {
-	id := protocol.RequestID{Name: "name"}
-	put := withID(id, makeTxn(makePut("t/a", "\x73\x21\x00\xe9\x80\xdd\xbb\xda")))
-	twoPuts := withID(id, makeTxn(makePut("t/a", "\x8c\x23\x29\xf4\x7d\xde\x0c\x2d"), makePut("t/b", "")))
-	f := newUpgradingFixture(t)
-	require.NoError(t, CheckOutcome(put, f.mustEvaluate(put)))
-	err := CheckOutcome(twoPuts, f.mustEvaluate(twoPuts))
-	require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
-}
-
-func TestRefusedWriteOfALeafBlocksNoOtherCaller(t *testing.T) {
-	f, voterKey := newFixture(t), identity.Key{1}
-	put := makePut("truck/2/a", "1")
-	put.Lease = f.grantThroughLoopback(voterKey, "session")
-	_, err := f.evaluateLoopback(truck2Key, withID(protocol.RequestID{Name: "put-1"}, makeTxn(put)))
-	require.Equal(t, protocol.CodePermissionDenied, protocol.GetCode(err))
-	_, err = f.evaluateLoopback(voterKey, withID(protocol.RequestID{Name: "put-1"}, makeTxn(put)))
-	require.NoError(t, err)
-}
-
-func TestRevocationThatMovesBetweenALeafAndAVoterAppliesOnce(t *testing.T) {
-	voterKey := identity.Key{1}
-	for firstNode, secondNode := range map[identity.Key]identity.Key{voterKey: truck2Key, truck2Key: voterKey} {
-		f := newFixture(t)
-		grantAndRevoke := func(node identity.Key) protocol.Code {
-			_, err := f.evaluateLoopback(truck2Key, &protocol.Request{Kind: protocol.KindGrantLease, Lease: 7, TTL: time.Hour})
-			require.NoError(t, err)
-			revocation := &protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7}
-			_, err = f.evaluateLoopback(node, withID(protocol.RequestID{Name: "revocation"}, revocation))
-			return protocol.GetCode(err)
-		}
-		require.Zero(t, grantAndRevoke(firstNode))
-		require.Equal(t, protocol.CodeRequestIDConflict, grantAndRevoke(secondNode))
-	}
-}
-
-func TestLeafCannotBlockTheRevocationOfAFutureLease(t *testing.T) {
-	f, voterKey := newFixture(t), identity.Key{1}
-	revokeLease := func(node identity.Key) protocol.Code {
-		revocation := &protocol.Request{Kind: protocol.KindRevokeLease, Lease: 8}
-		_, err := f.evaluateLoopback(node, withID(protocol.RequestID{Name: "revoke-8"}, revocation))
-		return protocol.GetCode(err)
-	}
-	require.Equal(t, protocol.CodeLeaseNotFound, revokeLease(truck2Key))
-	_, err := f.evaluateLoopback(voterKey, &protocol.Request{Kind: protocol.KindGrantLease, Lease: 8, TTL: time.Hour})
-	require.NoError(t, err)
-	require.Zero(t, revokeLease(voterKey))
 }

@@ -21,6 +21,9 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 	if request.Kind == protocol.KindChangeMembers { // a caller that repeats an update has read its members again
 		unconditional := *request
 		unconditional.Index = 0
+		if request.Name != "" {
+			unconditional = protocol.Request{Kind: request.Kind, Name: request.Name}
+		}
 		request = &unconditional
 	}
 	if request.IsConditional {

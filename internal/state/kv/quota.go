@@ -7,6 +7,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -74,6 +75,8 @@ func newQuotaState(maxNamedRequests int) quotaState {
 type holding struct {
 	owner identity.Key
 	count int64
+	// isRemoved means that owner is neither a key of a member nor the zero key of the loopback etcd callers.
+	isRemoved bool
 }
 
 // holdings is a recent list of the owners of one tag.
@@ -94,15 +97,16 @@ func readCount(source view, key ...byte) (int64, error) {
 }
 
 // readHoldings lists the owners of the keys with tag.
-func readHoldings(source view, tag byte, isMember func(identity.Key) bool) (*holdings, error) {
+func readHoldings(source view, tag byte, members *membership.List, keys *firstKeys) (*holdings, error) {
 	listed := &holdings{}
 	var decodeErr error
 	err := scanSystemPrefix(source, []byte{tagHeld, tag}, systemQuery, func(keyValue record.KeyValue) bool {
 		var held holding
 		copy(held.owner[:], keyValue.Key[2:])
 		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) { held.count = int64(decoder.ReadUint()) })
+		held.isRemoved = !held.owner.IsZero() && members.FindByKey(keys.getMemberKey(held.owner)) == nil
 		listed.owners = append(listed.owners, held)
-		if !isMember(held.owner) {
+		if held.isRemoved {
 			listed.removedCount += held.count
 		}
 		return decodeErr == nil
@@ -110,17 +114,16 @@ func readHoldings(source view, tag byte, isMember func(identity.Key) bool) (*hol
 	return listed, cmp.Or(err, decodeErr)
 }
 
-// isMemberOrLoopback accepts the zero key too, which is the scope of the loopback etcd callers.
-func (e *Evaluator) isMemberOrLoopback(owner identity.Key) bool {
-	return owner.IsZero() || e.members.FindByKey(owner) != nil
-}
-
 func (e *Evaluator) getHoldings(tag byte) (*holdings, error) {
 	cached := e.quotas.holdings[tag]
 	if cached != nil && cached.membersVersion == e.members.Version() && e.now < cached.readAt+holdingsLifetime {
 		return cached, nil
 	}
-	listed, err := readHoldings(e.overlay, tag, e.isMemberOrLoopback)
+	keys, err := e.loadFirstKeys()
+	if err != nil {
+		return nil, err
+	}
+	listed, err := readHoldings(e.overlay, tag, e.members, keys)
 	if err != nil {
 		return nil, err
 	}
@@ -164,7 +167,12 @@ func (e *Evaluator) checkShare(limit quota, owner identity.Key, access *Access) 
 	if !hasMemory {
 		used = total
 	}
-	exceeded := &share.ExceededError{Limit: limit.Limit, Owner: owner, Amount: 1, Held: held, Used: used}
+	keys, err := e.loadFirstKeys()
+	if err != nil {
+		return err
+	}
+	memberKey := keys.getMemberKey(owner)
+	exceeded := &share.ExceededError{Limit: limit.Limit, Owner: memberKey, Amount: 1, Held: held, Used: used}
 	return protocol.Errorf(protocol.CodeQuotaExceeded, "%v; retry when some have expired", exceeded)
 }
 

@@ -74,7 +74,7 @@ func (f *fixture) requireExactCounts(tags ...byte) {
 			keyCount++
 			return true
 		}))
-		listed, err := readHoldings(f.replica, tag, f.evaluator.isMemberOrLoopback)
+		listed, err := readHoldings(f.replica, tag, f.replica.Members(), &firstKeys{})
 		require.NoError(f.t, err)
 		for _, held := range listed.owners {
 			heldCount += held.count

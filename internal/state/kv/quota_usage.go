@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
 )
 
@@ -82,19 +81,22 @@ func readUsage(state State, limit quota) (share.Usage, error) {
 	if members == nil {
 		return usage, nil
 	}
-	isMember := func(owner identity.Key) bool { return owner.IsZero() || members.FindByKey(owner) != nil }
+	keys, err := readFirstKeys(state, members)
+	if err != nil {
+		return usage, err
+	}
 	total, err := readCount(state, tagCount, limit.tag)
 	if err != nil {
 		return usage, err
 	}
-	listed, err := readHoldings(state, limit.tag, isMember)
+	listed, err := readHoldings(state, limit.tag, members, keys)
 	if err != nil {
 		return usage, err
 	}
 	usage.Used = max(total-listed.removedCount, 0)
 	for _, held := range listed.owners {
-		if held.count > usage.LargestHeld && isMember(held.owner) {
-			usage.LargestOwner, usage.LargestHeld = held.owner, held.count
+		if held.count > usage.LargestHeld && !held.isRemoved {
+			usage.LargestOwner, usage.LargestHeld = keys.getMemberKey(held.owner), held.count
 		}
 	}
 	return usage, nil

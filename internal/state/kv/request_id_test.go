@@ -103,7 +103,18 @@ func TestForgottenUUIDIsRefusedWhateverTheWallClock(t *testing.T) {
 	f.advanceClock(namedRetention + 1)
 	f.changeLeader() // whose wall clock is a day behind
 	f.requireRefusal(protocol.CodeRequestIDExpired, request)
-	f.requireRefusal(protocol.CodeRequestIDExpired, withID(protocol.RequestID{Name: "01000000-0000-7000-8000-000000000000"}, makeTxn(makePut("a", "1"))))
+}
+
+func TestOldUUIDAppliesOnItsFirstUseAndNeverAgain(t *testing.T) {
+	f := newFixture(t)
+	f.startLeader(100)
+	for number, age := range []time.Duration{26 * time.Hour, 1000 * time.Hour} {
+		name := makeTimedName(wallEpoch.Add(-age), 0)
+		f.requireNamedCode(0, truckKey, name)
+		f.finishExpiry(time.Duration(number+1) * 2 * timedExpiryInterval)
+		f.requireNamedCode(protocol.CodeRequestIDExpired, truckKey, name)
+	}
+	f.requireNamedCode(0, truckKey, makeTimedName(f.evaluator.getWallTime(), 0))
 }
 
 func TestUUIDFromTheFutureIsRefused(t *testing.T) {

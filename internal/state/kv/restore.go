@@ -1,104 +1,130 @@
 package kv
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
-	"regexp"
+	"math"
 	"slices"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// A restored lease may lack keys that its holder put after the backup, and may have locks that were passed on since.
-// A holder learns of a loss only from its lease, so no restored lease is ever renewed:
+// A restored lease may lack keys that its holder put after the backup, and any of its keys may be a lock or a claim
+// that was passed on since. Nothing in the state tells such a key from data, so two rules cover every lease:
 //
-//   - A lease with the key of a lock or an election ends in the restore, so the old tokens guard nothing.
-//   - Any other lease keeps its keys until its deadline or its first renewal, which ends it.
-//
-// Below minGeneratedLeaseID, a key of the form NAME/LEASE may be data. Its lease then counts as any other, and only
-// the key's token is invalidated.
+//   - Each of its keys gets new create and mod indexes, so no token of the old history guards a write.
+//   - It is never renewed, because a holder learns of a loss only from its lease. Its first renewal ends it.
 
-// ListRestoreChanges returns the changes that start a restored history with members at logIndex.
+// ListRestoreChanges returns the changes that start a restored history with members at logIndex. The old clients
+// cannot connect to that history, so a lease with a generated ID and a key NAME/LEASE ends at once.
 func ListRestoreChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
 	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	if err := e.invalidateLocks(logIndex); err != nil {
+	if err := e.endLockLeases(logIndex); err != nil {
 		return nil, err
 	}
-	if err := e.scheduleLeaseSweep(state.Members(), members); err != nil {
+	return e.finishRestore(members, logIndex)
+}
+
+// ListSuccessionChanges is ListRestoreChanges for a history that the old clients adopt while they run. No lease ends,
+// and each gets its whole TTL, because its holder may rely on a renewal that state lacks.
+func ListSuccessionChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
+	e := &Evaluator{state: state, overlay: newOverlay(state)}
+	leases, err := e.loadLeases(0, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	position := state.Position()
+	for _, restored := range leases {
+		e.cancelExpiry(makeLeaseKey(restored.id), restored.deadline)
+		e.extendLease(&restored, position.ClusterTime+LeaseSlack)
+		invariants.Assert(restored.isRestored(time.Duration(computeRestoreTime(position))), "a restored lease is renewable")
+	}
+	return e.finishRestore(members, logIndex)
+}
+
+func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]record.Change, error) {
+	if err := e.replaceTokens(logIndex); err != nil {
+		return nil, err
+	}
+	previous := e.state.Members()
+	rotations := listRotations(previous, members.Members())
+	if err := e.recordFirstKeys(members, rotations); err != nil {
+		return nil, err
+	}
+	if err := e.scheduleLeaseSweep(previous, members, rotations); err != nil {
 		return nil, err
 	}
 	if err := e.deleteVoterLinks(); err != nil {
 		return nil, err
 	}
-	e.putSystemNumber(computeRestoreTime(state.Position()), tagRestoreTime)
+	e.putSystemNumber(computeRestoreTime(e.state.Position()), tagRestoreTime)
 	return e.listChanges(), nil
 }
 
-var npmElectionPattern = regexp.MustCompile(`(^|[^a-zA-Z])election/.*/`)
-
-// isNpmCandidateKey reports whether key is election/NAME/LEASE, after an optional namespace, with id in decimal.
-// The npm package etcd3 campaigns with that key. The suffix alone would also match the keys of service registries.
-func isNpmCandidateKey(key []byte, id int64) bool {
-	return id >= minGeneratedLeaseID && bytes.HasSuffix(key, fmt.Appendf(nil, "/%d", id)) && npmElectionPattern.Match(key)
-}
-
-// invalidateLocks deletes each key of a lock or an election at logIndex, or gives it a new create index.
-func (e *Evaluator) invalidateLocks(logIndex uint64) error {
-	var attachments []record.KeyValue
-	err := scanSystemPrefix(e.state, []byte{tagAttachment}, systemQuery, func(attachment record.KeyValue) bool {
-		key, id := attachment.Key[taggedKeyBytes:], int64(getKeyNumber(attachment.Key))
-		if isContenderKey(key, id) && !isPlainKey(attachment) || isNpmCandidateKey(key, id) {
-			attachments = append(attachments, attachment)
+// endLockLeases revokes, at logIndex, each lease that has a key for which isGeneratedContenderKey holds.
+func (e *Evaluator) endLockLeases(logIndex uint64) error {
+	var ids []int64
+	err := scanSystemPrefix(e.state, []byte{tagAttachment}, systemKeysQuery, func(attachment record.KeyValue) bool {
+		id := int64(getKeyNumber(attachment.Key))
+		if isGeneratedContenderKey(attachment.Key[taggedKeyBytes:], id) {
+			ids = append(ids, id)
 		}
 		return true
 	})
 	if err != nil {
 		return err
 	}
-	var retained []record.KeyValue
-	for _, attachment := range attachments {
-		contender, exists, err := e.overlay.Get(attachment.Key[taggedKeyBytes:], store.Query{})
-		if err != nil {
-			return err
-		}
-		isClaimed, err := hasClaim(e.overlay, contender.Lease, contender.Key)
-		switch {
-		case err != nil || !exists: // another contender has ended the lease
-		case contender.Lease >= minGeneratedLeaseID:
-			e.logIndex = logIndex - 1 // every key is deleted at logIndex
-			err = e.revokeLease(contender.Lease, nil)
-		case isClaimed || !isJoinedKey(attachment):
-			// It may be data. If it is a lock or a candidate, its successor only waits until the lease ends.
-			retained = append(retained, contender)
-		default:
-			e.addChange(record.KindDelete, record.KeyValue{Key: contender.Key, ModIndex: logIndex})
-			err = e.moveAttachment(contender.Key, contender.Lease, 0, nil)
-		}
-		if err != nil {
+	for _, id := range slices.Compact(ids) {
+		e.logIndex = logIndex - 1 // every key is deleted at logIndex
+		if err := e.revokeLease(id, nil); err != nil {
 			return err
 		}
 	}
-	return e.replaceTokens(retained, logIndex)
+	return nil
 }
 
-// replaceTokens puts contenders again at logIndex, with create indexes just below it. They are distinct and keep their
-// order, because two candidates with one create index would both lead.
-func (e *Evaluator) replaceTokens(contenders []record.KeyValue, logIndex uint64) error {
-	keyCount := uint64(len(contenders))
+// loadLeasedKeys returns every key that has a lease, with its value.
+func (e *Evaluator) loadLeasedKeys() ([]record.KeyValue, error) {
+	attachmentKeys, err := e.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
+	if err != nil {
+		return nil, err
+	}
+	leased := make([]record.KeyValue, 0, len(attachmentKeys))
+	for _, attachmentKey := range attachmentKeys {
+		keyValue, exists, err := e.overlay.Get(attachmentKey[taggedKeyBytes:], store.Query{})
+		if err != nil {
+			return nil, err
+		}
+		if exists {
+			leased = append(leased, keyValue)
+		}
+	}
+	return leased, nil
+}
+
+// replaceTokens puts every leased key again at logIndex, with create indexes just below it. They are distinct and keep
+// their order, because two candidates with one create index would both lead.
+func (e *Evaluator) replaceTokens(logIndex uint64) error {
+	leased, err := e.loadLeasedKeys()
+	if err != nil {
+		return err
+	}
+	keyCount := uint64(len(leased))
 	if minIndex := e.state.Position().LogIndex + keyCount + 1; keyCount > 0 && logIndex < minIndex {
 		return fmt.Errorf("the new log index %d must be at least %d, because %d keys need new create indexes",
 			logIndex, minIndex, keyCount)
 	}
-	slices.SortStableFunc(contenders, func(a, b record.KeyValue) int { return cmp.Compare(a.CreateIndex, b.CreateIndex) })
-	for index, contender := range contenders {
-		contender.CreateIndex, contender.ModIndex = logIndex-keyCount+uint64(index), logIndex
-		contender.Version++
-		e.addChange(record.KindPut, contender)
+	slices.SortStableFunc(leased, func(a, b record.KeyValue) int { return cmp.Compare(a.CreateIndex, b.CreateIndex) })
+	for index, keyValue := range leased {
+		keyValue.CreateIndex = logIndex - keyCount + uint64(index)
+		keyValue.ModIndex = logIndex
+		keyValue.Version++
+		e.addChange(record.KindPut, keyValue)
 	}
 	return nil
 }

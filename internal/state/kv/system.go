@@ -17,8 +17,8 @@ import (
 //
 //	key                        value
 //	'l' lease ID               owner key | TTL | deadline | attached bytes
-//	'a' lease ID | user key    the key is attached: (empty), 1 once a lock recipe has adopted it, 2 if it is no lock,
-//	                           or 3 if it has joined a queue
+//	'a' lease ID | user key    the key is attached: 1 once a lock recipe has adopted it, and (empty) until then;
+//	                           cluster version 2 also wrote 2 and 3 for (empty), and 4 for 1
 //	'j' lease ID | user key    key | value of the job that the user key claims
 //	'j' 0 | job key            the 'j' key of the job's newest claim, which alone returns the job;
 //	                           if a put has superseded the job, 0 and that put's log index (8 bytes) precede it
@@ -32,7 +32,7 @@ import (
 //	'T' scope                  ranges that cover the times of the scope's evicted 't' keys
 //	'P' digest of scope, name  owner key | floor | outcome count | UUIDv7 time in ms or 0 | deadline | is idle
 //	'p' that digest | number   payload hash | 0 | outcome
-//	'L' leaf key | prefix      (empty): callers of the leaf have used names to write under that prefix
+//	'L' leaf key | prefix      (never read): cluster version 2 recorded where the callers of a leaf used names
 //	'F'                        ranges that cover the UUIDv7 times of the 'P' keys that have expired
 //	'x' deadline | system key  the 'l', 's', 'u', 'g', 'r', 'T' or 'P' key is due then; for 'r', its owner key or nothing
 //	'n' tag                    the number of keys with that tag
@@ -43,6 +43,8 @@ import (
 //	'w' spans                  (only ever deleted): the writers of a batch, as package record encodes them
 //	'c'                        the log index of the latest compaction request
 //	'e'                        next lease ID | count | key of a removed member...
+//	'E'                        next lease ID | count | (former key | current key of a member)...
+//	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
 //	'b'                        a time after every lease renewal of the restored history
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
@@ -63,6 +65,9 @@ const (
 	tagCompaction  = record.CompactionTag
 	tagVoterLink   = 'k'
 
+	tagLeaseTransfer = 'E'
+	tagFirstKey      = 'O'
+
 	tagClaim          = 'j'
 	tagFence          = 'g'
 	tagOpening        = 'u'
@@ -73,7 +78,6 @@ const (
 	tagProducer           = 'P'
 	tagSequenced          = 'p'
 	tagForgottenProducers = 'F'
-	tagLeafScope          = 'L'
 	tagHeld               = 'N'
 	tagMigration          = 'M'
 

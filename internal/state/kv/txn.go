@@ -57,10 +57,10 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	result := response.Txn
 	err := t.selectBranches(txn, result)
 	if err == nil && t.isEtcdWrite && result.Succeeded {
-		var isContended bool
-		if isContended, err = t.isPlainLockContended(txn); isContended {
-			result.Succeeded, result.Results = false, nil
-		}
+		err = t.checkPlainLock(txn)
+	}
+	if err == nil && t.evaluator != nil {
+		err = t.checkQueueJoin(txn)
 	}
 	if err == nil {
 		err = t.executeBranch(txn, result)

@@ -11,7 +11,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// GetHolder returns the key that holds the lock name, or nil, and the log index of the read.
+// GetHolder returns the oldest key in the queue of name, or nil, and the log index of the read. That key leads the
+// election name. For a lock, see GetLockHolder.
 func GetHolder(ctx context.Context, backend Backend, name []byte) (*record.KeyValue, uint64, error) {
 	return readHolder(ctx, backend, name, 0)
 }

@@ -1,6 +1,8 @@
 package lock
 
 import (
+	"context"
+
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -33,4 +35,39 @@ func getPredecessors(results []protocol.OperationResult) []record.KeyValue {
 		return results[0].KeyValues
 	}
 	return plain.Results[0].KeyValues
+}
+
+// GetLockHolder is GetHolder for a lock, whose holder may be a plain one.
+func GetLockHolder(ctx context.Context, backend Backend, name []byte) (*record.KeyValue, uint64, error) {
+	if len(name) == 0 {
+		return GetHolder(ctx, backend, name)
+	}
+	key := protocol.KeyRange{Key: name}
+	readFirst := newFirstKeyOperation(newQueueRange(name), protocol.RangeOptions{})
+	response, err := executeTxn(ctx, backend, &protocol.Txn{
+		Compares: []protocol.Compare{
+			{KeyRange: key, Field: protocol.FieldLease, Relation: protocol.RelationNotEqual},
+			{KeyRange: key, Field: protocol.FieldValue},
+		},
+		Then: []protocol.Operation{readFirst, newMetadataOperation(name)},
+		Else: []protocol.Operation{readFirst},
+	})
+	if code := protocol.GetCode(err); code == protocol.CodePermissionDenied || code == protocol.CodeNotHeld {
+		return GetHolder(ctx, backend, name) // the caller may read only the queue
+	}
+	if err != nil {
+		return nil, 0, err
+	}
+	var holder *record.KeyValue
+	for _, result := range response.Txn.Results {
+		if len(result.KeyValues) == 0 {
+			continue
+		}
+		// A contender waits only for an older plain holder of another lease.
+		found := &result.KeyValues[0]
+		if holder == nil || found.CreateIndex < holder.CreateIndex && found.Lease != holder.Lease {
+			holder = found
+		}
+	}
+	return holder, response.LogIndex, nil
 }

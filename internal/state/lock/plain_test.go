@@ -14,15 +14,27 @@ import (
 	"github.com/delvane/peerlog/internal/state/lock"
 )
 
-// createKey sends, with an empty value, the transaction with which npm's etcd3 takes a lock.
-func (b *backend) createKey(key, value string, lease int64) (isCreated bool) {
+// executeCreation sends an etcd transaction that creates key if it is missing, and then runs operations.
+func (b *backend) executeCreation(
+	key, value string, lease int64, operations ...protocol.Operation,
+) (*protocol.Response, error) {
 	keyRange := protocol.KeyRange{Key: []byte(key)}
 	put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: keyRange, Value: []byte(value), Lease: lease}
 	isMissing := protocol.Compare{KeyRange: keyRange, Field: protocol.FieldCreateIndex}
-	return b.mustExecute(&protocol.Request{
+	return b.Execute(b.t.Context(), &protocol.Request{
 		Kind: protocol.KindTxn, Origin: protocol.Origin{Forwarded: true},
-		Txn: &protocol.Txn{Compares: []protocol.Compare{isMissing}, Then: []protocol.Operation{put}},
-	}).Txn.Succeeded
+		Txn: &protocol.Txn{
+			Compares: []protocol.Compare{isMissing},
+			Then:     append([]protocol.Operation{put}, operations...),
+		},
+	})
+}
+
+// createKey sends, with an empty value, the transaction with which npm's etcd3 takes a lock.
+func (b *backend) createKey(key, value string, lease int64) (isCreated bool) {
+	response, err := b.executeCreation(key, value, lease)
+	require.NoError(b.t, err)
+	return response.Txn.Succeeded
 }
 
 func TestContendersWaitForAPlainHolder(t *testing.T) {
@@ -54,10 +66,46 @@ func TestPlainLockFailsWhileTheLockHasAContender(t *testing.T) {
 		require.True(t, b.createKey("dock/nested", "", 3))
 		holder := startAttempt(t, b, 1)
 		b.revoke(3)
-		require.False(t, b.createKey("dock", "", 2))
+		_, err := b.executeCreation("dock", "", 2)
+		require.Equal(t, protocol.CodeLockHeld, protocol.GetCode(err), "a failed compare would mean that the key exists")
 		require.True(t, b.release(holder.lock))
 		require.True(t, b.createKey("dock/nested", "", 4))
 		require.True(t, b.createKey("dock", "", 2))
+	})
+}
+
+func TestMutexJoinFailsWhileAnotherLeaseHoldsThePlainLock(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		readOwner := protocol.Operation{
+			Kind: protocol.OperationRange, KeyRange: protocol.NewPrefixRange([]byte("dock/")),
+			Range: &protocol.RangeOptions{SortField: protocol.FieldCreateIndex, Limit: 1},
+		}
+		require.True(t, b.createKey("dock", "", 1))
+		_, err := b.executeCreation("dock/2", "", 2, readOwner)
+		require.Equal(t, protocol.CodeLockHeld, protocol.GetCode(err))
+		_, err = b.executeCreation("dock/1", "", 1, readOwner)
+		require.NoError(t, err, "the holder's own lease")
+		require.True(t, b.createKey("dock/3", "candidate", 3), "clientv3's Campaign")
+		b.revoke(1)
+		_, err = b.executeCreation("dock/2", "", 2, readOwner)
+		require.NoError(t, err)
+	})
+}
+
+func TestLockHolderIsThePlainHolderAndNotItsWaiter(t *testing.T) {
+	runTest(t, func(t *testing.T, b *backend) {
+		getHolderKey := func(caller lock.Backend) string {
+			holder, _, err := lock.GetLockHolder(t.Context(), caller, name)
+			require.NoError(t, err)
+			return string(holder.Key)
+		}
+		require.True(t, b.createKey("dock", "", 1))
+		require.Equal(t, "dock", getHolderKey(b))
+		require.Nil(t, startAttempt(t, b, 2).lock)
+		require.Equal(t, "dock", getHolderKey(b))
+		b.revoke(1)
+		require.Equal(t, "dock/2", getHolderKey(b))
+		require.Equal(t, "dock/2", getHolderKey(queueOnlyBackend{b}))
 	})
 }
 

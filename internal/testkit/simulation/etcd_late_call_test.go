@@ -124,3 +124,28 @@ func (c *cluster) runLateCall(test lateCallCase, follower *machine, delay delayC
 	}
 	require.NoError(c.t, deliver())
 }
+
+func TestEtcdRetryThroughALeafNeedsItsScope(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, leaf *machine) {
+		withID := func(id string) context.Context {
+			return metadata.AppendToOutgoingContext(t.Context(), "request-id", id)
+		}
+		_, err := putThroughEtcd(withID("put-1"), c.openEtcdConnection(leaf), "app/key")
+		require.ErrorContains(t, err, `"ID;scope=leaf-1"`)
+
+		for _, m := range []*machine{leaf, follower, c.getLeader(), leaf} {
+			connection := c.openEtcdConnection(m)
+			_, err := putThroughEtcd(withID("put-1;scope=leaf-1"), connection, "app/key")
+			require.NoError(t, err)
+			// A second lease would wait behind the first.
+			require.NoError(t, <-startEtcdLock(withID("lock-1;scope=leaf-1"), connection, etcdLockMethod, "app/dock", 0))
+		}
+		current, err := c.admin.Get(t.Context(), "app/key")
+		require.NoError(t, err)
+		require.EqualValues(t, 1, current.Version)
+		queue, err := c.admin.List(t.Context(), client.Prefix("app/dock/"))
+		require.NoError(t, err)
+		require.Len(t, queue.KeyValues, 1)
+		require.EqualValues(t, 1, queue.KeyValues[0].Version)
+	})
+}

@@ -1,0 +1,96 @@
+package kv
+
+import (
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// The request alone determines the scope of its name, so every retry finds the one outcome or is refused:
+//
+//	caller                  name            scope                    accepted through
+//	with a key              any             its member's first key   any node
+//	etcd, no certificate    NAME;scope=LEAF LEAF's first key         LEAF, voters and followers
+//	etcd, no certificate    NAME            shared (the zero key)    voters and followers
+//
+// A leaf is not trusted, so it can neither read, block nor evict the outcomes of another scope. Below cluster version
+// 3 the route decides instead, as it does under a leader of version 2: a leaf's callers have that leaf's scope.
+
+// scopedName locates the outcome of a named request.
+type scopedName struct {
+	scope identity.Key
+	name  string
+	// timedName is the part of name that may be a UUIDv7.
+	timedName string
+	// lacksScope is set if a leaf has forwarded a name of the shared scope. Such a request must not execute. It only
+	// gets the outcome that an attempt below cluster version 3 has left in the leaf's scope.
+	lacksScope bool
+}
+
+func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, error) {
+	name, sender := write.Request.ID.Name, write.Access.Sender
+	resolved := scopedName{name: name, timedName: name}
+	if !write.Access.Caller.IsZero() {
+		resolved.scope = keys.getFirstKey(write.Access.Caller)
+		return resolved, nil
+	}
+	isThroughLeaf := !sender.Role.IsFullReplica()
+	if isThroughLeaf {
+		resolved.scope = keys.getFirstKey(sender.Key)
+	}
+	if e.ClusterVersion() < version.V3 {
+		return resolved, nil
+	}
+	unscoped, leafName, hasScope := protocol.CutRequestScope(name)
+	// A leaf of version 2 derives this name without the scope, after a grant whose name had to have one.
+	isDerived := protocol.IsLockLeaseName(name)
+	if !hasScope {
+		resolved.lacksScope = isThroughLeaf && !isDerived
+		return resolved, nil
+	}
+	leaf := e.members.FindByName(leafName)
+	switch {
+	case leaf == nil || leaf.Role != membership.RoleLeaf:
+		return resolved, protocol.Errorf(protocol.CodeInvalidArgument,
+			"request ID %q has the scope %q, which is not the name of a leaf", name, leafName)
+	case isThroughLeaf && leaf.Key != sender.Key:
+		return resolved, protocol.Errorf(protocol.CodeInvalidArgument,
+			"request ID %q has the scope of leaf %q, which leaf %q may not use; send it to %[2]q, a voter or a follower",
+			name, leafName, sender.Name)
+	}
+	resolved.scope = keys.getFirstKey(leaf.Key)
+	resolved.timedName = unscoped
+	if isDerived {
+		resolved.name = unscoped
+	}
+	return resolved, nil
+}
+
+// replayWithoutScope answers a request for which resolved.lacksScope is set.
+func (e *Evaluator) replayWithoutScope(write *Write, resolved scopedName) (*protocol.Response, error) {
+	key := makeOutcomeKey(resolved.scope, resolved.name)
+	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+		return response, err
+	}
+	leafName := write.Access.Sender.Name
+	return nil, protocol.Errorf(protocol.CodeInvalidArgument,
+		"request ID %q is in the scope of the voters and followers, which leaf %q may not use; "+
+			"give each write through this leaf a request-id of the form %q",
+		resolved.name, leafName, protocol.FormatScopedName("ID", leafName))
+}
+
+// replayOfVersion1 returns the outcome that cluster version 1 has stored for a leaf's caller, in the shared scope.
+func (e *Evaluator) replayOfVersion1(write *Write) (_ *protocol.Response, isFound bool, _ error) {
+	if !write.Access.Caller.IsZero() || write.Access.Sender.Role.IsFullReplica() {
+		return nil, false, nil
+	}
+	var shared namedRequest
+	key := makeDigestKey(tagNamed, identity.Key{}, write.Request.ID.Name, namedDigestBytes)
+	isFound, err := readSystemValue(e.overlay, key, shared.decode)
+	if !isFound || shared.digestRest != nil || err != nil {
+		return nil, false, err
+	}
+	response, err := e.replayStored(&shared, write)
+	return response, true, err
+}
