@@ -10,7 +10,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 // Prefixes is a set of key prefixes. The empty prefix matches every key; an empty set matches none.
@@ -144,11 +143,6 @@ type NodeStatus struct {
 // GetStatus returns the status of the node with the given key. The zero key
 // selects the node that serves reads. It works while the node is not ready.
 func (c *Client) GetStatus(ctx context.Context, node PublicKey) (NodeStatus, error) {
-	if rpc.HasReadBarrier(ctx) {
-		if _, err := c.executeOn(ctx, node, &protocol.Request{Kind: protocol.KindListMembers}); err != nil {
-			return NodeStatus{}, err
-		}
-	}
 	response, err := c.executeOn(ctx, node, &protocol.Request{Kind: protocol.KindGetStatus})
 	if err != nil {
 		return NodeStatus{}, err

@@ -6,8 +6,13 @@ Three blocked loops on a leaf, or 100 on a voter, delayed nothing.
 **Cause.** Each blocked watch holds one response in its member's share of the node's watch memory. Once the share is used, a response above 8 KiB
 waits behind the member's other waiters, and the node disconnects a blocked receiver only after 5 s.
 
-**Not fixed.** Three changes were considered, and none was built. A shorter timeout on the node would disconnect receivers on slow links.
+**Rejected.** A shorter timeout on the node would disconnect receivers on slow links.
 Separate memory for small responses can be filled by blocked watches too. A client that closes its stream while its loop is blocked would
 make every slow consumer download its buffered events again, and lose previous values that the history drops meanwhile.
 
-**Test.** The case `blocked_watches` is expected to fail.
+**Fix.** A watcher keeps a response only while its stream has the credit to send it, or for 100 ms. Otherwise it drops the events, waits for the credit
+with no memory, and replays them from the log. On real processes, the other watch then got each of 60 events within 3 s.
+
+**Open.** gRPC shows no credit, so etcd watches keep the disconnect after 5 s. So does a response above the stream's window of 2 MiB.
+
+**Tests.** `TestReceiversWithoutCreditHoldNoMemoryAndLoseNothing` and `TestBlockedWatchesDelayNoOtherWatchOfTheirMember`.

@@ -5,7 +5,7 @@ A follower with that disk set the mark after 3 s. No event is lost.
 
 **Cause.** `Service.Watch` checks only whether the node has a leader. That covers the lag of a follower or leaf, but not that of a voter.
 
-**Not fixed.** With `isLagging` in that condition, the test below passes. But `log read` takes the mark to mean that the node is offline,
-and can then fail instead of reporting a compacted range. That effect was not tested, so the change was left out.
+**Fix.** One bit meant both "old" and "offline", and `log read` takes the second for a reason to doubt a compaction. A lagging voter now sets `IsStale`,
+and only a node with no leader also sets `IsOffline`. A client of protocol version 2 has one bit, so it gets no mark from a lagging voter.
 
-**Test.** `TestProgressOfALaggingVoterIsStale` in the simulation is expected to fail.
+**Test.** `TestProgressOfALaggingVoterIsStale` in the simulation.

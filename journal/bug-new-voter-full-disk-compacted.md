@@ -1,6 +1,6 @@
 # A watch on a new voter with a full disk ends as compacted
 
-**Open.** The case is `watch_on_full_new_voter` in [knownissues/](../knownissues/README.md).
+**Fixed** by [the rule that only the log search concludes a compaction](watch-gaps.md).
 
 **Found by** a checked run of client calls under random faults.
 
@@ -15,7 +15,7 @@ Within about 2 s of the filler's removal, the voter had copied the log and serve
 A watch of the Go client that may move is not affected, because it asks the other voters before it reports a compaction.
 One that is bound to the node is. By the code, so is an etcd watch, which gets the node's own answer.
 
-**Why it is not fixed.** These changes were considered, and none was built.
+**Rejected.** These changes to the voter were considered.
 
 - The voter could keep the gap pending while its disk sets the limit. But with the default of 400 GB, most disks set the limit all the time.
   A watch below it would then wait forever, and the backfill would never be complete.

@@ -26,11 +26,13 @@ They no longer count once the stream has failed, or its reader has been blocked 
 no byte of an incomplete TLS record. A slow transfer on the upstream's connection now counts as progress, also if it belongs to another stream.
 The tests are `TestOfflineLeafWithAHungDiskIsReadable` and a case of `TestLocalReadWaitsForASlowLeaf`.
 
-**Open.** A leaf that receives nothing for the whole wait counts as offline, although its upstream may only be slow (`TestLocalReadWaitsForALeafWithASlowUpstream`).
-Counting heartbeats as progress was rejected: a follower that is cut off sends them too, and a silent link is noticed only after 2 s.
-Reads with a shorter timeout would fail for that long after each loss of the link, and `TestLeafReadsReflectEarlierResultsUnlessOffline` requires them to succeed.
+**A fifth find.** A leaf that received nothing for the whole wait counted as offline, although its upstream was only slow. Two of 18 runs of the history checker
+had such backward reads. Counting heartbeats as progress was rejected: a follower that is cut off sends them too, and a silent link is noticed only after 2 s.
 
-**Tests.** `TestShortDeadlineDoesNotMakeAHealthyLeafCountAsOffline`, `TestLeafReadsReflectEarlierResultsUnlessOffline`, `TestLocalReadWaitsForALeafThatMakesProgress` and
-`TestStalledLeafIsReadWithinTheDeadlineAndLaterWithoutDelay`.
-For the third find: `TestLocalReadWaitsForASlowLeaf`, `TestPauseOfALeafDoesNotCountAsAStall`, `TestFirstReadOfAnOfflineLeafMeetsAShortDeadline` and
-`TestLeafThatGoesOfflineWithinALargeValueIsReadable`.
+**The rule.** No signal tells a slow leaf from an offline one, so the client no longer guesses. It has one read floor, on every node, and a leaf below it gives `ErrBehind`.
+The caller knows whether an older state will do, and says so with `AllowOlder`. That deleted the alternating attempts, the stall timer and the floor of each link.
+
+A truck that loses its link between a result and the feed's delivery now gets `ErrBehind` from `Local` until it reconnects. A watch with no start then begins after the client's floor.
+A leaf still reports its feed's activity, because a client of protocol version 2 would otherwise accept an older state during a long transfer.
+
+**Tests.** `leaf_floor_test.go` in `rpc` and in the simulation. The observers of the simulation and of the fault scenarios now hold a leaf's clients to their writes too.

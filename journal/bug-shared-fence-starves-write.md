@@ -6,7 +6,7 @@ had an unknown outcome every 130 ms. The put retried until its context ended aft
 **Cause.** Each unknown outcome raises the [fence](bug-late-write.md) that the two processes share. A retry carries the epoch of its last refusal, which is outdated when it arrives.
 Since [such a refusal restarts the retry timeout](bug-fenced-write-gives-up.md), a write with no deadline has no bound. Before that change it failed after 5 s.
 
-**Not fixed.** Two changes were considered, and neither was built. Counting the refusals toward the timeout again would only turn the wait into a failure, and bring back the earlier bug.
+**Rejected.** Counting the refusals toward the timeout again would only turn the wait into a failure, and bring back the earlier bug.
 A retry that skips ahead by several epochs would overtake the other process instead, and two such processes could starve each other.
 
-**Test.** The case `write_behind_shared_fence` is expected to fail.
+**Fix.** Each process has [its own fence](write-fence.md).

@@ -19,11 +19,8 @@ import (
 var (
 	writeCount = flag.Int("writes", 1, "number of puts")
 	valueBytes = flag.Int("value-bytes", 8, "size of each value")
-	isOrdered  = flag.Bool("ordered", false, "submit the puts in one Order")
 	lockTTL    = flag.Duration("lock-ttl", 0, "TTL of a lock to hold during the burst; 0 takes no lock")
 	startDelay = flag.Duration("start-delay", 0, "delay between the lock and the burst")
-	putTimeout = flag.Duration("put-timeout", 0,
-		"instead of a burst, put without end under the shared fence, and give every second put this timeout")
 )
 
 // result is printed after the last put, the first failed put or the loss of the lock.
@@ -49,13 +46,9 @@ func runBurst(ctx context.Context) (result, error) {
 	if err != nil {
 		return result{}, err
 	}
-	config.SharesWriteFence = *putTimeout > 0
 	c, err := client.New(config)
 	if err != nil {
 		return result{}, err
-	}
-	if *putTimeout > 0 {
-		return result{}, repeatPuts(ctx, c)
 	}
 	var lockDone <-chan struct{}
 	if *lockTTL > 0 {
@@ -81,25 +74,8 @@ func runBurst(ctx context.Context) (result, error) {
 	return outcome, nil
 }
 
-// repeatPuts alternates between a put with no timeout, whose first error it returns, and a put with putTimeout.
-func repeatPuts(ctx context.Context, c *client.Client) error {
-	for {
-		if _, err := c.Put(ctx, "repeated", nil); err != nil {
-			return err
-		}
-		putCtx, cancel := context.WithTimeout(ctx, *putTimeout)
-		_, _ = c.Put(putCtx, "repeated", make([]byte, *valueBytes)) // The next put carries the raised fence.
-		cancel()
-		time.Sleep(20 * time.Millisecond)
-	}
-}
-
 // submitPuts returns a channel with the error of the first failed put, or with nil after the last put.
 func submitPuts(ctx context.Context, c *client.Client) <-chan error {
-	var options []client.TxnOption
-	if *isOrdered {
-		options = append(options, client.InOrder(c.NewOrder()))
-	}
 	done := make(chan error, 1)
 	var finishedCount atomic.Int64
 	onResult := func(_ client.TxnResult, err error) {
@@ -114,7 +90,7 @@ func submitPuts(ctx context.Context, c *client.Client) <-chan error {
 		value := make([]byte, *valueBytes)
 		_, _ = rand.Read(value) // It never fails.
 		put := client.OpPut(fmt.Sprint("burst/", index), value)
-		c.TxnAsync(ctx, client.Txn{Then: []client.Op{put}}, onResult, options...)
+		c.TxnAsync(ctx, client.Txn{Then: []client.Op{put}}, onResult)
 	}
 	return done
 }

@@ -81,10 +81,10 @@ func TestNoWriteIsSentBeforeTheInheritedFencesAreRaised(t *testing.T) {
 		client := cluster.newClient(rpc.Config{InheritedFences: inherited})
 		refusal := protocol.CodeUnavailable
 		cluster.voters[0].setIntercept(func(request *protocol.Request, done doneFunc) bool {
-			switch {
-			case request.ID.Fence == inherited[0]:
+			switch request.ID.Fence {
+			case inherited[0]:
 				done(nil, protocol.NewFencedError(1, 2))
-			case request.ID.Fence == inherited[1]:
+			case inherited[1]:
 				done(nil, protocol.Errorf(refusal, "refused"))
 			default:
 				return false
