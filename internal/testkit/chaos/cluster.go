@@ -40,6 +40,12 @@ type ClusterOptions struct {
 
 // StartCluster starts the run's one cluster and waits until it is ready.
 func (r *Run) StartCluster(options ClusterOptions) {
+	r.startProcesses(options)
+	r.connectAdmin()
+}
+
+// startProcesses is the part of StartCluster that needs no connection from a client of this build.
+func (r *Run) startProcesses(options ClusterOptions) {
 	start := r.Now()
 	clusterOptions := devcluster.Options{
 		Directory: filepath.Join(r.directory, "cluster"), SiteRTT: devcluster.ReferenceSiteRTT,
@@ -72,12 +78,16 @@ func (r *Run) StartCluster(options ClusterOptions) {
 	var err error
 	r.Cluster, err = devcluster.Start(r.Context, clusterOptions)
 	r.Must(err)
+	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves", clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
+	r.Logf("ready after %v in %s", (r.Now() - start).Round(time.Millisecond), r.Cluster.Directory)
+}
+
+// connectAdmin waits for a first write. Every election from then on must belong to a phase.
+func (r *Run) connectAdmin() {
 	r.Admin, _ = r.NewClient("admin", devcluster.Sites[0])
 	r.WaitForWrites()
 	r.countElections(true)
 	r.startTermMonitor()
-	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves", clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
-	r.Logf("ready after %v in %s", (r.Now() - start).Round(time.Millisecond), r.Cluster.Directory)
 }
 
 // getFleetLink returns the rate and the one-way delay of a follower's or a leaf's link.

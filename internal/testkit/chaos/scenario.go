@@ -93,8 +93,9 @@ type Options struct {
 	Executable string
 	// Peerlog is the executable for operator commands. By default it is built with `go build`.
 	Peerlog string
-	// ReleasedPeerlog is the executable of the first release. By default it is built from the repository.
-	ReleasedPeerlog string
+	// ReleasedPeerlog and FirstReleasePeerlog are the executables of the latest and of the first release.
+	// By default they are built from the repository.
+	ReleasedPeerlog, FirstReleasePeerlog string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }
