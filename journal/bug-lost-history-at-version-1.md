@@ -15,7 +15,7 @@ and version 1 stores every ID as one. A missing ID counts as a mismatch of value
 
 **Cost.** One more entry for each recovery election at version 1. The receiver of a snapshot scans its expiry keys once.
 
-**Not fixed.** After a recovery by the first release, that node does not always exit, and its older log then keeps the lost changes (`lost_history_of_first_release`).
+**The remaining case is an assumption.** After a recovery by the first release, that node does not always exit, and its older log then keeps the lost changes.
 Dropping that log was rejected: the node cannot be told from a healthy one, whose log may be the last copy of its events.
 
 No rule can decide every such case. Take two runs in which a voter applies `put k A` at log index 5 in term 2, and then stops.
@@ -26,6 +26,21 @@ No rule can decide every such case. Take two runs in which a voter applies `put 
 Once the other voters lack those entries and the request IDs have expired, their keys, versions, indexes and terms are the same in both runs. So is the disk of the stopped voter.
 It must drop its log in the first run. It must keep it in the second, where the others may have lost their logs in snapshots of the first release.
 That leaves a longer absence, a write without an ID, and a leaf, which holds no request IDs.
+
+The states are equal, so every rule acts alike in both runs. A read of log index 5 has three possible answers, and each is wrong in one run:
+
+| Rule | Run 1 | Run 2 |
+|---|---|---|
+| Serve the entry | Returns a lost write | Right |
+| Delete the entry | Right | Loses the last copy of an acknowledged write |
+| Keep the entry, and refuse to serve it | Right | A retained write is unreadable, and missing from every backup |
+
+Nothing that a later release logs can help, because the first release made both states, and recorded its forced recovery nowhere.
+Only the operator knows which run happened. The third rule could ask the operator, but it would ask in every cluster with such a gap, and until the answer a healthy cluster would lack its events.
+Run 1 needs two departures from the first release's own manual: a forced recovery with an old disk, and the return of an absent node with its data directory.
+So the first rule stays. `docs/guarantees.md` states the assumption, and the upgrade steps say which nodes to erase.
+
+**The remedy works late too.** On real processes, a voter that had rejoined showed the lost write in `log read`. After its data directory was moved aside and it was started again, it did not.
 
 **Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.
 `TestSnapshotRevealsALostWriteByItsRequestID` and `TestSnapshotMayLackTheRequestIDsThatExpire` in `internal/state/kv`.

@@ -19,7 +19,7 @@ The hash does not say which end is wrong. A receiver therefore exits only after 
 
 **Not fixed.** If the node's keys have no live value from the lost log indexes, or the upstream is of the first release, the node gets the right values.
 It does not exit, unless a [request ID](bug-lost-history-at-version-1.md) reveals the loss.
-Its older log then keeps the lost changes (`lost_history_of_first_release`). In the first case the cluster holds nothing that tells it from a healthy node.
+Its older log then keeps the lost changes. In the first case the cluster holds nothing that tells it from a healthy node.
 
 **Tests.** `TestSnapshotRevealsALostHistoryWithRepeatedTerms`, `TestLeafAsksAnOlderUpstreamForEveryValue` and
 `TestSnapshotReplacesTheValuesOfAnUndetectedLostHistory` in `feed`.
