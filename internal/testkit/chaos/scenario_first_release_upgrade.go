@@ -3,10 +3,12 @@ package chaos
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
 
@@ -18,13 +20,15 @@ func init() {
 	})
 }
 
+const versionRefusal = "one end has protocol version 1"
+
 func runFirstReleaseUpgrade(r *Run) {
 	u := newReleaseUpgrade(r, firstReleaseCommit, r.options.FirstReleasePeerlog)
 	options := u.newClusterOptions()
 	options.BeforeStart = u.replacePermits
 	r.startProcesses(options)
 	u.writeReleasedData()
-	u.checkClientIsRefused(r.options.Peerlog)
+	u.checkWriteIsRefused(r.options.Peerlog, versionRefusal)
 	u.runClient("wait")
 
 	// One voter is left running by mistake, and must neither hold up the others nor accept a write.
@@ -36,19 +40,19 @@ func runFirstReleaseUpgrade(r *Run) {
 	}
 	r.connectAdmin()
 	u.checkVersionStays(version.V2, upgradedVoters...)
-	u.checkClientIsRefused(u.released)
+	u.checkWriteIsRefused(u.released, "not applied")
 	u.clientExecutable = r.options.Peerlog
 	u.appendEvent()
 
 	r.StartLoad(r.Size.WriteRate)
-	for _, n := range append(Shuffle(r, Exclude(r.Cluster.Nodes, voters...)), runningVoter) {
+	// The relays come first, because some leaves have no other path.
+	otherNodes := slices.Concat(r.GetNodes(membership.RoleRelay), Shuffle(r, r.GetReadOnlyNodes()))
+	for _, n := range slices.Concat(otherNodes, []*Node{runningVoter}, stoppedVoters) {
 		u.upgradeRefusedNode(n)
-	}
-	for _, voter := range stoppedVoters {
-		u.upgradeRefusedNode(voter)
 	}
 	u.waitForClusterVersion(version.Current, voters...)
 	r.RunCommand(0, "wait")
+	u.checkWriteIsRefused(u.released, versionRefusal)
 	u.checkRollbackIsRefused(r.DrawNonLeaders()[0])
 	r.RunPhase(Phase{Name: "replace a voter", AckGap: degradedAckGap}, func() { u.replaceVoter(r.DrawNonLeaders()[0]) })
 
@@ -71,11 +75,10 @@ func (u *releaseUpgrade) replacePermits() {
 	}
 }
 
-// checkClientIsRefused expects a write of executable to fail, with an error that names the protocol version.
-func (u *releaseUpgrade) checkClientIsRefused(executable string) {
-	result := u.tryExecutable(executable, "log", "append", upgradeEventKey, "event-refused", "--timeout", "2s")
-	if result.exitCode == 0 || !strings.Contains(result.stderr, "protocol version") {
-		u.Failf("explicit-error", "a write of %s to nodes of the other build ended with %v", executable, result)
+func (u *releaseUpgrade) checkWriteIsRefused(executable, expectedMessage string) {
+	result := u.tryExecutable(executable, "log", "append", upgradeEventKey, "event-refused", "--retry-timeout=2s")
+	if result.exitCode != exitNotApplied || !strings.Contains(result.stderr, expectedMessage) {
+		u.Failf("explicit-error", "a write of %s ended with %v, expected %q", executable, result, expectedMessage)
 	}
 }
 
