@@ -172,7 +172,9 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	}
 	if options.backupPath != "" && !options.ignoresOtherSurvivors {
 		progress.setStage("comparing the backup with the logs of the survivors")
-		if err := checkNoNewerWrites(ctx, options, oldClusterID, source); err != nil {
+		versionErr := make(chan error, 1)
+		go func() { versionErr <- checkBackupSurvivorVersions(ctx, options, oldClusterID, source.Store.Members()) }()
+		if err := errors.Join(checkNoNewerWrites(ctx, options, oldClusterID, source), <-versionErr); err != nil {
 			return result, err
 		}
 	}
