@@ -223,6 +223,9 @@ func (p *process) openDirectory() error {
 	if err := p.lockDirectory(); err != nil {
 		return err
 	}
+	if err := p.checkRollbackCanBeHeld(); err != nil {
+		return err
+	}
 	if err := p.directory.RaiseFormatVersion(version.OldestPeer); err != nil {
 		return storageError{err}
 	}
@@ -298,6 +301,9 @@ func (p *process) runInstance(ctx context.Context) error {
 		p.instance.Store(nil)
 	}
 	closeErr := running.stop()
+	if err == nil && closeErr == nil && detachment == nil {
+		closeErr = running.raiseFormatVersion() // the store may have applied a cluster version after supervise ended
+	}
 	if detachment != nil {
 		p.closeDirectory() // the files that are missing at its path are no damage
 		if ctx.Err() != nil {
