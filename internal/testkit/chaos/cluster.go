@@ -78,7 +78,8 @@ func (r *Run) startProcesses(options ClusterOptions) {
 	var err error
 	r.Cluster, err = devcluster.Start(r.Context, clusterOptions)
 	r.Must(err)
-	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves", clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
+	r.SetFigure("nodes", fmt.Sprintf("%d voters, %d relays, %d followers, %d leaves",
+		clusterOptions.Voters, clusterOptions.Relays, options.Followers, options.Leaves))
 	r.Logf("ready after %v in %s", (r.Now() - start).Round(time.Millisecond), r.Cluster.Directory)
 }
 
