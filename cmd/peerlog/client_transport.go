@@ -21,18 +21,12 @@ func startClientTransport(config client.Config) (*transport.Transport, []identit
 func startTransportWithCache(
 	config client.Config, cache transport.PeerCache,
 ) (*transport.Transport, []identity.Key, error) {
-	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	transportConfig, err := newClientTransportConfig(config, cache)
 	if err != nil {
 		return nil, nil, err
 	}
-	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
-	transportConfig.PeerCache = cache
-	if config.DialProxy != "" {
-		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
-	}
 	var replicaSeeds []identity.Key
 	for _, seed := range config.Seeds {
-		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
 		if seed.Role != membership.RoleRelay {
 			replicaSeeds = append(replicaSeeds, seed.Key)
 		}
@@ -45,6 +39,22 @@ func startTransportWithCache(
 		return nil, nil, errors.Join(err, keyed.Close())
 	}
 	return keyed, replicaSeeds, nil
+}
+
+func newClientTransportConfig(config client.Config, cache transport.PeerCache) (transport.Config, error) {
+	privateKey, err := identity.LoadPrivateKey(config.KeyFile)
+	if err != nil {
+		return transport.Config{}, err
+	}
+	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
+	transportConfig.PeerCache = cache
+	if config.DialProxy != "" {
+		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
+	}
+	for _, seed := range config.Seeds {
+		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
+	}
+	return transportConfig, nil
 }
 
 // addNamedNode makes the entry name of config.Nodes a seed, so that it is reached while no voter is.

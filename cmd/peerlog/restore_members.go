@@ -332,8 +332,12 @@ func formatMemberSource(used memberSource, restored *membership.List) string {
 
 // formatMemberDiffs returns one indented line for each member that differs between before and after.
 func formatMemberDiffs(before, after *membership.List) string {
+	return formatDiffs(membership.ListDiffs(before, after))
+}
+
+func formatDiffs(diffs []membership.Diff) string {
 	var text strings.Builder
-	for _, diff := range membership.ListDiffs(before, after) {
+	for _, diff := range diffs {
 		action, name, details := describeMemberDiff(diff)
 		fmt.Fprintf(&text, "  %s %s: %s\n", action, name, details)
 	}

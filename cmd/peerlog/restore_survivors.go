@@ -282,8 +282,8 @@ func checkNoNewerWrites(
 	if newest == own {
 		return ctx.Err()
 	}
-	return fmt.Errorf("%v has a newer log than %v. Stop that node and pass its configuration as --from-node, "+
-		"or pass --ignore-other-survivors to lose its later writes", newest, own)
+	return fmt.Errorf("%v has a newer log than %v. Run `peerlog recover`, or stop that node and pass its "+
+		"configuration as --from-node, or pass --ignore-other-survivors to lose its later writes", newest, own)
 }
 
 // queryLogEnds asks the voters and followers of config, of known and of the relays' lists. A silent one yields nil.

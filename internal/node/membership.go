@@ -42,6 +42,9 @@ const maxListStaleness = 3 * time.Second
 
 // isListCurrent reports whether the node follows a quorum, so that its member list lacks no earlier addition.
 func (i *instance) isListCurrent() bool {
+	if i.replica == nil { // a stage of a succession
+		return false
+	}
 	if i.consensus == nil {
 		return i.subscriber.GetStaleness() <= maxListStaleness
 	}

@@ -24,7 +24,7 @@ func isVolumeMetadata(name string) bool {
 // isUnmovedName reports whether name is an entry of a mount that is no part of the replica.
 func isUnmovedName(name string) bool {
 	return name == damagedName || name == discardedName || name == unrecognizedName || name == lostAndFoundName ||
-		isVolumeMetadata(name)
+		strings.HasPrefix(name, divergedPrefix) || isVolumeMetadata(name)
 }
 
 func (d *DataDirectory) listMountablePaths() []string {
@@ -58,7 +58,7 @@ func (d *DataDirectory) hasFiles(path string) (bool, error) {
 	return false, err
 }
 
-// moveReplica empties or removes the replica's directory. targetName is damagedName or discardedName.
+// moveReplica empties or removes the replica's directory. targetName must satisfy isUnmovedName.
 func (d *DataDirectory) moveReplica(targetName string) error {
 	if len(d.listMountPoints()) == 0 {
 		return d.renameSubdirectory(replicaName, targetName)

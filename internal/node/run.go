@@ -19,6 +19,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -73,6 +74,9 @@ type process struct {
 	hasTriedOpening bool
 	// populatedPaths are the replica's directories that have had files, until the node itself removes the replica.
 	populatedPaths []string
+
+	// successions is the record with which the current instance has started.
+	successions recovery.Record
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
 	problem  atomic.Pointer[error]    // why instance is nil
@@ -153,6 +157,12 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	for {
 		previous := *p.problem.Load()
 		err := p.runInstance(ctx)
+		if errors.Is(err, errNextStage) {
+			if ctx.Err() != nil {
+				return nil
+			}
+			continue
+		}
 		if !isStorageError(err) || ctx.Err() != nil {
 			return err
 		}
@@ -268,6 +278,9 @@ func (p *process) runInstance(ctx context.Context) error {
 	if err := p.openDirectory(); err != nil {
 		return err
 	}
+	if err := p.loadSuccessions(); err != nil {
+		return err
+	}
 	if err := p.checkReplicaPresent(); err != nil {
 		return storageError{err}
 	}
@@ -279,6 +292,9 @@ func (p *process) runInstance(ctx context.Context) error {
 	}
 	if err := p.convertPermit(); err != nil {
 		return err
+	}
+	if !p.successions.IsSettled() {
+		return p.runSuccessionStage(ctx)
 	}
 	running := &instance{process: p}
 	var detachment error
@@ -311,6 +327,7 @@ func (p *process) runInstance(ctx context.Context) error {
 		}
 		return storageError{detachment}
 	}
+	err = p.advanceSuccession(err)
 	if final := convertFinalError(err); final != nil {
 		return final
 	}

@@ -68,6 +68,8 @@ type Status struct {
 	// LimitWarnings has a line for each limit that is nearly or fully used.
 	LimitWarnings []string `json:"limit_warnings,omitempty"`
 
+	Succession *SuccessionStatus `json:"succession,omitempty"`
+
 	Feed     *feed.Status           `json:"feed,omitempty"`
 	Backfill *backfill.Status       `json:"backfill,omitempty"`
 	Children *feed.ServerStatus     `json:"children,omitempty"`
@@ -153,6 +155,7 @@ func (i *instance) getReplicaStatus() Status {
 		i.addConsensusStatus(&status)
 	}
 	i.addBackfillStatus(&status)
+	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)
@@ -220,6 +223,8 @@ func (s *Status) FormatNote() string {
 		return s.Feed.Error
 	case s.Problem == "" && s.Backfill != nil && s.Backfill.GapCount > 0:
 		return formatBackfill(s.Backfill)
+	case s.Problem == "" && s.Succession != nil && len(s.Succession.DivergedReplicas) > 0:
+		return "keeps writes that a recovery has lost in " + strings.Join(s.Succession.DivergedReplicas, ", ")
 	default:
 		return s.Problem
 	}

@@ -26,7 +26,8 @@ type Seed struct {
 // Config configures a Transport.
 type Config struct {
 	PrivateKey identity.PrivateKey
-	ClusterID  identity.ClusterID
+	// ClusterID is the configured one. See Transport.GetClusterID.
+	ClusterID identity.ClusterID
 	// BootID is generated if zero.
 	BootID identity.BootID
 	Role   membership.Role
@@ -43,6 +44,7 @@ type Config struct {
 	OfflineNode identity.Key
 	// IsListCurrent, if not nil, reports whether the node follows a quorum, and so has the newest member list.
 	IsListCurrent func() bool
+	Succession    SuccessionConfig
 	// PeerCache may be nil.
 	PeerCache PeerCache
 	// MaxVersion replaces version.Current, so that a test can act as an older build.

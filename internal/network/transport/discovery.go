@@ -93,7 +93,7 @@ func (t *Transport) refreshOwnRecordLocked(minSequence uint64) {
 		return
 	}
 	sequence := max(uint64(max(time.Now().UnixMicro(), 0)), t.ownRecord.getSequence()+1, minSequence)
-	t.ownRecord = signAddressRecord(t.config.PrivateKey, t.config.ClusterID, sequence, addresses)
+	t.ownRecord = signAddressRecord(t.config.PrivateKey, t.GetClusterID(), sequence, addresses)
 	t.floodRecordLocked(t.ownRecord, nil)
 }
 
@@ -157,7 +157,7 @@ func (t *Transport) learnRecord(encoded []byte, source *peer) (*addressRecord, e
 	if !isNewer {
 		return record, nil
 	}
-	if err := record.verify(t.config.ClusterID); err != nil {
+	if err := record.verify(t.GetClusterID()); err != nil {
 		return nil, err
 	}
 

@@ -22,6 +22,9 @@ var (
 	// ErrPeerOutdated accompanies ErrNotMember if the peer's list is older than one that has the key.
 	ErrPeerOutdated = errors.New("the peer's member list is outdated")
 
+	// ErrOtherSuccession is a kind of ErrUnreachable: one end has yet to adopt the successor cluster of the other.
+	ErrOtherSuccession = fmt.Errorf("%w: the cluster has a successor", ErrUnreachable)
+
 	ErrWrongKey     = errors.New("wrong key")
 	ErrWrongCluster = errors.New("wrong cluster")
 	ErrVersion      = errors.New("protocol version mismatch")
@@ -44,7 +47,7 @@ func (removedError) Unwrap() error { return ErrNotMember }
 // refusalCauses maps wire codes to causes. Code 0 means acceptance, or a refusal with no typed cause.
 var refusalCauses = []error{
 	1: ErrVersion, 2: ErrBusy, 3: ErrWrongCluster, 4: ErrNotMember, 5: ErrDuplicateKey,
-	6: ErrUnreachable, 7: ErrRelayLimit, 8: errPeerShutdown, 9: ErrRemoved,
+	6: ErrUnreachable, 7: ErrRelayLimit, 8: errPeerShutdown, 9: ErrRemoved, 10: ErrOtherSuccession,
 }
 
 const (

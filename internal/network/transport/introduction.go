@@ -21,14 +21,16 @@ import (
 //
 // A link query takes the place of the hello, and opens no connection.
 const (
-	frameLinks         = frameRefuse + 1 + iota // links | count (varint) | address records (length-prefixed)
-	frameLinkRequest                            // empty
-	frameLinkQuery                              // a memberState
-	frameRemovalNotice                          // a removalNotice
+	frameLinks             = frameRefuse + 1 + iota // links | count (varint) | address records (length-prefixed)
+	frameLinkRequest                                // empty
+	frameLinkQuery                                  // a memberState
+	frameRemovalNotice                              // a removalNotice
+	frameSuccessions                                // a succession.Chain; see succession_handshake.go
+	frameSuccessionRequest                          // empty
 
 	maxLinkFrameBytes = voterchain.MaxSharedLinks*voterchain.MaxLinkBytes + 128<<10
-	// maxHandshakeReplies allows a link request, links, a removal notice and the reply itself.
-	maxHandshakeReplies = 4
+	// maxHandshakeReplies allows successions, a request, links, a removal notice and the reply itself.
+	maxHandshakeReplies = 5
 )
 
 // memberState is what a process knows of the members. It ends a hello of version 2.
@@ -83,6 +85,10 @@ func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
 			err = t.handleLinkFrame(link, payload)
 		case frameType == frameRemovalNotice:
 			err = t.handleRemovalNotice(payload)
+		case frameType == frameSuccessions:
+			_, err = t.successions.handleChain(link, payload)
+		case frameType == frameSuccessionRequest:
+			err = t.successions.answerRequest(link)
 		case frameType == frameLinkRequest && t.IsTrusted(link.peerKey):
 			err = writeLinks(link, t.getChain().GetLinks(), nil)
 		default:
@@ -112,7 +118,7 @@ func (t *Transport) isOutdatedRefusal(link *link, err error) bool {
 
 // requestLinks runs on the acceptor. It lets a voter prove that it belongs to a list that this node has missed.
 func (t *Transport) requestLinks(link *link, received *hello) error {
-	if received.role != membership.RoleVoter || received.clusterID != t.config.ClusterID || t.IsTrusted(link.peerKey) {
+	if received.role != membership.RoleVoter || received.clusterID != t.GetClusterID() || t.IsTrusted(link.peerKey) {
 		return nil
 	}
 	ownSummary := t.getChain().summary
@@ -174,6 +180,9 @@ func (t *Transport) serveLinkQuery(link *link, payload []byte) error {
 		refusal := newNotMemberRefusal(link.peerKey)
 		t.writeRefusal(link, dialer, refusal)
 		return refusal
+	}
+	if err := t.successions.writeChain(link); err != nil {
+		return err
 	}
 	var records []string
 	t.mutex.Lock()

@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 )
 
@@ -64,10 +65,11 @@ type cachedPeer struct {
 //
 //	"PLPC" | version (1) | cluster ID (16) | listed version (varint) |
 //	member list version (varint) | voter keys | relay keys | removed seed keys | links |
-//	count (varint) | peer... | node names | signature (64)
+//	count (varint) | peer... | node names | successions, if there are any | signature (64)
 //	peer: key (32) | working address | advertised addresses
 type cacheContent struct {
-	clusterID     identity.ClusterID
+	clusterID     identity.ClusterID // the configured one
+	successions   succession.Chain
 	listedVersion uint64
 	voters        voterchain.VoterList
 	relays        voterchain.Keys
@@ -91,7 +93,11 @@ func (c *cacheContent) encode() []byte {
 		encoded = wire.AppendBytes(encoded, peer.working)
 		encoded = wire.AppendStrings(encoded, peer.advertised)
 	}
-	return wire.AppendStrings(encoded, c.nodeNames)
+	encoded = wire.AppendStrings(encoded, c.nodeNames)
+	if len(c.successions) > 0 { // so a client of version 2 can share the file until it is of no use to that client
+		encoded = c.successions.Append(encoded)
+	}
+	return encoded
 }
 
 // openCacheContent verifies the signature of owner, and decodes the rest. The magic is the signature's context.
@@ -124,11 +130,14 @@ func decodeCacheContent(body []byte) (*cacheContent, error) {
 		content.peers = append(content.peers, peer)
 	}
 	content.nodeNames = decoder.ReadStrings()
+	if decoder.Len() > 0 {
+		content.successions = succession.ReadChain(decoder)
+	}
 	return content, decoder.Finish()
 }
 
 func (c *cacheContent) buildChain() voterchain.Chain {
-	return voterchain.New(c.clusterID).WithBase(c.voters).WithApplied(c.links...)
+	return voterchain.New(c.successions.GetClusterID(c.clusterID)).WithBase(c.voters).WithApplied(c.links...)
 }
 
 // ReadCachedSeeds returns the cluster, and its voters and relays, from the content of the PeerCache of owner.
@@ -177,12 +186,19 @@ func (t *Transport) restoreCache() {
 	if content == nil {
 		return
 	}
-	t.chain.Store(newChainState(content.buildChain()))
-	t.knownRelays, t.removedSeeds = content.relays, content.removedSeeds
-	t.listedVersion, t.nodeNames = content.listedVersion, content.nodeNames
+	t.nodeNames = content.nodeNames
 	for _, peer := range content.peers {
 		t.knownAddresses[peer.key] = peer.knownAddresses
 	}
+	if t.hasRole(membership.RoleClient) && len(t.GetSuccessions()) == 0 {
+		t.successions.adopted.Store(&content.successions)
+	}
+	if content.successions.GetClusterID(content.clusterID) != t.GetClusterID() {
+		return // only the addresses remain valid in a successor
+	}
+	t.chain.Store(newChainState(content.buildChain()))
+	t.knownRelays, t.removedSeeds = content.relays, content.removedSeeds
+	t.listedVersion = content.listedVersion
 }
 
 func (t *Transport) getCacheContent() *cacheContent {
@@ -192,7 +208,7 @@ func (t *Transport) getCacheContent() *cacheContent {
 	content := &cacheContent{
 		clusterID: t.config.ClusterID, listedVersion: t.listedVersion,
 		voters: chain.GetBase(), relays: t.knownRelays, removedSeeds: t.removedSeeds, links: chain.GetLinks(),
-		nodeNames: t.nodeNames,
+		nodeNames: t.nodeNames, successions: t.GetSuccessions(),
 	}
 	for _, key := range slices.Concat(t.voters, t.relays) {
 		if addresses, isKnown := t.knownAddresses[key]; isKnown {

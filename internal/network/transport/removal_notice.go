@@ -56,7 +56,7 @@ func (t *Transport) signRemovalNotice(requester, removed identity.Key) ([]byte, 
 		return nil, newRefusal(ErrUnreachable, 0, "no removal notice for key %s", removed.ShortString())
 	}
 	notice := removalNotice{voter: t.self, membersVersion: members.Version()}
-	copy(notice.signature[:], t.config.PrivateKey.Sign(notice.getSignedBytes(t.config.ClusterID, removed)))
+	copy(notice.signature[:], t.config.PrivateKey.Sign(notice.getSignedBytes(t.GetClusterID(), removed)))
 	return notice.encode(), nil
 }
 
@@ -90,7 +90,7 @@ func (t *Transport) handleRemovalNotice(payload []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode removal notice: %w", err)
 	}
-	if !notice.voter.Verify(notice.getSignedBytes(t.config.ClusterID, t.self), notice.signature[:]) {
+	if !notice.voter.Verify(notice.getSignedBytes(t.GetClusterID(), t.self), notice.signature[:]) {
 		return fmt.Errorf("%w: the removal notice has an invalid signature", wire.ErrMalformed)
 	}
 	t.mutex.Lock()

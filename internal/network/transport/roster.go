@@ -134,7 +134,7 @@ func (t *Transport) buildRosterLocked(list *membership.List) {
 		default:
 			continue
 		}
-		t.tickets[computeTicket(t.config.ClusterID, key, t.self)] = true
+		t.tickets[computeTicket(t.GetClusterID(), key, t.self)] = true
 	}
 	t.relays = t.listRelaysLocked(t.self)
 }

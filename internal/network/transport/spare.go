@@ -8,6 +8,7 @@ func (t *Transport) StartSpare() (*Transport, error) {
 		PrivateKey: t.config.PrivateKey, ClusterID: t.config.ClusterID, Role: membership.RoleClient,
 		RelayOnly: t.config.RelayOnly, Seeds: t.config.Seeds, MaxVersion: t.config.MaxVersion,
 		Network: t.config.Network, Logger: t.config.Logger,
+		Succession: SuccessionConfig{Adopted: t.GetSuccessions()},
 	}
 	if t.hasRole(membership.RoleClient) { // the peer cache of a node has only one writer
 		config.PeerCache, config.OfflineNode = t.config.PeerCache, t.config.OfflineNode

@@ -62,6 +62,9 @@ func (t *Transport) getHandler(streamType StreamType) func(*Stream) {
 	if streamType == streamQuery {
 		return t.serveQuery
 	}
+	if streamType == streamSuccession {
+		return t.successions.serveOffer
+	}
 	if handler := t.handlers[streamType].Load(); handler != nil {
 		return *handler
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/succession"
 )
 
 // lane selects one of the two connections to a peer.
@@ -34,6 +35,8 @@ const (
 	StreamTunnel     // a request stream that a voter passes on to the leader
 	StreamTunnelExit // the voter's half of a StreamTunnel
 	StreamLagNotice  // empty; the leader tells a voter that it is behind the quorum
+	streamSuccession // an offer of successions, and the verdict on it
+	StreamRecovery   // the requests of package recovery
 	streamTypeCount
 )
 
@@ -105,6 +108,14 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamLagNotice: {
 		name: "lag-notice", lane: laneControl, maxStreams: 64,
 		maxFrameBytes: 1 << 10, windowBytes: 64 << 10,
+	},
+	streamSuccession: {
+		name: "succession", lane: laneControl, maxStreams: 4, minVersion: version.V3,
+		maxFrameBytes: succession.MaxChainBytes, windowBytes: 2 * succession.MaxChainBytes,
+	},
+	StreamRecovery: {
+		name: "recovery", lane: laneData, maxStreams: 8, minVersion: version.V3,
+		maxFrameBytes: maxBatchFrameBytes, windowBytes: bulkWindowBytes,
 	},
 }
 

@@ -48,12 +48,15 @@ func (t *Transport) getChain() *chainState { return t.chain.Load() }
 
 // SetAppliedLinks adds the links in this node's store, oldest first. A voter signs the last of them.
 func (t *Transport) SetAppliedLinks(links []voterchain.Link) {
+	links = slices.Clone(links)
+	if last := t.GetSuccessions().GetLast(); last != nil { // the store may still be that of the parent cluster
+		links = slices.DeleteFunc(links, func(link voterchain.Link) bool { return link.Version < last.Term })
+	}
 	if len(links) == 0 {
 		return
 	}
-	links = slices.Clone(links)
 	if last := &links[len(links)-1]; t.hasRole(membership.RoleVoter) {
-		*last = last.Sign(t.config.ClusterID, t.config.PrivateKey)
+		*last = last.Sign(t.GetClusterID(), t.config.PrivateKey)
 	}
 	_ = t.updateChain(func(chain voterchain.Chain) (voterchain.Chain, error) { return chain.WithApplied(links...), nil })
 }

@@ -21,6 +21,8 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -57,6 +59,9 @@ type Summary struct {
 	Checksum string `json:"checksum"`
 	// Events is nil if the file has no events section.
 	Events *EventSummary `json:"events"`
+
+	end     succession.EntryID
+	members *membership.List
 }
 
 // chunkSequence checks that chunks form one whole snapshot of everything.
@@ -111,6 +116,8 @@ func (c *fileContent) summarize(checksum []byte) (Summary, error) {
 		return Summary{}, err
 	}
 	c.summary.LogIndex, c.summary.Checksum = position.LogIndex, hex.EncodeToString(checksum)
+	c.summary.end = succession.EntryID{Term: position.Term, RaftIndex: position.RaftIndex}
+	c.summary.members = c.chunks.last.Members
 	return c.summary, nil
 }
 

@@ -131,18 +131,22 @@ func (r *Replica) CopyRebased(ctx context.Context, source *Replica) error {
 	if err := r.copySnapshotAndEvents(ctx, source, source.bindEventExport(ctx, source.rebase.oldPosition)); err != nil {
 		return err
 	}
-	return r.writeHistory(ctx, source.rebase.oldPosition.RaftIndex, false, func(add func(wal.Entry) error) error {
-		for _, entry := range source.rebase.historyEntries {
+	return r.writeHistory(ctx, source.rebase.oldPosition.RaftIndex, false, produceEntries(source.rebase.historyEntries))
+}
+
+// entryProducer passes consecutive entries to add.
+type entryProducer func(add func(wal.Entry) error) error
+
+func produceEntries(entries []wal.Entry) entryProducer {
+	return func(add func(wal.Entry) error) error {
+		for _, entry := range entries {
 			if err := add(entry); err != nil {
 				return err
 			}
 		}
 		return nil
-	})
+	}
 }
-
-// entryProducer passes consecutive entries to add.
-type entryProducer func(add func(wal.Entry) error) error
 
 // bindEventExport returns the producer of the replica's events through end.
 func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entryProducer {
@@ -196,6 +200,10 @@ func (r *Replica) installSnapshot(produce func(addChunk func([]byte) error) erro
 	if lastIndex, _ := r.Log.Last(); lastIndex > 0 {
 		return fmt.Errorf("the destination already holds data through raft index %d", lastIndex)
 	}
+	return r.importSnapshot(produce)
+}
+
+func (r *Replica) importSnapshot(produce func(addChunk func([]byte) error) error) error {
 	staged, err := r.Store.OpenImport(snapshot.Everything)
 	if err != nil {
 		return err
@@ -249,10 +257,24 @@ func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 			return err
 		}
 	}
-	old := r.Store.Position()
+	term := r.Store.Position().Term + 1
+	step := rebaseStep{members: members, logIndex: logIndex, term: term, unixMillis: time.Now().UnixMilli()}
+	return r.commitRebase(step, releases)
+}
+
+// rebaseStep describes the first entries of a new history.
+type rebaseStep struct {
+	members        *membership.List
+	logIndex, term uint64
+	unixMillis     int64
+}
+
+// commitRebase applies the entries of step, which hold releases.
+func (r *Replica) commitRebase(step rebaseStep, releases []record.Change) error {
+	old, logIndex := r.Store.Position(), step.logIndex
 	parts := kv.SplitRestoreChanges(releases, logIndex)
 	foundingIndex := old.RaftIndex + uint64(len(parts))
-	stamp := record.Stamp{Writer: record.ClusterWriter, UnixMillis: time.Now().UnixMilli()}
+	stamp := record.Stamp{Writer: record.ClusterWriter, UnixMillis: step.unixMillis}
 	r.rebase = &rebase{oldPosition: old}
 	for partIndex, changes := range parts {
 		previous := r.Store.Position()
@@ -263,10 +285,10 @@ func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 			Changes:      changes,
 		}
 		if partIndex == 0 {
-			batch.Members = members
+			batch.Members = step.members
 			batch.Changes = append(batch.Changes, store.NewClusterVersionChange(version.Current, foundingIndex))
 		}
-		entry := wal.Entry{Index: previous.RaftIndex + 1, Term: old.Term + 1, Data: batch.Encode()}
+		entry := wal.Entry{Index: previous.RaftIndex + 1, Term: step.term, Data: batch.Encode()}
 		span := record.Span{Stamp: stamp, LastIndex: batch.LastLogIndex, ClockRunBase: logIndex - 1}
 		historyEntry := entry
 		historyEntry.Data = encodeRebaseForHistory(batch, r.Store.Members(), span)
@@ -291,12 +313,19 @@ func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List, spa
 // ReadNewestMembers returns the member list at the end of the log, or nil. The entries after the
 // applied one may have been acknowledged, as for CopyFrom.
 func (r *Replica) ReadNewestMembers() (*membership.List, error) {
-	members := r.Store.Members()
+	members, _, err := r.ReadLogEnd()
+	return members, err
+}
+
+// ReadLogEnd is ReadNewestMembers that also returns the log index at the end of the log.
+func (r *Replica) ReadLogEnd() (members *membership.List, logIndex uint64, err error) {
+	applied := r.Store.Position()
+	members, logIndex = r.Store.Members(), applied.LogIndex
 	lastIndex, _ := r.Log.Last()
-	for index := r.Store.Position().RaftIndex; index < lastIndex; {
+	for index := applied.RaftIndex; index < lastIndex; {
 		entries, err := r.Log.Read(index+1, lastIndex, logReadBytes)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 		for _, entry := range entries {
 			if index = entry.Index; len(entry.Data) == 0 {
@@ -304,12 +333,13 @@ func (r *Replica) ReadNewestMembers() (*membership.List, error) {
 			}
 			batch, _, err := record.DecodeMetadata(entry.Data)
 			if err != nil {
-				return nil, err
+				return nil, 0, err
 			}
+			logIndex = batch.LastLogIndex
 			if batch.Members != nil {
 				members = batch.Members
 			}
 		}
 	}
-	return members, nil
+	return members, logIndex, nil
 }

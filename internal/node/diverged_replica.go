@@ -1,0 +1,76 @@
+package node
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// divergedPrefix begins the name of each replica that a succession has left behind. Such a replica may be the last
+// copy of acknowledged writes, so only an admin deletes it.
+const divergedPrefix = "diverged-"
+
+// setAsideReplica lets the node start empty. Its storage must be closed.
+func (p *process) setAsideReplica(cause error) error {
+	d := p.directory
+	p.populatedPaths = nil
+	if p.config.Role == membership.RoleRelay { // it holds no write
+		return d.discard(replicaName)
+	}
+	baseName := fmt.Sprint(divergedPrefix, p.successions.Adopted.GetNumber())
+	name := baseName
+	for count := 2; d.exists(name); count++ {
+		name = fmt.Sprint(baseName, "-", count)
+	}
+	p.logger.Warn("keeping a replica that may hold writes which the successor cluster lacks, and starting an empty one",
+		"path", d.join(name), "reason", cause)
+	if err := d.moveReplica(name); err != nil {
+		return err
+	}
+	return store.ReleaseReserve(d.fs, d.join(name, stateName))
+}
+
+// resumeSetAside finishes a setAsideReplica that a crash has interrupted.
+func (d *DataDirectory) resumeSetAside() error {
+	names, err := d.listDivergedNames()
+	for _, name := range names {
+		if targetName, isMoving := strings.CutSuffix(name, movingSuffix); isMoving && err == nil {
+			err = d.resumeMove(targetName)
+		}
+	}
+	return err
+}
+
+func (d *DataDirectory) listDivergedNames() ([]string, error) {
+	names, err := d.fs.List(d.path)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, divergedPrefix) })
+	slices.Sort(names)
+	return names, err
+}
+
+// SuccessionStatus describes the successor cluster that a node has adopted.
+type SuccessionStatus struct {
+	Number uint64 `json:"number"`
+	// ID is the cluster ID on the wire. A node or client of version 2 needs it as its cluster_id.
+	ID string `json:"id"`
+	// DivergedReplicas are directories that may hold acknowledged writes which the successor lacks.
+	DivergedReplicas []string `json:"diverged_replicas,omitempty"`
+}
+
+// getSuccessionStatus returns nil in a cluster that has had no succession.
+func (i *instance) getSuccessionStatus() *SuccessionStatus {
+	last := i.lastSuccession
+	if last == nil {
+		return nil
+	}
+	status := &SuccessionStatus{Number: last.Number, ID: last.ID().String()}
+	for _, name := range i.divergedNames { // a node without any reads nothing, so a hung disk cannot block its status
+		if i.directory.exists(name) {
+			status.DivergedReplicas = append(status.DivergedReplicas, i.directory.join(name))
+		}
+	}
+	return status
+}
