@@ -40,6 +40,7 @@ type restoreResult struct {
 	OldMembersVersion uint64               `json:"old_members_version,omitempty"`
 	Events            *backup.EventSummary `json:"events"`
 	Survivors         *survivorComparison  `json:"survivors,omitempty"`
+	Leases            []leaseJSON          `json:"leases,omitempty"`
 
 	membersReport string
 }
@@ -86,7 +87,7 @@ members from the newest old node that --config reaches, or from another flag.`,
 					"A member that kept its key needs its %s beside its configuration file.\n",
 				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
 				formatEventSummary(result.Events, result.OldLogIndex),
-				result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
+				formatRestoredLeases(result.Leases)+result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
 		},
 	}
 	flags := command.Flags()
@@ -187,6 +188,11 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	}
 	if err := source.Rebase(members, result.LogIndex); err != nil {
 		return result, err
+	}
+	if options.etcdPath == "" { // imported leases continue
+		if result.Leases, err = listRestoredLeases(source.Store); err != nil {
+			return result, err
+		}
 	}
 	voters := listFullVoters(members) // a learner starts empty, and counts toward no quorum until it has caught up
 	for index, voter := range voters {

@@ -129,6 +129,20 @@ func (e *Evaluator) replaceTokens(logIndex uint64) error {
 	return nil
 }
 
+// ListLeasesWithKeys returns the leases of a stopped replica that have a key, with their remaining times.
+func ListLeasesWithKeys(state State) ([]protocol.Lease, error) {
+	e := &Evaluator{state: state, overlay: newOverlay(state)}
+	leases, err := e.loadLeases(0, math.MaxInt)
+	var listed []protocol.Lease
+	for _, loaded := range leases {
+		if loaded.attachedBytes > 0 {
+			remaining := max(loaded.deadline-LeaseSlack-state.Position().ClusterTime, 0)
+			listed = append(listed, protocol.Lease{ID: loaded.id, TTL: loaded.ttl, Remaining: remaining})
+		}
+	}
+	return listed, err
+}
+
 // getRestoreTime returns a cluster time after the start of every TTL of the history that was restored, or 0.
 // It cannot change during a leadership.
 func (e *Evaluator) getRestoreTime() (time.Duration, error) {
