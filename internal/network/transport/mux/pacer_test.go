@@ -220,7 +220,7 @@ func TestPacedStreamOutrunsTheWritesThroughJitter(t *testing.T) {
 		t.Logf("%.1f MB/s", rate/1e6)
 		require.Greater(t, measureRate(delivered, 2*time.Minute), float64(writeRate))
 		if rate <= writeRate {
-			t.Skipf("expected failure (README, Lag and slow voters): %.0f bytes/s in the first 40s, expected over %d",
+			t.Skipf("expected failure (docs/performance.md, Faults): %.0f bytes/s in the first 40s, expected over %d",
 				rate, writeRate)
 		}
 	})
