@@ -62,19 +62,22 @@ func (t *Transport) GetPeerVersion(key identity.Key) version.Protocol {
 	return 0
 }
 
-// GetMaxClusterVersion returns the highest cluster version that the voter with key accepts. It is 0
-// unless that voter has reported one on an open connection, since it may since have been rolled back.
-func (t *Transport) GetMaxClusterVersion(key identity.Key) version.Protocol {
+// GetMaxClusterVersion returns what the voter with key has reported on an open connection, or the zero value.
+func (t *Transport) GetMaxClusterVersion(key identity.Key) version.Limit {
 	if key == t.self {
-		return t.config.MaxClusterVersion
+		return version.Limit{Build: t.config.MaxVersion, Accepted: t.config.MaxClusterVersion}
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	var highest version.Protocol
+	var highest version.Limit
 	if peer := t.peers[peerID{key: key}]; peer != nil {
 		for conn := range peer.allConnections {
-			if conn.isUsable() && !conn.isStalled.Load() {
-				highest = max(highest, t.getAcceptedVersionLocked(conn))
+			if conn.isUsable() && !conn.isStalled.Load() && conn.maxClusterVersion > highest.Accepted {
+				highest = version.Limit{
+					Build:           conn.version,
+					Accepted:        conn.maxClusterVersion,
+					HasOtherMembers: t.hasOtherFoundersLocked(conn),
+				}
 			}
 		}
 	}
@@ -124,14 +127,6 @@ func (t *Transport) hasOtherFoundersLocked(conn *connection) bool {
 	isCurrent := t.members != nil && t.members.Version() == own.Version
 	isComparable := own != MembersDigest{} && other != MembersDigest{} && other.Version == own.Version
 	return isCurrent && isComparable && other.Hash != own.Hash
-}
-
-// getAcceptedVersionLocked returns the highest cluster version that the voter of conn permits.
-func (t *Transport) getAcceptedVersionLocked(conn *connection) version.Protocol {
-	if t.hasOtherFoundersLocked(conn) {
-		return min(conn.maxClusterVersion, version.V2)
-	}
-	return conn.maxClusterVersion
 }
 
 // reportMaxClusterVersionLocked tells another voter how far it may raise the cluster version.

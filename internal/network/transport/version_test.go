@@ -20,9 +20,10 @@ func TestConnectionHasTheLowerVersionOfItsEnds(t *testing.T) {
 		require.Equal(t, version.V2, first.connect(t, released, transport.StreamFeed).Version())
 		require.Equal(t, version.V2, released.connect(t, first, transport.StreamFeed).Version())
 
-		require.Equal(t, version.V2, first.GetMaxClusterVersion(second.key), "voter2 holds the cluster version")
-		require.Equal(t, version.V2, first.GetMaxClusterVersion(released.key))
-		require.Equal(t, version.Current, second.GetMaxClusterVersion(first.key))
+		held := version.Limit{Build: version.Current, Accepted: version.V2}
+		require.Equal(t, held, first.GetMaxClusterVersion(second.key))
+		require.Equal(t, version.Limit{Build: version.V2, Accepted: version.V2}, first.GetMaxClusterVersion(released.key))
+		require.Equal(t, version.Current, second.GetMaxClusterVersion(first.key).GetPermitted())
 		c.crash("voter1")
 		time.Sleep(10 * time.Second)
 		require.Zero(t, second.GetMaxClusterVersion(first.key), "an absent voter may have been rolled back")
@@ -69,7 +70,7 @@ func TestDifferentFoundingListsHoldTheClusterVersion(t *testing.T) {
 		c.startAll()
 		leader.connect(t, equal, transport.StreamFeed)
 		leader.connect(t, edited, transport.StreamFeed)
-		require.Equal(t, version.Current, leader.GetMaxClusterVersion(equal.key))
-		require.Equal(t, version.V2, leader.GetMaxClusterVersion(edited.key))
+		require.Equal(t, version.Current, leader.GetMaxClusterVersion(equal.key).GetPermitted())
+		require.Equal(t, version.V2, leader.GetMaxClusterVersion(edited.key).GetPermitted())
 	})
 }

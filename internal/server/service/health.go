@@ -33,7 +33,7 @@ func (h voterHealth) IsVerifying(key identity.Key) bool { return h.findPeer(key)
 
 func (h voterHealth) IsStalled(key identity.Key) bool { return h.findPeer(key).IsStalled }
 
-func (h voterHealth) GetMaxClusterVersion(key identity.Key) version.Protocol {
+func (h voterHealth) GetMaxClusterVersion(key identity.Key) version.Limit {
 	return h.config.GetMaxClusterVersion(key)
 }
 

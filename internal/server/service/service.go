@@ -77,7 +77,7 @@ type Config struct {
 	// IsLagging, if set, reports whether this node is a voter that its clients should leave.
 	IsLagging func() bool
 	// GetMaxClusterVersion is described at kv.VoterHealth. A voter needs it below the current cluster version.
-	GetMaxClusterVersion func(voter identity.Key) version.Protocol
+	GetMaxClusterVersion func(voter identity.Key) version.Limit
 	// FindVoterLink is described at kv.VoterHealth. A voter needs it for every voter change but the first.
 	FindVoterLink func(membersVersion uint64) (voterchain.Link, bool)
 	// QueryDiskHeadroom returns how much another voter's store may grow. Without it no write is refused for space.

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -76,4 +77,65 @@ func TestWritesWaitUntilAMajorityHasRaisedVersion1(t *testing.T) {
 	f.commit()
 	require.Equal(t, version.V2, f.evaluator.ClusterVersion())
 	f.mustEvaluate(write)
+}
+
+// voterState is what runs on one voter, and what a leader of this build sees of it.
+type voterState struct {
+	build version.Protocol
+	limit version.Limit
+}
+
+var voterStates = []voterState{
+	{build: version.V1}, // refused or down; it may start at any time
+	{build: version.V2, limit: version.Limit{Build: version.V2, Accepted: version.V1}},
+	{build: version.V2, limit: version.Limit{Build: version.V2, Accepted: version.V2}},
+	{build: version.V3, limit: version.Limit{Build: version.V3, Accepted: version.V2}},
+	{build: version.V3, limit: version.Limit{Build: version.V3, Accepted: version.V3, HasOtherMembers: true}},
+	{build: version.V3, limit: version.Limit{Build: version.V3, Accepted: version.V3}},
+}
+
+// visitVoterStates calls visit with every assignment of voterStates to the voters after those in assigned.
+func visitVoterStates(assigned []voterState, voterCount int, visit func([]voterState)) {
+	if len(assigned) == voterCount {
+		visit(assigned)
+		return
+	}
+	for _, state := range voterStates {
+		visitVoterStates(append(assigned, state), voterCount, visit)
+	}
+}
+
+func TestPermittedVersionInEveryMixOfVoters(t *testing.T) {
+	var voters []membership.Member
+	for number := range byte(7) {
+		voters = append(voters, membership.Member{
+			Name: fmt.Sprint("voter", number),
+			Key:  identity.Key{number + 1},
+			Role: membership.RoleVoter,
+		})
+		members, err := membership.NewList(voters)
+		require.NoError(t, err)
+		quorum := len(voters)/2 + 1
+		visitVoterStates(nil, len(voters), func(states []voterState) {
+			permitted := getPermittedVersion(members, func(key identity.Key) version.Limit { return states[key[0]-1].limit })
+			countByBuild := map[version.Protocol]int{}
+			readyCount := 0
+			for _, state := range states {
+				countByBuild[state.build]++
+				if state.limit == (version.Limit{Build: version.V3, Accepted: version.V3}) {
+					readyCount++
+				}
+			}
+			// A voter of version 2 votes for one of version 1 until it has applied the rise.
+			canVersion1Lead := countByBuild[version.V1] > 0 && countByBuild[version.V1]+countByBuild[version.V2] >= quorum
+			switch {
+			case permitted >= version.V2 && canVersion1Lead:
+				t.Fatalf("a voter of version 1 can lead at cluster version %d with %+v", permitted, states)
+			case permitted < version.V2 && countByBuild[version.V3] >= quorum:
+				t.Fatalf("writes wait although a majority is upgraded in %+v", states)
+			case (permitted == version.V3) != (readyCount == len(states)):
+				t.Fatalf("the permitted version is %d, and %d voters are ready in %+v", permitted, readyCount, states)
+			}
+		})
+	}
 }

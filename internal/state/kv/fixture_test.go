@@ -73,8 +73,8 @@ func (f *fixture) IsBackfillComplete(key identity.Key) bool {
 
 func (f *fixture) HasLongestLog(key identity.Key) bool { return key == f.longestLogVoter }
 
-func (f *fixture) GetMaxClusterVersion(key identity.Key) version.Protocol {
-	return f.maxClusterVersions[key]
+func (f *fixture) GetMaxClusterVersion(key identity.Key) version.Limit {
+	return version.Limit{Build: f.maxClusterVersions[key], Accepted: f.maxClusterVersions[key]}
 }
 
 // changeLeader loses the unapplied batches.

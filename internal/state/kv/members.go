@@ -27,8 +27,8 @@ type VoterHealth interface {
 	IsBackfillComplete(identity.Key) bool
 	// HasLongestLog reports whether a voter that is about to be removed retains entries that no other voter does.
 	HasLongestLog(identity.Key) bool
-	// GetMaxClusterVersion returns the highest cluster version that the voter accepts, or 0 if that is unknown.
-	GetMaxClusterVersion(identity.Key) version.Protocol
+	// GetMaxClusterVersion returns how far the voter lets the cluster version rise.
+	GetMaxClusterVersion(identity.Key) version.Limit
 	// FindVoterLink returns the link of the voter change that made a version of the member list, once it is complete.
 	FindVoterLink(membersVersion uint64) (voterchain.Link, bool)
 }
@@ -75,8 +75,8 @@ func (e *Evaluator) SupersedeLostMembers(term uint64) {
 	}
 }
 
-// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch. At cluster version 1
-// it completes what a leader of that version began, with no link. While the version rises, it waits to get one.
+// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch.
+// It waits while the cluster version rises.
 func (e *Evaluator) PromoteLearner() {
 	if e.hasUnappliedMembers() || e.proposedVersion > e.ClusterVersion() {
 		return
