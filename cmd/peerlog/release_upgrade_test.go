@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"testing"
@@ -62,4 +63,28 @@ func TestHeldVoterOfVersion1StaysUnchanged(t *testing.T) {
 	actualOwner, err := os.ReadFile(ownerPath)
 	require.NoError(t, err)
 	require.Equal(t, expectedOwner, actualOwner)
+}
+
+func (f releaseFixture) waitForClusterVersion(name string, expected version.Protocol) {
+	f.t.Helper()
+	f.waitForOutput(fmt.Sprintf(`"cluster_version": ?%d`, expected), "status", "--json", "--node="+name)
+}
+
+func TestDifferentFoundingFilesBlockTheRiseUntilAMemberChange(t *testing.T) {
+	t.Parallel()
+	f := unpackRelease(t, "96579a4-different-founders")
+	f.startNodes("cluster", "voter-1", "voter-2", "voter-3")
+	f.run(0, "wait")
+	f.run(0, "member", "move-leader", "voter-1")
+	f.waitForOutput("the cluster version stays at 2: voter-3 was founded from another member file", "status")
+	f.run(0, "put", "key", "value")
+	f.waitForClusterVersion("voter-1", version.V2)
+	members, _ := f.run(0, "member", "list", "--node=voter-3")
+	require.Contains(t, members, "extra")
+
+	f.run(0, "member", "add", "temporary", "--role=client", "--dir", t.TempDir())
+	f.run(0, "member", "remove", "temporary")
+	f.waitForClusterVersion("voter-3", version.Current)
+	members, _ = f.run(0, "member", "list", "--node=voter-3")
+	require.NotContains(t, members, "extra")
 }

@@ -40,7 +40,7 @@ func printNodeStatus(ctx context.Context, in *invocation) error {
 	if !status.OldestTime.IsZero() {
 		rows = append(rows, []string{"oldest event", status.OldestTime.Format(time.RFC3339)})
 	}
-	if note := cmp.Or(status.FormatNote(), status.FormatHandover()); note != "" {
+	if note := cmp.Or(status.FormatNote(), status.BlockedRise, status.FormatHandover()); note != "" {
 		rows = append(rows, []string{"note", quoteIfNeeded(note)})
 	}
 	for _, warning := range status.LimitWarnings {

@@ -30,7 +30,9 @@ type Status struct {
 	Time time.Time `json:"time"`
 	// ClusterVersion is the applied cluster version, on a voter or follower.
 	ClusterVersion version.Protocol `json:"cluster_version,omitempty"`
-	IsReady        bool             `json:"ready"`
+	// BlockedRise says, on the leader, which voters keep the cluster version from rising.
+	BlockedRise string `json:"blocked_rise,omitempty"`
+	IsReady     bool   `json:"ready"`
 	// Problem says why the node is not ready.
 	Problem string `json:"problem,omitempty"`
 	// State is a voter's Raft state, or the feed state of any other node.
@@ -153,6 +155,7 @@ func (i *instance) getReplicaStatus() Status {
 	}
 	if i.consensus != nil {
 		i.addConsensusStatus(&status)
+		status.BlockedRise = i.describeBlockedRise()
 	}
 	i.addBackfillStatus(&status)
 	status.Succession = i.getSuccessionStatus()

@@ -62,8 +62,8 @@ func (t *Transport) GetPeerVersion(key identity.Key) version.Protocol {
 	return 0
 }
 
-// GetMaxClusterVersion returns what the voter with key has reported on an open connection, or the zero value.
-func (t *Transport) GetMaxClusterVersion(key identity.Key) version.Limit {
+// GetVersionLimit returns what the voter with key has reported on an open connection, or the zero value.
+func (t *Transport) GetVersionLimit(key identity.Key) version.Limit {
 	if key == t.self {
 		return version.Limit{Build: t.config.MaxVersion, Accepted: t.config.MaxClusterVersion}
 	}

@@ -21,12 +21,12 @@ func TestConnectionHasTheLowerVersionOfItsEnds(t *testing.T) {
 		require.Equal(t, version.V2, released.connect(t, first, transport.StreamFeed).Version())
 
 		held := version.Limit{Build: version.Current, Accepted: version.V2}
-		require.Equal(t, held, first.GetMaxClusterVersion(second.key))
-		require.Equal(t, version.Limit{Build: version.V2, Accepted: version.V2}, first.GetMaxClusterVersion(released.key))
-		require.Equal(t, version.Current, second.GetMaxClusterVersion(first.key).GetPermitted())
+		require.Equal(t, held, first.GetVersionLimit(second.key))
+		require.Equal(t, version.Limit{Build: version.V2, Accepted: version.V2}, first.GetVersionLimit(released.key))
+		require.Equal(t, version.Current, second.GetVersionLimit(first.key).GetPermitted())
 		c.crash("voter1")
 		time.Sleep(10 * time.Second)
-		require.Zero(t, second.GetMaxClusterVersion(first.key), "an absent voter may have been rolled back")
+		require.Zero(t, second.GetVersionLimit(first.key), "an absent voter may have been rolled back")
 	})
 }
 
@@ -70,7 +70,7 @@ func TestDifferentFoundingListsHoldTheClusterVersion(t *testing.T) {
 		c.startAll()
 		leader.connect(t, equal, transport.StreamFeed)
 		leader.connect(t, edited, transport.StreamFeed)
-		require.Equal(t, version.Current, leader.GetMaxClusterVersion(equal.key).GetPermitted())
-		require.Equal(t, version.V2, leader.GetMaxClusterVersion(edited.key).GetPermitted())
+		require.Equal(t, version.Current, leader.GetVersionLimit(equal.key).GetPermitted())
+		require.Equal(t, version.V2, leader.GetVersionLimit(edited.key).GetPermitted())
 	})
 }

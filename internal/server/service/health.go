@@ -33,8 +33,8 @@ func (h voterHealth) IsVerifying(key identity.Key) bool { return h.findPeer(key)
 
 func (h voterHealth) IsStalled(key identity.Key) bool { return h.findPeer(key).IsStalled }
 
-func (h voterHealth) GetMaxClusterVersion(key identity.Key) version.Limit {
-	return h.config.GetMaxClusterVersion(key)
+func (h voterHealth) GetVersionLimit(key identity.Key) version.Limit {
+	return h.config.GetVersionLimit(key)
 }
 
 func (h voterHealth) IsCaughtUp(key identity.Key) bool {

@@ -76,8 +76,8 @@ type Config struct {
 	IsInMinority func() bool
 	// IsLagging, if set, reports whether this node is a voter that its clients should leave.
 	IsLagging func() bool
-	// GetMaxClusterVersion is described at kv.VoterHealth. A voter needs it below the current cluster version.
-	GetMaxClusterVersion func(voter identity.Key) version.Limit
+	// GetVersionLimit is described at kv.VoterHealth. A voter needs it below the current cluster version.
+	GetVersionLimit func(voter identity.Key) version.Limit
 	// FindVoterLink is described at kv.VoterHealth. A voter needs it for every voter change but the first.
 	FindVoterLink func(membersVersion uint64) (voterchain.Link, bool)
 	// QueryDiskHeadroom returns how much another voter's store may grow. Without it no write is refused for space.

@@ -73,7 +73,7 @@ func (f *fixture) IsBackfillComplete(key identity.Key) bool {
 
 func (f *fixture) HasLongestLog(key identity.Key) bool { return key == f.longestLogVoter }
 
-func (f *fixture) GetMaxClusterVersion(key identity.Key) version.Limit {
+func (f *fixture) GetVersionLimit(key identity.Key) version.Limit {
 	return version.Limit{Build: f.maxClusterVersions[key], Accepted: f.maxClusterVersions[key]}
 }
 

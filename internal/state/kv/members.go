@@ -27,8 +27,8 @@ type VoterHealth interface {
 	IsBackfillComplete(identity.Key) bool
 	// HasLongestLog reports whether a voter that is about to be removed retains entries that no other voter does.
 	HasLongestLog(identity.Key) bool
-	// GetMaxClusterVersion returns how far the voter lets the cluster version rise.
-	GetMaxClusterVersion(identity.Key) version.Limit
+	// GetVersionLimit returns how far the voter lets the cluster version rise.
+	GetVersionLimit(identity.Key) version.Limit
 	// FindVoterLink returns the link of the voter change that made a version of the member list, once it is complete.
 	FindVoterLink(membersVersion uint64) (voterchain.Link, bool)
 }

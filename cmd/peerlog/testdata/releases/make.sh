@@ -2,7 +2,8 @@
 # Writes the fixture of one release: the stopped nodes of every role, and its backups. See release_data_test.go.
 # The nodes use unassigned ports, so that no server answers when a test's nodes dial the addresses that they remember.
 #
-# Usage: sudo unshare --net make.sh EXECUTABLE OUTPUT.tar.gz
+# Usage: sudo unshare --net make.sh EXECUTABLE OUTPUT.tar.gz [different-founders]
+# With the last argument, the member file of voter-3 has one more client than those of the other voters.
 set -euo pipefail
 
 peerlog=$(realpath "$1")
@@ -20,6 +21,10 @@ for index in "${!nodes[@]}"; do
 done >members.toml
 printf '[[members]]\nname = "admin"\nrole = "client"\nread = [""]\nwrite = [""]\nadmin = true\n' >>members.toml
 "$peerlog" init --members members.toml --dir cluster
+if [ "${3:-}" = different-founders ]; then
+	printf '[[members]]\nname = "extra"\nrole = "client"\nkey = "%s"\nwrite = ["invoice/"]\n' \
+		"$("$peerlog" keygen extra.pem)" >>cluster/voter-3/members.toml
+fi
 export PEERLOG_CONFIG=cluster/admin/client.toml
 
 node_processes=()
