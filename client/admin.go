@@ -40,7 +40,7 @@ type MemberChange struct {
 	// Update replaces every field of the members with these names, the key included.
 	Update []Member
 	// Expected, if set, lists the members of Update, in the same order, as the caller read them.
-	// If one has changed since, the error is [ErrMembershipRefused]. A leader of protocol version 1 ignores it.
+	// If one has changed since, the error is [ErrMembershipRefused].
 	Expected []Member
 	// Remove lists names.
 	Remove []string

@@ -70,7 +70,7 @@ type LeaseInfo struct {
 	Keys []string
 	// IsReplay is set by [Client.GrantLease] like [TxnResult.IsReplay]. The lease may have ended since.
 	IsReplay bool
-	// Owner is the member that granted the lease. Only [Client.GetLease] sets it, and not from a node of version 1.
+	// Owner is the member that granted the lease. Only [Client.GetLease] sets it.
 	Owner PublicKey
 }
 

@@ -133,8 +133,7 @@ func (RequestOption) isTxnOption()            {}
 func (RequestOption) isWriteOption()          {}
 func (RequestOption) isPutOption()            {}
 
-// ReportReplay stores [TxnResult.IsReplay] in isReplay, also after [ErrCompareFailed]. A leader
-// of version 1 cannot tell, so the write then fails with [ErrUnsupported]. Nil has no effect.
+// ReportReplay stores [TxnResult.IsReplay] in isReplay, also after [ErrCompareFailed]. Nil has no effect.
 func ReportReplay(isReplay *bool) RequestOption { return func(o *options) { o.isReplay = isReplay } }
 
 type guardOption []Compare

@@ -11,7 +11,7 @@ import (
 // If its outcome is unknown, it applies before every later write or never.
 //
 // An order has a session in the cluster, which costs one commit to open. So keep one for each
-// stream of writes. It needs cluster version 2; otherwise the error is [ErrUnsupported].
+// stream of writes.
 type Order struct {
 	client *Client
 	order  *rpc.Order

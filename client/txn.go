@@ -199,7 +199,7 @@ type TxnResult struct {
 	// LogIndex is the index after the transaction.
 	LogIndex uint64
 	// IsReplay reports that this call changed nothing, and that this is the result of an earlier
-	// call with the same [RequestID]. A leader of version 1 never sets it; see [ReportReplay].
+	// call with the same [RequestID]. See [ReportReplay].
 	IsReplay bool
 	// Results has one element for each operation of the branch that ran.
 	Results []OpResult

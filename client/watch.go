@@ -69,7 +69,7 @@ type Batch struct {
 	// A later watch continues with FromIndex(LogIndex+1).
 	LogIndex uint64
 	// IsStale is set in a batch with no events if its node is cut off or lags, so that the cluster may have later
-	// events. A node takes up to 3 s to notice, and one of version 1 never sets it.
+	// events. A node takes up to 3 s to notice.
 	IsStale bool
 	// IsOffline is set with IsStale if the node is not in contact with a leader, and does not merely lag.
 	IsOffline bool

@@ -142,10 +142,6 @@ func (in *invocation) runWrite(write func(client.RequestID) error) error {
 		in.isReplay = new(bool)
 	}
 	err := write(client.RequestID(in.requestID))
-	if !isGenerated && isRefusedWith(err, client.ErrUnsupported) { // a leader of version 1 reports no replay
-		in.isReplay = nil
-		err = write(client.RequestID(in.requestID))
-	}
 	if in.hasReplayed() {
 		in.command.PrintErrf("peerlog: nothing changed; this is the result of an earlier command with --request-id %s\n",
 			in.requestID)

@@ -19,7 +19,6 @@ func TestWriteIsRepeatedOnlyIfNoAttemptCanHaveApplied(t *testing.T) {
 		{cause: client.ErrQuotaExceeded, code: protocol.CodeQuotaExceeded},
 		{cause: client.ErrRequestIDExpired, code: protocol.CodeRequestIDExpired},
 		{cause: client.ErrInvalidArgument, code: protocol.CodeInvalidArgument},
-		{cause: client.ErrUnsupported, code: protocol.CodeUnsupported, requestID: "name"},
 	} {
 		countWrites := func(outcome error, code protocol.Code) (writeCount int) {
 			in := &invocation{requestID: testCase.requestID}

@@ -31,7 +31,7 @@ func (p *eventPrinter) listMemberChanges(ctx context.Context, startIndex, endInd
 	return changes, nil
 }
 
-var memberWatchRefusals = []error{client.ErrPermissionDenied, client.ErrNotHeld, client.ErrUnsupported}
+var memberWatchRefusals = []error{client.ErrPermissionDenied, client.ErrNotHeld}
 
 // printMemberChangesBefore prints those of p.memberChanges whose log index is below logIndex.
 func (p *eventPrinter) printMemberChangesBefore(logIndex uint64) {

@@ -310,7 +310,7 @@ func queryNodeMembers(ctx context.Context, keyed *transport.Transport, seed clie
 	if err != nil || json.Unmarshal(response.Status, &status) != nil {
 		return memberSource{}
 	}
-	// This fails on a node of protocol version 1, and for a client that is no admin. The applied version remains.
+	// This fails for a client that is no admin. The applied version remains.
 	logVersion, _ := backup.QueryMembersVersion(ctx, keyed, seed.Key)
 	answer := memberSource{
 		origin: cmp.Or(status.Name, seed.Key.ShortString()), role: seed.Role,

@@ -24,7 +24,7 @@ import (
 type logEnd struct {
 	nodeName    string
 	term, index uint64
-	// isLowerBound is set for a node of protocol version 1, which reports only its applied index.
+	// isLowerBound is set for a node that reports no last entry, as while its storage is closed.
 	isLowerBound bool
 	// oldestLogIndex begins the log, or is 0 if the node does not report it.
 	oldestLogIndex uint64

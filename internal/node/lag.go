@@ -177,7 +177,7 @@ func (m *lagMonitor) isBehind(peer consensus.PeerProgress) bool {
 	return isConnected && peer.MatchIndex < m.history.getCommitIndex(lagThreshold+link.BaseRTT)
 }
 
-// sendNotice ignores errors. The next notice covers a lost one, and a voter of version 1 takes none.
+// sendNotice ignores errors. The next notice covers a lost one.
 func (m *lagMonitor) sendNotice(ctx context.Context, voter identity.Key) {
 	ctx, cancel := context.WithTimeout(ctx, lagNoticeInterval)
 	defer cancel()

@@ -69,8 +69,7 @@ type View struct {
 	Leader         identity.Key // zero if the node knows no leader
 	MembersVersion uint64
 	// IsInMinority is set by a voter that knows no leader and reaches no majority of voters.
-	IsInMinority bool
-	// ClusterVersion is 0 on a stream of version 1.
+	IsInMinority   bool
 	ClusterVersion version.Protocol
 	// IsLagging, of version 2, is set by a voter that has recently been behind the quorum.
 	IsLagging bool

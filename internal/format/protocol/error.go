@@ -36,7 +36,7 @@ const (
 	CodeMembershipRefused                 // the member change is invalid or would lose the quorum
 	CodeStorageFailure                    // the node could not read its disk; retry elsewhere
 	CodeUnsupported                       // the request needs a newer node or cluster version
-	CodeBehind                            // the node has not applied the minimum index; version 1 gets CodeUnavailable
+	CodeBehind                            // the node has not applied the minimum index
 	// CodeRequestNameExpired is CodeRequestIDExpired for the name of an ordered request, whose session stays valid.
 	CodeRequestNameExpired
 	// CodeLockHeld, of version 3, refuses a transaction that would take a lock whose holder it does not read.

@@ -204,7 +204,7 @@ type WatchRequest struct {
 	IncludeMemberChanges bool
 	// PreviousValue adds the version that each change replaced, while it is in the history window.
 	PreviousValue bool
-	// AllowsPartial lets the node split one log index over several responses. A node of version 1 never does.
+	// AllowsPartial lets the node split one log index over several responses.
 	AllowsPartial bool
 	// EndsAtOfflineGap, of version 2, makes a node with no leader report a gap that it has yet to copy as compacted.
 	EndsAtOfflineGap bool

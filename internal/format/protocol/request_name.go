@@ -7,7 +7,7 @@ import (
 )
 
 // The name of a request selects how the cluster remembers it. The kind is part of the string, so it passes
-// unchanged through every interface, and through clients and forwarding nodes of version 1.
+// unchanged through every interface.
 //
 //	peerlog:sequence:NUMBER:PRODUCER   a position in the sequence of a producer
 //	peerlog:window:DURATION:NAME       a string that is remembered for DURATION

@@ -216,7 +216,7 @@ func sortByRendezvous(servers []identity.Key, subject identity.Key) []identity.K
 
 // listRelaysLocked returns the relays in the order in which key registers with them: one of its own
 // site, and then by rendezvous. The first by rendezvous is always among the first two, so a
-// process that knows no sites, or has version 1, still finds key.
+// process that knows no sites still finds key.
 func (r *roster) listRelaysLocked(key identity.Key) []identity.Key {
 	relays := sortByRendezvous(r.relays, key)
 	index := slices.IndexFunc(relays, func(relay identity.Key) bool { return r.isSameSiteLocked(relay, key) })

@@ -21,7 +21,6 @@ import (
 type scriptedPeer struct {
 	voter     *testVoter
 	transport *transport.Transport
-	received  chan *core.Message
 }
 
 // replaceByScripts stops voters and starts a scriptedPeer for each. The caller defers closeAll.
@@ -30,13 +29,9 @@ func (c *testCluster) replaceByScripts(voters []*testVoter) (peers []*scriptedPe
 		v.kill()
 	}
 	for _, v := range voters {
-		p := &scriptedPeer{voter: v, transport: v.newTransport(), received: make(chan *core.Message, 10_000)}
+		p := &scriptedPeer{voter: v, transport: v.newTransport()}
 		p.transport.SetMembers(c.founders)
-		p.transport.HandleMessages(func(received transport.Message) {
-			if m, err := core.DecodeMessage(received.Type, received.Payload); err == nil {
-				p.received <- m
-			}
-		})
+		p.transport.HandleMessages(func(transport.Message) {})
 		require.NoError(c.t, p.transport.Start())
 		peers = append(peers, p)
 	}
@@ -51,20 +46,6 @@ func (c *testCluster) replaceByScripts(voters []*testVoter) (peers []*scriptedPe
 func (p *scriptedPeer) send(recipient *testVoter, m core.Message) {
 	p.voter.address(recipient, &m)
 	require.NoError(p.voter.cluster.t, p.transport.SendMessage(recipient.key, uint8(m.Kind), encodeMessage(&m)))
-}
-
-// receive discards messages until one has the expected kind.
-func (p *scriptedPeer) receive(expected core.Kind) *core.Message {
-	for timeout := time.After(10 * time.Second); ; {
-		select {
-		case m := <-p.received:
-			if m.Kind == expected {
-				return m
-			}
-		case <-timeout:
-			p.voter.cluster.t.Fatalf("%s received no message of kind %d", p.voter.name, expected)
-		}
-	}
 }
 
 func encodeMessage(m *core.Message) []byte { return bytes.Join(m.Encode(nil, nil), nil) }

@@ -26,7 +26,7 @@ type ReplicaSize struct {
 	Bytes    int64
 }
 
-// QueryReplicaSize asks voter for the size of this leaf's keys. A voter of version 1 answers with an error.
+// QueryReplicaSize asks voter for the size of this leaf's keys.
 func QueryReplicaSize(ctx context.Context, t *transport.Transport, voter identity.Key) (size ReplicaSize, err error) {
 	stream, err := t.OpenStream(ctx, voter, transport.StreamFleet)
 	if err != nil {
