@@ -103,16 +103,21 @@ func TestNewNodesNeverReturnLessSilently(t *testing.T) {
 	expected, stderr := c.run(0, "log", "read")
 	require.Contains(t, expected, "old")
 	require.Empty(t, stderr)
-	stdout, stderr := c.run(0, "log", "read", "--node", "follower-1")
+	gap := fmt.Sprintf("continues only at index %d, and a voter has the part before it", revision)
+	stdout, stderr := c.run(1, "log", "read", "--node", "follower-1")
+	require.Contains(t, stdout, "delete")
+	require.Contains(t, stderr, gap)
+	c.requireFailure(1, gap, "log", "read", "--node", "follower-1", "--from-index", "2")
+	require.Equal(t, []string{"PUT@2", deleteEvent}, receiveEtcdEvents(t, follower, 2, 2))
+
+	stdout, stderr = c.run(0, "log", "read", "--node", "follower-1", "--local")
 	require.NotContains(t, stdout, "old")
 	require.Contains(t, stdout, "delete")
 	note := fmt.Sprintf("peerlog: the log starts at index %d; earlier changes are not retained\n", revision)
 	require.Equal(t, note, stderr)
-	stdout, stderr = c.run(0, "log", "read", "topic", "--node", "follower-1") // no retained change matches
+	stdout, stderr = c.run(0, "log", "read", "topic", "--node", "follower-1", "--local") // no retained change matches
 	require.Empty(t, stdout)
 	require.Equal(t, note, stderr)
-	c.requireFailure(1, fmt.Sprint("available index is ", revision),
-		"log", "read", "--node", "follower-1", "--from-index", "2")
 
 	voter := c.addVoter("voter-2")
 	require.Equal(t, []string{"PUT@2", deleteEvent}, receiveEtcdEvents(t, voter, 2, 2))

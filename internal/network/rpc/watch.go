@@ -114,7 +114,13 @@ func (w *watch) run(ctx context.Context) error {
 				return cause.error
 			}
 			if c.config.NodeOnly && !route.isOnVoter {
-				return w.explainGap(ctx, cause.error)
+				if err := w.skipEmptyGap(ctx, cause.error); err != nil {
+					return err
+				}
+				if w.request.EndIndex != 0 && w.request.StartIndex > w.request.EndIndex {
+					return nil
+				}
+				continue
 			}
 			search = &logSearch{
 				client: c, readsEvents: w.request.IncludeEvents, availableIndexes: map[identity.Key]uint64{},

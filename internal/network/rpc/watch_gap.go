@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -8,32 +9,43 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-var errStartFound = errors.New("a voter has the start of the watch")
+var errEventFound = errors.New("a voter has an event within the gap")
 
-// explainGap returns the error of a watch that must stay on a node, which lacks its next log index and has sent
-// refusal. A consumer that is told CodeCompacted skips the range, so only a search among the voters may conclude that.
-func (w *watch) explainGap(ctx context.Context, refusal error) error {
-	if w.request.EndsAtOfflineGap { // the caller reads the node's own log, also offline
+// skipEmptyGap follows refusal, the CodeCompacted of a node that the watch must not leave. A consumer that gets that
+// code skips the range, so only a search among the voters may conclude it. If they have the range, and it has no event
+// for the watch, skipEmptyGap moves the start past it and returns nil.
+//
+// The gap may begin anywhere after the watch's start, so the voters' confirmation of that start would prove nothing.
+func (w *watch) skipEmptyGap(ctx context.Context, refusal error) error {
+	availableIndex := protocol.ConvertError(refusal, 0).Index
+	hasNoGap := availableIndex <= max(w.request.StartIndex, 1) // the node's history has ended
+	if hasNoGap || w.request.EndsAtOfflineGap {
 		return refusal
 	}
-	probe := &watch{
-		client:  w.client,
-		route:   route{isOnVoter: true, isLocal: true},
-		request: w.request,
-		send:    func(*protocol.WatchResponse) error { return errStartFound },
-	}
+	probe := &watch{client: w.client, route: route{isOnVoter: true, isLocal: true}, request: w.request, send: findEvent}
 	defer probe.chunks.Clear()
+	probe.request.EndIndex = min(availableIndex-1, cmp.Or(w.request.EndIndex, availableIndex))
+	probe.request.AllowsPartial, probe.request.PreviousValue = true, false
 	probeErr := probe.run(ctx)
-	if protocol.GetCode(probeErr) == protocol.CodeCompacted {
+	cause := fmt.Sprintf("the voters have not told whether they have the part before it: %v", probeErr)
+	switch {
+	case probeErr == nil:
+		w.request.StartIndex = probe.request.EndIndex + 1
+		return nil
+	case protocol.GetCode(probeErr) == protocol.CodeCompacted:
 		return selectLowerCompaction(probeErr, refusal)
+	case errors.Is(probeErr, errEventFound):
+		cause = "a voter has the part before it"
 	}
-	cause := "a voter has the part before it"
-	if !errors.Is(probeErr, errStartFound) {
-		cause = fmt.Sprintf("the voters have not told whether they have the part before it: %v", probeErr)
-	}
-	availableIndex := protocol.ConvertError(refusal, 0).Index
 	err := protocol.Errorf(protocol.CodeUnavailable,
 		"the node's log continues only at index %d, and %s", availableIndex, cause)
 	err.Index = availableIndex
 	return err
+}
+
+func findEvent(response *protocol.WatchResponse) error {
+	if len(response.Events) > 0 {
+		return errEventFound
+	}
+	return nil
 }

@@ -94,7 +94,14 @@ func observeParent(r *Run) *parentObservers {
 
 func (old *parentObservers) checkEnded(r *Run) {
 	for description, ended := range old.watchEnds {
-		r.expectWatchError(ended, description)
+		select {
+		case err := <-ended:
+			if !errors.Is(err, client.ErrCompacted) {
+				r.Failf("explicit-error", "%s ended with %v, expected %v", description, err, client.ErrCompacted)
+			}
+		case <-time.After(reportTimeout):
+			r.Failf("explicit-error", "%s did not end within %v", description, reportTimeout)
+		}
 	}
 	r.WaitUntil("the holder's client writes to the successor", func(ctx context.Context) error {
 		_, err := old.holder.Put(ctx, "probe", nil)

@@ -46,3 +46,21 @@ func TestBoundWatchIsCompactedIfNoVoterHasTheStart(t *testing.T) {
 		require.ErrorIs(c.t, watchOnlyOn(c, leaf, putIndexes[0], func(*host) {}), client.ErrCompacted)
 	})
 }
+
+func TestBoundWatchPassesAGapWithNoEventForIt(t *testing.T) {
+	runWithShortLeafLog(t, true, func(c *cluster, leaf *machine, putIndexes []uint64) {
+		config := c.clientConfig
+		config.Node, config.NodeOnly = leaf.name, true
+		reader, keys := c.openClient("reader", "B", config), client.Prefix(leafPrefix+"idle/")
+		writtenIndex := c.requirePut(leafPrefix + "idle/key")
+		for endIndex, expected := range map[uint64][]uint64{putIndexes[1]: nil, writtenIndex: {writtenIndex}} {
+			var eventIndexes []uint64
+			options := []client.WatchOption{client.FromIndex(putIndexes[0]), client.ThroughIndex(endIndex)}
+			for event, err := range reader.Watch(c.t.Context(), keys, options...) {
+				require.NoError(c.t, err)
+				eventIndexes = append(eventIndexes, event.ModIndex)
+			}
+			require.Equal(c.t, expected, eventIndexes)
+		}
+	})
+}
