@@ -87,6 +87,7 @@ func TestRepairKeepsTheFirstDamagedReplica(t *testing.T) {
 	defer directory.Close()
 	for _, name := range []string{"original", "partial"} {
 		require.NoError(t, os.MkdirAll(directory.join(replicaName, name), 0o700))
+		require.NoError(t, os.WriteFile(directory.join(replicaName, name, "file"), nil, 0o600))
 		require.NoError(t, directory.quarantineReplica())
 		require.True(t, directory.isRepairing())
 		require.DirExists(t, directory.join(damagedName, "original"))

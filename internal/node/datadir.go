@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/parts"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -26,9 +27,8 @@ import (
 //	owner.json  the format version and whose data this is
 //	join-index  where the log of a follower or leaf first began
 //	voter-logs  what a voter last learned about the logs of the others
+//	replica.json  the ID and the commit index of the log that the node has last used; see package parts
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
-//	token-*     which volume the node last used there
-//	generation-*  the number of a voter's latest copy of that volume
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/
@@ -37,9 +37,9 @@ import (
 const (
 	lockFileName  = "LOCK"
 	ownerFileName = "owner.json"
-	replicaName   = "replica"
-	logName       = "log"
-	stateName     = "state"
+	replicaName   = parts.ReplicaName
+	logName       = parts.LogName
+	stateName     = parts.StateName
 	foundingName  = "founding"
 	incomingName  = "incoming"
 	damagedName   = "damaged"
@@ -128,7 +128,7 @@ func lockDataDirectory(fs vfs.FS, config *Config, key identity.Key) (_ *DataDire
 	if err := d.checkOwner(newOwner(config, key)); err != nil {
 		return nil, err
 	}
-	if err := d.checkVolumes(); err != nil {
+	if err := d.getParts().CheckOwnership(); err != nil {
 		return nil, err
 	}
 	if err := errors.Join(d.resumeMove(damagedName), d.resumeMove(discardedName), d.resumeInstall()); err != nil {
@@ -153,6 +153,33 @@ func (d *DataDirectory) GetLogPath() string { return d.join(replicaName, logName
 
 // GetStatePath returns the directory of the store.
 func (d *DataDirectory) GetStatePath() string { return d.join(replicaName, stateName) }
+
+func (d *DataDirectory) getParts() *parts.Set {
+	d.ownerMutex.Lock()
+	defer d.ownerMutex.Unlock()
+	return &parts.Set{
+		FS:             d.fs,
+		DataDirectory:  d.path,
+		ClusterID:      d.owner.ClusterID,
+		Key:            d.owner.Key,
+		IsReplicaEntry: func(name string) bool { return !isUnmovedName(name) },
+	}
+}
+
+// CheckLogPresent fails unless the log and the state belong together. It must precede wal.Open.
+func (d *DataDirectory) CheckLogPresent() error { return d.getParts().CheckComplete() }
+
+// prepareOpening fails unless a node with role may open the replica, or create one.
+func (d *DataDirectory) prepareOpening(role membership.Role) error {
+	check := d.getParts().CheckComplete // the other roles can always copy their data again
+	if role == membership.RoleVoter {
+		check = d.getParts().CheckLatest
+	}
+	if err := check(); err != nil {
+		return err
+	}
+	return d.getParts().ForgetIfEmpty()
+}
 
 func (d *DataDirectory) join(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
@@ -301,6 +328,9 @@ func (d *DataDirectory) isRepairing() bool { return d.exists(damagedName) }
 // quarantineReplica moves a damaged replica aside. During a repair the earlier one is
 // kept instead, because it may be the last copy of acknowledged writes.
 func (d *DataDirectory) quarantineReplica() error {
+	if hasFiles, err := d.hasFiles(d.join(replicaName)); errors.Is(err, os.ErrNotExist) || err == nil && !hasFiles {
+		return d.getParts().Forget()
+	}
 	if d.isDamagedReplicaReplaced() {
 		if err := d.keepUnsalvagedLog(); err != nil {
 			return err
@@ -310,9 +340,6 @@ func (d *DataDirectory) quarantineReplica() error {
 		}
 	}
 	if d.isRepairing() {
-		if err := d.checkRepairOwnsVolumes(); err != nil {
-			return err
-		}
 		return d.discard(replicaName)
 	}
 	if err := d.moveReplica(damagedName); err != nil {

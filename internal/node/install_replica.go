@@ -29,6 +29,9 @@ func (d *DataDirectory) hasData() (bool, error) {
 // installReplica makes the complete replica at sourceName the directory's own. hasData must be false.
 // No rename crosses a mount, so the source may have to become incomingName, whose copy each opening resumes.
 func (d *DataDirectory) installReplica(sourceName string) error {
+	if err := d.getParts().Forget(); err != nil {
+		return err
+	}
 	if !d.exists(replicaName) {
 		return d.renameSubdirectory(sourceName, replicaName)
 	}

@@ -3,10 +3,10 @@ package node
 import (
 	"errors"
 	"os"
-	"slices"
 	"strings"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/parts"
 )
 
 // A replica with a mount point is moved aside entry by entry, because the mount must stay at its path.
@@ -14,11 +14,17 @@ import (
 // The move is not atomic, so its target has movingSuffix until it ends, and each opening resumes it.
 const movingSuffix = ".moving"
 
-const lostAndFoundName = "lost+found"
+const (
+	lostAndFoundName = "lost+found"
+	// unrecognizedName is a subdirectory in which format version 2 has kept the foreign files of a volume.
+	unrecognizedName = "unrecognized"
+)
 
-// isVolumeMetadata reports whether a file called name is a label, or a dot file or quota file, as a new disk may have.
+// isVolumeMetadata reports whether a file called name names an owner, or is one that a new disk may have.
 func isVolumeMetadata(name string) bool {
-	return isVolumeLabel(name) || strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.")
+	// An owner file stays on its volume, so that the files which an interrupted move leaves there are identified.
+	return strings.HasPrefix(name, parts.OwnerFileName) || strings.HasPrefix(name, parts.ReleasedLabelPrefix) ||
+		strings.HasPrefix(name, ".") || strings.HasPrefix(name, "aquota.")
 }
 
 // isUnmovedName reports whether name is an entry of a mount that is no part of the replica.
@@ -27,18 +33,10 @@ func isUnmovedName(name string) bool {
 		strings.HasPrefix(name, divergedPrefix) || isVolumeMetadata(name)
 }
 
-func (d *DataDirectory) listMountablePaths() []string {
-	return []string{d.join(replicaName), d.GetLogPath(), d.GetStatePath()}
-}
-
-func (d *DataDirectory) listMountPoints() []string {
-	return slices.DeleteFunc(d.listMountablePaths(), func(path string) bool { return !disk.IsMountPoint(d.fs, path) })
-}
-
 // hasOnlyEmptyMounts reports whether the replica's directory has a mount point and no data.
 func (d *DataDirectory) hasOnlyEmptyMounts() bool {
 	hasFiles, err := d.hasFiles(d.join(replicaName))
-	return err == nil && !hasFiles && len(d.listMountPoints()) > 0
+	return err == nil && !hasFiles && len(d.getParts().ListMountPoints()) > 0
 }
 
 // hasFiles reports whether path is a file or has one below it, except volume metadata and in lost+found.
@@ -60,8 +58,11 @@ func (d *DataDirectory) hasFiles(path string) (bool, error) {
 
 // moveReplica empties or removes the replica's directory. targetName must satisfy isUnmovedName.
 func (d *DataDirectory) moveReplica(targetName string) error {
-	if len(d.listMountPoints()) == 0 {
-		return d.renameSubdirectory(replicaName, targetName)
+	if len(d.getParts().ListMountPoints()) == 0 {
+		if err := d.renameSubdirectory(replicaName, targetName); err != nil {
+			return err
+		}
+		return d.getParts().Forget()
 	}
 	if err := d.releaseReserves(); err != nil { // a new directory needs space
 		return err
@@ -91,6 +92,9 @@ func (d *DataDirectory) resumeMove(targetName string) error {
 		if err := d.moveEntries(d.join(replicaName), d.join(movingName), targetName); err != nil {
 			return err
 		}
+	}
+	if err := d.getParts().Forget(); err != nil {
+		return err
 	}
 	return d.renameSubdirectory(movingName, targetName)
 }
@@ -124,7 +128,7 @@ func (d *DataDirectory) moveEntries(source, target, targetName string) error {
 
 // removeFromMounts deletes the subdirectory called name from each mount of the replica.
 func (d *DataDirectory) removeFromMounts(name string) error {
-	for _, mountPoint := range d.listMountPoints() {
+	for _, mountPoint := range d.getParts().ListMountPoints() {
 		path := d.fs.PathJoin(mountPoint, name)
 		if _, err := d.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
 			continue

@@ -31,7 +31,7 @@ func TestVotersWaitForALateMount(t *testing.T) {
 				}
 				time.Sleep(5*reopenDelay + reopenDelay/2) // between two openings
 				for _, v := range c.voters {
-					require.Contains(t, v.readLog(), "mount its volume")
+					require.Contains(t, v.readLog(), "mount the right volumes")
 					for _, name := range names {
 						require.NoError(t, v.dataFS.Remove(v.getPartPath(name))) // fails unless it is still empty
 						require.NoError(t, v.dataFS.Rename("/volume-"+name, v.getPartPath(name)))

@@ -21,6 +21,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/parts"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -72,6 +73,9 @@ type process struct {
 	// startLocation is data_dir, or its nearest ancestor, as the process found it. It is nil after the first opening.
 	startLocation   *pinnedDirectory
 	hasTriedOpening bool
+	// hasOpenedStorage is set once the last instance has started, so a reopening may not show its failure again.
+	hasOpenedStorage bool
+	loggedRefusal    string // of beginRepair
 	// populatedPaths are the replica's directories that have had files, until the node itself removes the replica.
 	populatedPaths []string
 
@@ -139,6 +143,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		}
 	}()
 	// Opened here as well as by each instance, so that a wrong path is fatal instead of retried.
+	p.checkMarkerSpace()
 	unlockMarker, err := p.lockMarker()
 	if err != nil {
 		return fmt.Errorf("marker_file %s: %w", p.config.MarkerFile, err)
@@ -166,7 +171,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		if !isStorageError(err) || ctx.Err() != nil {
 			return err
 		}
-		p.handleStorageError(err, previous)
+		p.handleStorageError(ctx, err, previous)
 		p.reportStart()
 		select {
 		case <-ctx.Done():
@@ -189,11 +194,8 @@ func (p *process) loadIdentity() (err error) {
 	}
 	if config.MarkerFile == "" {
 		directory, err := createMarkerDirectory()
-		if errors.Is(err, errForeignMarkerDirectory) {
-			// No marker of this node can be in that directory, so none becomes outdated.
-			p.logger.Warn("keeping no marker, so each restart is treated as a reboot; "+
-				"remove the directory as root or set marker_file", "error", err)
-			p.options.MarkerFS = vfs.NewMem()
+		if isMarkerDirectoryUnusable(err) { // no marker of this node can be in that directory
+			p.keepMarkerInMemory(err)
 		} else if err != nil {
 			return fmt.Errorf("create the default directory of marker_file: %w", err)
 		}
@@ -203,21 +205,12 @@ func (p *process) loadIdentity() (err error) {
 }
 
 // handleStorageError logs err unless it repeats previous, the failure of the instance before.
-func (p *process) handleStorageError(err, previous error) {
+func (p *process) handleStorageError(ctx context.Context, err, previous error) {
 	p.storageFailureCount.Add(1)
 	isDamaged := errors.Is(err, wal.ErrCorrupt) || errors.Is(err, store.ErrCorrupt) || errors.Is(err, record.ErrCorrupt)
 	switch {
 	case isDamaged:
-		p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", err)
-		p.populatedPaths = nil
-		moveErr := p.directory.preserveUnlabeledVolumes(p.logger)
-		if moveErr == nil {
-			moveErr = p.directory.quarantineReplica()
-		}
-		if moveErr != nil {
-			p.logger.Error("cannot move the data aside", "error", moveErr)
-			err = errors.Join(err, moveErr)
-		}
+		err = p.beginRepair(ctx, err)
 	case errors.Is(err, errReplacementFits):
 		p.logger.Warn("discarding the data to copy it from peers", "reason", err)
 		p.populatedPaths = nil
@@ -256,7 +249,7 @@ func (p *process) lockDirectory() (err error) {
 	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err == nil {
 		p.startLocation = nil
 	}
-	if disk.IsFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, errVolumeMissing) {
+	if disk.IsFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, parts.ErrUnavailable) {
 		return storageError{err}
 	}
 	return err
@@ -275,6 +268,7 @@ func (p *process) closeDirectory() {
 }
 
 func (p *process) runInstance(ctx context.Context) error {
+	p.hasOpenedStorage = false
 	if err := p.openDirectory(); err != nil {
 		return err
 	}
@@ -282,9 +276,6 @@ func (p *process) runInstance(ctx context.Context) error {
 		return err
 	}
 	if err := p.checkReplicaPresent(); err != nil {
-		return storageError{err}
-	}
-	if err := p.directory.recordVolumes(false); err != nil {
 		return storageError{err}
 	}
 	if err := p.directory.checkUnreadableFile(*p.problem.Load()); err != nil {
@@ -300,6 +291,7 @@ func (p *process) runInstance(ctx context.Context) error {
 	var detachment error
 	err := running.start(ctx)
 	if err == nil {
+		p.hasOpenedStorage = true
 		p.instance.Store(running)
 		p.reportStart()
 		if err = running.supervise(ctx); err != nil {
@@ -332,4 +324,11 @@ func (p *process) runInstance(ctx context.Context) error {
 		return final
 	}
 	return cmp.Or(err, closeErr)
+}
+
+func (p *process) getNetwork() transport.Network {
+	if p.options.Network == nil && p.config.DialProxy != "" {
+		return transport.NewSOCKSNetwork(p.config.DialProxy)
+	}
+	return p.options.Network
 }

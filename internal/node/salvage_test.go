@@ -81,7 +81,8 @@ func checkRepairKeepsLog(t *testing.T, injector errorfs.InjectorFunc) {
 
 func TestDamageDuringSalvageKeepsTheNewerReplica(t *testing.T) {
 	d := &DataDirectory{fs: vfs.NewMem(), path: "data"}
-	require.NoError(t, d.fs.MkdirAll(d.join(replicaName, "newer"), 0o700))
+	require.NoError(t, d.fs.MkdirAll(d.join(replicaName), 0o700))
+	require.NoError(t, disk.ReplaceFile(d.fs, d.join(replicaName, "newer"), nil))
 	require.NoError(t, d.fs.MkdirAll(d.join(damagedName), 0o700))
 	require.NoError(t, disk.ReplaceFile(d.fs, d.join(damagedName, replacedName), nil))
 	require.NoError(t, d.quarantineReplica())

@@ -282,6 +282,7 @@ func (l *Log) writeAndSync() error {
 	}
 	l.metrics.syncSeconds.Observe(time.Since(startTime).Seconds())
 	w.isDirty, w.syncedOffset = false, w.offset
+	l.syncedCommit.Store(w.state.Commit)
 	w.syncCount++
 	return nil
 }

@@ -102,6 +102,7 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 	if err != nil {
 		return l.latch(err)
 	}
+	l.syncedCommit.Store(index)
 	l.renameHistorySegments(retained)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

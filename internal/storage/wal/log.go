@@ -80,6 +80,7 @@ type Options struct {
 // Log is safe for concurrent use. Lock order: writeMutex, manifestMutex, mutex.
 type Log struct {
 	segmentLimit atomic.Int64 // 0 until SetDiskCapacity
+	syncedCommit atomic.Uint64
 
 	options Options
 	id      uint64 // random; seeds the checksums, so another log's bytes never verify

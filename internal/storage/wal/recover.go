@@ -242,6 +242,7 @@ func (l *Log) resume(scans []*scan, lastFile *segment) error {
 	}
 	l.state.Commit = max(l.state.Commit, l.base.index) // Compact may outrun the commit index's sync
 	w.state = l.state
+	l.syncedCommit.Store(l.state.Commit) // repair has synced each scanned record
 	if lastFile.sequence > active.sequence {
 		if err := l.adoptSpare(lastFile); err != nil {
 			return err

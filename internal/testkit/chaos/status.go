@@ -12,6 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/storage/parts"
 	"github.com/delvane/peerlog/internal/testkit/history"
 )
 
@@ -149,7 +150,9 @@ func (r *Run) expectNoQuorum(duration time.Duration, voters ...*Node) {
 func (r *Run) expectNoLocalReads(duration time.Duration, n *Node) {
 	store := etcdserverpb.NewKVClient(r.DialEtcd(n))
 	request := history.Request{Kind: history.LocalRead, Key: n.GetReadPrefixes()[0] + "r0"}
-	r.WaitForStatus(n, "has opened its storage", func(status node.Status) bool { return status.State != "stopped" })
+	r.WaitForStatus(n, "has opened its storage, or found it incomplete", func(status node.Status) bool {
+		return status.State != "stopped" || strings.Contains(status.Problem, parts.ErrLost.Error())
+	})
 	for deadline := r.Now() + duration; r.Now() < deadline; r.Sleep(localReadInterval) {
 		if result := readFromEtcd(r.Context, store, request); result.Err == nil {
 			r.Failf("unverified-read", "%s answered a read at log index %d before it could catch up, in: %s", n.Name, result.LogIndex, r.phaseName)

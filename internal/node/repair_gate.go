@@ -1,0 +1,191 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/consensus"
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+const repairQueryTimeout = 2 * time.Second
+
+// repairGate keeps a voter from moving its files aside unless the other voters can replace them. So a minority repairs
+// itself, and a start of every voter on the wrong volumes changes nothing.
+//
+// A leader alone would not do as the condition: after a power loss, the election needs this voter's report of its loss.
+type repairGate struct {
+	// config has the voter's key in the role of a client, so the voter takes no part in Raft meanwhile.
+	config transport.Config
+}
+
+// newRepairGate prefers the voters of the peer cache, which follows the member list, to those of the configuration.
+func (p *process) newRepairGate() repairGate {
+	seeds := p.config.Seeds
+	if content, err := (peerCache{p.directory}).Load(); err == nil {
+		if _, cached, err := transport.ReadCachedSeeds(content, p.privateKey.Public()); err == nil && len(cached) > 0 {
+			seeds = addConfiguredSeeds(cached, seeds)
+		}
+	}
+	return repairGate{config: transport.Config{
+		PrivateKey: p.privateKey,
+		ClusterID:  p.config.ClusterID,
+		BootID:     identity.NewBootID(),
+		Role:       membership.RoleClient,
+		RelayOnly:  p.config.RelayOnly,
+		Seeds:      seeds,
+		Network:    p.getNetwork(),
+	}}
+}
+
+// addConfiguredSeeds adds the configured addresses and relays to cached. A configured voter that the cache
+// lacks may have been removed, so it is added as a follower: it is asked for a leader, but is not counted.
+func addConfiguredSeeds(cached, configured []transport.Seed) []transport.Seed {
+	for _, seed := range configured {
+		index := slices.IndexFunc(cached, func(other transport.Seed) bool { return other.Key == seed.Key })
+		if index >= 0 {
+			cached[index].Addresses = slices.Concat(seed.Addresses, cached[index].Addresses)
+			continue
+		}
+		if seed.Role == membership.RoleVoter {
+			seed.Role = membership.RoleFollower
+		}
+		cached = append(cached, seed)
+	}
+	return cached
+}
+
+// check returns nil if a voter knows a leader, or if enough voters have data to elect one after a power loss.
+func (g repairGate) check(ctx context.Context) error {
+	keyed, err := transport.New(g.config)
+	if err != nil {
+		return err
+	}
+	defer keyed.Close()
+	if err := keyed.Start(); err != nil {
+		return err
+	}
+	tally := voterTally{voterCount: 1}
+	var others []transport.Seed
+	for _, seed := range g.config.Seeds {
+		if seed.Key == keyed.Self() || !seed.Role.IsFullReplica() {
+			continue
+		}
+		others = append(others, seed)
+		if seed.Role == membership.RoleVoter {
+			tally.voterCount++
+		}
+	}
+
+	ctx, cancel := context.WithTimeout(ctx, repairQueryTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	for _, seed := range others {
+		queries.Go(func() {
+			if status, err := queryStatus(ctx, keyed, seed.Key); err == nil && tally.addStatus(seed.Role, status) {
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	if tally.isSufficient() {
+		return nil
+	}
+	return fmt.Errorf("this voter changes no file until the voters have a leader, or a majority plus one has data "+
+		"(%d of %d have); mount the right volumes, start the other voters, or run `peerlog recover`",
+		tally.withDataCount, tally.voterCount)
+}
+
+// voterTally counts the answers of the other voters.
+type voterTally struct {
+	mutex         sync.Mutex
+	voterCount    int
+	withDataCount int
+	hasLeader     bool
+}
+
+func (t *voterTally) addStatus(role membership.Role, status Status) (isSufficient bool) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasLeader = t.hasLeader || status.Leader != ""
+	hasLog := status.LastEntry != nil && status.LastEntry.RaftIndex > 0
+	if role == membership.RoleVoter && hasLog && status.State != consensus.StateCatchingUp {
+		t.withDataCount++
+	}
+	return t.isSufficient()
+}
+
+// isSufficient needs a majority plus one, as a recovery does. With fewer, only this voter's right volume can help.
+func (t *voterTally) isSufficient() bool { return t.hasLeader || t.withDataCount > t.voterCount/2+1 }
+
+func queryStatus(ctx context.Context, keyed *transport.Transport, key identity.Key) (status Status, err error) {
+	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
+	defer requester.Close()
+	response, err := requester.OnNode(key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
+		return status, err
+	}
+	return status, json.Unmarshal(response.Status, &status)
+}
+
+// beginRepair moves the replica with damage aside, if it is this node's and can be replaced. It returns the problem
+// to report. A refusal after a failed opening is followed by another opening, because the right volume may return.
+func (p *process) beginRepair(ctx context.Context, damage error) error {
+	for {
+		refusal := p.checkRepair(ctx)
+		if refusal == nil {
+			break
+		}
+		problem := fmt.Errorf("%w; %w", damage, refusal)
+		if problem.Error() != p.loggedRefusal {
+			p.loggedRefusal = problem.Error()
+			p.logger.Error("the data is damaged or incomplete, and stays as it is", "error", problem)
+		}
+		p.setProblem(problem)
+		if !p.hasOpenedStorage || syncutil.Sleep(ctx, reopenDelay) != nil {
+			return problem
+		}
+	}
+	p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", damage)
+	p.populatedPaths = nil
+	p.loggedRefusal = ""
+	if err := p.directory.quarantineReplica(); err != nil {
+		p.logger.Error("cannot move the data aside", "error", err)
+		return errors.Join(damage, err)
+	}
+	return damage
+}
+
+// checkRepair checks the volumes last, because the query of the voters takes time in which one may be mounted.
+func (p *process) checkRepair(ctx context.Context) error {
+	d := p.directory
+	locations := []*pinnedDirectory{
+		findNearestDirectory(d.fs, d.GetLogPath()),
+		findNearestDirectory(d.fs, d.GetStatePath()),
+	}
+	if p.config.Role == membership.RoleVoter {
+		if err := p.newRepairGate().check(ctx); err != nil {
+			return err
+		}
+	}
+	for _, location := range locations {
+		if location == nil {
+			return errors.New("the disk of the replica fails")
+		}
+		if err := disk.CheckAttached(d.fs, location.path, location.opened); err != nil {
+			return err
+		}
+	}
+	return d.getParts().CheckRepairable()
+}
