@@ -91,6 +91,17 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "The log of {{ $labels.instance }} reaches back only {{ $value | humanizeDuration }}."}
+      # The room counts the log at its full size, so this fires long before the disk is full.
+      - alert: PeerlogRetentionDoesNotFit
+        expr: peerlog_retention_room_bytes < peerlog_retention_bytes / 50
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "The disk of {{ $labels.instance }} will fill before retention frees any log."}
+      - alert: PeerlogNoRetentionFloor
+        expr: peerlog_retention_bytes == 0
+        for: 1d
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} has no retention floor, so a full disk can delete its events."}
       - alert: PeerlogBackfillStalled
         expr: peerlog_backfill_gaps > 0 and rate(peerlog_backfill_received_bytes_total[5m]) == 0
         for: 10m

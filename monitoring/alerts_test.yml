@@ -37,6 +37,8 @@ tests:
       - {series: 'peerlog_log_oldest_timestamp_seconds{instance="young"}', values: 0+0x81}
       - {series: 'peerlog_log_oldest_index{instance="young"}', values: 2+0x81}
       - {series: 'peerlog_backfill_gaps{instance="young"}', values: 0+0x81}
+      - {series: 'peerlog_retention_bytes{instance="short"}', values: 1000+0x81}
+      - {series: 'peerlog_retention_room_bytes{instance="short"}', values: 500+0x40 -100+0x40}
       - {series: peerlog_backfill_gaps, values: 1+0x81}
       - {series: peerlog_backfill_received_bytes_total, values: 0+1000x40 40000+0x40}
       - {series: 'peerlog_fleet_nodes{role="relay", health="offline"}', values: 0+0x40 1+0x40}
@@ -47,7 +49,16 @@ tests:
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{value: 20}]
+        exp_samples: [{value: 21}]
+  - name: an upgraded cluster has no retention floor
+    interval: 5m
+    input_series:
+      - {series: peerlog_retention_bytes, values: 0+0x300}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PeerlogNoRetentionFloor", alertstate="firing"}', eval_time: 23h, exp_samples: []}
+      - expr: count(ALERTS{alertname="PeerlogNoRetentionFloor", alertstate="firing"})
+        eval_time: 25h
+        exp_samples: [{value: 1}]
   - name: every voter is down
     interval: 15s
     input_series:

@@ -10,10 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
-	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -40,33 +37,4 @@ func TestBackupWaitsForTheSalvageOfAReadyVoter(t *testing.T) {
 	require.NoError(t, manifest.Close())
 	require.NoError(t, command.Wait())
 	require.FileExists(t, backupPath)
-}
-
-func TestBackupDetectsALongerIncompleteLog(t *testing.T) {
-	const limitBytes = 100 << 20
-	makeStatus := func(oldestIndex uint64, isComplete bool, limitBytes int64) (status node.Status) {
-		status.Role, status.IsReady, status.OldestLogIndex = membership.RoleVoter, true, oldestIndex
-		status.LogIndex = 1000
-		status.Backfill = &backfill.Status{IsComplete: isComplete, RetentionLimitBytes: limitBytes}
-		return status
-	}
-	isDetected := func(other node.Status) bool {
-		return hasLongerIncompleteLog(map[identity.Key]node.Status{{1}: makeStatus(500, true, limitBytes), {2}: other})
-	}
-	for _, otherLimitBytes := range []int64{0, 10 * limitBytes} { // 0 is unknown
-		require.True(t, isDetected(makeStatus(2, false, otherLimitBytes)))
-		require.False(t, isDetected(makeStatus(2, true, otherLimitBytes)))
-		require.False(t, isDetected(makeStatus(500, false, otherLimitBytes)))
-		require.True(t, isDetected(makeStatus(0, false, otherLimitBytes)))
-	}
-	require.True(t, isDetected(makeStatus(2, false, limitBytes)), "equal limits")
-	lagging := makeStatus(2, false, limitBytes)
-	lagging.IsReady = false
-	require.False(t, isDetected(lagging), "the older entries are beyond retention")
-	empty := makeStatus(0, false, 10*limitBytes)
-	for _, empty.LogIndex = range []uint64{0, 1} {
-		require.False(t, isDetected(empty), "an empty voter must not block a backup")
-	}
-	empty.IsSalvagePending = true
-	require.True(t, isDetected(empty))
 }

@@ -12,7 +12,7 @@ var commandGroups = []struct {
 }{
 	{"Data commands:", []string{"put", "get", "del", "txn", "watch", "log", "lease", "lock", "claim"}},
 	{"Deployment commands:", []string{"init", "keygen", "node", "relay"}},
-	{"Administration commands:", []string{"status", "ping", "wait", "member", "verify", "backup", "restore"}},
+	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},
 }
 

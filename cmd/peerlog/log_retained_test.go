@@ -1,6 +1,8 @@
 package main
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -8,26 +10,32 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
+// startWithOneLongLog returns the only voter that still holds the expired log indexes 2 and 3.
 func startWithOneLongLog(t *testing.T) (commandLine, *devcluster.Node) {
-	configure := func(member *membership.Member, config *node.Config) {
-		if member.Name != "voter-3" {
-			config.RetentionBytes = 16 << 20
-		}
-	}
-	c := startCommandLine(t, devcluster.Options{Voters: 3, ConfigureNode: configure})
-	c.run(0, "member", "move-leader", "voter-1")
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	holder := c.cluster.FindByName("voter-3")
+	waitForSettledFloor(t, holder)
 	c.run(0, "put", "truck/1/route", "north")
 	c.run(0, "log", "append", "truck/1/event", "delivered")
-	c.exceedRetention(c.cluster.FindByName("voter-1"))
-	other := c.cluster.FindByName("voter-2")
-	waitForNodeStatus(t, other, func(status node.Status) bool { return status.OldestLogIndex > 4 })
-	return c, c.cluster.FindByName("voter-3")
+	for _, value := range []string{"first", "second"} {
+		c.run(0, "put", "positions", value)
+	}
+	c.run(0, "retention", "expire", "4")
+	for _, name := range []string{"voter-1", "voter-2"} { // an erased voter copies only the log above the floor
+		erased := c.cluster.FindByName(name)
+		require.NoError(t, erased.Stop())
+		require.NoError(t, os.RemoveAll(filepath.Join(filepath.Dir(erased.ConfigPath), node.DataDirectoryName)))
+		require.NoError(t, erased.Start())
+		c.run(0, "wait", name)
+		waitForNodeStatus(t, erased, func(status node.Status) bool { return status.OldestLogIndex > 4 })
+	}
+	c.run(0, "member", "move-leader", "voter-1")
+	return c, holder
 }
 
 func TestLogReadOmitsNoPutIfTheOnlyHolderReturns(t *testing.T) {

@@ -82,6 +82,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 	root.AddCommand(newDevCommand(), newDemoCommand(), newBenchCommand())
 	root.AddCommand(newNodeCommand(), newRelayCommand(), newKeygenCommand(), newInitCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newWaitCommand())
+	root.AddCommand(newRetentionCommand())
 
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -9,10 +10,8 @@ import (
 	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/replication/retention"
 )
-
-// voterLogsName is the file in which a voter records the logs of the others. It outlives a repair of the replica.
-const voterLogsName = "voter-logs"
 
 // startBackfill makes the node copy the log that it lacks, and offer its own if it has every key.
 // It must precede the front ends, whose readers would otherwise take a gap for permanent.
@@ -32,18 +31,31 @@ func (i *instance) startBackfill() {
 	if i.subscriber != nil {
 		config.GetUpstream = func() identity.Key { return i.subscriber.GetStatus().Upstream }
 	}
-	if i.config.Role == membership.RoleVoter {
-		config.FS, config.VoterLogsPath = i.directory.fs, i.directory.join(voterLogsName)
-	}
 	i.filler = backfill.Start(config)
 	i.onStop(i.filler.Close)
-	if i.config.Role.IsFullReplica() {
-		server := backfill.NewServer(backfill.ServerConfig{
-			Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
-			Filler: i.filler, IsSalvagePending: i.isSalvagePending.Load,
-		})
-		i.onStop(server.Close)
+	if !i.config.Role.IsFullReplica() {
+		return
 	}
+	serverConfig := backfill.ServerConfig{
+		Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
+		IsSalvagePending: i.isSalvagePending.Load,
+	}
+	if i.config.Role == membership.RoleVoter {
+		i.startRetentionMonitor(isServing)
+		serverConfig.BuildReport = i.retention.BuildReport
+	}
+	i.onStop(backfill.NewServer(serverConfig).Close)
+}
+
+func (i *instance) startRetentionMonitor(isServing func() bool) {
+	queryReport := func(ctx context.Context, voter identity.Key, minRaftIndex uint64) (retention.Report, error) {
+		return backfill.QueryReport(ctx, i.transport, voter, minRaftIndex)
+	}
+	i.retention = retention.StartMonitor(retention.Config{
+		Self: i.transport.Self(), Store: i.store, ConfiguredBytes: i.config.RetentionBytes, QueryReport: queryReport,
+		IsLeader: i.isLeader, IsServing: isServing, Logger: i.logger, Registerer: i.registry,
+	})
+	i.onStop(i.retention.Close)
 }
 
 // isVerified reports whether the node is safe to copy from. A voter needs no leader for that.
@@ -70,6 +82,9 @@ func (i *instance) addBackfillStatus(status *Status) {
 	oldest := i.filler.GetOldest()
 	status.OldestLogIndex, status.OldestTime = oldest.LogIndex, oldest.Time
 	status.Backfill = new(i.filler.GetStatus())
+	if i.retention != nil {
+		status.Retention = new(i.retention.GetStatus())
+	}
 }
 
 func formatBackfill(status *backfill.Status) string {

@@ -72,6 +72,13 @@ func (v *testVoter) readLog() string {
 
 // runCluster starts the voters. The members of otherSpecs are only in the member list.
 func runCluster(t *testing.T, test func(t *testing.T, c *testCluster), otherSpecs ...MemberSpec) {
+	runPreparedCluster(t, func(int, *testVoter) {}, test, otherSpecs...)
+}
+
+// runPreparedCluster is runCluster that calls prepare for each voter before its first start.
+func runPreparedCluster(
+	t *testing.T, prepare func(position int, v *testVoter), test func(*testing.T, *testCluster), otherSpecs ...MemberSpec,
+) {
 	directory, clientKey := t.TempDir(), identity.GeneratePrivateKey()
 	specs := []MemberSpec{{Member: membership.Member{
 		Name: "admin", Key: clientKey.Public(), Role: membership.RoleClient, Read: membership.AllPrefixes, Write: membership.AllPrefixes, Admin: true,
@@ -92,6 +99,7 @@ func runCluster(t *testing.T, test func(t *testing.T, c *testCluster), otherSpec
 			v := &testVoter{name: member.Name, key: member.Key, dataFS: vfs.NewMem(), markerFS: vfs.NewMem()}
 			v.config, err = LoadConfig(GetConfigPath(directory, member))
 			require.NoError(t, err)
+			prepare(len(c.voters), v)
 			c.voters = append(c.voters, v)
 			c.start(v)
 		}

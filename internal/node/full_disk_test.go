@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -17,9 +18,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
 )
 
-// limitDisks restarts each voter on a disk of its size in sizes.
+// limitDisks restarts each voter on a disk of its size in sizes, with a retention that the smallest one allows.
 func (c *testCluster) limitDisks(fullError error, sizes ...int64) (disks []*storetest.LimitedDisk) {
-	c.waitForLeader(c.voters)
+	c.setRetention(slices.Min(sizes) / 4)
 	for index, v := range c.voters {
 		require.NoError(c.t, v.stop())
 		disks = append(disks, storetest.NewLimitedDisk(v.dataFS, sizes[index], fullError))
@@ -28,6 +29,11 @@ func (c *testCluster) limitDisks(fullError error, sizes ...int64) (disks []*stor
 		c.waitForLeader(c.voters)
 	}
 	return disks
+}
+
+func (c *testCluster) setRetention(byteCount int64) {
+	c.t.Helper()
+	c.mustExecute(c.waitForLeader(c.voters), &protocol.Request{Kind: protocol.KindSetRetention, Index: uint64(byteCount)})
 }
 
 // putRandom puts 128 KiB, and retries while the refusal is temporary.
@@ -49,6 +55,7 @@ func TestFullVotersRefusePutsAndFreeThemselves(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const smallBytes = 16 << 20
 		disks := c.limitDisks(syscall.ENOSPC, smallBytes, smallBytes, smallBytes*4)
+		c.setRetention(smallBytes / 8)
 		leader := c.waitForLeader(c.voters)
 		// The leader must refuse for the sake of the others.
 		if leader != c.voters[2] {
@@ -74,14 +81,23 @@ func TestFullVotersRefusePutsAndFreeThemselves(t *testing.T) {
 	})
 }
 
-func TestVotersThatExceedADiskQuotaFreeTheirLogs(t *testing.T) {
+func TestVotersThatExceedADiskQuotaFreeTheirLogsOnceTheRetentionFits(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const quotaBytes = 24 << 20
 		disks := c.limitDisks(syscall.EDQUOT, quotaBytes, quotaBytes, quotaBytes)
+		c.setRetention(2 * quotaBytes)
+		var err error
+		for err == nil {
+			err = c.putRandom("key")
+		}
+		require.ErrorContains(t, err, "is nearly full")
+		require.Positive(t, disks[0].RefusalCount.Load())
+
+		c.setRetention(quotaBytes / 2)
+		time.Sleep(5 * time.Second)
 		for range 3 * quotaBytes / (2 * 128 << 10) {
 			require.NoError(t, c.putRandom("key"))
 		}
-		require.Positive(t, disks[0].RefusalCount.Load())
 		c.waitForLeader(c.voters)
 	})
 }

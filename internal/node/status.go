@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
@@ -66,6 +67,9 @@ type Status struct {
 	OldestTime     time.Time `json:"oldest_time,omitzero"`
 	// IsSalvagePending means that a node's damaged log may still hold entries that its new log lacks.
 	IsSalvagePending bool `json:"salvage_pending,omitempty"`
+
+	// Retention is set on a voter.
+	Retention *retention.Status `json:"retention,omitempty"`
 
 	// LimitWarnings has a line for each limit that is nearly or fully used.
 	LimitWarnings []string `json:"limit_warnings,omitempty"`

@@ -51,11 +51,15 @@ const (
 	KindClaim
 	// KindDeclareLost, of version 3, tells one voter that the voters in Name, separated by commas, are lost.
 	KindDeclareLost
+	// KindSetRetention, of version 3, sets the size of the voters' log to Index bytes.
+	KindSetRetention
+	// KindRaiseFloor, of version 3, expires the log through the log index Index.
+	KindRaiseFloor
 )
 
 // IsUrgent reports whether requests of kind k pass a backlog: leases, new clients and operators depend on them.
 func (k RequestKind) IsUrgent() bool {
-	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers
+	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers || k == KindSetRetention
 }
 
 // Request is any request with a single response.
@@ -100,7 +104,7 @@ func (r *Request) IsWrite() bool {
 		return r.Txn.HasWrite()
 	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
 		return true
-	case KindClaim:
+	case KindClaim, KindSetRetention, KindRaiseFloor:
 		return true
 	default:
 		return false

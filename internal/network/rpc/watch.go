@@ -123,7 +123,7 @@ func (w *watch) run(ctx context.Context) error {
 				continue
 			}
 			search = &logSearch{
-				client: c, readsEvents: w.request.IncludeEvents, availableIndexes: map[identity.Key]uint64{},
+				client: c, readsEvents: w.request.IncludeEvents,
 			}
 			if c.isConfiguredLeaf(node) {
 				// Events beyond the leaf's own would be newer than the client's local reads.

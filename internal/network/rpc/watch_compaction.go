@@ -26,14 +26,12 @@ const (
 	voterSelectionTimeout = 50 * time.Millisecond
 )
 
-// logSearch looks for a node that has the log which another node has refused as compacted. Each node has its own
-// retention, so it asks the leader, and then the other voters in turn until each has refused or timed out.
+// logSearch looks for a node that has the log which another node has refused as compacted. A voter may still hold
+// expired entries, so it asks the leader, and then the other voters in turn until each has refused or timed out.
 type logSearch struct {
 	client    *Client
 	compacted error // the refusal with the lowest available index
 	refusers  []identity.Key
-	// availableIndexes has the index that each of refusers has named.
-	availableIndexes map[identity.Key]uint64
 	// readsEvents is set for a watch of appended events, which no read of the keys can replace.
 	readsEvents     bool
 	hasTriedLeader  bool
@@ -49,7 +47,6 @@ type searchCandidate struct {
 
 func (s *logSearch) recordRefusal(node identity.Key, refusal error) {
 	s.compacted, s.refusers = selectLowerCompaction(refusal, s.compacted), append(s.refusers, node)
-	s.availableIndexes[node] = protocol.ConvertError(refusal, 0).Index
 	s.removeCandidate(node)
 }
 
@@ -108,44 +105,36 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 	return route{}, err
 }
 
-// describeSilentHolder asks the voters among refusers whether a silent voter had a longer log than they have.
-// It returns "" if none had.
+// describeSilentHolder returns "" unless a silent voter may have appended events that the voters among refusers lack.
+// That is possible only before the cluster has a retention floor: afterwards a voter refuses nothing above the floor.
 func (s *logSearch) describeSilentHolder(ctx context.Context) string {
-	var refused, silent []*membership.Member
+	var refused, silent *membership.Member
 	for _, voter := range s.client.getMembers().FilterByRole(membership.RoleVoter) {
-		if _, hasRefused := s.availableIndexes[voter.Key]; hasRefused {
-			refused = append(refused, voter)
-		} else {
-			silent = append(silent, voter)
+		if slices.Contains(s.refusers, voter.Key) {
+			refused = cmp.Or(refused, voter)
+		} else if !voter.Learner {
+			silent = voter
 		}
 	}
-	if !s.readsEvents || len(silent) == 0 {
+	if !s.readsEvents || silent == nil || refused == nil {
 		return ""
 	}
-	slices.SortStableFunc(refused, func(a, b *membership.Member) int {
-		return cmp.Compare(s.availableIndexes[a.Key], s.availableIndexes[b.Key])
-	})
-	var reports []protocol.LogReport
-	for _, voter := range refused {
-		queryCtx, cancel := context.WithTimeout(ctx, refuserStatusTimeout)
-		response, err := s.client.OnNode(voter.Key).Execute(queryCtx, &protocol.Request{Kind: protocol.KindGetStatus})
-		cancel()
-		if err != nil {
-			return fmt.Sprintf("%s has not told whether a silent voter has the part before it: %v", voter.Name, err)
-		}
-		var status struct {
-			Backfill protocol.LogReport `json:"backfill"`
-		}
-		_ = json.Unmarshal(response.Status, &status) // a status without the field names no voter
-		reports = append(reports, status.Backfill)
-		// A voter with a shorter log than those before it cannot refute them, so each report is checked at once.
-		for _, holder := range silent {
-			if protocol.HasLongestLog(holder.Key, reports) {
-				return fmt.Sprintf("%s, which retains more, does not answer; start it, or read from that index", holder.Name)
-			}
-		}
+	ctx, cancel := context.WithTimeout(ctx, refuserStatusTimeout)
+	defer cancel()
+	response, err := s.client.OnNode(refused.Key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil {
+		return fmt.Sprintf("%s has not told whether a silent voter has the part before it: %v", refused.Name, err)
 	}
-	return ""
+	var status struct {
+		Retention struct {
+			Bytes int64 `json:"bytes"`
+		} `json:"retention"`
+	}
+	_ = json.Unmarshal(response.Status, &status) // a status without the field shows no floor
+	if status.Retention.Bytes != 0 {
+		return ""
+	}
+	return fmt.Sprintf("%s, which may retain more, does not answer; start it, or read from that index", silent.Name)
 }
 
 // getMembers returns nil until the first member list has arrived.

@@ -1,7 +1,6 @@
 package rpc_test
 
 import (
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -110,24 +109,26 @@ func TestFailedVoterOnlyDelaysACompaction(t *testing.T) {
 	}
 }
 
-func TestLongerLogOfASilentVoterIsNoCompaction(t *testing.T) {
+const statusWithFloor = `{"retention": {"bytes": 1048576}}`
+
+func TestSilentVoterMayHaveTheEventsUntilTheClusterHasAFloor(t *testing.T) {
 	for name, test := range map[string]struct {
-		longerVoterIndex int
-		includesEvents   bool
-		expected         protocol.Code
+		status         string
+		includesEvents bool
+		expected       protocol.Code
 	}{
-		"the silent voter":     {longerVoterIndex: 2, includesEvents: true, expected: protocol.CodeUnavailable},
-		"a voter that refuses": {longerVoterIndex: 1, includesEvents: true, expected: protocol.CodeCompacted},
-		"a watch of keys":      {longerVoterIndex: 2, expected: protocol.CodeCompacted},
+		"protocol version 2": {status: `{}`, includesEvents: true, expected: protocol.CodeUnavailable},
+		"no floor":           {status: `{"retention": {}}`, includesEvents: true, expected: protocol.CodeUnavailable},
+		"a floor":            {status: statusWithFloor, includesEvents: true, expected: protocol.CodeCompacted},
+		"a watch of keys":    {status: `{}`, expected: protocol.CodeCompacted},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 				cluster.setOnlyHolder(sendOldLog)
-				status := fmt.Appendf(nil, `{"backfill": {"longer_logs": ["%s"]}}`, cluster.voters[test.longerVoterIndex].key)
 				for _, voter := range cluster.voters {
 					voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
 						if request.Kind == protocol.KindGetStatus {
-							done(&protocol.Response{Status: status}, nil)
+							done(&protocol.Response{Status: []byte(test.status)}, nil)
 						}
 						return request.Kind == protocol.KindGetStatus
 					})
@@ -143,51 +144,14 @@ func TestLongerLogOfASilentVoterIsNoCompaction(t *testing.T) {
 	}
 }
 
-func TestVoterWithoutRecordsDoesNotHideASilentHolder(t *testing.T) {
-	for name, test := range map[string]struct {
-		otherStatus string
-		expected    protocol.Code
-	}{
-		"protocol version 1": {`{}`, protocol.CodeUnavailable},
-		"an equal limit":     {`{"backfill": {"retention_limit_bytes": 100}}`, protocol.CodeUnavailable},
-		"a higher limit":     {`{"backfill": {"retention_limit_bytes": 200}}`, protocol.CodeCompacted},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
-				cluster.setOnlyHolder(sendOldLog)
-				const format = `{"backfill": {"retention_limit_bytes": 100, "longer_logs": ["%s"]}}`
-				var queryCount atomic.Int32
-				for _, voter := range cluster.voters {
-					voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
-						if request.Kind != protocol.KindGetStatus {
-							return false
-						}
-						status := []byte(test.otherStatus)
-						if queryCount.Add(1) > 1 {
-							status = fmt.Appendf(nil, format, cluster.voters[2].key)
-						}
-						done(&protocol.Response{Status: status}, nil)
-						return true
-					})
-				}
-				cluster.network.Isolate("v2")
-				time.Sleep(3 * time.Second) // so that the client does not start on an unreachable node
-				request := &protocol.WatchRequest{StartIndex: 10, IncludeEvents: true}
-				err := client.Watch(t.Context(), request, func(*protocol.WatchResponse) error { return nil })
-				require.Equal(t, test.expected, protocol.GetCode(err), "%v", err)
-			})
-		})
-	}
-}
-
-func TestSlowStatusesOfSeveralVotersDoNotHideACompaction(t *testing.T) {
+func TestSlowStatusDoesNotHideACompaction(t *testing.T) {
 	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
 		const statusDelay = rpc.DefaultRetryTimeout * 3 / 5
 		cluster.setOnlyHolder(sendOldLog)
 		for _, voter := range cluster.voters {
 			voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
 				if request.Kind == protocol.KindGetStatus {
-					time.AfterFunc(statusDelay, func() { done(&protocol.Response{Status: []byte(`{}`)}, nil) })
+					time.AfterFunc(statusDelay, func() { done(&protocol.Response{Status: []byte(statusWithFloor)}, nil) })
 				}
 				return request.Kind == protocol.KindGetStatus
 			})

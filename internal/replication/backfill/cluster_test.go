@@ -159,12 +159,9 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 			Transport: n.transport, Store: n.Store, IsCurrent: isTrue, Logger: quietLogger,
 			GetUpstream: func() identity.Key { return n.upstream },
 		}
-		if n.member.Role == membership.RoleVoter {
-			config.FS, config.VoterLogsPath = n.Options.FS, "voter-logs"
-		}
 		n.filler = Start(config)
 		n.server = NewServer(ServerConfig{
-			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load, Filler: n.filler,
+			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load,
 			IsServing:        func() bool { return !n.isUnready.Load() && !n.isSalvagePending.Load() },
 			IsSalvagePending: n.isSalvagePending.Load,
 		})

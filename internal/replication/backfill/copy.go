@@ -77,6 +77,9 @@ func (t *transfer) receiveEntries(ctx context.Context, started *call, writer *st
 		case len(entries) == 0 || entries[len(entries)-1].Index > t.offer.throughIndex:
 			return fmt.Errorf("%w: the source sent no entry, or one outside the span %v", wire.ErrMalformed, t.offer.span)
 		}
+		if local := t.filler.config.Store; local.ObeysFloor() && local.GetHistoryBudget() == 0 {
+			return errors.Join(errNoSpace, writer.Commit())
+		}
 		isCommitDue := time.Since(commitTime) >= commitInterval
 		err = t.filler.config.Store.GetBudget().RunStep(ctx, background.Awaited, func() error {
 			if err := t.appendEntries(writer, entries); err != nil || !isCommitDue {

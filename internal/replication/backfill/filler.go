@@ -13,11 +13,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -28,8 +26,6 @@ const (
 	currentPollInterval = 199 * time.Millisecond
 	minRetryDelay       = 100 * time.Millisecond
 	maxRetryDelay       = 5 * time.Second
-	// silentVoterTimeout is how long readers wait for the silent voters after verdictLikely.
-	silentVoterTimeout = 10 * time.Second
 	// The question about an unavailable gap is repeated at growing intervals, so that an idle leaf stays quiet.
 	minRecheckDelay = 2 * time.Second
 	maxRecheckDelay = 10 * time.Minute
@@ -40,6 +36,9 @@ const (
 	maxStepGrowth       = 8
 )
 
+var errNoSpace = errors.New("the disk has no space for the rest of the log above the retention floor; " +
+	"add space, or lower the size with `peerlog retention set`")
+
 // Config configures a Filler.
 type Config struct {
 	Transport *transport.Transport
@@ -49,11 +48,8 @@ type Config struct {
 	IsCurrent func() bool
 	// GetUpstream returns the node that feeds a follower or a leaf, or zero. It is nil on a voter.
 	GetUpstream func() identity.Key
-	// VoterLogsPath is the file in FS in which a voter records the logs of the others. It is empty on other nodes.
-	VoterLogsPath string
-	FS            vfs.FS
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer
 }
 
 // Filler copies what the log of one replica lacks.
@@ -65,19 +61,13 @@ type Filler struct {
 	receivedBytes atomic.Int64
 	progress      atomic.Pointer[progress]
 	oldest        atomic.Pointer[Oldest]
-	voterLogs     atomic.Pointer[voterLogs]
 
 	// The fields below belong to run.
 	lastSource, failedSource identity.Key
 	stepEntryCount           uint64
-	// likelyTime is when likelyGap first had verdictLikely.
-	likelyGap  store.Gap
-	likelyTime time.Time
 	// recheckedGaps are marked as unavailable, but not every voter has denied having them.
 	recheckedGaps map[store.Gap]struct{}
 	recheckDelay  time.Duration
-	// holders has the voters that may withhold each of recheckedGaps.
-	holders map[store.Gap]gapHolders
 }
 
 // Start starts a Filler.
@@ -89,15 +79,10 @@ func Start(config Config) *Filler {
 		cancel:         cancel,
 		stepEntryCount: firstStepEntryCount,
 		recheckedGaps:  map[store.Gap]struct{}{},
-		holders:        map[store.Gap]gapHolders{},
 	}
 	f.progress.Store(&progress{})
 	f.oldest.Store(&Oldest{})
-	f.voterLogs.Store(new(f.loadVoterLogs()))
 	f.registerMetrics()
-	if config.VoterLogsPath != "" {
-		f.goroutines.Go(func() { f.trackVoterLogs(ctx) })
-	}
 	f.goroutines.Go(func() { f.trackOldest(ctx) })
 	f.goroutines.Go(func() { f.run(ctx) })
 	return f
@@ -145,9 +130,6 @@ func (f *Filler) run(ctx context.Context) {
 			retryDelay = min(2*retryDelay, maxRetryDelay)
 		}
 		if recheckDue == nil && len(f.recheckedGaps) > 0 {
-			if f.isOfferExpected() {
-				f.recheckDelay = minRecheckDelay
-			}
 			recheckDue = time.After(f.recheckDelay)
 		}
 		select {
@@ -159,14 +141,6 @@ func (f *Filler) run(ctx context.Context) {
 		case <-ctx.Done():
 		}
 	}
-}
-
-// isOfferExpected reports whether the start or the upgrade of a voter may make an unavailable gap available.
-func (f *Filler) isOfferExpected() bool {
-	local := f.config.Store
-	self := local.Members().FindByKey(f.config.Transport.Self())
-	isVoter := self != nil && self.Role == membership.RoleVoter
-	return local.GetWithheldError() != nil || (isVoter && local.ClusterVersion() == version.V1)
 }
 
 // chooseGap returns the oldest gap between two ranges, or else the one before them all.
@@ -184,12 +158,10 @@ func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
 		return err
 	}
 	if planned.best == nil {
-		return f.markUnavailable(ctx, planned)
+		return f.markUnavailable(planned)
 	}
-	if _, isRechecked := f.recheckedGaps[gap]; isRechecked { // the Server has reopened gap
-		delete(f.recheckedGaps, gap)
-		delete(f.holders, gap)
-		f.publishHolders(planned.members)
+	if f.config.Store.ObeysFloor() && f.config.Store.GetHistoryBudget() == 0 {
+		return errNoSpace
 	}
 	chosen := planned.chooseStep(f.stepEntryCount)
 	started := &transfer{filler: f, offer: chosen}
@@ -264,22 +236,18 @@ func (f *Filler) choosePreferredSource(members *membership.List, self *membershi
 	return f.lastSource
 }
 
-// markUnavailable tells the readers that no source offers the gap, or returns why that is not known yet.
-func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
+// markUnavailable tells the readers that no source offers the gap, or returns why they must go on waiting.
+func (f *Filler) markUnavailable(planned *plan) error {
 	gap, result := planned.gap, planned.getVerdict()
-	if result == verdictLikely && f.likelyGap != gap {
-		f.likelyGap, f.likelyTime = gap, time.Now()
-	}
-	if result == verdictUnknown || (result == verdictLikely && time.Since(f.likelyTime) < silentVoterTimeout) {
+	switch {
+	case result == verdictUnknown:
 		return planned.describeSilence()
-	}
-	if result != verdictPermanent {
+	case f.config.Store.ObeysFloor():
+		return fmt.Errorf("no voter has the log before index %d; if no disk with it will return, accept the loss with "+
+			"`peerlog retention expire %d`", gap.Through.LogIndex+1, gap.Through.LogIndex)
+	case result == verdictUnavailable:
 		f.recheckedGaps[gap], f.recheckDelay = struct{}{}, minRecheckDelay
-		f.updateHolders(ctx, planned)
-	} else if planned.isDroppedByPeer(f.config.Store.GetRetention()) {
-		f.config.Store.MarkBeyondRetention() // a restart forgets the verdict, and a voter may be dead by then
 	}
-	f.recordDenial(planned)
 	if !gap.IsOldest {
 		f.config.Logger.Warn("no peer offers a part of the log; reads of it fail as compacted",
 			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
@@ -288,18 +256,7 @@ func (f *Filler) markUnavailable(ctx context.Context, planned *plan) error {
 	return nil
 }
 
-// recordDenial persists a verdictPermanent about all entries before the log, so that a restart waits for no dead voter.
-func (f *Filler) recordDenial(planned *plan) {
-	if planned.gap.After.RaftIndex != 0 || planned.getVerdict() != verdictPermanent {
-		return
-	}
-	f.config.Store.MarkDeniedByAllVoters(planned.gap.Through.RaftIndex)
-	if planned.self.Role == membership.RoleVoter { // another node asks only about the end of the gap
-		f.config.Store.SaveDenial(planned.gap.Through.RaftIndex)
-	}
-}
-
-// recheckGaps reopens the unavailable gaps if a voter that has returned, or been upgraded, offers one.
+// recheckGaps reopens the unavailable gaps if a voter that has returned offers one.
 func (f *Filler) recheckGaps(ctx context.Context) {
 	f.recheckDelay = min(2*f.recheckDelay, maxRecheckDelay)
 	if !f.config.IsCurrent() {
@@ -312,16 +269,9 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 		case planned.best != nil:
 			clear(f.recheckedGaps)
 			f.config.Store.ClearUnavailable()
-			clear(f.holders)
-			f.publishHolders(planned.members)
 			return
-		default:
-			f.recordDenial(planned)
-			f.updateHolders(ctx, planned)
-			if planned.getVerdict() == verdictPermanent && !f.holders[gap].isWithheld() {
-				delete(f.holders, gap)
-				delete(f.recheckedGaps, gap)
-			}
+		case planned.getVerdict() == verdictPermanent:
+			delete(f.recheckedGaps, gap)
 		}
 	}
 }

@@ -8,8 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -194,7 +192,7 @@ func TestGapThatNoVoterHasIsPermanentAtOnce(t *testing.T) {
 	})
 }
 
-func TestGapWaitsForAMajorityAndIsFilledWhenItsOnlyHolderReturns(t *testing.T) {
+func TestGapWaitsForItsOnlyHolder(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		logIndex := c.missEvents(c.follower, 30, c.voters[2])
 		c.startNodes(c.voters[0], c.follower)
@@ -204,34 +202,17 @@ func TestGapWaitsForAMajorityAndIsFilledWhenItsOnlyHolderReturns(t *testing.T) {
 		require.Contains(t, c.follower.filler.GetStatus().Error, "waiting for voter-1, voter-2")
 
 		c.startNodes(c.voters[1])
-		time.Sleep(silentVoterTimeout / 2)
-		require.False(t, c.voters[1].filler.GetStatus().IsComplete)
-		c.follower.waitUntilComplete(3 * silentVoterTimeout)
-		c.follower.requireCompacted(logIndex)
+		time.Sleep(time.Minute)
+		for _, n := range []*testNode{c.voters[1], c.follower} { // no voter that answers is complete
+			_, err = n.FindRaftIndex(logIndex)
+			require.ErrorIs(t, err, store.ErrBackfillPending)
+		}
 
 		c.startNodes(c.voters[2])
 		time.Sleep(time.Minute)
 		for _, n := range append(c.voters, c.follower) {
 			n.requireEventsFrom(0)
 		}
-	})
-}
-
-func TestGapIsUnavailableUntilAVoterIsUpgraded(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		logIndex := c.missEvents(c.leaf, 30, c.voters...)
-		for _, voter := range c.voters {
-			voter.maxVersion = version.V1
-		}
-		c.startNodes(append(c.voters, c.leaf)...)
-		c.leaf.waitUntilComplete(time.Second)
-		c.leaf.requireCompacted(logIndex)
-
-		c.voters[1].stop()
-		c.voters[1].maxVersion = version.V2
-		c.startNodes(c.voters[1])
-		time.Sleep(time.Minute)
-		c.leaf.requireEventsFrom(0)
 	})
 }
 
@@ -284,27 +265,5 @@ func TestNewVoterCopiesRestoredEventsAndTheirPermanentGap(t *testing.T) {
 		c.voters[2].requireEventsFrom(0)
 		c.voters[2].requireCompacted(lostLogIndex)
 		require.True(t, c.voters[2].ListRanges()[0].IsEventsOnly)
-	})
-}
-
-func TestGuardCountsOnlyCurrentAndCompleteVoters(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		c.missEvents(c.voters[1], 3000, c.voters[0])
-		c.network.SetBandwidth("voter-0", "voter-1", 100<<10)
-		c.startNodes(c.voters[:2]...)
-		keys := []identity.Key{c.voters[0].member.Key, c.voters[1].member.Key, c.voters[2].member.Key}
-		guard := NewGuard(c.voters[0].filler)
-		listResults := func() []bool {
-			return []bool{guard.IsComplete(keys[0]), guard.IsComplete(keys[1]), guard.IsComplete(keys[2])}
-		}
-		guard.SurveyVoters(t.Context(), keys)
-		require.Equal(t, []bool{true, false, false}, listResults(), "voter-1 copies, and voter-2 is down")
-		c.voters[1].waitUntilComplete(time.Minute)
-		require.Equal(t, []bool{false, false, false}, listResults(), "the result has expired")
-		guard.SurveyVoters(t.Context(), keys)
-		require.Equal(t, []bool{true, true, false}, listResults())
-		c.appendEvents(1, c.voters[0])
-		guard.SurveyVoters(t.Context(), keys)
-		require.Equal(t, []bool{true, false, false}, listResults(), "voter-1 lags")
 	})
 }

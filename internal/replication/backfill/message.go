@@ -9,7 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
-// A backfill stream needs protocol version 2, and carries one of three conversations:
+// A backfill stream carries one of three conversations:
 //
 //	requester          source
 //	survey       -->
@@ -18,26 +18,23 @@ import (
 //	fetch        -->
 //	             <--   start, entries..., end; or an error at any point
 //
-//	voter logs   -->
-//	             <--   voter logs, or error
+//	report       -->                        (protocol version 3, between voters)
+//	             <--   report, or error
 //
-// Before a voter's removal, the leader uses two variants of survey, with the same fields. A source answers list ranges
-// even if it has not caught up, with only its limit and all of its pieces. On reopen, it first resumes the copy of its
-// oldest gap if its log starts later than the span. After an error, the leader falls back to survey.
-// Voters also send list ranges to each other every second, and ask for the records of voters that do not answer it.
+// A voter of protocol version 2 also sends list ranges, whose inventory has only the source's retention and all of its
+// pieces. It treats the error that answers each of its other requests as that of an earlier build.
 //
 // Numbers are varints. A span holds the Raft indexes above its first number, through its second.
 //
 //	survey:    span | start log index
 //	inventory: is complete | is leader | retention | after term | through term | count | (span | is events only)...
-//	retention: configured bytes | limit bytes | has dropped log
+//	retention: configured bytes | limit bytes | false
 //	fetch:     span | is events only | filter
 //	start:     after term
 //	entries:   count | wal.Entry...
 //	end:       empty; the entries may stop short of the span's end
 //	error:     text
-//	voter logs: empty as a request; count | (key | span | limit bytes)...
-//	underfilled: limit bytes as a request; is underfilled
+//	report:    minimum Raft index as a request; retention.Report
 const (
 	messageSurvey uint8 = iota + 1
 	messageInventory
@@ -47,9 +44,7 @@ const (
 	messageEnd
 	messageError
 	messageListRanges
-	messageReopen
-	messageVoterLogs
-	messageUnderfilled
+	messageReport = messageListRanges + 4 // protocol version 2 uses the three types in between
 )
 
 const (
@@ -101,8 +96,6 @@ type survey struct {
 	span
 	// startLogIndex, unless 0, narrows the span to start with the entry that holds this log index.
 	startLogIndex uint64
-	// variant is messageListRanges, messageReopen, or 0 for messageSurvey. It is sent as the message type.
-	variant uint8
 }
 
 func (m survey) encode() []byte { return wire.AppendUint(m.append(nil), m.startLogIndex) }
@@ -124,7 +117,7 @@ type inventory struct {
 func (m inventory) encode() []byte {
 	buffer := wire.AppendBool(wire.AppendBool(nil, m.isComplete), m.isLeader)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.retention.ConfiguredBytes), m.retention.LimitBytes)
-	buffer = wire.AppendBool(buffer, m.retention.HasDroppedLog)
+	buffer = wire.AppendBool(buffer, false) // a flag that only protocol version 2 interprets
 	buffer = wire.AppendUint(wire.AppendUint(buffer, m.afterTerm), m.throughTerm)
 	buffer = wire.AppendUint(buffer, uint64(len(m.pieces)))
 	for _, held := range m.pieces {
@@ -137,12 +130,10 @@ func readInventory(decoder *wire.Decoder) inventory {
 	decoded := inventory{
 		isComplete: decoder.ReadBool(),
 		isLeader:   decoder.ReadBool(),
-		retention: store.Retention{
-			ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt(), HasDroppedLog: decoder.ReadBool(),
-		},
-		afterTerm:   decoder.ReadUint(),
-		throughTerm: decoder.ReadUint(),
+		retention:  store.Retention{ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt()},
 	}
+	decoder.ReadBool() // see encode
+	decoded.afterTerm, decoded.throughTerm = decoder.ReadUint(), decoder.ReadUint()
 	for range decoder.ReadCount(minPieceBytes) {
 		decoded.pieces = append(decoded.pieces, readPiece(decoder))
 	}

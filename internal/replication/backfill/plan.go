@@ -132,13 +132,10 @@ func (p *plan) findOffer(reply answer) *offer {
 type verdict uint8
 
 const (
-	// verdictUnknown means that too few voters have answered.
+	// verdictUnknown means that a silent voter may have the gap.
 	verdictUnknown verdict = iota
-	// verdictLikely means that a majority lacks the gap, but none of it has finished its own backfill.
-	// The removal guard keeps the log on a majority, of which the silent voters may be the rest.
-	verdictLikely
-	// verdictUnavailable means that a majority lacks the gap, and one of it has all that the voters keep.
-	// A silent voter, or one of protocol version 1, may still offer it later.
+	// verdictUnavailable is for a follower or a leaf. A majority lacks the gap, and one of it is complete, so the gap
+	// is below the floor. A silent voter may still offer it later.
 	verdictUnavailable
 	// verdictPermanent means that every voter lacks the gap.
 	verdictPermanent
@@ -146,7 +143,7 @@ const (
 
 func (p *plan) getVerdict() verdict {
 	voterCount, denialCount := 0, 0
-	hasComplete, hasUnsupported := false, false
+	hasComplete := false
 	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
 		if voter.Learner {
 			continue
@@ -159,67 +156,16 @@ func (p *plan) getVerdict() verdict {
 		case isAsked && reply.err == nil:
 			denialCount++
 			hasComplete = hasComplete || reply.isComplete
-			hasUnsupported = hasUnsupported || reply.isUnsupported
 		}
 	}
 	switch {
-	case denialCount == voterCount && !hasUnsupported:
+	case denialCount == voterCount:
 		return verdictPermanent
-	case denialCount <= voterCount/2:
-		return verdictUnknown
-	case hasComplete:
+	case denialCount > voterCount/2 && hasComplete && p.self.Role != membership.RoleVoter:
 		return verdictUnavailable
 	default:
-		return verdictLikely
+		return verdictUnknown
 	}
-}
-
-// isBeyondRetention reports whether the complete voters, which lack the gap, show that a voter with own need not
-// hold it. A voter with a shorter retention shows nothing: it is complete without entries that the others keep.
-func (p *plan) isBeyondRetention(own store.Retention) bool {
-	otherCount, smallerDiskCount := 0, 0
-	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
-		if voter.Learner || voter.Key == p.self.Key {
-			continue
-		}
-		otherCount++
-		switch reply := p.answers[voter.Key]; {
-		case reply.err != nil || !reply.isComplete || reply.retention.ConfiguredBytes < own.ConfiguredBytes:
-		case own.HasBudgetBeyond(reply.retention):
-			smallerDiskCount++
-		default:
-			return true
-		}
-	}
-	// Otherwise a dead voter would block its replacement on a larger disk.
-	return smallerDiskCount > otherCount/2
-}
-
-// isDroppedByRetention reports whether the gap is the oldest, and at least half of the voters, among them this one
-// with own, have dropped the start of their logs. No majority then keeps it, whatever their retention is now.
-func (p *plan) isDroppedByRetention(own store.Retention) bool {
-	voterCount, droppedCount := 0, 0
-	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
-		if voter.Learner {
-			continue
-		}
-		voterCount++
-		if reply := p.answers[voter.Key]; voter.Key == p.self.Key || reply.err == nil && reply.retention.HasDroppedLog {
-			droppedCount++
-		}
-	}
-	return p.gap.IsOldest && own.HasDroppedLog && 2*droppedCount >= voterCount
-}
-
-// isDroppedByPeer reports whether the gap is the oldest, and a complete voter
-// has dropped it, whose configured retention is at least that of own.
-func (p *plan) isDroppedByPeer(own store.Retention) bool {
-	for _, reply := range p.answers {
-		if reply.isComplete && reply.retention.HasDroppedLog && reply.retention.ConfiguredBytes >= own.ConfiguredBytes {
-			return p.gap.IsOldest
-		}
-	}
-	return false
 }
 
 // describeSilence names the voters whose answers are missing.

@@ -1,7 +1,6 @@
 package backfill
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +9,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/network/fragment"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -25,8 +25,9 @@ const (
 
 // call is the requester's end of one stream.
 type call struct {
-	conn  *fragment.Conn
-	close func()
+	conn    *fragment.Conn
+	version version.Protocol
+	close   func()
 }
 
 // startCall sends a request to source. The end of ctx closes the stream.
@@ -40,7 +41,7 @@ func startCall(
 		return nil, err
 	}
 	stopClosing := context.AfterFunc(ctx, func() { stream.Close() })
-	started := &call{conn: fragment.NewConn(stream)}
+	started := &call{conn: fragment.NewConn(stream), version: stream.Version()}
 	started.close = func() {
 		stopClosing()
 		stream.Close()
@@ -73,30 +74,19 @@ func readReply[T any](c *call, expectedType uint8, read func(*wire.Decoder) T) (
 type answer struct {
 	inventory
 	source identity.Key
-	// isUnsupported means that the source has protocol version 1. It then counts as complete and offers nothing.
-	isUnsupported bool
-	// isListing means that the source has answered messageListRanges, so its pieces are not limited to the span.
-	isListing bool
-	err       error
+	err    error
 }
 
 func surveySource(ctx context.Context, t *transport.Transport, source identity.Key, request survey) answer {
 	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
 	defer cancel()
-	started, err := startCall(ctx, t, source, cmp.Or(request.variant, messageSurvey), request.encode())
-	if errors.Is(err, transport.ErrVersion) {
-		return answer{source: source, isUnsupported: true, inventory: inventory{isComplete: true}}
-	}
+	started, err := startCall(ctx, t, source, messageSurvey, request.encode())
 	if err != nil {
 		return answer{source: source, err: err}
 	}
 	defer started.close()
 	reply, err := readReply(started, messageInventory, readInventory)
-	if err != nil && request.variant != 0 && ctx.Err() == nil { // an earlier build rejects the variants
-		request.variant = 0
-		return surveySource(ctx, t, source, request)
-	}
-	return answer{source: source, inventory: reply, isListing: request.variant == messageListRanges, err: err}
+	return answer{source: source, inventory: reply, err: err}
 }
 
 // surveySources asks all sources at once, and yields their answers in order of arrival.

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"sync"
 	"time"
 
@@ -17,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/fragment"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -40,9 +40,9 @@ type ServerConfig struct {
 	IsLeader  func() bool
 	// IsSalvagePending reports whether a damaged log may hold entries that Store lacks.
 	IsSalvagePending func() bool
-	// Filler supplies the records of the other voters' logs.
-	Filler     *Filler
-	Registerer prometheus.Registerer
+	// BuildReport is nil except on a voter.
+	BuildReport func() (retention.Report, error)
+	Registerer  prometheus.Registerer
 }
 
 // Server lets other replicas copy from the log of a voter or a follower.
@@ -105,31 +105,24 @@ func (s *Server) serveRequest(
 		}
 		return conn.WriteMessage(messageInventory, s.listRanges().encode())
 	}
-	if messageType == messageVoterLogs {
-		return conn.WriteMessage(messageVoterLogs, s.config.Filler.getVoterLogs().encode())
-	}
 	if !s.config.IsServing() {
 		return errNotServing
 	}
 	switch messageType {
-	case messageUnderfilled:
-		limitBytes, err := wire.Decode(payload, (*wire.Decoder).ReadInt)
-		if err != nil {
-			return err
+	case messageReport:
+		if requester.Role != membership.RoleVoter || s.config.BuildReport == nil {
+			return errors.New("only voters exchange reports")
 		}
-		return conn.WriteMessage(messageUnderfilled, wire.AppendBool(nil, s.config.Store.IsUnderfilled(limitBytes)))
-	case messageSurvey, messageReopen:
+		return s.serveReport(ctx, conn, payload)
+	case messageSurvey:
 		request, err := wire.Decode(payload, readSurvey)
 		if err != nil {
 			return err
 		}
-		isReopened := messageType == messageReopen && requester.Role == membership.RoleVoter &&
-			s.config.Store.ReopenOldestGap(request.afterIndex)
 		reply, err := s.buildInventory(ctx, request)
 		if err != nil {
 			return err
 		}
-		reply.isComplete = reply.isComplete && !isReopened // the Filler may have marked the gap as unavailable again
 		return conn.WriteMessage(messageInventory, reply.encode())
 	case messageFetch:
 		request, err := wire.Decode(payload, readFetch)
@@ -142,6 +135,21 @@ func (s *Server) serveRequest(
 	default:
 		return newUnexpectedMessageError(messageType)
 	}
+}
+
+func (s *Server) serveReport(ctx context.Context, conn *fragment.Conn, payload []byte) error {
+	minRaftIndex, err := wire.Decode(payload, (*wire.Decoder).ReadUint)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
+	defer cancel()
+	_ = s.config.Store.WaitForRaftIndex(ctx, minRaftIndex) // the report names the applied index
+	report, err := s.config.BuildReport()
+	if err != nil {
+		return err
+	}
+	return conn.WriteMessage(messageReport, report.Encode())
 }
 
 func (s *Server) registerSender(started *sender) (unregister func()) {
@@ -192,9 +200,9 @@ func (s *Server) buildInventory(ctx context.Context, request survey) (inventory,
 	checkReadable := func() error { return local.CheckHistoryReadable(surveyed.afterIndex, surveyed.throughIndex) }
 	unreadableErr := checkReadable()
 	reply := inventory{
-		isComplete:  len(gaps) == 0 && cmp.Or(local.GetWithheldError(), local.CheckHistoryReadable(0, math.MaxUint64)) == nil,
+		isComplete:  len(gaps) == 0 && local.CheckRetainedReadable() == nil,
 		isLeader:    s.config.IsLeader(),
-		retention:   local.GetRetention(),
+		retention:   local.GetLastRetention(),
 		afterTerm:   s.getTerm(request.afterIndex),
 		throughTerm: s.getTerm(request.throughIndex),
 	}

@@ -11,22 +11,16 @@ import (
 
 // Status describes a Filler. Scripts depend on its JSON names.
 type Status struct {
-	// IsComplete means that the node has nothing left to copy, except what a majority of voters withholds.
+	// IsComplete means that the node has nothing left to copy. A complete voter holds everything above the floor.
 	IsComplete bool `json:"complete"`
-	// IsWithheld means that other voters may hold a gap, but cannot send it yet.
-	IsWithheld bool `json:"withheld,omitempty"`
 	// GapCount counts the missing ranges, including the one before a voter's oldest entry.
 	GapCount int `json:"gap_count"`
 	// Source is the peer that the node copies from, or zero.
 	Source identity.Key `json:"source,omitzero"`
 	// ReceivedBytes counts since the start of the process.
 	ReceivedBytes int64 `json:"received_bytes"`
-	// RetentionLimitBytes is retention_bytes, or less if the disk has no space for that.
+	// RetentionLimitBytes is the size of the log that the node keeps.
 	RetentionLimitBytes int64 `json:"retention_limit_bytes,omitempty"`
-	// LongerLogs lists the voters that had older entries and a longer retention than this one when they last answered.
-	LongerLogs []identity.Key `json:"longer_logs,omitempty"`
-	// UncopiedLogs lists the other voters that had older entries, and a retention limit that this log is far below.
-	UncopiedLogs []identity.Key `json:"uncopied_logs,omitempty"`
 	// Error says why the latest attempt failed.
 	Error string `json:"error,omitempty"`
 }
@@ -39,10 +33,6 @@ type progress struct {
 	changed <-chan struct{}
 	source  identity.Key
 	err     error
-	// withheld describes a withheld gap, and minorityWithheld one that no majority of the voters holds.
-	withheld, minorityWithheld error
-	// membersVersion is that of the list in which the holders were counted.
-	membersVersion uint64
 }
 
 // updateProgress is called only by the Filler's loop.
@@ -56,8 +46,7 @@ func (f *Filler) updateProgress(update func(*progress)) {
 func (f *Filler) GetStatus() Status {
 	current := f.progress.Load()
 	status := Status{GapCount: current.gapCount, Source: current.source, ReceivedBytes: f.receivedBytes.Load()}
-	status.RetentionLimitBytes, status.IsWithheld = f.config.Store.GetLastRetention().LimitBytes, current.withheld != nil
-	status.LongerLogs, status.UncopiedLogs = f.listLongerLogs()
+	status.RetentionLimitBytes = f.config.Store.GetLastRetention().LimitBytes
 	select {
 	case <-current.changed:
 	default:
@@ -66,15 +55,7 @@ func (f *Filler) GetStatus() Status {
 	if current.err != nil {
 		status.Error = current.err.Error()
 	}
-	blocking := current.minorityWithheld
-	if current.withheld != nil && current.membersVersion != f.config.Store.Members().Version() {
-		blocking = current.withheld // a holder may have been removed, which the next recheck shows
-	}
-	if blocking != nil {
-		status.IsComplete, status.Error = false, blocking.Error()
-		status.GapCount++
-	}
-	if err := f.config.Store.CheckHistoryReadable(0, math.MaxUint64); err != nil {
+	if err := f.config.Store.CheckRetainedReadable(); err != nil {
 		status.IsComplete, status.Error, status.GapCount = false, err.Error(), max(status.GapCount, 1)
 	}
 	return status

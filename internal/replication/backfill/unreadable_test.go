@@ -30,13 +30,15 @@ func TestUnreadableHistoryIsNotADenial(t *testing.T) {
 			holder.Reopen(t, errorfs.Wrap(holder.Options.FS, injector))
 		}
 		erased.installFrom(c.follower)
-		c.startNodes(c.voters...)
+		c.startNodes(append(c.voters, c.follower)...)
 		time.Sleep(time.Minute)
 		for _, voter := range c.voters {
 			status := voter.filler.GetStatus()
 			require.False(t, status.IsComplete, voter.member.Name)
 			require.Contains(t, status.Error, "delete it to continue")
-			require.False(t, voter != c.voters[0] && c.isCompleteForGuard(voter))
+			reply := surveySource(t.Context(), c.follower.transport, voter.member.Key, survey{})
+			require.NoError(t, reply.err)
+			require.False(t, reply.isComplete, voter.member.Name)
 		}
 
 		isFailing.Store(false)

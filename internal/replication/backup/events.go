@@ -2,7 +2,9 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/wire"
@@ -17,9 +19,19 @@ import (
 // eventFlushInterval keeps a transfer from timing out while a long part of the log has no event.
 const eventFlushInterval = frameTimeout / 6
 
+// errOvertaken means that entries which belong in a backup were deleted before it could read them.
+var errOvertaken = errors.New("retention has overtaken the backup; repeat it on a faster link, or raise the retention")
+
 // eventExport turns a log into coalesced entries that hold only its appended events.
 type eventExport struct {
-	send   func(wal.Entry) error
+	send func(wal.Entry) error
+	// startIndex is the Raft index after which the export begins.
+	startIndex uint64
+	// required has the entries whose absence fails the export.
+	required []wal.Range
+	// onProgress, if set, gets the Raft index through which the export no longer needs the log.
+	onProgress func(raftIndex uint64)
+
 	filter leaffilter.Batch
 	// addedIndex and sentIndex are the Raft indexes of the last entry given to filter, and to send.
 	addedIndex, sentIndex uint64
@@ -27,32 +39,38 @@ type eventExport struct {
 	sentAt                time.Time
 }
 
-// exportEvents passes the events that source holds after the Raft index afterIndex and through
-// position to send. The last entry has the Raft index of position. A part of the log that
-// source lacks becomes a skip of log indexes between two entries.
+// exportEvents runs an eventExport that requires no entry.
 func exportEvents(
 	ctx context.Context, source *store.Store, afterIndex uint64, position store.Position, send func(wal.Entry) error,
 ) error {
-	export := &eventExport{
-		send:       send,
-		filter:     leaffilter.Batch{Prefixes: membership.AllPrefixes, IsEventsOnly: true},
-		addedIndex: afterIndex,
-		sentIndex:  afterIndex,
-		sentAt:     time.Now(),
-	}
-	for from := afterIndex + 1; ; {
+	export := eventExport{send: send, startIndex: afterIndex}
+	return export.run(ctx, source, position)
+}
+
+// run passes the events that source holds after startIndex and through position to send. The last entry has the
+// Raft index of position. A part of the log that source lacks becomes a skip of log indexes between two entries.
+func (e *eventExport) run(ctx context.Context, source *store.Store, position store.Position) error {
+	e.filter = leaffilter.Batch{Prefixes: membership.AllPrefixes, IsEventsOnly: true}
+	e.addedIndex, e.sentIndex, e.sentAt = e.startIndex, e.startIndex, time.Now()
+	for from := e.startIndex + 1; ; {
 		if first, _ := findNextRange(source, from, position.RaftIndex); first > from {
 			// The gap may be a damaged segment with intact entries, for whose copy a full disk has no space.
 			if source.RecoverUnreadableHistory() != nil {
-				if err := source.VisitUnreadableEntries(from-1, position.RaftIndex, export.addEntries); err != nil {
+				if err := source.VisitUnreadableEntries(from-1, position.RaftIndex, e.addEntries); err != nil {
 					return err
 				}
-				from = max(from, export.addedIndex+1)
+				from = max(from, e.addedIndex+1)
 			}
 		}
-		var through uint64
-		if from, through = findNextRange(source, from, position.RaftIndex); from > through {
+		first, through := findNextRange(source, from, position.RaftIndex)
+		if err := e.checkSkip(source, from-1, min(first-1, position.RaftIndex)); err != nil {
+			return err
+		}
+		if from = first; from > through {
 			break
+		}
+		if e.onProgress != nil {
+			e.onProgress(from - 1)
 		}
 		var entries []wal.Entry
 		err := source.GetBudget().RunStep(ctx, background.Awaited, func() (err error) {
@@ -70,15 +88,35 @@ func exportEvents(
 			from = through + 1
 			continue
 		}
-		if err := export.addEntries(entries); err != nil {
+		if err := e.addEntries(entries); err != nil {
 			return err
 		}
-		from = export.addedIndex + 1
+		from = e.addedIndex + 1
 	}
-	if err := export.flush(); err != nil || export.sentIndex == position.RaftIndex {
+	if err := e.flush(); err != nil || e.sentIndex == position.RaftIndex {
 		return err
 	}
-	return send(wal.Entry{Index: position.RaftIndex, Term: position.Term})
+	return e.send(wal.Entry{Index: position.RaftIndex, Term: position.Term})
+}
+
+// checkSkip fails if the export may not omit the Raft indexes in (afterIndex, throughIndex], which source lacks.
+func (e *eventExport) checkSkip(source *store.Store, afterIndex, throughIndex uint64) error {
+	if afterIndex >= throughIndex {
+		return nil
+	}
+	// Retention moves the start of the log. Damage leaves the start, and makes a gap.
+	isDeleted := source.ListRanges()[0].AfterIndex > afterIndex
+	isRequired := slices.ContainsFunc(e.required, func(required wal.Range) bool {
+		return max(required.AfterIndex, afterIndex) < min(required.ThroughIndex, throughIndex)
+	})
+	switch {
+	case isDeleted && (isRequired || e.addedIndex > e.startIndex):
+		return fmt.Errorf("%w (at entry %d)", errOvertaken, afterIndex+1)
+	case isRequired:
+		return fmt.Errorf("the entries %d to %d became unreadable during the backup", afterIndex+1, throughIndex)
+	default:
+		return nil
+	}
 }
 
 // findNextRange returns the first Raft indexes within [from, through] that source holds, or an empty range.

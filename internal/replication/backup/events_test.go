@@ -14,13 +14,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
-	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
@@ -193,7 +191,7 @@ func TestEventsComeFromANodeWithTheWholeLog(t *testing.T) {
 		network, complete := startReplicaNetwork(t), openMemoryReplica(t)
 		expected := appendEvents(t, complete, 20, network.members)
 		network.serve(t, "voter", complete, &stubReplication{})
-		for name, expectedError := range map[string]string{"new-voter": "still copying", "follower": "joined late"} {
+		for name, expectedError := range map[string]string{"new-voter": "still copying", "follower": "only from"} {
 			late := openMemoryReplica(t)
 			require.NoError(t, late.installSnapshot(func(addChunk func([]byte) error) error {
 				return exportChunks(t.Context(), complete.Store, addChunk)
@@ -238,36 +236,6 @@ func TestLateFollowerSendsEventsThatTheVotersHaveDropped(t *testing.T) {
 		summary, err := Download(t.Context(), admin, request, io.Discard)
 		require.NoError(t, err)
 		require.Equal(t, []IndexRange{{First: 22, Last: 26}}, summary.Events.Ranges)
-	})
-}
-
-func TestVoterWithAWithheldGapSendsEventsIfItContainsACompleteLog(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		network, voter, late := startReplicaNetwork(t), openMemoryReplica(t), openMemoryReplica(t)
-		appendEvents(t, voter, 20, network.members)
-		require.NoError(t, late.installSnapshot(func(addChunk func([]byte) error) error {
-			return exportChunks(t.Context(), voter.Store, addChunk)
-		}))
-		appendEvents(t, late, 5, nil)
-		late.Store.SetWithheldError(errors.New("the gap is withheld"))
-		network.serve(t, "voter", late, &stubReplication{})
-		download := func(votersOldestIndex uint64) error {
-			key := network.getKey("voter")
-			request := Request{ClusterID: network.clusterID, Node: key, EventSources: []identity.Key{key}, MinLogIndex: 1}
-			request.VotersOldestIndex = votersOldestIndex
-			_, err := Download(t.Context(), network.transports["admin"], request, io.Discard)
-			return err
-		}
-		require.ErrorContains(t, download(22), "the gap is withheld", "cluster version 1")
-
-		position := late.Store.Position()
-		batch := record.Batch{BaseLogIndex: position.LogIndex, LastLogIndex: position.LogIndex}
-		batch.Changes = []record.Change{store.NewClusterVersionChange(version.V2, 0)}
-		entry := wal.Entry{Index: position.RaftIndex + 1, Term: position.Term, Data: batch.Encode()}
-		require.NoError(t, late.commitEntries(entry))
-		require.ErrorContains(t, download(0), "the gap is withheld", "no complete voter")
-		require.ErrorContains(t, download(21), "the gap is withheld", "a complete voter has more")
-		require.NoError(t, download(22))
 	})
 }
 

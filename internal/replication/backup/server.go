@@ -10,7 +10,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -198,22 +197,42 @@ func (s *Server) sendEvents(ctx context.Context, request transferRequest, sendRe
 	if err := state.WaitForRaftIndex(waitCtx, request.snapshot.RaftIndex); err != nil {
 		return fmt.Errorf("the node did not reach Raft index %d: %w", request.snapshot.RaftIndex, err)
 	}
-	checkComplete := func() error { return s.checkLogComplete(request.votersOldestIndex) }
-	if request.acceptsGaps {
-		checkComplete = func() error { return nil }
+	// The hold asks retention to wait for the export. It precedes the check, which it keeps true.
+	hold := s.source.Log.Hold(0)
+	defer hold.Release()
+	export := eventExport{
+		send:       func(entry wal.Entry) error { return sendRecord(encodeEventEntry(entry)) },
+		onProgress: hold.Advance,
 	}
-	if err := checkComplete(); err != nil {
-		return err
+	if !request.acceptsGaps {
+		var err error
+		if export.startIndex, export.required, err = s.planExport(request); err != nil {
+			return err
+		}
 	}
-	send := func(entry wal.Entry) error { return sendRecord(encodeEventEntry(entry)) }
-	if err := exportEvents(ctx, state, 0, request.snapshot, send); err != nil {
-		return err
-	}
-	return checkComplete() // damage may have made a gap meanwhile
+	return export.run(ctx, state, request.snapshot)
 }
 
-// checkLogComplete fails if another node may hold events that this one lacks and would retain.
-func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
+// planExport returns the Raft index after which the export begins, and the entries that it must not skip.
+// It fails if the node lacks a part of what the cluster retains.
+func (s *Server) planExport(request transferRequest) (startIndex uint64, required []wal.Range, err error) {
+	state := s.source.Store
+	startIndex = state.FindCompleteStart() // before the floor, which only rises
+	policy, hasPolicy := state.GetRetentionPolicy()
+	switch floor := policy.Floor; {
+	case !hasPolicy:
+		return 0, state.ListRanges(), s.checkLongestLog(request.votersOldestIndex)
+	case floor.RaftIndex > request.snapshot.RaftIndex:
+		return 0, nil, fmt.Errorf("%w: the floor at log index %d has passed the snapshot", errOvertaken, floor.LogIndex)
+	case startIndex > floor.RaftIndex:
+		return 0, nil, fmt.Errorf("it lacks a part of the log above the retention floor at index %d", floor.LogIndex)
+	default:
+		return startIndex, []wal.Range{{AfterIndex: floor.RaftIndex, ThroughIndex: request.snapshot.RaftIndex}}, nil
+	}
+}
+
+// checkLongestLog is for a cluster without a floor. It fails if another node may hold events that this one lacks.
+func (s *Server) checkLongestLog(votersOldestIndex uint64) error {
 	state := s.source.Store
 	gaps, err := state.ListGaps()
 	if err != nil {
@@ -225,37 +244,14 @@ func (s *Server) checkLogComplete(votersOldestIndex uint64) error {
 	if s.source.Log.HasUnreadableEntries(0, math.MaxUint64) {
 		return errors.New("a part of its log is unreadable")
 	}
-	if err := state.GetWithheldError(); err != nil && !s.containsCompleteLog(votersOldestIndex) {
-		return err
-	}
 	if self := state.Members().FindByKey(s.self); self != nil && self.RaftID != 0 {
-		return nil
+		return nil // the client has compared the voters' logs
 	}
-	// A follower does not copy the log from before it joined. A log that retention
-	// has shortened has no room for more than a few of its 32 or more segments.
 	oldestIndex, err := state.GetOldestLogIndex()
-	hasRoom := state.GetHistoryBudget() > (s.source.Log.Size()+s.source.Log.GetHistoryBytes())/8
-	if err == nil && oldestIndex > max(record.InitialLogIndex+1, votersOldestIndex) && hasRoom {
-		return fmt.Errorf("it joined late, and has the log only from index %d", oldestIndex)
+	if err == nil && oldestIndex > max(record.InitialLogIndex+1, votersOldestIndex) {
+		return fmt.Errorf("it has the log only from index %d", oldestIndex)
 	}
 	return err
-}
-
-// containsCompleteLog reports whether the node has all that a complete voter with votersOldestIndex could send.
-// That is too little after a drop for disk space, or at cluster version 1, where a peer is likely to hold more.
-func (s *Server) containsCompleteLog(votersOldestIndex uint64) bool {
-	state := s.source.Store
-	if state.ClusterVersion() == version.V1 || state.HasDroppedForDiskSpace() {
-		return false
-	}
-	ranges := state.ListRanges()
-	for index, held := range ranges[1:] {
-		if held.AfterIndex != ranges[index].ThroughIndex {
-			return false
-		}
-	}
-	oldestIndex, err := state.GetOldestLogIndex()
-	return err == nil && oldestIndex <= votersOldestIndex
 }
 
 func (s *Server) checkGrant(peer identity.Key) error {

@@ -151,7 +151,8 @@ func computeGrowthLimit(known []diskMeasurement, voterCount int) *growthLimit {
 	if deciding.headroomBytes <= 0 && len(known) >= majority {
 		limit.refusal = protocol.Errorf(protocol.CodeQuotaExceeded,
 			"the disk of voter %q is nearly full, and no majority of voters has room; "+
-				"puts and appends are refused until keys are deleted or the disks grow", deciding.name)
+				"puts and appends are refused until the disks grow, keys are deleted, "+
+				"or `peerlog retention set` shortens the log", deciding.name)
 	}
 	return limit
 }

@@ -32,6 +32,7 @@ func newVoterConfig(t *testing.T) Config {
 	replica := storetest.NewReplica(t, store.Options{InitialMembers: members})
 	return Config{
 		Self: voterKey, Store: replica.Store, Log: replica.Log, Replica: make(manualReplica), Logger: slog.New(slog.DiscardHandler),
+		Retention:    fixedRetention{},
 		NewForwarder: func(*Service) Forwarder { return nil },
 	}
 }

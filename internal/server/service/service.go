@@ -82,8 +82,8 @@ type Config struct {
 	FindVoterLink func(membersVersion uint64) (voterchain.Link, bool)
 	// QueryDiskHeadroom returns how much another voter's store may grow. Without it no write is refused for space.
 	QueryDiskHeadroom func(ctx context.Context, voter identity.Key) (int64, error)
-	// RemovalGuard is needed on a voter.
-	RemovalGuard RemovalGuard
+	// Retention is needed on a voter.
+	Retention RetentionMonitor
 	// GetStatus returns the node's status as JSON, as far as caller may see it.
 	GetStatus func(caller identity.Key) []byte
 

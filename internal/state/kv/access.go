@@ -133,7 +133,8 @@ func (a *Access) Authorize(request *protocol.Request) error {
 				return err
 			}
 		}
-	case protocol.KindCompact, protocol.KindChangeMembers, protocol.KindTransferLeader, protocol.KindDeclareLost:
+	case protocol.KindCompact, protocol.KindChangeMembers, protocol.KindTransferLeader, protocol.KindDeclareLost,
+		protocol.KindSetRetention, protocol.KindRaiseFloor:
 		if denied := a.findDenied((*membership.Member).IsAdmin); denied != nil {
 			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q is not an admin", denied.Role, denied.Name)
 		}

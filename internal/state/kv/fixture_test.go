@@ -26,15 +26,14 @@ var (
 
 // fixture is a leader whose batches the test applies when it chooses.
 type fixture struct {
-	t               testing.TB
-	replica         *storetest.Replica
-	evaluator       *Evaluator
-	unapplied       []*Batch
-	inactive        map[identity.Key]bool
-	longestLogVoter identity.Key
-	backfilling     []identity.Key
-	stalled         []identity.Key
-	verifying       []identity.Key
+	t            testing.TB
+	replica      *storetest.Replica
+	evaluator    *Evaluator
+	unapplied    []*Batch
+	inactive     map[identity.Key]bool
+	logCopiesErr error
+	stalled      []identity.Key
+	verifying    []identity.Key
 	// isLinkIncomplete means that the last voter change still lacks signatures.
 	isLinkIncomplete bool
 	signers          []identity.PrivateKey // of the voters that addVoter has added
@@ -67,11 +66,7 @@ func (f *fixture) IsCaughtUp(key identity.Key) bool { return !f.inactive[key] }
 
 func (f *fixture) IsVerifying(key identity.Key) bool { return slices.Contains(f.verifying, key) }
 
-func (f *fixture) IsBackfillComplete(key identity.Key) bool {
-	return !slices.Contains(f.backfilling, key)
-}
-
-func (f *fixture) HasLongestLog(key identity.Key) bool { return key == f.longestLogVoter }
+func (f *fixture) CheckLogCopies(_, _ *membership.List) error { return f.logCopiesErr }
 
 func (f *fixture) GetVersionLimit(key identity.Key) version.Limit {
 	return version.Limit{Build: f.maxClusterVersions[key], Accepted: f.maxClusterVersions[key]}

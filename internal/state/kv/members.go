@@ -23,10 +23,8 @@ type VoterHealth interface {
 	IsStalled(identity.Key) bool
 	// IsCaughtUp reports whether the voter is active and near the end of the log.
 	IsCaughtUp(identity.Key) bool
-	// IsBackfillComplete reports whether the voter has just confirmed that it has no older log left to copy.
-	IsBackfillComplete(identity.Key) bool
-	// HasLongestLog reports whether a voter that is about to be removed retains entries that no other voter does.
-	HasLongestLog(identity.Key) bool
+	// CheckLogCopies fails if the step from current to next could lose entries above the retention floor.
+	CheckLogCopies(current, next *membership.List) error
 	// GetVersionLimit returns how far the voter lets the cluster version rise.
 	GetVersionLimit(identity.Key) version.Limit
 	// FindVoterLink returns the link of the voter change that made a version of the member list, once it is complete.
@@ -44,8 +42,8 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	if errors.Is(err, errStalledVoters) || errors.Is(err, errVerifyingVoters) { // both may end soon, so the client retries
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "%v", err)
 	}
-	if err == nil {
-		err = e.checkBackfill(change)
+	if err == nil && !change.Force {
+		err = e.health.CheckLogCopies(e.members, next)
 	}
 	if err == nil && !change.Force {
 		err = checkLastHolders(e.members, next)
@@ -92,6 +90,9 @@ func (e *Evaluator) PromoteLearner() {
 	next, err := e.members.Replace(members)
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
+	}
+	if err == nil {
+		err = e.health.CheckLogCopies(e.members, next)
 	}
 	if err == nil {
 		err = e.logVoterChange(next)

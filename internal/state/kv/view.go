@@ -32,4 +32,5 @@ type State interface {
 	Members() *membership.List
 	ClusterVersion() version.Protocol
 	FoundingIndex() uint64
+	FindFloorBefore(logIndex uint64) (store.Floor, error)
 }

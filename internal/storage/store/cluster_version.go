@@ -12,7 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
-// clusterVersionKey is the one system key that the store interprets. It is absent at cluster version 1.
+// clusterVersionKey is the system key of the cluster version. It is absent at cluster version 1.
 //
 //	value: cluster version (1 byte) | founding Raft index (varint)
 var clusterVersionKey = []byte{'V'}
@@ -35,10 +35,15 @@ func (s *Store) ClusterVersion() version.Protocol { return s.clusterVersion.Load
 // cluster, and higher for a restored one. A voter whose log ends there holds only its founding permit.
 func (s *Store) FoundingIndex() uint64 { return s.clusterVersion.Load().foundingIndex }
 
-// updateClusterVersion runs after the engine has applied changes, and before they are published.
-func (s *Store) updateClusterVersion(changes []record.Change) error {
+// updateSettings reloads the system keys that the store interprets.
+// It runs after the engine has applied changes, and before they are published.
+func (s *Store) updateSettings(changes []record.Change) error {
 	for index := range changes {
-		if changes[index].Kind == record.KindSystemPut && bytes.Equal(changes[index].Key, clusterVersionKey) {
+		change := &changes[index]
+		if change.Kind != record.KindSystemPut {
+			continue
+		}
+		if bytes.Equal(change.Key, clusterVersionKey) || bytes.Equal(change.Key, retentionPolicyKey) {
 			return s.loadClusterVersion()
 		}
 	}
@@ -65,7 +70,7 @@ func (s *Store) loadClusterVersion() error {
 		s.ClearUnavailable()
 	}
 	s.clusterVersion.Store(&loaded)
-	return nil
+	return s.loadRetentionPolicy()
 }
 
 // installInitialState installs the state at Raft index 0. With members, that state is a founding permit.

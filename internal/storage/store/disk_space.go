@@ -16,7 +16,7 @@ import (
 
 // Three amounts of free space matter, from large to small; see journal/disk-space.md.
 //
-//   - Retention removes old log to keep the free reserve, a tenth of the disk.
+//   - Retention removes old log to keep the free reserve, a tenth of the disk. On a voter it stops at the floor.
 //   - The working space is what deletes, checkpoints and cleaning need. Growing writes must leave it free.
 //   - The reserve file is released when the disk is full all the same, because freeing space needs space.
 const (
@@ -74,6 +74,12 @@ func (d DiskSpace) getLogSpace() DiskSpace {
 		return *d.logSpace
 	}
 	return d
+}
+
+// getFreeReserveBytes returns the space that retention leaves free.
+// With half of it free, as under a hold, space must not count as low.
+func (d DiskSpace) getFreeReserveBytes() int64 {
+	return max(min(d.totalBytes/10, maxFreeReserveBytes), 3*d.WorkingBytes)
 }
 
 // isLow starts above the working space, so that garbage is collected before it causes a refusal.
@@ -192,7 +198,13 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 		return nil
 	}
 	start := time.Now()
-	err := s.releaseLog(ctx, position.RaftIndex)
+	target := position.RaftIndex
+	if before.logSpace == nil && s.floor.getDeletableIndex() < target {
+		// The log above the floor stays on this file system, so a copy of its values would only take more space.
+		s.engine.TrimHistory(target)
+		target = s.floor.getDeletableIndex()
+	}
+	err := s.releaseLog(ctx, target)
 	fileBytes := s.engine.GetStatistics().FileBytes
 	if err == nil {
 		s.directory.NeedsSpace.Store(true)
@@ -204,7 +216,7 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	}
 	const minFreedBytes = 64 << 10 // more than the size of a checkpoint varies on an idle store
 	state.hasReclaimFreedSpace = fileBytes-s.engine.GetStatistics().FileBytes > minFreedBytes
-	if s.engine.GetStatistics().ReleasedIndex >= position.RaftIndex { // otherwise releaseLog waits for space
+	if s.engine.GetStatistics().ReleasedIndex >= target { // otherwise releaseLog waits for space
 		state.reclaimedLogIndex = position.LogIndex
 	}
 	state.nextReclaimTime = time.Now().Add(reclaimPauseRatio * time.Since(start))

@@ -148,6 +148,9 @@ func (s *Store) searchRanges(
 		}
 	}
 	if s.isBackfillPending(ranges, afterIndex, next, logIndex) {
+		if policy := s.floor.getBindingPolicy(); policy != nil && logIndex <= policy.Floor.LogIndex {
+			return 0, protocol.NewCompactedError(logIndex, min(policy.Floor.LogIndex, next.LogIndex)+1)
+		}
 		return 0, PendingGapError{FirstIndex: logIndex, LastIndex: next.LogIndex}
 	}
 	return 0, protocol.NewCompactedError(logIndex, next.LogIndex+1)

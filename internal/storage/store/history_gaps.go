@@ -26,15 +26,11 @@ type Gap struct {
 	IsOldest bool
 }
 
-// backfillState says which gaps readers wait for. It is in memory only, so a restart asks the peers again.
+// backfillState says which gaps readers wait for, unless the store obeys the floor.
+// It is in memory only, so a restart asks the peers again.
 type backfillState struct {
 	// limitBytes is the latest measured retention limit. A measurement takes engineMutex, so its holders read this.
 	limitBytes atomic.Int64
-	// dropCause holds a dropCause, and is the only field that is also on disk.
-	dropCause atomic.Value
-
-	dropMutex      sync.Mutex // guards savedDropCause and its files
-	savedDropCause dropCause
 
 	mutex        sync.Mutex // guards the fields below
 	isEnabled    bool
@@ -43,16 +39,11 @@ type backfillState struct {
 	joinIndex uint64
 	// hasReachedLimit is set once retention has dropped entries, which must not be copied again.
 	hasReachedLimit bool
-	// fillsWholeLimit is set from a ReopenOldestGap until the next such drop. It overrides minBudgetShare.
-	fillsWholeLimit bool
-	// announcedLevel is the result of getBudgetLevelLocked at the last announceBudgetChange.
+	// announcedLevel is the result of getBudgetLevel at the last announceBudgetChange.
 	announcedLevel budgetLevel
-	// trimLimit is the retention limit at the latest such drop.
-	trimLimit int64
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
-	lowestLimit   int64
-	unavailable   []Gap
-	withheldError error
+	lowestLimit int64
+	unavailable []Gap
 }
 
 // budgetLevel says which older history the unused part of the retention limit suffices to copy.
@@ -64,12 +55,12 @@ const (
 	budgetForLostOldest // also the log after joinIndex
 )
 
-func (state *backfillState) getBudgetLevelLocked(budget, limit int64) budgetLevel {
+func getBudgetLevel(budget, limit int64) budgetLevel {
 	switch {
 	// Ordinary retention leaves over half of the limit in use. A leaf must not copy what that dropped at each restart.
 	case budget > limit/2:
 		return budgetForLostOldest
-	case budget > limit/minBudgetShare || state.fillsWholeLimit && budget > 0:
+	case budget > limit/minBudgetShare:
 		return budgetForOldest
 	default:
 		return budgetForNothing
@@ -80,7 +71,6 @@ func (state *backfillState) getBudgetLevelLocked(budget, limit int64) budgetLeve
 // With copiesOldest the node also copies the log from before it joined. Without, it copies only the
 // changes of its snapshot's log index, at which a watch may start.
 func (s *Store) EnableBackfill(copiesOldest bool) {
-	s.loadDroppedLog()
 	s.measureBackfillLimit()
 	s.backfill.mutex.Lock()
 	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
@@ -114,60 +104,8 @@ func (s *Store) ClearUnavailable() {
 	s.log.NotifyHistoryChanged()
 }
 
-// ReopenOldestGap declares that a peer holds the log after afterIndex. If this log starts later, ListGaps
-// returns the oldest gap again, unless the log fills its limit or retention has dropped history at that limit.
-func (s *Store) ReopenOldestGap(afterIndex uint64) (isReopened bool) {
-	oldest := Gap{Through: HistoryBound{RaftIndex: s.ListRanges()[0].AfterIndex}}
-	limit, _ := s.getRetentionLimits()
-	if oldest.Through.RaftIndex <= afterIndex || s.getBudget(limit) <= s.getReopenThreshold(limit) {
-		return false
-	}
-	state := &s.backfill
-	state.mutex.Lock()
-	if isReopened = !state.hasReachedLimit || limit > state.trimLimit; isReopened {
-		state.hasReachedLimit, state.unavailable = false, subtractGap(state.unavailable, oldest)
-		state.fillsWholeLimit = limit == s.retentionBytes
-	}
-	state.mutex.Unlock()
-	if isReopened {
-		s.log.NotifyHistoryChanged()
-	}
-	return isReopened
-}
-
-// getReopenThreshold returns the budget that a log which fills limit can have left.
-// Retention drops whole segments, and a limit that the disk sets also moves with the free space.
-func (s *Store) getReopenThreshold(limit int64) int64 {
-	if limit < s.retentionBytes {
-		return limit / minBudgetShare
-	}
-	return min(s.getLargestSegmentBytes(), limit/minBudgetShare)
-}
-
-func (s *Store) getLargestSegmentBytes() int64 {
-	var maxSegmentBytes int64
-	for _, segment := range s.log.Segments() {
-		maxSegmentBytes = max(maxSegmentBytes, segment.Bytes)
-	}
-	return maxSegmentBytes
-}
-
 // ListStoredRanges is like ListRanges, but includes unapplied entries, and does not wait for an install.
 func (s *Store) ListStoredRanges() []wal.Range { return s.log.ListRanges() }
-
-// SetWithheldError declares that a peer holds a gap that is marked as unavailable, but cannot send it yet.
-func (s *Store) SetWithheldError(err error) {
-	s.backfill.mutex.Lock()
-	defer s.backfill.mutex.Unlock()
-	s.backfill.withheldError = err
-}
-
-// GetWithheldError returns the argument of the last SetWithheldError, or nil.
-func (s *Store) GetWithheldError() error {
-	s.backfill.mutex.Lock()
-	defer s.backfill.mutex.Unlock()
-	return s.backfill.withheldError
-}
 
 // HistoryChanged returns a channel that is closed at the next change of the history or its gaps.
 func (s *Store) HistoryChanged() <-chan struct{} { return s.log.HistoryChanged() }
@@ -178,7 +116,12 @@ func (s *Store) DropHistory(throughRaftIndex uint64) error {
 }
 
 // GetHistoryBudget returns how many more bytes of history retention allows.
+// Above the floor only the disk limits it, and the copy leaves the working space twice over for the live log.
 func (s *Store) GetHistoryBudget() int64 {
+	if s.ObeysFloor() {
+		space := s.GetDiskSpace().getLogSpace()
+		return max(0, space.getOwnHeadroomBytes()-space.WorkingBytes)
+	}
 	limit, _ := s.getRetentionLimits()
 	return s.getBudget(limit)
 }
@@ -188,50 +131,11 @@ type Retention struct {
 	ConfiguredBytes int64
 	// LimitBytes is ConfiguredBytes, or less if the disk has no space for that.
 	LimitBytes int64
-	// HasDroppedLog means that the log last lost its oldest entries to ConfiguredBytes, or to an earlier value of it.
-	HasDroppedLog bool
 }
 
-// GetRetention returns the current limits of the log's size.
-func (s *Store) GetRetention() Retention {
-	limit, _ := s.getRetentionLimits()
-	hasDroppedLog := s.backfill.dropCause.Load() == dropCauseRetention
-	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: limit, HasDroppedLog: hasDroppedLog}
-}
-
-// GetLastRetention returns the latest measured limits, without HasDroppedLog. It does not wait for an install.
+// GetLastRetention returns the latest measured limits. It does not wait for an install.
 func (s *Store) GetLastRetention() Retention {
-	return Retention{ConfiguredBytes: s.retentionBytes, LimitBytes: s.backfill.limitBytes.Load()}
-}
-
-// FillsLimit reports whether a node with retention would count a log of this size as full.
-func (s *Store) FillsLimit(retention Retention) bool {
-	return s.getBudget(retention.LimitBytes) <= retention.LimitBytes/minBudgetShare
-}
-
-// IsUnderfilled reports whether the log is too small to be the result of retention with limitBytes. The margin
-// covers the tolerance of HasBudgetBeyond, the budget that a backfill leaves, and the drop of a whole segment.
-func (s *Store) IsUnderfilled(limitBytes int64) bool {
-	return s.getBudget(limitBytes) > max(limitBytes/4, s.getLargestSegmentBytes())
-}
-
-// HasDroppedForDiskSpace reports whether a voter's log last lost its oldest entries to a lack of disk space.
-func (s *Store) HasDroppedForDiskSpace() bool {
-	return s.backfill.dropCause.Load() == dropCauseDiskSpace
-}
-
-// HasBudgetBeyond reports whether a node with r would copy more log after it has all that other allows.
-func (r Retention) HasBudgetBeyond(other Retention) bool {
-	return r.LimitBytes-other.LimitBytes > r.LimitBytes/minBudgetShare
-}
-
-// IsLongerThan reports whether a node with r keeps more log than one with other. A limit that a disk sets moves
-// with the free space, so it gets the tolerance of HasBudgetBeyond. A configured limit is exact.
-func (r Retention) IsLongerThan(other Retention) bool {
-	if other.LimitBytes == other.ConfiguredBytes {
-		return r.LimitBytes > other.LimitBytes
-	}
-	return r.HasBudgetBeyond(other)
+	return Retention{ConfiguredBytes: s.getRetentionBytes(), LimitBytes: s.backfill.limitBytes.Load()}
 }
 
 func (s *Store) getBudget(limit int64) int64 {
@@ -250,7 +154,7 @@ func (s *Store) measureBackfillLimit() {
 func (s *Store) announceBudgetChange(limit int64) {
 	budget, state := s.getBudget(limit), &s.backfill
 	state.mutex.Lock()
-	level := state.getBudgetLevelLocked(budget, limit)
+	level := getBudgetLevel(budget, limit)
 	hasChanged := level != state.announcedLevel && !state.hasReachedLimit
 	state.announcedLevel = level
 	state.mutex.Unlock()
@@ -277,28 +181,28 @@ func (s *Store) followLimit(limit int64) {
 	}
 }
 
-// trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left.
-func (s *Store) trimHistory(limit int64) error {
+// trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left below the floor.
+// A hold keeps its entries while the log fits in heldLimit.
+func (s *Store) trimHistory(limit, heldLimit int64) error {
 	s.followLimit(limit)
 	s.announceBudgetChange(limit)
-	maxBytes := limit - s.log.Size()
-	if s.log.GetHistoryBytes() <= maxBytes {
-		// The backfill stops short of the limit, so a voter with a new disk may have nothing to drop.
-		if limit == s.retentionBytes && s.getBudget(limit) <= limit/minBudgetShare && s.ListRanges()[0].AfterIndex > 0 {
-			s.MarkBeyondRetention()
-		}
+	liveBytes, historyBytes := s.log.Size(), s.log.GetHistoryBytes()
+	if liveBytes+historyBytes <= limit {
 		return nil
 	}
 	s.backfill.mutex.Lock()
 	isFirstTrim := !s.backfill.hasReachedLimit
-	s.backfill.hasReachedLimit, s.backfill.trimLimit = true, limit
-	s.backfill.fillsWholeLimit = false
+	s.backfill.hasReachedLimit = true
 	s.backfill.mutex.Unlock()
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
 	}
-	defer s.recordDroppedLog(limit)
-	return s.log.TrimHistory(maxBytes)
+	throughIndex := s.floor.getDeletableIndex()
+	heldIndex, isHeld := s.log.GetOldestHold()
+	if isHeld && liveBytes+historyBytes <= min(heldLimit, 2*limit) {
+		throughIndex = min(throughIndex, heldIndex)
+	}
+	return s.log.TrimHistory(limit-liveBytes, throughIndex)
 }
 
 // ListGaps returns the gaps that are still to be filled, oldest first. It returns none before EnableBackfill.
@@ -335,7 +239,10 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 	if !state.isEnabled {
 		return nil, false
 	}
-	level := state.getBudgetLevelLocked(budget, limit)
+	if policy := s.floor.getBindingPolicy(); policy != nil {
+		return listGapsAbove(ranges, policy.Floor.RaftIndex), false
+	}
+	level := getBudgetLevel(budget, limit)
 	needsOldest := level >= budgetForOldest && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
 	isLimited = !state.copiesOldest
 	var after HistoryBound

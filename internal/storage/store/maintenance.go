@@ -44,11 +44,11 @@ type maintenanceState struct {
 func (s *Store) startMaintenance() {
 	space := s.GetDiskSpace()
 	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(space.CapacityBytes))
-	s.log.SetDiskCapacity(space.getLogSpace().CapacityBytes)
+	s.limitSegmentSize(space)
 	if s.log.Size() < minLogBytesForReserve {
 		_ = s.growReserve() // a new store may close before its first round, which repeats this and reports the error
 	}
-	if s.log.Size() > s.retentionBytes { // it was held before the restart
+	if s.log.Size() > s.getRetentionBytes() { // it was held before the restart
 		baseIndex, _ := s.log.Base()
 		hold := s.log.Hold(baseIndex)
 		s.goroutines.Go(func() {
@@ -125,7 +125,7 @@ func (s *Store) failUnlessDetached(err error) error {
 
 func (s *Store) runRound(ctx context.Context) error {
 	space := s.GetDiskSpace()
-	s.log.SetDiskCapacity(space.getLogSpace().CapacityBytes)
+	s.limitSegmentSize(space)
 	if err := s.releaseReserveIfFull(space); err != nil {
 		return err
 	}
@@ -137,6 +137,16 @@ func (s *Store) runRound(ctx context.Context) error {
 		return err
 	}
 	return s.reclaimSpace(ctx)
+}
+
+// limitSegmentSize keeps new segments small against the disk, and against the cluster's retention.
+func (s *Store) limitSegmentSize(space DiskSpace) {
+	capacityBytes := space.getLogSpace().CapacityBytes
+	if policy := s.floor.getBindingPolicy(); policy != nil {
+		// A segment is 1/128 of the capacity, so this makes it 1/32 of the retention, and at least 1 MiB.
+		capacityBytes = min(capacityBytes, 4*min(max(policy.Bytes, 32<<20), UnlimitedBytes))
+	}
+	s.log.SetDiskCapacity(capacityBytes)
 }
 
 // interruptMaintenance asks a round in progress to return early.
@@ -166,7 +176,7 @@ func (s *Store) discardFiles(files []datafile.File) {
 }
 
 // freeSpace removes garbage files, the history that is beyond retention, and then
-// the log segments that are both beyond retention and released by the engine.
+// the log segments that are both beyond retention and released by the engine. Neither passes the floor.
 func (s *Store) freeSpace(ctx context.Context) error {
 	s.maintenance.mutex.Lock()
 	garbage := s.maintenance.garbage
@@ -179,7 +189,7 @@ func (s *Store) freeSpace(ctx context.Context) error {
 		}
 	}
 	limit, heldLimit := s.getRetentionLimits()
-	if err := s.trimHistory(limit); err != nil {
+	if err := s.trimHistory(limit, heldLimit); err != nil {
 		return err
 	}
 	if s.log.Size() <= limit {
@@ -189,13 +199,13 @@ func (s *Store) freeSpace(ctx context.Context) error {
 	through := findCut(segments, limit)
 	if heldIndex, isHeld := s.log.GetOldestHold(); isHeld && heldIndex < through {
 		// A snapshot's log tail can approach the size of the state on a slow link.
-		allowance := max(s.retentionBytes, 2*s.EstimateSnapshotBytes(0, s.Filter()))
+		allowance := max(s.getRetentionBytes(), 2*s.EstimateSnapshotBytes(0, s.Filter()))
 		through = max(heldIndex, findCut(segments, limit+min(heldLimit-limit, allowance)))
 	}
-	if through = min(through, s.engine.GetStatistics().ReleasedIndex); through < segments[0].LastIndex {
+	through = min(through, s.engine.GetStatistics().ReleasedIndex, s.floor.getDeletableIndex())
+	if through < segments[0].LastIndex {
 		return nil
 	}
-	defer s.recordDroppedLog(limit)
 	return s.log.Compact(through)
 }
 
@@ -318,22 +328,28 @@ func (s *Store) isReleased(raftIndex uint64) bool {
 }
 
 // getRetentionLimits returns the log's size limit, and the most that free space
-// allows it to reach while it is held.
+// allows it to reach while it is held. A lack of space lowers neither below the log above the floor.
 func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
 	if s.keepsWholeLog {
 		const unlimitedBytes = 1 << 60 // sums of limits do not overflow
 		return unlimitedBytes, unlimitedBytes
 	}
+	diskLimit, heldLimit := s.getDiskLimits()
+	protectedBytes := s.getProtectedBytes()
+	return min(s.getRetentionBytes(), max(diskLimit, protectedBytes)), max(heldLimit, protectedBytes)
+}
+
+// getDiskLimits is getRetentionLimits by free space alone.
+func (s *Store) getDiskLimits() (limit, heldLimit int64) {
 	space := s.GetDiskSpace().getLogSpace()
 	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
-	// With half of the reserve free, as under a hold, space must not count as low.
-	reserve := max(min(space.totalBytes/10, maxFreeReserveBytes), 3*space.WorkingBytes)
+	reserve := space.getFreeReserveBytes()
 	// The log makes room for a snapshot only if that then fits.
 	if importBytes := s.diskSpace.importBytes.Load(); importBytes <= usable-reserve {
 		usable -= importBytes
 	}
 	// On a disk that others have filled, the log still gets a share of the rest.
-	return min(s.retentionBytes, max(usable-reserve, usable/4)), max(usable-reserve/2, usable/2)
+	return max(usable-reserve, usable/4), max(usable-reserve/2, usable/2)
 }
 
 // findCut returns the last index of the oldest segments that must go for the

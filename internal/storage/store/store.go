@@ -8,6 +8,7 @@
 //     records as committed, and the store compacts the log only where it can.
 //   - A snapshot is installed atomically, across crashes too. The old log stays
 //     readable as history, and a reader is told of every range that is missing.
+//   - A voter's store deletes no entry above the cluster's retention floor.
 //   - Damaged data is never returned. It fails Open, or latches Err.
 //
 // The caller syncs an entry in the log before applying it, and closes the store
@@ -81,6 +82,8 @@ type Options struct {
 	InitialVersion version.Protocol
 	// RetentionBytes is the size above which the oldest log segments are removed.
 	RetentionBytes int64
+	// IsVoter replaces RetentionBytes by the cluster's RetentionPolicy, once that is applied.
+	IsVoter bool
 	// DisablesRetention keeps the whole log, whatever RetentionBytes and the free space are.
 	DisablesRetention bool
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
@@ -93,13 +96,13 @@ type Options struct {
 
 // Store is safe for concurrent use.
 type Store struct {
-	log            *wal.Log
-	logger         *slog.Logger
-	directory      *datafile.Directory
-	directoryInfo  vfs.FileInfo // at Open
-	retentionBytes int64
-	keepsWholeLog  bool
-	budget         *background.Budget
+	log             *wal.Log
+	logger          *slog.Logger
+	directory       *datafile.Directory
+	directoryInfo   vfs.FileInfo // at Open
+	configuredBytes int64        // Options.RetentionBytes
+	keepsWholeLog   bool
+	budget          *background.Budget
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
 	// A reader must not take engineMutex twice: a waiting Install blocks the second call.
@@ -116,6 +119,7 @@ type Store struct {
 	maintenance maintenanceState
 	diskSpace   diskSpaceState
 	backfill    backfillState
+	floor       floorState
 	install     atomic.Pointer[runningInstall] // nil unless a snapshot is being installed
 
 	clusterVersion atomic.Pointer[clusterVersionRecord]
@@ -154,12 +158,13 @@ func Open(options Options) (*Store, error) {
 		options.OpenEngine = indexstore.Open
 	}
 	s := &Store{
-		log:            options.Log,
-		logger:         cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		retentionBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
-		keepsWholeLog:  options.DisablesRetention,
-		failed:         make(chan struct{}),
+		log:             options.Log,
+		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		configuredBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
+		keepsWholeLog:   options.DisablesRetention,
+		failed:          make(chan struct{}),
 	}
+	s.floor.isVoter = options.IsVoter
 	s.budget = background.NewBudget(s.isIdle)
 	var err error
 	if s.directory, err = datafile.OpenDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err == nil {
@@ -228,7 +233,7 @@ func (s *Store) applyEntry(entry *wal.Entry) error {
 	if err := s.engine.Apply(update); err != nil {
 		return err
 	}
-	if err := s.updateClusterVersion(update.Changes); err != nil {
+	if err := s.updateSettings(update.Changes); err != nil {
 		return err
 	}
 	s.creationOrder.apply(update.Changes)

@@ -85,6 +85,18 @@ func (l *Log) GetHistoryBytes() (sizeBytes int64) {
 	return sizeBytes
 }
 
+// ListHistorySegments returns the readable segments of the history, oldest first. Gaps may separate them.
+func (l *Log) ListHistorySegments() []Segment {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	segments := make([]Segment, len(l.history.segments))
+	for position := range segments {
+		listed := &l.history.segments[position]
+		segments[position] = Segment{FirstIndex: listed.base.index + 1, LastIndex: listed.last.index, Bytes: listed.capacity}
+	}
+	return segments
+}
+
 // HistoryChanged returns a channel that is closed at the next change of the history.
 func (l *Log) HistoryChanged() <-chan struct{} {
 	l.mutex.RLock()
@@ -163,12 +175,16 @@ func (l *Log) SetHistoryFilter(filter []byte) error {
 }
 
 // TrimHistory drops the oldest history segments until the rest have at most maxBytes.
-func (l *Log) TrimHistory(maxBytes int64) error {
+// It keeps every segment with an entry above throughIndex.
+func (l *Log) TrimHistory(maxBytes int64, throughIndex uint64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
 	next := l.history
 	for sizeBytes := l.GetHistoryBytes(); sizeBytes > maxBytes && len(next.segments) > 0; {
 		oldest := next.segments[0]
+		if oldest.last.index > throughIndex {
+			break
+		}
 		next.start, next.segments = oldest.last, next.segments[1:]
 		sizeBytes -= oldest.capacity
 	}

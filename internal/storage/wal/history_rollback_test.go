@@ -1,6 +1,7 @@
 package wal
 
 import (
+	"math"
 	"testing"
 	"testing/synctest"
 
@@ -26,7 +27,7 @@ func TestHistorySurvivesAStartOfVersion1(t *testing.T) {
 				log = openLog(t, options)
 				require.Equal(t, "(0,80] (200,210]", formatRanges(log))
 				require.Equal(t, generateRange(0, 80, 1, 1), readHistoryRange(t, log, 0, 80))
-				require.NoError(t, log.TrimHistory(0))
+				require.NoError(t, log.TrimHistory(0, math.MaxUint64))
 				requireNoOrphan(t, log)
 			})
 		})

@@ -122,7 +122,7 @@ func (s *historyScenario) run(log *Log) error {
 		}
 	}
 	s.hasTrimmed = true
-	return log.TrimHistory(log.GetHistoryBytes() - 1)
+	return log.TrimHistory(log.GetHistoryBytes()-1, math.MaxUint64)
 }
 
 // verify checks that every held entry is a committed one, and that nothing durable is missing.
@@ -178,7 +178,7 @@ func TestHistorySurvivesFaultAtEveryOperation(t *testing.T) {
 
 func TestReadHistoryDistinguishesGapFromCompaction(t *testing.T) {
 	log, _ := newLogWithHistory(t)
-	require.NoError(t, log.TrimHistory(log.GetHistoryBytes()-1))
+	require.NoError(t, log.TrimHistory(log.GetHistoryBytes()-1, math.MaxUint64))
 	startIndex := log.ListRanges()[0].AfterIndex
 	for from, expected := range map[uint64]error{startIndex: ErrCompacted, 81: ErrGap, 200: ErrGap, 211: ErrUnavailable} {
 		_, _, err := log.ReadHistory(from, 300, math.MaxInt)

@@ -31,6 +31,9 @@ func (d *LimitedDisk) getFreeBytes() int64 {
 // FillUp takes all the free space, as another program would.
 func (d *LimitedDisk) FillUp() { d.otherBytes.Add(d.getFreeBytes()) }
 
+// FreeUp undoes every FillUp.
+func (d *LimitedDisk) FreeUp() { d.otherBytes.Store(0) }
+
 // GetDiskUsage implements vfs.FS.
 func (d *LimitedDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {
 	if errors.Is(d.fullError, syscall.EDQUOT) {

@@ -1,0 +1,234 @@
+package store
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// A voter obeys the floor from the moment that it applies the cluster's RetentionPolicy:
+//
+//   - It deletes no entry above the floor, whatever its free space is.
+//   - Every range above the floor that it lacks is a gap, which it copies and never reports as compacted.
+//
+// Followers and leaves keep their local retention, and so does a voter of a cluster that has no policy yet.
+type floorState struct {
+	isVoter bool
+	policy  atomic.Pointer[RetentionPolicy] // nil until the cluster logs one
+	// adoptedIndex is the Raft index of the highest floor that a peer has reported as applied.
+	adoptedIndex atomic.Uint64
+}
+
+// getBindingPolicy returns nil unless the store obeys the floor.
+func (f *floorState) getBindingPolicy() *RetentionPolicy {
+	if !f.isVoter {
+		return nil
+	}
+	return f.policy.Load()
+}
+
+// getDeletableIndex returns the Raft index through which retention may delete the log.
+func (f *floorState) getDeletableIndex() uint64 {
+	policy := f.getBindingPolicy()
+	if policy == nil {
+		return math.MaxUint64
+	}
+	return max(policy.Floor.RaftIndex, f.adoptedIndex.Load())
+}
+
+// ObeysFloor reports whether the store is a voter's, and has applied the cluster's RetentionPolicy.
+func (s *Store) ObeysFloor() bool { return s.floor.getBindingPolicy() != nil }
+
+// AdoptFloor lets retention delete through a floor that a peer has applied, and that is therefore committed.
+// A voter with a full disk cannot append the entry with that floor until it has deleted the log below it.
+func (s *Store) AdoptFloor(floor Floor) {
+	for adopted := &s.floor.adoptedIndex; ; {
+		current := adopted.Load()
+		if floor.RaftIndex <= current || adopted.CompareAndSwap(current, floor.RaftIndex) {
+			return
+		}
+	}
+}
+
+// IsFloorFillingDisk reports whether the log above the floor takes space that retention would otherwise free.
+func (s *Store) IsFloorFillingDisk() bool {
+	diskLimit, _ := s.getDiskLimits()
+	return s.getProtectedBytes() > diskLimit
+}
+
+// getRetentionBytes returns the size of the log that the store keeps if it has the space.
+func (s *Store) getRetentionBytes() int64 {
+	if policy := s.floor.getBindingPolicy(); policy != nil {
+		return policy.Bytes
+	}
+	return s.configuredBytes
+}
+
+// getProtectedBytes returns the size of the segments that the floor keeps from deletion.
+func (s *Store) getProtectedBytes() (protectedBytes int64) {
+	deletableIndex := s.floor.getDeletableIndex()
+	if deletableIndex == math.MaxUint64 {
+		return 0
+	}
+	for _, segment := range s.listAllSegments() {
+		if segment.LastIndex > deletableIndex {
+			protectedBytes += segment.Bytes
+		}
+	}
+	return protectedBytes
+}
+
+func (s *Store) listAllSegments() []wal.Segment {
+	return slices.Concat(s.log.ListHistorySegments(), s.log.Segments())
+}
+
+// listGapsAbove returns the Raft indexes above floorIndex that ranges lack, oldest first, without their log indexes.
+func listGapsAbove(ranges []wal.Range, floorIndex uint64) (gaps []Gap) {
+	after, isOldest := HistoryBound{RaftIndex: floorIndex}, true
+	for _, held := range ranges {
+		if held.ThroughIndex < floorIndex {
+			continue
+		}
+		if held.AfterIndex > after.RaftIndex {
+			through := HistoryBound{RaftIndex: held.AfterIndex, Term: held.AfterTerm}
+			gaps = append(gaps, Gap{After: after, Through: through, IsOldest: isOldest})
+		}
+		after, isOldest = HistoryBound{RaftIndex: held.ThroughIndex, Term: held.ThroughTerm}, false
+	}
+	return gaps
+}
+
+// FindCompleteStart returns the Raft index after which the store holds every applied entry.
+func (s *Store) FindCompleteStart() uint64 {
+	if gaps := listGapsAbove(s.ListRanges(), 0); len(gaps) > 0 {
+		return gaps[len(gaps)-1].Through.RaftIndex
+	}
+	return 0
+}
+
+// FindImpliedFloor returns the floor that retentionBytes implies for this log, or zero if the whole log fits.
+// The result is too low if the log has gaps.
+func (s *Store) FindImpliedFloor(retentionBytes int64) (Floor, error) {
+	cutIndex := min(findCut(s.listAllSegments(), retentionBytes), s.Position().RaftIndex)
+	// Segments count with their allocated size. After a decrease of retentionBytes, a nearly empty
+	// one can exceed it alone, and must not expire all entries before it.
+	keepsTooLittle := func(raftIndex int) bool { return s.log.EstimateBytesAfter(uint64(raftIndex)) < retentionBytes/2 }
+	if keepsTooLittle(int(cutIndex)) {
+		cutIndex = uint64(max(sort.Search(int(cutIndex), keepsTooLittle)-1, 0))
+	}
+	if cutIndex == 0 {
+		return Floor{}, nil
+	}
+	return s.findFloorAt(cutIndex)
+}
+
+// HeldRange is a part of the log that a store holds: the entries after Floor through the Raft index ThroughIndex.
+type HeldRange struct {
+	Floor        Floor
+	ThroughIndex uint64
+}
+
+// ListHeldRanges returns what the store holds, oldest first. It omits an older range in which no entry has a batch.
+func (s *Store) ListHeldRanges() (held []HeldRange, err error) {
+	for _, listed := range s.ListRanges() {
+		floor, err := s.findFloorAt(listed.AfterIndex)
+		if err != nil {
+			return nil, err
+		}
+		if floor.RaftIndex == listed.AfterIndex {
+			held = append(held, HeldRange{Floor: floor, ThroughIndex: listed.ThroughIndex})
+		}
+	}
+	return held, nil
+}
+
+// FindFloorBefore returns the highest floor that keeps logIndex, which the store must hold.
+func (s *Store) FindFloorBefore(logIndex uint64) (Floor, error) {
+	raftIndex, err := s.FindEventRaftIndex(logIndex)
+	if err != nil {
+		return Floor{}, err
+	}
+	return s.findFloorAt(raftIndex - 1)
+}
+
+// findFloorAt returns the floor at raftIndex, or zero if the store lacks the entries that show its log index.
+func (s *Store) findFloorAt(raftIndex uint64) (floor Floor, err error) {
+	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
+		floor = Floor{}
+		nextIndex := raftIndex + 1
+		for _, held := range ranges {
+			if nextIndex <= held.AfterIndex || nextIndex > held.ThroughIndex {
+				continue
+			}
+			first, isFound, err := s.findBatch(nextIndex, held.ThroughIndex)
+			if err != nil {
+				return fmt.Errorf("find the log index after entry %d: %w", raftIndex, err)
+			}
+			if isFound {
+				floor = Floor{RaftIndex: raftIndex, LogIndex: first.BaseLogIndex}
+				return nil
+			}
+			nextIndex = held.ThroughIndex + 1
+		}
+		if nextIndex == position.RaftIndex+1 {
+			floor = Floor{RaftIndex: raftIndex, LogIndex: position.LogIndex}
+		}
+		return nil
+	})
+	return floor, err
+}
+
+// LogSpace describes the room that a store has for its log. Its sizes are UnlimitedBytes or more if they are unknown.
+type LogSpace struct {
+	// LogBytes is the size of the log with its history.
+	LogBytes int64
+	// FreeBytes is available on the log's file system, which other voters may share.
+	FreeBytes int64
+	// ReserveBytes is the part of FreeBytes that retention leaves free for cleaning and snapshots.
+	ReserveBytes int64
+	// GrowthBytes is what the state needs besides its present files to reach three times its live data.
+	GrowthBytes int64
+	// Device names the log's file system on this host, or is empty.
+	Device string
+}
+
+// GetLogSpace measures the disk.
+func (s *Store) GetLogSpace() LogSpace {
+	// A snapshot install or a repair holds two copies of the live data, and cleaning leaves up to one more as garbage.
+	const stateToLiveRatio = 3
+	whole := s.GetDiskSpace()
+	measured := whole.getLogSpace()
+	space := LogSpace{
+		LogBytes:     s.log.Size() + s.log.GetHistoryBytes(),
+		FreeBytes:    measured.FreeBytes,
+		ReserveBytes: measured.getFreeReserveBytes(),
+	}
+	if whole.logSpace == nil {
+		liveBytes := s.EstimateSnapshotBytes(0, s.Filter())
+		space.GrowthBytes = max(stateToLiveRatio*liveBytes-s.getStatistics().FileBytes, 0)
+	}
+	if info, err := s.directory.FS.Stat(s.log.GetDirectory()); err == nil {
+		if device := info.DeviceID(); device != (vfs.DeviceID{}) {
+			space.Device = device.String()
+		}
+	}
+	return space
+}
+
+// GetLogHeadroom returns how much the log may still grow. It may be negative.
+func (s *Store) GetLogHeadroom() int64 { return s.GetDiskSpace().getLogSpace().getOwnHeadroomBytes() }
+
+// CheckRetainedReadable fails if only an unreadable file holds some entry. A voter ignores those below the floor.
+func (s *Store) CheckRetainedReadable() error {
+	var afterIndex uint64
+	if policy := s.floor.getBindingPolicy(); policy != nil {
+		afterIndex = policy.Floor.RaftIndex
+	}
+	return s.CheckHistoryReadable(afterIndex, math.MaxUint64)
+}
