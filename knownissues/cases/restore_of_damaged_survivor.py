@@ -21,7 +21,7 @@ def run_case(is_control: bool) -> Outcome:
             segment.seek(path.read_bytes().find(b"MARKER"))
             segment.write(b"X")
     cluster.start_node("voter-1")
-    require_condition(lambda: cluster.get_status("voter-1") and (is_control or Path("cluster/voter-1/data/damaged").exists()),
+    require_condition(lambda: cluster.get_status("voter-1") and (is_control or "damaged" in cluster.get_last_log_line("voter-1")),
                       "the start of voter-1")
     cluster.stop_node("voter-1")
     result = cluster.run_cli("restore", "--from-node", "cluster/voter-1/node.toml", "--dir", "restored")
