@@ -13,5 +13,5 @@ The runbook empties the directory, joins the restore steps with `&&`, and names 
 
 **Tests.** `TestDeployChangesTheOwnerOnlyOfAnEmptyLinkTarget`, and `TestDeploymentAndRunbook` for the erased link. No test covers a failed `restore`.
 
-**Open.** A deploy gives the link itself to `peerlog`, so the rule applies only to the first deploy. If the target is missing then, it keeps its owner later (`deploy_before_link_target`).
-No fix was tried. Giving the link back to root would be unsafe, because the node's user can replace it in between.
+**A missing target.** A deploy gives the link itself to `peerlog`, so the rule applies only to the first deploy. If the target was missing then, it kept its owner for good.
+Giving the link back to root would be unsafe, because the node's user can replace it in between. So a deploy now refuses such a link before it changes anything (`TestDeployRefusesALinkWithNoTarget`).

@@ -95,6 +95,8 @@ if [ -n "$conflict" ] && [ -z "$replaces_data" ]; then
 fi
 stages_data=
 [ ! -e "$directory/data" ] || stages_data=yes
+is_dangling=
+[ ! -L "$data" ] || [ -e "$data" ] || is_dangling=yes
 # A symbolic link stays, and its target is replaced, so that the new data is on the same disk.
 # The node's user can change the link, so root must not move a target with unrelated files.
 if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
@@ -104,6 +106,11 @@ if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
 	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data")" ]; }; then
 		refuse_install "data_dir is a symbolic link to $data, which is neither empty nor the data of a node."
 	fi
+fi
+# The link would pass to the node's user, and no later deploy could then safely give that user the target.
+if [ -n "$is_dangling" ] && { [ -z "$replaces_data" ] || [ -z "$stages_data" ]; }; then
+	refuse_install "data_dir is a symbolic link to $(realpath -m "$data"), which does not exist." \
+		"Mount or create it first."
 fi
 # A move would carry such a mount along, and the next boot would put the old files over the new ones.
 if [ -n "$replaces_data" ] && [ -z "$is_data_current" ]; then

@@ -173,6 +173,15 @@ func TestDeployChangesTheOwnerOnlyOfAnEmptyLinkTarget(t *testing.T) {
 		test ! -k unrelated`)
 }
 
+func TestDeployRefusesALinkWithNoTarget(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`ssh host systemctl stop peerlog@voter-1
+		rm -r $STATE/data; ln -s "$PWD/target" $STATE/data`)
+	w.requireFailure(`./deploy.sh host cluster/voter-1`, "which does not exist")
+	w.requireFailure(`./deploy.sh host cluster/voter-1 --replace-data`, "which does not exist")
+	w.run(`mkdir target; ./deploy.sh host cluster/voter-1`)
+}
+
 func TestDeployWithNoNewDataKeepsTheTargetOfALink(t *testing.T) {
 	w := startDeployedVoter(t)
 	w.run(`peerlog init --members members.toml --dir staging
