@@ -247,7 +247,7 @@ func loadRestoreSource(
 		return identity.ClusterID{}, err
 	}
 	defer file.Close()
-	summary, err := destination.LoadFile(ctx, progress.trackFile("loading", file))
+	summary, err := destination.LoadFileWithTail(ctx, progress.trackFile("loading", file))
 	if err != nil {
 		return identity.ClusterID{}, fmt.Errorf("%s: %w", options.backupPath, err)
 	}

@@ -11,6 +11,7 @@ package backup
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"encoding/hex"
@@ -29,18 +30,21 @@ import (
 
 // File format. Integers are little-endian. Version 1 has no events section, and version 2 has one. Version 3
 // has one unless omitsEventsFlag is set; it keeps earlier releases from restoring a state that they would misread.
+// With hasTailFlag it also has a tail section; see tail.go.
 //
-//	file:    header | chunks section | events section | SHA-256 of all before it
+//	file:    header | chunks section | events section | tail section | SHA-256 of all before it
 //	header:  "peerlog backup\n" | version (1 byte) | cluster ID (16 bytes) | creation time (8 bytes, Unix seconds)
 //	section: (length (4 bytes, not 0) | record)... | 0 (4 bytes)
 //	record:  a snapshot chunk, which has its own version and CRC32C, or
-//	         Raft index (varint) | term (varint) | a batch that holds only events, or nothing
+//	         Raft index (varint) | term (varint) | a batch that holds only events, or nothing, or
+//	         a whole entry, as in the log
 const (
 	fileMagic            = "peerlog backup\n"
 	versionWithoutEvents = 1
 	versionWithEvents    = 2
 	currentFileVersion   = 3
 	omitsEventsFlag      = 0x80
+	hasTailFlag          = 0x40
 	headerBytes          = len(fileMagic) + 1 + len(identity.ClusterID{}) + 8
 	// maxRecordBytes also holds the largest request's events, coalesced with a full batch.
 	maxRecordBytes = store.MaxChunkBytes
@@ -54,7 +58,9 @@ type Summary struct {
 	ClusterID    identity.ClusterID `json:"cluster_id"`
 	CreationTime time.Time          `json:"creation_time"`
 	LogIndex     uint64             `json:"log_index"`
-	Bytes        int64              `json:"bytes"`
+	// CommittedLogIndex is below LogIndex if the file ends with writes that its node did not know to be committed.
+	CommittedLogIndex uint64 `json:"committed_log_index"`
+	Bytes             int64  `json:"bytes"`
 	// Checksum is the SHA-256 in the trailer.
 	Checksum string `json:"checksum"`
 	// Events is nil if the file has no events section.
@@ -94,6 +100,8 @@ type fileContent struct {
 	chunks  chunkSequence
 	events  *eventSequence // nil before the events section
 	summary Summary
+	// tailMembers is the last list in the tail, or nil.
+	tailMembers *membership.List
 }
 
 func (c *fileContent) addBytes(content []byte) {
@@ -109,7 +117,9 @@ func (c *fileContent) endChunks() error {
 
 func (c *fileContent) summarize(checksum []byte) (Summary, error) {
 	position, err := c.chunks.finish()
+	c.summary.CommittedLogIndex = position.LogIndex
 	if err == nil && c.events != nil {
+		position = c.events.snapshot // the tail has advanced it
 		c.summary.Events, err = c.events.finish()
 	}
 	if err != nil {
@@ -117,7 +127,7 @@ func (c *fileContent) summarize(checksum []byte) (Summary, error) {
 	}
 	c.summary.LogIndex, c.summary.Checksum = position.LogIndex, hex.EncodeToString(checksum)
 	c.summary.end = succession.EntryID{Term: position.Term, RaftIndex: position.RaftIndex}
-	c.summary.members = c.chunks.last.Members
+	c.summary.members = cmp.Or(c.tailMembers, c.chunks.last.Members)
 	return c.summary, nil
 }
 
@@ -128,13 +138,18 @@ type fileWriter struct {
 }
 
 func newFileWriter(output io.Writer, clusterID identity.ClusterID, now time.Time, hasEvents bool) (*fileWriter, error) {
+	if !hasEvents {
+		return newFileWriterWithFlags(output, clusterID, now, omitsEventsFlag)
+	}
+	return newFileWriterWithFlags(output, clusterID, now, 0)
+}
+
+func newFileWriterWithFlags(
+	output io.Writer, clusterID identity.ClusterID, now time.Time, flags byte,
+) (*fileWriter, error) {
 	summary := Summary{ClusterID: clusterID, CreationTime: time.Unix(now.Unix(), 0).UTC()}
 	w := &fileWriter{fileContent: fileContent{digest: sha256.New(), summary: summary}, output: output}
-	version := byte(currentFileVersion)
-	if !hasEvents {
-		version |= omitsEventsFlag
-	}
-	header := append(append([]byte(fileMagic), version), clusterID[:]...)
+	header := append(append([]byte(fileMagic), currentFileVersion|flags), clusterID[:]...)
 	return w, w.write(binary.LittleEndian.AppendUint64(header, uint64(now.Unix())))
 }
 
@@ -203,6 +218,9 @@ type fileReader struct {
 	fileContent
 	input     *bufio.Reader
 	hasEvents bool
+	hasTail   bool
+	// visitTail, if not nil, gets each entry of the tail during readEvents.
+	visitTail func(wal.Entry)
 }
 
 func newFileReader(input io.Reader) *fileReader {
@@ -232,16 +250,18 @@ func (r *fileReader) readHeader() error {
 	case versionWithoutEvents, currentFileVersion | omitsEventsFlag:
 	case versionWithEvents, currentFileVersion:
 		r.hasEvents = true
+	case currentFileVersion | hasTailFlag:
+		r.hasEvents, r.hasTail = true, true
 	default:
 		return fmt.Errorf("%w: the file has format version %d; this release reads versions 1 to %d",
-			ErrInvalid, fields[0]&^omitsEventsFlag, currentFileVersion)
+			ErrInvalid, fields[0]&^(omitsEventsFlag|hasTailFlag), currentFileVersion)
 	}
 	fields = fields[1+copy(r.summary.ClusterID[:], fields[1:]):]
 	r.summary.CreationTime = time.Unix(int64(binary.LittleEndian.Uint64(fields)), 0).UTC()
 	return nil
 }
 
-func (r *fileReader) readSection(visit func(content []byte) error) error {
+func (r *fileReader) readSection(maxBytes uint32, visit func(content []byte) error) error {
 	for {
 		encodedLength, err := r.read(4)
 		if err != nil {
@@ -251,9 +271,9 @@ func (r *fileReader) readSection(visit func(content []byte) error) error {
 		if length == 0 {
 			return nil
 		}
-		if length > maxRecordBytes {
+		if length > maxBytes {
 			return fmt.Errorf("%w: the record at offset %d has %d bytes, above the limit of %d",
-				ErrInvalid, r.summary.Bytes, length, maxRecordBytes)
+				ErrInvalid, r.summary.Bytes, length, maxBytes)
 		}
 		content, err := r.read(int(length))
 		if err == nil {
@@ -269,7 +289,7 @@ func (r *fileReader) readChunks(visit func(chunk []byte) error) error {
 	if err := r.readHeader(); err != nil {
 		return err
 	}
-	err := r.readSection(func(chunk []byte) error {
+	err := r.readSection(maxRecordBytes, func(chunk []byte) error {
 		if err := r.chunks.add(chunk); err != nil {
 			return err
 		}
@@ -289,13 +309,22 @@ func (r *fileReader) readEvents(visit func(wal.Entry) error) error {
 	if !r.hasEvents {
 		return nil
 	}
-	err := r.readSection(func(encoded []byte) error {
+	err := r.readSection(maxRecordBytes, func(encoded []byte) error {
 		entry, err := r.events.add(encoded)
 		if err != nil {
 			return err
 		}
 		return visit(entry)
 	})
+	if err == nil && r.hasTail {
+		err = r.readSection(maxTailRecordBytes, func(encoded []byte) error {
+			entry, err := r.addTailEntry(encoded)
+			if err == nil && r.visitTail != nil {
+				r.visitTail(entry)
+			}
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}

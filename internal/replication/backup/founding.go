@@ -146,7 +146,7 @@ func (r *Replica) loadBase(ctx context.Context, founding *Founding, survivor *Re
 			return err
 		}
 		defer file.Close()
-		_, err = r.LoadFile(ctx, file)
+		_, err = r.LoadFileWithTail(ctx, file)
 		return err
 	}
 	if err := survivor.commitWholeLog(ctx); err != nil {

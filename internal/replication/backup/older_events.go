@@ -167,13 +167,17 @@ func (r *Replica) SummarizeEvents(ctx context.Context) (*EventSummary, error) {
 	return &events.summary, err
 }
 
-// Save writes a backup file with the applied state and the events of the replica.
+// Save writes a backup file with the applied state, the events and the unapplied entries of the replica.
 func (r *Replica) Save(ctx context.Context, clusterID identity.ClusterID, output io.Writer) error {
 	position := r.Store.Position()
 	if position.RaftIndex == 0 {
 		return ErrNoData
 	}
-	writer, err := newFileWriter(output, clusterID, time.Now(), true)
+	var flags byte
+	if lastIndex, _ := r.Log.Last(); lastIndex > position.RaftIndex {
+		flags = hasTailFlag
+	}
+	writer, err := newFileWriterWithFlags(output, clusterID, time.Now(), flags)
 	if err != nil {
 		return err
 	}
@@ -186,6 +190,11 @@ func (r *Replica) Save(ctx context.Context, clusterID identity.ClusterID, output
 	addEvents := func(entry wal.Entry) error { return writer.addEvents(encodeEventEntry(entry)) }
 	if err := r.exportEvents(ctx, 0, position, addEvents); err != nil {
 		return err
+	}
+	if flags == hasTailFlag {
+		if err := r.saveTail(writer); err != nil {
+			return err
+		}
 	}
 	_, err = writer.finish()
 	return err

@@ -73,7 +73,8 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 // Close closes the store and the log.
 func (r *Replica) Close() error { return errors.Join(r.Store.Close(), r.Log.Close()) }
 
-// LoadFile fills the empty replica from a backup file. After an error the caller must discard the replica.
+// LoadFile fills the empty replica from a backup file, without its tail.
+// After an error the caller must discard the replica.
 func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error) {
 	return r.loadFileWith(ctx, input, func(events entryProducer) entryProducer { return events })
 }
@@ -82,7 +83,12 @@ func (r *Replica) LoadFile(ctx context.Context, input io.Reader) (Summary, error
 func (r *Replica) loadFileWith(
 	ctx context.Context, input io.Reader, extend func(entryProducer) entryProducer,
 ) (Summary, error) {
-	file := newFileReader(input)
+	return r.loadFrom(ctx, newFileReader(input), extend)
+}
+
+func (r *Replica) loadFrom(
+	ctx context.Context, file *fileReader, extend func(entryProducer) entryProducer,
+) (Summary, error) {
 	err := r.installSnapshot(func(addChunk func([]byte) error) error {
 		return file.readChunks(func(chunk []byte) error {
 			if err := ctx.Err(); err != nil {
