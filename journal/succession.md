@@ -46,4 +46,6 @@ The model has no disks and no Raft. `TestFoundingResumesAfterAPowerLossAtEveryOp
 
 The chaos scenario `succession`, at size small, on a shared 32-core machine with a load average above 200: seven voters in three sites, two relays, three followers and three leaves,
 8 MiB of data, 500 writes/s. Four voters were killed. In one run the command took 3.9 s, and the running fleet had caught up after 4.7 s. No acknowledged write was lost.
-Large data was not measured. The source copies its live data twice, and each other voter reads its own once.
+
+Five voters on loopback with 89,000 keys and a data directory of 288 MB, of which two survived: the command took 9.1 s under the same machine load, and a follower then copied 5.5 MB.
+A second run killed a survivor eight times while the command ran, and ended with equal hashes. Gigabytes were not measured. The source copies its live data twice, and each other voter reads its own once.

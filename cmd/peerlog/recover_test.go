@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -90,6 +91,7 @@ func TestRecoverContinuesTheNewestLog(t *testing.T) {
 	var proposal recoverer.Proposal
 	c.withStdin("recover\n").runJSON(0, &proposal, "recover", "--stopped=voter-1,voter-2")
 	require.Equal(t, []string{"voter-3"}, proposal.Voters)
+	require.Equal(t, "follower-1", proposal.Source)
 	require.True(t, proposal.MayLoseWrites)
 
 	c.requireOutput("Turin\n", "get", "truck/1/route")
@@ -333,7 +335,7 @@ func TestInterruptedRecoveryIsRepeated(t *testing.T) {
 	c.requireOutput("Turin\n", "get", "route")
 }
 
-func TestPendingWriteEndsAsUnknownAtASuccession(t *testing.T) {
+func TestSuccessionEndsPendingWritesAndLocks(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 3})
 	config, err := client.LoadConfig(c.configPath)
 	require.NoError(t, err)
@@ -341,7 +343,7 @@ func TestPendingWriteEndsAsUnknownAtASuccession(t *testing.T) {
 	writer, err := client.New(config)
 	require.NoError(t, err)
 	defer writer.Close()
-	_, err = writer.Put(t.Context(), "first", nil)
+	lock, err := writer.Lock(t.Context(), "dock", time.Hour)
 	require.NoError(t, err)
 	leader, err := c.cluster.WaitForLeader(t.Context())
 	require.NoError(t, err)
@@ -361,6 +363,12 @@ func TestPendingWriteEndsAsUnknownAtASuccession(t *testing.T) {
 	require.ErrorContains(t, err, "replaced by succession 1")
 	_, err = writer.Put(t.Context(), "later", nil)
 	require.NoError(t, err)
+	_, err = writer.Put(t.Context(), "guarded", nil, client.If(lock.Guard()))
+	require.ErrorIs(t, err, client.ErrCompareFailed)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	_, err = writer.Lock(ctx, "dock", time.Minute)
+	require.ErrorIs(t, err, context.DeadlineExceeded, "the old holder may act until its TTL has passed")
 	// The leader may have replicated the write before its signal arrived. The successor must not apply it.
 	if found, err := writer.Get(t.Context(), "pending"); !errors.Is(err, client.ErrKeyNotFound) {
 		require.NoError(t, err)

@@ -34,12 +34,17 @@ func (p *process) setAsideReplica(cause error) error {
 }
 
 // resumeSetAside finishes a setAsideReplica that a crash has interrupted.
-func (d *DataDirectory) resumeSetAside() error {
+func (p *process) resumeSetAside() error {
+	d := p.directory
 	names, err := d.listDivergedNames()
 	for _, name := range names {
 		if targetName, isMoving := strings.CutSuffix(name, movingSuffix); isMoving && err == nil {
 			err = d.resumeMove(targetName)
 		}
+	}
+	if err == nil && len(names) > 0 && !p.successions.IsSettled() && !d.exists(replicaName) {
+		// Otherwise a founding voter would wait for a leader that needs it.
+		return d.getParts().Forget()
 	}
 	return err
 }

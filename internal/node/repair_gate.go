@@ -46,6 +46,8 @@ func (p *process) newRepairGate() repairGate {
 		RelayOnly:  p.config.RelayOnly,
 		Seeds:      seeds,
 		Network:    p.getNetwork(),
+		// An adoption may wait for a dead voter, which takes as long as the whole query.
+		Succession: transport.SuccessionConfig{Adopted: p.successions.Adopted},
 	}}
 }
 

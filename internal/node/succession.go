@@ -42,7 +42,7 @@ func (p *process) loadSuccessions() (err error) {
 	if p.successions, err = p.directory.getRecoveryDirectory().LoadRecord(); err != nil {
 		return storageError{err}
 	}
-	if err := p.directory.resumeSetAside(); err != nil {
+	if err := p.resumeSetAside(); err != nil {
 		return storageError{err}
 	}
 	return nil

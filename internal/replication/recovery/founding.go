@@ -100,8 +100,8 @@ func (n *Node) repeatCopy(
 	source, _ := n.Record.Adopted.GetLast().FindSource()
 	for {
 		var failures error
-		for _, peer := range slices.Concat([]identity.Key{source}, n.Transport.GetVoterList().Keys) {
-			if peer == n.Transport.Self() {
+		for index, peer := range slices.Concat([]identity.Key{source}, n.Transport.GetVoterList().Keys) {
+			if peer == n.Transport.Self() || index > 0 && peer == source {
 				continue
 			}
 			err := copyFrom(ctx, peer)

@@ -64,6 +64,9 @@ type Report struct {
 	// HasData is set on a voter that replicates, and is verified or unverified. AwaitedVoters are those of its status.
 	HasData       bool     `json:"has_data"`
 	AwaitedVoters []string `json:"awaited_voters"`
+	// FreeBytes is that of the data directory's file system, or -1. SnapshotBytes estimates a copy of the live data.
+	FreeBytes     int64 `json:"free_bytes"`
+	SnapshotBytes int64 `json:"snapshot_bytes"`
 	// Problem says why the node is not ready, or is empty.
 	Problem     string `json:"problem"`
 	ChainLength int    `json:"chain_length"`

@@ -23,6 +23,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
@@ -150,6 +151,13 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	node := s.node
 	report := Report{Role: node.Role, LogEnd: node.getLogEnd(), LogIndex: logIndex, HasLeader: node.hasLeader()}
 	report.Term = max(node.Replica.Log.HardState().Term, report.LogEnd.Term)
+	report.FreeBytes = -1
+	if usage, err := node.Directory.FS.GetDiskUsage(node.Directory.Path); err == nil {
+		report.FreeBytes = int64(usage.AvailBytes)
+	}
+	if node.Role.IsFullReplica() {
+		report.SnapshotBytes = node.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
+	}
 	report.ChainLength = len(node.Record.Adopted)
 	if err := node.CheckReady(); err != nil {
 		report.Problem = err.Error()

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/units"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/format/succession"
-	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/backup"
 )
@@ -24,8 +24,6 @@ const (
 	minLogIndexSkip = 1 << 24
 	// maxClockLag is how far the log index of an earlier recovery may be ahead of this machine's clock.
 	maxClockLag = uint64(time.Hour / time.Microsecond)
-	// maxGrownVoterCount is the largest cluster that cannot gain a voter by a member change.
-	maxGrownVoterCount = 2
 )
 
 // Options are the operator's choices.
@@ -75,15 +73,6 @@ type Proposal struct {
 	survey  *Survey
 }
 
-// MemberChoiceError means that the operator must choose the member list.
-type MemberChoiceError struct {
-	Text string
-	// Diffs lead from the default list to a newer one, if there is any.
-	Diffs []membership.Diff
-}
-
-func (e *MemberChoiceError) Error() string { return e.Text }
-
 // proposer derives a Proposal in steps, each of which may refuse.
 type proposer struct {
 	*Proposal
@@ -114,200 +103,6 @@ func Propose(survey *Survey, options *Options) (*Proposal, error) {
 	return p.Proposal, nil
 }
 
-// findNewestList returns the list of the newest log that has one, and the node with that log.
-func (s *Survey) findNewestList() (list *membership.List, node identity.Key) {
-	var minVersion uint64
-	if last := s.Chain.GetLast(); last != nil {
-		minVersion = last.Term
-	}
-	for _, key := range s.listByAge() {
-		// A founding voter has the list of its successor before its log does.
-		candidate := s.getList(key)
-		isBetter := list == nil || candidate != nil && list.Version() < minVersion && candidate.Version() >= minVersion
-		if candidate != nil && s.Reports[key].Role.IsFullReplica() && isBetter {
-			list, node = candidate, key
-		}
-	}
-	return list, node
-}
-
-// chooseMembers refuses to bring back a key whose revocation any reachable node has seen.
-func (p *proposer) chooseMembers() error {
-	survey, options := p.survey, p.options
-	newest, holder := survey.findNewestList()
-	p.parentMembers, p.MembersOrigin = newest, survey.getName(holder)
-	switch {
-	case options.KeepsBackupMembers:
-		p.parentMembers, p.MembersOrigin = options.Backup.GetMembers(), "the backup"
-	case options.MembersFrom != "":
-		p.parentMembers, p.MembersOrigin = nil, options.MembersFrom
-		for key := range survey.Reports {
-			if survey.getName(key) == options.MembersFrom {
-				p.parentMembers = survey.getList(key)
-			}
-		}
-		if p.parentMembers == nil {
-			text := fmt.Sprintf("no node called %q has answered with a member list", options.MembersFrom)
-			return &MemberChoiceError{Text: text}
-		}
-	default:
-		if err := p.checkNoNewerList(); err != nil {
-			return err
-		}
-	}
-	p.OldMembersVersion = p.parentMembers.Version()
-	p.voterLists = [][]*membership.Member{p.parentMembers.FilterByRole(membership.RoleVoter)}
-	if last := survey.Chain.GetLast(); last != nil && p.OldMembersVersion < last.Term {
-		p.voterLists[0] = nil
-		for index := range last.Nodes {
-			if last.Nodes[index].Role == membership.RoleVoter {
-				p.voterLists[0] = append(p.voterLists[0], &last.Nodes[index])
-			}
-		}
-	} else if options.KeepsBackupMembers && newest != nil {
-		p.voterLists = nil // the voters may have changed since the backup
-	}
-	if last := survey.Chain.GetLast(); newest != nil && (last == nil || newest.Version() >= last.Term) {
-		p.voterLists = append(p.voterLists, newest.FilterByRole(membership.RoleVoter))
-	}
-	return nil
-}
-
-func (p *proposer) checkNoNewerList() error {
-	const choice = "Pass --members-from with the name of the node whose list to use"
-	used := p.parentMembers
-	for _, key := range p.survey.listByAge() {
-		list := p.survey.getList(key)
-		// A voter with an older log may end with a change that never committed.
-		if list == nil || p.survey.Reports[key].Role.IsFullReplica() || used != nil && list.Version() <= used.Version() {
-			continue
-		}
-		if used == nil {
-			return &MemberChoiceError{Text: fmt.Sprintf("only %s has a member list. %s, or --keep-backup-members",
-				p.survey.getName(key), choice)}
-		}
-		text := fmt.Sprintf("%s has version %d of the member list, and %s has only version %d. %s. The changes are:",
-			p.survey.getName(key), list.Version(), p.MembersOrigin, used.Version(), choice)
-		return &MemberChoiceError{Text: text, Diffs: membership.ListDiffs(used, list)}
-	}
-	switch backup := p.options.Backup; {
-	case used == nil:
-		return &MemberChoiceError{Text: "no node that has answered has a member list. Pass a backup as --from, " +
-			"and --keep-backup-members, which brings back each key that was revoked after the backup"}
-	case backup != nil && backup.GetMembers().Version() > used.Version():
-		return &MemberChoiceError{Text: fmt.Sprintf("%s has version %d of the member list, which is older than the "+
-			"backup's. Pass --keep-backup-members, which brings back each key that was revoked after the backup",
-			p.MembersOrigin, used.Version())}
-	default:
-		return nil
-	}
-}
-
-func (p *proposer) checkSigner() error {
-	for key, failure := range p.survey.Failures {
-		if errors.Is(failure, transport.ErrRemoved) {
-			return fmt.Errorf("%s says that this key was removed from the cluster", p.survey.getName(key))
-		}
-	}
-	signer := p.options.Signer.Public()
-	if !succession.ListRecoverers(p.parentMembers).Contains(signer) {
-		return fmt.Errorf("key %s lacks the recover grant in the list of %s", signer.ShortString(), p.MembersOrigin)
-	}
-	return nil
-}
-
-func (p *proposer) classifyVoters() error {
-	isClassified := map[identity.Key]bool{}
-	for _, voter := range slices.Concat(p.voterLists...) {
-		if isClassified[voter.Key] {
-			continue
-		}
-		isClassified[voter.Key] = true
-		switch failure := p.survey.Failures[voter.Key]; {
-		case errors.Is(failure, transport.ErrVersion):
-			return fmt.Errorf("%s runs a release that cannot retire its cluster; upgrade it or stop it", voter.Name)
-		// A voter with an empty disk or an outdated list refuses this key. The other voters will tell it.
-		case p.survey.Reports[voter.Key] != nil, errors.Is(failure, transport.ErrNotMember):
-			p.survivors = append(p.survivors, *voter)
-		default:
-			p.absent = append(p.absent, *voter)
-			p.RemovedVoters = append(p.RemovedVoters, voter.Name)
-		}
-	}
-	for _, voter := range p.survivors {
-		if p.survey.Reports[voter.Key] != nil {
-			p.plan.Participants = append(p.plan.Participants, voter.Key)
-		}
-	}
-	if len(p.plan.Participants) == 0 {
-		return errors.New("no voter has answered; start one, and if it has lost its data, pass --as-voter")
-	}
-	return nil
-}
-
-// countOutsiders returns the most voters of one list that take no part, and the size of that list.
-func (p *proposer) countOutsiders() (outsiderCount, voterCount int) {
-	for _, voters := range p.voterLists {
-		keys := voterchain.ListKeys(voters)
-		outsiders := slices.DeleteFunc(slices.Clone(keys), p.plan.Participants.Contains)
-		if voterCount == 0 || len(outsiders)*voterCount > outsiderCount*len(keys) {
-			outsiderCount, voterCount = len(outsiders), len(keys)
-		}
-	}
-	return outsiderCount, voterCount
-}
-
-// checkNoLeader admits a working cluster only for the two changes that it cannot log, and only if no write is lost.
-func (p *proposer) checkNoLeader() error {
-	var witness string
-	for _, key := range p.survey.listByAge() {
-		if p.survey.Reports[key].HasLeader {
-			witness = cmp.Or(witness, p.survey.getName(key))
-		}
-	}
-	if view := p.survey.View; view != nil {
-		witness = cmp.Or(witness, view.Leader)
-	}
-	outsiderCount, voterCount := p.countOutsiders()
-	isGrowing := len(p.options.NewVoters) > 0 && voterCount <= maxGrownVoterCount
-	switch {
-	case witness == "":
-		return nil
-	case p.options.Backup != nil || !isGrowing && len(p.options.Superseded) == 0:
-		return fmt.Errorf("%s sees a leader, so the cluster needs no recovery; change its voters with `peerlog member`",
-			witness)
-	case outsiderCount > 0:
-		return fmt.Errorf("%s sees a leader, so every voter must take part, and %d of %d do not answer",
-			witness, outsiderCount, voterCount)
-	default:
-		return nil
-	}
-}
-
-// checkAbsentVoters counts half of a list as a quorum, because the last voter change may not have committed.
-func (p *proposer) checkAbsentVoters() error {
-	for _, name := range p.options.StoppedNames {
-		if !slices.Contains(p.RemovedVoters, name) {
-			return fmt.Errorf("--stopped names %q, which is running or is no voter; the absent voters are: %s",
-				name, cmp.Or(strings.Join(p.RemovedVoters, ","), "none"))
-		}
-	}
-	outsiderCount, voterCount := p.countOutsiders()
-	unnamed := slices.DeleteFunc(slices.Clone(p.RemovedVoters), func(name string) bool {
-		return slices.Contains(p.options.StoppedNames, name)
-	})
-	if 2*outsiderCount < voterCount || len(unnamed) == 0 {
-		return nil
-	}
-	var details strings.Builder
-	for _, voter := range p.absent {
-		fmt.Fprintf(&details, "\n  %s: %v", voter.Name, p.survey.Failures[voter.Key])
-	}
-	return fmt.Errorf("%d of %d voters cannot take part, so they may be a working cluster behind a partition. "+
-		"Make sure that each is stopped, and pass --stopped %s%s",
-		outsiderCount, voterCount, strings.Join(p.RemovedVoters, ","), details.String())
-}
-
 func (p *proposer) chooseSource() error {
 	survey := p.survey
 	if summary := p.options.Backup; summary != nil {
@@ -315,9 +110,12 @@ func (p *proposer) chooseSource() error {
 			return fmt.Errorf("the backup is of cluster %s, and the nodes are in %s",
 				summary.ClusterID, survey.ClusterID)
 		}
-		p.plan.Backup, p.plan.BackupHolder = summary.GetEnd(), p.plan.Participants[0]
+		p.plan.Backup = summary.GetEnd()
+		p.plan.BackupHolder = slices.MaxFunc(p.plan.Participants, func(a, b identity.Key) int {
+			return cmp.Compare(survey.Reports[a].FreeBytes, survey.Reports[b].FreeBytes)
+		})
 		p.OldLogIndex, p.MayLoseWrites = summary.LogIndex, true
-		return nil
+		return p.checkFreeSpace(p.plan.BackupHolder, 2*summary.Bytes) // the file, and its content
 	}
 	for _, key := range survey.listByAge() {
 		report := survey.Reports[key]
@@ -333,9 +131,30 @@ func (p *proposer) chooseSource() error {
 		}
 		// After a leader was seen, every voter takes part. Otherwise one that answers may have an old disk.
 		p.Source, p.OldLogIndex, p.MayLoseWrites = survey.getName(key), report.LogIndex, !report.HasLeader
-		return nil
+		return p.checkSourceSpace(report.LogEnd)
 	}
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
+}
+
+// checkSourceSpace covers each participant whose log may be the newest once all have retired.
+func (p *proposer) checkSourceSpace(newest succession.EntryID) error {
+	for _, key := range p.plan.Participants {
+		if report := p.survey.Reports[key]; report.LogEnd == newest || report.HasLeader {
+			if err := p.checkFreeSpace(key, report.SnapshotBytes); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkFreeSpace precedes the retirement, after which a source without space would keep the successor from starting.
+func (p *proposer) checkFreeSpace(node identity.Key, neededBytes int64) error {
+	if freeBytes := p.survey.Reports[node].FreeBytes; freeBytes >= 0 && freeBytes < neededBytes {
+		return fmt.Errorf("%s needs about %s of free space in its data_dir for the successor's first state, and has %s",
+			p.survey.getName(node), units.FormatBytes(float64(neededBytes)), units.FormatBytes(float64(freeBytes)))
+	}
+	return nil
 }
 
 // checkNoNewerData finds the nodes that are ahead of a backup, and the leaves that are ahead of every log.
@@ -348,6 +167,9 @@ func (p *proposer) checkNoNewerData() error {
 		for _, node := range view.Nodes {
 			logIndexes[node.Name] = node.LogIndex
 		}
+	}
+	for key, logIndex := range p.survey.OutdatedLogIndexes {
+		logIndexes[p.survey.getName(key)] = logIndex
 	}
 	for key, report := range p.survey.Reports {
 		delete(logIndexes, p.survey.getName(key))
@@ -455,7 +277,8 @@ func (p *proposer) listUnaffectedNodes() {
 		case isOutdated[member.Key] || errors.Is(p.survey.Failures[member.Key], transport.ErrVersion):
 			p.OutdatedNodes = append(p.OutdatedNodes, member.Name)
 		}
-		if member.Role == membership.RoleFollower && p.survey.Reports[member.Key] == nil && p.MayLoseWrites {
+		isSilent := p.survey.Reports[member.Key] == nil && p.survey.OutdatedLogIndexes[member.Key] == 0
+		if member.Role == membership.RoleFollower && isSilent && p.MayLoseWrites {
 			p.SilentFollowers = append(p.SilentFollowers, member.Name)
 		}
 	}

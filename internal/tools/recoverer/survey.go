@@ -5,6 +5,7 @@ package recoverer
 import (
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,10 +13,13 @@ import (
 	"sync"
 	"time"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/succession"
+	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/server/fleet"
@@ -39,6 +43,8 @@ type Survey struct {
 	Failures map[identity.Key]error
 	// Lists has the member lists of the reports, by the key of a node that holds one. See listSuppliers.
 	Lists map[identity.Key]*membership.List
+	// OutdatedLogIndexes has the readable log index of each running node that knows no successions.
+	OutdatedLogIndexes map[identity.Key]uint64
 	// View has the last reports of the leaves. It is nil if no node has supplied one.
 	View *fleet.View
 }
@@ -91,6 +97,7 @@ func TakeSurvey(ctx context.Context, config transport.Config) (*Survey, error) {
 	if err := survey.completeChain(ctx, t); err != nil {
 		return nil, err
 	}
+	survey.queryOutdatedNodes(ctx, t)
 	viewCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	survey.View, _ = fleet.Collect(viewCtx, t, slices.Collect(maps.Keys(survey.Reports))) // retired nodes serve none
@@ -164,6 +171,32 @@ func (s *Survey) queryReports(ctx context.Context, t *transport.Transport, keys 
 			if s.Failures[key] = err; err == nil {
 				s.Reports[key] = report
 				delete(s.Failures, key)
+			}
+		})
+	}
+	queries.Wait()
+}
+
+// queryOutdatedNodes reads the status of the nodes of version 2, which may have newer writes than any other.
+func (s *Survey) queryOutdatedNodes(ctx context.Context, t *transport.Transport) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	s.OutdatedLogIndexes = map[identity.Key]uint64{}
+	var mutex sync.Mutex
+	var queries sync.WaitGroup
+	for key, failure := range s.Failures {
+		if !errors.Is(failure, transport.ErrVersion) {
+			continue
+		}
+		queries.Go(func() {
+			requester := rpc.New(rpc.Config{Transport: t, Seeds: []identity.Key{key}})
+			defer requester.Close()
+			response, err := requester.OnNode(key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+			var status client.NodeStatus
+			if err == nil && json.Unmarshal(response.Status, &status) == nil {
+				mutex.Lock()
+				defer mutex.Unlock()
+				s.OutdatedLogIndexes[key] = status.LogIndex
 			}
 		})
 	}

@@ -1,0 +1,122 @@
+package recoverer
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/succession"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// MemberChoiceError means that the operator must choose the member list.
+type MemberChoiceError struct {
+	Text string
+	// Diffs lead from the default list to a newer one, if there is any.
+	Diffs []membership.Diff
+}
+
+func (e *MemberChoiceError) Error() string { return e.Text }
+
+// findNewestList returns the list of the newest log that has one, and the node with that log.
+func (s *Survey) findNewestList() (list *membership.List, node identity.Key) {
+	var minVersion uint64
+	if last := s.Chain.GetLast(); last != nil {
+		minVersion = last.Term
+	}
+	for _, key := range s.listByAge() {
+		// A founding voter has the list of its successor before its log does.
+		candidate := s.getList(key)
+		isBetter := list == nil || candidate != nil && list.Version() < minVersion && candidate.Version() >= minVersion
+		if candidate != nil && s.Reports[key].Role.IsFullReplica() && isBetter {
+			list, node = candidate, key
+		}
+	}
+	return list, node
+}
+
+// chooseMembers refuses to bring back a key whose revocation any reachable node has seen.
+func (p *proposer) chooseMembers() error {
+	survey, options := p.survey, p.options
+	newest, holder := survey.findNewestList()
+	p.parentMembers, p.MembersOrigin = newest, survey.getName(holder)
+	switch {
+	case options.KeepsBackupMembers:
+		p.parentMembers, p.MembersOrigin = options.Backup.GetMembers(), "the backup"
+	case options.MembersFrom != "":
+		p.parentMembers, p.MembersOrigin = nil, options.MembersFrom
+		for key := range survey.Reports {
+			if survey.getName(key) == options.MembersFrom {
+				p.parentMembers = survey.getList(key)
+			}
+		}
+		if p.parentMembers == nil {
+			text := fmt.Sprintf("no node called %q has answered with a member list", options.MembersFrom)
+			return &MemberChoiceError{Text: text}
+		}
+	default:
+		if err := p.checkNoNewerList(); err != nil {
+			return err
+		}
+	}
+	p.OldMembersVersion = p.parentMembers.Version()
+	p.voterLists = [][]*membership.Member{p.parentMembers.FilterByRole(membership.RoleVoter)}
+	if last := survey.Chain.GetLast(); last != nil && p.OldMembersVersion < last.Term {
+		p.voterLists[0] = nil
+		for index := range last.Nodes {
+			if last.Nodes[index].Role == membership.RoleVoter {
+				p.voterLists[0] = append(p.voterLists[0], &last.Nodes[index])
+			}
+		}
+	} else if options.KeepsBackupMembers && newest != nil {
+		p.voterLists = nil // the voters may have changed since the backup
+	}
+	if last := survey.Chain.GetLast(); newest != nil && (last == nil || newest.Version() >= last.Term) {
+		p.voterLists = append(p.voterLists, newest.FilterByRole(membership.RoleVoter))
+	}
+	return nil
+}
+
+func (p *proposer) checkNoNewerList() error {
+	const choice = "Pass --members-from with the name of the node whose list to use"
+	used := p.parentMembers
+	for _, key := range p.survey.listByAge() {
+		list := p.survey.getList(key)
+		// A voter with an older log may end with a change that never committed.
+		if list == nil || p.survey.Reports[key].Role.IsFullReplica() || used != nil && list.Version() <= used.Version() {
+			continue
+		}
+		if used == nil {
+			return &MemberChoiceError{Text: fmt.Sprintf("only %s has a member list. %s, or --keep-backup-members",
+				p.survey.getName(key), choice)}
+		}
+		text := fmt.Sprintf("%s has version %d of the member list, and %s has only version %d. %s. The changes are:",
+			p.survey.getName(key), list.Version(), p.MembersOrigin, used.Version(), choice)
+		return &MemberChoiceError{Text: text, Diffs: membership.ListDiffs(used, list)}
+	}
+	switch backup := p.options.Backup; {
+	case used == nil:
+		return &MemberChoiceError{Text: "no node that has answered has a member list. Pass a backup as --from, " +
+			"and --keep-backup-members, which brings back each key that was revoked after the backup"}
+	case backup != nil && backup.GetMembers().Version() > used.Version():
+		return &MemberChoiceError{Text: fmt.Sprintf("%s has version %d of the member list, which is older than the "+
+			"backup's. Pass --keep-backup-members, which brings back each key that was revoked after the backup",
+			p.MembersOrigin, used.Version())}
+	default:
+		return nil
+	}
+}
+
+func (p *proposer) checkSigner() error {
+	for key, failure := range p.survey.Failures {
+		if errors.Is(failure, transport.ErrRemoved) {
+			return fmt.Errorf("%s says that this key was removed from the cluster", p.survey.getName(key))
+		}
+	}
+	signer := p.options.Signer.Public()
+	if !succession.ListRecoverers(p.parentMembers).Contains(signer) {
+		return fmt.Errorf("key %s lacks the recover grant in the list of %s", signer.ShortString(), p.MembersOrigin)
+	}
+	return nil
+}

@@ -1,0 +1,115 @@
+package recoverer
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/succession"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/recovery"
+	"github.com/delvane/peerlog/internal/server/fleet"
+)
+
+var depotKey = identity.Key{100}
+
+// newSurvey describes seven voters and a depot, of which the first runningCount voters have answered.
+func newSurvey(t *testing.T, runningCount int) (*Survey, *Options) {
+	options := &Options{Signer: identity.GeneratePrivateKey(), Now: time.Unix(1_800_000_000, 0)}
+	survey := &Survey{Reports: map[identity.Key]*recovery.Report{}, Failures: map[identity.Key]error{}}
+	members := []membership.Member{
+		{Name: "admin", Key: options.Signer.Public(), Role: membership.RoleClient, Admin: true},
+		{Name: "depot", Key: depotKey, Role: membership.RoleFollower},
+	}
+	for number := 1; number <= 7; number++ {
+		voter := membership.Member{Name: fmt.Sprint("voter-", number), Key: identity.Key{byte(number)}}
+		voter.Role = membership.RoleVoter
+		members = append(members, voter)
+		if number > runningCount {
+			survey.Failures[voter.Key] = transport.ErrUnreachable
+			options.StoppedNames = append(options.StoppedNames, voter.Name)
+			continue
+		}
+		survey.Reports[voter.Key] = &recovery.Report{
+			Role: membership.RoleVoter, HasData: true, MembersVersion: 1,
+			LogEnd: succession.EntryID{Term: 2, RaftIndex: 10}, LogIndex: 50, Term: 2,
+		}
+	}
+	list, err := membership.NewList(members)
+	require.NoError(t, err)
+	survey.Lists = map[identity.Key]*membership.List{{1}: list}
+	return survey, options
+}
+
+func TestDeclarationNeedsAMajorityPlusOneAndNoNewerFollower(t *testing.T) {
+	survey, _ := newSurvey(t, 4)
+	require.Nil(t, ProposeDeclaration(survey))
+
+	survey, _ = newSurvey(t, 5)
+	declaration := ProposeDeclaration(survey)
+	require.Equal(t, []string{"voter-6", "voter-7"}, declaration.LostVoters)
+	require.Equal(t, 1, declaration.ToleratedDiskCount)
+
+	survey.Reports[depotKey] = &recovery.Report{
+		Role: membership.RoleFollower, LogEnd: succession.EntryID{Term: 2, RaftIndex: 11},
+	}
+	require.Nil(t, ProposeDeclaration(survey))
+}
+
+func TestProposalRefusesNewerDataThatItCannotContinue(t *testing.T) {
+	for expected, addNewerNode := range map[string]func(*Survey){
+		"depot (log index 51)": func(survey *Survey) {
+			survey.Failures[depotKey] = transport.ErrVersion
+			survey.OutdatedLogIndexes = map[identity.Key]uint64{depotKey: 51}
+		},
+		"truck (log index 51)": func(survey *Survey) {
+			survey.View = &fleet.View{Nodes: []*fleet.Node{{Name: "truck", LogIndex: 51}}}
+		},
+	} {
+		survey, options := newSurvey(t, 3)
+		addNewerNode(survey)
+		_, err := Propose(survey, options)
+		require.ErrorContains(t, err, "newer data: "+expected)
+		options.IgnoresNewerData = true
+		proposal, err := Propose(survey, options)
+		require.NoError(t, err)
+		require.Equal(t, []string{expected}, proposal.NewerNodes)
+	}
+}
+
+func TestProposalRefusesAClockBehindTheLogIndex(t *testing.T) {
+	survey, options := newSurvey(t, 3)
+	logIndex := uint64(options.Now.Add(24 * time.Hour).UnixMicro())
+	survey.Reports[identity.Key{1}].LogIndex = logIndex
+	_, err := Propose(survey, options)
+	require.ErrorContains(t, err, "correct the clock")
+	options.LogIndex = logIndex + 1
+	_, err = Propose(survey, options)
+	require.ErrorContains(t, err, "must be from")
+	options.LogIndex = logIndex + minLogIndexSkip
+	_, err = Propose(survey, options)
+	require.NoError(t, err)
+}
+
+func TestWorkingClusterIsSucceededOnlyWithAllOfItsVoters(t *testing.T) {
+	survey, options := newSurvey(t, 6)
+	survey.Reports[identity.Key{1}].HasLeader = true
+	options.Superseded = []identity.ClusterID{{1}}
+	_, err := Propose(survey, options)
+	require.ErrorContains(t, err, "every voter must take part")
+}
+
+func TestProposalRefusesASourceWithoutSpace(t *testing.T) {
+	survey, options := newSurvey(t, 3)
+	report := survey.Reports[identity.Key{3}]
+	report.SnapshotBytes, report.FreeBytes = 2000, 1000
+	_, err := Propose(survey, options)
+	require.ErrorContains(t, err, "voter-3 needs about")
+	report.LogEnd.RaftIndex--
+	_, err = Propose(survey, options)
+	require.NoError(t, err)
+}

@@ -1,0 +1,108 @@
+package recoverer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/voterchain"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// maxGrownVoterCount is the largest cluster that cannot gain a voter by a member change.
+const maxGrownVoterCount = 2
+
+func (p *proposer) classifyVoters() error {
+	isClassified := map[identity.Key]bool{}
+	for _, voter := range slices.Concat(p.voterLists...) {
+		if isClassified[voter.Key] {
+			continue
+		}
+		isClassified[voter.Key] = true
+		switch failure := p.survey.Failures[voter.Key]; {
+		case errors.Is(failure, transport.ErrVersion):
+			return fmt.Errorf("%s runs a release that cannot retire its cluster; upgrade it or stop it", voter.Name)
+		// A voter with an empty disk or an outdated list refuses this key. The other voters will tell it.
+		case p.survey.Reports[voter.Key] != nil, errors.Is(failure, transport.ErrNotMember):
+			p.survivors = append(p.survivors, *voter)
+		default:
+			p.absent = append(p.absent, *voter)
+			p.RemovedVoters = append(p.RemovedVoters, voter.Name)
+		}
+	}
+	for _, voter := range p.survivors {
+		if p.survey.Reports[voter.Key] != nil {
+			p.plan.Participants = append(p.plan.Participants, voter.Key)
+		}
+	}
+	if len(p.plan.Participants) == 0 {
+		return errors.New("no voter has answered; start one, and if it has lost its data, pass --as-voter")
+	}
+	return nil
+}
+
+// countOutsiders returns the most voters of one list that take no part, and the size of that list.
+func (p *proposer) countOutsiders() (outsiderCount, voterCount int) {
+	for _, voters := range p.voterLists {
+		keys := voterchain.ListKeys(voters)
+		outsiders := slices.DeleteFunc(slices.Clone(keys), p.plan.Participants.Contains)
+		if voterCount == 0 || len(outsiders)*voterCount > outsiderCount*len(keys) {
+			outsiderCount, voterCount = len(outsiders), len(keys)
+		}
+	}
+	return outsiderCount, voterCount
+}
+
+// checkNoLeader admits a working cluster only for the two changes that it cannot log, and only if no write is lost.
+func (p *proposer) checkNoLeader() error {
+	var witness string
+	for _, key := range p.survey.listByAge() {
+		if p.survey.Reports[key].HasLeader {
+			witness = cmp.Or(witness, p.survey.getName(key))
+		}
+	}
+	if view := p.survey.View; view != nil {
+		witness = cmp.Or(witness, view.Leader)
+	}
+	outsiderCount, voterCount := p.countOutsiders()
+	isGrowing := len(p.options.NewVoters) > 0 && voterCount <= maxGrownVoterCount
+	switch {
+	case witness == "":
+		return nil
+	case p.options.Backup != nil || !isGrowing && len(p.options.Superseded) == 0:
+		return fmt.Errorf("%s sees a leader, so the cluster needs no recovery; change its voters with `peerlog member`",
+			witness)
+	case outsiderCount > 0:
+		return fmt.Errorf("%s sees a leader, so every voter must take part, and %d of %d do not answer",
+			witness, outsiderCount, voterCount)
+	default:
+		return nil
+	}
+}
+
+// checkAbsentVoters counts half of a list as a quorum, because the last voter change may not have committed.
+func (p *proposer) checkAbsentVoters() error {
+	for _, name := range p.options.StoppedNames {
+		if !slices.Contains(p.RemovedVoters, name) {
+			return fmt.Errorf("--stopped names %q, which is running or is no voter; the absent voters are: %s",
+				name, cmp.Or(strings.Join(p.RemovedVoters, ","), "none"))
+		}
+	}
+	outsiderCount, voterCount := p.countOutsiders()
+	unnamed := slices.DeleteFunc(slices.Clone(p.RemovedVoters), func(name string) bool {
+		return slices.Contains(p.options.StoppedNames, name)
+	})
+	if 2*outsiderCount < voterCount || len(unnamed) == 0 {
+		return nil
+	}
+	var details strings.Builder
+	for _, voter := range p.absent {
+		fmt.Fprintf(&details, "\n  %s: %v", voter.Name, p.survey.Failures[voter.Key])
+	}
+	return fmt.Errorf("%d of %d voters cannot take part, so they may be a working cluster behind a partition. "+
+		"Make sure that each is stopped, and pass --stopped %s%s",
+		outsiderCount, voterCount, strings.Join(p.RemovedVoters, ","), details.String())
+}
