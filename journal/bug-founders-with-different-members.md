@@ -9,7 +9,7 @@
 **Fix.** `peerlog init` puts a digest of the list into the second half of the cluster ID, and a founder refuses a permit whose members do not match it.
 Founders connect only under one cluster ID, so they have one list.
 
-**Cost.** A permit cannot be edited, even equally on every founder: run `init` again. A cluster that version 1 founded from different files is not detected.
-The case `different_founding_files` shows that its grants still depend on the leader at version 2.
+**Cost.** A permit cannot be edited, even equally on every founder: run `init` again.
+A cluster that version 1 founded from different files is [detected at the upgrade to version 3](upgrade-to-version-3.md).
 
 **Test.** `TestPermitWithEditedMembersIsRefused`.

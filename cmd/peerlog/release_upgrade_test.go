@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
 func (f releaseFixture) getConfigPath(name string) string {
@@ -87,4 +88,15 @@ func TestDifferentFoundingFilesBlockTheRiseUntilAMemberChange(t *testing.T) {
 	f.waitForClusterVersion("voter-3", version.Current)
 	members, _ = f.run(0, "member", "list", "--node=voter-3")
 	require.NotContains(t, members, "extra")
+}
+
+func TestNewBackupsHaveAFormatThatEarlierReleasesRefuse(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	for _, flag := range []string{"--no-events=false", "--no-events=true"} {
+		path := filepath.Join(t.TempDir(), "file.backup")
+		c.run(0, "backup", flag, path)
+		content, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NotContains(t, []byte{1, 2}, content[len("peerlog backup\n")], flag)
+	}
 }
