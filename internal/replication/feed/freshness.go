@@ -15,6 +15,9 @@ const UnknownStaleness = time.Duration(math.MaxInt64)
 // freshness tracks the fresh time of a store: the store reflects every write
 // that was acknowledged before it. Times are readings of getClock, so no two
 // nodes' clocks need to agree.
+//
+// Each forward step of the wall clock adds to getClock, so its readings can wrap around. Only their differences have
+// a meaning, and those stay valid because maxStaleness and maxSuspendDuration add up to less than math.MaxInt64.
 type freshness struct {
 	origin time.Time
 
@@ -33,7 +36,12 @@ func (f *freshness) getClock() time.Duration {
 	defer f.mutex.Unlock()
 	now := time.Now()
 	// The kernel's total shows a suspend that a backward step of the wall clock hides.
-	return f.clock.observe(now.Sub(f.origin)+suspend.GetTotal(), now.Round(0).Sub(f.origin.Round(0)))
+	clock := f.clock.observe(now.Sub(f.origin)+suspend.GetTotal(), now.Round(0).Sub(f.origin.Round(0)))
+	// Otherwise enough steps without contact would wrap the staleness, and the store would seem current.
+	if clock-f.freshTime > maxStaleness {
+		f.freshTime = clock - maxStaleness
+	}
+	return clock
 }
 
 // getJumpTotal returns the part of getClock that is due to jumps of the wall clock, and so may not have elapsed.
@@ -43,27 +51,35 @@ func (f *freshness) getJumpTotal() time.Duration {
 	return f.clock.suspendedDuration
 }
 
-// minSuspendDuration exceeds the jitter between the two readings of time.Now, which must not accumulate.
-const minSuspendDuration = 100 * time.Millisecond
+const (
+	// minSuspendDuration exceeds the jitter between the two readings of time.Now, which must not accumulate.
+	minSuspendDuration = 100 * time.Millisecond
+	// maxSuspendDuration is the most that one step of the wall clock adds to getClock.
+	maxSuspendDuration = 10 * 365 * 24 * time.Hour
+	// maxStaleness is the value at which a known staleness stops growing.
+	maxStaleness = maxSuspendDuration
+)
 
 // suspendAwareClock is the monotonic clock plus each forward jump of the wall clock,
-// which it takes for a suspend. It ignores a backward jump, so it never decreases.
+// which it takes for a suspend. It ignores a backward jump, so it only moves forward.
 type suspendAwareClock struct{ wallOffset, suspendedDuration time.Duration }
 
 func (c *suspendAwareClock) observe(monotonicTime, wallTime time.Duration) time.Duration {
 	wallOffset := wallTime - monotonicTime
 	if jump := wallOffset - c.wallOffset; jump >= minSuspendDuration {
-		c.suspendedDuration += jump
+		c.suspendedDuration += min(jump, maxSuspendDuration)
 	}
 	c.wallOffset = wallOffset
 	return monotonicTime + c.suspendedDuration
 }
 
 func (f *freshness) advance(freshTime time.Duration) {
-	freshTime = min(freshTime, f.getClock())
+	if clock := f.getClock(); freshTime-clock > 0 {
+		freshTime = clock
+	}
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !f.isKnown || freshTime > f.freshTime {
+	if !f.isKnown || freshTime-f.freshTime > 0 {
 		f.isKnown, f.freshTime = true, freshTime
 		close(f.changed)
 		f.changed = make(chan struct{})
@@ -82,5 +98,5 @@ func (f *freshness) getStaleness() time.Duration {
 	if !isKnown {
 		return UnknownStaleness
 	}
-	return max(0, f.getClock()-freshTime)
+	return min(max(0, f.getClock()-freshTime), maxStaleness)
 }

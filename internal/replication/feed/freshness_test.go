@@ -29,3 +29,26 @@ func TestJumpOfTheUpstreamDoesNotAdvanceTheFreshTimeOfItsChild(t *testing.T) {
 		require.Equal(t, childClock+time.Second, c.convertToChildClock(upstream.getClock()))
 	})
 }
+
+func TestStalenessIsRightAfterAnyNumberOfClockSteps(t *testing.T) {
+	const week = 7 * 24 * time.Hour
+	for _, step := range []time.Duration{1024 * week, 200 * 52 * week} {
+		synctest.Test(t, func(t *testing.T) {
+			connected, offline := newFreshness(), newFreshness()
+			offline.advance(offline.getClock())
+			for stepCount := 1; stepCount <= 100; stepCount++ {
+				// As if the wall clock had gone back by step, and now returned.
+				connected.clock.wallOffset -= step
+				offline.clock.wallOffset -= step
+				requestTime := connected.getClock()
+				time.Sleep(time.Second)
+				connected.advance(requestTime)
+				connected.advance(requestTime - time.Hour)
+				require.Equal(t, time.Second, connected.getStaleness(), "after %d steps of %v", stepCount, step)
+				require.Greater(t, offline.getStaleness(), 52*week, "after %d steps of %v", stepCount, step)
+			}
+			offline.advance(offline.getClock())
+			require.Zero(t, offline.getStaleness())
+		})
+	}
+}
