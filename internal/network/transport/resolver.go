@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"strings"
 	"sync"
 	"time"
 )
@@ -121,12 +122,34 @@ func (r *hostResolver) dialHost(ctx context.Context, address string, dial dialFu
 	if err != nil {
 		return nil, err
 	}
-	conn, err := raceAddresses(ctx, ips, port, dial)
+	conn, err := raceAddresses(ctx, alternateFamilies(ips), port, dial)
 	if err != nil && isCached {
 		// err is not wrapped, because a refusal may come from a machine that no longer has the name.
 		return nil, errors.New("no DNS reply for " + host + ", and its previous address failed: " + err.Error())
 	}
 	return conn, err
+}
+
+// alternateFamilies interleaves the IPv6 and the IPv4 addresses of ips, starting with the family of the first
+// (RFC 8305, section 4). Otherwise each address of a family that drops packets would cost addressStagger.
+func alternateFamilies(ips []string) []string {
+	var preferred, others, interleaved []string
+	for _, ip := range ips {
+		if strings.Contains(ip, ":") == strings.Contains(ips[0], ":") {
+			preferred = append(preferred, ip)
+		} else {
+			others = append(others, ip)
+		}
+	}
+	for index := range max(len(preferred), len(others)) {
+		if index < len(preferred) {
+			interleaved = append(interleaved, preferred[index])
+		}
+		if index < len(others) {
+			interleaved = append(interleaved, others[index])
+		}
+	}
+	return interleaved
 }
 
 // raceAddresses returns the first connection to one of ips, or else the error of the preferred one, ips[0].

@@ -122,6 +122,16 @@ func TestDialTriesEveryAddressOfHost(t *testing.T) {
 	})
 }
 
+func TestDialAlternatesAddressFamilies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		resolver := &hostResolver{}
+		setLookupResult(resolver, 0, nil, silentIP, "2001:db8::2", "2001:db8::3", acceptingIP)
+		duration, err := measureDial(t, resolver)
+		require.NoError(t, err)
+		require.Equal(t, addressStagger, duration)
+	})
+}
+
 func TestTCPNetworkDialsThroughItsResolver(t *testing.T) {
 	network := newTCPNetwork()
 	listener, err := network.Listen("127.0.0.1:0")
