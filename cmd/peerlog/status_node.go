@@ -43,7 +43,7 @@ func printNodeStatus(ctx context.Context, in *invocation) error {
 	if note := cmp.Or(status.FormatNote(), status.BlockedRise, status.FormatHandover()); note != "" {
 		rows = append(rows, []string{"note", quoteIfNeeded(note)})
 	}
-	for _, warning := range status.LimitWarnings {
+	for _, warning := range status.ListWarnings() {
 		rows = append(rows, []string{"warning", quoteIfNeeded(warning)})
 	}
 	in.printTable(rows)

@@ -21,7 +21,7 @@ import (
 )
 
 // Config is a node's TOML file, and defines its flags and variables (see configfile.Setting).
-// docs/configuration.md describes each setting. A zero value selects the default.
+// docs/configuration.md describes each setting. A zero value, or a nil pointer, selects the default.
 type Config struct {
 	ClusterID     identity.ClusterID `toml:"cluster_id" type:"ID" help:"the cluster, as printed by init"`
 	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"must match the member list"`
@@ -49,7 +49,6 @@ type Config struct {
 	BatchCompression             record.Compression  `toml:"batch_compression,omitempty" type:"s2|zstd|none" help:"how a leader compresses batches"`
 	RetentionBytes               int64               `toml:"retention_bytes,omitempty" type:"N" help:"size of the retained log"`
 	HistoryChanges               int                 `toml:"history_changes,omitempty" type:"N" help:"changes kept for reads at a past index"`
-	MaxChildren                  int                 `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
 	Upstream                     string              `toml:"upstream,omitempty" type:"name" help:"a leaf's follower"`
 	RelayMaxCircuitsPerKey       int                 `toml:"relay_max_circuits_per_key,omitempty" type:"N" help:"limit on one member's circuits through this relay"`
 	RelayMaxBytesPerSecondPerKey int                 `toml:"relay_max_bytes_per_second_per_key,omitempty" type:"N" help:"limit on one member's traffic through this relay"`
@@ -67,6 +66,9 @@ type Config struct {
 	HTTPProfiles bool `toml:"http_profiles,omitempty" help:"serve Go profiles, if http_address is on loopback"`
 
 	MemoryBytes int64 `toml:"memory_bytes,omitempty" type:"N" help:"memory to plan with (default 4 GB; leaf 100 MB)"`
+
+	// MaxChildren is a pointer because 0 means none.
+	MaxChildren *int `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
 
 	// LeaderSite is described at consensus.Config.LeaderSite.
 	LeaderSite string `toml:"leader_site,omitempty" type:"site" help:"the site whose voters should lead"`
@@ -134,6 +136,8 @@ func (c *Config) validate() error {
 	case c.HistoryChanges > store.MaxHistoryChanges:
 		return configfile.Errorf("history_changes", "is %d, above the maximum of %d",
 			c.HistoryChanges, store.MaxHistoryChanges)
+	case c.MaxChildren != nil && *c.MaxChildren < 0:
+		return configfile.Errorf("max_children", "is %d, expected 0 or a positive number", *c.MaxChildren)
 	case c.MemoryBytes != 0 && c.MemoryBytes < minMemoryBytes:
 		return configfile.Errorf("memory_bytes", "is %d, below the minimum of %d", c.MemoryBytes, minMemoryBytes)
 	case len(c.AdvertiseAddresses) > transport.MaxAddresses:
@@ -145,7 +149,7 @@ func (c *Config) validate() error {
 	for name, value := range map[string]int64{
 		"max_changed_keys":  int64(c.MaxChangedKeys),
 		"max_request_bytes": int64(c.MaxRequestBytes), "max_named_requests": int64(c.MaxNamedRequests),
-		"retention_bytes": c.RetentionBytes, "history_changes": int64(c.HistoryChanges), "max_children": int64(c.MaxChildren),
+		"retention_bytes": c.RetentionBytes, "history_changes": int64(c.HistoryChanges),
 		"relay_max_circuits_per_key": int64(c.RelayMaxCircuitsPerKey), "relay_max_bytes_per_second_per_key": int64(c.RelayMaxBytesPerSecondPerKey),
 	} {
 		if value < 0 {

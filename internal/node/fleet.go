@@ -31,7 +31,7 @@ func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.Ge
 func (i *instance) getReport() fleet.Report {
 	status := i.getReplicaStatus()
 	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote()}
-	warnings := strings.Join(status.LimitWarnings, "; ")
+	warnings := strings.Join(status.ListWarnings(), "; ")
 	report.Note = cmp.Or(report.Note, warnings, status.BlockedRise, status.FormatHandover())
 	if status.Role != membership.RoleRelay { // its index moves only with the member list
 		report.LogIndex = status.LogIndex

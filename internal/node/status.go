@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -73,6 +74,8 @@ type Status struct {
 
 	// LimitWarnings has a line for each limit that is nearly or fully used.
 	LimitWarnings []string `json:"limit_warnings,omitempty"`
+	// ConfigWarnings has a line for each setting that has no effect with the current members.
+	ConfigWarnings []string `json:"config_warnings,omitempty"`
 
 	Succession *SuccessionStatus `json:"succession,omitempty"`
 
@@ -97,6 +100,9 @@ type VoterStatus struct {
 	IsActive   bool   `json:"active"`
 	IsLearner  bool   `json:"learner"`
 }
+
+// ListWarnings returns the warnings about limits and settings.
+func (s *Status) ListWarnings() []string { return slices.Concat(s.LimitWarnings, s.ConfigWarnings) }
 
 func (p *process) getIdentityStatus() Status {
 	return Status{
@@ -164,6 +170,7 @@ func (i *instance) getReplicaStatus() Status {
 	i.addBackfillStatus(&status)
 	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
+	status.ConfigWarnings = i.getConfigWarnings()
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)
 	}

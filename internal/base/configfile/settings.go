@@ -121,6 +121,10 @@ func (s Setting) resolvePath(value any, baseDirectory string) error {
 // Assign parses text into the setting's field of the struct that value points to. Commas separate the items of a list.
 func (s Setting) Assign(value any, text string) (err error) {
 	field := s.getField(value)
+	if field.Kind() == reflect.Pointer { // the setting's zero value differs from its default
+		field.Set(reflect.New(field.Type().Elem()))
+		field = field.Elem()
+	}
 	switch target := field.Addr().Interface().(type) {
 	case encoding.TextUnmarshaler:
 		return target.UnmarshalText([]byte(text))

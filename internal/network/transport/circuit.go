@@ -111,7 +111,7 @@ func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key,
 		if err != nil {
 			return nil, err
 		}
-		raw, token, err := t.requestCircuit(ctx, control, query{queryCircuit, target, lane})
+		raw, token, err := t.requestCircuit(ctx, control, query{kind: queryCircuit, key: target, lane: lane})
 		if errors.Is(err, ErrRelayLimit) {
 			t.recordRelayLimit(target)
 		}

@@ -52,7 +52,7 @@ func FuzzIncomingCircuit(f *testing.F) {
 }
 
 func FuzzQuery(f *testing.F) {
-	fuzzRoundTrip(f, query{queryCircuit, identity.Key{1}, laneData},
+	fuzzRoundTrip(f, query{kind: queryCircuit, key: identity.Key{1}, lane: laneData},
 		func(q query) []byte { return append([]byte{q.kind}, q.encode()...) },
 		func(data []byte) (query, error) {
 			if len(data) == 0 {

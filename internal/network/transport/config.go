@@ -44,7 +44,9 @@ type Config struct {
 	OfflineNode identity.Key
 	// IsListCurrent, if not nil, reports whether the node follows a quorum, and so has the newest member list.
 	IsListCurrent func() bool
-	Succession    SuccessionConfig
+	// FindLeafRemoval, on a voter, returns the member list version of the logged removal of a leaf, or 0.
+	FindLeafRemoval func(leaf identity.Key) (membersVersion uint64, err error)
+	Succession      SuccessionConfig
 	// PeerCache may be nil.
 	PeerCache PeerCache
 	// MaxVersion replaces version.Current, so that a test can act as an older build.

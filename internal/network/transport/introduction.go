@@ -27,6 +27,7 @@ const (
 	frameRemovalNotice                              // a removalNotice
 	frameSuccessions                                // a succession.Chain; see succession_handshake.go
 	frameSuccessionRequest                          // empty
+	frameProofQuery                                 // nonce (16) | a memberState; see removal_proof.go
 
 	maxLinkFrameBytes = voterchain.MaxSharedLinks*voterchain.MaxLinkBytes + 128<<10
 	// maxHandshakeReplies allows successions, a request, links, a removal notice and the reply itself.

@@ -12,31 +12,41 @@ import (
 
 // A query is one request frame and one reply frame on a stream of its own.
 const (
-	queryLookup      uint8 = iota + 1 // key (32); the reply is its address record, or empty
-	queryCircuit                      // key (32) | lane (1); the reply is a Token
-	queryReservation                  // like queryCircuit, but the circuit opens when the Token is used
-	queryRemoval                      // key (32), from version 2 on; the reply is a removalNotice
+	queryLookup           uint8 = iota + 1 // key (32); the reply is its address record, or empty
+	queryCircuit                           // key (32) | lane (1); the reply is a Token
+	queryReservation                       // like queryCircuit, but the circuit opens when the Token is used
+	queryRemoval                           // key (32), from version 2 on; the reply is a removalNotice
+	queryRemovalStatement                  // key (32) | nonce (16), from version 3 on; the reply is a removalStatement
 )
 
 type query struct {
-	kind uint8
-	key  identity.Key
-	lane lane
+	kind  uint8
+	key   identity.Key
+	lane  lane
+	nonce removalNonce
 }
 
 func (q query) encode() []byte {
-	if q.kind == queryCircuit || q.kind == queryReservation {
+	switch q.kind {
+	case queryCircuit, queryReservation:
 		return append(q.key[:], byte(q.lane))
+	case queryRemovalStatement:
+		return append(q.key[:], q.nonce[:]...)
+	default:
+		return q.key[:]
 	}
-	return q.key[:]
 }
 
 func decodeQuery(kind uint8, data []byte) (query, error) {
 	decoded, decoder := query{kind: kind}, wire.NewDecoder(data)
 	decoder.ReadFixed(decoded.key[:])
-	if kind == queryCircuit || kind == queryReservation {
+	switch kind {
+	case queryCircuit, queryReservation:
 		decoded.lane = readLane(decoder)
-	} else if kind != queryLookup && kind != queryRemoval {
+	case queryRemovalStatement:
+		decoder.ReadFixed(decoded.nonce[:])
+	case queryLookup, queryRemoval:
+	default:
 		decoder.Failf("unknown query kind %d", kind)
 	}
 	return decoded, decoder.Finish()
@@ -71,6 +81,8 @@ func (t *Transport) serveQuery(stream *Stream) {
 		reply, err = t.issueReservation(stream.conn.peer.id, request)
 	case kind == queryRemoval:
 		reply, err = t.signRemovalNotice(stream.Peer(), request.key)
+	case kind == queryRemovalStatement:
+		reply, err = removalProver{transport: t}.signStatement(stream.Peer(), request)
 	case t.Members().MayLocate(stream.Peer(), request.key):
 		t.mutex.Lock()
 		reply = t.records[request.key].getEncoded()

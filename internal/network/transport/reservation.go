@@ -125,7 +125,7 @@ func (t *Transport) requestReservation(peer *peer, lane lane, relay identity.Key
 		if control, err = t.getConnection(ctx, relay, laneControl, goalAny); err != nil {
 			return
 		}
-		reply, err = t.sendQuery(ctx, control, query{queryReservation, peer.id.key, lane})
+		reply, err = t.sendQuery(ctx, control, query{kind: queryReservation, key: peer.id.key, lane: lane})
 	}
 	if err == nil && len(reply) == len(Token{}) {
 		t.mutex.Lock()

@@ -46,6 +46,9 @@ func (s *Server) admitNeighbor(c *child) *refusal {
 	if member := s.config.Store.Members().FindByKey(c.key); member != nil && member.Role == membership.RoleLeaf {
 		role, limit = membership.RoleLeaf, s.config.MaxLeaves
 	}
+	if role == membership.RoleFollower && s.maxChildren == 0 { // a neighbor pulls the whole log
+		limit = 0
+	}
 	if refused := s.grantAccess(c, role, 0); refused != nil {
 		return refused
 	}
@@ -79,8 +82,9 @@ func (s *Server) reserveSlot(ctx context.Context, c *child, join joinRequest, co
 		return newRefusal(refusedCost, "the upstream has cost %d, above the requested maximum of %d", cost, join.maxCost)
 	}
 	isAdded := s.addChild(c)
-	// The leader keeps its limit, because its uplink carries the replication.
-	mayOverflow := c.role == membership.RoleFollower && s.getAvoidedLeader() != s.config.Transport.Self()
+	// The leader keeps its limit, because its uplink carries the replication. So does a node that has opted out.
+	hasStrictLimit := s.getAvoidedLeader() == s.config.Transport.Self() || s.maxChildren == 0
+	mayOverflow := c.role == membership.RoleFollower && !hasStrictLimit
 	if !isAdded && mayOverflow && join.maxCost == overflowMaxCost {
 		c.isOverflow = true
 		isAdded = s.children.addChild(c, math.MaxInt, nil)
@@ -105,10 +109,10 @@ func (s *Server) addChild(c *child) bool {
 	case c.role != membership.RoleFollower:
 		return s.children.addChild(c, math.MaxInt, nil)
 	case isChildRelayed(c):
-		return s.children.addChild(c, s.config.MaxChildren, nil)
+		return s.children.addChild(c, s.maxChildren, nil)
 	}
 	// A relayed follower is a poor upstream. The newcomer brings slots of its own, so the evicted one finds another.
-	return s.children.addChild(c, s.config.MaxChildren, isChildRelayed)
+	return s.children.addChild(c, s.maxChildren, isChildRelayed)
 }
 
 // getNewerMembers returns nil if the child already has this node's member list.
@@ -124,7 +128,7 @@ func (s *Server) findVacancy() vacancy {
 	if !s.config.IsServing() || s.isStale() || s.origin.isFedThroughRelay() {
 		return vacancy{}
 	}
-	if s.children.countChildren(membership.RoleFollower) < s.config.MaxChildren {
+	if s.children.countChildren(membership.RoleFollower) < s.maxChildren {
 		return vacancy{key: s.config.Transport.Self(), depth: s.origin.getDepth()}
 	}
 	if vacancies := s.children.listVacancies(); len(vacancies) > 0 {
@@ -166,7 +170,7 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 			cost += costCrowded
 		}
 	}
-	if c.isOverflow && s.children.countChildren(membership.RoleFollower) > s.config.MaxChildren {
+	if c.isOverflow && s.children.countChildren(membership.RoleFollower) > s.maxChildren {
 		cost += costFallback
 	}
 	if s.origin.isFedThroughRelay() && preferences.pinned != self {

@@ -40,8 +40,8 @@ func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
 		return newRefusal(refusedUnavailable, "the neighbor cannot confirm that it is current")
 	case s.getAvoidedLeader() == s.config.Transport.Self():
 		return newRefusal(refusedUnavailable, "the neighbor is the leader")
-	case role == membership.RoleFollower && otherLoad > s.config.MaxChildren:
-		return newRefusal(refusedFull, "the neighbor's load is %d, above max_children of %d", otherLoad, s.config.MaxChildren)
+	case role == membership.RoleFollower && otherLoad > s.maxChildren:
+		return newRefusal(refusedFull, "the neighbor's load is %d, above max_children of %d", otherLoad, s.maxChildren)
 	}
 	return nil
 }

@@ -48,3 +48,20 @@ func TestFollowersThatReachOnlyFullVotersGetAnUpstream(t *testing.T) {
 		require.Equal(t, DefaultMaxChildren, source.server.children.countChildren(follower))
 	})
 }
+
+func TestNodeWithZeroMaxChildrenFeedsNoFollower(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		source, depot := c.addNode(voter, ""), c.addNode(follower, "")
+		other, truck := c.addNode(follower, ""), c.addNode(leaf, "", "a")
+		depot.maxChildren = new(0)
+		truck.pinnedUpstream = depot.Name
+		c.start()
+		c.checkConverges(10*time.Second, depot, other, truck)
+		c.network.Partition([]string{source.host}, []string{other.host})
+		lastIndex := c.put(10, "a")
+		c.waitForIndex(time.Minute, lastIndex, depot, truck)
+		time.Sleep(time.Minute) // other asks for a slot beyond the limit after 10 s
+		require.Less(t, other.store.Position().LogIndex, lastIndex)
+		require.Equal(t, ServerStatus{LeafCount: 1}, depot.server.GetStatus())
+	})
+}

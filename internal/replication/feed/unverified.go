@@ -28,6 +28,9 @@ func (f UnverifiedFlag) isSet() (bool, error) {
 	return err == nil, err
 }
 
+// Set makes the next start wait for an upstream, unless a marker verifies the replica.
+func (f UnverifiedFlag) Set() error { return f.store(true) }
+
 // store makes isSet durable.
 func (f UnverifiedFlag) store(isSet bool) error {
 	wasSet, err := f.isSet()

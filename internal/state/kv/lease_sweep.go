@@ -88,6 +88,10 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 			return err
 		}
 	}
+	if err := e.deleteLeafRemovals(previous, e.members); err != nil {
+		return err
+	}
+	e.logLeafRemovals(previous, request.MemberChange.Remove)
 	if request.EndsLeases() {
 		rotations = nil
 	}

@@ -59,6 +59,9 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	if err := e.scheduleLeaseSweep(previous, members, rotations); err != nil {
 		return nil, err
 	}
+	if err := e.deleteLeafRemovals(previous, members); err != nil {
+		return nil, err
+	}
 	if err := e.deleteVoterLinks(); err != nil {
 		return nil, err
 	}

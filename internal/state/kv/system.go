@@ -45,10 +45,12 @@ import (
 //	'e'                        next lease ID | count | key of a removed member...
 //	'E'                        next lease ID | count | (former key | current key of a member)...
 //	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
+//	'D' leaf key               the version of the member list in which an admin removed that leaf
 //	'b'                        a time after every lease renewal of the restored history
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
+//	'R'                        the retention policy, as package store encodes it
 //	'V'                        the cluster version, as package store encodes it
 const (
 	tagLease       = 'l'
@@ -67,6 +69,7 @@ const (
 
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'
+	tagLeafRemoval   = 'D'
 
 	tagClaim          = 'j'
 	tagFence          = 'g'

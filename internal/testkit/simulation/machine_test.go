@@ -60,7 +60,10 @@ func (c *cluster) addMachine(member membership.Member, config node.Config) *mach
 	config.DataDirectory, config.MarkerFile = diskRoot+"/data", markerPath
 	config.RetentionBytes = c.settings.getRetentionBytes(member.Name)
 	config.ForwardAppends, config.BatchCompression = c.settings.ForwardAppends, c.settings.Compression
-	config.HistoryChanges, config.MaxChildren = c.settings.HistoryChanges, c.settings.MaxChildren
+	config.HistoryChanges = c.settings.HistoryChanges
+	if c.settings.MaxChildren != 0 {
+		config.MaxChildren = new(c.settings.MaxChildren)
+	}
 	if member.Role != membership.RoleRelay {
 		config.EtcdAddress = "127.0.0.1" + etcdPort // on the simulated host
 	}
