@@ -42,15 +42,19 @@ var statusCodes = map[protocol.Code]codes.Code{
 	protocol.CodeQuotaExceeded:     codes.ResourceExhausted,
 }
 
-// convertOverload names the limit in the status details, because clients match etcd's message.
-func convertOverload(cause error) error {
+// convertLimitError names the limit in the status details, because clients match etcd's message.
+func convertLimitError(etcdError, cause error) error {
 	violations := []*errdetails.QuotaFailure_Violation{{Description: cause.Error()}}
-	overload := status.Convert(rpctypes.ErrGRPCRequestTooManyRequests)
-	detailed, err := overload.WithDetails(&errdetails.QuotaFailure{Violations: violations})
+	refusal := status.Convert(etcdError)
+	detailed, err := refusal.WithDetails(&errdetails.QuotaFailure{Violations: violations})
 	if err != nil { // the description is not UTF-8
-		return overload.Err()
+		return refusal.Err()
 	}
 	return detailed.Err()
+}
+
+func convertOverload(cause error) error {
+	return convertLimitError(rpctypes.ErrGRPCRequestTooManyRequests, cause)
 }
 
 // convertError returns err as a gRPC status error.
@@ -61,6 +65,9 @@ func convertError(err error) error {
 	code := protocol.GetCode(err)
 	if code == protocol.CodeOverloaded {
 		return convertOverload(err)
+	}
+	if refusal, ok := errors.AsType[*protocol.Error](err); ok && refusal.IsDiskFull() {
+		return convertLimitError(rpctypes.ErrGRPCNoSpace, err)
 	}
 	if converted, ok := etcdErrors[code]; ok {
 		return converted

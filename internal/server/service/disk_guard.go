@@ -149,10 +149,7 @@ func computeGrowthLimit(known []diskMeasurement, voterCount int) *growthLimit {
 	deciding := known[min(majority, len(known))-1]
 	limit := &growthLimit{limitBytes: deciding.limitBytes, refusal: errDiskUnmeasured}
 	if deciding.headroomBytes <= 0 && len(known) >= majority {
-		limit.refusal = protocol.Errorf(protocol.CodeQuotaExceeded,
-			"the disk of voter %q is nearly full, and no majority of voters has room; "+
-				"puts and appends are refused until the disks grow, keys are deleted, "+
-				"or `peerlog retention set` shortens the log", deciding.name)
+		limit.refusal = protocol.NewDiskFullError(deciding.name)
 	}
 	return limit
 }

@@ -1,8 +1,11 @@
 package disk
 
 import (
+	"crypto/rand"
 	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,11 +21,33 @@ func MaxFileBytes(usableBytes int64) int64 {
 	return max(usableBytes/minFileCount, minFileBytes)
 }
 
-// Allocate reserves the first sizeBytes of file, and extends it to that size.
+// Allocate extends file to sizeBytes, and reserves them if the file system can.
 func Allocate(file vfs.File, sizeBytes int64) error {
 	if err := file.Preallocate(0, sizeBytes); err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return fmt.Errorf("allocate %d bytes: %w", sizeBytes, err)
 	}
 	_, err := file.WriteAt([]byte{0}, sizeBytes-1)
+	return err
+}
+
+// Reserve extends file to sizeBytes that all occupy space, so that its removal frees them. Allocate does that only
+// on Linux, and only where the file system has fallocate.
+func Reserve(file vfs.File, sizeBytes int64) error {
+	info, err := file.Stat()
+	if err != nil {
+		return err
+	}
+	err = errors.ErrUnsupported
+	if runtime.GOOS == "linux" {
+		err = file.Preallocate(0, sizeBytes)
+	}
+	if err == nil {
+		_, err = file.WriteAt([]byte{0}, sizeBytes-1)
+	}
+	if !errors.Is(err, errors.ErrUnsupported) {
+		return err
+	}
+	// A file system that compresses stores no zeros.
+	_, err = io.CopyN(io.NewOffsetWriter(file, info.Size()), rand.Reader, max(sizeBytes-info.Size(), 0))
 	return err
 }

@@ -84,31 +84,61 @@ func (m *Monitor) wrapFile(file vfs.File, err error) (vfs.File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &monitoredFile{file, m}, nil
+	return &monitoredFile{file: file, monitor: m}, nil
 }
 
+// monitoredFile does not embed vfs.File, so a method that the interface gains cannot bypass the monitor unnoticed.
 type monitoredFile struct {
-	vfs.File
+	file    vfs.File
 	monitor *Monitor
 }
 
 func (f *monitoredFile) Write(data []byte) (int, error) {
 	defer f.monitor.endOperation(f.monitor.beginOperation())
-	return f.File.Write(data)
+	return f.file.Write(data)
 }
 
 func (f *monitoredFile) WriteAt(data []byte, offset int64) (int, error) {
 	defer f.monitor.endOperation(f.monitor.beginOperation())
-	return f.File.WriteAt(data, offset)
+	return f.file.WriteAt(data, offset)
 }
 
-func (f *monitoredFile) Sync() error { return f.monitor.runSync(f.File.Sync) }
+func (f *monitoredFile) Sync() error { return f.monitor.runSync(f.file.Sync) }
 
-func (f *monitoredFile) SyncData() error { return f.monitor.runSync(f.File.SyncData) }
+func (f *monitoredFile) SyncData() error { return f.monitor.runSync(f.file.SyncData) }
+
+// SyncTo waits for writeback or is an fdatasync. Either can consume the error that a later sync would report.
+func (f *monitoredFile) SyncTo(length int64) (isFullSync bool, err error) {
+	err = f.monitor.runSync(func() (err error) {
+		isFullSync, err = f.file.SyncTo(length)
+		return err
+	})
+	return isFullSync, err
+}
+
+func (f *monitoredFile) Preallocate(offset, length int64) error {
+	return f.monitor.runSync(func() error { return f.file.Preallocate(offset, length) })
+}
+
+// The methods below change nothing on the disk.
+
+func (f *monitoredFile) Read(data []byte) (int, error) { return f.file.Read(data) }
+
+func (f *monitoredFile) ReadAt(data []byte, offset int64) (int, error) {
+	return f.file.ReadAt(data, offset)
+}
+
+func (f *monitoredFile) Prefetch(offset, length int64) error { return f.file.Prefetch(offset, length) }
+
+func (f *monitoredFile) Stat() (vfs.FileInfo, error) { return f.file.Stat() }
+
+func (f *monitoredFile) Fd() uintptr { return f.file.Fd() }
+
+func (f *monitoredFile) Close() error { return f.file.Close() }
 
 // Truncate implements Truncater if the wrapped file does. RemoveInSteps depends on it.
 func (f *monitoredFile) Truncate(size int64) error {
-	truncater, ok := f.File.(Truncater)
+	truncater, ok := f.file.(Truncater)
 	if !ok {
 		return errors.ErrUnsupported
 	}

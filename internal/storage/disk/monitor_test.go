@@ -1,6 +1,7 @@
 package disk
 
 import (
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,5 +33,26 @@ func TestMonitorReportsOldestSync(t *testing.T) {
 		require.Equal(t, 3500*time.Millisecond, monitor.GetBusyDuration())
 		time.Sleep(2 * time.Second)
 		require.Zero(t, monitor.GetBusyDuration())
+	})
+}
+
+func TestMonitorSeesTheWritebackOfALargeFile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		monitor := &Monitor{}
+		var busyDuration time.Duration
+		monitor.FS = errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind != errorfs.OpFileSyncTo {
+				return nil
+			}
+			time.Sleep(time.Second)
+			busyDuration = monitor.GetBusyDuration()
+			return syscall.EIO
+		}))
+		file, err := monitor.Create("history", vfs.WriteCategoryUnspecified)
+		require.NoError(t, err)
+		_, err = NewBulkWriter(file).Write(make([]byte, 2*writebackBytes))
+		require.ErrorIs(t, err, syscall.EIO)
+		require.ErrorIs(t, monitor.TakeSyncError(), syscall.EIO)
+		require.Equal(t, time.Second, busyDuration)
 	})
 }

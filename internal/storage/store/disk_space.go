@@ -233,7 +233,7 @@ func (s *Store) allocateReserve(directory string, sizeBytes int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(disk.Allocate(file, sizeBytes), file.Close())
+	return errors.Join(disk.Reserve(file, sizeBytes), file.Close())
 }
 
 // growReserve makes the reserve file large enough for one pass of cleaning and its checkpoint, if there is room.

@@ -94,17 +94,27 @@ func (f *file) Sync() error { return f.runSync(f.File.Sync) }
 
 func (f *file) SyncData() error { return f.runSync(f.File.SyncData) }
 
-// SyncTo starts writeback, but never makes anything durable.
+// SyncTo starts writeback, but never makes anything durable. It fails as a sync does.
 func (f *file) SyncTo(length int64) (isFullSync bool, err error) {
+	if err := f.runLocked(OperationWrite, f.injectSyncFailureLocked); err != nil {
+		return false, err
+	}
 	_, err = f.File.SyncTo(length)
 	return false, err
 }
 
+func (f *file) injectSyncFailureLocked() error {
+	if !f.node.isDirty || !f.owner.takeSyncFailure() {
+		return nil
+	}
+	return errors.Join(&fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO},
+		f.node.failSyncLocked(f.File, f.owner.options.CacheFailedPages))
+}
+
 func (f *file) runSync(syncFile func() error) error {
 	return f.runLocked(OperationSync, func() error {
-		if f.node.isDirty && f.owner.takeSyncFailure() {
-			return errors.Join(&fs.PathError{Op: "sync", Path: f.path, Err: syscall.EIO},
-				f.node.failSyncLocked(f.File, f.owner.options.CacheFailedPages))
+		if err := f.injectSyncFailureLocked(); err != nil {
+			return err
 		}
 		if err := syncFile(); err != nil {
 			return err
