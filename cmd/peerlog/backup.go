@@ -27,8 +27,6 @@ type backupOptions struct {
 	nodeConfigPath                string
 	isLocal, isVerifyOnly, isJSON bool
 	omitsEvents                   bool
-	// omittedEntryCount is a result: the entries of the node of nodeConfigPath that are not known to be committed.
-	omittedEntryCount uint64
 }
 
 func newBackupCommand() *cobra.Command {
@@ -52,9 +50,9 @@ and every appended event that the log retains. The client needs the admin grant.
 			if err != nil {
 				return err
 			}
-			if options.omittedEntryCount > 0 {
-				fmt.Fprintf(command.ErrOrStderr(), "peerlog: the file omits the last %d entries of the node's log, which may "+
-					"be acknowledged writes; `peerlog restore --from-node` keeps them\n", options.omittedEntryCount)
+			if summary.LogIndex > summary.CommittedLogIndex {
+				fmt.Fprintf(command.ErrOrStderr(), "peerlog: the writes after log index %d are not known to be "+
+					"committed; a restore applies them, and --events-from ignores them\n", summary.CommittedLogIndex)
 			}
 			return printSummary(command.OutOrStdout(), options.isJSON, summary,
 				"%s: cluster %s, log index %d, %d bytes, created %s, checksum verified\n%s\n",
@@ -123,8 +121,6 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
 		_, err := useSalvagedNode(ctx, options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
-			lastIndex, _ := replica.Log.Last()
-			options.omittedEntryCount = lastIndex - min(lastIndex, replica.Store.Position().RaftIndex)
 			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
 		})
 		return err
