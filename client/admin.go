@@ -46,7 +46,8 @@ type MemberChange struct {
 	Remove []string
 	// Force removes a voter even if a majority of the others has not finished copying
 	// the log. Appended events that only that voter holds are then lost.
-	// It also permits a change that leaves no admin or no relay.
+	// It also permits a change that leaves no admin or no relay, and a removal from three voters,
+	// which leaves a vacant seat for the next voter.
 	Force bool
 	// EndsLeases ends the leases of each client or leaf whose key Update changes, which deletes their keys. Otherwise
 	// the leases pass to the new key, except under a leader of protocol version 2, which always ends them.

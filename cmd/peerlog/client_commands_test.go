@@ -187,7 +187,7 @@ func TestInterruptedBenchPrintsNoResult(t *testing.T) {
 }
 
 func TestMemberCommands(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
 	getMember := func(name string) client.Member {
 		var list client.MemberList
 		c.runJSON(0, &list, "member", "list")
@@ -208,24 +208,24 @@ func TestMemberCommands(t *testing.T) {
 	require.Equal(t, client.Member{Name: "truck-7", Key: replacement, Role: client.RoleLeaf, Read: client.Prefixes{"truck/7/"}}, getMember("truck-7"))
 	c.run(0, "member", "remove", "--file", path)
 	c.requireFailure(4, "no member has the name", "member", "remove", "truck-7")
-	c.requireFailure(4, "no voter", "member", "remove", "voter-1")
+	c.requireFailure(4, "add the replacement", "member", "remove", "voter-1")
 
-	voter, err := c.cluster.AddNode(membership.Member{Name: "voter-2", Role: membership.RoleVoter, Site: "A"})
+	voter, err := c.cluster.AddNode(membership.Member{Name: "voter-4", Role: membership.RoleVoter, Site: "A"})
 	require.NoError(t, err)
-	c.run(0, "member", "add", "voter-2", "--role", "voter", "--key", voter.Key.String(), "--address", voter.Addresses[0])
-	require.True(t, getMember("voter-2").Learner)
+	c.run(0, "member", "add", "voter-4", "--role", "voter", "--key", voter.Key.String(), "--address", voter.Addresses[0])
+	require.True(t, getMember("voter-4").Learner)
 	require.NoError(t, voter.Start())
-	for deadline := time.Now().Add(time.Minute); getMember("voter-2").Learner; {
+	for deadline := time.Now().Add(time.Minute); getMember("voter-4").Learner; {
 		require.True(t, time.Now().Before(deadline), "the learner was not promoted")
 	}
-	c.run(0, "wait", "voter-2") // for its backfill, without which the removal is refused
-	c.run(0, "member", "move-leader", "voter-2")
+	c.run(0, "wait", "voter-4") // for its backfill, without which the removal is refused
+	c.run(0, "member", "move-leader", "voter-4")
 	c.run(0, "member", "remove", "voter-1")
 	removed := c.cluster.FindByName("voter-1")
 	<-removed.Exited()
 	require.ErrorContains(t, removed.CheckNotCrashed(), "removed from the cluster")
 	c.cluster.Nodes = slices.DeleteFunc(c.cluster.Nodes, func(node *devcluster.Node) bool { return node == removed })
-	// The only seed is gone, so this needs the new voter's address.
+	// The new voter's address is enough.
 	config, err := client.LoadConfig(c.cluster.GetClientConfigPath("A"))
 	require.NoError(t, err)
 	config.Seeds = []client.Seed{{Key: voter.Key, Role: client.RoleVoter, Addresses: voter.Addresses}}

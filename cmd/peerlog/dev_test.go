@@ -10,7 +10,7 @@ import (
 )
 
 func TestDevClusterResumesAfterAVoterWasRemoved(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	c := startCommandLine(t, devcluster.Options{Voters: 4})
 	removed := c.cluster.FindByName("voter-2")
 	removed.AllowExit()
 	c.run(0, "wait")
@@ -18,6 +18,6 @@ func TestDevClusterResumesAfterAVoterWasRemoved(t *testing.T) {
 	<-removed.Exited()
 	require.NoError(t, c.cluster.Stop())
 
-	clustertest.Start(t, devcluster.Options{Voters: 3, Directory: c.cluster.Directory})
+	clustertest.Start(t, devcluster.Options{Voters: 4, Directory: c.cluster.Directory})
 	c.run(0, "put", "route", "Lyon", "--retry-timeout", "1m")
 }

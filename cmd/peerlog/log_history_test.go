@@ -86,7 +86,7 @@ func receiveEtcdEvents(t *testing.T, target *devcluster.Node, revision int64, ev
 }
 
 func TestNewNodesNeverReturnLessSilently(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
 	c.run(0, "put", "a", "1")
 	c.run(0, "log", "append", "topic", "old")
 	follower, err := c.cluster.AddNode(membership.Member{Name: "follower-1", Role: membership.RoleFollower, Site: "A"})
@@ -119,9 +119,9 @@ func TestNewNodesNeverReturnLessSilently(t *testing.T) {
 	require.Empty(t, stdout)
 	require.Equal(t, note, stderr)
 
-	voter := c.addVoter("voter-2")
+	voter := c.addVoter("voter-4")
 	require.Equal(t, []string{"PUT@2", deleteEvent}, receiveEtcdEvents(t, voter, 2, 2))
-	c.requireOutput(expected, "log", "read", "--node", "voter-2", "--through-index", "5") // before voter-2 was added
+	c.requireOutput(expected, "log", "read", "--node", "voter-4", "--through-index", "5") // before voter-4 was added
 }
 
 func TestLogReadExplainsWaitOnce(t *testing.T) {

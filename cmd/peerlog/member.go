@@ -268,7 +268,7 @@ older log entries, which peerlog wait waits for. That of the last admin or relay
 	}
 	path := command.Flags().String("file", "", "TOML or JSON `file` of members, instead of NAME")
 	isForced := command.Flags().Bool("force", false,
-		"remove the last admin or relay, or a voter whose older events are then lost")
+		"remove the last admin or relay, one of three voters, or a voter whose older events are then lost")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, names []string) error {
 		members, _, err := loadMembers(*path, names, func([]client.Member) error { return nil }) // only the names matter
 		if err != nil {

@@ -21,8 +21,8 @@ func newNodeCommand() *cobra.Command {
 		Example: `  peerlog node --config voter-1/node.toml
   PEERLOG_LOG_FORMAT=json peerlog node --config truck-7/node.toml --data-dir /mnt/peerlog`,
 	}, &options, 0)
-	command.Flags().BoolVar(&options.ForceRecovery, "force-recovery", false,
-		"resume with too few intact voter disks; can lose acknowledged writes (see docs/recovery.md)")
+	command.Flags().BoolVar(&options.ConfirmsVoters, "confirm-voters", false,
+		"state that a cluster of one or two voters from an earlier release never grew (see docs/recovery.md)")
 	return command
 }
 

@@ -64,7 +64,7 @@ func TestRestoreRefusesARemovedSurvivorWhileAMemberRuns(t *testing.T) {
 }
 
 func TestRestoreKeepsALearnerAndARelayWithoutAddresses(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
 	directory := t.TempDir()
 	file, restored := filepath.Join(directory, "file.backup"), filepath.Join(directory, "restored")
 	keyPath := filepath.Join(directory, "learner.pem")

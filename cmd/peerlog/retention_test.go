@@ -69,5 +69,6 @@ func TestDeadVoterBlocksNoBackupAndNoReadAtASmallRetention(t *testing.T) {
 	require.Contains(t, stdout, "appended events: 1,")
 	stdout, _ = c.run(0, "log", "read", "topic", "--events-only")
 	require.Contains(t, stdout, "last")
-	c.run(0, "member", "remove", "voter-3")
+	c.requireFailure(4, "leave its seat vacant", "member", "remove", "voter-3") // it has passed the check of the logs
+	c.run(0, "member", "remove", "voter-3", "--force")
 }

@@ -63,10 +63,16 @@ func (c *testCluster) overwrite(mebibyteCount int) {
 	time.Sleep(2 * time.Second) // for the floor, retention and the status
 }
 
+// removeVoter forces the removal only once the size of the remaining list is the only objection to it.
 func (c *testCluster) removeVoter(removed *testVoter) error {
 	change := &protocol.MemberChange{Remove: []string{removed.name}}
 	leader := c.waitForLeader(c.listOthers(removed))
-	_, err := c.execute(leader, &protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: change})
+	request := &protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: change}
+	_, err := c.execute(leader, request)
+	if err != nil && strings.Contains(err.Error(), "leave its seat vacant") {
+		change.Force = true
+		_, err = c.execute(leader, request)
+	}
 	return err
 }
 

@@ -45,8 +45,8 @@ type Options struct {
 	Logger *slog.Logger
 	// NetworkChanges delivers new advertise_addresses when the local network changes.
 	NetworkChanges <-chan []string
-	// ForceRecovery is described at consensus.Config.ForceRecovery.
-	ForceRecovery bool
+	// ConfirmsVoters is described at consensus.Config.ConfirmsVoters.
+	ConfirmsVoters bool
 	// SegmentBytes and TailBytes replace wal.Options.SegmentBytes and
 	// consensus.Config.TailBytes, so that a test reaches compaction with little data.
 	SegmentBytes int64
@@ -295,7 +295,7 @@ func (p *process) runInstance(ctx context.Context) error {
 		p.instance.Store(running)
 		p.reportStart()
 		if err = running.supervise(ctx); err != nil {
-			p.options.ForceRecovery = false // the operator's consent covers one start
+			p.options.ConfirmsVoters = false // the operator's consent covers one start
 		}
 		if detachment = running.findDetachment(err); detachment != nil && running.consensus != nil {
 			running.serveDetached(ctx, detachment)

@@ -65,7 +65,6 @@ type testVoter struct {
 	key        identity.Key
 	isFounder  bool
 	hasStarted bool // a founder gets its permit only once
-	isForced   bool
 	dataFS     *vfs.MemFS
 	markerFS   *vfs.MemFS
 	// limitedDisk, if set, wraps dataFS.
@@ -218,7 +217,7 @@ func (v *testVoter) start() {
 	p.node, err = Start(Config{
 		Transport: p.transport, Log: p.log, Store: p.store, Marker: p.marker, ClusterID: c.clusterID,
 		CatchUp: catchUp, TrustRecord: TrustRecord{FS: v.dataFS, Path: "trust"}, TailBytes: testTailBytes,
-		PlacementDelay: c.placementDelay, ForceRecovery: v.isForced, Logger: logger,
+		PlacementDelay: c.placementDelay, ConfirmsVoters: true, Logger: logger,
 		ForwardAppends: c.forwardsAppends,
 	})
 	require.NoError(c.t, err)
@@ -231,7 +230,7 @@ func (v *testVoter) start() {
 	require.NoError(c.t, p.transport.Start())
 	p.goroutines.Go(func() { c.history.generateWrites(p) })
 	p.goroutines.Go(func() { c.history.generateReads(c.t, p) })
-	v.process, v.isForced = p, false
+	v.process = p
 }
 
 func (p *process) followMembers() {

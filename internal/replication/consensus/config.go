@@ -55,11 +55,10 @@ type Config struct {
 	PlacementDelay time.Duration
 	// LeaderSite, if it is this voter's site, makes it better placed than any voter for which that is not so.
 	LeaderSite string
-	// ForceRecovery lets a bare majority of voters with data elect a leader, until this
-	// node first sees one. It restores service when no other voter can be started,
-	// and is off because one old disk among them can then lose acknowledged
-	// writes. See docs/recovery.md and journal/recovery.md.
-	ForceRecovery bool
+	// ConfirmsVoters states that a list of one or two voters from before cluster version 3 is the cluster's latest.
+	// Such a voter needs it once, if it has no marker. It is off because an image from before the cluster grew
+	// would then start a second history. See journal/small-voter-lists.md.
+	ConfirmsVoters bool
 	// ForwardAppends makes this voter, while it leads, send one copy of each entry to each
 	// other site, where a voter passes it on. With voters placed 3/2/2 that halves the
 	// wide-area bytes. It is off because a failed forwarder also interrupts the rest of its
@@ -93,10 +92,10 @@ func (c *Config) getTickInterval() time.Duration { return c.ElectionTimeout / co
 func (c *Config) buildCoreConfig() *core.Config {
 	return &core.Config{
 		ClusterID: c.ClusterID, Key: c.Transport.Self(), BootID: c.Transport.BootID(),
-		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger, GetWallTime: time.Now,
+		Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), Logger: c.Logger,
 		Clock: processClock{startTime: time.Now()}, TickInterval: c.getTickInterval(), TailBytes: c.TailBytes,
 		MaxEntryBytes:  transport.StreamRaftAppend.MaxFrameBytes() - 2*core.EntryOverheadBytes,
 		PlacementDelay: c.PlacementDelay, LeaderSite: c.LeaderSite,
-		ForceRecovery: c.ForceRecovery, ForwardAppends: c.ForwardAppends,
+		ConfirmsVoters: c.ConfirmsVoters, ForwardAppends: c.ForwardAppends,
 	}
 }

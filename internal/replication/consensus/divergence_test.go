@@ -16,8 +16,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// forceSecondHistory loses lostCount writes of holder, which has the terms that the other two voters would use next.
-func forceSecondHistory(c *testCluster, lostCount int) (holder, leader *testVoter, lostPosition store.Position) {
+// startSecondHistory loses lostCount writes by giving both of their holders old disks, which is beyond the promise.
+// It then stops one of them, holder, and gives it back its disk and its marker.
+func startSecondHistory(c *testCluster, lostCount int) (holder, leader *testVoter, lostPosition store.Position) {
 	startVoters(c.voters)
 	c.waitUntilReadable(c.voters)
 	holder = c.waitForLeader(c.voters)
@@ -25,17 +26,20 @@ func forceSecondHistory(c *testCluster, lostCount int) (holder, leader *testVote
 	damaged, lagging := others[0], others[1]
 	holder.commitWrites(1)
 	time.Sleep(time.Second)
-	oldDisk := damaged.copyDisk()
+	holderImage, damagedImage := holder.copyDisk(), damaged.copyDisk()
 	lagging.kill()
-	require.NoError(c.t, holder.node.TransferLeadership(c.t.Context(), damaged.key))
-	c.waitForLeader(c.voters).commitWrites(lostCount)
+	holder.commitWrites(lostCount)
 	time.Sleep(time.Second) // syncs the commit index
 	lostPosition = holder.store.Position()
 	holder.kill()
 	damaged.kill()
-	damaged.dataFS, damaged.markerFS, damaged.isForced = oldDisk, vfs.NewCrashableMem(), true
-	startVoters(others)
-	c.waitUntilReadable(others)
+	lostDisk, lostMarker := holder.dataFS, holder.markerFS
+	holder.dataFS, holder.markerFS = holderImage, vfs.NewCrashableMem()
+	damaged.dataFS, damaged.markerFS = damagedImage, vfs.NewCrashableMem()
+	startVoters(c.voters)
+	c.waitUntilReadable(c.voters)
+	holder.kill()
+	holder.dataFS, holder.markerFS = lostDisk, lostMarker
 	return holder, c.waitForLeader(others), lostPosition
 }
 
@@ -47,7 +51,7 @@ func TestVoterWithLostHistoryStopsBeforeItAnswers(t *testing.T) {
 					t.Parallel()
 					runCluster(t, 3, 1, func(c *testCluster) {
 						c.initialVersion = clusterVersion
-						holder, leader, _ := forceSecondHistory(c, 10)
+						holder, leader, _ := startSecondHistory(c, 10)
 						leader.commitWrites(newCount)
 						if isRebooted {
 							holder.markerFS = vfs.NewCrashableMem()
@@ -76,7 +80,7 @@ func checkTermBoundaries(t *testing.T, clusterVersion version.Protocol) {
 	t.Parallel()
 	runCluster(t, 3, 1, func(c *testCluster) {
 		c.initialVersion = clusterVersion
-		_, leader, lostPosition := forceSecondHistory(c, 10)
+		_, leader, lostPosition := startSecondHistory(c, 10)
 		var boundaries []record.TermBoundary
 		start, end := []byte{record.TermBoundaryTag}, []byte{record.TermBoundaryTag + 1}
 		query := store.Query{Space: store.SpaceSystem}
@@ -89,7 +93,7 @@ func checkTermBoundaries(t *testing.T, clusterVersion version.Protocol) {
 		isContradicted := func(raftIndex, term uint64) bool {
 			return slices.ContainsFunc(boundaries, func(b record.TermBoundary) bool { return b.Contradicts(raftIndex, term) })
 		}
-		firstLostIndex := lostPosition.RaftIndex - 10 // the empty entry of the lost term
+		firstLostIndex := lostPosition.RaftIndex - 9
 		for raftIndex := firstLostIndex; raftIndex <= lostPosition.RaftIndex; raftIndex++ {
 			require.True(c.t, isContradicted(raftIndex, lostPosition.Term), "lost raft index %d", raftIndex)
 		}
@@ -101,38 +105,6 @@ func checkTermBoundaries(t *testing.T, clusterVersion version.Protocol) {
 	})
 }
 
-func TestLaterForcedRecoveryHasTheHigherTerm(t *testing.T) {
-	t.Parallel()
-	runCluster(t, 3, 1, func(c *testCluster) {
-		startVoters(c.voters)
-		c.waitUntilReadable(c.voters)
-		c.waitForLeader(c.voters).commitWrites(1)
-		time.Sleep(time.Second)
-		for _, v := range c.voters {
-			v.kill()
-		}
-		recovered := c.voters[:2]
-		var previousTerm uint64
-		for range 8 {
-			firstDisk, secondDisk := recovered[0].copyDisk(), recovered[1].copyDisk()
-			for _, v := range recovered {
-				v.markerFS, v.isForced = vfs.NewCrashableMem(), true
-			}
-			startVoters(recovered)
-			c.waitUntilReadable(recovered)
-			leader := c.waitForLeader(recovered)
-			leader.commitWrites(1)
-			term := leader.node.GetStatus().Term
-			require.Greater(c.t, term, previousTerm)
-			previousTerm = term
-			for _, v := range recovered {
-				v.kill()
-			}
-			recovered[0].dataFS, recovered[1].dataFS = firstDisk, secondDisk
-		}
-	})
-}
-
 // The recovery quorum needs the holder, so each leader resigns sooner than one term's conflict would stop it.
 func TestVoterWithLostHistoryStopsAlthoughItsLeadersResign(t *testing.T) {
 	for _, clusterVersion := range []version.Protocol{version.V1, version.Current} {
@@ -140,21 +112,21 @@ func TestVoterWithLostHistoryStopsAlthoughItsLeadersResign(t *testing.T) {
 			t.Parallel()
 			runCluster(t, 3, 1, func(c *testCluster) {
 				c.initialVersion = clusterVersion
-				holder, leader, _ := forceSecondHistory(c, 10)
+				holder, leader, _ := startSecondHistory(c, 10)
 				leader.commitWrites(1)
 				others := exclude(c.voters, holder)
 				for _, v := range others {
 					v.kill()
 				}
 				for _, v := range c.voters {
-					v.markerFS, v.isForced = vfs.NewCrashableMem(), false
+					v.markerFS = vfs.NewCrashableMem()
 				}
 				startVoters(c.voters)
 				c.waitUntil("the holder stops", func() bool { return holder.node.Err() != nil })
 				require.Regexp(c.t, fmt.Sprint(ErrDiverged, "|", feed.ErrDiverged), holder.node.Err().Error())
 				holder.kill()
-				c.waitUntil("the others advise a forced recovery", func() bool {
-					return strings.Contains(others[0].node.GetStatus().Problem, "--force-recovery")
+				c.waitUntil("the others advise a succession", func() bool {
+					return strings.Contains(others[0].node.GetStatus().Problem, "successor cluster")
 				})
 			})
 		})

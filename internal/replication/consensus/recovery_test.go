@@ -100,12 +100,7 @@ func TestLostDiskDoesNotCompleteQuorum(t *testing.T) {
 				startVoters(append(slices.Clone(lagging), damaged))
 				c.requireNoLeader(c.voters, 5*time.Second)
 				require.False(c.t, damaged.node.GetStatus().IsVerified)
-				remedy := "start the missing voters"
-				if fault.isRebooted && !fault.isEmpty { // nothing reveals the loss
-					remedy = "peerlog node --force-recovery"
-				}
-				require.ErrorContains(c.t, damaged.node.CheckReadable(), remedy)
-				require.NotContains(c.t, damaged.node.GetStatus().Problem, "restore")
+				require.ErrorContains(c.t, damaged.node.CheckReadable(), "start the missing voters")
 				holders[0].start()
 				c.verify()
 			})
@@ -144,30 +139,19 @@ func TestRecoveryQuorumElectsTheBestLog(t *testing.T) {
 	})
 }
 
-func TestForcedRecoveryDoesNotCountEmptyDisks(t *testing.T) {
-	runDiskLoss(t, true, true, func(c *testCluster, damaged *testVoter, lagging, _ []*testVoter) {
-		damaged.isForced = true
-		startVoters(append(slices.Clone(lagging), damaged))
-		c.requireNoLeader(c.voters, 4*time.Second)
-	})
-}
-
-func TestForcedRecoveryLosesWritesAndStopsTheirHolder(t *testing.T) {
-	runDiskLoss(t, false, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
-		lostLogIndex := c.history.getAcknowledgedLogIndex()
-		damaged.isForced = true
-		startVoters(append(slices.Clone(lagging), damaged))
-		leader := c.waitForLeader(c.voters)
-		require.Less(c.t, leader.store.Position().LogIndex, lostLogIndex)
-		leader.commitWrites(5)
-		// This holder synced the commit index of the lost writes.
-		holder := holders[0]
-		holder.start()
-		require.Equal(c.t, lostLogIndex, holder.store.Position().LogIndex)
-		c.waitUntil("the holder stops", func() bool { return holder.node.Err() != nil })
-		require.ErrorIs(c.t, holder.node.Err(), ErrDiverged)
-		leader.commitWrites(1)
-	})
+func TestDeclarationMakesNoBareMajorityAQuorum(t *testing.T) {
+	for name, isEmpty := range map[string]bool{"old": false, "empty": true} {
+		t.Run(name, func(t *testing.T) {
+			runDiskLoss(t, isEmpty, true, func(c *testCluster, damaged *testVoter, lagging, holders []*testVoter) {
+				startVoters(append(slices.Clone(lagging), damaged))
+				time.Sleep(2 * time.Second)
+				err := lagging[0].node.DeclareLost(c.t.Context(), []string{holders[0].name, holders[1].name})
+				require.ErrorContains(c.t, err, "needs 4 of the 5 voters")
+				c.declareLost(holders[0])
+				c.requireNoLeader(c.voters, 10*time.Second)
+			})
+		})
+	}
 }
 
 func TestPowerLossOnEveryVoter(t *testing.T) {

@@ -48,6 +48,9 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	if err == nil && !change.Force {
 		err = checkLastHolders(e.members, next)
 	}
+	if err == nil { // last, because its error advises the force that skips the two checks above
+		next, err = keepVoterCount(e.members, next, change.Force)
+	}
 	if err != nil {
 		return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%v", err)
 	}
@@ -79,6 +82,9 @@ func (e *Evaluator) PromoteLearner() {
 	if e.hasUnappliedMembers() || e.proposedVersion > e.ClusterVersion() {
 		return
 	}
+	if e.members.CountVoters() < membership.MinChangeableVoterCount {
+		return // a leader of protocol version 2 has added the learner
+	}
 	index := slices.IndexFunc(e.members.Members(), func(member membership.Member) bool {
 		return member.Learner && e.health.IsCaughtUp(member.Key) && !e.health.IsStalled(member.Key)
 	})
@@ -87,7 +93,7 @@ func (e *Evaluator) PromoteLearner() {
 	}
 	members := slices.Clone(e.members.Members())
 	members[index].Learner = false
-	next, err := e.members.Replace(members)
+	next, err := e.members.Replace(removeVacantSeat(members))
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
 	}
@@ -166,7 +172,7 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 		if !voter.Learner {
 			voterCount++
 			isVerifying := health.IsVerifying(voter.Key) // first, since the voter may become active between the two calls
-			if health.IsActive(voter.Key) {
+			if health.IsActive(voter.Key) && !voter.IsVacantSeat() {
 				activeCount++
 				if health.IsStalled(voter.Key) {
 					stalledNames = append(stalledNames, voter.Name)
@@ -175,6 +181,9 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 				verifyingCount++
 			}
 		}
+	}
+	if changeCount == 2 && voterCount == current.CountVoters() && countVacantSeatChanges(current, next) == 1 {
+		changeCount = 1 // a voter leaves or takes a vacant seat
 	}
 	if changeCount > 1 {
 		return fmt.Errorf("the change adds or removes %d voters; change one voter at a time", changeCount)

@@ -14,6 +14,10 @@ func makeMemberChange(change protocol.MemberChange) *protocol.Request {
 	return &protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: &change}
 }
 
+func makeForcedRemoval(name string) *protocol.Request {
+	return makeMemberChange(protocol.MemberChange{Remove: []string{name}, Force: true})
+}
+
 func TestNewVoterIsPromotedOnlyWhenCaughtUp(t *testing.T) {
 	f := newFixture(t)
 	added := membership.Member{Name: "voter4", Key: identity.Key{4}, Role: membership.RoleVoter}
@@ -34,27 +38,40 @@ func TestUnsafeMemberChangesAreRefused(t *testing.T) {
 	f := newFixture(t)
 	f.inactive[identity.Key{3}] = true
 	for expected, change := range map[string]protocol.MemberChange{
-		"would lose the quorum":     {Remove: []string{"voter2"}},
-		"one voter at a time":       {Remove: []string{"voter2", "voter3"}},
-		"no member has the name":    {Remove: []string{"missing"}},
-		"cannot change its key":     {Update: []membership.Member{{Name: "voter3", Key: identity.Key{9}, Role: membership.RoleVoter}}},
-		"cannot become a voter":     {Update: []membership.Member{{Name: "truck", Key: truckKey, Role: membership.RoleVoter}}},
-		"have the same key":         {Add: []membership.Member{{Name: "copy", Key: truckKey, Role: membership.RoleLeaf}}},
-		"only 1 of the resulting 2": {Remove: []string{"voter2"}, Update: []membership.Member{{Name: "truck", Key: identity.Key{2}, Role: membership.RoleClient}}},
-		"already belongs to":        {Remove: []string{"voter3"}, Add: []membership.Member{{Name: "again", Key: identity.Key{3}, Role: membership.RoleVoter}}},
+		"would lose the quorum":  {Remove: []string{"voter2"}, Force: true},
+		"fewer than 3 voters":    {Remove: []string{"voter3"}},
+		"one voter at a time":    {Remove: []string{"voter2", "voter3"}},
+		"no member has the name": {Remove: []string{"missing"}},
+		"cannot change its key": {
+			Update: []membership.Member{{Name: "voter3", Key: identity.Key{9}, Role: membership.RoleVoter}},
+		},
+		"cannot become a voter": {
+			Update: []membership.Member{{Name: "truck", Key: truckKey, Role: membership.RoleVoter}},
+		},
+		"have the same key": {Add: []membership.Member{{Name: "copy", Key: truckKey, Role: membership.RoleLeaf}}},
+		"only 1 of the resulting 2": {
+			Remove: []string{"voter2"}, Force: true,
+			Update: []membership.Member{{Name: "truck", Key: identity.Key{2}, Role: membership.RoleClient}},
+		},
+		"already belongs to": {
+			Remove: []string{"voter3"},
+			Add:    []membership.Member{{Name: "again", Key: identity.Key{3}, Role: membership.RoleVoter}},
+		},
 	} {
 		_, err := f.evaluateAs(adminKey, makeMemberChange(change))
 		require.ErrorContains(t, err, expected)
 	}
-	require.Nil(t, f.mustEvaluate(makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}})).Members.FindByName("voter3"))
+	members := f.mustEvaluate(makeForcedRemoval("voter3")).Members
+	require.Nil(t, members.FindByName("voter3"))
+	require.Equal(t, 3, members.CountVoters())
 }
 
 func TestVoterChangeIsRetriedOnlyIfVerifyingVotersCompleteItsQuorum(t *testing.T) {
 	f := newFixture(t)
 	f.inactive[identity.Key{2}], f.inactive[identity.Key{3}] = true, true
 	f.verifying = []identity.Key{{3}}
-	f.requireRefusal(protocol.CodeOverloaded, makeMemberChange(protocol.MemberChange{Remove: []string{"voter2"}}))
-	f.requireRefusal(protocol.CodeMembershipRefused, makeMemberChange(protocol.MemberChange{Remove: []string{"voter3"}}))
+	f.requireRefusal(protocol.CodeOverloaded, makeForcedRemoval("voter2"))
+	f.requireRefusal(protocol.CodeMembershipRefused, makeForcedRemoval("voter3"))
 }
 
 func TestAuthorizeChecksEveryBranch(t *testing.T) {

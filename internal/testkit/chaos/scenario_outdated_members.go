@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 func init() {
 	register(Scenario{
 		Name: "outdated-members",
-		Description: "the founder of a grown cluster loses its disk; a voter misses a replacement; " +
+		Description: "the last founder loses its disk; a voter misses a replacement; " +
 			"a follower, a leaf and a relay miss the replacement of every voter; a voter misses its own removal",
 		Duration: time.Second,
 		Run:      runOutdatedMembers,
@@ -24,9 +25,9 @@ func init() {
 
 func runOutdatedMembers(r *Run) {
 	r.BuildPeerlog()
-	r.StartCluster(ClusterOptions{Voters: 1, Relays: 2, Followers: 1, Leaves: 1})
+	r.StartCluster(ClusterOptions{Voters: 3, Relays: 2, Followers: 1, Leaves: 1})
 	founder := r.WaitForLeader()
-	// They miss every change, so that their member lists have only the founder.
+	// They miss every change, so that their member lists have only the founders.
 	absent := append(r.GetReadOnlyNodes(), r.GetNodes(membership.RoleRelay)[1])
 	r.StartLoad(r.Size.WriteRate)
 	r.KillNodes(absent...)
@@ -55,14 +56,16 @@ func (r *Run) updateSeeds() {
 	r.updateClientConfigs(func(config *client.Config) { config.Seeds = clientSeeds })
 }
 
-// loseFounderDisk returns a founder, which alone is a quorum of the founding list, with an old and an empty disk.
+// loseFounderDisk replaces the other founders, and then returns founder with an old and an empty disk.
 func loseFounderDisk(r *Run, founder *Node) {
-	r.RunPhase(newOutagePhase("grow to three voters, and take the disk of the founder"), func() {
+	r.RunPhase(newOutagePhase("replace two founders, and take the disk of the third"), func() {
 		rollBack := r.saveDisk(founder)
 		r.StartNodes(founder)
 		r.WaitForWrites()
-		addVoter(r, "voter-2")
-		addVoter(r, "voter-3")
+		for index, replaced := range Exclude(r.GetVoters(), founder) {
+			addVoter(r, fmt.Sprint("voter-", 4+index))
+			removeNodes(r, []string{replaced.Name}, replaced)
+		}
 		for _, loseDisk := range []func(){rollBack, func() { r.EraseDisk(founder) }} {
 			r.KillNodes(founder)
 			r.writeRecorded(Exclude(r.GetVoters(), founder)[0])
@@ -83,7 +86,7 @@ func missReplacement(r *Run, replaced *Node) {
 	lagging, failing := others[0], others[1]
 	r.RunPhase(newOutagePhase(lagging.Name+" misses the replacement of "+replaced.Name), func() {
 		r.KillNodes(lagging)
-		addVoter(r, "voter-4")
+		addVoter(r, "voter-6")
 		replaced.AllowExit()
 		r.RunCommand(0, "member", "remove", replaced.Name)
 		r.Retire(replaced)
@@ -100,7 +103,7 @@ func missReplacement(r *Run, replaced *Node) {
 // missOwnRemoval starts a removed voter that knows the address of only one other voter.
 func missOwnRemoval(r *Run) {
 	r.RunPhase(newOutagePhase("a voter misses its removal, and most others move"), func() {
-		addVoter(r, "voter-5")
+		addVoter(r, "voter-7")
 		removed := r.DrawNonLeaders()[0]
 		r.KillNodes(removed)
 		r.RunCommand(0, "member", "remove", removed.Name)

@@ -27,10 +27,11 @@ func init() {
 		Run:         runBackupRestore,
 	})
 	register(Scenario{
-		Name:        "lost-quorum",
-		Description: "resume four intact voters with --force-recovery; erase four voters, where that must fail, and restore from a lagging survivor",
-		Duration:    time.Second,
-		Run:         runLostQuorum,
+		Name: "lost-quorum",
+		Description: "four voters with data wait, and resume with a fifth and a declaration; " +
+			"erase four voters, and restore from a lagging survivor",
+		Duration: time.Second,
+		Run:      runLostQuorum,
 	})
 }
 
@@ -255,8 +256,11 @@ func runLostQuorum(r *Run) {
 		r.removeMarker(voters[3])
 		r.StartNodes(voters[3])
 		r.expectNoQuorum(laggardQuorumDuration, voters[3:]...)
-		r.expectReport(voters[4], "--force-recovery")
-		forceRecovery(r, voters[4])
+		r.expectReport(voters[4], "start the missing voters")
+		r.removeMarker(voters[2])
+		r.StartNodes(voters[2])
+		expectRecoveryWait(r, voters[2:], voters[:2])
+		r.RunCommand(0, "recover", "--yes")
 		r.WaitForWrites()
 		r.StartNodes(voters...)
 		r.WaitForCatchUp(r.GetReplicas()...)
@@ -276,16 +280,10 @@ func runLostQuorum(r *Run) {
 		heal()
 		r.StartNodes(lost...)
 		// Resuming under the same cluster ID would issue the lost log indexes and fencing tokens again.
-		forceRecovery(r, survivors[0])
 		r.expectNoQuorum(laggardQuorumDuration, r.GetVoters()...)
-		r.expectReport(survivors[1], "peerlog restore")
+		r.expectReport(survivors[1], "make a successor cluster")
 		r.KillNodes(r.GetVoters()...)
 		restoreCluster(r, "--from-node", survivors[1].ConfigPath, ignoreNewerFollower)
 		old.checkSuperseded(r)
 	})
-}
-
-func forceRecovery(r *Run, voter *Node) {
-	r.Must(voter.Stop())
-	r.Must(voter.StartExecutable(r.options.Peerlog, "--force-recovery"))
 }

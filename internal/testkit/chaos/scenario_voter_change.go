@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/testkit/faultfs"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
@@ -24,7 +24,7 @@ func init() {
 	})
 	register(Scenario{
 		Name:        "single-voter",
-		Description: "hold the syncs and cut the power of a cluster's only voter; then grow the cluster to three voters and remove the founder",
+		Description: "hold the syncs and cut the power of a cluster's only voter; it must refuse a second voter",
 		Duration:    5 * time.Second,
 		Run:         runSingleVoter,
 	})
@@ -187,20 +187,11 @@ func runSingleVoter(r *Run) {
 		round()
 		r.WaitForCatchUp(r.Cluster.Nodes...)
 	}
-	r.RunSteadyPhase("grow to three voters", func() {
-		addVoter(r, "voter-2")
-		addVoter(r, "voter-3")
-	})
-	r.runFailoverPhase(Phase{Name: "remove the founder, which is every node's only voter seed", AckGap: FailoverAckGap}, func() {
-		// A new client process needs a seed that is still a member.
-		seed := r.Cluster.FindByName("voter-2")
-		r.updateClientConfigs(func(config *client.Config) {
-			config.Seeds = append(config.Seeds, client.Seed{Key: seed.Key, Role: seed.Role, Addresses: seed.Addresses})
-		})
-		removeNodes(r, []string{founder.Name}, founder)
-		for _, n := range r.GetReadOnlyNodes() {
-			r.Must(n.Restart())
-			r.WaitForStatus(n, "is fed by a new voter", func(status node.Status) bool { return status.Upstream != "" })
+	r.RunSteadyPhase("ask for a second voter", func() {
+		added := client.Member{Name: "voter-2", Key: identity.GeneratePrivateKey().Public(), Role: client.RoleVoter}
+		_, err := r.Admin.ChangeMembers(r.Context, client.MemberChange{Add: []client.Member{added}})
+		if !errors.Is(err, client.ErrMembershipRefused) {
+			r.Failf("voter-change", "the addition to a sole voter returned %v, expected %v", err, client.ErrMembershipRefused)
 		}
 	})
 	checkMemberLists(r)

@@ -13,7 +13,7 @@ import (
 // Only the removed leader knows that its removal has committed, so the others must copy it from there.
 func TestVotersCopyTheRemovalFromTheRemovedLeader(t *testing.T) {
 	const delay = 50 * time.Millisecond
-	for _, voterCount := range []int{2, 4} {
+	for _, voterCount := range []int{4, 6} {
 		for _, isLeaderRestarted := range []bool{false, true} {
 			t.Run(fmt.Sprintf("voters=%d/restarted=%t", voterCount, isLeaderRestarted), func(t *testing.T) {
 				runScript(t, settings{VoterCount: voterCount}, nil, func(t *testing.T, c *cluster) {

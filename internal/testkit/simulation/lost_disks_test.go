@@ -35,13 +35,17 @@ func TestEmptyDiskAfterVoterRemovalLosesNoWrite(t *testing.T) {
 				healAbsent()
 				healDelay()
 				healRemoved()
+				intactDisk := erased.copyDisk()
 				erased.replaceDisk(vfs.NewMem(), false)
 				erased.restart()
 				c.requireRefusal()
 
 				restartMachines(exclude(majority, erased)...)
-				if founderCount == 3 { // one lost and one rebooted disk of three
-					c.forceRecovery(exclude(c.listVoters(), erased)...)
+				if founderCount == 3 { // one lost and one rebooted disk of three need a succession, or the disk
+					c.requireRefusal()
+					erased.kill()
+					erased.replaceDisk(intactDisk, false)
+					erased.restart()
 				}
 				require.Greater(t, c.requirePut("later"), lastIndex)
 				c.requireKeyOn("acknowledged", c.listVoters()...)
@@ -56,12 +60,10 @@ func TestFoundersWithLostDisksRejoinGrownCluster(t *testing.T) {
 		founderCount, voterCount int
 		isOldCopy, keepsMarker   bool
 	}{
-		"1 to 3, empty disk and reboot":    {founderCount: 1, voterCount: 3},
-		"1 to 3, empty disk and no reboot": {founderCount: 1, voterCount: 3, keepsMarker: true},
-		"1 to 3, old disk and no reboot":   {founderCount: 1, voterCount: 3, isOldCopy: true, keepsMarker: true},
-		"1 to 3, old disk and reboot":      {founderCount: 1, voterCount: 3, isOldCopy: true},
-		"3 to 7, empty disks and reboot":   {founderCount: 3, voterCount: 7},
-		"3 to 7, old disks and reboot":     {founderCount: 3, voterCount: 7, isOldCopy: true},
+		"3 to 7, empty disks and no reboot": {founderCount: 3, voterCount: 7, keepsMarker: true},
+		"3 to 7, old disks and no reboot":   {founderCount: 3, voterCount: 7, isOldCopy: true, keepsMarker: true},
+		"3 to 7, empty disks and reboot":    {founderCount: 3, voterCount: 7},
+		"3 to 7, old disks and reboot":      {founderCount: 3, voterCount: 7, isOldCopy: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runScript(t, settings{VoterCount: testCase.founderCount}, nil, func(t *testing.T, c *cluster) {

@@ -36,8 +36,6 @@ type machine struct {
 	fixedSyncDelay atomic.Int64
 	// hadFailedSync excuses an error from a graceful stop, isDamaged a repair, and isLeaving an exit.
 	hadFailedSync, isDamaged, isLeaving atomic.Bool
-	// isForced gives the next processes --force-recovery.
-	isForced atomic.Bool
 	// hasNewLog is set from a loss of the disk until verifyEvents raises joinIndex.
 	hasNewLog atomic.Bool
 	joinIndex uint64
@@ -54,6 +52,8 @@ type machine struct {
 	killCount   int
 	isPowerLost bool
 	loss        *dataLoss // nil unless the voter may lack what it has acknowledged
+	// undamagedDisk is a copy from before the first damage, or nil.
+	undamagedDisk vfs.FS
 }
 
 func (c *cluster) addMachine(member membership.Member, config node.Config) *machine {
@@ -150,9 +150,13 @@ func (m *machine) replaceDisk(content vfs.FS, keepsMarker bool) {
 // copyDisk returns an atomic copy, as a volume snapshot does.
 func (m *machine) copyDisk() vfs.FS {
 	synctest.Wait()
+	return cloneDisk(m.cluster.t, m.getDisk().Unwrap())
+}
+
+func cloneDisk(t require.TestingT, content vfs.FS) vfs.FS {
 	copied := vfs.NewMem()
-	_, err := vfs.Clone(m.getDisk().Unwrap(), copied, diskRoot, diskRoot)
-	require.NoError(m.cluster.t, err)
+	_, err := vfs.Clone(content, copied, diskRoot, diskRoot)
+	require.NoError(t, err)
 	return copied
 }
 

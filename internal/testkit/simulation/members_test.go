@@ -71,10 +71,14 @@ func (c *cluster) addVoter(site string) (added *machine, isPromoted bool) {
 
 // removeVoter leaves the process of leaving running, because it must exit by itself and disturb nobody.
 func (c *cluster) removeVoter(leaving *machine) bool {
+	return c.removeVoterWith(client.MemberChange{Remove: []string{leaving.name}}, leaving)
+}
+
+func (c *cluster) removeVoterWith(removal client.MemberChange, leaving *machine) bool {
 	c.counters.add("voter removals", 1)
 	leaving.isLeaving.Store(true)
 	leaving.isChanging.Store(true)
-	if !c.changeMembers("removal of "+leaving.name, client.MemberChange{Remove: []string{leaving.name}}) {
+	if !c.changeMembers("removal of "+leaving.name, removal) {
 		return false
 	}
 	c.mutex.Lock()

@@ -56,7 +56,7 @@ func startProcess(m *machine, config node.Config, dataFS, markerFS vfs.FS) *proc
 		FS:       unlockedFS{errorfs.Wrap(dataFS, errorfs.InjectorFunc(p.injectDiskFaults))},
 		MarkerFS: errorfs.Wrap(markerFS, errorfs.InjectorFunc(func(errorfs.Op) error { return p.checkAlive() })),
 		Network:  p.sockets, NetworkChanges: p.networkChanges, Logger: slog.New(slog.NewTextHandler(p, nil)),
-		SegmentBytes: c.settings.RetentionBytes / 4, TailBytes: c.settings.TailBytes, ForceRecovery: m.isForced.Load(),
+		SegmentBytes: c.settings.RetentionBytes / 4, TailBytes: c.settings.TailBytes,
 	}
 	c.counters.add("process starts", 1)
 	c.processes.Go(func() {

@@ -270,6 +270,7 @@ func (f *fault) damageDisk() {
 		names, _ := content.List(directory) // another fault may have emptied the disk
 		if len(names) > 0 && f.claimOldDisk(m) {
 			slices.Sort(names)
+			m.saveUndamagedDisk()
 			m.isDamaged.Store(true)
 			f.flipByte(m, content, content.PathJoin(directory, drawItem(f.random, names...)))
 		}

@@ -57,7 +57,7 @@ func TestRemovalCountsNoVoterWithStalledStorage(t *testing.T) {
 				}
 				c.requirePut("later")
 				heal()
-				require.True(t, c.removeVoter(others[1]))
+				require.True(t, c.removeVoterWith(change, others[1]))
 			})
 		})
 	}

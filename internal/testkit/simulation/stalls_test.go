@@ -244,7 +244,7 @@ func TestLearnerKeepsRunningWhenEmptyVotersRefuseItsKey(t *testing.T) {
 		c.requireRefusal()
 		require.False(t, learner.getProcess().isKilled.Load(), "%v has exited", learner)
 
-		c.applyRemedy(false)
+		c.applyRemedy()
 		c.requireKeyOn("initial", c.listVoters()...)
 	})
 }

@@ -28,8 +28,6 @@ const operatorDelay = 10 * time.Second
 type tolerance struct {
 	// oldVoter is the one voter that may have an undetected old disk.
 	oldVoter *machine
-	// isForced excludes any such disk.
-	isForced bool
 }
 
 // dataLoss lasts from the loss of a voter's data until that voter writes a marker.
@@ -97,8 +95,18 @@ func (m *machine) getState() voterState {
 	return voterState{hasMarker: isPresent && !m.isPowerLost}
 }
 
+// saveUndamagedDisk precedes damage to the disk of m. It keeps the copy from before an earlier damage.
+func (m *machine) saveUndamagedDisk() {
+	content := m.copyDisk()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if m.undamagedDisk == nil {
+		m.undamagedDisk = content
+	}
+}
+
 // claimOldDisk reports whether m may have undetected old disks for the rest of the episode. While another voter
-// is damaged it may not: that one can become lost at any time, and the remedy of forcing would be unsafe.
+// is damaged it may not: that one can become lost at any time, and no remedy would then be safe.
 func (c *cluster) claimOldDisk(m *machine) bool {
 	if m.member.Role != membership.RoleVoter {
 		return true
@@ -108,30 +116,10 @@ func (c *cluster) claimOldDisk(m *machine) bool {
 	})
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.tolerance.oldVoter == nil && !c.tolerance.isForced && !isOtherDamaged {
+	if c.tolerance.oldVoter == nil && !isOtherDamaged {
 		c.tolerance.oldVoter = m
 	}
-	return c.tolerance.oldVoter == m && !c.tolerance.isForced
-}
-
-// claimForcing reports whether a forced recovery is safe, and keeps it so for the rest of the episode.
-func (c *cluster) claimForcing() bool {
-	oldVoter := c.getOldVoter()
-	if oldVoter != nil && !oldVoter.isBeingRepaired() {
-		return false
-	}
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.tolerance.isForced = true
-	return true
-}
-
-// isBeingRepaired reports whether m has found damage, and so knows that it is lost.
-func (m *machine) isBeingRepaired() bool {
-	m.mutex.Lock()
-	defer m.mutex.Unlock()
-	m.updateLossLocked()
-	return m.loss != nil && m.loss.intactDisk == nil
+	return c.tolerance.oldVoter == m
 }
 
 func (c *cluster) getOldVoter() *machine {
@@ -143,7 +131,6 @@ func (c *cluster) getOldVoter() *machine {
 // resetTolerance is called once every voter is verified and current.
 func (c *cluster) resetTolerance() {
 	for _, m := range c.listVoters() {
-		m.isForced.Store(false)
 		m.isChanging.Store(false)
 	}
 	c.mutex.Lock()
@@ -165,9 +152,9 @@ func (c *cluster) listVoterLists() [][]*machine {
 	return lists
 }
 
-// checkQuorum returns an error unless, in each list, the voters outside absent include a majority
-// that is verified, or margin more than a majority that are not lost.
-func (c *cluster) checkQuorum(margin int, absent ...*machine) error {
+// checkProgressIsPromised returns nil if the voters outside absent must commit a write once they are connected, and
+// absent is declared lost. In each list they need a verified majority, or one more than a majority that are not lost.
+func (c *cluster) checkProgressIsPromised(absent ...*machine) error {
 	oldVoter := c.getOldVoter()
 	for _, list := range c.listVoterLists() {
 		var intact, verified []*machine
@@ -181,17 +168,11 @@ func (c *cluster) checkQuorum(margin int, absent ...*machine) error {
 			}
 		}
 		majority := len(list)/2 + 1
-		if len(verified) < majority && len(intact) < min(majority+margin, len(list)) {
+		if len(verified) < majority && len(intact) < min(majority+1, len(list)) {
 			return fmt.Errorf("of %v, only %v are intact and %v are verified", list, intact, verified)
 		}
 	}
 	return nil
-}
-
-// checkProgressIsPromised returns nil if the voters outside absent must commit a write once they are connected,
-// and absent is declared lost.
-func (c *cluster) checkProgressIsPromised(absent ...*machine) error {
-	return c.checkQuorum(1, absent...)
 }
 
 func (c *cluster) waitForPromisedQuorum() bool {
@@ -214,7 +195,7 @@ func (c *cluster) startOperator() (stop func()) {
 			}
 			if err != nil {
 				c.logf("  operator: %v", err)
-				c.applyRemedy(random.IntN(2) == 0)
+				c.applyRemedy()
 			}
 			deadline = time.Now().Add(operatorDelay)
 		}
@@ -225,14 +206,9 @@ func (c *cluster) startOperator() (stop func()) {
 	}
 }
 
-// applyRemedy forces a recovery, or gives the lost voters their intact disks back. Either lets the run
-// check that no write was lost or forked while the faults exceeded what the cluster survives by itself.
-func (c *cluster) applyRemedy(prefersForcing bool) {
-	if prefersForcing && c.checkQuorum(0) == nil && c.claimForcing() {
-		c.counters.add("forced recoveries", 1)
-		c.forceRecovery(c.listVoters()...)
-		return
-	}
+// applyRemedy gives the lost voters their intact disks back. That lets the run check that no write
+// was lost or forked while the faults exceeded what the cluster survives by itself.
+func (c *cluster) applyRemedy() {
 	for _, m := range c.listVoters() {
 		if m.getState().isLost {
 			m.kill()
@@ -244,10 +220,14 @@ func (c *cluster) applyRemedy(prefersForcing bool) {
 }
 
 // restoreIntactDisk is no rollback, because a lost voter has neither voted nor acknowledged.
+// A damaged voter may have done both before it found the damage, so it gets an old disk, and loses its marker.
 func (m *machine) restoreIntactDisk() {
 	m.mutex.Lock()
 	m.updateLossLocked()
 	loss := m.loss
+	if loss != nil && loss.intactDisk == nil && !loss.isJoining {
+		loss.intactDisk = m.undamagedDisk
+	}
 	canRestore := loss != nil && loss.intactDisk != nil
 	if canRestore {
 		m.loss = nil
@@ -256,18 +236,7 @@ func (m *machine) restoreIntactDisk() {
 	if canRestore {
 		m.cluster.logf("  operator: %v gets its intact disk back", m)
 		m.cluster.counters.add("restored disks", 1)
-		m.replaceDisk(loss.intactDisk, false)
-	}
-}
-
-// forceRecovery restarts voters with --force-recovery.
-func (c *cluster) forceRecovery(voters ...*machine) {
-	c.logf("forced recovery of %v", voters)
-	for _, m := range voters {
-		m.kill()
-		m.isForced.Store(true)
-		time.Sleep(time.Millisecond)
-		m.restart()
+		m.replaceDisk(cloneDisk(m.cluster.t, loss.intactDisk), false)
 	}
 }
 

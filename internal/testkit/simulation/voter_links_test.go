@@ -92,9 +92,11 @@ func TestClientKeepsTheNewestVotersAcrossRuns(t *testing.T) {
 }
 
 func TestClientIgnoresFoundersThatReturnWithOldDisks(t *testing.T) {
-	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
-		founder := c.listVoters()[0]
-		image := founder.copyDisk()
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		founders, images := c.listVoters(), map[*machine]vfs.FS{}
+		for _, founder := range founders {
+			images[founder] = founder.copyDisk()
+		}
 		for range 2 {
 			_, isPromoted := c.addVoter("A")
 			require.True(t, isPromoted)
@@ -102,12 +104,13 @@ func TestClientIgnoresFoundersThatReturnWithOldDisks(t *testing.T) {
 		c.requirePut("acknowledged")
 		time.Sleep(time.Second)
 
-		// A list of one voter tolerates no old disk, so the founder leads a second history while it is cut off.
-		others := exclude(c.listVoters(), founder)
-		killMachines(others...)
-		founder.cutPower()
-		founder.replaceDisk(image, false)
-		founder.restart()
+		// A whole list of old disks is beyond the promise, so the founders lead a second history while they are cut off.
+		killMachines(exclude(c.listVoters(), founders...)...)
+		cutPowerOf(founders...)
+		for _, founder := range founders {
+			founder.replaceDisk(images[founder], false)
+		}
+		restartMachines(founders...)
 		for _, reader := range []*siteClient{c.admin, c.openSeededClient(c.listVoters(), nil)} {
 			err := retryUntil(10*time.Second, func(ctx context.Context) error {
 				_, _, err := reader.Count(ctx, client.Prefix("acknowledged"))

@@ -64,15 +64,13 @@ type Config struct {
 	Logger *slog.Logger
 	// Clock may be nil. The voter then measures no slowness, and neither sends nor answers probes.
 	Clock Clock
-	// GetWallTime orders the terms of forced recoveries. It may be nil.
-	GetWallTime func() time.Time
 
 	TickInterval   time.Duration
 	TailBytes      int
 	MaxEntryBytes  int
 	PlacementDelay time.Duration
 	LeaderSite     string
-	ForceRecovery  bool
+	ConfirmsVoters bool
 	ForwardAppends bool
 }
 

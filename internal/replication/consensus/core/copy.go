@@ -102,9 +102,6 @@ func (m *Machine) tickSource() {
 func (m *Machine) handleMessageWhileCopying(message *Message) {
 	// A leader of an older term must learn of the newer one, which only Raft tells it.
 	isDeposed := message.Term < m.copy.term
-	if message.Kind == KindHeartbeat && !isDeposed {
-		m.observeLeader(message.Flags)
-	}
 	if message.Kind.isFromLeader() && (m.canFollow(message) || isDeposed && m.isVerified()) {
 		m.copy.followTick = m.now
 	}

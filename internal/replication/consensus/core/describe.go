@@ -20,9 +20,6 @@ func (m *Machine) Describe() string {
 	if m.isVerifying() {
 		text.WriteString(" verifying")
 	}
-	if m.isForced {
-		text.WriteString(" forced")
-	}
 	if len(m.declaration.raftIDs) > 0 {
 		fmt.Fprintf(&text, " declared=%v", m.declaration.raftIDs)
 	}
@@ -59,7 +56,7 @@ func (m *Machine) Describe() string {
 
 // ListOmittedVoters returns the keys of the voters that a quorum at this voter may omit now.
 func (m *Machine) ListOmittedVoters() (keys []identity.Key) {
-	raftIDs := m.listLostVoters()
+	raftIDs := m.getElectionRule().lostIDs
 	if m.isLeader() {
 		raftIDs = append(raftIDs, m.getAckRule().lostIDs...)
 	}

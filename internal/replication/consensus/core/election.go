@@ -13,8 +13,6 @@ const (
 	// Voters yield fully only during the first contentionTicks without a leader: the best
 	// candidate may be one that can send but not receive.
 	contentionTicks = 3 * ElectionTicks
-	// RecoveryWaitTicks is for how long a recovery quorum waits for voters that it does not need.
-	RecoveryWaitTicks = 10 * ElectionTicks
 )
 
 // election replaces the library's election timer. The library draws a timeout between one and
@@ -29,12 +27,9 @@ type election struct {
 	attemptCount    int // pre-votes since the last leader
 	failureCount    int // real candidacies since the last leader
 	hasYielded      bool
-	hasSkippedTerms bool // since the last leader
 
 	// recoveryTick is when, since the last leader, a recovery quorum first granted a pre-vote, or 0.
 	recoveryTick int64
-	// rejectionTick is when a voter last showed that it has a better log.
-	rejectionTick int64
 	// requestSequence is that of the vote request that the library is answering.
 	requestSequence uint64
 
@@ -51,7 +46,7 @@ func (m *Machine) recordLeaderContact() {
 	// The current tick has partly passed, so it does not count.
 	e.campaignTick = m.now + 1 + ElectionTicks + m.getTurnDelay()
 	e.lastLeaderTick, e.leaderlessSince = m.now, m.now
-	e.attemptCount, e.failureCount, e.recoveryTick, e.hasSkippedTerms = 0, 0, 0, false
+	e.attemptCount, e.failureCount, e.recoveryTick = 0, 0, 0
 }
 
 // deferCampaign postpones the next campaign to at least tickCount from now, plus jitter.
@@ -222,11 +217,7 @@ func (m *Machine) preparePreVote(request *Message) {
 }
 
 func (m *Machine) handleVoteResponse(sender *peer, bootID identity.BootID, response *Message) {
-	r := m.replica
 	if response.Flags.Has(FlagRejected) {
-		if response.Kind == KindPreVoteResponse && response.Term <= r.state.Term {
-			m.election.rejectionTick = m.now
-		}
 		m.step(response)
 		return
 	}
@@ -241,65 +232,58 @@ func (m *Machine) handleVoteResponse(sender *peer, bootID identity.BootID, respo
 // recordGrant withholds votes and pre-votes from the library, which counts a plain majority,
 // until they are an R6 quorum. The caller then calls processReady.
 func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Message, trust Trust) {
-	r := m.replica
-	// This can run within processReady, where r.role lags.
-	status := r.raft.BasicStatus()
-	expectedRole, expectedTerm := raft.StateCandidate, status.GetTerm()
-	if response.Kind == KindPreVoteResponse {
-		expectedRole, expectedTerm = raft.StatePreCandidate, status.GetTerm()+1
-	}
-	if status.RaftState != expectedRole || response.Term != expectedTerm {
+	kind, term, isCampaigning := m.getExpectedGrant()
+	if !isCampaigning || response.Kind != kind || response.Term != term {
 		return
 	}
 	voter.grant, voter.startBootID = trust, bootID
+	m.polls.expireReports()
+	m.releaseGrants()
+}
+
+// getExpectedGrant returns the kind and the term of the responses that the current campaign counts.
+func (m *Machine) getExpectedGrant() (kind Kind, term uint64, isCampaigning bool) {
+	// This can run within processReady, where replica.role lags.
+	status := m.replica.raft.BasicStatus()
+	switch status.RaftState {
+	case raft.StatePreCandidate:
+		return KindPreVoteResponse, status.GetTerm() + 1, true
+	case raft.StateCandidate:
+		return KindVoteResponse, status.GetTerm(), true
+	default:
+		return 0, 0, false
+	}
+}
+
+// releaseGrants passes the grants to the library if they are a quorum. The caller then calls processReady.
+func (m *Machine) releaseGrants() {
+	kind, term, _ := m.getExpectedGrant()
+	getGrant := func(voter *peer) Trust { return voter.grant }
 	rule := m.getElectionRule()
-	grants := rule.tallyVoters(m.voters, func(voter *peer) Trust { return voter.grant })
-	if !rule.accepts(grants) {
+	grants := rule.tallyVoters(m.voters, getGrant)
+	if !grants.isQuorum() {
 		return
 	}
-	if !grants.hasVerifiedMajority() && !m.checkRecoveryWait(grants) {
+	if !grants.hasVerifiedMajority() && m.isListInDoubt(grants) {
 		return
 	}
-	// A small list is its own recovery quorum, so only the operator can tell that its disks have forgotten terms.
-	if (!grants.isQuorum() || rule.isForced && m.hasUnverifiedSmallList()) && !m.election.hasSkippedTerms {
-		m.skipTerms()
-		return
+	if kind == KindVoteResponse {
+		rule = m.getConfirmedRule()
+		grants = rule.tallyVoters(m.voters, getGrant)
+		if !grants.isQuorum() {
+			m.confirmLosses()
+			return
+		}
 	}
 	for _, voter := range m.voters {
 		if voter.grant != trustAbsent {
-			r.raft.grantVote(response.Kind, voter.id, response.Term)
+			m.replica.raft.grantVote(kind, voter.id, term)
 		}
 	}
-	if response.Kind == KindVoteResponse {
+	if kind == KindVoteResponse {
 		m.beginTerm(grants, rule)
 	}
 	m.clearGrants()
-}
-
-// hasUnverifiedSmallList reports whether this voter is unverified and lists fewer than 3 voters.
-// Such a list has no margin, and an old disk from before the cluster grew would hold one.
-func (m *Machine) hasUnverifiedSmallList() bool {
-	return len(m.voters) < 3 && m.trust == TrustUnverified
-}
-
-// checkRecoveryWait reports whether a quorum that needs unverified voters has waited long enough.
-// R6 is safe without any wait, so each delay here is bounded.
-func (m *Machine) checkRecoveryWait(grants tally) bool {
-	e := &m.election
-	if e.recoveryTick == 0 {
-		e.recoveryTick = max(m.now, 1)
-	}
-	waitedTicks := m.now - e.recoveryTick
-	absentCount := grants.countAwaited() // 0 unless the recovery is forced
-	switch {
-	case m.hasUnlistedSource(), absentCount > 0 && m.now-e.rejectionTick <= RecoveryWaitTicks:
-		// Another voter has a better log, and gets the time to win with it.
-		return waitedTicks > 2*RecoveryWaitTicks
-	case absentCount > 0, m.hasUnverifiedSmallList():
-		return waitedTicks > RecoveryWaitTicks
-	default:
-		return true
-	}
 }
 
 func (m *Machine) handleTimeoutNow(message *Message) {

@@ -3,6 +3,8 @@ package core
 import (
 	"slices"
 
+	"go.etcd.io/raft/v3"
+
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -86,15 +88,46 @@ func (m *Machine) tickDeclaration() {
 	}
 }
 
-// listLostVoters returns the Raft IDs of the voters that have recently reported a loss, or are declared lost.
-// A report may be outdated, which is safe while its voter counts among the minority of bad disks.
-func (m *Machine) listLostVoters() (raftIDs []uint64) {
+// pollCounter orders polls and votes. A report echoes the sequence of its poll.
+type pollCounter struct {
+	sequence uint64 // of the last poll; never 0
+	// grantSequence is the value of sequence when this voter last counted a vote or a pre-vote.
+	grantSequence uint64
+}
+
+func (c *pollCounter) expireReports() { c.grantSequence = c.sequence }
+
+// isAfterLastGrant reports whether the report that echoes sequence was made after every vote that has been counted.
+func (c *pollCounter) isAfterLastGrant(sequence uint64) bool {
+	if sequence == 0 {
+		return true // a voter of protocol version 2 echoes nothing
+	}
+	isForEarlierProcess := sequence > c.sequence
+	return sequence > c.grantSequence && !isForEarlierProcess
+}
+
+// getElectionRule omits the voters that are declared lost, or have recently reported a loss. It decides pre-votes.
+func (m *Machine) getElectionRule() quorumRule {
+	return m.buildRule(m.isReportedLost)
+}
+
+// getConfirmedRule decides votes. It takes only the reports that were made after the last vote, because an earlier one
+// may be outdated: while this process was paused, that voter may have caught up, and become the only intact holder
+// of a write. After the votes it cannot, since the electors refuse the entries of earlier terms.
+func (m *Machine) getConfirmedRule() quorumRule {
+	return m.buildRule(func(voter *peer) bool {
+		return m.isReportedLost(voter) && m.polls.isAfterLastGrant(voter.report.pollSequence)
+	})
+}
+
+func (m *Machine) buildRule(hasReportedLoss func(*peer) bool) quorumRule {
+	var rule quorumRule
 	for _, voter := range m.voters {
-		if m.isReportedLost(voter) || slices.Contains(m.declaration.raftIDs, voter.id) {
-			raftIDs = append(raftIDs, voter.id)
+		if hasReportedLoss(voter) || slices.Contains(m.declaration.raftIDs, voter.id) {
+			rule.lostIDs = append(rule.lostIDs, voter.id)
 		}
 	}
-	return raftIDs
+	return rule
 }
 
 func (m *Machine) isReportedLost(voter *peer) bool {
@@ -104,9 +137,19 @@ func (m *Machine) isReportedLost(voter *peer) bool {
 	return m.hasReport(voter) && voter.report.trust == TrustLost
 }
 
-// getElectionRule returns the rule for the votes that this voter counts now.
-func (m *Machine) getElectionRule() quorumRule {
-	return quorumRule{lostIDs: m.listLostVoters(), isForced: m.isRecoveryForced()}
+// confirmLosses asks for the reports that getConfirmedRule needs, unless a poll has left since the last vote.
+func (m *Machine) confirmLosses() {
+	if m.polls.sequence == m.polls.grantSequence {
+		m.Poll()
+	}
+}
+
+// handleLossReport continues an election that waits for the confirmation of a loss.
+func (m *Machine) handleLossReport() {
+	if m.mode == modeRaft && m.replica.role == raft.StateCandidate {
+		m.releaseGrants()
+		m.processReady()
+	}
 }
 
 // getCommitted returns the last entry that this voter knows to be committed.

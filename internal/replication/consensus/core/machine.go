@@ -19,7 +19,7 @@ var (
 	ErrRemoved = errors.New("this voter was removed from the cluster")
 	// ErrDiverged is the failure of a voter whose committed entries the leader does not have.
 	ErrDiverged = errors.New("this voter's committed log differs from the leader's, " +
-		"as it can after a forced recovery; move its data directory aside and restart it")
+		"as it can after a majority of old disks; move its data directory aside and restart it")
 )
 
 // mode says who writes the log and the store. It is independent of the trust, except
@@ -47,9 +47,8 @@ type Machine struct {
 	// processID is the start ID that this process asks the leader to log.
 	processID    uint64
 	hasBootEntry bool
-	// isForced is Config.ForceRecovery, until the voter sees a leader that does not depend on it.
-	isForced    bool
-	declaration declaration
+	declaration  declaration
+	polls        pollCounter
 
 	// readWaitTicks is the age of the read of the store that holds up proposals.
 	readWaitTicks int64
@@ -77,13 +76,14 @@ type Machine struct {
 // New returns the machine of a process whose Storage.Open returned loaded.
 func New(config *Config, host Host, loaded *Loaded) *Machine {
 	m := &Machine{
-		config: config, host: host, processID: deriveStartID(config.BootID), isForced: config.ForceRecovery,
+		config: config, host: host, processID: deriveStartID(config.BootID),
 		self: newPeer(0, config.Key), status: &Status{},
-		election: election{lastLeaderTick: expiredTick, rejectionTick: expiredTick},
+		election: election{lastLeaderTick: expiredTick},
 		source:   copySource{unlistedTick: expiredTick},
-		// A random start keeps a response to an earlier process from matching a read of this one.
+		// A random start keeps a response to an earlier process from matching a read or a poll of this one.
 		reads: readState{sequence: config.Random.Uint64N(maxCounter)},
 	}
+	m.polls.sequence = m.reads.sequence + 1
 	m.resume(loaded)
 	return m
 }

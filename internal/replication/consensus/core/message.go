@@ -50,7 +50,7 @@ const (
 	KindRead // Sequence: chosen by the sender
 	_        // a vote request of version 1's joint recovery, which is dropped
 	_        // its response
-	KindPoll // Index: the sender's applied index
+	KindPoll // Index: the sender's applied index; Sequence: chosen by the sender
 	KindReport
 	KindLaneProbe
 	KindLaneProbeResponse
@@ -105,10 +105,10 @@ const (
 	FlagTransfer         // vote: the leader asked for this election
 	FlagUnhealthy        // heartbeat response, report: the sender should not lead
 	FlagNeedsStart       // poll: the sender asks the leader to log its start
-	FlagIsLeader         // this flag and the next three describe the sender of a report
+	FlagIsLeader         // this flag and the next two describe the sender of a report
 	FlagHasLeader
 	FlagCopying
-	FlagForced         // also in a heartbeat: the leader still depends on a forced quorum
+	_                  // a voter of protocol version 2 takes it for the permission to count a bare unverified majority
 	FlagForwarded      // append: it travels through another voter of the recipient's site
 	FlagCached         // append: it uses the stream's entry cache, and Hint counts the entries whose data is omitted
 	FlagAutomatic      // timeout now: no operator chose the recipient

@@ -24,7 +24,7 @@ var sampleMessages = []*Message{
 	}},
 	{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, Hint: 3, Flags: FlagRejected, Trust: TrustVerified},
 	{Kind: KindVoteResponse, From: 2, To: 1, Term: 7, Sequence: 1 << 63, Trust: TrustUnverified, StartID: 9},
-	{Kind: KindReport, From: 2, Flags: FlagHasLeader | FlagForced, Trust: TrustVerified},
+	{Kind: KindReport, From: 2, Flags: FlagHasLeader | FlagCopying, Trust: TrustVerified},
 	{Kind: KindAnnouncement, From: 2, To: 3, Index: 9, LogTerm: 5, Trust: TrustVerified, StartID: 9},
 	{Kind: KindProbeResponse, From: 2, To: 1, Index: 8e8, Hint: 1e8, Sequence: 1 << 63, Flags: FlagStalled},
 	{Kind: KindRoundTrips, From: 2, To: 3, Flags: FlagPreferred, RoundTrips: []RoundTrip{{RaftID: 1, Duration: 20e6}}},

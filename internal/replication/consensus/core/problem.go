@@ -8,6 +8,10 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
+const unconfirmedListProblem = "this disk is from before cluster version 3 and lists fewer than 3 voters, " +
+	"so it may be an image from before the cluster grew; if the cluster has no other voters, " +
+	"start each voter once with `peerlog node --confirm-voters`, and otherwise erase this disk"
+
 // reachability is what the recent reports say about the voters of the applied list.
 type reachability struct {
 	// reachable counts each voter that has reported. healthy omits those that have copied or had a stalled disk
@@ -58,7 +62,9 @@ func (m *Machine) findProblem() (problem string, awaitedNames []string) {
 	switch {
 	case voters.reachable.hasVerifiedMajority(), voters.reachable.verifiedCount == voters.reachableCount:
 		return "", nil
-	case rule.accepts(voters.healthy):
+	case voters.reachable.isQuorum() && m.needsConfirmation(voters.reachable):
+		return unconfirmedListProblem, nil
+	case voters.healthy.isQuorum():
 		return "", nil
 	}
 	awaitedNames = m.listVoterNames(voters.awaitedIDs)
@@ -76,21 +82,18 @@ func (r reachability) describeRemedy(awaitedNames []string) string {
 	requiredCount := CountRecoveryQuorum(voterCount)
 	absentCount := voterCount - r.reachableCount
 	awaited := "recovery waits for " + strings.Join(awaitedNames, ", ")
-	const forceRemedy = "restart one voter with `peerlog node --force-recovery`, " +
-		"which loses acknowledged writes if one of these disks is an old copy"
+	const successionRemedy = "make a successor cluster with `peerlog recover`"
 	switch {
 	case len(awaitedNames) > 0 && r.healthy.countWithData() >= requiredCount:
 		return awaited + ": start or repair them, or declare them lost with `peerlog recover`"
 	case len(awaitedNames) > 0 && withDataCount >= requiredCount:
 		return awaited + ", which are unreachable, still copy or have a stalled disk"
-	case withDataCount >= countMajority(voterCount):
-		return fmt.Sprintf("recovery requires %d with data; start the missing voters, or %s", requiredCount, forceRemedy)
-	case withDataCount > 0 && withDataCount+absentCount < countMajority(voterCount):
-		// Even with every absent voter, no majority has data.
-		return fmt.Sprintf("recovery requires %d with data; "+
-			"create a new cluster with `peerlog restore --from-node` or from a backup", requiredCount)
+	case absentCount == 0 || withDataCount+absentCount < countMajority(voterCount):
+		// No absent voter could complete a quorum.
+		return fmt.Sprintf("recovery requires %d with data; %s", requiredCount, successionRemedy)
 	default:
-		return fmt.Sprintf("recovery requires %d with data; start the missing voters", requiredCount)
+		return fmt.Sprintf("recovery requires %d with data; start the missing voters, or if they are gone, %s",
+			requiredCount, successionRemedy)
 	}
 }
 

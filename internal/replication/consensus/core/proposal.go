@@ -117,7 +117,8 @@ func (m *Machine) buildEntry(p *Proposal, index uint64) *raftpb.Entry {
 	changes, voteChangeCount := compareGroups(state.proposedMembers, p.Members)
 	if len(changes) > 0 {
 		isPending := state.voterChangeIndex > m.replica.applied.Index
-		if isPending || voteChangeCount > 1 || hasReassignedID(state.proposedMembers, p.Members) {
+		isSingleChange := voteChangeCount <= 1 || swapsVacantSeat(state.proposedMembers, p.Members)
+		if isPending || !isSingleChange || hasReassignedID(state.proposedMembers, p.Members) {
 			m.config.Logger.Warn("dropping a member list that changes more than one voter at a time",
 				"changed_voters", voteChangeCount, "is_earlier_change_pending", isPending)
 			return nil

@@ -6,8 +6,8 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// listSmallestQuorums returns, for 1 to 9 voters, how many responses of trust rule needs if areOthersLost or not.
-func listSmallestQuorums(rule quorumRule, trust Trust, areOthersLost bool) (sizes []int) {
+// listSmallestQuorums returns, for 1 to 9 voters, how many responses of trust R6 needs if areOthersLost or not.
+func listSmallestQuorums(trust Trust, areOthersLost bool) (sizes []int) {
 	for voterCount := 1; voterCount <= 9; voterCount++ {
 		for responseCount := 0; responseCount <= voterCount; responseCount++ {
 			var responses tally
@@ -17,7 +17,7 @@ func listSmallestQuorums(rule quorumRule, trust Trust, areOthersLost bool) (size
 			for range voterCount - responseCount {
 				responses.add(trustAbsent, areOthersLost)
 			}
-			if rule.accepts(responses) {
+			if responses.isQuorum() {
 				sizes = append(sizes, responseCount)
 				break
 			}
@@ -28,12 +28,10 @@ func listSmallestQuorums(rule quorumRule, trust Trust, areOthersLost bool) (size
 
 func TestQuorumSizes(t *testing.T) {
 	majorities, wholeLists := []int{1, 2, 2, 3, 3, 4, 4, 5, 5}, []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
-	forced := quorumRule{isForced: true}
-	require.Equal(t, majorities, listSmallestQuorums(quorumRule{}, TrustVerified, false))
-	require.Equal(t, wholeLists, listSmallestQuorums(quorumRule{}, TrustUnverified, false))
-	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, listSmallestQuorums(quorumRule{}, TrustUnverified, true))
-	require.Equal(t, majorities, listSmallestQuorums(forced, TrustUnverified, false))
-	require.Equal(t, wholeLists, listSmallestQuorums(forced, TrustFounding, true))
+	require.Equal(t, majorities, listSmallestQuorums(TrustVerified, false))
+	require.Equal(t, wholeLists, listSmallestQuorums(TrustUnverified, false))
+	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, listSmallestQuorums(TrustUnverified, true))
+	require.Equal(t, wholeLists, listSmallestQuorums(TrustFounding, true))
 }
 
 // forEachTally calls check with every tally of 1 to 9 voters.
@@ -57,7 +55,7 @@ func forEachTally(check func(responses tally)) {
 func TestLostVotersCompleteNoQuorum(t *testing.T) {
 	forEachTally(func(responses tally) {
 		if responses.countResponses() < countMajority(responses.voterCount) {
-			require.False(t, responses.isForcedQuorum(), "%+v", responses)
+			require.False(t, responses.isQuorum(), "%+v", responses)
 		}
 	})
 }

@@ -50,11 +50,6 @@ func (a raftAdapter) stepDown() {
 	}
 }
 
-// raiseTerm makes this voter a follower with no leader in term, which must be newer than its own.
-func (a raftAdapter) raiseTerm(from, term uint64) {
-	a.deliver(&raftpb.Message{Type: raftpb.MsgVoteResp.Enum(), From: &from, Term: &term, Reject: new(true)})
-}
-
 // acknowledge tells the leader of term that the voter from holds its log through index.
 func (a raftAdapter) acknowledge(from, term, index uint64) {
 	a.deliver(&raftpb.Message{Type: raftpb.MsgAppResp.Enum(), From: &from, Term: &term, Index: &index})

@@ -46,9 +46,6 @@ func (m *Machine) handleRaftMessage(sender *peer, bootID identity.BootID, messag
 
 func (m *Machine) handleLeaderMessage(message *Message) {
 	r := m.replica
-	if message.Kind == KindHeartbeat && message.Term >= r.state.Term {
-		m.observeLeader(message.Flags)
-	}
 	switch {
 	case message.Term < r.state.Term:
 		m.step(message) // tells the sender about the newer term

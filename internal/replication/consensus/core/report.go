@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // report is a peer's answer to a poll. Reports decide when to copy or stop, when a voter change is
@@ -17,6 +18,7 @@ type report struct {
 	appliedIndex   uint64 // Message.Commit
 	resumeIndex    uint64 // Message.Hint: a leader replicates from this index on
 	membersVersion uint64 // Message.Sequence
+	pollSequence   uint64 // Message.ElectorID: that of the poll, or 0 below protocol version 3
 	conflictCount  int64  // of consecutive reports that contradict this voter's log
 }
 
@@ -24,24 +26,24 @@ func (m *Machine) handleReport(sender *peer, message *Message) {
 	sender.report = report{
 		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term, lastTerm: message.LogTerm,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
-		conflictCount: sender.report.conflictCount + 1,
+		pollSequence: message.ElectorID, conflictCount: sender.report.conflictCount + 1,
 	}
 	if !message.Flags.Has(FlagUnhealthy) {
 		sender.healthyReportTick = m.now
 	}
-	if message.Flags.Has(FlagIsLeader) {
-		m.observeLeader(message.Flags)
-	}
 	m.checkCompletion()
 	m.checkReportedHistory(sender, message)
+	if message.Trust == TrustLost {
+		m.handleLossReport()
+	}
 }
 
-// checkReportedHistory stops this voter if a peer has applied an entry of a later forced recovery in place of one of
-// its own. No leader may show the conflict, because the lost member list can lack the leader.
+// checkReportedHistory stops this voter if a peer has applied, in place of one of this voter's entries, one of a forced
+// recovery by protocol version 2. No leader may show the conflict, because the lost member list can lack the leader.
 func (m *Machine) checkReportedHistory(sender *peer, message *Message) {
 	applied, reported := m.getApplied(), message.getEntryID()
 	isApplied := message.Commit == reported.Index && !message.Flags.Has(FlagCopying)
-	isConflict := reported.Index <= applied.Index && reported.Term >= applied.Term+minTermSkip
+	isConflict := reported.Index <= applied.Index && reported.Term >= applied.Term+record.MinForcedTermSkip
 	if !isApplied || !isConflict || !message.Flags.Has(FlagHasLeader) || m.hasLiveLeader() {
 		sender.report.conflictCount = 0
 	} else if sender.report.conflictCount*PollTicks > divergenceTicks {
@@ -66,8 +68,7 @@ func (m *Machine) buildReport() *Message {
 	message.Flags = selectFlag(FlagIsLeader, m.isLeader()) |
 		selectFlag(FlagHasLeader, m.hasLiveLeader()) |
 		selectFlag(FlagUnhealthy, !m.isHealthy()) |
-		selectFlag(FlagCopying, m.mode == modeCopy) |
-		selectFlag(FlagForced, m.isForced || m.isStartingForcedTerm())
+		selectFlag(FlagCopying, m.mode == modeCopy)
 	return message
 }
 
@@ -117,8 +118,9 @@ func (m *Machine) Poll() {
 	// A boot entry that is logged any earlier could arrive inside a snapshot, where it is invisible.
 	isCurrent := m.mode == modeRaft && m.hasLiveLeader() || m.mode == modeCopy && m.isNearHead()
 	flags := selectFlag(FlagNeedsStart, !m.proof.isSet && isCurrent)
+	m.polls.sequence++
 	for _, p := range m.peers {
-		m.send(&Message{Kind: KindPoll, To: p.id, Index: m.getApplied().Index, Flags: flags})
+		m.send(&Message{Kind: KindPoll, To: p.id, Index: m.getApplied().Index, Sequence: m.polls.sequence, Flags: flags})
 	}
 }
 
@@ -128,6 +130,6 @@ func (m *Machine) handlePoll(sender *peer, bootID identity.BootID, poll *Message
 		m.handleStartRequest(sender, bootID)
 	}
 	response := m.buildReport()
-	response.To = sender.id
+	response.To, response.ElectorID = sender.id, poll.Sequence
 	m.send(response)
 }

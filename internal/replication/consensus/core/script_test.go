@@ -15,6 +15,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
@@ -24,7 +25,8 @@ import (
 //
 //	cluster FOUNDERS SPARES [VERSION]  new cluster; nothing runs
 //	found V                            starts the founders, and makes V the leader
-//	start, force V...                  starts a process, with --force-recovery for the latter
+//	start, start-unconfirmed V...      starts a process, without --confirm-voters for the latter
+//	skip-terms V...                    raises a stopped voter's term, as a forced recovery of protocol version 2 did
 //	declare V...                       tells every other running voter that these are lost
 //	kill, reboot V...                  stops it; a reboot also loses the marker
 //	erase, permit V...                 stops it, and replaces the disk by an empty one or a permit
@@ -114,7 +116,7 @@ func (s *script) runCommand(command string, arguments []string) {
 		s.createCluster(arguments)
 	case "found":
 		for _, v := range s.Voters[:len(s.Permit.Initial.Members.Members())] {
-			v.Start(false)
+			v.Start()
 		}
 		s.wait(time.Second)
 		s.handOver(s.parseVoter(arguments[0]))
@@ -172,8 +174,11 @@ func (s *script) runCommand(command string, arguments []string) {
 
 func (s *script) runVoterCommand(command string, v *coretest.Voter) {
 	switch command {
-	case "start", "force":
-		v.Start(command == "force")
+	case "start", "start-unconfirmed":
+		v.IsUnconfirmed = command != "start"
+		v.Start()
+	case "skip-terms":
+		v.State.Term += 2 * record.MinForcedTermSkip
 	case "kill":
 		v.Kill()
 	case "reboot":

@@ -87,7 +87,7 @@ func startTimedCluster(t *testing.T, layout string, configure func(voterID int, 
 		return false
 	}
 	for _, m := range c.machines {
-		m.Start(false)
+		m.Start()
 		m.BeforeWrite = func(operation string) error {
 			if operation == "sync" {
 				m.finishedSyncTime = time.Millisecond + c.now - m.syncStart

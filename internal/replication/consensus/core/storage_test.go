@@ -18,7 +18,7 @@ func startOnDisk(state wal.HardState, marker *wal.Marker, entries ...wal.Entry) 
 	if marker != nil {
 		marker.Key = v.Key
 	}
-	v.Start(false)
+	v.Start()
 	return v
 }
 

@@ -145,6 +145,24 @@ func compareGroups(previous, next *membership.List) (changes []*raftpb.ConfChang
 	return append(changes, others...), voteChangeCount
 }
 
+// swapsVacantSeat reports whether next differs from previous only in that one voter leaves or takes a vacant seat.
+// That is one change: the seat never responds, so each quorum of the list that has it is a quorum of the other list.
+func swapsVacantSeat(previous, next *membership.List) bool {
+	left, joined := listVotersOnlyIn(previous, next), listVotersOnlyIn(next, previous)
+	return len(left) == 1 && len(joined) == 1 && left[0].IsVacantSeat() != joined[0].IsVacantSeat()
+}
+
+// listVotersOnlyIn returns the members that have a vote in members, and none in others.
+func listVotersOnlyIn(members, others *membership.List) (voters []*membership.Member) {
+	for _, voter := range members.FilterByRole(membership.RoleVoter) {
+		other := findSameVoter(others, voter)
+		if !voter.Learner && (other == nil || other.Learner) {
+			voters = append(voters, voter)
+		}
+	}
+	return voters
+}
+
 // hasReassignedID reports whether a Raft ID names different keys in the two lists.
 func hasReassignedID(previous, next *membership.List) bool {
 	keys := map[uint64]identity.Key{}

@@ -69,6 +69,17 @@ func NewCluster(seed uint64, founderCount, spareCount int, clusterVersion versio
 	return c
 }
 
+// AddVacantSeat appends a voter with the key of a vacant seat, which never starts.
+func (c *Cluster) AddVacantSeat() *Voter {
+	id := len(c.Voters) + 1
+	v := &Voter{
+		ID: id, Key: membership.NewVacantKey([8]byte{byte(id)}), Disk: Disk{Image: NewEmptyImage()}, IsVacant: true,
+		cluster: c,
+	}
+	c.Voters = append(c.Voters, v)
+	return v
+}
+
 // Refuses reports whether v has applied a list that is newer than that of other, and lacks it.
 // Any other key is admitted, as if every voter had the links (R9) of the newer lists.
 func (v *Voter) Refuses(other *Voter) bool {

@@ -29,6 +29,10 @@ type Voter struct {
 	IsDiskHung bool
 	// IsApplyHung stops only applies.
 	IsApplyHung bool
+	// IsVacant makes Start do nothing.
+	IsVacant bool
+	// IsUnconfirmed clears core.Config.ConfirmsVoters.
+	IsUnconfirmed bool
 	// Err is why the last process stopped by itself, or nil.
 	Err      error
 	*Process // nil while the voter is down
@@ -54,12 +58,15 @@ type Process struct {
 }
 
 // Start starts a process. The nth start of voter v has the start ID 0xvnn.
-func (v *Voter) Start(isForced bool) {
+func (v *Voter) Start() {
+	if v.IsVacant {
+		return
+	}
 	v.startCount++
 	config := &core.Config{
 		Key: v.Key, Random: rand.New(rand.NewPCG(v.cluster.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),
 		TickInterval: TickInterval, TailBytes: 1 << 20, MaxEntryBytes: 1 << 20, PlacementDelay: time.Hour,
-		ForceRecovery: isForced,
+		ConfirmsVoters: !v.IsUnconfirmed,
 	}
 	binary.BigEndian.PutUint64(config.BootID[:], uint64(v.ID)<<8+v.startCount)
 	if v.cluster.Configure != nil {

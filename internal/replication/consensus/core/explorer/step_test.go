@@ -48,7 +48,6 @@ type action string
 const (
 	actionKill       action = "kill"
 	actionRestart    action = "restart"
-	actionForce      action = "force"      // restart with --force-recovery
 	actionReboot     action = "reboot"     // lose the marker
 	actionErase      action = "erase"      // an empty disk; the marker stays
 	actionPermit     action = "permit"     // a founder's permit again, with no marker
@@ -72,8 +71,10 @@ const (
 	actionWrite     action = "write"
 	actionUpgrade   action = "upgrade" // raise the cluster version
 	// actionAdvance adds the voter as a learner, or promotes the learner, through every leader.
-	actionAdvance  action = "advance"
-	actionRemove   action = "remove"
+	actionAdvance action = "advance"
+	actionRemove  action = "remove"
+	// actionVacate replaces the voter by a vacant seat, which the next promotion takes.
+	actionVacate   action = "vacate"
 	actionHandOver action = "hand-over"
 )
 

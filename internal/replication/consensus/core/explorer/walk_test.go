@@ -42,7 +42,7 @@ var stepWeights = []struct {
 	{actionAdvance, 8, true}, {actionRemove, 4, true}, {actionHandOver, 2, true}, {actionCampaign, 4, true},
 	{actionKill, 3, true}, {actionReboot, 6, true}, {actionErase, 2, true}, {actionPermit, 1, true},
 	{actionRestore, 2, true}, {actionRollBack, 4, true}, {actionMove, 6, true},
-	{actionMoveWithDisk, 2, true}, {actionCrash, 4, true}, {actionForce, 1, true},
+	{actionMoveWithDisk, 2, true}, {actionCrash, 4, true}, {actionDeclare, 1, true},
 	{actionHang, 3, true}, {actionHangApply, 3, true}, {actionLimitCopy, 2, true},
 	{actionIsolate, 6, true}, {actionCut, 5, true}, {actionDeafen, 1, true}, {actionHideCommits, 3, true},
 	{actionDelay, 3, true}, {actionHideAcks, 4, true}, {actionHideAppends, 4, true},
@@ -83,7 +83,7 @@ func runWalk(seed uint64, canExceedTolerance bool) *world {
 		case draw < splitPercent:
 			k.splitQuorums()
 		case draw == 97:
-			k.forceRecovery()
+			k.recoverWithDeclaration()
 		case draw >= 98:
 			k.recoverBesideFault()
 		default:
@@ -137,13 +137,14 @@ func (k walker) recoverBesideFault() {
 	)
 }
 
-// forceRecovery requires progress from a bare majority after a power loss, once any one voter is forced.
-func (k walker) forceRecovery() {
-	majority := k.drawMajority()
-	k.perform(step{action: actionReboot, voters: k.getEveryVoter()}, step{action: actionConnect, voters: majority})
-	forced := pick(k.choices, k.listVoters(majority)...)
-	k.performIfAllowed(step{action: actionForce, voters: newVoterSet(forced.ID)})
-	k.perform(step{action: actionCheckProgress, voters: majority})
+// recoverWithDeclaration requires progress from a majority plus one after a power loss, once the others are declared.
+func (k walker) recoverWithDeclaration() {
+	connected := k.drawMajority()
+	if others := k.listVoters(k.getEveryVoter() &^ connected); len(others) > 0 {
+		connected |= newVoterSet(pick(k.choices, others...).ID)
+	}
+	k.perform(step{action: actionReboot, voters: k.getEveryVoter()}, step{action: actionConnect, voters: connected})
+	k.perform(step{action: actionCheckProgress, voters: connected})
 }
 
 // drawMajority returns a majority of the committed list that includes the leader, if there is one.
@@ -228,8 +229,6 @@ func (k walker) isAllowed(s step) bool {
 		return canLoseDisk && (!hasData(target.Image) || k.canTolerate(s.voters, 0))
 	case actionPermit, actionRestore, actionRollBack, actionMoveWithDisk:
 		return canLoseDisk && k.canTolerate(s.voters, 0)
-	case actionForce:
-		return k.tolerance.old == 0
 	case actionRemove:
 		return voterCount > 3 || k.tolerance.old == 0 && k.choices.IntN(4) == 0
 	default:
@@ -267,6 +266,9 @@ func runWalks(t *testing.T, runSeed func(seed uint64) *world) map[string]int {
 			counts["reads"] += w.history.readCount
 			counts["member lists"] += int(w.getCommittedList().Version()) - 1
 			counts["progress checks"] += w.progressCheckCount
+			vacatedCount, filledCount := w.countVacantSeats()
+			counts["vacant seats"] += vacatedCount
+			counts["filled seats"] += filledCount
 			counts["declarations"] += w.declarationCount
 			counts["several old disks"] += min(w.severalOldDiskCount, 1)
 			switch {

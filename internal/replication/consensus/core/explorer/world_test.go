@@ -89,7 +89,7 @@ func newWorld(s setup) *world {
 		w.copyLimits[v.ID] = unlimited
 		w.savedImages[v.ID] = coretest.NewEmptyImage()
 		w.otherMachines[v.ID].Image = coretest.NewEmptyImage()
-		v.Start(false)
+		v.Start()
 	}
 	return w
 }
@@ -181,14 +181,17 @@ func (w *world) performClusterStep(s step) {
 }
 
 func (w *world) performVoterStep(s step, v *coretest.Voter) {
+	if v.IsVacant {
+		return
+	}
 	switch s.action {
 	case actionKill:
 		v.Kill()
-	case actionRestart, actionForce:
-		w.start(v, s.action == actionForce)
+	case actionRestart:
+		w.start(v)
 	case actionReboot:
 		v.Marker = nil
-		w.start(v, false)
+		w.start(v)
 	case actionErase:
 		w.installOldDisk(v, coretest.NewEmptyImage(), v.Marker)
 	case actionPermit:
@@ -234,7 +237,7 @@ func (w *world) performVoterStep(s step, v *coretest.Voter) {
 		if v.IsAccepting() {
 			v.Propose(coretest.UpgradeKey, nil, func(error) {})
 		}
-	case actionAdvance, actionRemove, actionHandOver:
+	case actionAdvance, actionRemove, actionVacate, actionHandOver:
 		for _, leader := range w.Voters {
 			w.askLeader(leader, s.action, v)
 		}
@@ -281,6 +284,9 @@ func (w *world) askLeader(leader *coretest.Voter, request action, target *corete
 		members = slices.Delete(members, index, index+1)
 	case request == actionAdvance && index >= 0 && members[index].Learner:
 		members[index].Learner = false
+		members = slices.DeleteFunc(members, isVacantSeat)
+	case request == actionVacate && index >= 0 && !members[index].Learner && w.canVacate(leader, members):
+		members[index] = w.AddVacantSeat().DescribeMember()
 	case request == actionAdvance && index < 0:
 		learner := target.DescribeMember()
 		learner.Learner = true
@@ -292,6 +298,14 @@ func (w *world) askLeader(leader *coretest.Voter, request action, target *corete
 	if err == nil && len(listVoting(next)) > 0 {
 		leader.Propose("", next, func(error) {})
 	}
+}
+
+func isVacantSeat(member membership.Member) bool { return member.IsVacantSeat() }
+
+// canVacate allows one vacant seat at a time, in a list of three.
+func (w *world) canVacate(leader *coretest.Voter, members []membership.Member) bool {
+	hasThreeVoters := leader.GetApplied().Members.CountVoters() == membership.MinChangeableVoterCount
+	return hasThreeVoters && !slices.ContainsFunc(members, isVacantSeat) && len(w.Voters) < maxVoterID
 }
 
 // tickUntil ticks the voters of set until isDone, for at most tickCount ticks.

@@ -1,32 +1,38 @@
 package core_test
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
+	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
+
+// returnHolder makes voter 3 the leader of the second history, and starts holder from its saved disk "lost".
+func (s *script) returnHolder(t *testing.T, holder *coretest.Voter) {
+	require.Error(t, s.Violation, "no second history has begun")
+	s.handOver(s.Voters[2])
+	s.copyDisk("return", fmt.Sprint("lost", holder.ID), holder)
+	holder.Start()
+}
 
 // Below cluster version 2 a read asks the leader for an index, which the lost history has too.
 func TestLeadersReadIndexConfirmsNoLostHistory(t *testing.T) {
 	s := &script{}
 	s.run(t, `cluster 3 0 1
 		found 1
-		save old 2
+		save old 1 2
 		kill 3
-		write a
-		write b
-		write c
-		wait 1s
-		isolate 1
-		reboot 2
-		restore old 2
-		force 2 3
+		`+strings.Repeat("write lost\n", 20)+`wait 1s
+		save lost 1
+		reboot 1 2
+		restore old 1 2
+		start 1 2 3
 		wait 5s`)
-	require.Error(t, s.Violation, "no second history has begun")
-	clear(s.Cuts)
+	s.returnHolder(t, s.Voters[0])
 	s.rules = []messageRule{{action: "drop", kind: "Append", to: 1}}
 	for range 100 {
 		s.Tick()
@@ -45,19 +51,18 @@ func TestVoterWhoseLostListLacksTheLeaderStops(t *testing.T) {
 	s := &script{}
 	s.run(t, `cluster 3 0
 		found 1
-		save old 2
+		save old 1 2
 		kill 3
 		remove 3
 		`+strings.Repeat("write lost\n", 20)+`wait 1s
 		reboot 1 2
-		restore old 2
-		force 2 3
+		save lost 1
+		restore old 1 2
+		skip-terms 1 2
+		start 1 2 3
 		wait 5s`)
-	require.Error(t, s.Violation, "no second history has begun")
-	s.handOver(s.Voters[2])
-	require.Equal(t, s.Voters[2], s.FindLeader())
 	holder := s.Voters[0]
-	holder.Start(false)
+	s.returnHolder(t, holder)
 	for range 20 * core.ElectionTicks {
 		s.Tick()
 	}
