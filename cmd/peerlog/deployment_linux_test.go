@@ -168,7 +168,7 @@ func TestDeploymentAndRunbook(t *testing.T) {
 			before: `ssh voter-3 'systemctl stop peerlog@voter-3 && cd /var/lib/peerlog/voter-3 &&
 				mv data ../disk && ln -s ../disk data && mkdir data/old-1 && touch data/replica/erased'
 				./deploy.sh voter-3 cluster/voter-3`,
-			after: `ssh voter-3 grep retention_bytes /var/lib/peerlog/voter-3/node.toml
+			after: `peerlog retention show | grep 'retention 50 GB'
 				ssh voter-3 'cd /var/lib/peerlog/voter-3 && test -L data -a -d data/old-1 -a ! -e data/replica/erased'
 				peerlog get truck/7/route --node voter-3 --local`,
 		},

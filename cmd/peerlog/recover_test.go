@@ -350,6 +350,7 @@ func TestSuccessionEndsPendingWritesAndLocks(t *testing.T) {
 	other := c.cluster.Nodes[(slices.Index(c.cluster.Nodes, leader)+1)%3]
 	other.Kill()
 	require.NoError(t, leader.Pause())
+	waitUntilStopped(t, leader.PID())
 	result := make(chan error, 1)
 	put := client.Txn{Then: []client.Op{client.OpPut("pending", nil)}}
 	writer.TxnAsync(t.Context(), put, func(_ client.TxnResult, err error) { result <- err })
@@ -392,4 +393,16 @@ func TestRecoverDeclaresVotersLostIfThatIsEnough(t *testing.T) {
 	c.runJSON(0, &declaration, "recover", "--yes")
 	require.Equal(t, []string{"voter-1"}, declaration.LostVoters)
 	c.requireOutput("committed at log index 3\n", "put", "route", "Bern")
+}
+
+// waitUntilStopped waits for each thread of the process, because one that has yet to get SIGSTOP can still commit.
+func waitUntilStopped(t *testing.T, processID int) {
+	paths, err := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/status", processID))
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.Eventually(t, func() bool {
+			status, err := os.ReadFile(path)
+			return err != nil || strings.Contains(string(status), "(stopped)")
+		}, time.Minute, time.Millisecond)
+	}
 }

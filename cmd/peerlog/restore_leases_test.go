@@ -22,7 +22,9 @@ func TestRestoreListsTheLeasesThatKeepKeys(t *testing.T) {
 	path := filepath.Join(directory, "file.backup")
 	c.run(0, "backup", path)
 
-	output, _ := c.run(0, "restore", "--from", path, "--dir", filepath.Join(directory, "restored"))
+	// The running voter keeps logging the time of its leases.
+	output, _ := c.run(0, "restore", "--from", path, "--dir", filepath.Join(directory, "restored"),
+		"--ignore-other-survivors")
 	require.Contains(t, output, kept+", for 3")
 	require.NotContains(t, output, ended)
 	require.NotContains(t, output, unused)

@@ -48,8 +48,9 @@ func newMetrics(n *Node) (*metrics, error) {
 		catchUps:       newCounter("catch_ups_total", "Times this voter left Raft to catch up through the feed."),
 		recoveryRounds: newCounter("recovery_rounds_total", "Elections that this voter won with unverified votes."),
 
-		forwardFailures: newCounter("forward_failures_total", "Times this leader went back from forwarded to direct appends."),
-		congestions:     newCounter("congestions_total", "Times this leader found its link to a voter newly congested."),
+		forwardFailures: newCounter("forward_failures_total",
+			"Times this leader went back from forwarded to direct appends."),
+		congestions: newCounter("congestions_total", "Times this leader found its link to a voter newly congested."),
 	}
 	for cause := core.CausePlacement; cause <= core.CausePacketLoss; cause++ {
 		m.handovers.WithLabelValues(cause.String()) // a series must exist before its first increase
@@ -67,7 +68,8 @@ func newMetrics(n *Node) (*metrics, error) {
 		newGauge("silent_voters", "On the leader, the other voters that a recovery after a power loss would wait for.",
 			countSilentVoters),
 		newGauge("term", "The current Raft term.", func(status Status) uint64 { return status.Term }),
-		newGauge("commit_index", "The highest raft index known to be committed.", func(status Status) uint64 { return status.CommitIndex }),
+		newGauge("commit_index", "The highest raft index known to be committed.",
+			func(status Status) uint64 { return status.CommitIndex }),
 	} {
 		if err := m.registerer.Register(collector); err != nil {
 			m.unregister()

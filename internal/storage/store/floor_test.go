@@ -138,7 +138,7 @@ func TestImpliedFloorKeepsAtLeastHalfOfTheRetention(t *testing.T) {
 		require.GreaterOrEqual(t, keptCount, retainedCount*9/20, "half of it, with the padding of the segments")
 		require.LessOrEqual(t, keptCount, retainedCount+8, "one segment may exceed it")
 	}
-	floor, err := replica.FindImpliedFloor(2 * eventCount * floorEventBytes)
+	floor, err := replica.FindImpliedFloor(replica.Log.Size()) // with the padding of the segments
 	require.NoError(t, err)
 	require.Zero(t, floor)
 }

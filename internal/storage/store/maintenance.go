@@ -283,7 +283,8 @@ func (s *Store) releaseLog(ctx context.Context, target uint64) error {
 	}
 }
 
-// findPassEnd returns the last index of the oldest segments after releasedIndex that fit in maxBytes, and at least of one.
+// findPassEnd returns the last index of the oldest segments after releasedIndex that fit in maxBytes,
+// and at least of one.
 func findPassEnd(segments []wal.Segment, releasedIndex uint64, maxBytes int64) (through uint64) {
 	for _, segment := range segments {
 		if segment.LastIndex <= releasedIndex {
@@ -308,7 +309,8 @@ func (s *Store) monitorCleaning() {
 		s.maintenance.urgency.Store(new(s.measureCleaningUrgency(limit, heldLimit)))
 		isBehind := s.log.Size() > heldLimit && !s.isReleased(findCut(s.log.Segments(), heldLimit))
 		if wasBehind := s.maintenance.isBehind.Swap(isBehind); isBehind && !wasBehind {
-			s.logger.Warn("cleaning is behind and the disk is nearly full; a leader slows writes", "log_bytes", s.log.Size(), "free_bytes", s.directory.GetFreeBytes())
+			s.logger.Warn("cleaning is behind and the disk is nearly full; a leader slows writes",
+				"log_bytes", s.log.Size(), "free_bytes", s.directory.GetFreeBytes())
 		}
 	}
 }
