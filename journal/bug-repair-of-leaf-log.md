@@ -20,3 +20,5 @@ segments with earlier prefixes, which exist for a few seconds after a change.
 
 **Tests.** `TestLeafSalvageKeepsEachIntactEntry`, `TestLeafSalvageDropsALogWithOtherPrefixes`, `TestLeafSalvageDropsALogThatEndsBeforeAForcedRecovery`,
 `TestDamagedHistorySegmentOfALeafKeepsItsLaterEntries` and `TestDamagedHistorySegmentKeepsItsIntactEntries` in `store`.
+
+**Later.** A leaf with no recorded prefixes takes them from its checkpoint before the repair (`TestLeafSalvageTakesUnrecordedPrefixesFromTheCheckpoint`).

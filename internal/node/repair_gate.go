@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 const repairQueryTimeout = 2 * time.Second
@@ -162,6 +163,11 @@ func (p *process) beginRepair(ctx context.Context, damage error) error {
 	p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", damage)
 	p.populatedPaths = nil
 	p.loggedRefusal = ""
+	if d := p.directory; p.config.Role == membership.RoleLeaf {
+		if err := store.RecordFilterOfDamagedLog(d.fs, d.GetStatePath(), d.GetLogPath()); err != nil {
+			p.logger.Debug("cannot record the prefixes of the damaged log", "error", err) // the repair needs none
+		}
+	}
 	if err := p.directory.quarantineReplica(); err != nil {
 		p.logger.Error("cannot move the data aside", "error", err)
 		return errors.Join(damage, err)

@@ -6,8 +6,12 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -62,6 +66,16 @@ func (s *Store) recordFilterForSalvage() {
 	if !s.Filter().IncludeSystem && s.Position().RaftIndex > 0 {
 		_ = s.recordHistoryFilter() // a node must start on a full disk, and each start tries again
 	}
+}
+
+// RecordFilterOfDamagedLog is recordFilterForSalvage for a leaf's replica that does not open. Format version 1 has
+// recorded no prefixes in the log. It emptied the log at each change of them, so they are those of the checkpoint.
+func RecordFilterOfDamagedLog(fileSystem vfs.FS, statePath, logPath string) error {
+	state, err := indexstore.ReadCheckpointState(&datafile.Directory{FS: fileSystem, Path: statePath})
+	if err != nil || state.RaftIndex == 0 {
+		return err
+	}
+	return wal.RecordMissingFilter(fileSystem, logPath, state.Filter.Append(nil))
 }
 
 // dropFormerLog deletes the salvaged entries before directory, so that a call after a crash finds the mismatch again.

@@ -117,3 +117,18 @@ func TestDamagedHistorySegmentOfALeafKeepsItsLaterEntries(t *testing.T) {
 	require.NoError(t, leaf.RecoverUnreadableHistory())
 	requireLeafEntries(t, leaf, slices.Delete(entries, 1, 2))
 }
+
+func TestLeafSalvageTakesUnrecordedPrefixesFromTheCheckpoint(t *testing.T) {
+	former, leaf := newLeaf(t, leafEntrySpan, eventFilter), newLeaf(t, 30, eventFilter)
+	entries := newLeafEntries()
+	require.NoError(t, former.Commit(entries))
+	require.NoError(t, former.Close())
+	fileSystem, logPath := former.Options.FS, former.LogOptions.Directory
+	for _, name := range []string{"history", "history-copy"} { // format version 1 has neither
+		require.NoError(t, fileSystem.Remove(fileSystem.PathJoin(logPath, name)))
+	}
+	require.NoError(t, store.RecordFilterOfDamagedLog(fileSystem, former.Options.Directory, logPath))
+	copyFormerLog(t, former, leaf)
+	require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
+	requireLeafEntries(t, leaf, entries)
+}

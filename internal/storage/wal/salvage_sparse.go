@@ -3,8 +3,13 @@ package wal
 import (
 	"bytes"
 	"cmp"
+	"context"
+	"errors"
+	"io/fs"
 	"iter"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -89,6 +94,19 @@ func (l *Log) findPrecedingIndex(s *segment, index uint64) (precedingIndex uint6
 func (l *Log) hasHistoryFilter(filter []byte) bool {
 	loaded, err := l.readHistoryManifest()
 	return err == nil && len(filter) > 0 && bytes.Equal(loaded.filter, filter)
+}
+
+// RecordMissingFilter is SetHistoryFilter for the damaged log in directory, unless that has a history manifest.
+func RecordMissingFilter(fileSystem vfs.FS, directory string, filter []byte) error {
+	reader := &Log{options: Options{FS: fileSystem}}
+	former, _, err := reader.openFormerLog(context.Background(), directory)
+	if err != nil {
+		return err
+	}
+	if _, err := fileSystem.Stat(former.getHistoryManifestPath()); !errors.Is(err, fs.ErrNotExist) || former.id == 0 {
+		return err
+	}
+	return former.writeHistoryManifest(history{filter: filter})
 }
 
 // findLastTerm returns the term of the last intact entry in the live segments of the former log l, or of its base.

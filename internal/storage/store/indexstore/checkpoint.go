@@ -55,6 +55,13 @@ func (c *checkpoint) read(decoder *wire.Decoder) {
 	c.KeyFiles, c.ValueFiles = datafile.ReadFiles(decoder), datafile.ReadFiles(decoder)
 }
 
+// ReadCheckpointState returns the state of the checkpoint in directory without opening it, or the zero value if none.
+func ReadCheckpointState(directory *datafile.Directory) (engine.State, error) {
+	var stored checkpoint
+	err := directory.ReadManifest(manifestName, stored.read)
+	return stored.State, err
+}
+
 // Maintain is the only writer of checkpoint and valueFiles besides Install, so it reads them without the lock.
 func (e *indexEngine) Maintain(ctx context.Context, releaseThrough uint64) error {
 	if !e.isCheckpointDue() && releaseThrough <= e.checkpoint.releasedIndex && !e.Directory.NeedsSpace.Load() {
