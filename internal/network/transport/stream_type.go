@@ -37,6 +37,7 @@ const (
 	StreamLagNotice  // empty; the leader tells a voter that it is behind the quorum
 	streamSuccession // an offer of successions, and the verdict on it
 	StreamRecovery   // the requests of package recovery
+	StreamComparison // one check of package comparison
 	streamTypeCount
 )
 
@@ -116,6 +117,10 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamRecovery: {
 		name: "recovery", lane: laneData, maxStreams: 8, minVersion: version.V3,
 		maxFrameBytes: maxBatchFrameBytes, windowBytes: bulkWindowBytes,
+	},
+	StreamComparison: {
+		name: "comparison", lane: laneData, maxStreams: 8, minVersion: version.V3,
+		maxFrameBytes: 128 << 10, windowBytes: 256 << 10,
 	},
 }
 

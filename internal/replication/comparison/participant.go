@@ -1,0 +1,97 @@
+package comparison
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+// participant answers the checks of one replica, and acts on their verdicts.
+type participant struct {
+	config       Config
+	progress     *progress
+	disputeCount prometheus.Counter
+}
+
+func (p *participant) handleStream(ctx context.Context, stream *transport.Stream) {
+	ctx, cancel := context.WithTimeout(ctx, checkTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	go func() { // the leader closes the stream of a late replica, which then stops hashing
+		select {
+		case <-stream.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	if err := p.answerCheck(ctx, stream); err != nil {
+		p.config.Logger.Debug("abstained from a comparison of the replicas", "error", err)
+	}
+}
+
+func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream) error {
+	members := p.config.Store.Members()
+	if members == nil || !p.config.IsServing() {
+		return errors.New("the replica has not caught up since its start")
+	}
+	if sender := members.FindByKey(stream.Peer()); sender == nil || sender.Role != membership.RoleVoter {
+		return fmt.Errorf("key %s is not a voter", stream.Peer().ShortString())
+	}
+	keys, err := receiveMessage(stream, messageRange, readRange)
+	if err != nil {
+		return err
+	}
+	hasher, err := p.config.Store.NewRangeHasher(ctx, keys)
+	if err != nil {
+		return err
+	}
+	if err := sendMessage(stream, messagePrepared, wire.AppendUint(nil, hasher.MinRaftIndex)); err != nil {
+		return err
+	}
+	target, err := receiveMessage(stream, messageTarget, readTarget)
+	if err != nil {
+		return err
+	}
+	hash, err := hasher.ComputeHash(ctx, target)
+	if err != nil {
+		return err
+	}
+	if err := sendMessage(stream, messageHash, hash[:]); err != nil {
+		return err
+	}
+	result, err := receiveMessage(stream, messageVerdict, readVerdict)
+	if err != nil {
+		return err
+	}
+	switch {
+	case result.outcome == outcomeDisputed:
+		p.disputeCount.Inc()
+		p.config.Logger.Error("the replicas differ and no majority decides, so none is repaired; run `peerlog verify`",
+			"space", formatSpace(keys), "log_index", target.LogIndex, "own_hash", fmt.Sprintf("%x", hash))
+	case result.outcome != outcomeDecided:
+		return nil
+	case result.hash == hash:
+		p.progress.recordMatch(keys, time.Now())
+	default:
+		p.config.Store.MarkCorrupt(fmt.Errorf("the %s differ from those of a majority of the voters at log index %d",
+			formatSpace(keys), target.LogIndex))
+	}
+	p.progress.advance(keys, time.Now())
+	return nil
+}
+
+// formatSpace names no key, because the text reaches the status of clients that may not read it.
+func formatSpace(keys store.HashRange) string {
+	if keys.Space == store.SpaceSystem {
+		return "members or system keys"
+	}
+	return "user keys"
+}
