@@ -51,6 +51,8 @@ type Options struct {
 	// consensus.Config.TailBytes, so that a test reaches compaction with little data.
 	SegmentBytes int64
 	TailBytes    int
+	// ComparisonPassDuration replaces comparison.DefaultPassDuration, so that a test sees many passes.
+	ComparisonPassDuration time.Duration
 	// LogQueue is the destination of the logger that RunFile creates. The default queues for standard error.
 	LogQueue *LogQueue
 	// Overrides are the flags and variables that RunFile applies to the file.

@@ -57,6 +57,7 @@ func startProcess(m *machine, config node.Config, dataFS, markerFS vfs.FS) *proc
 		MarkerFS: errorfs.Wrap(markerFS, errorfs.InjectorFunc(func(errorfs.Op) error { return p.checkAlive() })),
 		Network:  p.sockets, NetworkChanges: p.networkChanges, Logger: slog.New(slog.NewTextHandler(p, nil)),
 		SegmentBytes: c.settings.RetentionBytes / 4, TailBytes: c.settings.TailBytes,
+		ComparisonPassDuration: 2 * time.Second,
 	}
 	c.counters.add("process starts", 1)
 	c.processes.Go(func() {
@@ -132,6 +133,9 @@ func (p *process) Write(data []byte) (int, error) {
 			c.counters.add(name, 1)
 			p.reportEvent(eventRecoveryStep)
 		}
+	}
+	if strings.Contains(line, `msg="the replicas differ`) || strings.Contains(line, "differ from those of a majority") {
+		c.failf("comparison", "no fault writes wrong data with valid checksums, but %v logged %s", m, line)
 	}
 	// A repair from peers would otherwise hide a defect in crash recovery.
 	if strings.Contains(line, `msg="data is damaged`) {
