@@ -102,6 +102,14 @@ groups:
         for: 1d
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} has no retention floor, so a full disk can delete its events."}
+      - alert: PeerlogReplicasDiffer
+        expr: increase(peerlog_comparison_disputes_total[2h]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} saw replicas with different data, and no majority decided."}
+      - alert: PeerlogReplicaNotCompared
+        expr: peerlog_comparison_age_seconds > 6 * 3600
+        labels: {severity: warning}
+        annotations: {summary: "A part of the data of {{ $labels.instance }} has matched no majority for 6 hours."}
       - alert: PeerlogBackfillStalled
         expr: peerlog_backfill_gaps > 0 and rate(peerlog_backfill_received_bytes_total[5m]) == 0
         for: 10m

@@ -59,6 +59,19 @@ tests:
       - expr: count(ALERTS{alertname="PeerlogNoRetentionFloor", alertstate="firing"})
         eval_time: 25h
         exp_samples: [{value: 1}]
+  - name: replicas differ without a majority
+    interval: 5m
+    input_series:
+      - {series: peerlog_comparison_disputes_total, values: 0+0x12 1+0x80}
+      - {series: peerlog_comparison_age_seconds, values: 0+300x92}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"PeerlogReplica.*"}', eval_time: 1h, exp_samples: []}
+      - expr: count(ALERTS{alertname="PeerlogReplicasDiffer", alertstate="firing"})
+        eval_time: 2h
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertname="PeerlogReplicaNotCompared", alertstate="firing"})
+        eval_time: 7h
+        exp_samples: [{value: 1}]
   - name: every voter is down
     interval: 15s
     input_series:

@@ -57,7 +57,9 @@ func startProcess(m *machine, config node.Config, dataFS, markerFS vfs.FS) *proc
 		MarkerFS: errorfs.Wrap(markerFS, errorfs.InjectorFunc(func(errorfs.Op) error { return p.checkAlive() })),
 		Network:  p.sockets, NetworkChanges: p.networkChanges, Logger: slog.New(slog.NewTextHandler(p, nil)),
 		SegmentBytes: c.settings.RetentionBytes / 4, TailBytes: c.settings.TailBytes,
-		ComparisonPassDuration: 2 * time.Second,
+	}
+	if *singleSeed != 0 { // a seed lasts less than the delay of the first default pass
+		options.ComparisonPassDuration = 2 * time.Second
 	}
 	c.counters.add("process starts", 1)
 	c.processes.Go(func() {

@@ -1,0 +1,26 @@
+# Compare the replicas continuously
+
+## Problem
+
+Checksums find damage, but not wrong data with valid checksums. [A misplaced value file](bug-misplaced-block.md) of the first release is one
+case, and a defect in applying an entry would be another. Only `peerlog verify` found such data, and only if an operator ran it.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Update a digest while applying | Rejected. It never reads the disk, so it misses wrong bytes there. |
+| Each replica compares itself with the voters | Rejected for the regular pass. Each voter would hash its data once for every replica. Hashing 400,000 keys of 1 KB took 6.2 to 7.4 CPU seconds, so one pass an hour over 15 million keys already takes about 7% of a core. |
+| The leader logs each check and its result | This was the first design, and it was not built. The system keys have no history, so a replica would have to hash them while it applies the check, which stalls writes. The entries would also reach the log of an idle cluster, and every older follower. |
+| The leader asks all full replicas over streams | Chosen. It logs nothing, and each replica hashes once. The leader must dial every follower, and a replica that misses a check waits for the next pass. |
+
+A check has two rounds, because of the system keys. Each replica first scans them. The leader then names a position after all scans, and each replica
+takes the keys that changed meanwhile from its log.
+
+## False repairs
+
+A repair of a healthy replica is the main hazard. A replica therefore abstains after any error, timeout or snapshot install, and if its entry at the target has another term.
+A sole voter is a majority, but it does not overrule a single follower, whose copy may be the only right one.
+
+The simulation runs a pass every 2 s, and fails on any difference. A build with that pass also ran `leader-changes`, `kill-all` and `power-loss`
+on real processes. All 1,196 decided verdicts that replicas received were matches, and none was a dispute. The cost at 15 million keys was not measured.
