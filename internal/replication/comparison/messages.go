@@ -63,7 +63,9 @@ func sendMessage(stream *transport.Stream, messageType uint8, payload []byte) er
 	return stream.Flush()
 }
 
-func receiveMessage[T any](stream *transport.Stream, expected uint8, read func(*wire.Decoder) T) (message T, err error) {
+func receiveMessage[T any](
+	stream *transport.Stream, expected uint8, read func(*wire.Decoder) T,
+) (message T, err error) {
 	messageType, payload, err := stream.ReadFrame()
 	if err != nil {
 		return message, err
