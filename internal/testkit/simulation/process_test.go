@@ -146,6 +146,10 @@ func (p *process) Write(data []byte) (int, error) {
 		}
 		m.recordLoss(nil)
 	}
+	// Without a leader, a damaged voter starts no repair, and counts toward no quorum.
+	if m.isDamaged.Load() && strings.Contains(line, `msg="the data is damaged or incomplete`) {
+		m.recordLoss(nil)
+	}
 	if match := electionPattern.FindStringSubmatch(line); match != nil {
 		term, _ := strconv.ParseUint(match[1], 10, 64) // the pattern admits only digits
 		c.recordElection(m, term)
