@@ -15,7 +15,7 @@ No search can be complete. The leader gets the same two requests from one client
 
 **Decision.** The ID names its scope: `put-1;scope=truck-7`. Without the suffix it is in the shared scope. Voters and followers accept every scope, and a leaf only its own.
 So each retry finds the one outcome or is refused, and the refusal comes in the first test of a program instead of during a rare failover. The leader enforces it from cluster version 3.
-That deleted the three searches, about 230 lines, and with them one lookup for each leaf in a named write. The `L` keys of version 2 stay, and nothing reads them.
+The three searches remain only for outcomes from below that version. A cluster that has none of those has no `L` keys, and makes no lookup for each leaf.
 
 | Option | Why it lost |
 |---|---|
@@ -31,7 +31,10 @@ an outcome from before the rise, because "not applied" would be wrong for it.
 
 One name needs care. For a `Lock` with no lease, the listener derives the ID `lock of lease ID`, and a leaf of version 2 derives it without a suffix. The leader gives that form the leaf's scope.
 
-**Cost.** A program that sends `request-id` through a leaf's etcd listener must add the suffix. At cluster version 2, a leader of this release no longer refuses a retry
-that moves between a leaf and another node.
+**Cost.** A program that sends `request-id` through a leaf's etcd listener must add the suffix.
+
+**Wrong guess.** Deleting the searches seemed safe, since the manual told a leaf's clients to use no other endpoint. In a rolling upgrade on real processes, 60 of 92 writes that were retried
+through a leaf, a voter and a follower then applied twice, where version 2 applied none twice. The rise alone also did that to an ID with a suffix that a voter had stored in the shared scope.
 
 **Tests.** `TestRetryAppliesOnceWhicheverNodesItPasses` tries each form of ID with each scope and each first node. `TestEtcdRetryThroughALeafNeedsItsScope` runs whole nodes.
+`moved_retry_test.go` covers cluster version 2 and the rise.

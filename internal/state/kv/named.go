@@ -77,6 +77,9 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
+	if response, isFound, err := e.movedRetries.checkRetry(write); isFound || err != nil {
+		return response, err
+	}
 	parsed, err := protocol.ParseRequestName(resolved.name)
 	if err != nil {
 		return nil, err

@@ -15,7 +15,8 @@ import (
 //	etcd, no certificate    NAME            shared (the zero key)    voters and followers
 //
 // A leaf is not trusted, so it can neither read, block nor evict the outcomes of another scope. Below cluster version
-// 3 the route decides instead, as it does under a leader of version 2: a leaf's callers have that leaf's scope.
+// 3 the route decides instead, as it does under a leader of version 2: a leaf's callers have that leaf's scope,
+// and movedRetryChecker searches the other scopes.
 
 // scopedName locates the outcome of a named request.
 type scopedName struct {

@@ -32,7 +32,7 @@ import (
 //	'T' scope                  ranges that cover the times of the scope's evicted 't' keys
 //	'P' digest of scope, name  owner key | floor | outcome count | UUIDv7 time in ms or 0 | deadline | is idle
 //	'p' that digest | number   payload hash | 0 | outcome
-//	'L' leaf key | prefix      (never read): cluster version 2 recorded where the callers of a leaf used names
+//	'L' leaf key | prefix      (empty): below cluster version 3, callers of the leaf have used names under that prefix
 //	'F'                        ranges that cover the UUIDv7 times of the 'P' keys that have expired
 //	'x' deadline | system key  the 'l', 's', 'u', 'g', 'r', 'T' or 'P' key is due then; for 'r', its owner key or nothing
 //	'n' tag                    the number of keys with that tag
@@ -81,6 +81,7 @@ const (
 	tagProducer           = 'P'
 	tagSequenced          = 'p'
 	tagForgottenProducers = 'F'
+	tagLeafScope          = 'L'
 	tagHeld               = 'N'
 	tagMigration          = 'M'
 
