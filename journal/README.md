@@ -4,15 +4,17 @@ Each entry records one design decision: the problem, the options with their numb
 [the manual](../README.md#documentation) describes today's. The last column names the later entries that replaced a part of it.
 
 Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers are models.
-The README lists the [bugs that are still open](../README.md#known-issues), such as [two old disks](bug-two-old-disks.md) and the
-[slow start through jitter](bug-slow-start-through-jitter.md).
+The README lists the [bugs that are still open](../README.md#known-issues), such as the [burst on a slow link](bug-burst-on-slow-link.md).
 
 ## Consensus and recovery
 
 | Entry | Subject | Replaced |
 |---|---|---|
 | [consensus-library](consensus-library.md) | Why etcd's Raft library, and how it is driven | The driver, by [recovery](recovery.md) |
-| [recovery](recovery.md) | One quorum rule for old, empty and damaged disks | Its last section is the joint recovery that this rule replaced. |
+| [recovery](recovery.md) | One quorum rule for old, empty and damaged disks | The five-of-seven rule, by [unanimous-recovery](unanimous-recovery.md); forced recovery, by [succession](succession.md). Its last section is an earlier joint recovery. |
+| [unanimous-recovery](unanimous-recovery.md) | A recovery waits for every voter that is not known to be lost | |
+| [small-voter-lists](small-voter-lists.md) | No forced recovery, and no voter change in a list of one or two | |
+| [succession](succession.md) | A successor cluster after a lost quorum | |
 | [recovery-checks](recovery-checks.md) | Why the first release's checks missed lost writes, and what checks them now | |
 | [explorer](explorer.md) | A search of the real consensus code under combined faults | |
 | [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |
@@ -24,7 +26,8 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [false-congestion](false-congestion.md) | Telling a full link and loss from noise, on separate machines | |
 | [two-routes](two-routes.md) | A second route for appends on a lossy link | |
 | [voter-links](voter-links.md) | How a process that missed voter changes trusts the new voters | |
-| [upgrades](upgrades.md) | Protocol versions and the cluster version | |
+| [upgrades](upgrades.md) | Protocol versions and the cluster version | Peers of version 1, by [upgrade-to-version-3](upgrade-to-version-3.md) |
+| [upgrade-to-version-3](upgrade-to-version-3.md) | Version 3, and the end of running beside version 1 | |
 
 ## The write path
 
@@ -37,6 +40,10 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
+| [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |
+| [key-rotation](key-rotation.md) | What a member keeps when its key changes | |
+| [intent-not-inferred](intent-not-inferred.md) | Locks in a restore, and other guesses about a caller's intent | |
+| [undo-purposes](undo-purposes.md) | The log records claims and cursors for `undo` | |
 | [attribution](attribution.md) | The writer and time of each event | |
 
 ## Clients, watches and locks
@@ -48,8 +55,11 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [client-loss](client-loss.md) | Copies of writes under packet loss | |
 | [lagging-voters](lagging-voters.md) | How a voter and its clients learn that it lags | |
 | [client-order](client-order.md) | The order of what one client observes and writes | |
+| [write-fence](write-fence.md) | A fence that refuses no pending write | |
+| [late-etcd-calls](late-etcd-calls.md) | Why late etcd calls are legal histories | |
 | [etcd-api](etcd-api.md) | The etcd front end | |
 | [watch-hub](watch-hub.md) | The log as the only history of watches | The bounds on memory, by [read-memory](read-memory.md) |
+| [watch-gaps](watch-gaps.md) | Who may conclude that a watch is compacted | |
 | [read-memory](read-memory.md) | Limits on the memory and connections of one member | The light user's figures, by [heavy-use](heavy-use.md) |
 | [heavy-use](heavy-use.md) | Measuring a light user beside heavy ones, and the memory of incomplete requests | |
 | [locks](locks.md) | Locks on etcd's keys, with a safe withdrawal | The scan of the queue, by [fewer-round-trips](fewer-round-trips.md) |
@@ -65,7 +75,10 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [state-engine](state-engine.md) | A key index in memory instead of Pebble | |
 | [retention](retention.md) | Checkpoints and cleaning | The handling of a full disk, by [disk-space](disk-space.md) |
 | [background-work](background-work.md) | One budget for cleaning, hashes and backups, and the log's page cache | |
-| [disk-space](disk-space.md) | Disks that do not fill | |
+| [disk-space](disk-space.md) | Disks that do not fill | The voters' retention on a full disk, by [retention-floor](retention-floor.md) |
+| [retention-floor](retention-floor.md) | One logged floor for the retention of all voters | |
+| [part-identity](part-identity.md) | Which files belong to a node, and which are the latest | |
+| [continuous-comparison](continuous-comparison.md) | Finding wrong data with valid checksums | |
 | [snapshots](snapshots.md) | The format of a resumable snapshot | The reset of the log, by [log-history](log-history.md) |
 | [log-history](log-history.md) | History segments below the live log | |
 | [backup-events](backup-events.md) | What a backup and a restore keep | |
@@ -78,6 +91,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [feed-neighbors](feed-neighbors.md) | Leaves on voters, and pulls from neighbors | |
 | [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
 | [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
+| [leaf-erasure](leaf-erasure.md) | What a removed leaf does with its replica | |
 | [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
 | [backfill](backfill.md) | Copying the log entries that a snapshot skipped | |
 
@@ -109,6 +123,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | Entry | Subject | Replaced |
 |---|---|---|
 | [simulation](simulation.md) | A whole cluster in simulated time | |
+| [ci-order](ci-order.md) | The order and duration of CI's stages | |
 | [mechanism-removal](mechanism-removal.md) | Scenarios that fail on builds without a mechanism | |
 | [promise-check](promise-check.md) | Planted defects, the recorded fault runs, and an independent check of version 2 | |
 | [baseline](baseline.md) | The commit that the first release was compared with | |
