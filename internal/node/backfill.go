@@ -63,7 +63,7 @@ func (i *instance) isVerified() bool {
 	if i.consensus != nil {
 		return i.consensus.GetStatus().IsVerified
 	}
-	return i.replica.CheckReadable() == nil
+	return i.subscriber.CheckReadable() == nil
 }
 
 // isCurrent reports whether the node is verified and follows the log with no backlog.

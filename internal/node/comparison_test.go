@@ -2,6 +2,7 @@ package node
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -107,6 +109,39 @@ func TestDifferenceWithoutAMajorityRepairsNothing(t *testing.T) {
 		for _, v := range running {
 			require.Contains(t, v.readLog(), "no majority decides")
 			require.NotContains(t, v.readLog(), "data is damaged")
+		}
+	})
+}
+
+// startUncompared starts v as after the loading of value files without block checksums.
+func (c *testCluster) startUncompared(v *testVoter) {
+	directory := &DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}
+	require.NoError(c.t, disk.ReplaceFile(v.dataFS, directory.join(replicaName, "uncompared"), nil))
+	c.start(v)
+}
+
+func TestUncomparedVotersServeNothingUntilAMajorityMatches(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.writeDifferently(c.voters[0], alterUserValue)
+		running := c.voters[:2]
+		for _, v := range running {
+			c.startUncompared(v)
+		}
+		c.waitForStatus(running, func(status Status) bool { return status.IsLeader })
+		time.Sleep(5 * time.Second)
+		get := protocol.Operation{Kind: protocol.OperationRange, KeyRange: protocol.KeyRange{Key: []byte("key")}}
+		for _, v := range running {
+			_, err := c.execute(v, makeTxn(get))
+			require.ErrorContains(t, err, "have yet to match")
+			_, err = c.execute(v, makeTxn(get, makePut("other")))
+			require.Error(t, err, "a write can return a value too")
+		}
+
+		c.startUncompared(c.voters[2])
+		time.Sleep(10 * time.Second) // less than the delay of the leader's first regular pass
+		for _, v := range c.voters {
+			require.Equal(t, "right", c.readValue(v))
+			require.Equal(t, v == c.voters[0], strings.Contains(v.readLog(), "data is damaged"))
 		}
 	})
 }

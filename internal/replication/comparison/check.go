@@ -22,22 +22,26 @@ type session struct {
 	err          error // set once the replica abstains
 }
 
-// runCheck compares keys on all full replicas, and sends them the verdict.
-func runCheck(ctx context.Context, config Config, keys store.HashRange) outcome {
+// runCheck compares a range on the full replicas that isIncluded accepts, and sends them the verdict.
+// It also returns the keys of those that have reported a hash.
+func runCheck(
+	ctx context.Context, config Config, request checkRequest, isIncluded func(*membership.Member) bool,
+) (outcome, []identity.Key) {
 	members := config.Store.Members()
 	var sessions []*session
 	voterCount := 0
 	replicas := slices.Concat(members.FilterByRole(membership.RoleVoter), members.FilterByRole(membership.RoleFollower))
 	for _, member := range replicas {
-		isVoter := member.Role == membership.RoleVoter && !member.Learner
-		if isVoter {
+		if isVoting(member) {
 			voterCount++
 		}
-		sessions = append(sessions, &session{key: member.Key, report: report{isVoter: isVoter}})
+		if isIncluded(member) {
+			sessions = append(sessions, &session{key: member.Key, report: report{isVoter: isVoting(member)}})
+		}
 	}
 
 	sessions = runPhase(ctx, sessions, prepareTimeout, func(ctx context.Context, s *session) error {
-		return s.prepare(ctx, config.Transport, keys)
+		return s.prepare(ctx, config.Transport, request)
 	})
 	defer func() {
 		for _, s := range sessions {
@@ -51,8 +55,10 @@ func runCheck(ctx context.Context, config Config, keys store.HashRange) outcome 
 	})
 
 	var reports []report
+	var reporters []identity.Key
 	for _, s := range sessions {
 		reports = append(reports, s.report)
+		reporters = append(reporters, s.key)
 	}
 	result := decideVerdict(reports, voterCount)
 	sessions = runPhase(ctx, sessions, verdictTimeout, func(ctx context.Context, s *session) error {
@@ -60,7 +66,11 @@ func runCheck(ctx context.Context, config Config, keys store.HashRange) outcome 
 		_, err := exchangeMessages(ctx, s.stream, messageVerdict, encodeVerdict(result), readHash)
 		return err
 	})
-	return result.outcome
+	return result.outcome, reporters
+}
+
+func isVoting(member *membership.Member) bool {
+	return member.Role == membership.RoleVoter && !member.Learner
 }
 
 // runPhase runs step for all sessions at once. It returns those that succeed in time, and closes the others.
@@ -81,11 +91,12 @@ func runPhase(
 	return slices.DeleteFunc(sessions, func(s *session) bool { return s.err != nil })
 }
 
-func (s *session) prepare(ctx context.Context, keyed *transport.Transport, keys store.HashRange) (err error) {
+func (s *session) prepare(ctx context.Context, keyed *transport.Transport, request checkRequest) (err error) {
 	if s.stream, err = keyed.OpenStream(ctx, s.key, transport.StreamComparison); err != nil {
 		return err
 	}
-	s.minRaftIndex, err = exchangeMessages(ctx, s.stream, messageRange, encodeRange(keys), (*wire.Decoder).ReadUint)
+	payload := encodeRequest(request)
+	s.minRaftIndex, err = exchangeMessages(ctx, s.stream, messageRange, payload, (*wire.Decoder).ReadUint)
 	return err
 }
 

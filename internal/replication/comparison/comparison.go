@@ -9,6 +9,8 @@
 //	replica -> leader  messageHash      the hash at that position
 //	leader -> replica  messageVerdict   the hash of a majority of the voters, or that there is none
 //
+// A replica for which Store.CheckCompared fails runs a first pass by itself, with the voters and without pauses.
+//
 // Promises:
 //   - A store is marked as corrupt only if a majority of the voters, and at least two replicas, have
 //     reported one other hash for the same range and the same committed entry.
@@ -82,7 +84,10 @@ func Start(config Config) *Comparer {
 	replica := &participant{config: config, progress: progress, disputeCount: disputeCount}
 	c.handlers.Handle(transport.StreamComparison, replica.handleStream)
 	leader := &coordinator{config: config, progress: progress}
-	c.goroutines.Go(func() { leader.run(ctx) })
+	c.goroutines.Go(func() {
+		runFirstPass(ctx, config, replica)
+		leader.run(ctx)
+	})
 	return c
 }
 

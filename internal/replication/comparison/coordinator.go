@@ -6,6 +6,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const (
@@ -52,7 +53,8 @@ func (c *coordinator) checkNextRange(ctx context.Context, start cursor) (keyShar
 	if err != nil {
 		return 0, false
 	}
-	if runCheck(ctx, c.config, keys) == outcomeIncomplete {
+	includeAll := func(*membership.Member) bool { return true }
+	if result, _ := runCheck(ctx, c.config, checkRequest{keys: keys}, includeAll); result == outcomeIncomplete {
 		if c.failedCount++; c.failedCount < maxAttempts {
 			return 0, false
 		}

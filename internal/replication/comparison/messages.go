@@ -10,7 +10,7 @@ import (
 
 // The frame types of a check, in their order. Numbers are varints, and keys have a length prefix.
 const (
-	messageRange    uint8 = iota + 1 // is system space | start | end, which is empty if unbounded
+	messageRange    uint8 = iota + 1 // is first pass | is system space | start | end, which is empty if unbounded
 	messagePrepared                  // Raft index
 	messageTarget                    // Raft index | term | log index
 	messageHash                      // 16 bytes
@@ -19,9 +19,20 @@ const (
 
 type rangeHash = [16]byte
 
-func encodeRange(keys store.HashRange) []byte {
-	encoded := wire.AppendBool(nil, keys.Space == store.SpaceSystem)
-	return wire.AppendBytes(wire.AppendBytes(encoded, keys.Start), keys.End)
+// checkRequest opens a check.
+type checkRequest struct {
+	keys store.HashRange
+	// isFirstPass is set by runFirstPass. Such a check does not advance the leader's pass.
+	isFirstPass bool
+}
+
+func encodeRequest(request checkRequest) []byte {
+	encoded := wire.AppendBool(wire.AppendBool(nil, request.isFirstPass), request.keys.Space == store.SpaceSystem)
+	return wire.AppendBytes(wire.AppendBytes(encoded, request.keys.Start), request.keys.End)
+}
+
+func readRequest(decoder *wire.Decoder) checkRequest {
+	return checkRequest{isFirstPass: decoder.ReadBool(), keys: readRange(decoder)}
 }
 
 func readRange(decoder *wire.Decoder) (keys store.HashRange) {

@@ -1,9 +1,11 @@
 package comparison
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -19,6 +21,9 @@ type participant struct {
 	config       Config
 	progress     *progress
 	disputeCount prometheus.Counter
+	// precedingCheckCount counts the running checks of first passes that take precedence over this replica's own.
+	// They count for followGracePeriod longer, which bridges the gap to the next one.
+	precedingCheckCount atomic.Int32
 }
 
 func (p *participant) handleStream(ctx context.Context, stream *transport.Stream) {
@@ -42,12 +47,18 @@ func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream)
 	if members == nil || !p.config.IsServing() {
 		return errors.New("the replica has not caught up since its start")
 	}
-	if sender := members.FindByKey(stream.Peer()); sender == nil || sender.Role != membership.RoleVoter {
-		return fmt.Errorf("key %s is not a voter", stream.Peer().ShortString())
+	sender, self := members.FindByKey(stream.Peer()), p.config.Transport.Self()
+	if sender == nil || !sender.Role.IsFullReplica() {
+		return fmt.Errorf("key %s is not a voter or follower", stream.Peer().ShortString())
 	}
-	keys, err := receiveMessage(stream, messageRange, readRange)
+	request, err := receiveMessage(stream, messageRange, readRequest)
 	if err != nil {
 		return err
+	}
+	keys := request.keys
+	if request.isFirstPass && sender.Role == membership.RoleVoter && bytes.Compare(sender.Key[:], self[:]) < 0 {
+		p.precedingCheckCount.Add(1)
+		defer func() { time.AfterFunc(followGracePeriod, func() { p.precedingCheckCount.Add(-1) }) }()
 	}
 	hasher, err := p.config.Store.NewRangeHasher(ctx, keys)
 	if err != nil {
@@ -76,6 +87,8 @@ func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream)
 		p.disputeCount.Inc()
 		p.config.Logger.Error("the replicas differ and no majority decides, so none is repaired; run `peerlog verify`",
 			"space", formatSpace(keys), "log_index", target.LogIndex, "own_hash", fmt.Sprintf("%x", hash))
+	case sender.Role != membership.RoleVoter && sender.Key != self: // a follower's verdict applies only to itself
+		return nil
 	case result.outcome != outcomeDecided:
 		return nil
 	case result.hash == hash:
@@ -84,7 +97,9 @@ func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream)
 		p.config.Store.MarkCorrupt(fmt.Errorf("the %s differ from those of a majority of the voters at log index %d",
 			formatSpace(keys), target.LogIndex))
 	}
-	p.progress.advance(keys, time.Now())
+	if !request.isFirstPass {
+		p.progress.advance(keys, time.Now())
+	}
 	return nil
 }
 

@@ -37,6 +37,8 @@ type interval struct {
 
 // progress is one replica's record of the checks. Every voter has it, so a new leader continues the pass.
 type progress struct {
+	startTime time.Time
+
 	mutex         sync.Mutex
 	next          cursor
 	passStartTime time.Time
@@ -44,7 +46,8 @@ type progress struct {
 }
 
 func newProgress(startTime time.Time) *progress {
-	return &progress{next: firstCursor, intervals: []interval{{start: firstCursor, matchTime: startTime}}}
+	intervals := []interval{{start: firstCursor, matchTime: startTime}}
+	return &progress{startTime: startTime, next: firstCursor, intervals: intervals}
 }
 
 // getNext returns the start of the next check, and the time of the latest first check of a pass.
@@ -88,6 +91,18 @@ func (p *progress) recordMatch(keys store.HashRange, now time.Time) {
 		after = slices.Insert(after, 0, remainder)
 	}
 	p.intervals = slices.Concat(before, []interval{{start: start, matchTime: now}}, after)
+}
+
+// findUnmatched returns the first key that has never matched, or endCursor.
+func (p *progress) findUnmatched() cursor {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, candidate := range p.intervals {
+		if candidate.matchTime.Equal(p.startTime) {
+			return candidate.start
+		}
+	}
+	return endCursor
 }
 
 // getOldestMatchTime returns the time since which every key has matched, or else the startTime of newProgress.

@@ -126,6 +126,9 @@ func (h *RangeHasher) ComputeHash(ctx context.Context, target Position) ([16]byt
 
 // getUrgency also rises as the history grows for the pin, because the scan fails once that has reached its limit.
 func (h *RangeHasher) getUrgency() background.Urgency {
+	if h.store.CheckCompared() != nil { // the node serves nothing until its hashes match
+		return background.Overdue
+	}
 	ageShare := float64(time.Since(h.startTime)) / float64(rangeHashOverdueAge)
 	return background.Urgency(max(ageShare, 2*h.store.getStatistics().PinnedHistoryShare))
 }

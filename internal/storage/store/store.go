@@ -88,6 +88,9 @@ type Options struct {
 	DisablesRetention bool
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
 	HistoryChanges int
+	// UncomparedPath, if set, names a file that exists from the loading of value files without block checksums
+	// until MarkCompared. It must be moved and deleted together with Directory.
+	UncomparedPath string
 	// OpenEngine replaces the default engine, for comparisons.
 	OpenEngine engine.OpenFunc
 	Logger     *slog.Logger
@@ -120,6 +123,7 @@ type Store struct {
 	diskSpace   diskSpaceState
 	backfill    backfillState
 	floor       floorState
+	uncompared  uncomparedFlag
 	install     atomic.Pointer[runningInstall] // nil unless a snapshot is being installed
 
 	clusterVersion atomic.Pointer[clusterVersionRecord]
@@ -171,9 +175,12 @@ func Open(options Options) (*Store, error) {
 		s.directoryInfo, err = s.directory.FS.Stat(options.Directory)
 	}
 	if err == nil {
+		err = s.uncompared.load(s.directory.FS, options.UncomparedPath)
+	}
+	if err == nil {
 		s.engine, err = options.OpenEngine(engine.Options{
 			Directory: s.directory, Log: s.log, HistoryChanges: cmp.Or(options.HistoryChanges, DefaultHistoryChanges),
-			Budget: s.budget, GetCleaningUrgency: s.getCleaningUrgency,
+			Budget: s.budget, GetCleaningUrgency: s.getCleaningUrgency, ReportMissingChecksums: s.uncompared.set,
 		})
 	}
 	if err == nil {
