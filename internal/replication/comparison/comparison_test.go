@@ -21,7 +21,7 @@ func TestDecideVerdict(t *testing.T) {
 	}{
 		{voterCount: 3, voterHashes: "aab", followerHashes: "bbb", expected: decided},
 		{voterCount: 3, voterHashes: "ab", followerHashes: "aaa", expected: disputed},
-		{voterCount: 3, voterHashes: "a", followerHashes: "aa", expected: incomplete},
+		{voterCount: 3, voterHashes: "a", followerHashes: "ab", expected: incomplete},
 		{voterCount: 4, voterHashes: "aabb", expected: disputed},
 		{voterCount: 7, voterHashes: "aaab", expected: disputed},
 		{voterCount: 7, voterHashes: "aaaabbb", expected: decided},

@@ -4,7 +4,7 @@ package comparison
 type outcome uint8
 
 const (
-	// outcomeIncomplete means that too few voters have answered, and no two replicas differ.
+	// outcomeIncomplete means that no majority of the voters has answered.
 	outcomeIncomplete outcome = iota
 	// outcomeDisputed means that replicas differ, and that no hash can be trusted.
 	outcomeDisputed
@@ -33,13 +33,14 @@ func decideVerdict(reports []report, voterCount int) verdict {
 			voterCounts[answer.hash]++
 		}
 	}
-	hasDifference := len(replicaCounts) > 1
+	answerCount := 0
 	for hash, count := range voterCounts {
+		answerCount += count
 		if count > voterCount/2 && (count > 1 || replicaCounts[hash] > len(reports)/2) {
 			return verdict{outcome: outcomeDecided, hash: hash}
 		}
 	}
-	if hasDifference {
+	if answerCount > voterCount/2 {
 		return verdict{outcome: outcomeDisputed}
 	}
 	return verdict{outcome: outcomeIncomplete}
