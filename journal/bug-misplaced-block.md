@@ -28,7 +28,7 @@ where the second has given the keys of file 2 the values of file 1. The intact d
 | Treat two equal files as damage | Equal values make equal files, so a healthy node would discard its data. It also misses a swap. |
 | Compare a value with the log entry that wrote it | A value is usually in a file because retention or a snapshot has removed that entry. |
 | Replace the old files with a peer's snapshot | The peer's files may be the wrong ones, so this can destroy the last intact copy. |
-| Compare with peers before the first read | Not built. An upgraded node could not serve without a majority of full replicas, and an offline leaf not at all. `peerlog verify` makes that comparison, and reports the mismatch in the case `misplaced_released_file`. |
+| Compare with peers before the first read | [Built later](continuous-comparison.md) for voters and followers. An upgraded node cannot serve without a majority of the voters, and an offline leaf could not at all. |
 | Make an upgraded node take a snapshot, whose [hash](bug-snapshot-keeps-lost-values.md) compares its values | Tried by compacting the voter's log. The follower with the misplaced file exited with status 7, but only after it had reported ready. With two replicas, the hash cannot say which is wrong. An upstream of the first release sends no hash, and a voter that is caught up takes no snapshot. |
 
 So no fix exists for a sole replica or an offline leaf. With three full replicas, an automatic comparison after the upgrade remains to be tried.

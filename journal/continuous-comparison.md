@@ -24,3 +24,19 @@ A sole voter is a majority, but it does not overrule a single follower, whose co
 
 The simulation runs a pass every 2 s, and fails on any difference. A build with that pass also ran `leader-changes`, `kill-all` and `power-loss`
 on real processes. All 1,196 decided verdicts that replicas received were matches, and none was a dispute. The cost at 15 million keys was not measured.
+
+## Value files of version 1
+
+A replica that loads value files without block checksums runs a first pass by itself, and serves nothing until that matches. A file records this state, because the next
+checkpoint stores checksums of whatever blocks it found. The voters share their verdicts, so an upgrade hashes each voter's data about once, plus once for each follower.
+
+Three voters and a follower of the first release were stopped, one value file was replaced by another, and all were started with a later build.
+
+| Build | Replaced file | Keys of 1 KB | Read on that node | First write |
+|---|---|---|---|---|
+| Version 2 | On the follower | 24,000 | Another key's value | 2.1 s |
+| This one | On the follower | 24,000 | Right, after a repair, at 3.9 and 4.9 s | 1.1 and 1.3 s |
+| This one | On a voter | 80,000 | Right, after a repair, at 5.5 s | 2.8 s |
+
+With one voter, the follower refused the read throughout. The first build reported a dispute when only one of three voters had started, and so delayed the repair by 15 s.
+A dispute now needs answers from a majority.
