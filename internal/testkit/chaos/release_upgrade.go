@@ -137,7 +137,7 @@ func (u *releaseUpgrade) checkRollbackIsRefused(voter *Node) {
 	u.RunPhase(Phase{Name: "refuse a late rollback of " + voter.Name, AckGap: upgradeAckGap}, func() {
 		stopNode(u.Run, voter, normalShutdown)
 		result := u.tryExecutable(u.released, "node", "--config", voter.ConfigPath)
-		if result.exitCode != exitFailure || !strings.Contains(result.stderr, "format version") {
+		if result.exitCode != exitFailure || !strings.Contains(result.stderr, "format version 3") {
 			u.Failf("cluster-version", "the released executable did not refuse the data of %s: %v", voter.Name, result)
 		}
 		u.Must(voter.StartExecutable(u.options.Peerlog))

@@ -59,7 +59,10 @@ func runBackupRestore(r *Run) {
 		leases.campaignAfterBackup(r)
 		old := observeHistory(r)
 		r.KillNodes(r.GetVoters()...)
-		r.RunCommand(exitFailure, "restore", "--from", path, "--dir", path+".refused")
+		refusal := r.RunCommand(exitFailure, "restore", "--from", path, "--dir", path+".refused")
+		if !strings.Contains(refusal.stderr, "has a newer log") {
+			r.Failf("explicit-error", "a restore beside a newer follower ended with %v", refusal)
+		}
 		restoreCluster(r, "--from", path, ignoreNewerFollower)
 		old.checkSuperseded(r)
 		leases.check(r)

@@ -63,7 +63,7 @@ func (w *workloads) startWatcher(prefix string, n *Node, frontEnds ...frontEnd) 
 		})
 		if errors.Is(err, errSilentWatchEnd) {
 			w.Failf(history.CheckWatch, "%s: %v", started.name, err)
-		} else if isMissingRange(err) {
+		} else if isMissingRange(err, n != nil) {
 			current = nil
 			started.compactionCount.Add(1)
 			w.addFrontEndCount(f, "watch_compactions", 1)
@@ -73,9 +73,9 @@ func (w *workloads) startWatcher(prefix string, n *Node, frontEnds ...frontEnd) 
 }
 
 // isMissingRange reports whether the cluster, or the only node that the watch may use, lacks its next log index.
-func isMissingRange(err error) bool {
+func isMissingRange(err error, isBoundToNode bool) bool {
 	typed, isTyped := errors.AsType[*client.Error](err)
-	return errors.Is(err, client.ErrCompacted) || isTyped && typed.OldestIndex != 0
+	return errors.Is(err, client.ErrCompacted) || isBoundToNode && isTyped && typed.OldestIndex != 0
 }
 
 // startWatches watches every replica through both front ends. One more Go client

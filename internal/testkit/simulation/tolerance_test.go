@@ -175,6 +175,18 @@ func (c *cluster) checkProgressIsPromised(absent ...*machine) error {
 	return nil
 }
 
+// needsDeclaration reports whether some list has no verified majority outside absent. Otherwise writes must resume
+// with no declaration.
+func (c *cluster) needsDeclaration(absent ...*machine) bool {
+	oldVoter := c.getOldVoter()
+	return slices.ContainsFunc(c.listVoterLists(), func(list []*machine) bool {
+		verified := slices.DeleteFunc(exclude(list, absent...), func(m *machine) bool {
+			return !m.getState().hasMarker || m == oldVoter
+		})
+		return len(verified) < len(list)/2+1
+	})
+}
+
 func (c *cluster) waitForPromisedQuorum() bool {
 	return c.waitUntil("quorum after the operator's remedies", progressTimeout, func(context.Context) error {
 		return c.checkProgressIsPromised()
@@ -293,7 +305,7 @@ func (c *cluster) verifyProgressDuringOutage() {
 		err := c.execute(c.admin, c.newInsert(), time.Second).Err
 		if err == nil {
 			c.counters.add("recoveries during an outage", 1)
-		} else if c.declareLost(current.absent...) > 0 {
+		} else if c.needsDeclaration(current.absent...) && c.declareLost(current.absent...) > 0 {
 			c.counters.add("declarations", 1)
 		}
 		return err
