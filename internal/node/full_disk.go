@@ -20,16 +20,26 @@ var errReplacementFits = errors.New("the disk is full, but a new copy of the lea
 
 // openStorageAndFreeSpace frees the log's space first if a full disk has ended the previous instance.
 func (i *instance) openStorageAndFreeSpace(ctx context.Context) error {
-	previous := *i.problem.Load()
-	if !disk.IsFull(previous) {
-		return i.openStorage()
-	}
-	if err := i.directory.releaseReserves(); err != nil {
-		return err
+	previous, adoptedFloor := *i.problem.Load(), i.adoptedFloor
+	i.adoptedFloor = store.Floor{}
+	if disk.IsFull(previous) {
+		if err := i.directory.releaseReserves(); err != nil {
+			return err
+		}
 	}
 	if err := i.openStorage(); err != nil {
 		return err
 	}
+	// The leader's first append ends a full voter's instance, often before a round of maintenance has used the floor.
+	i.onStop(func() {
+		if i.store.HasFullLog() {
+			i.adoptedFloor = i.store.GetAdoptedFloor()
+		}
+	})
+	if !disk.IsFull(previous) {
+		return nil
+	}
+	i.store.AdoptFloor(adoptedFloor)
 	// If nothing can be freed, the node still serves what needs no space.
 	if err := i.store.RecoverFromFullDisk(ctx, previous); !disk.IsFull(err) && ctx.Err() == nil {
 		return err

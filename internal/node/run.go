@@ -90,6 +90,8 @@ type process struct {
 	storageFailureCount atomic.Uint64
 	// replacementBytes is the estimate with which checkReplacement last discarded the replica, or 0.
 	replacementBytes int64
+	// adoptedFloor passes the floor that peers have reported from an instance with a full log to the next one.
+	adoptedFloor store.Floor
 }
 
 var errForeignMarkerDirectory = errors.New("the default directory of marker_file belongs to another user")

@@ -78,10 +78,16 @@ func StartMonitor(config Config) *Monitor {
 	return m
 }
 
-// Close returns once the Monitor no longer uses the store.
+// Close returns once the Monitor no longer uses the store. If the log is full, it first adopts the peers' floor.
 func (m *Monitor) Close() {
 	m.cancel()
 	m.goroutines.Wait()
+	// An append can stop a full log before the first query ends, and again after each reopening.
+	if m.config.Store.HasFullLog() && m.config.Store.ObeysFloor() {
+		m.queryVoters(context.Background(), func(voters []*membership.Member, reports map[identity.Key]Report) bool {
+			return len(reports) > len(voters)/2
+		})
+	}
 }
 
 // trackOwnLog has its own goroutine, so that a silent voter does not delay the floor.

@@ -189,12 +189,18 @@ func (s *Store) estimateKeyBytes() {
 	}
 }
 
+// isReclaimDue reports whether reclaimSpace has work. It needs maintenanceMutex.
+func (s *Store) isReclaimDue(space DiskSpace, position Position) bool {
+	state := &s.diskSpace
+	hasNewGarbage := space.isLow() && position.LogIndex != state.reclaimedLogIndex
+	return (hasNewGarbage || state.hasReclaimFreedSpace) && !time.Now().Before(state.nextReclaimTime)
+}
+
 // reclaimSpace frees what deletes and overwrites have left in any file, if space is low. The
 // usual cleaning reaches them only when the log grows, which it does not while writes are refused.
 func (s *Store) reclaimSpace(ctx context.Context) error {
 	state, position, before := &s.diskSpace, s.Position(), s.GetDiskSpace()
-	hasNewGarbage := before.isLow() && position.LogIndex != state.reclaimedLogIndex
-	if !hasNewGarbage && !state.hasReclaimFreedSpace || time.Now().Before(state.nextReclaimTime) {
+	if !s.isReclaimDue(before, position) {
 		return nil
 	}
 	start := time.Now()
@@ -269,7 +275,9 @@ func (s *Store) growReserveFile(directory string, space DiskSpace, reserveBytes 
 	if neededBytes <= currentBytes || space.getOwnHeadroomBytes() < space.WorkingBytes+grownBytes-currentBytes {
 		return nil
 	}
-	if err := s.allocateReserve(directory, grownBytes); err != nil {
+	if err := s.allocateReserve(directory, grownBytes); disk.IsFull(err) {
+		return nil // FreeBytes includes obsolete segments and omits a quota; an error would delay the next round
+	} else if err != nil {
 		return fmt.Errorf("allocate the reserve file: %w", err)
 	}
 	reserveBytes.Store(grownBytes)

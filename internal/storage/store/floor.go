@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -55,6 +56,12 @@ func (s *Store) AdoptFloor(floor Floor) {
 		}
 	}
 }
+
+// GetAdoptedFloor returns the highest argument of AdoptFloor, without its log index.
+func (s *Store) GetAdoptedFloor() Floor { return Floor{RaftIndex: s.floor.adoptedIndex.Load()} }
+
+// HasFullLog reports whether a full disk has stopped the log.
+func (s *Store) HasFullLog() bool { return disk.IsFull(s.log.Err()) }
 
 // IsFloorFillingDisk reports whether the log above the floor takes space that retention would otherwise free.
 func (s *Store) IsFloorFillingDisk() bool {

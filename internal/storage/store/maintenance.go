@@ -42,6 +42,7 @@ type maintenanceState struct {
 }
 
 func (s *Store) startMaintenance() {
+	s.loadReserveSizes()
 	space := s.GetDiskSpace()
 	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(space.CapacityBytes))
 	s.limitSegmentSize(space)
@@ -91,6 +92,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	}
 	s.forgetOldQuota()
 	s.estimateKeyBytes()
+	reserveBefore := s.getReserveSizes()
 	err := s.runRound(ctx)
 	if disk.IsFull(err) && s.checkOpen() == nil {
 		if err = s.handleFullDisk(err); err == nil {
@@ -99,6 +101,9 @@ func (s *Store) Maintain(ctx context.Context) error {
 		}
 	} else if err == nil {
 		err = s.growReserve()
+	}
+	if (err == nil || disk.IsFull(err)) && s.checkOpen() == nil {
+		err = cmp.Or(s.restoreReserve(reserveBefore), err)
 	}
 	if err == nil || errors.Is(err, ctx.Err()) || disk.IsFull(err) {
 		return err
@@ -126,6 +131,9 @@ func (s *Store) failUnlessDetached(err error) error {
 func (s *Store) runRound(ctx context.Context) error {
 	space := s.GetDiskSpace()
 	s.limitSegmentSize(space)
+	if s.isWaitingForFloor(space) {
+		return nil
+	}
 	if err := s.releaseReserveIfFull(space); err != nil {
 		return err
 	}
@@ -255,6 +263,9 @@ func (s *Store) releaseLog(ctx context.Context, target uint64) error {
 		s.engine.TrimHistory(target) // otherwise a pass copies values that are replaced before target
 	}
 	for {
+		if err := s.waitForSegmentRemoval(ctx); err != nil {
+			return err
+		}
 		space, releasedIndex := s.GetDiskSpace(), s.engine.GetStatistics().ReleasedIndex
 		passBytes := space.FreeBytes / freeToPassRatio
 		var affordable uint64
