@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
@@ -211,6 +213,15 @@ func takeSurvey(
 			return nil, fmt.Errorf("%s: %w", options.backupPath, err)
 		}
 		options.Backup = &summary
+	}
+	if options.KeepsBackupMembers {
+		// Voters with empty disks name no follower, and a follower may have newer writes than the backup.
+		for _, follower := range options.Backup.GetMembers().FilterByRole(membership.RoleFollower) {
+			seed := transport.Seed{Key: follower.Key, Role: follower.Role, Addresses: follower.Addresses}
+			if !slices.ContainsFunc(config.Seeds, func(other transport.Seed) bool { return other.Key == seed.Key }) {
+				config.Seeds = append(slices.Clip(config.Seeds), seed)
+			}
+		}
 	}
 	progress.setStage("asking the voters, followers and relays")
 	return recoverer.TakeSurvey(ctx, config)

@@ -106,9 +106,12 @@ func (i *instance) runStage(ctx context.Context) error {
 		if err := node.Found(ctx); err != nil {
 			return storageError{fmt.Errorf("found the successor cluster: %w", err)}
 		}
+		if i.config.Role == membership.RoleVoter && len(record.Adopted.GetLast().HistoryHolders) > 0 {
+			return i.serveStage(ctx, node, func(ctx context.Context) error { return i.runCopy(ctx, node.CopyOlderHistory) })
+		}
 		return i.finishFounding()
 	case i.config.Role == membership.RoleVoter:
-		return i.serveStage(ctx, node, func(ctx context.Context) error { return i.copyFounding(ctx, node) })
+		return i.serveStage(ctx, node, func(ctx context.Context) error { return i.runCopy(ctx, node.CopyFounding) })
 	default:
 		return i.finishFounding()
 	}
@@ -196,10 +199,11 @@ func (i *instance) dialVoters(ctx context.Context) {
 	}
 }
 
-func (i *instance) copyFounding(ctx context.Context, node *recovery.Node) error {
+// runCopy runs copyData, and shows each failure that it retries in the node's status.
+func (i *instance) runCopy(ctx context.Context, copyData func(context.Context, func(error)) error) error {
 	problem := fmt.Errorf("this voter is copying the first state of succession %d", i.successions.Adopted.GetNumber())
 	i.setProblem(problem)
-	err := node.CopyFounding(ctx, func(failure error) { i.setProblem(fmt.Errorf("%w: %w", problem, failure)) })
+	err := copyData(ctx, func(failure error) { i.setProblem(fmt.Errorf("%w: %w", problem, failure)) })
 	switch {
 	case errors.Is(err, recovery.ErrDiverged):
 		return divergenceError{err}

@@ -16,7 +16,7 @@ import (
 //	succession:  plan | one endorsement for each participant
 //	plan:        number | parent (16) | count | superseded ID (16)... | parent's members version | term | log index |
 //	             time | nonce | members digest (32) | nodes | recoverers | retired voters | participants |
-//	             backup entry | backup holder (32) | signer (32) | signature (64)
+//	             backup entry | backup holder (32) | history holders | floor index | signer (32) | signature (64)
 //	endorsement: log end | members version | signature (64)
 //	entry:       term | Raft index
 const (
@@ -56,6 +56,8 @@ func (p *Plan) appendContent(buffer []byte) []byte {
 	buffer = p.Participants.Append(buffer)
 	buffer = p.Backup.Append(buffer)
 	buffer = append(buffer, p.BackupHolder[:]...)
+	buffer = p.HistoryHolders.Append(buffer)
+	buffer = wire.AppendUint(buffer, p.FloorIndex)
 	return append(buffer, p.Signer[:]...)
 }
 
@@ -83,6 +85,8 @@ func ReadPlan(decoder *wire.Decoder) *Plan {
 	plan.Participants = voterchain.ReadKeys(decoder)
 	plan.Backup = ReadEntryID(decoder)
 	decoder.ReadFixed(plan.BackupHolder[:])
+	plan.HistoryHolders = voterchain.ReadKeys(decoder)
+	plan.FloorIndex = decoder.ReadUint()
 	decoder.ReadFixed(plan.Signer[:])
 	plan.Signature = slices.Clone(decoder.ReadRaw(ed25519.SignatureSize))
 	if decoder.Err() == nil {

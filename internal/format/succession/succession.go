@@ -65,6 +65,10 @@ type Plan struct {
 	// Backup, unless it is zero, ends the history that the successor continues. BackupHolder is the participant with it.
 	Backup       EntryID
 	BackupHolder identity.Key
+	// HistoryHolders are followers with entries above the Raft index FloorIndex that the newest log lacks.
+	// The successor's voters copy those entries before they start.
+	HistoryHolders voterchain.Keys
+	FloorIndex     uint64
 
 	Signer    identity.Key
 	Signature []byte

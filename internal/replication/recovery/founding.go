@@ -76,8 +76,9 @@ func (n *Node) Found(ctx context.Context) error {
 // to report. Its own error is ctx's, ErrDiverged, or a failure of the storage.
 func (n *Node) CopyFounding(ctx context.Context, report func(error)) error {
 	last, local := n.Record.Adopted.GetLast(), n.Replica
+	source, _ := last.FindSource()
 	if local.Store.Position().Term < last.Term {
-		if err := n.repeatCopy(ctx, n.copyState, report); errors.Is(err, errFounded) {
+		if err := n.repeatCopy(ctx, source, n.copyState, report); errors.Is(err, errFounded) {
 			return nil
 		} else if err != nil {
 			return err
@@ -86,18 +87,20 @@ func (n *Node) CopyFounding(ctx context.Context, report func(error)) error {
 	if err := local.RaiseHardState(); err != nil {
 		return err
 	}
-	if source, _ := last.FindSource(); last.HasVoter(source) {
+	if last.HasVoter(source) {
 		return nil // the backfill copies the log
 	}
 	// The backfill of a voter asks only voters, so the newest events would stay on the follower alone.
-	return n.repeatCopy(ctx, n.copyHistory, report)
+	if err := n.repeatCopy(ctx, source, n.copyHistory, report); err != nil {
+		return err
+	}
+	return n.CopyOlderHistory(ctx, report)
 }
 
-// repeatCopy calls copyFrom with the source, and then with each voter, until one call succeeds.
+// repeatCopy calls copyFrom with source, and then with each voter, until one call succeeds.
 func (n *Node) repeatCopy(
-	ctx context.Context, copyFrom func(context.Context, identity.Key) error, report func(error),
+	ctx context.Context, source identity.Key, copyFrom func(context.Context, identity.Key) error, report func(error),
 ) error {
-	source, _ := n.Record.Adopted.GetLast().FindSource()
 	for {
 		var failures error
 		for index, peer := range slices.Concat([]identity.Key{source}, n.Transport.GetVoterList().Keys) {
@@ -176,7 +179,7 @@ func (n *Node) sendCopy(ctx context.Context, conn *fragment.Conn, peer identity.
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode the copy request: %w", err)
 	}
-	if err := n.checkCopy(peer); err != nil {
+	if err := n.checkCopy(peer, false); err != nil {
 		return err
 	}
 	last, source := n.Record.Adopted.GetLast(), n.Replica.Store
@@ -205,10 +208,12 @@ func (n *Node) sendCopy(ctx context.Context, conn *fragment.Conn, peer identity.
 }
 
 // checkCopy fails unless peer may copy from this node, and the node has all that a founding voter needs.
-func (n *Node) checkCopy(peer identity.Key) error {
+func (n *Node) checkCopy(peer identity.Key, isHistory bool) error {
 	switch last := n.Record.Adopted.GetLast(); {
 	case last == nil || !last.HasVoter(peer) || !n.Role.IsFullReplica():
 		return fmt.Errorf("key %s is not a founding voter", peer.ShortString())
+	case isHistory && last.HistoryHolders.Contains(n.PrivateKey.Public()):
+		return nil // it gets the first entries only from a voter that has started, and so has copied its history
 	case n.Record.IsFounding || n.Replica.Store.Position().Term < last.Term:
 		return errors.New("it does not have the successor's first entries yet")
 	default:
@@ -218,7 +223,13 @@ func (n *Node) checkCopy(peer identity.Key) error {
 
 // copyHistory adds the entries of peer between the replica's own and the state that it has installed.
 func (n *Node) copyHistory(ctx context.Context, peer identity.Key) error {
-	request := wire.AppendUint(wire.AppendUint(nil, n.Replica.FindHistoryEnd()), n.Replica.Store.Position().RaftIndex)
+	missing := IndexRange{AfterIndex: n.Replica.FindHistoryEnd(), ThroughIndex: n.Replica.Store.Position().RaftIndex}
+	return n.copyRange(ctx, peer, missing)
+}
+
+// copyRange adds the entries of missing that peer holds.
+func (n *Node) copyRange(ctx context.Context, peer identity.Key, missing IndexRange) error {
+	request := wire.AppendUint(wire.AppendUint(nil, missing.AfterIndex), missing.ThroughIndex)
 	e, err := n.openCopy(ctx, peer, messageHistory, request)
 	if err != nil {
 		return err
@@ -247,7 +258,7 @@ func (n *Node) copyHistory(ctx context.Context, peer identity.Key) error {
 func (n *Node) sendHistory(ctx context.Context, conn *fragment.Conn, peer identity.Key, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	afterIndex, throughIndex := decoder.ReadUint(), decoder.ReadUint()
-	if err := cmp.Or(decoder.Finish(), n.checkCopy(peer)); err != nil {
+	if err := cmp.Or(decoder.Finish(), n.checkCopy(peer, true)); err != nil {
 		return err
 	}
 	return n.Replica.ExportHistory(ctx, afterIndex, throughIndex, func(part backup.HistoryPart) error {

@@ -56,6 +56,9 @@ type Report struct {
 	// LogEnd and LogIndex include the entries that are not applied.
 	LogEnd   succession.EntryID `json:"log_end"`
 	LogIndex uint64             `json:"log_index"`
+	// HeldRanges is what the log holds, oldest first. FloorIndex is the Raft index of the applied retention floor, or 0.
+	HeldRanges []IndexRange `json:"held_ranges"`
+	FloorIndex uint64       `json:"floor_index"`
 	// Term is the highest that the node has seen.
 	Term uint64 `json:"term"`
 	// MembersVersion is that of the list at the end of the log, or 0.

@@ -157,6 +157,8 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	}
 	if node.Role.IsFullReplica() {
 		report.SnapshotBytes = node.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
+		policy, _ := node.Replica.Store.GetRetentionPolicy()
+		report.HeldRanges, report.FloorIndex = node.listHeldRanges(), policy.Floor.RaftIndex
 	}
 	report.ChainLength = len(node.Record.Adopted)
 	if err := node.CheckReady(); err != nil {

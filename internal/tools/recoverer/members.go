@@ -97,7 +97,8 @@ func (p *proposer) checkNoNewerList() error {
 	}
 	switch backup := p.options.Backup; {
 	case used == nil:
-		return &MemberChoiceError{Text: "no node that has answered has a member list. Pass a backup as --from, " +
+		return &MemberChoiceError{Text: "no node that has answered has a member list. If a follower survives, " +
+			"add it to the seeds of this client's configuration. Otherwise pass a backup as --from, " +
 			"and --keep-backup-members, which brings back each key that was revoked after the backup"}
 	case backup != nil && backup.GetMembers().Version() > used.Version():
 		return &MemberChoiceError{Text: fmt.Sprintf("%s has version %d of the member list, which is older than the "+

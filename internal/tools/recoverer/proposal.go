@@ -131,6 +131,7 @@ func (p *proposer) chooseSource() error {
 		}
 		// After a leader was seen, every voter takes part. Otherwise one that answers may have an old disk.
 		p.Source, p.OldLogIndex, p.MayLoseWrites = survey.getName(key), report.LogIndex, !report.HasLeader
+		p.chooseHistoryHolders(report)
 		return p.checkSourceSpace(report.LogEnd)
 	}
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
