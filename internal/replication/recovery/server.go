@@ -9,10 +9,12 @@ import (
 	"io/fs"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -25,6 +27,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // Node is one opening of a node's storage and transport.
@@ -100,7 +103,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	if messageType == messageHistory {
 		return nil, s.node.sendHistory(ctx, conn, peer, payload)
 	}
-	members, logIndex, err := s.readLogEnd()
+	members, logIndex, err := s.readLogEnd(ctx)
 	switch {
 	case err != nil:
 		return nil, err
@@ -132,8 +135,13 @@ func (s *Server) checkGrant(peer identity.Key) error {
 }
 
 // readLogEnd returns the newest member list of the current cluster that the node has, or nil.
-func (s *Server) readLogEnd() (members *membership.List, logIndex uint64, err error) {
+func (s *Server) readLogEnd(ctx context.Context) (members *membership.List, logIndex uint64, err error) {
 	members, logIndex, err = s.node.Replica.ReadLogEnd()
+	// A snapshot install resets the log before it raises the applied index, and the requester takes any error as final.
+	deadline := time.Now().Add(frameTimeout)
+	for store.IsMissingFromLog(err) && time.Now().Before(deadline) && syncutil.Sleep(ctx, copyRetryDelay) == nil {
+		members, logIndex, err = s.node.Replica.ReadLogEnd()
+	}
 	if record := s.node.Record; record.IsFounding && record.Adopted.GetLast().HasMembers(record.Members) {
 		members = record.Members // the log may still end in the parent cluster
 	}
