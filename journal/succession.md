@@ -39,6 +39,8 @@ The model has no disks and no Raft. `TestFoundingResumesAfterAPowerLossAtEveryOp
 
 - I expected the backfill to bring the voters the newest events. It asks only voters. With a follower as the source, the first run on real processes left the last
   event on that follower alone, and the voter reported it as compacted. A founding voter now copies that part of the log before it starts.
+- I took the newest log for the longest. With a follower that had joined late as the source, the voters lacked 20 of 39 events that another running follower held,
+  and the first floor rose above them. The plan now names such followers, and the founding voters fill their gaps from them. They do not retire, so they cannot become the source.
 - I expected every old voter to hear of the successor by dialing it. The voters of a superseded successor dial only each other, so the command now dials each seed.
 - I counted a relay's log index as newer data. It moves only with the member list, which has its own check.
 
