@@ -26,7 +26,7 @@ A damaged owner file or record counts as unknown, never as foreign or behind, so
 | Once the voters have a leader | After a power loss, the election waits for every voter that is not known to be lost. A silent damaged voter would block it for good. |
 | Report the loss from a replica in memory | It writes nothing, but the voter would then copy a snapshot into memory, and acknowledge from there. |
 | Once a majority of the voters has data | The first version. With three rebooted voters, two intact ones cannot recover. The repair then moved aside the state that the right volume needed. |
-| **Once there is a leader, or a majority plus one has data** | Chosen. That is what a recovery needs, so the repair always leads somewhere. The voter asks with its key in the role of a client. |
+| **Once there is a leader, or a majority plus one has data** | Chosen. That is what a recovery needs, so the repair always leads somewhere. The voter asks with its key in the role of a client. A leader counts only after a linearizable read: a model tester restarted two of three voters on earlier files at once, and both trusted a leader that had lost its quorum. |
 
 Behind that condition, the files that a repair deletes are never the last copy of an acknowledged write. So the rules for a volume that returns during a repair, and the hard links
 to the files of an unlabeled volume, are gone.

@@ -325,5 +325,10 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 	if err != nil {
 		return err
 	}
+	if config.Role == membership.RoleVoter {
+		if err := directory.CheckLatestLog(replica.Log); err != nil {
+			return errors.Join(err, replica.Close())
+		}
+	}
 	return errors.Join(use(replica), replica.Close())
 }

@@ -23,6 +23,27 @@ func TestLogEndsAreOrderedByTermAndThenByIndex(t *testing.T) {
 	require.Positive(t, compareLogEnds(logEnd{index: 6, isLowerBound: true}, logEnd{term: 2, index: 5}))
 }
 
+func TestEarlierCopyOfAVoterIsReadOnlyOnceItsLossIsAccepted(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	voter := c.cluster.Nodes[0]
+	replicaPath, earlierPath := filepath.Join(voter.DataDirectory, "replica"), t.TempDir()
+	c.run(0, "put", "job/1", "done")
+	require.NoError(t, voter.Stop())
+	require.NoError(t, os.CopyFS(earlierPath, os.DirFS(replicaPath)))
+	require.NoError(t, voter.Start())
+	c.run(0, "put", "job/2", "done", "--retry-timeout", "1m")
+	require.NoError(t, voter.Stop())
+	require.NoError(t, os.RemoveAll(replicaPath))
+	require.NoError(t, os.CopyFS(replicaPath, os.DirFS(earlierPath)))
+
+	save := []string{"backup", "--from-node", voter.ConfigPath, filepath.Join(t.TempDir(), "file.backup")}
+	c.requireFailure(1, "is an earlier copy", save...)
+	c.requireFailure(1, "is an earlier copy",
+		"restore", "--from-node", voter.ConfigPath, "--dir", filepath.Join(t.TempDir(), "restored"))
+	require.NoError(t, os.Remove(filepath.Join(voter.DataDirectory, "replica.json")))
+	c.run(0, save...)
+}
+
 func TestRestoreRefusesASurvivorWithAnOlderLog(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 3})
 	older, newer, lost := c.cluster.Nodes[0], c.cluster.Nodes[1], c.cluster.Nodes[2]

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -19,6 +20,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/parts"
 	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // A data directory holds:
@@ -167,6 +169,16 @@ func (d *DataDirectory) getParts() *parts.Set {
 
 // CheckLogPresent fails unless the log and the state belong together. It must precede wal.Open.
 func (d *DataDirectory) CheckLogPresent() error { return d.getParts().CheckComplete() }
+
+// CheckLatestLog fails if the voter has used a later replica, because log may then lack acknowledged writes.
+func (d *DataDirectory) CheckLatestLog(log *wal.Log) error {
+	err := cmp.Or(d.getParts().CheckLatest(), d.getParts().CheckCommitIndex(log))
+	if errors.Is(err, parts.ErrLost) {
+		return fmt.Errorf("%w; mount the latest volume, or, to accept the loss of the later writes, delete %s",
+			err, d.join(parts.RecordFileName))
+	}
+	return err
+}
 
 // prepareOpening fails unless a node with role may open the replica, or create one.
 func (d *DataDirectory) prepareOpening(role membership.Role) error {

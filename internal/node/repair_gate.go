@@ -69,7 +69,7 @@ func addConfiguredSeeds(cached, configured []transport.Seed) []transport.Seed {
 	return cached
 }
 
-// check returns nil if a voter knows a leader, or if enough voters have data to elect one after a power loss.
+// check returns nil if a leader has a quorum, or if enough voters have data to elect one after a power loss.
 func (g repairGate) check(ctx context.Context) error {
 	keyed, err := transport.New(g.config)
 	if err != nil {
@@ -96,7 +96,7 @@ func (g repairGate) check(ctx context.Context) error {
 	var queries sync.WaitGroup
 	for _, seed := range others {
 		queries.Go(func() {
-			if status, err := queryStatus(ctx, keyed, seed.Key); err == nil && tally.addStatus(seed.Role, status) {
+			if tally.queryNode(ctx, keyed, seed) {
 				cancel()
 			}
 		})
@@ -115,13 +115,12 @@ type voterTally struct {
 	mutex         sync.Mutex
 	voterCount    int
 	withDataCount int
-	hasLeader     bool
+	hasQuorum     bool
 }
 
 func (t *voterTally) addStatus(role membership.Role, status Status) (isSufficient bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.hasLeader = t.hasLeader || status.Leader != ""
 	hasLog := status.LastEntry != nil && status.LastEntry.RaftIndex > 0
 	if role == membership.RoleVoter && hasLog && status.State != consensus.StateCatchingUp {
 		t.withDataCount++
@@ -130,16 +129,32 @@ func (t *voterTally) addStatus(role membership.Role, status Status) (isSufficien
 }
 
 // isSufficient needs a majority plus one, as a recovery does. With fewer, only this voter's right volume can help.
-func (t *voterTally) isSufficient() bool { return t.hasLeader || t.withDataCount > t.voterCount/2+1 }
+func (t *voterTally) isSufficient() bool { return t.hasQuorum || t.withDataCount > t.voterCount/2+1 }
 
-func queryStatus(ctx context.Context, keyed *transport.Transport, key identity.Key) (status Status, err error) {
-	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{key}})
+// queryNode adds the answers of seed, and reports whether the tally is sufficient. The leader in a status may have
+// lost its quorum to the voters that are asking, so only a linearizable read shows a quorum.
+func (t *voterTally) queryNode(ctx context.Context, keyed *transport.Transport, seed transport.Seed) bool {
+	requester := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{seed.Key}})
 	defer requester.Close()
-	response, err := requester.OnNode(key).Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
-	if err != nil {
-		return status, err
+	node := requester.OnNode(seed.Key)
+	var status Status
+	response, err := node.Execute(ctx, &protocol.Request{Kind: protocol.KindGetStatus})
+	if err != nil || json.Unmarshal(response.Status, &status) != nil {
+		return false
 	}
-	return status, json.Unmarshal(response.Status, &status)
+	if t.addStatus(seed.Role, status) {
+		return true
+	}
+	if status.Leader == "" {
+		return false
+	}
+	if _, err := node.Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers}); err != nil {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.hasQuorum = true
+	return true
 }
 
 // beginRepair moves the replica with damage aside, if it is this node's and can be replaced. It returns the problem

@@ -108,10 +108,12 @@ func TestRepairTakesTheSpaceOfTheDamagedReplicaOnlyUnderALeader(t *testing.T) {
 		c.waitForLeader(c.voters)
 		damaged, absent := c.voters[0], c.voters[1]
 		require.NoError(t, damaged.stop())
-		require.NoError(t, absent.stop())
+		c.waitForLeader(c.voters[1:])
 		directory := &DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}
 		require.NoError(t, disk.ReplaceFile(directory.fs, directory.join(replicaName, logName, "manifest"), []byte("x")))
 		c.start(damaged)
+		require.Eventually(t, directory.isRepairing, 10*time.Second, time.Millisecond) // which needs a quorum
+		require.NoError(t, absent.stop())
 		time.Sleep(30 * time.Second)
 		require.True(t, directory.isRepairing())
 

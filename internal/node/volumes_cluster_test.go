@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -153,7 +154,7 @@ func TestOneVoterRepairsAnEarlierOrEmptyVolume(t *testing.T) {
 	}, logName, stateName, "")
 }
 
-func TestRepairNeedsALeaderOrTheVotersOfARecovery(t *testing.T) {
+func TestRepairWithoutAQuorumNeedsTheVotersOfARecovery(t *testing.T) {
 	withData := Status{LastEntry: &EntryID{RaftIndex: 1}}
 	copying := Status{LastEntry: &EntryID{RaftIndex: 1}, State: consensus.StateCatchingUp}
 	tally := voterTally{voterCount: 7}
@@ -162,7 +163,31 @@ func TestRepairNeedsALeaderOrTheVotersOfARecovery(t *testing.T) {
 	}
 	require.False(t, tally.addStatus(membership.RoleFollower, withData))
 	require.True(t, tally.addStatus(membership.RoleVoter, withData))
-	require.True(t, (&voterTally{voterCount: 7}).addStatus(membership.RoleVoter, Status{Leader: "key"}))
+}
+
+func TestMajorityOnEarlierVolumesChangesNothingWhileTheLeaderRemains(t *testing.T) {
+	runOnEachPart(t, func(t *testing.T, c volumeCluster) {
+		c.createKey("first")
+		c.copyVolumes("/earlier")
+		c.createKey("second")
+		c.startVoters()
+		leader := c.waitForLeader(c.voters)
+		others := slices.DeleteFunc(slices.Clone(c.voters), func(v *testVoter) bool { return v == leader })
+		for _, v := range others {
+			require.NoError(t, v.stop())
+		}
+		c.swapVolumes(others, "/latest", "/earlier")
+		for _, v := range others {
+			c.start(v)
+		}
+		time.Sleep(20*time.Second + time.Microsecond) // not during an opening
+		c.stopVoters()
+		for _, v := range others {
+			require.NotContains(t, v.readLog(), "moving it aside", v.name)
+		}
+		c.swapVolumes(others, "/earlier", "/latest")
+		c.requireKeys("second")
+	}, "")
 }
 
 func TestCopyOfARunningVoterIsBehindAfterAFewSeconds(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 const (
 	// OwnerFileName is in the directory of each part. It is no dot file, so a shell's * copies it with the data.
 	OwnerFileName = "owner.json"
-	// recordFileName is in the data directory.
-	recordFileName = "replica.json"
+	// RecordFileName is in the data directory.
+	RecordFileName = "replica.json"
 )
 
 type owner struct {
@@ -70,7 +70,7 @@ func readCheckedFile[T any](fileSystem vfs.FS, path string) (*T, error) {
 	return &decoded.Content, nil
 }
 
-func (s *Set) getRecordPath() string { return s.FS.PathJoin(s.DataDirectory, recordFileName) }
+func (s *Set) getRecordPath() string { return s.FS.PathJoin(s.DataDirectory, RecordFileName) }
 
 func (s *Set) readRecord() (record, error) {
 	recorded, err := readCheckedFile[record](s.FS, s.getRecordPath())

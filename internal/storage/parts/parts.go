@@ -270,7 +270,7 @@ func (s *Set) Forget() error {
 	if err != nil {
 		return err
 	}
-	return s.removeFiles(s.DataDirectory, recordFileName)
+	return s.removeFiles(s.DataDirectory, RecordFileName)
 }
 
 // ForgetIfEmpty is Forget before a node creates its replica.
