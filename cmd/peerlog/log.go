@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 func newLogCommand() *cobra.Command {
@@ -72,7 +73,22 @@ func newLogReadCommand() *cobra.Command {
 			return events.print(ctx, in, keys, kinds.getOption())
 		}
 		printer := eventPrinter{flags: *events, in: in, keys: keys, hasNoPrefix: strings.Join(arguments, "") == ""}
+		if in.hasFlag("node") && !in.isLocal {
+			ctx = printer.allowGapsFromVoters(ctx)
+		}
 		return printer.printRetained(ctx, kinds.isEventsOnly)
+	})
+}
+
+// allowGapsFromVoters completes the log of a follower or leaf, which starts at its snapshot, and notes each gap once.
+func (p *eventPrinter) allowGapsFromVoters(ctx context.Context) context.Context {
+	var notedIndex uint64
+	return rpc.WithGapsFromVoters(ctx, func(availableIndex uint64) {
+		if availableIndex > notedIndex {
+			notedIndex = availableIndex
+			p.printNote("%s lacks a range before log index %d, so a voter serves it; --local prints only what %[1]s holds",
+				p.in.node, availableIndex)
+		}
 	})
 }
 

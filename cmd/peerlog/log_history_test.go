@@ -103,10 +103,10 @@ func TestNewNodesNeverReturnLessSilently(t *testing.T) {
 	expected, stderr := c.run(0, "log", "read")
 	require.Contains(t, expected, "old")
 	require.Empty(t, stderr)
+	stdout, stderr := c.run(0, "log", "read", "--node", "follower-1")
+	require.Equal(t, expected, stdout)
+	require.Contains(t, stderr, fmt.Sprintf("follower-1 lacks a range before log index %d", revision))
 	gap := fmt.Sprintf("continues only at index %d, and a voter has the part before it", revision)
-	stdout, stderr := c.run(1, "log", "read", "--node", "follower-1")
-	require.Contains(t, stdout, "delete")
-	require.Contains(t, stderr, gap)
 	c.requireFailure(1, gap, "log", "read", "--node", "follower-1", "--from-index", "2")
 	require.Equal(t, []string{"PUT@2", deleteEvent}, receiveEtcdEvents(t, follower, 2, 2))
 

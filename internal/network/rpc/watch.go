@@ -35,7 +35,8 @@ type watch struct {
 	partialCount, repeatCount int
 	chunks                    resume.Cache // of its interrupted responses
 
-	source *identity.Key // of WithWatchSource, or nil
+	source *identity.Key               // of WithWatchSource, or nil
+	onGap  func(availableIndex uint64) // of WithGapsFromVoters, or nil
 }
 
 // interruption is a failure of one stream, after which the watch resumes.
@@ -65,6 +66,7 @@ func (t Target) Watch(
 	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
 	defer w.chunks.Clear()
 	w.source, _ = ctx.Value(watchSourceKey{}).(*identity.Key)
+	w.onGap, _ = ctx.Value(watchGapKey{}).(func(uint64))
 	w.route.isLocal = true
 	w.request.ProgressInterval = min(cmp.Or(request.ProgressInterval, watchProgressInterval), watchProgressInterval)
 	err := w.run(ctx)
@@ -81,7 +83,7 @@ func (w *watch) run(ctx context.Context) error {
 	c, startedAt := w.client, time.Now()
 	route := w.route
 	var search *logSearch  // not nil from a refusal as compacted until the watch advances
-	var returnIndex uint64 // if not 0, the configured leaf has the log from there on
+	var returnIndex uint64 // if not 0, the configured node has the log from there on
 	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRedialBackoff), maxRedialBackoff) {
 		select {
 		case <-time.After(backoff):
@@ -113,19 +115,22 @@ func (w *watch) run(ctx context.Context) error {
 			if route.isLeader || !route.node.IsZero() { // the caller asks what that node holds
 				return cause.error
 			}
-			if c.config.NodeOnly && !route.isOnVoter {
-				if err := w.skipEmptyGap(ctx, cause.error); err != nil {
+			isBound := c.config.NodeOnly && !route.isOnVoter
+			if isBound {
+				switch err := w.skipEmptyGap(ctx, node, cause.error); {
+				case errors.Is(err, errReadFromVoters): // the search below finds the range
+				case err != nil:
 					return err
-				}
-				if w.request.EndIndex != 0 && w.request.StartIndex > w.request.EndIndex {
+				case w.request.EndIndex != 0 && w.request.StartIndex > w.request.EndIndex:
 					return nil
+				default:
+					continue
 				}
-				continue
 			}
 			search = &logSearch{
 				client: c, readsEvents: w.request.IncludeEvents,
 			}
-			if c.isConfiguredLeaf(node) {
+			if isBound || c.isConfiguredLeaf(node) {
 				// Events beyond the leaf's own would be newer than the client's local reads.
 				returnIndex = max(protocol.ConvertError(cause.error, 0).Index, w.request.StartIndex+1)
 			}

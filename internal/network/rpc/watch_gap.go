@@ -6,17 +6,22 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-var errEventFound = errors.New("a voter has an event within the gap")
+var (
+	errEventFound     = errors.New("a voter has an event within the gap")
+	errReadFromVoters = errors.New("the watch may read the gap from the voters")
+)
 
 // skipEmptyGap follows refusal, the CodeCompacted of a node that the watch must not leave. A consumer that gets that
 // code skips the range, so only a search among the voters may conclude it. If they have the range, and it has no event
-// for the watch, skipEmptyGap moves the start past it and returns nil.
+// for the watch, skipEmptyGap moves the start past it and returns nil. If it has one, and WithGapsFromVoters
+// applies to node, the error is errReadFromVoters.
 //
 // The gap may begin anywhere after the watch's start, so the voters' confirmation of that start would prove nothing.
-func (w *watch) skipEmptyGap(ctx context.Context, refusal error) error {
+func (w *watch) skipEmptyGap(ctx context.Context, node identity.Key, refusal error) error {
 	availableIndex := protocol.ConvertError(refusal, 0).Index
 	hasNoGap := availableIndex <= max(w.request.StartIndex, 1) // the node's history has ended
 	if hasNoGap || w.request.EndsAtOfflineGap {
@@ -34,6 +39,9 @@ func (w *watch) skipEmptyGap(ctx context.Context, refusal error) error {
 		return nil
 	case protocol.GetCode(probeErr) == protocol.CodeCompacted:
 		return selectLowerCompaction(probeErr, refusal)
+	case errors.Is(probeErr, errEventFound) && w.mayReadGapFromVoters(node):
+		w.onGap(availableIndex)
+		return errReadFromVoters
 	case errors.Is(probeErr, errEventFound):
 		cause = "a voter has the part before it"
 	}
@@ -41,6 +49,13 @@ func (w *watch) skipEmptyGap(ctx context.Context, refusal error) error {
 		"the node's log continues only at index %d, and %s", availableIndex, cause)
 	err.Index = availableIndex
 	return err
+}
+
+// mayReadGapFromVoters excludes a voter, because a read from one voter is how an operator checks its log.
+func (w *watch) mayReadGapFromVoters(node identity.Key) bool {
+	w.client.mutex.Lock()
+	defer w.client.mutex.Unlock()
+	return w.onGap != nil && !w.client.directory.isVoter(node)
 }
 
 func findEvent(response *protocol.WatchResponse) error {
