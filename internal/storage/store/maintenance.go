@@ -141,7 +141,12 @@ func (s *Store) runRound(ctx context.Context) error {
 	if err := s.freeSpace(ctx); err != nil {
 		return err
 	}
-	if err := s.releaseLog(ctx, max(s.getReleaseTarget(), s.getEarlyReleaseTarget())); err != nil {
+	releaseTarget := s.getReleaseTarget()
+	if space.logSpace == nil && space.isLow() {
+		// The floor follows a lower retention in a later entry. Until then, copied values would only use up the reserve.
+		releaseTarget = min(releaseTarget, s.floor.getDeletableIndex())
+	}
+	if err := s.releaseLog(ctx, max(releaseTarget, s.getEarlyReleaseTarget())); err != nil {
 		return err
 	}
 	return s.reclaimSpace(ctx)
