@@ -7,7 +7,7 @@ A node released `RESERVE` as soon as its disk was full, because it could always 
 to the next writer. Cleaning then could not copy the live values of the oldest segment, so a lower retention freed nothing.
 
 Two runs with seven voter processes showed it. The small disks were tmpfs of 64 MiB, with 6.4 MB of live values in the
-oldest segments. All voters were killed and restarted before `peerlog retention set 12MB`. Each cell is one run.
+oldest segments. All voters were killed and restarted before `peerlog retention set 12MB`. The times are of one run each.
 
 | Fault | Before | After |
 |---|---|---|
@@ -36,8 +36,12 @@ oldest segments. All voters were killed and restarted before `peerlog retention 
 - The floor from a peer's report seemed to reach a full voter. On real processes the leader's first append ended each
   instance after about 100 ms, before a round of maintenance. The simulated network did not show that.
 - A pass of cleaning counted dropped segments as free before their removal had ended. It now waits for them if space is low.
+- Cleaning followed the lower retention before its floor was committed, and copied values whose segments had to stay.
+  With little free space it now stops at the floor.
 
 ## Limits
 
-A program that writes during a round can still take the released space. Puts that a leader has appended but not
-committed precede the floor entry, and can exceed the appends' share. In both cases the voter waits until space is added.
+A program that writes during a round can still take the released space. That left one of four voters full in one of
+three runs. Puts that a leader has appended but not
+committed precede the floor entry, and can exceed the appends' share.
+In both cases the voter waits until space is added.
