@@ -77,6 +77,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [background-work](background-work.md) | One budget for cleaning, hashes and backups, and the log's page cache | |
 | [disk-space](disk-space.md) | Disks that do not fill | The voters' retention on a full disk, by [retention-floor](retention-floor.md) |
 | [retention-floor](retention-floor.md) | One logged floor for the retention of all voters | |
+| [reserve-under-a-floor](reserve-under-a-floor.md) | How a full voter keeps the space that cleaning needs | |
 | [part-identity](part-identity.md) | Which files belong to a node, and which are the latest | |
 | [continuous-comparison](continuous-comparison.md) | Finding wrong data with valid checksums | |
 | [snapshots](snapshots.md) | The format of a resumable snapshot | The reset of the log, by [log-history](log-history.md) |

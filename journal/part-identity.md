@@ -6,6 +6,9 @@ Labels, tokens and generations described mounts instead of files, in 649 lines a
 directory answered a linearizable read with that cluster's value, in 3 of 3 runs. A copy without the dot files passed for the latest volume. And any surprise began a repair,
 so one start of a sole voter on an empty mount moved its state aside.
 
+Files of an earlier release still have that fault at their first start, because they name no owner and the log has no cluster ID (`foreign_log_at_upgrade`).
+Two checks are untried: comparing the state's checkpoint with the log's entry at that index, and comparing the writers in the log with the member list.
+
 ## Identity and age
 
 | Option | Result |

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -26,9 +27,13 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/testkit/race"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
+	"github.com/delvane/peerlog/internal/testkit/testprocess"
 )
 
 func TestMain(m *testing.M) {
+	if race.IsEnabled && testprocess.IsWholePackage() { // one process would use only one core
+		os.Exit(testprocess.RunEach(4))
+	}
 	race.SerializeGoroutines()
 	m.Run()
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/testkit/race"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
+	"github.com/delvane/peerlog/internal/testkit/testprocess"
 )
 
 const (
@@ -37,6 +38,9 @@ const (
 )
 
 func TestMain(m *testing.M) {
+	if race.IsEnabled && testprocess.IsWholePackage() { // one process would use only one core
+		os.Exit(testprocess.RunEach(4))
+	}
 	race.SerializeGoroutines()
 	m.Run()
 }

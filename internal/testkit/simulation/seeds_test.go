@@ -48,7 +48,7 @@ func getDefaultSeedCount() uint64 {
 func TestMain(m *testing.M) {
 	// A test in fake time keeps about one core busy, and only one with the race detector.
 	if testprocess.IsWholePackage() && *singleSeed == 0 {
-		os.Exit(testprocess.RunEach())
+		os.Exit(testprocess.RunEach(runtime.GOMAXPROCS(0)))
 	}
 	race.SerializeGoroutines()
 	m.Run()

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -25,9 +24,9 @@ func IsWholePackage() bool {
 	return !slices.ContainsFunc(selectionFlags, func(name string) bool { return flag.Lookup(name).Value.String() != "" })
 }
 
-// RunEach runs this executable once for each test, GOMAXPROCS at a time, and returns the exit code for TestMain.
+// RunEach runs this executable once for each test, processCount at a time, and returns the exit code for TestMain.
 // It prints the output of each test that fails, and with -test.v that of all.
-func RunEach() (exitCode int) {
+func RunEach(processCount int) (exitCode int) {
 	list, err := exec.Command(os.Args[0], "-test.list=^(Test|Fuzz|Example)").Output()
 	names := strings.Fields(string(list))
 	if err != nil || len(names) == 0 {
@@ -41,7 +40,7 @@ func RunEach() (exitCode int) {
 
 	var outputMutex sync.Mutex
 	var runs errgroup.Group
-	runs.SetLimit(runtime.GOMAXPROCS(0))
+	runs.SetLimit(processCount)
 	for _, name := range names {
 		runs.Go(func() error {
 			command := exec.Command(os.Args[0], append(slices.Clone(arguments), "-test.run=^"+name+"$")...)

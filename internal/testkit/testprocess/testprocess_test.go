@@ -13,7 +13,7 @@ const modeVariable = "TESTPROCESS_MODE"
 
 func TestMain(m *testing.M) {
 	if os.Getenv(modeVariable) != "" && IsWholePackage() {
-		os.Exit(RunEach())
+		os.Exit(RunEach(2))
 	}
 	m.Run()
 }
