@@ -53,6 +53,9 @@ func (r *Run) StartLocalReads(n *Node) {
 	leafNumber, _ := strconv.Atoi(strings.TrimPrefix(n.Name, "leaf-"))
 	r.Go(func(ctx context.Context) {
 		for sleepUntilDone(ctx, localReadInterval) {
+			if _, isSuspended := r.unsampledNodes.Load(n); isSuspended {
+				continue
+			}
 			index := random.IntN(truckCount) // the hottest registers
 			if n.Role == membership.RoleLeaf {
 				index = random.IntN(2)*truckCount + max(leafNumber-1, 0)

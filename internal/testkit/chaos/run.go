@@ -41,6 +41,8 @@ type Run struct {
 	externalClient *client.Config
 	// insertKeyCount, if positive, makes the load's inserts cycle through that many keys.
 	insertKeyCount uint64
+	// unsampledNodes has a *Node as the key for each node whose local reads are suspended.
+	unsampledNodes sync.Map
 
 	scenarioName       string
 	options            Options

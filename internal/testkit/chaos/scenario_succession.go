@@ -123,6 +123,10 @@ func returnOldMajority(r *Run, oldVoters, offline []*Node) {
 	for _, n := range append(offline, oldVoters...) {
 		hosts = append(hosts, n.Host)
 	}
+	// The checker knows one history. The second one reuses the indexes of the entries that were pending at the loss.
+	for _, n := range append(offline, oldVoters...) {
+		r.unsampledNodes.Store(n, true)
+	}
 	heal := r.Isolate(netproxy.Hosts(hosts...))
 	r.StartNodes(append(offline, oldVoters...)...)
 	var logIndex uint64
@@ -141,6 +145,7 @@ func returnOldMajority(r *Run, oldVoters, offline []*Node) {
 	r.WaitForCatchUp(offline...)
 	for _, n := range offline {
 		expectDivergedCount(r, n, 1)
+		r.unsampledNodes.Delete(n)
 	}
 	r.WaitUntil("the stale client adopts the successor", func(ctx context.Context) error {
 		_, err := writer.Get(ctx, lostPrefix+"second-history")
