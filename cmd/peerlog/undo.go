@@ -190,6 +190,10 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 }
 
 func newLeaseBoundError(step *undo.Step) error {
+	if step.IsJobClaimed {
+		return fmt.Errorf("a live claim holds the job of key %q, which returns unless it is completed; "+
+			"--dry-run lists all such keys, and --skip-changed reverts the others", step.Key)
+	}
 	remedy := "which only its owner can take or release"
 	if step.Earlier != nil && step.Earlier.Lease != 0 {
 		remedy += fmt.Sprintf("; to return the job of a deleted claim, undo the job's key with --index %d",

@@ -172,6 +172,15 @@ func TestUndoRefusesADeletedClaimWhoseLeaseHasEnded(t *testing.T) {
 	require.Equal(t, queuedJob, listValues(t, opened))
 }
 
+func TestUndoPutsBackNoJobThatALiveClaimHolds(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	claim := claimJob(t, opened)
+	claimIndex := fmt.Sprint(claim.CreateIndex)
+	c.requireFailure(exitNotApplied, "a live claim holds the job", "undo", claim.JobKey, "--index", claimIndex)
+	c.requireOutput("reverted 0, skipped 2\n", "undo", "--prefix", "", "--from-index", claimIndex, "--skip-changed")
+	require.NotContains(t, listValues(t, opened), claim.JobKey)
+}
+
 func TestUndoDeletesNoLiveClaim(t *testing.T) {
 	c, opened := startWithShortHistory(t)
 	claim := claimJob(t, opened)

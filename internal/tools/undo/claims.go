@@ -1,6 +1,7 @@
 package undo
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -167,6 +168,28 @@ func (r *claimResolver) resolveSelectedClaim(ctx context.Context, step *Step) er
 		step.setClaimProblem(ClaimHoldsSelectedPut, dequeue.ModIndex)
 	case step.liveClaim != nil:
 		step.setClaimProblem(ClaimReplacedLiveClaim, dequeue.ModIndex)
+	}
+	return nil
+}
+
+// markClaimedJobs marks the steps that would put back a job with a live claim, which a second worker could then claim.
+func (r *claimResolver) markClaimedJobs(ctx context.Context, steps []*Step) error {
+	for _, step := range steps {
+		if step.Earlier == nil || step.lastDequeue == nil || step.lastDequeue.Purpose == client.PurposeUnknown {
+			continue
+		}
+		claim, err := r.readClaim(ctx, step.lastDequeue.ModIndex)
+		if err != nil {
+			return err
+		}
+		if claim == nil || !bytes.Equal(claim.Value, step.Earlier.Value) {
+			continue
+		}
+		end, err := r.findClaimEnd(ctx, claim)
+		if err != nil {
+			return err
+		}
+		step.IsJobClaimed = end == nil
 	}
 	return nil
 }

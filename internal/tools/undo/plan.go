@@ -39,6 +39,8 @@ type Step struct {
 	// IsLeaseBound means that the step would recreate, delete or replace a key of a lease. That may be a lock or a claim,
 	// which a put cannot restore and a delete destroys: the create index is its token, and the claim holds a job.
 	IsLeaseBound bool
+	// IsJobClaimed means that a live claim holds the job in Earlier. It implies IsLeaseBound.
+	IsJobClaimed bool
 	// IsCursor means that a consumer has saved its position in the key. It would repeat its effects from an earlier one.
 	IsCursor bool
 	// ClaimProblem, if set, concerns the write at ClaimIndex.
@@ -107,6 +109,9 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	}
 	createdSteps := slices.DeleteFunc(p.ListSteps(), func(step *Step) bool { return !isCreated(step) })
 	if err := claims.resolveSteps(ctx, createdSteps); err != nil {
+		return nil, err
+	}
+	if err := claims.markClaimedJobs(ctx, p.ListSteps()); err != nil {
 		return nil, err
 	}
 	maps.DeleteFunc(p.steps, func(_ string, step *Step) bool {
@@ -299,7 +304,7 @@ func (p *Plan) CheckLeases(ctx context.Context, c *client.Client) error {
 		// After a member's delete of a claim, the end of its lease returns no job.
 		lostLeasedKey := lease != 0 && step.wasDeleted && (!step.HasLostLease || !step.wasExpired)
 		removesLeasedKey := step.lease != 0 && (step.wasDeleted || step.HasLostLease)
-		step.IsLeaseBound = lostLeasedKey || removesLeasedKey
+		step.IsLeaseBound = lostLeasedKey || removesLeasedKey || step.IsJobClaimed
 	}
 	return nil
 }
