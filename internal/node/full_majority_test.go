@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
+	"github.com/delvane/peerlog/internal/testkit/race"
 )
 
 const (
@@ -156,6 +157,9 @@ func TestFourFullVotersOfSevenRecoverByALowerRetention(t *testing.T) {
 		},
 	}
 	for name, injectFault := range faults {
+		if race.IsEnabled && name != "one fill" {
+			continue // each takes over a minute with the race detector, and they run the same goroutines
+		}
 		t.Run(name, func(t *testing.T) {
 			runFullMajority(t, syscall.ENOSPC, func(m *fullMajority) {
 				injectFault(m)

@@ -69,7 +69,7 @@ func (s *Service) waitForFeed(ctx context.Context, logIndex uint64) error {
 
 // getFeedState returns feed.StateSearching if the replica has no feed.
 func (s *Service) getFeedState() feed.State {
-	if subscriber, hasFeed := s.config.Replica.(*feed.Subscriber); hasFeed {
+	if subscriber := s.config.Subscriber; subscriber != nil {
 		return subscriber.GetStatus().State
 	}
 	return feed.StateSearching

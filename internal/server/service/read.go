@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -54,7 +53,7 @@ func (s *Service) readAuthorized(
 
 // getFeedActivity is for clients of protocol version 2. See protocol.FeedActivity.
 func (s *Service) getFeedActivity(request *protocol.Request) protocol.FeedActivity {
-	if subscriber, hasFeed := s.config.Replica.(*feed.Subscriber); hasFeed && request.Read.Local {
+	if subscriber := s.config.Subscriber; subscriber != nil && request.Read.Local {
 		return subscriber.GetActivity()
 	}
 	return protocol.FeedUnknown

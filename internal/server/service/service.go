@@ -24,6 +24,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/replication/consensus"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/state/lock"
 	"github.com/delvane/peerlog/internal/state/watch"
@@ -66,6 +67,8 @@ type Config struct {
 	Log       *wal.Log
 	Replica   Replica
 	Consensus *consensus.Node // nil unless the node is a voter
+	// Subscriber is nil on a voter.
+	Subscriber *feed.Subscriber
 	// NewForwarder gets the service because the leader may be this node.
 	NewForwarder func(*Service) Forwarder
 	// GetLeader returns the leader, or a zero key if the node knows none.
