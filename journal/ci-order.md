@@ -17,4 +17,6 @@ tests took 508 s on 1.4 cores. Only the first scenario followed a `sync`, and on
 | **Wait up to 15 s for a quiet host, and then run regardless** | Chosen. The decision precedes the scenario, and nothing is repeated. |
 | The known issues in each run | No verdict could fail the run, and they took up to 480 s. They now run by name, and fail if a harness does. |
 
+On 32 cores, the first group now ends after 174 s, and the race, model and release group after 547 s. In race builds, the tests of `node` and `consensus` also run in four processes.
+
 No scenario's limit, timing, workload or seed has changed.

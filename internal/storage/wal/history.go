@@ -108,7 +108,13 @@ func (l *Log) HistoryChanged() <-chan struct{} {
 func (l *Log) NotifyHistoryChanged() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.publishHistoryLocked(l.history)
+	l.notifyHistoryChangedLocked()
+}
+
+// notifyHistoryChangedLocked does not write l.history, which a holder of manifestMutex reads without the mutex.
+func (l *Log) notifyHistoryChangedLocked() {
+	close(l.historyChanged)
+	l.historyChanged = make(chan struct{})
 }
 
 // publishHistoryLocked replaces the history, and schedules the removal of the segments that next omits.
@@ -129,8 +135,7 @@ func (l *Log) publishHistoryLocked(next history) {
 		invariants.Assert(previousIndex <= l.base.index, "history ends at %d, above the base %d", previousIndex, l.base.index)
 	}
 	l.history = next
-	close(l.historyChanged)
-	l.historyChanged = make(chan struct{})
+	l.notifyHistoryChangedLocked()
 }
 
 func (h history) listAllSegments() []historySegment { return slices.Concat(h.segments, h.unreadable) }
