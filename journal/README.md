@@ -37,6 +37,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [batching](batching.md) | When the leader closes a batch | |
 | [write-path](write-path.md) | The bottlenecks of the write path in order, and what fewer hand-offs gained | |
 | [write-path-review](write-path-review.md) | Defects found by reading the write and read paths | |
+| [time-budget](time-budget.md) | Where the time of the main job goes at full size, and its limits | |
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
