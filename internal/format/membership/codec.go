@@ -18,6 +18,20 @@ const minMemberBytes = 41
 // others and refuse a further field, but they store a prefix and pass it on unchanged.
 const recoverMarker = "\x00peerlog:recover\x00"
 
+// feedServerMarker, as the last write prefix of a follower, encodes Member.FeedServer in the same way. A node of
+// version 2 treats the member as an ordinary follower. Elsewhere the marker stays a prefix, so that every list that
+// such a node writes is valid and keeps its encoding. A further mark of a follower needs a marker before this one.
+const feedServerMarker = "\x00peerlog:feed-server\x00"
+
+// cutMarker returns prefixes without marker, and true, if marker is the last of them.
+func cutMarker(prefixes Prefixes, marker string) (Prefixes, bool) {
+	last := len(prefixes) - 1
+	if last < 0 || prefixes[last] != marker {
+		return prefixes, false
+	}
+	return append(Prefixes(nil), prefixes[:last]...), true
+}
+
 // Append appends the encoding of l.
 func (l *List) Append(buffer []byte) []byte {
 	buffer = wire.AppendUint(buffer, l.version)
@@ -50,6 +64,9 @@ func AppendMembers(buffer []byte, members []Member) []byte {
 		buffer = wire.AppendStrings(buffer, member.Addresses)
 		buffer = wire.AppendStrings(buffer, member.Read)
 		write := member.Write
+		if member.FeedServer {
+			write = append(slices.Clip(write), feedServerMarker)
+		}
 		if member.Recover {
 			write = append(slices.Clip(write), recoverMarker)
 		}
@@ -72,9 +89,9 @@ func ReadMembers(decoder *wire.Decoder) []Member {
 		member.Addresses = decoder.ReadStrings()
 		member.Read = decoder.ReadStrings()
 		member.Write = decoder.ReadStrings()
-		if last := len(member.Write) - 1; last >= 0 && member.Write[last] == recoverMarker {
-			member.Recover = true
-			member.Write = append(Prefixes(nil), member.Write[:last]...)
+		member.Write, member.Recover = cutMarker(member.Write, recoverMarker)
+		if member.Role == RoleFollower {
+			member.Write, member.FeedServer = cutMarker(member.Write, feedServerMarker)
 		}
 		member.Admin = decoder.ReadBool()
 		member.RaftID = decoder.ReadUint()

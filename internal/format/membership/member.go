@@ -65,6 +65,8 @@ type Member struct {
 	Admin bool `json:"admin,omitempty" toml:"admin,omitempty"`
 	// Recover permits replacing the cluster by a successor. If no member has it, the clients with Admin do.
 	Recover bool `json:"recover,omitempty" toml:"recover,omitempty"`
+	// FeedServer marks a follower in a site, with a stable address, that feeds the other followers and the leaves.
+	FeedServer bool `json:"feed_server,omitempty" toml:"feed_server,omitempty"`
 
 	// RaftID is assigned to each voter by the cluster and is never reused.
 	RaftID uint64 `json:"raft_id,omitempty" toml:"-"`
