@@ -185,7 +185,11 @@ func (e *Export) buildChunk(ctx context.Context) ([]byte, error) {
 	if builder.omittedHasher != nil {
 		omittedHash = builder.omittedHasher.Sum(nil)
 	}
-	return encodeChunk(&e.progress, changes, blocks, omittedHash), nil
+	after := e.progress
+	if after.phase != phaseComplete {
+		after.state.Members = nil
+	}
+	return encodeChunk(&after, changes, blocks, omittedHash), nil
 }
 
 // packValuesInParallel is datafile.PackValues on several cores, because

@@ -27,6 +27,9 @@ import (
 // to the chunk's blocks. A change with a value length but no block length has
 // its value omitted: the receiver already holds that version. Only for a receiver of protocol version 2,
 // a chunk that omits values ends with the 64-bit XXH3 of their concatenation (bytes).
+//
+// Only the state of the last chunk has the member list. Every release installs that state alone, and a resumed
+// stream always ends with a new last chunk. Senders of protocol version 2 repeat the list in every chunk.
 const (
 	snapshotVersion = 1
 
@@ -104,7 +107,9 @@ type cursor struct {
 
 func (c *cursor) encode() []byte {
 	buffer := wire.AppendUint(wire.AppendUint([]byte{snapshotVersion}, c.raftIndex), c.logIndex)
-	return wire.AppendChecksum(c.progress.append(wire.AppendStrings(buffer, c.prefixes)), 0)
+	staged := c.progress
+	staged.state.Members = nil // the sender has its own
+	return wire.AppendChecksum(staged.append(wire.AppendStrings(buffer, c.prefixes)), 0)
 }
 
 func decodeCursor(data []byte) (c cursor, err error) {
