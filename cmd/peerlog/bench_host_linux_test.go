@@ -15,6 +15,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/stage"
+	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
 	"github.com/delvane/peerlog/internal/tools/sitebench"
 )
@@ -74,6 +76,10 @@ func TestBenchOnTwoHostsMergesAndVerifies(t *testing.T) {
 	require.Positive(t, report.Throughputs["b"].MbitPerSecond)
 	for _, site := range report.Sites {
 		require.EqualValues(t, 200, site.Writes.Count)
+		require.Positive(t, site.WriteEcho.Count)
+		require.Len(t, site.Stages, len(bench.StageNames))
 	}
+	require.Len(t, report.Nodes[0].Stages, len(stage.Names)-1, "the leader has every stage except append_leg")
+	require.Regexp(t, `\nvoter-1 +\d+% +[\d.]+/[\d.]+ `, string(runExecutable("bench", "report", "records")))
 	require.FileExists(t, filepath.Join(directory, "plots", "1.short.svg"))
 }

@@ -8,10 +8,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"text/tabwriter"
 
 	"github.com/spf13/cobra"
 
+	"github.com/delvane/peerlog/internal/base/stage"
+	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/sitebench"
 )
 
@@ -64,6 +67,8 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 			site.LongestGapMillis, site.ReadP50Millis, site.ReadP99Millis,
 			site.Network.P50Millis, site.Network.P99Millis, site.Network.P999Millis, site.Network.MaxMillis)
 	}
+	printClientStages(table, report)
+	printVoterStages(table, report)
 	fmt.Fprintln(table, "\nROLE\tNODES\tCORES (MAX)\tMB (MAX)\tMBIT/S OUT (MAX)")
 	for _, role := range report.Roles {
 		mean, peak := role.MeanUsage, role.MaxUsage
@@ -95,6 +100,42 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 	}
 	fmt.Fprintln(table)
 	return table.Flush()
+}
+
+func formatPercentiles(summary sitebench.Summary) string {
+	if summary.Count == 0 {
+		return "-"
+	}
+	return fmt.Sprintf("%.1f/%.1f", summary.P50Millis, summary.P99Millis)
+}
+
+// printStageRow prints cells and then the stages with names. With nil stages it prints the names, as a heading.
+func printStageRow[Name ~string](table io.Writer, names []Name, stages map[string]sitebench.Summary, cells ...string) {
+	for _, name := range names {
+		if stages == nil {
+			cells = append(cells, strings.ToUpper(string(name)))
+		} else {
+			cells = append(cells, formatPercentiles(stages[string(name)]))
+		}
+	}
+	fmt.Fprintln(table, strings.Join(cells, "\t"))
+}
+
+func printClientStages(table io.Writer, report *sitebench.Report) {
+	printStageRow(table, bench.StageNames[:], nil, "\nSITE (P50/P99 ms)", "STEAL", "WRITE", "WRITE ECHO")
+	for _, site := range report.Sites {
+		printStageRow(table, bench.StageNames[:], site.Stages, site.Site, fmt.Sprintf("%.0f%%", site.StealPercent),
+			formatPercentiles(site.Writes), formatPercentiles(site.WriteEcho))
+	}
+}
+
+func printVoterStages(table io.Writer, report *sitebench.Report) {
+	printStageRow(table, stage.Names, nil, "\nVOTER (P50/P99 ms)", "STEAL")
+	for _, n := range report.Nodes {
+		if n.Role == "leader" || n.Role == "voter" {
+			printStageRow(table, stage.Names, n.Stages, n.Name, fmt.Sprintf("%.0f%%", report.Hosts[n.Host].StealPercent))
+		}
+	}
 }
 
 func printThroughputs(output io.Writer, report *sitebench.Report) {

@@ -61,7 +61,7 @@ func main() {
 	maintenance, commandsBySecond := make(chan map[int]bool), make(chan map[int]string)
 	go func() { maintenance <- watchDataFiles(start) }()
 	go func() { commandsBySecond <- runCommands(start) }()
-	result, trace := generator.RunTraced(ctx, start, *rate, *duration)
+	result, trace := generator.RunTraced(ctx, start, *rate, 0, *duration)
 	printLatencies(trace, <-maintenance, <-commandsBySecond)
 	fmt.Printf("all: %.0f writes/s, p99 %.1f ms, read p99 %.1f ms, longest gap %.0f ms, %d errors, %d violations\n",
 		result.WritesPerSecond, result.P99Millis, result.ReadP99Millis, result.LongestGap,

@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -53,6 +54,7 @@ func (n *Node) receiveControl(received transport.Message) {
 func (n *Node) receiveStream(stream *transport.Stream) {
 	defer context.AfterFunc(n.ctx, func() { stream.Close() })()
 	var cache entryCache
+	var leg legTimer
 	gate := n.newAppendGate()
 	for n.isVoter(stream.Peer()) {
 		frameType, payload, err := stream.ReadFrame()
@@ -67,6 +69,9 @@ func (n *Node) receiveStream(stream *transport.Stream) {
 			n.metrics.countEvent(core.DropInvalid)
 			n.config.Logger.Warn("closing the append stream of a voter", "peer", stream.Peer().ShortString(), "error", err)
 			return
+		}
+		if delay, isMeasured := leg.measureAppend(m, time.Now()); isMeasured {
+			n.metrics.appendLeg.ObserveDuration(delay)
 		}
 		if !gate.admitMessage(m) {
 			n.metrics.countEvent(dropDiskSpace)

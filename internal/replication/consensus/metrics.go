@@ -6,6 +6,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/delvane/peerlog/internal/base/stage"
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 )
 
@@ -26,6 +27,9 @@ type metrics struct {
 	recoveryRounds  prometheus.Counter
 	forwardFailures prometheus.Counter
 	congestions     prometheus.Counter
+
+	appendLeg       stage.Histogram
+	writer, applier workerStages
 }
 
 func newMetrics(n *Node) (*metrics, error) {
@@ -51,6 +55,10 @@ func newMetrics(n *Node) (*metrics, error) {
 		forwardFailures: newCounter("forward_failures_total",
 			"Times this leader went back from forwarded to direct appends."),
 		congestions: newCounter("congestions_total", "Times this leader found its link to a voter newly congested."),
+
+		appendLeg: stage.NewHistogram(stage.AppendLeg),
+		writer:    workerStages{queue: stage.NewHistogram(stage.SyncQueue), work: stage.NewHistogram(stage.Sync)},
+		applier:   workerStages{queue: stage.NewHistogram(stage.ApplyQueue), work: stage.NewHistogram(stage.Apply)},
 	}
 	for cause := core.CausePlacement; cause <= core.CausePacketLoss; cause++ {
 		m.handovers.WithLabelValues(cause.String()) // a series must exist before its first increase
@@ -60,7 +68,7 @@ func newMetrics(n *Node) (*metrics, error) {
 	}
 	for _, collector := range []prometheus.Collector{
 		m.droppedMessages, m.leaderChanges, m.stalls, m.catchUps, m.recoveryRounds, m.forwardFailures,
-		m.congestions, m.handovers,
+		m.congestions, m.handovers, m.appendLeg, m.writer.queue, m.writer.work, m.applier.queue, m.applier.work,
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "peerlog_raft_slowness_seconds",
 			Help: "The latency that this voter's disk, processors and paths add to a write while it leads.",

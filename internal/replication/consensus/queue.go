@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"sync"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
 )
@@ -20,7 +21,11 @@ type queue[T any] struct {
 
 	mutex    sync.Mutex
 	items    []T
+	queuedAt time.Time // of the first of items
 	isClosed bool
+
+	// takenQueuedAt is the consumer's: when the first of the items that it took last was queued.
+	takenQueuedAt time.Time
 }
 
 func newQueue[T any]() *queue[T] { return &queue[T]{ready: newSignal()} }
@@ -32,6 +37,9 @@ func (q *queue[T]) push(item T) bool {
 	if q.isClosed {
 		return false
 	}
+	if len(q.items) == 0 {
+		q.queuedAt = time.Now()
+	}
 	q.items = append(q.items, item)
 	q.ready.notify()
 	return true
@@ -41,7 +49,7 @@ func (q *queue[T]) push(item T) bool {
 func (q *queue[T]) takeAll() (items []T, isClosed bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	items, q.items = q.items, nil
+	items, q.items, q.takenQueuedAt = q.items, nil, q.queuedAt
 	return items, q.isClosed
 }
 

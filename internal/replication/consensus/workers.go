@@ -3,6 +3,7 @@ package consensus
 import (
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -51,11 +52,17 @@ func (w *workers) stop() {
 // runWriter syncs once for all the jobs that arrived during the previous sync.
 func (w *workers) runWriter(n *Node) error {
 	for jobs := w.writes.waitForItems(); len(jobs) > 0; jobs = w.writes.waitForItems() {
+		startedAt := time.Now()
 		if err := n.storage.Write(jobs); err != nil {
 			return err
 		}
+		var entryBytes int64
 		for _, job := range jobs {
-			n.unwrittenBytes.Add(-job.CountEntryBytes())
+			entryBytes += job.CountEntryBytes()
+		}
+		if entryBytes > 0 {
+			n.unwrittenBytes.Add(-entryBytes)
+			n.metrics.writer.recordJobs(w.writes.takenQueuedAt, startedAt)
 		}
 		select {
 		case w.written <- jobs:
@@ -68,6 +75,7 @@ func (w *workers) runWriter(n *Node) error {
 
 func (w *workers) runApplier(n *Node) error {
 	for jobs := w.applies.waitForItems(); len(jobs) > 0; jobs = w.applies.waitForItems() {
+		startedAt := time.Now()
 		var entries []wal.Entry
 		for _, job := range jobs {
 			entries = append(entries, job.GetEntries()...)
@@ -75,6 +83,7 @@ func (w *workers) runApplier(n *Node) error {
 		if err := n.config.Store.Apply(entries); err != nil {
 			return fmt.Errorf("apply entries from raft index %d: %w", entries[0].Index, err)
 		}
+		n.metrics.applier.recordJobs(w.applies.takenQueuedAt, startedAt)
 		select {
 		case w.applied <- applyResult{jobs: jobs, applied: getApplied(n.config.Store)}:
 			n.loop.step()

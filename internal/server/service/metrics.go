@@ -3,6 +3,8 @@ package service
 import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/delvane/peerlog/internal/base/stage"
 )
 
 type metrics struct {
@@ -11,6 +13,8 @@ type metrics struct {
 	refusedWrites    [refusalReasonCount]prometheus.Counter
 	// Each histogram measures from the start of a batch's encoding to the end of one stage.
 	appendSeconds, quorumSeconds, commitSeconds prometheus.Histogram
+
+	stageSeconds [len(leaderStages)]stage.Histogram
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -37,6 +41,12 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}, []string{"reason"})
 	for reason := reasonNone + 1; reason < refusalReasonCount; reason++ {
 		created.refusedWrites[reason] = refusedWrites.WithLabelValues(refusals[reason].label)
+	}
+	for index, name := range leaderStages {
+		created.stageSeconds[index] = stage.NewHistogram(name)
+		if registerer != nil {
+			registerer.MustRegister(created.stageSeconds[index])
+		}
 	}
 	return created
 }

@@ -30,6 +30,7 @@ type proposal struct {
 	batch   *kv.Batch
 	replies []reply // the reporter's
 	start   time.Time
+	timing  batchTiming
 	// memberChangeCount is the proposer's if the batch changes the members, and otherwise nil.
 	memberChangeCount *atomic.Int64
 
@@ -44,7 +45,7 @@ type proposal struct {
 }
 
 func (p *proposal) RecordAppend(entry consensus.EntryID) {
-	p.entry = protocol.EntryID(entry)
+	p.entry, p.timing.appendedAt = protocol.EntryID(entry), time.Now()
 	p.isAppended.Store(true)
 }
 
@@ -80,6 +81,7 @@ type reporter struct {
 	isClosed   bool
 
 	mutex   *syncutil.CombiningMutex // guards the rest
+	stages  stageRecorder
 	pending []*proposal
 	// The first sentCount of pending have passed the first stage, and the first confirmedCount the second.
 	sentCount, confirmedCount int
@@ -90,6 +92,7 @@ type reporter struct {
 func newReporter(config *Config, metrics *metrics) *reporter {
 	return &reporter{
 		config: config, metrics: metrics, applied: make(chan struct{}, 1), mutex: syncutil.NewCombiningMutex(),
+		stages: stageRecorder{histograms: &metrics.stageSeconds, logger: config.Logger},
 	}
 }
 
@@ -190,7 +193,8 @@ func (r *reporter) sendEarlyOutcomes(proposed *proposal) {
 // confirmEarlyOutcomes needs only the commit, so a slow disk at the leader does not delay these writes.
 // The others wait for the apply, because their callers expect to find the write in a local read here.
 func (r *reporter) confirmEarlyOutcomes(proposed *proposal) {
-	r.metrics.quorumSeconds.Observe(time.Since(proposed.start).Seconds())
+	proposed.timing.committedAt = time.Now()
+	r.metrics.quorumSeconds.Observe(proposed.timing.committedAt.Sub(proposed.start).Seconds())
 	r.metrics.committedWrites.Add(float64(len(proposed.replies)))
 	remaining := proposed.replies[:0]
 	for _, held := range proposed.replies {
@@ -201,6 +205,7 @@ func (r *reporter) confirmEarlyOutcomes(proposed *proposal) {
 		}
 	}
 	proposed.replies = remaining
+	r.stages.recordCommit(&proposed.timing, proposed.entry.Index)
 }
 
 func (r *reporter) sendReplies(completed *proposal) {

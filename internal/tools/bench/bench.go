@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 const (
@@ -135,10 +136,12 @@ func (g *Generator) Run(ctx context.Context, rate int, duration time.Duration) R
 	return g.runAt(ctx, time.Now(), rate, duration, nil)
 }
 
-// RunTraced is Run from the time start, and also returns the run's course over time.
-func (g *Generator) RunTraced(ctx context.Context, start time.Time, rate int, duration time.Duration) (Result, *Trace) {
-	trace := &Trace{start: start}
-	return g.runAt(ctx, start, rate, duration, trace), trace
+// RunTraced is Run for warmUp and duration from the time start, and also returns the run's course over time.
+func (g *Generator) RunTraced(
+	ctx context.Context, start time.Time, rate int, warmUp, duration time.Duration,
+) (Result, *Trace) {
+	trace := &Trace{Stages: map[string]Histogram{}, start: start, warmUp: warmUp}
+	return g.runAt(ctx, start, rate, warmUp+duration, trace), trace
 }
 
 // SetIncompressible selects the kind of value for the following runs.
@@ -256,6 +259,10 @@ func (g *Generator) sendWrite(ctx context.Context, kind operationKind, keyNumber
 	txn := client.Txn{Then: []client.Op{client.OpPut(key, g.value)}}
 	if kind == kindSwap {
 		txn.If = []client.Compare{client.ModIndex(key).Equal(sent.modIndex)}
+	}
+	if g.recorder.trace != nil && g.sequence%stageSampleInterval == 0 {
+		sent.times = &timedWrite{submittedAt: time.Now()}
+		ctx = rpc.WithWriteTimes(ctx, &sent.times.WriteTimes)
 	}
 	g.pending.Add(1)
 	g.client.TxnAsync(ctx, txn, func(result client.TxnResult, err error) {

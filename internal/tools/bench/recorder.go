@@ -25,6 +25,7 @@ type ticket struct {
 	scheduled time.Time
 	floor     uint64
 	epoch     *epoch
+	times     *timedWrite // nil unless its stages are sampled
 }
 
 // recorder collects the answers and latencies of one phase.
@@ -79,6 +80,9 @@ func (r *recorder) finish(answered *ticket, err error) {
 			r.uncertain = append(r.uncertain, answered.keyNumber)
 		}
 		return
+	}
+	if answered.times != nil {
+		r.trace.recordStages(answered.scheduled, answered.times, time.Now())
 	}
 	isChange := answered.kind == kindPut || answered.kind == kindSwap
 	if answered.logIndex < answered.floor || (isChange && answered.logIndex == answered.floor) {

@@ -48,8 +48,11 @@ type Trace struct {
 	// WriteLatencies holds the writes that were scheduled in each second.
 	WriteLatencies []Histogram `json:"write_latencies"`
 	AckGaps        []Interval  `json:"ack_gaps"`
+	// Stages has a sample of the writes after the warm-up, by the names in StageNames.
+	Stages map[string]Histogram `json:"stages"`
 
-	start time.Time
+	start  time.Time
+	warmUp time.Duration
 }
 
 func (t *Trace) recordWrite(scheduled, answered time.Time) {

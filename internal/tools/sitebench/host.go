@@ -76,6 +76,13 @@ func RunHost(ctx context.Context, options Options) (err error) {
 	defer cancel()
 	probing.Go(h.prober.receiveProbes)
 	probing.Go(func() { h.prober.sendProbes(ctx) })
+	if h.Host.Voters > 0 {
+		probing.Go(func() {
+			if err := h.prober.writeEcho.syncAppends(ctx, h.ClusterDirectory); err != nil {
+				h.Logger.Warn("this host takes no part in the write echo", "error", err)
+			}
+		})
+	}
 
 	h.network = netproxy.New()
 	defer h.network.Close()

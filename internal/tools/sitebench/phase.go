@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
@@ -49,6 +50,12 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 	}
 	record.Divisor, record.Throughput = h.Plan.divisor, h.throughput
 	h.Logger.Info("phase starts", "name", phase.Name)
+	for _, n := range h.nodes {
+		if n.Role == membership.RoleVoter {
+			status, _ := n.GetStatus(ctx)
+			h.prober.writeEcho.recordLeadership(n, status.IsLeader)
+		}
+	}
 	finishProbes := h.prober.recordPhase(p.start, duration)
 	phaseCtx, cancel := context.WithTimeout(ctx, duration-p.getOffset())
 	defer cancel()
@@ -62,6 +69,9 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 		})
 	}
 	p.sleepUntilOffset(phaseCtx, 0)
+	if len(h.generators) > 0 {
+		tasks.Go(func() { record.WriteEchoes = h.prober.writeEcho.measureEchoes(phaseCtx) })
+	}
 	var nodes []*localNode
 	for _, n := range h.nodes {
 		if phase.StopsFleet && isFleetRole(n.Role) {
@@ -100,7 +110,8 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 func (p *phaseRun) runLoad(ctx context.Context, generator *bench.Generator, record *generatorRecord) {
 	generator.SetIncompressible(p.phase.IsIncompressible)
 	warmUp := p.Plan.WarmUp.Duration
-	result, trace := generator.RunTraced(ctx, time.Now().Add(-warmUp-p.getOffset()), p.phase.Rate/countGenerators(p.Inventory), warmUp+p.phase.Duration.Duration)
+	start, rate := time.Now().Add(-warmUp-p.getOffset()), p.phase.Rate/countGenerators(p.Inventory)
+	result, trace := generator.RunTraced(ctx, start, rate, warmUp, p.phase.Duration.Duration)
 	record.Result, record.Trace = result, trace
 	p.Logger.Info("load and warm-up ended", "writes_per_second", result.WritesPerSecond, "p50_ms", result.P50Millis, "p99_ms", result.P99Millis,
 		"errors", result.ErrorCount, "violations", result.ViolationCount)
@@ -146,6 +157,7 @@ func (p *phaseRun) sampleStatus(ctx context.Context, n *localNode) {
 		status, _ := n.GetStatus(ctx) // a node that does not answer counts as making no progress
 		offset := p.getOffset()
 		logIndex = max(logIndex, status.LogIndex)
+		p.prober.writeEcho.recordLeadership(n, status.IsLeader)
 		n.updateRecord(func(record *nodeRecord) {
 			if record.FirstTerm == 0 {
 				record.FirstTerm, record.IsLeader = status.Term, status.IsLeader
@@ -170,6 +182,7 @@ func parseMetric(metrics, name string) float64 {
 func sampleUsage(ctx context.Context, n *localNode) {
 	var lastPID int
 	var lastCPUSeconds, lastSentBytes float64
+	var lastStages stageCounts
 	pollUntilDone(ctx, func() time.Duration { return usageInterval }, func(ctx context.Context) {
 		pid := n.PID()
 		content, err := n.Fetch(ctx, "/metrics")
@@ -179,16 +192,18 @@ func sampleUsage(ctx context.Context, n *localNode) {
 		metrics := string(content)
 		cpuSeconds := parseMetric(metrics, "process_cpu_seconds_total")
 		sentBytes := parseMetric(metrics, "peerlog_transport_sent_bytes_total") + parseMetric(metrics, "peerlog_relay_bytes_total")
+		stages := parseStageCounts(metrics)
 		if lastPID == 0 {
-			lastCPUSeconds, lastSentBytes = cpuSeconds, sentBytes
+			lastCPUSeconds, lastSentBytes, lastStages = cpuSeconds, sentBytes, stages
 		} else if pid != lastPID {
-			lastCPUSeconds, lastSentBytes = 0, 0
+			lastCPUSeconds, lastSentBytes, lastStages = 0, 0, nil
 		}
 		n.updateRecord(func(record *nodeRecord) {
 			record.CPUSeconds += cpuSeconds - lastCPUSeconds
+			record.addStages(lastStages, stages)
 			record.SentBytes += sentBytes - lastSentBytes
 			record.PeakResidentBytes = max(record.PeakResidentBytes, parseMetric(metrics, "process_resident_memory_bytes"))
 		})
-		lastPID, lastCPUSeconds, lastSentBytes = pid, cpuSeconds, sentBytes
+		lastPID, lastCPUSeconds, lastSentBytes, lastStages = pid, cpuSeconds, sentBytes, stages
 	})
 }

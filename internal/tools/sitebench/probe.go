@@ -34,10 +34,11 @@ type clockSample struct{ roundTrip, offset time.Duration }
 type prober struct {
 	socket    *net.UDPConn
 	startTime time.Time
-	hostNames map[netip.AddrPort]string
+	hosts     map[netip.AddrPort]*inventory.Host
 	reference netip.AddrPort
 	targets   []netip.AddrPort
 	interval  time.Duration
+	writeEcho *writeEcho
 
 	mutex        sync.Mutex
 	clockSamples []clockSample
@@ -55,13 +56,19 @@ func newProber(hosts *inventory.Inventory, self *inventory.Host) (*prober, error
 	if err != nil {
 		return nil, fmt.Errorf("open the probe socket of host %q: %w", self.Name, err)
 	}
-	p := &prober{socket: socket, startTime: time.Now(), hostNames: map[netip.AddrPort]string{}, reference: getProbeAddress(&hosts.Hosts[0]), interval: clockProbeInterval}
+	p := &prober{
+		socket: socket, startTime: time.Now(), hosts: map[netip.AddrPort]*inventory.Host{},
+		reference: getProbeAddress(&hosts.Hosts[0]), interval: clockProbeInterval,
+	}
+	p.writeEcho = newWriteEcho(hosts.Hosts, self.Name, func(packet []byte, target netip.AddrPort) {
+		_, _ = socket.WriteToUDPAddrPort(packet, target) // counts as lost
+	})
 	isOnWritePath := self.Voters+self.Clients > 0
 	if isOnWritePath {
 		p.interval = probeInterval
 	}
 	for index, host := range hosts.Hosts {
-		p.hostNames[getProbeAddress(&host)] = host.Name
+		p.hosts[getProbeAddress(&host)] = &host
 		if index == 0 || isOnWritePath && host.Voters > 0 {
 			p.targets = append(p.targets, getProbeAddress(&host))
 		}
@@ -94,13 +101,17 @@ func (p *prober) sendProbes(ctx context.Context) {
 }
 
 func (p *prober) receiveProbes() {
-	var packet [probeBytes]byte
+	var packet [max(probeBytes, writeEchoBytes)]byte
 	for {
 		count, source, err := p.socket.ReadFromUDPAddrPort(packet[:])
 		if errors.Is(err, net.ErrClosed) {
 			return
 		}
-		if count != probeBytes || p.hostNames[source] == "" {
+		sender := p.hosts[source]
+		if sender != nil && count == writeEchoBytes {
+			p.writeEcho.handlePacket(packet[:], sender)
+		}
+		if sender == nil || count != probeBytes {
 			continue
 		}
 		if remoteTime := binary.BigEndian.Uint64(packet[8:]); remoteTime != 0 {
@@ -108,7 +119,7 @@ func (p *prober) receiveProbes() {
 			continue
 		}
 		binary.BigEndian.PutUint64(packet[8:], uint64(p.readLocalClock()))
-		_, _ = p.socket.WriteToUDPAddrPort(packet[:], source)
+		_, _ = p.socket.WriteToUDPAddrPort(packet[:probeBytes], source)
 	}
 }
 
@@ -123,8 +134,8 @@ func (p *prober) recordEcho(source netip.AddrPort, sendTime, remoteTime, receive
 		p.clockSamples = append(p.clockSamples[len(p.clockSamples)/clockSampleCount:], clockSample{roundTrip, remoteTime - sendTime - roundTrip/2})
 		p.clockOffset = slices.MinFunc(p.clockSamples, func(a, b clockSample) int { return cmp.Compare(a.roundTrip, b.roundTrip) }).offset
 	}
-	if offset := sendTime + p.clockOffset - p.phaseStart; offset >= 0 {
-		if slots := p.echoMicros[p.hostNames[source]]; offset/probeInterval < time.Duration(len(slots)) {
+	if offset := sendTime + p.clockOffset - p.phaseStart; offset >= 0 && p.echoMicros != nil {
+		if slots := p.echoMicros[p.hosts[source].Name]; offset/probeInterval < time.Duration(len(slots)) {
 			slots[offset/probeInterval] = max(roundTrip.Microseconds(), 1)
 		}
 	}
@@ -135,7 +146,7 @@ func (p *prober) recordPhase(start, duration time.Duration) (finish func() map[s
 	echoMicros := map[string][]int64{}
 	if p.interval == probeInterval {
 		for _, target := range p.targets {
-			echoMicros[p.hostNames[target]] = make([]int64, duration/probeInterval)
+			echoMicros[p.hosts[target].Name] = make([]int64, duration/probeInterval)
 		}
 	}
 	p.mutex.Lock()

@@ -39,6 +39,8 @@ type hostRecord struct {
 	Faults     []FaultEvent      `json:"faults"`
 	// EchoMicros holds, by voter host, the round trip of the probe of each probeInterval, or 0.
 	EchoMicros map[string][]int64 `json:"echo_us"`
+	// WriteEchoes is zero on a host without clients.
+	WriteEchoes bench.Histogram `json:"write_echoes,omitzero"`
 }
 
 type generatorRecord struct {
@@ -79,6 +81,8 @@ type nodeRecord struct {
 	CPUSeconds        float64 `json:"cpu_seconds"`
 	SentBytes         float64 `json:"sent_bytes"`
 	PeakResidentBytes float64 `json:"peak_resident_bytes"`
+	// Stages is empty except on a voter.
+	Stages map[string]bench.Histogram `json:"stages,omitempty"`
 	// LinkUtilization is the share of the phase in which the emulated link to the node was busy.
 	LinkUtilization float64 `json:"link_utilization"`
 	// Problems lists crashes, and faults that could not be carried out.

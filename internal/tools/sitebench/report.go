@@ -81,6 +81,8 @@ type NodeReport struct {
 	LateCounts      map[fleetlag.Cause]int `json:"late_samples,omitempty"`
 	IsRelayOnly     bool                   `json:"relay_only,omitzero"`
 	LinkUtilization float64                `json:"link_utilization,omitzero"`
+	// Stages is indexed by the names in package stage. Only voters have any.
+	Stages map[string]Summary `json:"stages,omitempty"`
 }
 
 // RoleReport summarizes the nodes of one role. Only followers and leaves have a lag.
@@ -162,8 +164,8 @@ func (r *Report) addNodes(records []*hostRecord) {
 		for _, n := range record.Nodes {
 			report := NodeReport{
 				Name: n.Name, Host: record.Host, Role: n.Role.String(), LinkUtilization: n.LinkUtilization,
-				IsRelayOnly: n.IsRelayOnly,
-				Usage:       Usage{n.CPUSeconds / seconds, n.PeakResidentBytes / 1e6, 8 * n.SentBytes / 1e6 / seconds},
+				IsRelayOnly: n.IsRelayOnly, Stages: summarizeStages(n.Stages),
+				Usage: Usage{n.CPUSeconds / seconds, n.PeakResidentBytes / 1e6, 8 * n.SentBytes / 1e6 / seconds},
 			}
 			if n.IsLeader {
 				r.Leader, report.Role = n.Name, targetLeader

@@ -18,6 +18,12 @@ type SiteReport struct {
 	Network          Summary `json:"network"`
 	FloorMillis      float64 `json:"floor_ms"`
 	LongestGapMillis float64 `json:"longest_ack_gap_ms"`
+	// WriteEcho is the echo with the legs and the sync of a write.
+	WriteEcho Summary `json:"write_echo"`
+	// Stages is indexed by bench.StageNames.
+	Stages map[string]Summary `json:"stages"`
+	// StealPercent is the highest of the clients' hosts.
+	StealPercent float64 `json:"steal_percent"`
 	// The read latencies are those of the site's slowest generator, and include the warm-up.
 	ReadP50Millis float64        `json:"read_p50_ms"`
 	ReadP99Millis float64        `json:"read_p99_ms"`
@@ -47,6 +53,7 @@ func mergeSites(records []*hostRecord) (sites []SiteReport) {
 		}
 		site.addWrites(recordsBySite[name])
 		site.addEchoes(recordsBySite[name], voterHosts)
+		site.addStages(recordsBySite[name])
 		sites = append(sites, site)
 	}
 	return sites
@@ -84,6 +91,21 @@ func (s *SiteReport) addEchoes(records []*hostRecord, voterHosts []string) {
 		}
 	}
 	s.Network, s.FloorMillis = summarizeHistogram(echoes), float64(echoes.Min())/1000
+}
+
+func (s *SiteReport) addStages(records []*hostRecord) {
+	var stages []map[string]bench.Histogram
+	writeEchoes := bench.NewHistogram()
+	for _, record := range records {
+		for _, generator := range record.Generators {
+			stages = append(stages, generator.Trace.Stages)
+		}
+		if record.WriteEchoes.Histogram != nil {
+			writeEchoes.Merge(record.WriteEchoes.Histogram)
+		}
+		s.StealPercent = max(s.StealPercent, record.StealPercent)
+	}
+	s.Stages, s.WriteEcho = summarizeStages(stages...), summarizeHistogram(writeEchoes)
 }
 
 // listVoterHosts returns the host of each voter.
