@@ -42,12 +42,10 @@ func (s *Server) grantAccess(c *child, role membership.Role, raftIndex uint64) *
 
 // admitNeighbor gives c a neighbor's slot, or returns why not.
 func (s *Server) admitNeighbor(c *child) *refusal {
-	role, limit := membership.RoleFollower, maxNeighbors
+	limits := s.getLimits()
+	role, limit := membership.RoleFollower, limits.neighborCount
 	if member := s.config.Store.Members().FindByKey(c.key); member != nil && member.Role == membership.RoleLeaf {
-		role, limit = membership.RoleLeaf, s.config.MaxLeaves
-	}
-	if role == membership.RoleFollower && s.maxChildren == 0 { // a neighbor pulls the whole log
-		limit = 0
+		role, limit = membership.RoleLeaf, limits.leafCount
 	}
 	if refused := s.grantAccess(c, role, 0); refused != nil {
 		return refused
@@ -83,7 +81,7 @@ func (s *Server) reserveSlot(ctx context.Context, c *child, join joinRequest, co
 	}
 	isAdded := s.addChild(c)
 	// The leader keeps its limit, because its uplink carries the replication. So does a node that has opted out.
-	hasStrictLimit := s.getAvoidedLeader() == s.config.Transport.Self() || s.maxChildren == 0
+	hasStrictLimit := s.getAvoidedLeader() == s.config.Transport.Self() || s.getLimits().followerCount == 0
 	mayOverflow := c.role == membership.RoleFollower && !hasStrictLimit
 	if !isAdded && mayOverflow && join.maxCost == overflowMaxCost {
 		c.isOverflow = true
@@ -102,17 +100,21 @@ func (s *Server) reserveSlot(ctx context.Context, c *child, join joinRequest, co
 }
 
 func (s *Server) addChild(c *child) bool {
-	isChildRelayed := func(other *child) bool { return isRelayed(s.config.Transport, other.key) }
+	limits := s.getLimits()
+	isInFleet := func(other *child) bool { return !s.isFeedServer(other.key) }
+	isChildRelayed := func(other *child) bool { return isInFleet(other) && isRelayed(s.config.Transport, other.key) }
 	switch {
 	case c.role == membership.RoleLeaf:
-		return s.children.addChild(c, s.config.MaxLeaves, nil)
+		return s.children.addChild(c, limits.leafCount, nil)
 	case c.role != membership.RoleFollower:
 		return s.children.addChild(c, math.MaxInt, nil)
+	case !isInFleet(c):
+		return s.children.addChild(c, limits.followerCount, isInFleet)
 	case isChildRelayed(c):
-		return s.children.addChild(c, s.maxChildren, nil)
+		return s.children.addChild(c, limits.followerCount, nil)
 	}
 	// A relayed follower is a poor upstream. The newcomer brings slots of its own, so the evicted one finds another.
-	return s.children.addChild(c, s.maxChildren, isChildRelayed)
+	return s.children.addChild(c, limits.followerCount, isChildRelayed)
 }
 
 // getNewerMembers returns nil if the child already has this node's member list.
@@ -128,7 +130,7 @@ func (s *Server) findVacancy() vacancy {
 	if !s.config.IsServing() || s.isStale() || s.origin.isFedThroughRelay() {
 		return vacancy{}
 	}
-	if s.children.countChildren(membership.RoleFollower) < s.maxChildren {
+	if s.children.countChildren(membership.RoleFollower) < s.getLimits().followerCount {
 		return vacancy{key: s.config.Transport.Self(), depth: s.origin.getDepth()}
 	}
 	if vacancies := s.children.listVacancies(); len(vacancies) > 0 {
@@ -160,17 +162,23 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 		}
 		return maxCost
 	}
-	isLeaf := member.Role == membership.RoleLeaf
 	preferences := roster.newPlacement(member, c.pinnedName)
 	preferences.hasLongReplay = s.isLongReplay(member.Role, childRaftIndex)
 	cost := roster.computePlacementCost(preferences, self, s.origin.getDepth())
-	if isLeaf && preferences.pinned != self {
+	switch {
+	case preferences.pinned == self:
+	case self.FeedServer && !member.FeedServer:
+		cost += roster.computeLoadCost(self, member.Role, s.children.countOthers(member.Role, c.key))
+		if cost < costFallback && s.origin.isLagging() {
+			cost += costFallback
+		}
+	case member.Role == membership.RoleLeaf:
 		crowdedCount := roster.getCrowdedLeafCount(self, roster.members.FindByKey(leader))
 		if s.children.countOthers(membership.RoleLeaf, c.key) >= crowdedCount {
 			cost += costCrowded
 		}
 	}
-	if c.isOverflow && s.children.countChildren(membership.RoleFollower) > s.maxChildren {
+	if c.isOverflow && s.children.countChildren(membership.RoleFollower) > s.getLimits().followerCount {
 		cost += costFallback
 	}
 	if s.origin.isFedThroughRelay() && preferences.pinned != self {

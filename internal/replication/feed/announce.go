@@ -34,14 +34,14 @@ func (s *sender) setLoad(load int) (otherLoad int) {
 
 // checkPull returns why a neighbor with role may not pull while the other streams have otherLoad.
 func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
-	switch {
+	switch maxLoad := s.getLimits().followerCount; {
 	case !s.config.IsServing() || s.isStale():
 		// A forced recovery may have replaced the history of a stale node, and only an upstream can tell it so.
 		return newRefusal(refusedUnavailable, "the neighbor cannot confirm that it is current")
 	case s.getAvoidedLeader() == s.config.Transport.Self():
 		return newRefusal(refusedUnavailable, "the neighbor is the leader")
-	case role == membership.RoleFollower && otherLoad > s.maxChildren:
-		return newRefusal(refusedFull, "the neighbor's load is %d, above max_children of %d", otherLoad, s.maxChildren)
+	case role == membership.RoleFollower && otherLoad > maxLoad:
+		return newRefusal(refusedFull, "the neighbor's load is %d, above max_children of %d", otherLoad, maxLoad)
 	}
 	return nil
 }
@@ -54,6 +54,10 @@ func (s *sender) sendAnnouncement() error {
 		load:              otherLoad,
 		isAvailable:       s.kind == kindSubscription || s.server.checkPull(s.role, otherLoad) == nil,
 		isFedThroughRelay: s.server.origin.isFedThroughRelay(),
+	}
+	if s.server.isFeedServer(s.server.config.Transport.Self()) {
+		// A child compares loads on the scale of a depot, and should not move a backlog for a difference of one copy.
+		message.load = otherLoad * DefaultMaxChildren / max(1, s.server.getLimits().followerCount)
 	}
 	if s.server.origin.isVoter() {
 		message.load += voterLoad

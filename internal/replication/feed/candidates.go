@@ -123,6 +123,8 @@ func (s *candidateSet) addFollowers(members *membership.List) {
 	localCount, remoteCount := 0, 0
 	for _, index := range rand.Perm(len(followers)) {
 		switch follower := followers[index]; {
+		case follower.FeedServer:
+			s.addCandidate(follower.Key, 1, 0)
 		case follower.Name == s.receiver.pinnedName:
 			s.addCandidate(follower.Key, assumedDepth, 0)
 		case self == nil || follower.Site == self.Site:
@@ -172,7 +174,8 @@ func (s *candidateSet) estimateCost(key identity.Key, depth int) int {
 	preferences := s.roster.newPlacement(self, s.receiver.pinnedName)
 	cost := s.roster.computePlacementCost(preferences, upstream, depth)
 	// A leaf cannot know that it has a long replay. Then the voters report costFallback, and a follower must rank first.
-	if cost >= costFallback && upstream.Role == membership.RoleFollower && preferences.pinned == nil {
+	mayBeLongReplay := self.Role == membership.RoleLeaf && preferences.pinned == nil && s.roster.total.serverCount == 0
+	if mayBeLongReplay && cost >= costFallback && upstream.Role == membership.RoleFollower {
 		return cost - 1
 	}
 	return cost

@@ -9,10 +9,13 @@ import (
 // upstream's depth and of the terms below. From costFallback upward, each
 // term outweighs all the smaller ones together.
 const (
-	costCrowded   = 2 // the upstream has far more than its share of the leaves
+	costCrowded   = 2 // the upstream has more than its share of the children of that role
 	costOtherSite = 4
-	maxDepthCost  = 9
-	costFallback  = 16  // the leaf belongs on the other role or is pinned to another, or the follower has no slot
+	// costOverloaded replaces costCrowded on a feed server with twice its share, whose children then use other sites.
+	costOverloaded = costOtherSite + costCrowded
+	maxDepthCost   = 9
+	// costFallback means that the child belongs on another upstream, that it has no slot, or that the feed server lags.
+	costFallback  = 16
 	costRelayed   = 32  // the upstream is itself fed through a relay
 	costLeader    = 64  // and there is another voter
 	costStale     = 128 // the upstream cannot confirm that it is current

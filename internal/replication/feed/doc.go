@@ -4,10 +4,13 @@
 // A Server is the upstream side, on voters and followers. A Subscriber is the
 // child side, and CatchUp is the child side for a voter that has fallen behind.
 //
+// Where the member list marks feed servers, every other follower and every leaf attaches to one of them, and uses
+// voters and other followers only while none can feed it; see feed_servers.go and fallbackGate.
+//
 // The tree carries snapshots, ReadIndex requests, freshness and normally the entries.
 // A follower also has streams to a few neighbors, and pulls the entries from one of them
 // while its upstream lacks them or has less spare bandwidth; see sourceSelector.
-// A busy leaf has one such stream, to a second voter; see busyWindow.
+// A busy leaf has one such stream, to a second voter or feed server; see busyWindow.
 //
 // Promises:
 //   - A child makes visible only changes that it has synced, in order and without a

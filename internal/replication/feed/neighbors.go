@@ -35,6 +35,7 @@ const (
 var (
 	errUnsuitableNeighbor = errors.New("the node is unsuitable as a neighbor")
 	errNeighborIsUpstream = errors.New("the neighbor has become the upstream")
+	errNeighborIsObsolete = errors.New("the node's upstream calls for another kind of neighbor")
 )
 
 // neighborSet keeps a follower's streams to neighborCount other replicas, or a leaf's to its standby.
@@ -57,8 +58,8 @@ func runNeighbors(ctx context.Context, r *receiver, fail func(error)) {
 	if r.role == membership.RoleLeaf {
 		goroutines.Go(func() { set.runStandby(ctx) })
 	} else {
-		for range neighborCount {
-			goroutines.Go(func() { set.maintainNeighbor(ctx) })
+		for slot := range neighborCount {
+			goroutines.Go(func() { set.maintainNeighbor(ctx, slot) })
 		}
 	}
 	r.sources.run(ctx, r.replica.store)
@@ -66,14 +67,14 @@ func runNeighbors(ctx context.Context, r *receiver, fail func(error)) {
 }
 
 // maintainNeighbor keeps one stream open, and replaces the neighbor when it fails.
-func (n *neighborSet) maintainNeighbor(ctx context.Context) {
+func (n *neighborSet) maintainNeighbor(ctx context.Context, slot int) {
 	for ctx.Err() == nil {
-		key, isFound := n.drawNeighbor()
+		key, isFound := n.drawNeighbor(slot)
 		if !isFound {
 			_ = syncutil.Sleep(ctx, failureExclusion/2) // the loop checks ctx
 			continue
 		}
-		err := n.useNeighbor(ctx, key)
+		err := n.useNeighbor(ctx, key, slot)
 		if isFatal(err) {
 			n.fail(err)
 			return
@@ -90,11 +91,13 @@ func (n *neighborSet) maintainNeighbor(ctx context.Context) {
 
 // useNeighbor returns once key should be replaced. It reopens a follower's stream that had lasted, and one whose
 // connection is being replaced, as after two neighbors have dialed each other.
-func (n *neighborSet) useNeighbor(ctx context.Context, key identity.Key) error {
+func (n *neighborSet) useNeighbor(ctx context.Context, key identity.Key, slot int) error {
 	l, err := n.openLink(ctx, key)
 	for err == nil {
 		startTime := time.Now()
-		neighbor := &neighborLink{link: l, queue: newMessageQueue(n.receiver.role), filter: n.receiver.replica.store.Filter()}
+		neighbor := &neighborLink{
+			link: l, slot: slot, queue: newMessageQueue(n.receiver.role), filter: n.receiver.replica.store.Filter(),
+		}
 		err = neighbor.run(ctx)
 		hasLasted := time.Since(startTime) >= stableDuration && getExclusion(err) == failureExclusion
 		isReopened := errors.Is(err, errDraining) || hasLasted && n.receiver.role == membership.RoleFollower
@@ -126,7 +129,7 @@ func getExclusion(err error) time.Duration {
 	switch {
 	case errors.Is(err, errUnsuitableNeighbor):
 		return unsuitableExclusion
-	case isRefusal || errors.Is(err, errNeighborIsUpstream):
+	case isRefusal || errors.Is(err, errNeighborIsUpstream) || errors.Is(err, errNeighborIsObsolete):
 		return refusalExclusion
 	}
 	return failureExclusion
@@ -138,24 +141,18 @@ func (n *neighborSet) excludeKey(key identity.Key, duration time.Duration) {
 	n.exclusions[key] = time.Now().Add(duration)
 }
 
-// drawNeighbor reserves a random replica, from this node's site if possible.
-func (n *neighborSet) drawNeighbor() (key identity.Key, isFound bool) {
+// drawNeighbor reserves a random replica that the rule of slot allows, from the site that it prefers if possible.
+func (n *neighborSet) drawNeighbor(slot int) (key identity.Key, isFound bool) {
 	r := n.receiver
-	members := r.getMembers()
+	members, status := r.getMembers(), r.getStatus()
 	self := members.FindByKey(r.transport.Self())
-	if self == nil {
+	// After a mass redial, the handshakes go to the subscriptions first.
+	if self == nil || r.role == membership.RoleLeaf && status.State != StateLive {
 		return identity.Key{}, false
 	}
-	candidates := members.FilterByRole(membership.RoleFollower)
-	switch {
-	case r.role == membership.RoleLeaf && !r.canOpenStandby():
-		return identity.Key{}, false
-	case r.role == membership.RoleLeaf:
-		candidates = members.FilterByRole(membership.RoleVoter)
-	case len(candidates) <= neighborCount: // so the voters' work does not grow with the fleet
-		candidates = slices.Concat(candidates, members.FilterByRole(membership.RoleVoter))
-	}
-	avoided := []identity.Key{self.Key, r.getLeader(), r.getStatus().Upstream}
+	rule := r.getNeighborRule(slot)
+	candidates := rule.listCandidates(members)
+	avoided := []identity.Key{self.Key, r.getLeader(), status.Upstream}
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	maps.DeleteFunc(n.exclusions, func(_ identity.Key, endTime time.Time) bool {
@@ -170,7 +167,7 @@ func (n *neighborSet) drawNeighbor() (key identity.Key, isFound bool) {
 			continue
 		}
 		key, isFound = candidate.Key, true
-		if candidate.Site == self.Site {
+		if isRemote := candidate.Site != self.Site; isRemote == rule.prefersOtherSite {
 			break
 		}
 	}
@@ -195,6 +192,7 @@ func (n *neighborSet) openLink(ctx context.Context, key identity.Key) (*link, er
 // neighborLink is a child's end of its stream to one neighbor.
 type neighborLink struct {
 	*link
+	slot  int // see neighborRule
 	queue *messageQueue
 	// filter is the store's from before the stream was first started.
 	filter store.Filter
@@ -269,8 +267,8 @@ func (l *neighborLink) checkAnnouncement(payload []byte, availableTime *time.Tim
 		return fmt.Errorf("%w: it is fed through a relay", errUnsuitableNeighbor)
 	case l.receiver.getStatus().Upstream == l.getKey():
 		return errNeighborIsUpstream
-	case l.receiver.role == membership.RoleLeaf && l.receiver.isFedByFollower():
-		return errors.New("a leaf whose upstream is a follower has no standby")
+	case !l.receiver.getNeighborRule(l.slot).allows(l.receiver.getMembers().FindByKey(l.getKey())):
+		return errNeighborIsObsolete
 	case time.Since(*availableTime) >= unavailableTimeout:
 		return newRefusal(refusedUnavailable, "the neighbor has been unavailable for %v", unavailableTimeout)
 	}

@@ -22,6 +22,8 @@ type origin interface {
 	// getLeader returns zero if the leader is unknown.
 	getLeader() identity.Key
 	isFedThroughRelay() bool
+	// isLagging reports whether a neighbor is so far ahead that this node's children miss their lag target.
+	isLagging() bool
 	// mayBeRemoved reports whether a voter has refused this node's key.
 	mayBeRemoved() bool
 	requestReadIndex(ctx context.Context) (raftIndex uint64, err error)
@@ -35,6 +37,7 @@ func (voterOrigin) isVoter() bool                      { return true }
 func (voterOrigin) getDepth() int                      { return 0 }
 func (o voterOrigin) getLeader() identity.Key          { return o.config.GetLeader() }
 func (voterOrigin) isFedThroughRelay() bool            { return false }
+func (voterOrigin) isLagging() bool                    { return false }
 func (voterOrigin) mayBeRemoved() bool                 { return false }
 func (voterOrigin) excludeCycle(context.Context) error { return nil }
 
@@ -69,6 +72,10 @@ func (o followerOrigin) mayBeRemoved() bool      { return o.receiver.isRejected.
 
 func (o followerOrigin) isFedThroughRelay() bool {
 	return isRelayed(o.receiver.transport, o.receiver.getStatus().Upstream)
+}
+
+func (o followerOrigin) isLagging() bool {
+	return o.receiver.sources.isBehindSource(o.receiver.replica.store.Position())
 }
 
 func (o followerOrigin) requestReadIndex(ctx context.Context) (uint64, error) {

@@ -16,16 +16,18 @@ const (
 	crowdingMargin = 3
 )
 
-// roleCounts is the number of members with each role.
-type roleCounts struct{ voterCount, followerCount, leafCount int }
+// roleCounts is the number of members with each role. followerCount excludes the feed servers.
+type roleCounts struct{ voterCount, serverCount, followerCount, leafCount int }
 
-func (c *roleCounts) addRole(role membership.Role) {
-	switch role {
-	case membership.RoleVoter:
+func (c *roleCounts) addMember(member *membership.Member) {
+	switch {
+	case member.Role == membership.RoleVoter:
 		c.voterCount++
-	case membership.RoleFollower:
+	case member.FeedServer:
+		c.serverCount++
+	case member.Role == membership.RoleFollower:
 		c.followerCount++
-	case membership.RoleLeaf:
+	case member.Role == membership.RoleLeaf:
 		c.leafCount++
 	}
 }
@@ -44,9 +46,9 @@ func newRoster(members *membership.List) *roster {
 	}
 	for _, member := range members.Members() {
 		site := r.bySite[member.Site]
-		site.addRole(member.Role)
+		site.addMember(&member)
 		r.bySite[member.Site] = site
-		r.total.addRole(member.Role)
+		r.total.addMember(&member)
 	}
 	return r
 }
@@ -95,13 +97,28 @@ func (r *roster) isPreferredForLeaf(p placement, upstream *membership.Member) bo
 // computePlacementCost returns the part of the cost that follows from the
 // member list and from the upstream's depth, which is 0 for a voter.
 func (r *roster) computePlacementCost(p placement, upstream *membership.Member, depth int) int {
-	if upstream == p.pinned {
+	switch {
+	case upstream == p.pinned:
 		return 0
+	case bypassesFeedServers(r.members, p.child, upstream):
+		// The tree still ranks such upstreams. With costCrowded, the sum stays below costRelayed.
+		return costFallback + min(r.computeTreeCost(p, upstream, depth), costOtherSite+maxDepthCost)
+	case upstream.FeedServer && !p.child.FeedServer:
+		return computeServerCost(p, upstream, depth)
 	}
-	cost := 0
-	if p.child.Site != upstream.Site {
-		cost += costOtherSite
+	return r.computeTreeCost(p, upstream, depth)
+}
+
+func computeSiteCost(child, upstream *membership.Member) int {
+	if child.Site != upstream.Site {
+		return costOtherSite
 	}
+	return 0
+}
+
+// computeTreeCost is computePlacementCost for a list without feed servers, and for the feed servers as children.
+func (r *roster) computeTreeCost(p placement, upstream *membership.Member, depth int) int {
+	cost := computeSiteCost(p.child, upstream)
 	if p.child.Role == membership.RoleLeaf {
 		depth = max(0, depth-leafFreeDepth)
 		if !r.isPreferredForLeaf(p, upstream) {

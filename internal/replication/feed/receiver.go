@@ -236,6 +236,13 @@ func (r *receiver) getMembers() *membership.List {
 	return stored
 }
 
+// isFallback reports whether this node is in the fleet, and should use key only while no feed server can feed it.
+func (r *receiver) isFallback(key identity.Key) bool {
+	members := r.getMembers()
+	self, upstream := members.FindByKey(r.transport.Self()), members.FindByKey(key)
+	return bypassesFeedServers(members, self, upstream) && !self.FeedServer && upstream.Name != r.pinnedName
+}
+
 // learnMembers lets the node dial followers and answer status requests long
 // before a snapshot brings the list to its store. members may be nil.
 func (r *receiver) learnMembers(members *membership.List) {

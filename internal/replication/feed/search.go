@@ -26,14 +26,16 @@ var errNoImprovement = errors.New("no better upstream was found")
 
 // searchPolicy is what differs between the search of a node that has no upstream and of one that has.
 type searchPolicy interface {
-	// getLimit returns the highest acceptable cost.
-	getLimit(now time.Time) int
+	// getLimit returns the highest cost at which c is acceptable.
+	getLimit(c *candidate, now time.Time) int
 	// isEligible reports whether c may be asked after joinCount attempts.
 	isEligible(c *candidate, joinCount int) bool
 	// isImprovement reports whether a subscription is running. The search then ends once no candidate is eligible.
 	isImprovement() bool
 	// getResumeIndex returns the value for joinRequest.
 	getResumeIndex() uint64
+	// handleAttempt is called when c is asked.
+	handleAttempt(c *candidate, now time.Time)
 	// handleFailure is called after c.err is set. An error ends the search.
 	handleFailure(c *candidate) error
 	handleNetworkChange()
@@ -71,7 +73,8 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 		if next == nil && s.inFlightCount == 0 && policy.isImprovement() {
 			return nil, errNoImprovement
 		}
-		hasCapacity := s.inFlightCount < maxJoinsInFlight && !now.Before(s.nextJoinTime) &&
+		// Dead feed servers all rank first, and must not keep the others from being asked.
+		hasCapacity := s.inFlightCount < maxJoinsInFlight+s.roster.total.serverCount && !now.Before(s.nextJoinTime) &&
 			!s.receiver.isReceivingJoinReply()
 		if next != nil && (hasCapacity || next.isPrevious) {
 			s.startAttempt(ctx, next, now)
@@ -119,9 +122,9 @@ func (s *search) discardAttempts() {
 // limit is asked again in later rounds, because its cost may have fallen. The
 // leader is not, because its refusals would cost it handshakes in proportion to the fleet.
 func (s *search) selectNext(now time.Time) *candidate {
-	leader, avoidsLeader := s.receiver.getLeader(), s.policy.getLimit(now) < costLeader
+	leader := s.receiver.getLeader()
 	return s.selectCandidate(now, func(c *candidate) bool {
-		isAvoided := avoidsLeader && c.key == leader
+		isAvoided := c.key == leader && s.policy.getLimit(c, now) < costLeader
 		return !isAvoided && s.policy.isEligible(c, s.joinCount)
 	})
 }
@@ -132,7 +135,10 @@ func (s *search) startAttempt(ctx context.Context, c *candidate, now time.Time) 
 		s.joinCount++
 		s.nextJoinTime = now.Add(joinStagger)
 	}
-	join := joinRequest{maxCost: min(s.policy.getLimit(now), c.cost+costTolerance), resumeIndex: s.policy.getResumeIndex()}
+	s.policy.handleAttempt(c, now)
+	join := joinRequest{
+		maxCost: min(s.policy.getLimit(c, now), c.cost+costTolerance), resumeIndex: s.policy.getResumeIndex(),
+	}
 	if !c.fullTime.IsZero() && now.Sub(c.fullTime) >= overflowDelay {
 		join.maxCost = overflowMaxCost
 	}
@@ -153,7 +159,7 @@ func (s *search) handleFailure(result joinResult) error {
 		c.cost = refused.cost
 	}
 	// A candidate that was only ranked too well keeps its round and waits for its turn.
-	if !isUnderestimated || c.cost > s.policy.getLimit(now) {
+	if !isUnderestimated || c.cost > s.policy.getLimit(c, now) {
 		c.round++
 		c.retryTime = now.Add(minRetryDelay)
 	}

@@ -45,6 +45,7 @@ type previousUpstream struct {
 func (r *receiver) findUpstream(ctx context.Context, previous *previousUpstream) (*attachment, error) {
 	candidates, now := newCandidateSet(r, identity.Key{}), time.Now()
 	policy := &attachPolicy{candidateSet: candidates, startTime: now, lastResortTime: now.Add(lastResortDelay)}
+	policy.fallback.restart(now)
 	if previous != nil {
 		first := &candidate{key: previous.key, cost: previous.cost, isPrevious: true, isSuspect: previous.isSilent}
 		if previous.isFailing {
@@ -68,12 +69,31 @@ type attachPolicy struct {
 	startTime         time.Time
 	lastResortTime    time.Time // when the limit rises to maxCost
 	networkChangeTime time.Time
+	fallback          fallbackGate
 }
 
-func (*attachPolicy) isImprovement() bool             { return false }
-func (*attachPolicy) isEligible(*candidate, int) bool { return true }
+func (*attachPolicy) isImprovement() bool { return false }
 
-func (p *attachPolicy) getLimit(now time.Time) int {
+// isGated reports whether c may only be probed. A node that already was on c returns to it at once.
+func (p *attachPolicy) isGated(c *candidate, now time.Time) bool {
+	return c != p.previous && !p.fallback.isOpen(now) && p.receiver.isFallback(c.key)
+}
+
+func (p *attachPolicy) isEligible(c *candidate, _ int) bool {
+	now := time.Now()
+	return !p.isGated(c, now) || p.fallback.isProbeDue(now)
+}
+
+func (p *attachPolicy) handleAttempt(c *candidate, now time.Time) {
+	if p.isGated(c, now) {
+		p.fallback.recordProbe(now)
+	}
+}
+
+func (p *attachPolicy) getLimit(c *candidate, now time.Time) int {
+	if p.isGated(c, now) {
+		return costFallback - 1
+	}
 	// The quorum may depend on a voter.
 	if p.receiver.role == membership.RoleVoter || !now.Before(p.lastResortTime) {
 		return maxCost
@@ -100,6 +120,12 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 		p.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), c.err))
 	}
 	now := time.Now()
+	switch {
+	case errors.Is(c.err, transport.ErrBusy) && !p.receiver.isFallback(c.key):
+		p.fallback.restart(now) // the server is alive, and the voters admit handshakes no faster
+	case reason != 0:
+		p.fallback.recordAnswer(now)
+	}
 	// Stale nodes name no vacancies, so a stale upstream's refusal does not show that the tree has none.
 	if reason != refusedFull || c.cost >= costStale {
 		c.fullTime = time.Time{}
@@ -127,6 +153,7 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 func (p *attachPolicy) handleNetworkChange() {
 	if now := time.Now(); now.Sub(p.networkChangeTime) > maxLastResortDelay {
 		p.networkChangeTime, p.lastResortTime = now, now.Add(lastResortDelay)
+		p.fallback.restart(now)
 	}
 }
 
@@ -171,10 +198,11 @@ type improvementPolicy struct {
 	limit    int
 }
 
-func (improvementPolicy) isImprovement() bool            { return true }
-func (p improvementPolicy) getLimit(time.Time) int       { return p.limit }
-func (improvementPolicy) handleNetworkChange()           {}
-func (improvementPolicy) handleFailure(*candidate) error { return nil }
+func (improvementPolicy) isImprovement() bool                  { return true }
+func (p improvementPolicy) getLimit(*candidate, time.Time) int { return p.limit }
+func (improvementPolicy) handleAttempt(*candidate, time.Time)  {}
+func (improvementPolicy) handleNetworkChange()                 {}
+func (improvementPolicy) handleFailure(*candidate) error       { return nil }
 
 func (p improvementPolicy) getResumeIndex() uint64 {
 	raftIndex, _ := p.receiver.replica.store.GetStagedProgress()

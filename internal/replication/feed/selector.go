@@ -28,6 +28,8 @@ const (
 	minBacklogTime    = 400 * time.Millisecond
 	minBacklogEntries = 8
 	rebalanceDelay    = 500 * time.Millisecond
+	// maxServerLag leaves the children of a feed server 50 ms of their lag target.
+	maxServerLag = 200 * time.Millisecond
 	// A backlog returns to a source only if that was minRateGain times as fast as the selected one is.
 	minRateGain = 1.25
 )
@@ -208,6 +210,16 @@ func (s *sourceSelector) getPulledBytes() int64 {
 	return total
 }
 
+// isBehindSource reports whether some source has announced a position that is maxServerLag ahead of own.
+func (s *sourceSelector) isBehindSource(own store.Position) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	isAhead := func(other *source) bool {
+		return other != nil && isAheadBy(maxServerLag, own, other.announced.getPosition())
+	}
+	return isAhead(s.upstream) || slices.ContainsFunc(s.neighbors, isAhead)
+}
+
 func (s *sourceSelector) fillStatus(status *Status) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -360,6 +372,8 @@ func (s *sourceSelector) isStalledLocked(appliedIndex uint64, now time.Time) boo
 	}
 }
 
-func hasBacklog(own, ahead store.Position) bool {
-	return ahead.ClusterTime-own.ClusterTime >= minBacklogTime && ahead.RaftIndex >= own.RaftIndex+minBacklogEntries
+func hasBacklog(own, ahead store.Position) bool { return isAheadBy(minBacklogTime, own, ahead) }
+
+func isAheadBy(duration time.Duration, own, ahead store.Position) bool {
+	return ahead.ClusterTime-own.ClusterTime >= duration && ahead.RaftIndex >= own.RaftIndex+minBacklogEntries
 }

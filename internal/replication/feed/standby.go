@@ -6,12 +6,11 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // A leaf is busy for busyDuration after each busyWindow in which it committed changes minBusyCommits times.
-// Only a busy leaf has a standby, which is a neighbor stream to a second voter, and only it gets its index
-// after every scan. Together those cost about 70 short messages a second.
+// Only a busy leaf has a standby, which is a neighbor stream to a second voter or feed server, and only it gets
+// its index after every scan. Together those cost about 70 short messages a second.
 const (
 	busyWindow     = 2 * time.Second
 	minBusyCommits = 10
@@ -39,7 +38,7 @@ func (n *neighborSet) keepStandbyWhileBusy(ctx context.Context) {
 	goroutines.Go(func() {
 		// Until a ping has reported isBusy, the upstream's index can trail the standby's by more than switchDelay.
 		if syncutil.Sleep(ctx, 2*pingInterval) == nil {
-			n.maintainNeighbor(ctx)
+			n.maintainNeighbor(ctx, 0)
 		}
 	})
 	for busyTime := time.Now(); time.Since(busyTime) < busyDuration && ctx.Err() == nil; {
@@ -56,17 +55,4 @@ func (r *receiver) observeBusyWindow(ctx context.Context) bool {
 		return false
 	}
 	return r.replica.changeCommitCount.Load()-startCount >= minBusyCommits
-}
-
-// canOpenStandby reports whether a voter of version 2 feeds the leaf. A leaf on a follower must not add to the
-// voters' load, and after a mass redial the voters' handshakes go to the subscriptions first.
-func (r *receiver) canOpenStandby() bool {
-	status := r.getStatus()
-	upstream := r.getMembers().FindByKey(status.Upstream)
-	return status.State == StateLive && upstream != nil && upstream.Role == membership.RoleVoter
-}
-
-func (r *receiver) isFedByFollower() bool {
-	upstream := r.getMembers().FindByKey(r.getStatus().Upstream)
-	return upstream != nil && upstream.Role == membership.RoleFollower
 }

@@ -165,6 +165,9 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 	if err != nil {
 		return heartbeat{}, err
 	}
+	if s.receiver.isFallback(s.getKey()) { // an upstream of version 2 knows no feed servers
+		beat.cost = max(beat.cost, costFallback)
+	}
 	s.receiver.setLeader(beat.leader)
 	s.receiver.recordUpstream(beat.cost < costStale)
 	if s.currentCost.Swap(int64(beat.cost)) != int64(beat.cost) {
