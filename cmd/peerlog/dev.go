@@ -26,7 +26,7 @@ func newDevCommand() *cobra.Command {
 DIR/cluster.json exists from when every node is ready until the stop. A node that dies is not restarted.
 If DIR already holds a cluster, it resumes on the same ports and the node counts are ignored.`,
 		Example: `  peerlog dev --dir /tmp/cluster
-  peerlog dev --dir /tmp/fleet --followers 4 --leaves 20 --site-rtt 20ms,30ms,45ms`,
+  peerlog dev --dir /tmp/fleet --feed-servers 3 --followers 4 --leaves 20 --site-rtt 20ms,30ms,45ms`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if options.Directory == "" {
@@ -45,6 +45,7 @@ If DIR already holds a cluster, it resumes on the same ports and the node counts
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configs, data and logs (required)")
 	flags.IntVar(&options.Voters, "voters", 7, "number of voters, spread over sites A, B and C")
+	flags.IntVar(&options.FeedServers, "feed-servers", 0, "number of feed servers, which feed the followers and leaves")
 	flags.IntVar(&options.Followers, "followers", 0, "number of followers")
 	flags.IntVar(&options.Leaves, "leaves", 0, "number of leaves; leaf-n holds the prefix truck/n/")
 	flags.IntVar(&options.Relays, "relays", 2, "number of relays")

@@ -66,6 +66,9 @@ func formatRole(member client.Member) string {
 	if member.Learner {
 		return "learner"
 	}
+	if member.FeedServer {
+		return "feed-server"
+	}
 	return member.Role.String()
 }
 
@@ -87,7 +90,7 @@ func formatGrants(member client.Member) string {
 }
 
 // memberFieldFlags are the flags that each set one field of a member.
-var memberFieldFlags = []string{"key", "site", "address", "read", "write", "admin", "recover"}
+var memberFieldFlags = []string{"key", "site", "address", "read", "write", "admin", "recover", "feed-server"}
 
 // addMemberFlags returns the member that the flags fill, and the path of --file.
 func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
@@ -100,6 +103,7 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 	flags.BoolVar(&member.Admin, "admin", false, "permit member changes and backups")
 	flags.BoolVar(&member.Recover, "recover", false,
 		"permit peerlog recover (default: every admin client, while no member has this grant)")
+	flags.BoolVar(&member.FeedServer, "feed-server", false, "let this follower feed the other followers and the leaves")
 	path := flags.String("file", "", "TOML or JSON `file` of members, instead of NAME")
 	for _, name := range memberFieldFlags {
 		command.MarkFlagsMutuallyExclusive("file", name)
@@ -157,7 +161,7 @@ func newMemberUpdateCommand() *cobra.Command {
 		Long: `Change the key, site, addresses or grants of members.
 
 Each flag replaces its field and leaves the others. An entry of --file replaces the whole member,
-and must state each of read, write, admin and recover that the member has.
+and must state each of read, write, admin, recover and feed_server that the member has.
 It prints what changes, and does nothing if the members already are as given.
 A new key takes over the member's leases and request IDs. For a stolen key, add --end-leases,
 which also frees the member's locks and claims.
@@ -227,13 +231,14 @@ func mergeMember(
 	change.Expected = []client.Member{member}
 	hasChange := false
 	for field, replace := range map[string]func(){
-		"key":     func() { member.Key = changes.Key },
-		"site":    func() { member.Site = changes.Site },
-		"address": func() { member.Addresses = changes.Addresses },
-		"read":    func() { member.Read = changes.Read },
-		"write":   func() { member.Write = changes.Write },
-		"admin":   func() { member.Admin = changes.Admin },
-		"recover": func() { member.Recover = changes.Recover },
+		"key":         func() { member.Key = changes.Key },
+		"site":        func() { member.Site = changes.Site },
+		"address":     func() { member.Addresses = changes.Addresses },
+		"read":        func() { member.Read = changes.Read },
+		"write":       func() { member.Write = changes.Write },
+		"admin":       func() { member.Admin = changes.Admin },
+		"recover":     func() { member.Recover = changes.Recover },
+		"feed-server": func() { member.FeedServer = changes.FeedServer },
 	} {
 		if in.hasFlag(field) || slices.Contains(cleared, field) {
 			replace()

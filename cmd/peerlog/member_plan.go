@@ -158,12 +158,13 @@ func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) 
 	for _, diff := range diffs {
 		before := diff.Before
 		isGranted := map[string]bool{
-			"read":    len(before.Read) > 0,
-			"write":   len(before.Write) > 0,
-			"admin":   before.Admin,
-			"recover": before.Recover,
+			"read":        len(before.Read) > 0,
+			"write":       len(before.Write) > 0,
+			"admin":       before.Admin,
+			"recover":     before.Recover,
+			"feed_server": before.FeedServer,
 		}
-		for _, field := range []string{"read", "write", "admin", "recover"} {
+		for _, field := range []string{"read", "write", "admin", "recover", "feed_server"} {
 			if isGranted[field] && stated[before.Name][field] == nil {
 				return newUsageError("%s: the entry of %s omits %s, which would remove that grant; "+
 					"repeat its value, or set it to [] or false", path, before.Name, field)

@@ -109,6 +109,7 @@ func printFleetSummary(in *invocation, view *fleet.View) {
 		ratios = append(ratios, summary.FormatRatio()+" "+summary.FormatRole())
 	}
 	rows = append(rows, []string{"healthy", strings.Join(ratios, ", ")}, []string{"versions", view.FormatVersions()})
+	rows = append(rows, view.ListFeedLoads()...)
 	if view.IsRestricted {
 		rows = append(rows, []string{"hidden", "the other nodes; this client is not an admin and may not read every key"})
 	}

@@ -19,10 +19,13 @@ const unknownText = "-"
 // FormatLabel returns the health as words.
 func (h Health) FormatLabel() string { return strings.ReplaceAll(string(h), "_", " ") }
 
-// FormatRole tells a learner from a voter.
+// FormatRole tells a learner from a voter, and a feed server from a follower.
 func (n *Node) FormatRole() string {
 	if n.IsLearner {
 		return "learner"
+	}
+	if n.FeedLoad != nil {
+		return "feed-server"
 	}
 	return n.Role.String()
 }

@@ -47,6 +47,8 @@ type View struct {
 	IsRestricted bool `json:"restricted,omitempty"`
 	// Writes has the leader's latest samples, oldest first.
 	Writes []WriteSample `json:"writes,omitempty"`
+	// FallbackLoad counts the followers and leaves on voters, if there are feed servers that should feed them.
+	FallbackLoad FeedLoad `json:"fed_by_voters,omitzero"`
 	// Nodes is ordered by Roles, and then as in the member list.
 	Nodes []*Node `json:"nodes"`
 
@@ -59,11 +61,13 @@ type Node struct {
 	Key       identity.Key    `json:"key"`
 	Role      membership.Role `json:"role"`
 	IsLearner bool            `json:"learner,omitempty"`
-	Site      string          `json:"site,omitempty"`
-	Health    Health          `json:"health"`
-	RaftState string          `json:"raft_state,omitempty"`
-	Note      string          `json:"note,omitempty"`
-	Version   string          `json:"version,omitempty"`
+	// FeedLoad is nil unless the node is a feed server.
+	FeedLoad  *FeedLoad `json:"feed_server,omitempty"`
+	Site      string    `json:"site,omitempty"`
+	Health    Health    `json:"health"`
+	RaftState string    `json:"raft_state,omitempty"`
+	Note      string    `json:"note,omitempty"`
+	Version   string    `json:"version,omitempty"`
 	// ContactAge is the age of the row: the other fields are from that time.
 	ContactAge *time.Duration `json:"contact_age_ns,omitempty"`
 	LogIndex   uint64         `json:"log_index,omitempty"`
@@ -155,6 +159,7 @@ func buildView(members *membership.List, outcomes map[identity.Key]outcome, earl
 			}
 		}
 	}
+	b.addFeedLoads(members)
 	return &b.View
 }
 

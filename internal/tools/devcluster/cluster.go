@@ -43,7 +43,9 @@ type Options struct {
 	// voter-1, follower-1, leaf-1, relay-1 and so on; leaf-n holds "truck/n/".
 	// If there are relays, every fifth read-only node and the last one are relay-only.
 	Voters, Followers, Leaves, Relays int
-	SiteRTT                           SiteRTT
+	// FeedServers are followers besides those, named feed-server-1 and so on.
+	FeedServers int
+	SiteRTT     SiteRTT
 	// UseProxy routes every connection through Cluster.Network even with no SiteRTT.
 	UseProxy bool
 	// Executable is run as `EXECUTABLE node --config FILE`. The default is this program.
@@ -67,7 +69,10 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("voters is %d, expected 1 to %d", o.Voters, membership.MaxVoters)
 	case min(o.Followers, o.Leaves, o.Relays) < 0:
 		return fmt.Errorf("followers, leaves and relays are %d, %d and %d, expected none to be negative", o.Followers, o.Leaves, o.Relays)
-	case max(o.Followers, o.Leaves, o.Relays) > maxNodes || o.Voters+o.Followers+o.Leaves+o.Relays > maxNodes:
+	case o.FeedServers < 0 || o.FeedServers > maxNodes:
+		return fmt.Errorf("feed servers is %d, expected 0 to %d", o.FeedServers, maxNodes)
+	case max(o.Followers, o.Leaves, o.Relays) > maxNodes ||
+		o.Voters+o.FeedServers+o.Followers+o.Leaves+o.Relays > maxNodes:
 		return fmt.Errorf("followers, leaves and relays are %d, %d and %d, expected at most %d nodes in all", o.Followers, o.Leaves, o.Relays, maxNodes)
 	case slices.Min(o.SiteRTT[:]) < 0:
 		return fmt.Errorf("site round-trip times are %v, expected none to be negative", o.SiteRTT)
@@ -78,7 +83,7 @@ func (o *Options) Validate() error {
 // Cluster is a running cluster. Its methods are safe for concurrent use, except AddNode.
 type Cluster struct {
 	Directory string
-	// Nodes lists voters, relays, followers and leaves, in that order.
+	// Nodes lists voters, relays, feed servers, other followers and leaves, in that order.
 	Nodes []*Node
 	// Network carries every connection between nodes; nil if the cluster uses no proxy.
 	Network *netproxy.Network

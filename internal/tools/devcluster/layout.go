@@ -66,7 +66,7 @@ func (c *Cluster) createLayout() error {
 	c.layout.UsesProxy = c.options.UseProxy || c.options.SiteRTT != SiteRTT{}
 	var specs []node.MemberSpec
 	for _, member := range c.listInitialMembers() {
-		readOnlyNumber := len(specs) + 1 - c.options.Voters - c.options.Relays
+		readOnlyNumber := len(specs) + 1 - c.options.Voters - c.options.Relays - c.options.FeedServers
 		isRelayOnly := c.options.Relays > 0 && readOnlyNumber > 0 &&
 			(readOnlyNumber%relayOnlyInterval == 0 || readOnlyNumber == c.options.Followers+c.options.Leaves)
 		spec, err := c.planMember(member, isRelayOnly)
@@ -92,10 +92,10 @@ func (c *Cluster) saveLayout() error {
 
 func (c *Cluster) listInitialMembers() []membership.Member {
 	var members []membership.Member
-	addMembers := func(role membership.Role, count int) {
+	addMembers := func(member membership.Member, count int) {
 		for index := range count {
-			member := membership.Member{Name: fmt.Sprintf("%s-%d", role, index+1), Role: role, Site: Sites[index%len(Sites)]}
-			switch role {
+			member.Name, member.Site = fmt.Sprintf("%s-%d", inventory.GetKind(&member), index+1), Sites[index%len(Sites)]
+			switch member.Role {
 			case membership.RoleLeaf:
 				member.Read = membership.Prefixes{inventory.GetLeafPrefix(index + 1)}
 			case membership.RoleClient:
@@ -104,16 +104,17 @@ func (c *Cluster) listInitialMembers() []membership.Member {
 			members = append(members, member)
 		}
 	}
-	addMembers(membership.RoleVoter, c.options.Voters)
-	addMembers(membership.RoleRelay, c.options.Relays)
-	addMembers(membership.RoleFollower, c.options.Followers)
-	addMembers(membership.RoleLeaf, c.options.Leaves)
-	addMembers(membership.RoleClient, len(Sites))
+	addMembers(membership.Member{Role: membership.RoleVoter}, c.options.Voters)
+	addMembers(membership.Member{Role: membership.RoleRelay}, c.options.Relays)
+	addMembers(membership.Member{Role: membership.RoleFollower, FeedServer: true}, c.options.FeedServers)
+	addMembers(membership.Member{Role: membership.RoleFollower}, c.options.Followers)
+	addMembers(membership.Member{Role: membership.RoleLeaf}, c.options.Leaves)
+	addMembers(membership.Member{Role: membership.RoleClient}, len(Sites))
 	return members
 }
 
 // planMember assigns addresses to member and appends it to the layout. Only
-// voters and relays have addresses in the member list; the rest are discovered.
+// voters, relays and feed servers have addresses in the member list; the rest are discovered.
 func (c *Cluster) planMember(member membership.Member, isRelayOnly bool) (node.MemberSpec, error) {
 	addresses, err := c.ports.allocateAddresses(4)
 	if err != nil {
@@ -129,7 +130,7 @@ func (c *Cluster) planMember(member membership.Member, isRelayOnly bool) (node.M
 	if member.Role != membership.RoleRelay {
 		config.EtcdAddress = addresses[2]
 	}
-	if member.Role == membership.RoleVoter || member.Role == membership.RoleRelay {
+	if member.Role == membership.RoleVoter || member.Role == membership.RoleRelay || member.FeedServer {
 		member.Addresses = config.AdvertiseAddresses
 	}
 	if c.options.ConfigureNode != nil && member.Role != membership.RoleClient {

@@ -31,6 +31,7 @@ type ManifestNode struct {
 	HTTPAddress   string          `json:"http_address"`
 	Log           string          `json:"log"`
 	IsRelayOnly   bool            `json:"relay_only"`
+	IsFeedServer  bool            `json:"feed_server"`
 }
 
 // GetManifestPath returns the path of cluster.json.
@@ -46,6 +47,7 @@ func (c *Cluster) WriteManifest() error {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
 			Name: n.Name, Role: n.Role, Site: n.Site, Key: n.Key, PID: n.PID(), Config: n.ConfigPath, DataDirectory: n.DataDirectory,
 			EtcdAddress: n.EtcdAddress, HTTPAddress: n.HTTPAddress, Log: n.LogPath, IsRelayOnly: n.IsRelayOnly,
+			IsFeedServer: n.FeedServer,
 		})
 	}
 	return writeJSON(c.GetManifestPath(), manifest)

@@ -14,6 +14,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/tools/inventory"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
@@ -51,7 +52,7 @@ func (n *Node) Start() error { return n.StartExecutable(n.cluster.options.Execut
 func (n *Node) getDefaultEnvironment() []string {
 	const oversubscription, minCoreCount = 4, 2
 	fleetSize := n.cluster.options.Followers + n.cluster.options.Leaves
-	if n.Role != membership.RoleFollower && n.Role != membership.RoleLeaf || fleetSize <= oversubscription {
+	if !inventory.IsInFleet(&n.Member) || fleetSize <= oversubscription {
 		return nil
 	}
 	return []string{fmt.Sprint("GOMAXPROCS=", max(minCoreCount, oversubscription*runtime.GOMAXPROCS(0)/fleetSize))}

@@ -29,33 +29,55 @@ type Inventory struct {
 	RelayOnlyPercent int  `toml:"relay_only_percent,omitempty"`
 	// LeafPrefixCount makes further leaves share the prefixes of the first ones. 0 gives each its own.
 	LeafPrefixCount int `toml:"leaf_prefix_count,omitempty"`
-	// Settings holds node settings by the name of a role.
+	// Settings holds node settings by the result of GetKind.
 	Settings map[string]node.Config `toml:"settings,omitempty"`
 	Hosts    []Host                 `toml:"hosts"`
 }
 
 // Host is one machine.
 type Host struct {
-	Name      string `toml:"name,omitempty"`
-	Address   string `toml:"address"`
-	Site      string `toml:"site,omitempty"`
-	FirstPort int    `toml:"first_port,omitempty"`
-	Voters    int    `toml:"voters,omitempty"`
-	Relays    int    `toml:"relays,omitempty"`
-	Followers int    `toml:"followers,omitempty"`
-	Leaves    int    `toml:"leaves,omitempty"`
-	Clients   int    `toml:"clients,omitempty"`
+	Name        string `toml:"name,omitempty"`
+	Address     string `toml:"address"`
+	Site        string `toml:"site,omitempty"`
+	FirstPort   int    `toml:"first_port,omitempty"`
+	Voters      int    `toml:"voters,omitempty"`
+	Relays      int    `toml:"relays,omitempty"`
+	FeedServers int    `toml:"feed_servers,omitempty"`
+	Followers   int    `toml:"followers,omitempty"`
+	Leaves      int    `toml:"leaves,omitempty"`
+	Clients     int    `toml:"clients,omitempty"`
+}
+
+// FeedServerKind takes the place of the role in the names, the settings and the reports of feed servers.
+const FeedServerKind = "feed-server"
+
+// GetKind returns the name of the member's role, or FeedServerKind.
+func GetKind(member *membership.Member) string {
+	if member.FeedServer {
+		return FeedServerKind
+	}
+	return member.Role.String()
+}
+
+// IsInFleet reports whether member is a depot or a truck, and so has neither a place in a site nor a stable address.
+func IsInFleet(member *membership.Member) bool {
+	return member.Role == membership.RoleLeaf || member.Role == membership.RoleFollower && !member.FeedServer
 }
 
 type roleCount struct {
-	role  membership.Role
-	count int
+	role         membership.Role
+	isFeedServer bool
+	count        int
 }
 
 func (h *Host) listRoleCounts() []roleCount {
 	return []roleCount{
-		{membership.RoleVoter, h.Voters}, {membership.RoleRelay, h.Relays}, {membership.RoleFollower, h.Followers},
-		{membership.RoleLeaf, h.Leaves}, {membership.RoleClient, h.Clients},
+		{role: membership.RoleVoter, count: h.Voters},
+		{role: membership.RoleRelay, count: h.Relays},
+		{role: membership.RoleFollower, isFeedServer: true, count: h.FeedServers},
+		{role: membership.RoleFollower, count: h.Followers},
+		{role: membership.RoleLeaf, count: h.Leaves},
+		{role: membership.RoleClient, count: h.Clients},
 	}
 }
 
@@ -122,7 +144,8 @@ func (h *Host) validate() error {
 	}
 	for _, entry := range h.listRoleCounts() {
 		if entry.count < 0 || entry.count > membership.MaxMembers {
-			return fmt.Errorf("the %s count is %d, expected 0 to %d", entry.role, entry.count, membership.MaxMembers)
+			kind := GetKind(&membership.Member{Role: entry.role, FeedServer: entry.isFeedServer})
+			return fmt.Errorf("the %s count is %d, expected 0 to %d", kind, entry.count, membership.MaxMembers)
 		}
 	}
 	if h.FirstPort < 1 || h.FirstPort > math.MaxUint16 || h.GetLastPort() > math.MaxUint16 {
@@ -133,7 +156,7 @@ func (h *Host) validate() error {
 
 // GetLastPort returns the last TCP port of the host's nodes. It is below FirstPort if there are none.
 func (h *Host) GetLastPort() int {
-	return h.FirstPort + portsPerNode*(h.Voters+h.Relays+h.Followers+h.Leaves) - 1
+	return h.FirstPort + portsPerNode*(h.Voters+h.Relays+h.FeedServers+h.Followers+h.Leaves) - 1
 }
 
 func (i *Inventory) validatePorts() error {
@@ -149,9 +172,8 @@ func (i *Inventory) validatePorts() error {
 
 func (i *Inventory) validateSettings() error {
 	for name, config := range i.Settings {
-		var role membership.Role
-		if err := role.UnmarshalText([]byte(name)); err != nil || role == membership.RoleClient || name != role.String() {
-			return fmt.Errorf("settings.%s: expected voter, follower, leaf or relay", name)
+		if !slices.Contains([]string{"voter", "follower", "leaf", "relay", FeedServerKind}, name) {
+			return fmt.Errorf("settings.%s: expected voter, follower, leaf, relay or %s", name, FeedServerKind)
 		}
 		for key, isSet := range map[string]bool{
 			"cluster_id": config.ClusterID != node.Config{}.ClusterID, "role": config.Role != 0, "seeds": config.Seeds != nil,

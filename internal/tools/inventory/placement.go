@@ -36,14 +36,16 @@ type Placement struct {
 // ListPlacements returns every member, in the order of the hosts.
 func (i *Inventory) ListPlacements() []Placement {
 	var placements []Placement
-	numbers := map[membership.Role]int{}
+	numbers := map[string]int{}
 	for index := range i.Hosts {
 		host := &i.Hosts[index]
 		port := host.FirstPort
 		for _, entry := range host.listRoleCounts() {
 			for range entry.count {
-				numbers[entry.role]++
-				placements = append(placements, i.placeMember(host, entry.role, numbers[entry.role], port))
+				member := membership.Member{Role: entry.role, FeedServer: entry.isFeedServer, Site: host.Site}
+				kind := GetKind(&member)
+				numbers[kind]++
+				placements = append(placements, i.placeMember(host, member, numbers[kind], port))
 				port += portsPerNode
 			}
 		}
@@ -51,14 +53,15 @@ func (i *Inventory) ListPlacements() []Placement {
 	return placements
 }
 
-func (i *Inventory) placeMember(host *Host, role membership.Role, number, port int) Placement {
-	p := Placement{Host: host}
-	p.Member = membership.Member{Name: fmt.Sprintf("%s-%d", role, number), Role: role, Site: host.Site}
+func (i *Inventory) placeMember(host *Host, member membership.Member, number, port int) Placement {
+	p, role, kind := Placement{Host: host}, member.Role, GetKind(&member)
+	p.Member = member
+	p.Member.Name = fmt.Sprintf("%s-%d", kind, number)
 	if role == membership.RoleClient {
 		p.Member.Read, p.Member.Write, p.Member.Admin = membership.AllPrefixes, membership.AllPrefixes, true
 		return p
 	}
-	p.Port, p.Config = port, i.Settings[role.String()]
+	p.Port, p.Config = port, i.Settings[kind]
 	p.Config.HTTPAddress = joinAddress(host.getLoopbackIP(), port+httpPortOffset)
 	if i.HasEtcd && role != membership.RoleRelay {
 		p.Config.EtcdAddress = joinAddress(host.getLoopbackIP(), port+etcdPortOffset)
@@ -67,7 +70,7 @@ func (i *Inventory) placeMember(host *Host, role membership.Role, number, port i
 		p.Member.Read = membership.Prefixes{GetLeafPrefix((number-1)%cmp.Or(i.LeafPrefixCount, number) + 1)}
 	}
 	addresses := []string{joinAddress(host.Address, port)}
-	if role == membership.RoleVoter || role == membership.RoleRelay {
+	if !IsInFleet(&member) {
 		p.Member.Addresses = addresses // the others are discovered
 	} else {
 		p.Config.RelayOnly = number*i.RelayOnlyPercent/100 > (number-1)*i.RelayOnlyPercent/100

@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
+	"github.com/delvane/peerlog/internal/tools/inventory"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
@@ -116,7 +117,7 @@ func (p *phaseRun) runFault(ctx context.Context, fault *Fault, nodes []*localNod
 
 func isTarget(ctx context.Context, fault *Fault, n *localNode) bool {
 	if fault.Kind == faultRedial {
-		return isFleetRole(n.Role)
+		return inventory.IsInFleet(&n.Member)
 	}
 	return fault.isCandidate(&n.Member) && (fault.Target != targetLeader || devcluster.GetStatuses(ctx, n.Node)[n.Node].IsLeader)
 }

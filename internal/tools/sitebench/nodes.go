@@ -20,7 +20,7 @@ import (
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
-// localNode is a node of this host. Only followers and leaves have a Host in the proxy, if the plan needs one.
+// localNode is a node of this host. Only those in the fleet have a Host in the proxy, if the plan needs one.
 type localNode struct {
 	*devcluster.Node
 	// number is unique in the cluster.
@@ -45,10 +45,6 @@ func (n *localNode) recordProblem(err error) {
 	}
 }
 
-func isFleetRole(role membership.Role) bool {
-	return role == membership.RoleFollower || role == membership.RoleLeaf
-}
-
 func (h *hostRun) openNodes() error {
 	h.network.OpenGateway(func(address netip.AddrPort) bool {
 		ip, port := address.Addr().String(), int(address.Port())
@@ -66,7 +62,7 @@ func (h *hostRun) openNodes() error {
 			return err
 		}
 		privateKey, err := identity.LoadPrivateKey(filepath.Join(filepath.Dir(n.ConfigPath), node.KeyFileName))
-		if err == nil && isFleetRole(n.Role) {
+		if err == nil && inventory.IsInFleet(&n.Member) {
 			err = h.attachToProxy(n, &placement)
 		}
 		if err != nil {
@@ -107,7 +103,7 @@ func (h *hostRun) settleNodes(ctx context.Context, stopsFleet bool) error {
 	var needed []*devcluster.Node
 	var unneeded []*localNode
 	for _, n := range h.nodes {
-		if stopsFleet && isFleetRole(n.Role) {
+		if stopsFleet && inventory.IsInFleet(&n.Member) {
 			unneeded = append(unneeded, n)
 			continue
 		}

@@ -11,6 +11,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/tools/bench"
+	"github.com/delvane/peerlog/internal/tools/inventory"
 	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
@@ -74,17 +75,19 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 	}
 	var nodes []*localNode
 	for _, n := range h.nodes {
-		if phase.StopsFleet && isFleetRole(n.Role) {
+		if phase.StopsFleet && inventory.IsInFleet(&n.Member) {
 			continue
 		}
-		n.record = &nodeRecord{Name: n.Name, Key: n.Key.String(), Role: n.Role, IsRelayOnly: n.IsRelayOnly}
+		n.record = &nodeRecord{
+			Name: n.Name, Key: n.Key.String(), Role: n.Role, IsRelayOnly: n.IsRelayOnly, IsFeedServer: n.FeedServer,
+		}
 		nodes, record.Nodes = append(nodes, n), append(record.Nodes, n.record)
 		tasks.Go(func() { p.sampleStatus(phaseCtx, n) })
 		tasks.Go(func() { sampleUsage(phaseCtx, n) })
-		if isFleetRole(n.Role) {
+		if inventory.IsInFleet(&n.Member) {
 			tasks.Go(func() { p.limitLink(phaseCtx, n) })
 		}
-		if isFleetRole(n.Role) && phase.HasChurn {
+		if inventory.IsInFleet(&n.Member) && phase.HasChurn {
 			tasks.Go(func() { p.churnNode(phaseCtx, n, rand.New(rand.NewPCG(h.Seed, n.number<<32|uint64(phaseIndex)))) })
 		}
 	}
@@ -148,7 +151,7 @@ func pollUntilDone(ctx context.Context, getInterval func() time.Duration, poll f
 
 func (p *phaseRun) sampleStatus(ctx context.Context, n *localNode) {
 	meanInterval := otherStatusInterval
-	if isFleetRole(n.Role) {
+	if n.Role == membership.RoleFollower || n.Role == membership.RoleLeaf {
 		meanInterval = fleetStatusInterval
 	}
 	var logIndex uint64

@@ -64,10 +64,11 @@ func (s *indexSeries) getOffset(position int) time.Duration {
 }
 
 type nodeRecord struct {
-	Name        string          `json:"name"`
-	Key         string          `json:"key"`
-	Role        membership.Role `json:"role"`
-	IsRelayOnly bool            `json:"relay_only"`
+	Name         string          `json:"name"`
+	Key          string          `json:"key"`
+	Role         membership.Role `json:"role"`
+	IsRelayOnly  bool            `json:"relay_only"`
+	IsFeedServer bool            `json:"feed_server"`
 	// IsLeader and FirstTerm are those of the first sample.
 	IsLeader  bool             `json:"is_leader"`
 	FirstTerm uint64           `json:"first_term"`

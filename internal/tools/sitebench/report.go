@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/fleetlag"
+	"github.com/delvane/peerlog/internal/tools/inventory"
 )
 
 // faultGapWindow is how soon after a fault a gap in the acknowledgements must begin to count as its effect.
@@ -73,7 +74,7 @@ type Usage struct {
 type NodeReport struct {
 	Name string `json:"name"`
 	Host string `json:"host"`
-	// Role is "leader" for the voter that led at the start.
+	// Role is "leader" for the voter that led at the start, and "feed-server" for a feed server.
 	Role string `json:"role"`
 	Usage
 	Lag             Summary                `json:"lag,omitzero"`
@@ -167,6 +168,9 @@ func (r *Report) addNodes(records []*hostRecord) {
 				IsRelayOnly: n.IsRelayOnly, Stages: summarizeStages(n.Stages),
 				Usage: Usage{n.CPUSeconds / seconds, n.PeakResidentBytes / 1e6, 8 * n.SentBytes / 1e6 / seconds},
 			}
+			if n.IsFeedServer {
+				report.Role = inventory.FeedServerKind
+			}
 			if n.IsLeader {
 				r.Leader, report.Role = n.Name, targetLeader
 			}
@@ -199,14 +203,23 @@ func (r *Report) addResumes(records []*hostRecord) {
 
 // addLags needs histories in the order of r.Nodes.
 func (r *Report) addLags(histories []*fleetlag.Node) {
-	for _, role := range []membership.Role{membership.RoleFollower, membership.RoleLeaf} {
-		verdicts := fleetlag.JudgeRole(histories, role)
+	for _, kind := range []string{inventory.FeedServerKind, "follower", "leaf"} {
+		var ofKind []*fleetlag.Node
+		for index, history := range histories {
+			if r.Nodes[index].Role == kind {
+				ofKind = append(ofKind, history)
+			}
+		}
+		if len(ofKind) == 0 {
+			continue
+		}
+		verdicts := fleetlag.JudgeRole(ofKind, ofKind[0].Role)
 		for _, verdict := range verdicts {
 			n := &r.Nodes[slices.Index(histories, verdict.Node)]
 			n.Lag, n.OnlineLag = summarizeLags(verdict.Node.Samples), summarizeLags(verdict.Judged)
 			n.LateCounts = verdict.LateCounts
 		}
-		index := slices.IndexFunc(r.Roles, func(report RoleReport) bool { return report.Role == role.String() })
+		index := slices.IndexFunc(r.Roles, func(report RoleReport) bool { return report.Role == kind })
 		if index >= 0 {
 			r.Roles[index].Lag = new(fleetlag.Summarize(verdicts))
 		}
@@ -222,7 +235,7 @@ func summarizeLags(samples []fleetlag.Sample) Summary {
 }
 
 func (r *Report) addRoles() {
-	for _, role := range []string{targetLeader, "voter", "relay", "follower", "leaf"} {
+	for _, role := range []string{targetLeader, "voter", "relay", inventory.FeedServerKind, "follower", "leaf"} {
 		nodes := slices.DeleteFunc(slices.Clone(r.Nodes), func(n NodeReport) bool { return n.Role != role })
 		if len(nodes) > 0 {
 			r.Roles = append(r.Roles, summarizeRole(role, nodes))
