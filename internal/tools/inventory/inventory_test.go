@@ -114,3 +114,19 @@ func FuzzLoad(f *testing.F) {
 		}
 	})
 }
+
+func TestFeedServersAreStableFollowersWithTheirOwnNumbers(t *testing.T) {
+	hosts := &Inventory{RelayOnlyPercent: 100, Hosts: []Host{
+		{Name: "a", Address: "192.0.2.1", FirstPort: 7100, Voters: 1, Relays: 1, FeedServers: 1, Followers: 1},
+	}}
+	require.NoError(t, hosts.validate())
+	placements := hosts.ListPlacements()
+	server, depot := placements[2], placements[3]
+	require.Equal(t, membership.Member{
+		Name: "feed-server-1", Role: membership.RoleFollower, FeedServer: true, Addresses: []string{"192.0.2.1:7120"},
+	}, server.Member)
+	require.False(t, server.Config.RelayOnly)
+	require.Equal(t, "follower-1", depot.Member.Name)
+	require.True(t, depot.Config.RelayOnly)
+	require.Equal(t, 7139, hosts.Hosts[0].GetLastPort())
+}
