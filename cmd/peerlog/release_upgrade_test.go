@@ -100,3 +100,49 @@ func TestNewBackupsHaveAFormatThatEarlierReleasesRefuse(t *testing.T) {
 		require.NotContains(t, []byte{1, 2}, content[len("peerlog backup\n")], flag)
 	}
 }
+
+// copyPart replaces a directory in the replica of the node called name by that of source.
+func (f releaseFixture) copyPart(source releaseFixture, name, part string) {
+	path := filepath.Join("cluster", name, "data", "replica", part)
+	require.NoError(f.t, os.RemoveAll(filepath.Join(f.directory, path)))
+	require.NoError(f.t, os.CopyFS(filepath.Join(f.directory, path), os.DirFS(filepath.Join(source.directory, path))))
+}
+
+func TestRecoveryAtAnUpgradeOmitsForeignFiles(t *testing.T) {
+	// With a foreign member list, voter-3 knows no admin, and so takes part as a voter with an empty disk does.
+	for part, expectedOutput := range map[string]string{
+		"log":    "removed for good: voter-3",
+		"state":  "continues the log of voter-[12]",
+		"log/..": "Its voters are voter-1, voter-2, voter-3",
+	} {
+		t.Run(part, func(t *testing.T) {
+			t.Parallel()
+			f := unpackRelease(t, "96579a4")
+			f.copyPart(unpackRelease(t, "96579a4-different-founders"), "voter-3", part)
+			f.startNodes("cluster", "voter-1", "voter-2")
+			// It exits with status 7 if the successor lacks it, which startNodes would take for a failure.
+			foreign := f.newCommand(t.Context(), "node", "--config", f.getConfigPath("voter-3"),
+				"--http-address=off", "--marker-file", filepath.Join(f.directory, "marker"))
+			require.NoError(t, foreign.Start())
+			t.Cleanup(func() { _ = foreign.Wait() })
+			f.waitForOutput(expectedOutput, "recover", "--dry-run")
+			f.run(0, "recover", "--yes")
+			f.requireKeys()
+			f.run(0, "wait")
+			f.requireKeys("--node=voter-1")
+		})
+	}
+}
+
+func TestSoleSurvivorOfAnEarlierReleaseRecovers(t *testing.T) {
+	for _, commit := range []string{"96579a4", "5ff527e"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			f := unpackRelease(t, commit)
+			f.startNodes("cluster", "voter-1")
+			f.waitForOutput("continues the log of voter-1", "recover", "--dry-run", "--stopped=voter-2,voter-3")
+			f.run(0, "recover", "--yes", "--stopped=voter-2,voter-3")
+			f.requireKeys()
+		})
+	}
+}

@@ -27,7 +27,7 @@ func (i *instance) openStorageAndFreeSpace(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := i.openStorage(); err != nil {
+	if err := i.openStorage(ctx); err != nil {
 		return err
 	}
 	// The leader's first append ends a full voter's instance, often before a round of maintenance has used the floor.

@@ -101,7 +101,14 @@ type storageError struct{ error }
 
 func (e storageError) Unwrap() error { return e.error }
 
-func isStorageError(err error) bool { return errors.As(err, new(storageError)) }
+// fatalError marks a failure during the opening of the storage that no reopening heals, such as a port in use.
+type fatalError struct{ error }
+
+func (e fatalError) Unwrap() error { return e.error }
+
+func isStorageError(err error) bool {
+	return errors.As(err, new(storageError)) && !errors.As(err, new(fatalError))
+}
 
 // Run runs a node until ctx ends or it fails for good. After a storage failure it
 // starts again from the disk, or from its peers if the disk is damaged. It

@@ -38,6 +38,7 @@ const (
 	streamSuccession // an offer of successions, and the verdict on it
 	StreamRecovery   // the requests of package recovery
 	StreamComparison // one check of package comparison
+	StreamLogSample  // one request of package confirmation
 	streamTypeCount
 )
 
@@ -117,6 +118,10 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamRecovery: {
 		name: "recovery", lane: laneData, maxStreams: 8, minVersion: version.V3,
 		maxFrameBytes: maxBatchFrameBytes, windowBytes: bulkWindowBytes,
+	},
+	StreamLogSample: {
+		name: "log-sample", lane: laneControl, maxStreams: 8, minVersion: version.V3,
+		maxFrameBytes: 8 << 10, windowBytes: 64 << 10,
 	},
 	StreamComparison: {
 		name: "comparison", lane: laneData, maxStreams: 8, minVersion: version.V3,

@@ -8,6 +8,8 @@
 //	a part is empty, the parts differ in their log ID, or the log is behind    ErrLost: copy the data from the cluster
 //	otherwise                                                                  open the replica, and call Adopt
 //
+// The files of an earlier release name no owner. Package confirmation decides on those, before Adopt.
+//
 // A copy of the whole data directory includes the record. It is an old disk, which only the other voters can detect.
 package parts
 
@@ -215,6 +217,12 @@ func (s *Set) CheckRepairable() error {
 		}
 	}
 	return nil
+}
+
+// IsAdopted reports whether Adopt has finished since the replica was created.
+func (s *Set) IsAdopted() (bool, error) {
+	recorded, err := s.readRecord()
+	return recorded.LogID != 0, err
 }
 
 // Adopt names this node as the owner of the replica with log, which has opened, and records its volumes.

@@ -41,7 +41,8 @@ type maintenanceState struct {
 	garbage   []datafile.File
 }
 
-func (s *Store) startMaintenance() {
+// StartMaintenance starts the background work. Open calls it unless Options.DefersMaintenance is set.
+func (s *Store) StartMaintenance() {
 	s.loadReserveSizes()
 	space := s.GetDiskSpace()
 	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(space.CapacityBytes))

@@ -44,6 +44,7 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 			return err
 		}
 	}
+	s.loadedState = state
 	s.publish(state, 0)
 	if s.log.HasHistory() { // a program that knows no history may have installed another filter
 		if err := s.recordHistoryFilter(); err != nil {

@@ -86,6 +86,8 @@ type Options struct {
 	IsVoter bool
 	// DisablesRetention keeps the whole log, whatever RetentionBytes and the free space are.
 	DisablesRetention bool
+	// DefersMaintenance leaves every checkpoint, cleaning and retention until the caller calls StartMaintenance.
+	DefersMaintenance bool
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
 	HistoryChanges int
 	// UncomparedPath, if set, names a file that exists from the loading of value files without block checksums
@@ -105,6 +107,7 @@ type Store struct {
 	directoryInfo   vfs.FileInfo // at Open
 	configuredBytes int64        // Options.RetentionBytes
 	keepsWholeLog   bool
+	loadedState     engine.State // of the checkpoint at Open
 	budget          *background.Budget
 
 	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
@@ -195,7 +198,9 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("open store in %s: %w", options.Directory, datafile.MarkCorruption(err))
 	}
-	s.startMaintenance()
+	if !options.DefersMaintenance {
+		s.StartMaintenance()
+	}
 	return s, nil
 }
 
@@ -270,6 +275,9 @@ func (s *Store) getSettledState() *publishedState {
 
 // Position returns the position of the last applied entry.
 func (s *Store) Position() Position { return s.published.Load().Position }
+
+// GetLoadedCheckpoint returns the state from which Open has replayed the log.
+func (s *Store) GetLoadedCheckpoint() engine.State { return s.loadedState }
 
 // GetPositionAge returns the time since the last applied entry, snapshot install or Open.
 func (s *Store) GetPositionAge() time.Duration { return time.Since(s.published.Load().publishedAt) }

@@ -1,0 +1,124 @@
+package node
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/parts"
+)
+
+// removeLabels makes the stopped voter's directory look like one of version 2.
+func (v *testVoter) removeLabels(t *testing.T) {
+	directory := v.config.DataDirectory
+	for _, path := range []string{parts.RecordFileName, "replica/log/owner.json", "replica/state/owner.json"} {
+		require.NoError(t, v.dataFS.Remove(filepath.Join(directory, path)))
+	}
+	released := newOwner(&v.config, v.key)
+	released.FormatVersion = version.V2
+	require.NoError(t, disk.ReplaceFile(v.dataFS, filepath.Join(directory, ownerFileName), released.encode()))
+}
+
+func (v *testVoter) isLabeled() bool {
+	_, err := v.dataFS.Stat(filepath.Join(v.config.DataDirectory, "replica/log/owner.json"))
+	return err == nil
+}
+
+func (v *testVoter) replacePart(t *testing.T, source vfs.FS, part string) {
+	path := filepath.Join(v.config.DataDirectory, part)
+	require.NoError(t, v.dataFS.RemoveAll(path))
+	_, err := vfs.Clone(source, v.dataFS, path, path)
+	require.NoError(t, err)
+}
+
+// runUpgradedCluster founds the cluster twice with the same keys, and passes test the second one after a power loss.
+// That has the key "acknowledged". foreignDisks are those of the first one, whose log is longer. No file has a label.
+func runUpgradedCluster(t *testing.T, test func(t *testing.T, c *testCluster, foreignDisks []vfs.FS)) {
+	var permits [][]byte
+	savePermit := func(_ int, v *testVoter) {
+		permit, err := os.ReadFile(v.config.PermitFile)
+		require.NoError(t, err)
+		permits = append(permits, permit)
+	}
+	runPreparedCluster(t, savePermit, func(t *testing.T, c *testCluster) {
+		writeAndStop := func(key string, writeCount int) {
+			leader := c.waitForLeader(c.voters)
+			for range writeCount {
+				c.mustExecute(leader, makeTxn(makePut("%s", key)))
+			}
+			time.Sleep(time.Second)
+			for _, v := range c.voters {
+				require.NoError(t, v.stop())
+				v.removeLabels(t)
+				v.markerFS = vfs.NewMem()
+			}
+		}
+		writeAndStop("foreign", 20)
+		var foreignDisks []vfs.FS
+		for position, v := range c.voters {
+			foreignDisks = append(foreignDisks, v.dataFS)
+			v.dataFS = vfs.NewMem()
+			require.NoError(t, os.WriteFile(v.config.PermitFile, permits[position], 0o600))
+			c.start(v)
+		}
+		writeAndStop("acknowledged", 1)
+		test(t, c, foreignDisks)
+	})
+}
+
+func (c *testCluster) requireOnlyAcknowledgedKey() {
+	c.waitForLeader(c.voters)
+	for _, v := range c.voters {
+		modIndexes := c.readModIndexes(v)
+		require.Contains(c.t, modIndexes, "acknowledged", v.name)
+		require.NotContains(c.t, modIndexes, "foreign", v.name)
+		require.True(c.t, v.isLabeled(), v.name)
+	}
+}
+
+func TestForeignFilesOfAnEarlierReleaseTakeNoPart(t *testing.T) {
+	for _, part := range []string{"replica/log", "replica"} {
+		t.Run(strings.ReplaceAll(part, "/", "-"), func(t *testing.T) {
+			runUpgradedCluster(t, func(t *testing.T, c *testCluster, foreignDisks []vfs.FS) {
+				wrong, ownDisk := c.voters[0], vfs.NewMem()
+				_, err := vfs.Clone(wrong.dataFS, ownDisk, wrong.config.DataDirectory, wrong.config.DataDirectory)
+				require.NoError(t, err)
+				wrong.replacePart(t, foreignDisks[0], part)
+				for _, v := range c.voters {
+					c.start(v)
+				}
+				time.Sleep(20 * time.Second)
+				require.False(t, wrong.isLabeled())
+				require.Contains(t, wrong.readLog(), "has another history than the log of")
+
+				require.NoError(t, wrong.stop())
+				wrong.replacePart(t, ownDisk, part)
+				c.start(wrong)
+				c.requireOnlyAcknowledgedKey()
+			})
+		})
+	}
+}
+
+func TestVoterOfAnEarlierReleaseWaitsForAMajority(t *testing.T) {
+	runUpgradedCluster(t, func(t *testing.T, c *testCluster, _ []vfs.FS) {
+		c.start(c.voters[0])
+		time.Sleep(10 * time.Second)
+		require.False(t, c.voters[0].isLabeled())
+		require.Contains(t, c.voters[0].readLog(), "waits until a majority of the voters has the same history")
+
+		c.start(c.voters[1])
+		time.Sleep(10 * time.Second)
+		require.True(t, c.voters[0].isLabeled())
+		require.True(t, c.voters[1].isLabeled())
+		c.start(c.voters[2])
+		c.requireOnlyAcknowledgedKey()
+	})
+}
