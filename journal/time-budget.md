@@ -6,3 +6,64 @@ One machine has never shown the fleet's lag under churn, and 32 cores cannot hol
 So: at full size, how far are a write's latency and its delivery to the fleet from their limits, what are the machines doing meanwhile,
 and why are the last nodes last? The retention floor and the comparison of replicas have also never run at this size.
 The smallest cluster that holds the `fleet` mix has 33 machines.
+
+## Method
+
+`peerlog bench host` runs the `fleet` mix with 15 million JSON-like keys: seven voters on machines with 8 cores, and on machines with 4 cores a generator
+and a relay for each site, and 20 times two followers and ten leaves. The round trips are 20, 30 and 45 ms. The plan loads the keys, and then offers
+30,000 writes/s for 150 s under churn, with a mass redial at 40 s and an erased follower at 60 s. Then it runs for 30 s with the fleet stopped.
+`experiments/timebudget/sample_host.py` records each machine's counters every second, and `summarize_hosts.py` prints their medians and ranges.
+
+The machines are virtual, and their hosts have other tenants. **Steal** is the share of CPU time that a host withheld. Traffic crosses userspace tunnels,
+whose work counts as the machine's own. Each table is one run on its own set of machines, so only large differences between tables mean anything.
+
+## The tree, at commit bcb19bd
+
+There was no error, election or violation, and the generators read all 15 million keys back correctly. Plain TCP carried 127 to 2,514 Mbit/s, with a median of 558.
+
+| Phase | Limit, and how it is counted | Half | 90% | Last |
+|---|---|---|---|---|
+| Load 15 million keys on all nodes | 152 s: two followers share a machine's 558 Mbit/s, and each needs 5.3 GB | 230 s | 258 s | 283 s |
+| A follower's lag p99 while online | 15 ms, the longest one-way delay from the leader | 224 ms | 8.7 s | 73 s |
+| A leaf's lag p99 while online | 55 ms: that, and half of its link's 80 ms | 173 ms | 305 ms | 470 ms |
+| An erased follower's snapshot | 39 s: 4.8 GB at 1 Gbit/s | | | over 90 s under load, and 173 s when idle |
+| `peerlog verify` | 10 s: 15 GB at 3 µs for a key, on four cores | | | stopped after 150 s, with one hash of 247 |
+
+23 of 40 followers and 158 of 200 leaves were within 250 ms. The rows for the load count machines, and those for the lag count nodes.
+
+| A write, ms, from A / B / C | Limit: the bare echo to a majority, in the same run | Measured |
+|---|---|---|
+| Typical, with the fleet | 20.5 / 22.1 / 32.3 | 28.5 / 31.6 / 46.3 |
+| Slowest 1% | 28 / 49 / 47 | 49 / 81 / 78 |
+| Typical, with the fleet stopped | 19.8 / 21.5 / 32.8 | 27.4 / 28.2 / 41.2 |
+| Slowest 1% | 22 / 37 / 46 | 43 / 53 / 70 |
+
+What the machines did. The first four columns divide all of their CPU time. The next two are the share of the time in which some task waited for a CPU or for the disk.
+
+| Machines | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| **During the load** | | | | | | | | | |
+| The leader | 19 | 26 | 12 | 43 | 20 | 2 | 40 | **737** | **729** |
+| 6 other voters | 11 | 18 | 25 (10-41) | 45 | 17 | 1 | 34 | 221 | 379 (9-720) |
+| 3 relays | 5 | 25 | 15 (11-19) | 51 | 24 | 0 | 0 | 460 | 463 |
+| 20 of the fleet | 34 | 31 | 8 (1-42) | 26 | 52 | 6 | 81 | 347 | 276 (5-523) |
+| **Under churn** | | | | | | | | | |
+| The leader | 17 | 27 | 9 | 47 | 21 | 3 | 33 | 283 | 374 |
+| 6 other voters | 11 | 19 | 14 (7-48) | 52 | 14 | 3 | 31 | 85 | 251 (209-292) |
+| 3 generators | 9 | 19 | 14 (9-22) | 53 | 16 | 0 | 0 | 22 | 94 |
+| 3 relays | 4 | 24 | 32 (4-59) | 40 | 29 | 0 | 0 | 217 | 219 |
+| 20 of the fleet | 19 | 23 | 9 (3-45) | 48 | 35 | 6 | 40 | 148 | 53 (8-266) |
+
+- **No machine is busy, and none waits for its disk.** They wait for each other's messages. The kernel takes more time than user code on every kind of machine
+  under churn, so packets and wake-ups cost more than the work on the data.
+- **The load is limited by bytes through the leader.** It receives 737 Mbit/s of uncompressed requests to log about 190. Voters fell behind 53 times, because their copies share that link.
+- **The last followers waited for others.** The three last, at 54 to 73 s, use only relays, and two of the three relays had 32% and 59% steal. They never finished their own catch-up,
+  although one of their machines had only 6% steal. Two of the next three shared the machine with 45% steal.
+- **The last leaves were on slow machines.** Of the 17 last, 15 were on the machines with 45% and 24% steal.
+- **The write's tail follows the machines.** The echo's p99 is 8 to 29 ms above the floor, and a write, which has twice the legs, is 29 to 61 ms above it. The seconds with the
+  highest p99 did not coincide with the leader's bursts of disk writes.
+- **The snapshot and `verify` are limited by one computation:** each value costs the decompression of its 16 KiB block.
+
+This run missed one reference condition: with a retention of 6 GB, the leader deleted no segment during the phases.
+
+So the order of work is: feed servers, fewer bytes, no dependence on one voter, and a scan that decompresses each block once.

@@ -34,6 +34,11 @@ def read_disk_counters() -> dict[str, tuple[int, int, int]]:
     return {row[2]: (int(row[5]), int(row[9]), int(row[12])) for row in rows if int(row[9])}
 
 
+def read_stall_microseconds(resource: str) -> int:
+    """Returns the total time in which at least one task has waited for resource."""
+    return int(Path("/proc/pressure", resource).read_text().split()[4].removeprefix("total="))
+
+
 def read_node_metrics(address: str) -> dict[str, float]:
     try:
         with urllib.request.urlopen(f"http://{address}/metrics", timeout=0.3) as response:
@@ -48,6 +53,7 @@ def main() -> None:
     addresses = {path.parent.name: tomllib.loads(path.read_text())["http_address"] for path in configs}
     while True:
         sample = {"time": time.time(), "cpu": read_cpu_ticks(), "net": read_interface_bytes(), "disk": read_disk_counters()}
+        sample["pressure"] = {resource: read_stall_microseconds(resource) for resource in ("cpu", "io")}
         if int(sample["time"]) % 3 == 0:
             sample["nodes"] = {name: read_node_metrics(address) for name, address in addresses.items()}
         print(json.dumps(sample), flush=True)
