@@ -67,3 +67,8 @@ What the machines did. The first four columns divide all of their CPU time. The 
 This run missed one reference condition: with a retention of 6 GB, the leader deleted no segment during the phases.
 
 So the order of work is: feed servers, fewer bytes, no dependence on one voter, and a scan that decompresses each block once.
+
+## With feed servers
+
+The question: do feed servers keep every node current at full size, where simulation says that they do, and in which stage is the write's tail?
+It takes the same 33 machines and nine feed servers with 4 cores. The voters' retention is 3 GB, so that they clean.
