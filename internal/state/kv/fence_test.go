@@ -49,3 +49,16 @@ func TestRenewalRaisesTheFenceAndIsNeverRefusedByIt(t *testing.T) {
 		f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(5, 6))
 	}
 }
+
+func TestInterleavedClientsReadTheirFencesOnce(t *testing.T) {
+	f := newFixture(t)
+	measureRound := func(firstID, idStep uint64) (work int64) {
+		before := f.evaluator.GetWork()
+		for number := range uint64(10) {
+			f.mustEvaluate(makeFencedPut(firstID+number*idStep, 0))
+		}
+		return f.evaluator.GetWork() - before
+	}
+	measureRound(1, 2)
+	require.Equal(t, measureRound(1, 0), measureRound(1, 2))
+}
