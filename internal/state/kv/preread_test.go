@@ -59,6 +59,18 @@ func generatePrereadRequest(random *rand.Rand) *protocol.Request {
 	return &protocol.Request{Kind: protocol.KindTxn, Txn: txn}
 }
 
+// requireSameOutcome evaluates write on subject, and its request on plain, which applies it at once.
+func requireSameOutcome(t *testing.T, plain, subject *fixture, write *Write, seed uint64) {
+	expected, expectedErr := plain.evaluateAs(adminKey, write.Request)
+	plain.commit()
+	subject.evaluator.Prefetch(write)
+	actual, actualErr := subject.evaluator.Evaluate(write)
+	require.Equal(t, expectedErr, actualErr, "seed %d", seed)
+	if expectedErr == nil {
+		require.Equal(t, protocol.AppendResponse(nil, expected), protocol.AppendResponse(nil, actual), "seed %d", seed)
+	}
+}
+
 // A leader with prereads of any age, and batches at any stage, answers as one that has neither.
 func TestPrereadsChangeNoOutcome(t *testing.T) {
 	for seed := range uint64(10) {
@@ -83,14 +95,7 @@ func TestPrereadsChangeNoOutcome(t *testing.T) {
 			write := queued[index]
 			queued = slices.Delete(queued, index, index+1)
 
-			expected, expectedErr := plain.evaluateAs(adminKey, write.Request)
-			plain.commit()
-			subject.evaluator.Prefetch(write)
-			actual, actualErr := subject.evaluator.Evaluate(write)
-			require.Equal(t, expectedErr, actualErr, "seed %d", seed)
-			if expectedErr == nil {
-				require.Equal(t, protocol.AppendResponse(nil, expected), protocol.AppendResponse(nil, actual), "seed %d", seed)
-			}
+			requireSameOutcome(t, plain, subject, write, seed)
 			switch choice := random.IntN(20); {
 			case choice == 0:
 				subject.commit()

@@ -47,6 +47,7 @@ func (x *Index) archiveTombstones(changeCount int) {
 	a.recentCount = min(a.recentCount, h.count)
 	remainingCount := max(changeCount, minArchivedTombstones)
 	for step := 0; a.recentCount > recentChangeCount && step < maxArchiveSteps && remainingCount > 0; step++ {
+		x.endStep(step)
 		sequence := h.first + h.count - a.recentCount
 		if entry := h.get(sequence); entry.isDelete {
 			if s := x.tables[engine.SpaceUser].slots.get(entry.slot); s.undo == sequence && !s.isArchived {

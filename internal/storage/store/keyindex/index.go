@@ -25,7 +25,11 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
-const prefetchGroupSize = 64
+const (
+	prefetchGroupSize = 64
+	// stepChangeCount changes take about 10 µs.
+	stepChangeCount = 16
+)
 
 // table is one key space.
 type table struct {
@@ -36,6 +40,10 @@ type table struct {
 
 // Index holds both key spaces. Close frees its memory.
 type Index struct {
+	// AfterStep, if set, is called at short intervals within Apply and TrimHistory. It may let other goroutines read.
+	// A read of the latest state then sees the changes so far, and one at an earlier log index is unaffected.
+	AfterStep func()
+
 	seed    maphash.Seed
 	tables  [2]table // by space
 	history history
@@ -106,6 +114,7 @@ func (x *Index) getTable(change *datafile.Change) *table {
 // only before the history starts.
 func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint64) error {
 	for index := range changes {
+		x.endStep(index)
 		change, hash := &changes[index], hashes[index]
 		t, isPut := x.getTable(change), isPutKind(change.Kind)
 		id := t.hashes.find(&t.slots, change.Key, hash)
@@ -134,6 +143,13 @@ func (x *Index) Apply(changes []datafile.Change, hashes []uint64, raftIndex uint
 	}
 	x.archiveTombstones(len(changes))
 	return nil
+}
+
+// endStep precedes the unit of work with the given number, while the index is consistent.
+func (x *Index) endStep(number int) {
+	if number%stepChangeCount == 0 && x.AfterStep != nil {
+		x.AfterStep()
+	}
 }
 
 func isPutKind(kind record.Kind) bool { return kind == record.KindPut || kind == record.KindSystemPut }
@@ -178,6 +194,7 @@ func (x *Index) StartHistory(logIndex uint64) { x.history.oldestIndex = logIndex
 func (x *Index) TrimHistory(maxCount int, canExpire func(changeCount int, logIndex, raftIndex uint64) bool) (hasMore bool) {
 	h, t := &x.history, &x.tables[engine.SpaceUser]
 	for ; maxCount > 0 && h.count > 0; maxCount-- {
+		x.endStep(maxCount)
 		entry := h.get(h.first)
 		if !canExpire(int(h.count), entry.logIndex, entry.raftIndex) {
 			return false
