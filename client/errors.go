@@ -64,6 +64,7 @@ var causesByCode = map[protocol.Code]error{
 	protocol.CodeLeaseTTLTooLarge:   ErrInvalidArgument,
 	protocol.CodeTooLarge:           ErrTooLarge,
 	protocol.CodeTooManyOperations:  ErrTooLarge,
+	protocol.CodeLockHeld:           ErrLocked,
 	protocol.CodeKeyNotFound:        ErrKeyNotFound,
 	protocol.CodePermissionDenied:   ErrPermissionDenied,
 	protocol.CodeNotHeld:            ErrNotHeld,

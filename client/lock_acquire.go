@@ -21,7 +21,8 @@ const (
 	withdrawalMarginDivisor = 4
 )
 
-// ErrLocked is the cause of the error of TryLock for a lock that has a holder.
+// ErrLocked is the cause of the error of TryLock for a lock that has a holder. After a recovery that may have lost
+// a holder, it is also that of a claim, and of a transaction that puts a leased key on a condition about that key.
 var ErrLocked = errors.New("lock is held")
 
 // LockOption configures an attempt to acquire a lock.
@@ -159,7 +160,7 @@ func convertAcquireError(ctx context.Context, err error) error {
 	}
 	code := protocol.GetCode(err)
 	converted := &Error{outcome: ErrNotApplied, cause: getCause(err), detail: err}
-	if _, isBusy := errors.AsType[*lock.BusyError](err); isBusy || code == protocol.CodeLockHeld {
+	if _, isBusy := errors.AsType[*lock.BusyError](err); isBusy {
 		converted.cause = ErrLocked
 	}
 	if code == protocol.CodeKeyNotFound {

@@ -23,9 +23,24 @@ The cost is one manual step for a small cluster that is upgraded by a reboot or 
 
 ## What stays
 
-- **An image from before a succession** is a whole old cluster. If it reaches no node of the successor, it serves whoever has not heard of that.
 - **The founding state stays.** The model is safe without it, but a candidate of version 2 would count a repeated permit toward its five of seven, and a disk with only a permit cannot know the cluster version.
 - **The checks for lost histories stay,** because data of version 2 can hold a forced recovery.
+
+## An image from before a succession
+
+A sole voter's image is a whole old cluster. If it reaches no node of the successor, it serves whoever has not heard of that. No rule of the voter can prevent this.
+Take a block-level image of a stopped voter, and compare two runs. In the first, the voter boots from it at once, while its followers and relays are down. In the second,
+the cluster grows and commits writes, and the voter then boots from it behind a partition. Its disk, its inodes, its missing marker and the messages that it receives are equal in both.
+The successor cannot change an image that precedes it, and a clock cannot tell the second run from a long power cut. So the voter serves in both runs or in neither.
+
+| Option | Why it lost |
+|---|---|
+| Require `--confirm-voters` after every reboot of a list of one or two | Every such cluster would stay down after each power loss, although a connected majority must keep writing. The flag would go into the unit file, and then confirm the image too. |
+| Wait for an answer of a follower or relay | One that is down stops the cluster, one that has missed the succession answers wrongly, and a cluster may have none. |
+| Forbid the growth | The same image loses the same writes with no growth. The cause is that one disk is all of the old list, and only a minority of old disks is survivable. |
+
+So it is an assumption, of the same kind as a majority of old disks: discard the images at a succession. `peerlog recover` says so before it asks. The voter waits 3 s after a reboot,
+in which any node of the successor that dials it ends the old cluster. `TestImageOfASoleVoterJoinsTheSuccessor` checks that on real processes.
 
 ## An outdated report of a loss
 

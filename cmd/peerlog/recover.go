@@ -52,6 +52,9 @@ offline. An old voter that returns stops and keeps its data. See docs/succession
 			if options.KeepsBackupMembers && options.backupPath == "" {
 				return newUsageError("--keep-backup-members requires --from")
 			}
+			if options.LockTTL <= 0 {
+				return newUsageError("--lock-ttl is %v, expected a positive duration", options.LockTTL)
+			}
 			return runRecover(command, &options)
 		},
 	}
@@ -82,6 +85,8 @@ offline. An old voter that returns stops and keeps its data. See docs/succession
 	})
 	flags.Uint64Var(&options.LogIndex, "log-index", 0,
 		"first log `index` of the successor (default the Unix time in microseconds)")
+	flags.DurationVar(&options.LockTTL, "lock-ttl", recoverer.DefaultLockTTL,
+		"longest TTL that a lock in the lost writes can have, if no earlier lock had a longer one")
 	flags.BoolVar(&options.isConfirmed, "yes", false, "do not ask")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the proposal and change nothing")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
@@ -273,9 +278,12 @@ func formatProposal(proposal *recoverer.Proposal) string {
 		fmt.Fprintf(&text,
 			"ANY ACKNOWLEDGED WRITE AFTER LOG INDEX %d IS LOST, and so is any later revocation of a key.\n",
 			proposal.OldLogIndex)
+		fmt.Fprintf(&text, "No lock or claim is granted for %g s, or for the longest TTL of an earlier one. "+
+			"If a lost one may have a longer TTL, pass it as --lock-ttl.\n", proposal.MinLockEmbargoSeconds)
 	} else {
 		text.WriteString("Every voter takes part, so no acknowledged write is lost.\n")
 	}
+	text.WriteString("Discard every earlier image of a voter's disk, which would start the old cluster again.\n")
 	addLine(proposal.NewerNodes, "These nodes have newer data, which they keep aside: %s.")
 	addLine(proposal.SilentFollowers, "These followers did not answer, and may have newer data: %s.")
 	addLine(proposal.OutdatedNodes, "These nodes cannot adopt the successor until they are upgraded: %s.")

@@ -200,8 +200,9 @@ func TestRecoverRefusesToDropReachableWritesAndRevocations(t *testing.T) {
 	require.NotContains(t, stdout, "client-b")
 }
 
-func TestRecoverGrowsASoleVoter(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
+// growSoleVoter adds two voters, and leaves "Bern" in the key route.
+func (c commandLine) growSoleVoter() {
+	t := c.t
 	directory := t.TempDir()
 	var content string
 	for _, name := range []string{"added-1", "added-2"} {
@@ -229,12 +230,43 @@ func TestRecoverGrowsASoleVoter(t *testing.T) {
 		return err == nil && json.Unmarshal(output, &proposal) == nil
 	}, time.Minute, 100*time.Millisecond)
 	require.False(t, proposal.MayLoseWrites)
+}
+
+func TestRecoverGrowsASoleVoter(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
+	c.growSoleVoter()
 	require.Empty(t, c.waitForSuccession("follower-1", 1))
 
 	c.run(0, "get", "route") // the client's cache now has the added voters
 	c.cluster.FindByName("voter-1").Kill()
 	c.requireOutput("Bern\n", "get", "route")
 	c.run(0, "put", "route", "Basel")
+	c.run(0, "lock", "dock", "--try", "--", "true") // no write was lost, so there is no embargo
+}
+
+func TestImageOfASoleVoterJoinsTheSuccessor(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1})
+	voter, image := c.cluster.FindByName("voter-1"), filepath.Join(t.TempDir(), "image")
+	c.run(0, "put", "route", "Oslo")
+	require.NoError(t, voter.Stop())
+	require.NoError(t, os.CopyFS(image, os.DirFS(voter.DataDirectory)))
+	c.startNodes(voter.Name)
+	c.run(0, "wait")
+	c.growSoleVoter()
+
+	voter.Kill()
+	require.NoError(t, errors.Join(os.RemoveAll(voter.DataDirectory), os.Remove(voter.MarkerPath)))
+	require.NoError(t, os.Rename(image, voter.DataDirectory))
+	c.startNodes(voter.Name)
+	stale := c
+	stale.configPath = c.cluster.GetClientConfigPath("B") // it knows only the first voter
+	var output []byte
+	require.Eventually(t, func() bool {
+		var err error
+		output, err = stale.newCommand(t.Context(), "get", "route").Output()
+		return err == nil
+	}, time.Minute, 100*time.Millisecond)
+	require.Equal(t, "Bern\n", string(output))
 }
 
 func TestOfflineLeafAdoptsTwoSuccessionsOfAnUnknownSigner(t *testing.T) {

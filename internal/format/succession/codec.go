@@ -3,6 +3,7 @@ package succession
 import (
 	"crypto/ed25519"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
@@ -16,7 +17,8 @@ import (
 //	succession:  plan | one endorsement for each participant
 //	plan:        number | parent (16) | count | superseded ID (16)... | parent's members version | term | log index |
 //	             time | nonce | members digest (32) | nodes | recoverers | retired voters | participants |
-//	             backup entry | backup holder (32) | history holders | floor index | signer (32) | signature (64)
+//	             backup entry | backup holder (32) | history holders | floor index | lock embargo in ns |
+//	             signer (32) | signature (64)
 //	endorsement: log end | members version | signature (64)
 //	entry:       term | Raft index
 const (
@@ -58,6 +60,7 @@ func (p *Plan) appendContent(buffer []byte) []byte {
 	buffer = append(buffer, p.BackupHolder[:]...)
 	buffer = p.HistoryHolders.Append(buffer)
 	buffer = wire.AppendUint(buffer, p.FloorIndex)
+	buffer = wire.AppendInt(buffer, int64(p.MinLockEmbargo))
 	return append(buffer, p.Signer[:]...)
 }
 
@@ -87,6 +90,7 @@ func ReadPlan(decoder *wire.Decoder) *Plan {
 	decoder.ReadFixed(plan.BackupHolder[:])
 	plan.HistoryHolders = voterchain.ReadKeys(decoder)
 	plan.FloorIndex = decoder.ReadUint()
+	plan.MinLockEmbargo = time.Duration(decoder.ReadInt())
 	decoder.ReadFixed(plan.Signer[:])
 	plan.Signature = slices.Clone(decoder.ReadRaw(ed25519.SignatureSize))
 	if decoder.Err() == nil {

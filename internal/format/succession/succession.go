@@ -15,6 +15,7 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
@@ -69,6 +70,8 @@ type Plan struct {
 	// The successor's voters copy those entries before they start.
 	HistoryHolders voterchain.Keys
 	FloorIndex     uint64
+	// MinLockEmbargo is the least time for which the successor grants no lock. It is 0 if no write can be lost.
+	MinLockEmbargo time.Duration
 
 	Signer    identity.Key
 	Signature []byte

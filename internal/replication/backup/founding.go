@@ -111,7 +111,7 @@ func (r *Replica) stageFounding(ctx context.Context, founding *Founding) (_ []by
 	if err := staged.CheckLogIndex(plan.LogIndex); err != nil {
 		return nil, err
 	}
-	changes, err := kv.ListSuccessionChanges(staged.Store, founding.Members, plan.LogIndex)
+	changes, err := kv.ListSuccessionChanges(staged.Store, founding.Members, plan.LogIndex, plan.MinLockEmbargo)
 	if err != nil {
 		return nil, err
 	}

@@ -32,10 +32,20 @@ func (s kvServer) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Rang
 	if err != nil {
 		return nil, err
 	}
+	if s.isSearchOfOldWaiter(operation.Range) {
+		return nil, rpctypes.ErrGRPCCompacted
+	}
 	converted := newOperationRequest(operation, protocol.ReadOptions{Local: request.Serializable})
 	return executeUnary(ctx, s.Server, converted, func(response *protocol.Response) *pb.RangeResponse {
 		return convertRangeResult(s.newHeader(response.LogIndex), &response.Txn.Results[0])
 	})
+}
+
+// isSearchOfOldWaiter reports whether options are those with which a waiter of clientv3 searches its predecessor, for
+// a token from before a succession. Every contender has had a higher one since, so it would take the lock for its own.
+func (s kvServer) isSearchOfOldWaiter(options *protocol.RangeOptions) bool {
+	isNewestKey := options.SortField == protocol.FieldCreateIndex && options.Descending && options.Limit == 1
+	return isNewestKey && options.MaxCreateIndex != 0 && options.MaxCreateIndex < s.config.SuccessionLogIndex
 }
 
 // RangeStream reads pages at one log index. As in etcd, only the last message

@@ -70,6 +70,8 @@ type Config struct {
 	// MaxConnections is the capacity of which each member has a share. Limits reports it, and may be nil.
 	MaxConnections int64
 	Limits         *share.Registry
+	// SuccessionLogIndex is the first log index of the cluster if that is a successor, and otherwise 0.
+	SuccessionLogIndex uint64
 }
 
 // Service is the part of *service.Service that the front end uses.

@@ -67,6 +67,12 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	if claimedKey == nil {
 		return t.run(&protocol.Txn{})
 	}
+	if err := t.evaluator.checkLocksPermitted(id); err != nil {
+		return nil, err
+	}
+	if err := t.evaluator.recordLockTTLs(id); err != nil {
+		return nil, err
+	}
 	claimed := protocol.KeyRange{Key: claimedKey}
 	response, err := t.run(&protocol.Txn{Then: []protocol.Operation{
 		{Kind: protocol.OperationDelete, KeyRange: protocol.KeyRange{Key: job.Key}},

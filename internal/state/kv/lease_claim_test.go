@@ -50,7 +50,7 @@ func TestClaimedJobReturnsUnlessItIsCompleted(t *testing.T) {
 	require.Equal(t, []string{"job/2", "job/3"}, f.listKeys(store.SpaceUser))
 	require.Equal(t, "b", f.getValue("job/2"))
 	require.Equal(t, "newer", f.getValue("job/3"))
-	require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+	require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
 }
 
 func TestClaimSkipsAJobWhoseNameIsClaimed(t *testing.T) {
@@ -148,7 +148,7 @@ func TestSupersededJobDoesNotReturn(t *testing.T) {
 		}
 		f.commit()
 		require.Equal(t, expectedValue, f.getValue("job/1"))
-		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+		require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
 	}
 }
 
@@ -193,7 +193,7 @@ func TestJobDoesNotReturnAfterItsSuccessorIsGone(t *testing.T) {
 			} else {
 				require.Empty(t, f.listKeys(store.SpaceUser), ending)
 			}
-			require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+			require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
 		}
 	}
 }
@@ -217,7 +217,7 @@ func TestClaimMovesWithItsKeyToAnotherLease(t *testing.T) {
 		f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 8})
 		f.commit()
 		require.Equal(t, expectedValue, f.getValue("job/1"))
-		require.Equal(t, []string{"nl"}, f.listKeys(store.SpaceSystem))
+		require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
 	}
 }
 

@@ -18,7 +18,8 @@ import (
 // that was passed on since. Nothing in the state tells such a key from data, so two rules cover every lease:
 //
 //   - Each of its keys gets new create and mod indexes, so no token of the old history guards a write.
-//   - It is never renewed, because a holder learns of a loss only from its lease. Its first renewal ends it.
+//   - It is never renewed, because a holder learns of a loss only from its lease. Its first renewal ends it, except
+//     after a succession: that holder may still act, so the keys stay for the whole TTL.
 
 // ListRestoreChanges returns the changes that start a restored history with members at logIndex. The old clients
 // cannot connect to that history, so a lease with a generated ID and a key NAME/LEASE ends at once.
@@ -27,12 +28,22 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 	if err := e.endLockLeases(logIndex); err != nil {
 		return nil, err
 	}
+	_, isSuccessor, err := loadEmbargo(e.overlay)
+	if err != nil {
+		return nil, err
+	}
+	if isSuccessor {
+		e.deleteSystem([]byte{tagSuccession})
+	}
 	return e.finishRestore(members, logIndex)
 }
 
 // ListSuccessionChanges is ListRestoreChanges for a history that the old clients adopt while they run. No lease ends,
-// and each gets its whole TTL, because its holder may rely on a renewal that state lacks.
-func ListSuccessionChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
+// and each gets its whole TTL, because its holder may rely on a renewal that state lacks. minEmbargo is 0 only if
+// state has every acknowledged write. Otherwise no lock is granted for at least that long.
+func ListSuccessionChanges(
+	state State, members *membership.List, logIndex uint64, minEmbargo time.Duration,
+) ([]record.Change, error) {
 	e := &Evaluator{state: state, overlay: newOverlay(state)}
 	leases, err := e.loadLeases(0, math.MaxInt)
 	if err != nil {
@@ -43,6 +54,9 @@ func ListSuccessionChanges(state State, members *membership.List, logIndex uint6
 		e.cancelExpiry(makeLeaseKey(restored.id), restored.deadline)
 		e.extendLease(&restored, position.ClusterTime+LeaseSlack)
 		invariants.Assert(restored.isRestored(time.Duration(computeRestoreTime(position))), "a restored lease is renewable")
+	}
+	if err := e.recordSuccession(logIndex, minEmbargo); err != nil {
+		return nil, err
 	}
 	return e.finishRestore(members, logIndex)
 }
@@ -161,8 +175,8 @@ func (e *Evaluator) getRestoreTime() (time.Duration, error) {
 
 func (l *lease) isRestored(restoreTime time.Duration) bool { return l.deadline-l.ttl < restoreTime }
 
-// endRestoredLease precedes a renewal, and ends its lease if that is from before a restore. The renewal then fails
-// with CodeLeaseNotFound, and its rollback does not include this.
+// endRestoredLease precedes a renewal, which fails with CodeLeaseNotFound if its lease is from before a restore.
+// Unless that was a succession, the lease ends, and the rollback of the renewal does not include this.
 func (e *Evaluator) endRestoredLease(id int64, access *Access) error {
 	restoreTime, err := e.getRestoreTime()
 	if restoreTime == 0 {
@@ -172,10 +186,17 @@ func (e *Evaluator) endRestoredLease(id int64, access *Access) error {
 	if err != nil || !renewed.isRestored(restoreTime) {
 		return err
 	}
+	if _, isSuccessor, err := loadEmbargo(e.overlay); isSuccessor || err != nil {
+		return cmp.Or(err, newRestoredLeaseError(id))
+	}
 	start := e.createSavepoint()
 	if err := e.revokeLease(id, access); err != nil {
 		e.rollBack(start)
 		return err
 	}
+	return newRestoredLeaseError(id)
+}
+
+func newRestoredLeaseError(id int64) error {
 	return protocol.Errorf(protocol.CodeLeaseNotFound, "lease %x has ended, because the cluster was restored", id)
 }

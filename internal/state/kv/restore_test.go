@@ -19,6 +19,12 @@ const restoreIndex = 1000
 
 type restoreFunction func(State, *membership.List, uint64) ([]record.Change, error)
 
+func newSuccession(minEmbargo time.Duration) restoreFunction {
+	return func(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
+		return ListSuccessionChanges(state, members, logIndex, minEmbargo)
+	}
+}
+
 // restore applies the changes of listChanges at restoreIndex, and starts a leader of the new history.
 func (f *fixture) restore(listChanges restoreFunction, members *membership.List) {
 	changes, err := listChanges(f.replica.Store, members, restoreIndex)
@@ -48,7 +54,7 @@ func (f *fixture) isGuardValid(key string, field protocol.Field, token uint64) b
 
 func TestNoTokenOfALeasedKeySurvivesARestore(t *testing.T) {
 	const generatedID = protocol.MinRandomLeaseID
-	for _, listChanges := range []restoreFunction{ListRestoreChanges, ListSuccessionChanges} {
+	for _, listChanges := range []restoreFunction{ListRestoreChanges, newSuccession(0)} {
 		f := newFixture(t)
 		for _, id := range []int64{7, generatedID} {
 			f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: id, TTL: time.Hour})
@@ -80,6 +86,9 @@ func TestNoTokenOfALeasedKeySurvivesARestore(t *testing.T) {
 		}
 
 		f.requireRefusal(protocol.CodeLeaseNotFound, makeRenewal(7))
+		if _, isSuccessor, _ := loadEmbargo(f.replica.Store); isSuccessor { // whose renewal ends no lease
+			f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7})
+		}
 		f.commit()
 		require.Equal(t, []string{keys[2], "job/1", "permanent", "planner"}, f.listKeys(store.SpaceUser))
 	}
@@ -129,8 +138,10 @@ func TestSuccessionKeepsEachLockForItsWholeTTL(t *testing.T) {
 	f.advanceClock(restoreTime)
 	token := f.getKeyValue(lockKey).CreateIndex
 
-	f.restore(ListSuccessionChanges, f.replica.Members())
+	f.restore(newSuccession(0), f.replica.Members())
 	require.False(t, f.isGuardValid(lockKey, protocol.FieldCreateIndex, token))
+	// The holder may never receive this refusal.
+	f.requireRefusal(protocol.CodeLeaseNotFound, makeRenewal(id))
 	f.advanceClock(restoreTime + time.Hour)
 	require.Equal(t, []string{lockKey}, f.listKeys(store.SpaceUser))
 	f.advanceClock(restoreTime + time.Hour + time.Second)

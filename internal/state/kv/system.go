@@ -47,6 +47,8 @@ import (
 //	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
 //	'D' leaf key               the version of the member list in which an admin removed that leaf
 //	'b'                        a time after every lease renewal of the restored history
+//	'H'                        if that restore was a succession, the lease ID of its embargo on locks, or 0
+//	'm'                        the longest TTL of a lease that has taken a lock or a claim
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
@@ -66,6 +68,9 @@ const (
 	tagRestoreTime = 'b'
 	tagCompaction  = record.CompactionTag
 	tagVoterLink   = 'k'
+
+	tagSuccession     = 'H'
+	tagLongestLockTTL = 'm'
 
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'

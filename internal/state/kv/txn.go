@@ -56,6 +56,11 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	response := protocol.NewTxnResponse()
 	result := response.Txn
 	err := t.selectBranches(txn, result)
+	var lockLeases []int64
+	if err == nil && t.evaluator != nil {
+		lockLeases = listLockLeases(nil, txn, nil)
+		err = t.evaluator.checkLocksPermitted(lockLeases...)
+	}
 	if err == nil && t.isEtcdWrite && result.Succeeded {
 		err = t.checkPlainLock(txn)
 	}
@@ -68,6 +73,9 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	if err == nil && t.evaluator != nil {
 		t.recordBoundCompares(txn, result)
 		err = t.evaluator.recordAdoption(txn)
+	}
+	if err == nil && t.logIndex != t.baseIndex {
+		err = t.evaluator.recordLockTTLs(lockLeases...)
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
 		err = t.evaluator.reinstateClaims(txn)

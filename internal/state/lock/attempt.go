@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -149,6 +150,12 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 			a.readsPlainHolder = false
 			continue
 		}
+		if refusal, isTyped := errors.AsType[*protocol.Error](err); isTyped && refusal.IsEmbargo() && a.Mode != ModeTry {
+			if err := a.waitDuringEmbargo(ctx, refusal); err != nil {
+				return position{}, err
+			}
+			continue
+		}
 		if err != nil {
 			return position{}, err
 		}
@@ -182,6 +189,19 @@ func (a *attempt) join(ctx context.Context) (position, error) {
 		}
 	}
 	return position{}, context.Cause(ctx)
+}
+
+// waitDuringEmbargo delays the next join. No key can enter the queue meanwhile, so no watch would report the end.
+func (a *attempt) waitDuringEmbargo(ctx context.Context, refusal *protocol.Error) error {
+	if a.GetWaitDeadline != nil {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, a.GetWaitDeadline())
+		defer cancel()
+	}
+	if syncutil.Sleep(ctx, maxRetryDelay) != nil {
+		return fmt.Errorf("%w: %s", context.Cause(ctx), refusal.Message)
+	}
+	return nil
 }
 
 // recordJoin takes the response of a join that has put the key.

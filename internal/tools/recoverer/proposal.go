@@ -24,6 +24,8 @@ const (
 	minLogIndexSkip = 1 << 24
 	// maxClockLag is how far the log index of an earlier recovery may be ahead of this machine's clock.
 	maxClockLag = uint64(time.Hour / time.Microsecond)
+	// DefaultLockTTL covers the default TTLs of `peerlog lock`, of etcd's Lock service and of clientv3's sessions.
+	DefaultLockTTL = time.Minute
 )
 
 // Options are the operator's choices.
@@ -43,7 +45,9 @@ type Options struct {
 	IgnoresNewerData bool
 	// LogIndex replaces the first log index, unless it is 0.
 	LogIndex uint64
-	Now      time.Time
+	// LockTTL bounds the TTL of a lost lock that is longer than that of each earlier lock. 0 selects DefaultLockTTL.
+	LockTTL time.Duration
+	Now     time.Time
 }
 
 // Proposal is a successor cluster that nobody has been asked to join yet. Scripts depend on its JSON names.
@@ -62,6 +66,8 @@ type Proposal struct {
 	RemovedVoters []string `json:"removed_voters"`
 	// MayLoseWrites is set unless the source is known to have every acknowledged write.
 	MayLoseWrites bool `json:"may_lose_writes"`
+	// MinLockEmbargoSeconds is the least time for which the successor grants no lock.
+	MinLockEmbargoSeconds float64 `json:"min_lock_embargo_seconds"`
 	// NewerNodes have writes that the successor lacks. SilentFollowers may have some.
 	NewerNodes      []string `json:"newer_nodes"`
 	SilentFollowers []string `json:"silent_followers"`
@@ -250,6 +256,10 @@ func (p *proposer) createPlan() error {
 	p.members = list.WithVersion(plan.Term)
 	plan.SetMembers(p.members)
 	plan.Parent, plan.UnixMillis, plan.Nonce = p.survey.ClusterID, p.options.Now.UnixMilli(), rand.Uint64()
+	if p.MayLoseWrites {
+		plan.MinLockEmbargo = cmp.Or(p.options.LockTTL, DefaultLockTTL)
+		p.MinLockEmbargoSeconds = plan.MinLockEmbargo.Seconds()
+	}
 	for _, voter := range p.absent {
 		plan.RetiredVoters = append(plan.RetiredVoters, voter.Key)
 	}

@@ -1,0 +1,173 @@
+package kv
+
+import (
+	"crypto/sha256"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// The writes that a succession loses may have granted any lock, whose holder relies on it for one more TTL. The
+// successor knows neither its name nor its holder, so it grants no lock at all for the longest TTL that a lock has had.
+// That embargo is a lease with no key, so it follows the cluster clock, and an admin can read and revoke it.
+// See journal/lost-locks.md.
+
+// embargoOwner is the key of no member, so only a member that may write every key can use its lease.
+var embargoOwner = identity.Key(sha256.Sum256([]byte("peerlog lock embargo")))
+
+// loadEmbargo returns the embargo that is in force, or nil. isSuccessor reports whether the last restore of the
+// history was a succession.
+func loadEmbargo(source view) (embargo *lease, isSuccessor bool, err error) {
+	embargo = &lease{}
+	isSuccessor, err = readSystemValue(source, []byte{tagSuccession}, func(decoder *wire.Decoder) {
+		embargo.id = int64(decoder.ReadUint())
+	})
+	if !isSuccessor || err != nil {
+		return nil, false, err
+	}
+	exists, err := readSystemValue(source, makeLeaseKey(embargo.id), embargo.decode)
+	if !exists || err != nil || embargo.owner != embargoOwner { // a member may choose the ID once it is free
+		return nil, true, err
+	}
+	return embargo, true, nil
+}
+
+// recordSuccession starts an embargo of at least minEmbargo unless that is 0. It follows the extension of the
+// parent's leases, which restarts an unfinished embargo.
+func (e *Evaluator) recordSuccession(logIndex uint64, minEmbargo time.Duration) error {
+	unfinished, _, err := loadEmbargo(e.overlay)
+	var id int64
+	switch {
+	case err != nil:
+	case minEmbargo > 0:
+		id, err = e.startEmbargo(unfinished, int64(logIndex), minEmbargo)
+	case unfinished != nil:
+		id = unfinished.id
+	}
+	e.putSystemNumber(uint64(id), tagSuccession)
+	return err
+}
+
+// startEmbargo replaces unfinished, which may be nil, by a lease with the first free ID from id on. It returns that ID.
+func (e *Evaluator) startEmbargo(unfinished *lease, id int64, minTTL time.Duration) (int64, error) {
+	longestTTL, err := e.findLongestLockTTL()
+	if err != nil {
+		return 0, err
+	}
+	ttl := min(max(minTTL, longestTTL), MaxLeaseTTL)
+	if unfinished != nil {
+		ttl = max(ttl, unfinished.ttl)
+		if err := e.revokeLease(unfinished.id, nil); err != nil {
+			return 0, err
+		}
+	}
+	for ; ; id++ {
+		_, exists, err := e.overlay.Get(makeLeaseKey(id), systemKeysQuery)
+		if err != nil {
+			return 0, err
+		}
+		if !exists {
+			break
+		}
+	}
+	e.extendLease(&lease{id: id, owner: embargoOwner, ttl: ttl}, e.state.Position().ClusterTime+LeaseSlack)
+	return id, e.countKey(makeLeaseKey(id), embargoOwner, 1)
+}
+
+// findLongestLockTTL also searches the contenders of the state, which a leader of version 2 has not recorded.
+func (e *Evaluator) findLongestLockTTL() (time.Duration, error) {
+	recorded, err := readSystemNumber(e.overlay, tagLongestLockTTL)
+	if err != nil {
+		return 0, err
+	}
+	attachmentKeys, err := e.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
+	if err != nil {
+		return 0, err
+	}
+	longestTTL := time.Duration(recorded)
+	for _, attachmentKey := range attachmentKeys {
+		id := int64(getKeyNumber(attachmentKey))
+		if !isGeneratedContenderKey(attachmentKey[taggedKeyBytes:], id) {
+			continue
+		}
+		holder, err := loadLease(e.overlay, id, nil)
+		if err != nil {
+			return 0, err
+		}
+		longestTTL = max(longestTTL, holder.ttl)
+	}
+	return longestTTL, nil
+}
+
+// listLockLeases appends the lease of each put in txn that may take a lock: a leased put of a key that a compare of
+// txn or enclosing covers, or of a contender's key. It ignores the result of the compares, because clientv3 adopts an
+// existing key if they fail.
+func listLockLeases(ids []int64, txn *protocol.Txn, enclosing []protocol.Compare) []int64 {
+	for _, branch := range [...][]protocol.Operation{txn.Then, txn.Else} {
+		for index := range branch {
+			operation := &branch[index]
+			coversKey := func(compare protocol.Compare) bool { return compare.Contains(operation.Key) }
+			switch {
+			case operation.Kind == protocol.OperationTxn:
+				ids = listLockLeases(ids, operation.Txn, slices.Concat(enclosing, txn.Compares))
+			case operation.Kind != protocol.OperationPut || operation.Lease == 0 || slices.Contains(ids, operation.Lease):
+			case slices.ContainsFunc(txn.Compares, coversKey), slices.ContainsFunc(enclosing, coversKey),
+				isGeneratedContenderKey(operation.Key, operation.Lease):
+				ids = append(ids, operation.Lease)
+			}
+		}
+	}
+	return ids
+}
+
+// checkLocksPermitted refuses a lock or a claim on the leases ids during an embargo, and on a lease of the parent
+// cluster, whose holder has lost its position in the queue and cannot renew.
+func (e *Evaluator) checkLocksPermitted(ids ...int64) error {
+	if len(ids) == 0 {
+		return nil
+	}
+	embargo, isSuccessor, err := loadEmbargo(e.overlay)
+	if !isSuccessor || err != nil {
+		return err
+	}
+	restoreTime, err := e.getRestoreTime()
+	if err != nil {
+		return err
+	}
+	for _, id := range ids {
+		used := lease{id: id}
+		exists, err := readSystemValue(e.overlay, makeLeaseKey(id), used.decode)
+		if err != nil {
+			return err
+		}
+		if exists && used.isRestored(restoreTime) {
+			return newRestoredLeaseError(id)
+		}
+	}
+	if embargo == nil {
+		return nil
+	}
+	return protocol.NewEmbargoError(embargo.id, max(embargo.deadline-e.now, time.Second).Round(time.Second))
+}
+
+// recordLockTTLs follows a write that has taken a lock or a claim on the leases ids.
+func (e *Evaluator) recordLockTTLs(ids ...int64) error {
+	for _, id := range ids {
+		used := lease{id: id}
+		if _, err := readSystemValue(e.overlay, makeLeaseKey(id), used.decode); err != nil {
+			return err
+		}
+		longestTTL, err := readSystemNumber(e.overlay, tagLongestLockTTL)
+		if err != nil {
+			return err
+		}
+		if uint64(used.ttl) > longestTTL {
+			e.putSystemNumber(uint64(used.ttl), tagLongestLockTTL)
+		}
+	}
+	return nil
+}
