@@ -50,7 +50,7 @@ type MemberChange struct {
 	// which leaves a vacant seat for the next voter.
 	Force bool
 	// EndsLeases ends the leases of each client or leaf whose key Update changes, which deletes their keys. Otherwise
-	// the leases pass to the new key, except under a leader of protocol version 2, which always ends them.
+	// the leases pass to the new key. Below cluster version 3, such a key change is refused.
 	EndsLeases bool
 	// Intent, if set, is what a [RequestID] covers instead of the other fields. Set it to the input from which you
 	// derive the change, so that a repetition returns the first result even if it has derived another change.
@@ -77,6 +77,9 @@ func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) 
 // ChangeMembers applies change and returns the new list. It needs the admin grant.
 // A change that would lose the quorum, or older events, fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
+	if err := c.checkKeyChanges(ctx, &change); err != nil {
+		return MemberList{}, &Error{outcome: ErrNotApplied, cause: getCause(err), detail: err}
+	}
 	// A retry must have the same payload after a promotion.
 	clearRaftState := func(members []Member) (cleared []Member) {
 		for _, member := range members {

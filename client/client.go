@@ -85,6 +85,7 @@ func New(config Config) (*Client, error) {
 	rpcConfig.LossRemedy = config.LossRemedy
 	if fences != nil {
 		rpcConfig.InheritedFences = fences.loaded
+		rpcConfig.HasLinkedFence = true
 	}
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 const (
 	// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
 	fenceFormat = ".fence-%x-%d"
-	// All commands of protocol version 2 share the fence sharedFenceID, and keep its epoch in one file.
-	sharedFenceID     = 1
+	// All commands of protocol version 2 share one fence, and keep its epoch in one file.
 	sharedFenceSuffix = ".fence"
+	// mirrorSuffix ends that file if it only makes those commands exclude the writes of a linked fence. They ignore
+	// the white space. This version does not raise such an epoch, which would refuse the writes of every live command.
+	mirrorSuffix = "\n\n"
 )
 
 // fenceFiles passes write fences between processes. One that ends after an unknown outcome leaves an empty file beside
@@ -56,14 +59,32 @@ func (f *fenceFiles) readFence(suffix string) (fence protocol.Fence, err error) 
 		_, err = fmt.Sscanf(suffix, fenceFormat, &fence.ID, &fence.Epoch)
 		return fence, err
 	}
-	content, _ := os.ReadFile(f.cachePath + suffix) // the scan of no content fails
-	fence.ID = sharedFenceID
-	_, err = fmt.Sscan(string(content), &fence.Epoch)
-	return fence, err
+	epoch, isMirror := f.readSharedEpoch()
+	if epoch == 0 || isMirror {
+		return fence, os.ErrNotExist
+	}
+	return protocol.Fence{ID: protocol.SharedFenceID, Epoch: epoch}, nil
+}
+
+// readSharedEpoch returns 0 if the file of the shared fence is missing or unreadable.
+func (f *fenceFiles) readSharedEpoch() (epoch uint64, isMirror bool) {
+	content, _ := os.ReadFile(f.cachePath + sharedFenceSuffix)
+	epoch, _ = strconv.ParseUint(strings.TrimSpace(string(content)), 10, 63)
+	return epoch, strings.HasSuffix(string(content), mirrorSuffix)
+}
+
+// raiseSharedEpoch makes the next command of version 2 send at least epoch.
+func (f *fenceFiles) raiseSharedEpoch(epoch uint64) error {
+	current, isMirror := f.readSharedEpoch()
+	suffix := mirrorSuffix
+	if current != 0 && !isMirror { // a command of version 2 has an abandoned write too
+		suffix = "\n"
+	}
+	return configfile.Replace(f.cachePath+sharedFenceSuffix, fmt.Append(nil, max(current, epoch), suffix), 0o644)
 }
 
 func (f *fenceFiles) getPath(fence protocol.Fence) string {
-	if fence.ID == sharedFenceID {
+	if fence.ID == protocol.SharedFenceID {
 		return f.cachePath + sharedFenceSuffix
 	}
 	return f.cachePath + fmt.Sprintf(fenceFormat, fence.ID, fence.Epoch)
@@ -72,7 +93,10 @@ func (f *fenceFiles) getPath(fence protocol.Fence) string {
 // save deletes the file of each loaded fence that is not in unrecorded, and creates those of the new ones.
 func (f *fenceFiles) save(unrecorded []protocol.Fence) error {
 	for _, fence := range f.loaded {
-		if !slices.Contains(unrecorded, fence) {
+		// Another process may have raised the shared epoch since.
+		epoch, _ := f.readSharedEpoch()
+		isReplaced := fence.ID == protocol.SharedFenceID && epoch != fence.Epoch
+		if !slices.Contains(unrecorded, fence) && !isReplaced {
 			_ = os.Remove(f.getPath(fence)) // a file that stays only costs the next process one commit
 		}
 	}
@@ -80,7 +104,8 @@ func (f *fenceFiles) save(unrecorded []protocol.Fence) error {
 		if slices.Contains(f.loaded, fence) {
 			continue
 		}
-		if err := configfile.Replace(f.getPath(fence), nil, 0o644); err != nil {
+		err := errors.Join(configfile.Replace(f.getPath(fence), nil, 0o644), f.raiseSharedEpoch(fence.Epoch))
+		if err != nil {
 			return fmt.Errorf("the write can apply after those of the next process; use a writable peer_cache_file: %w", err)
 		}
 	}

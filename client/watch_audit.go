@@ -22,6 +22,8 @@ const (
 	PurposeClaim     = record.PurposeClaim     // the put of the claimed key
 	PurposeSupersede = record.PurposeSupersede // a put that keeps the claimed job of its key from returning
 	PurposeCursor    = record.PurposeCursor    // the put with which [Client.ConsumeLog] saves its position
+	// PurposePossibleCursor is a put of a client of protocol version 2 that may be that of [Client.ConsumeLog].
+	PurposePossibleCursor = record.PurposePossibleCursor
 )
 
 // MemberDiff is the change of one member. Before is nil if it was added, and After if it was removed.

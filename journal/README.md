@@ -15,6 +15,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [unanimous-recovery](unanimous-recovery.md) | A recovery waits for every voter that is not known to be lost | |
 | [small-voter-lists](small-voter-lists.md) | No forced recovery, and no voter change in a list of one or two | |
 | [succession](succession.md) | A successor cluster after a lost quorum | |
+| [lost-locks](lost-locks.md) | No lock after a succession while a lost holder may act | |
 | [recovery-checks](recovery-checks.md) | Why the first release's checks missed lost writes, and what checks them now | |
 | [explorer](explorer.md) | A search of the real consensus code under combined faults | |
 | [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |

@@ -40,6 +40,9 @@ Only the operator knows which run happened. The third rule could ask the operato
 Run 1 needs two departures from the first release's own manual: a forced recovery with an old disk, and the return of an absent node with its data directory.
 So the first rule stays. `docs/guarantees.md` states the assumption, and the upgrade steps say which nodes to erase.
 
+**Both runs on real processes.** The first release ran each, and this release then took over. The other voters had the same value, indexes and version of `k`, and the same log index and Raft index.
+Their terms were 4 and 3, which one failed election also causes. The returning voter read `C` in both runs and passed `verify`, and its own log had the same `put k A` in both.
+
 **The remedy works late too.** On real processes, a voter that had rejoined showed the lost write in `log read`. After its data directory was moved aside and it was started again, it did not.
 
 **Tests.** `TestTermBoundariesContradictTheLostHistory` in `consensus`, at both versions.

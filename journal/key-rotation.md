@@ -20,6 +20,9 @@ their scope is the key, so a retry that was sent with the new key applied again.
 | Rewrite every lease in the batch of the change | No index leads from an owner to its leases, and there may be a million. |
 
 **Limits.** Two members with one first key would get each other's results, so the leader refuses to add a member's first key under another name.
-A leader of version 2 ends the leases, so the command refuses a new key below cluster version 3 unless it has `--end-leases`. Request IDs follow the member from that version on.
+
+**Below cluster version 3,** a leader of version 2 may take over at any time. It ends the leases, and looks for outcomes only under the current key, whatever a newer leader has recorded.
+At first only the command refused a new key then, and not with `--end-leases`, so a retry could still apply twice. Now the leader and the Go client both refuse it, for every client and leaf.
+A stolen key is revoked by a removal. Only a client and a leader that both have version 2 still make the change, with the result that their own manual describes.
 
 **Tests.** `key_rotation_test.go` in `internal/state/kv`, and `TestNewKeyKeepsTheLeasedKeysUnlessTheyAreToEnd`.

@@ -31,6 +31,13 @@ an outcome from before the rise, because "not applied" would be wrong for it.
 
 One name needs care. For a `Lock` with no lease, the listener derives the ID `lock of lease ID`, and a leaf of version 2 derives it without a suffix. The leader gives that form the leaf's scope.
 
+A follower of version 2 derives it without a suffix too, at any cluster version, and nothing in that request names the leaf. So a retry that moved to or from such a follower took its released lock again.
+The leader now stores a copy of each such outcome under the lease and the payload, with no scope. Searching the `L` keys instead would have cost one lookup for each leaf that may write the lock.
+
+**What the upgrade assumes.** Below cluster version 3, a leaf and a leader of this release each refuse another leaf's suffix, and the leader refuses a moved `LeaseGrant` that has one. Two cases have no fix.
+If the leader and the listeners all have version 2, no new code sees the request. And one ID with no suffix that arrives through two leaves is either a retry or the write of a second truck with the same program,
+which version 2 promises to apply. A refusal would fail that write during an upgrade that must fail none. Version 2 already tells such clients to use one leaf, and the upgrade steps repeat it.
+
 **Cost.** A program that sends `request-id` through a leaf's etcd listener must add the suffix.
 
 **Wrong guess.** Deleting the searches seemed safe, since the manual told a leaf's clients to use no other endpoint. In a rolling upgrade on real processes, 60 of 92 writes that were retried

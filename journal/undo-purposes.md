@@ -27,7 +27,9 @@ A claim that has left the log is found by its create index among the readable ke
 
 - An entry from a leader of version 2 has no purposes. A key that such an entry created is `claim-unknown` unless the whole earlier log rules out a claim. The old inference
   was not kept for those entries, because it is what gave the wrong answer, and they leave the log within its retention.
-- The `ConsumeLog` of version 2 marks nothing, and its write equals that of a counter. Its cursor is still rewound.
+- The `ConsumeLog` of version 2 marks nothing, and its write equals that of a counter. So the leader marks such a write of a client of version 2 as a *possible* cursor.
+  `undo` refuses that key, and a put of a leader of version 2 likewise, if the value is a cursor from the previous one up to the put's own log index. Skipping it would leave a wrong counter in silence.
+  A small counter of an old client then needs `--no-old-cursors`.
 
 ## Selection by time
 

@@ -30,6 +30,12 @@ The client counts its single-path attempts below the current epoch, and sends no
 
 **Cost.** For the rest of a large upload after a timeout, small writes wait behind it, as with `loss_remedy = "none"`.
 
+**Commands of version 2.** They read one file, and can raise only the fence that they share. So a newer command's abandoned write could apply after theirs. Writing that file is not enough,
+because the leader checks only the fence of the attempt. A command's own fence is now *linked*, which the top bits of its ID say: the leader takes the shared epoch for its minimum.
+The command writes its epoch to the old file too, with a mark that keeps newer commands from raising the shared fence, so only an old command can make a live one send its write again.
+A leader of version 2 knows no link. The only attempt that it lets an old command exclude is one with the shared fence, which is the starvation above, in every script, whether or not an old command exists.
+So the upgrade steps say not to run an old command after a new one until the voters are upgraded.
+
 **Limits.** A member change, and a renewal after an abandoned revocation, pass the leader's queue with a higher epoch. Each can still make it refuse the queued writes once.
 
 **A misleading message.** Nine runs of the history checker had 784 timeouts that quoted a fence refusal, although the resent write had only waited for a slow leader.

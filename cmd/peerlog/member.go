@@ -203,8 +203,9 @@ To change a role, or the key of a voter, add a new member and remove the old one
 			return err
 		}
 		reportPlan(in, diffs, *isDryRun)
-		if err := checkRotations(ctx, in, current, diffs, *endsLeases); err != nil || *isDryRun {
-			return err
+		reportRotations(in, diffs, *endsLeases)
+		if *isDryRun {
+			return nil
 		}
 		return applyMemberUpdate(ctx, in, current, change, len(diffs))
 	})

@@ -25,6 +25,8 @@ type undoOptions struct {
 	isDryRun, skipsChanged bool
 	// isSingleKey means that the command names one key, which it then reverts even if it is a consumer's cursor.
 	isSingleKey bool
+	// hasNoCursors states that no key is the cursor of a consumer unless the log says so.
+	hasNoCursors bool
 }
 
 func newUndoCommand() *cobra.Command {
@@ -47,7 +49,9 @@ Nothing is written if such a value is missing, or if a later write has changed o
 	flags.Uint64Var(&options.selection.LastIndex, "through-index", 0, "revert no write after this log `index`")
 	flags.StringVar(&options.backupPath, "backup", "", "backup `FILE` for the values that are older than the log")
 	flags.BoolVar(&options.skipsChanged, "skip-changed", false,
-		"leave the keys that a later write has changed, and those that may be locks or claims")
+		"leave the keys that a later write has changed, and those that may be locks, claims or cursors")
+	flags.BoolVar(&options.hasNoCursors, "no-old-cursors", false,
+		"state that no selected key is a cursor that a consumer or leader of version 2 has saved")
 	flags.BoolVar(&options.isDryRun, "dry-run", false, "print the changes without making them")
 	command.MarkFlagsOneRequired("index", "from-index", "since")
 	command.MarkFlagsMutuallyExclusive("index", "from-index", "since")
@@ -110,6 +114,7 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	steps := plan.ListSteps()
 	for _, step := range steps {
 		step.IsCursor = step.IsCursor && !options.isSingleKey
+		step.MayBeCursor = step.MayBeCursor && !options.isSingleKey && !options.hasNoCursors
 	}
 	if options.isDryRun {
 		for _, step := range steps {
@@ -127,7 +132,8 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 	})
 	if options.skipsChanged {
 		steps = slices.DeleteFunc(steps, func(step *undo.Step) bool {
-			return step.IsChangedLater || step.IsLeaseBound || step.ClaimProblem != undo.NoClaimProblem
+			return step.IsChangedLater || step.IsLeaseBound || step.MayBeCursor ||
+				step.ClaimProblem != undo.NoClaimProblem
 		})
 	}
 	if err := checkUndoSteps(steps, plan); err != nil || options.isDryRun {
@@ -161,6 +167,8 @@ func describeUndoStep(step *undo.Step) string {
 		return "lease-bound"
 	case step.ClaimProblem != undo.NoClaimProblem:
 		return "claim-unknown"
+	case step.MayBeCursor:
+		return "cursor-unknown"
 	case step.HasLostLease:
 		return "lease-ended"
 	case step.Earlier == nil:
@@ -180,6 +188,10 @@ func checkUndoSteps(steps []*undo.Step, plan *undo.Plan) error {
 			return &exitError{exitNotApplied, newLeaseBoundError(step)}
 		case step.ClaimProblem != undo.NoClaimProblem:
 			return &exitError{exitNotApplied, newUnknownClaimError(step)}
+		case step.MayBeCursor:
+			return &exitError{exitNotApplied, fmt.Errorf("key %q may be the cursor of a consumer, which version 2 does "+
+				"not mark, and which would repeat its effects; --dry-run lists all such keys, --skip-changed reverts "+
+				"the others, and --no-old-cursors reverts them too", step.Key)}
 		case step.IsUnresolved:
 			return &exitError{exitNotApplied, fmt.Errorf("the earlier value of key %q is older than the log; pass --backup "+
 				"with a backup whose log index is from %d to %d, or with the restored one if the log begins with a restore",

@@ -14,6 +14,23 @@ type Fence struct {
 	Epoch uint64
 }
 
+const (
+	// SharedFenceID is the fence that all commands of version 2 with one key share. They can raise no other.
+	SharedFenceID = 1
+	// linkedFencePrefix is the top 16 bits of the ID of a linked fence.
+	linkedFencePrefix = 0xfe9c
+	linkedFenceShift  = 48
+)
+
+// LinkFenceID turns a random ID into that of a linked fence.
+func LinkFenceID(id uint64) uint64 {
+	return linkedFencePrefix<<linkedFenceShift | id&(1<<linkedFenceShift-1)
+}
+
+// IsLinked reports whether the epoch of f is at least that of its owner's SharedFenceID, so that a command of version 2
+// can exclude its attempts. A leader of version 2 ignores that.
+func (f Fence) IsLinked() bool { return f.ID>>linkedFenceShift == linkedFencePrefix }
+
 // NewFencedError refuses an attempt with sentEpoch. Its Index is currentEpoch, with which a retry is accepted.
 func NewFencedError(sentEpoch, currentEpoch uint64) *Error {
 	err := Errorf(CodeUnavailable, "the attempt has fence epoch %d, and a later write had %d", sentEpoch, currentEpoch)

@@ -165,6 +165,8 @@ type Txn struct {
 	Compares []Compare
 	Then     []Operation
 	Else     []Operation
+	// MayBeCursor is not on the wire. See MarkPossibleCursor.
+	MayBeCursor bool
 }
 
 // HasWrite reports whether either branch can write.

@@ -1,6 +1,9 @@
 package protocol
 
-import "math"
+import (
+	"bytes"
+	"math"
+)
 
 // The last compare of a write of undo is its marker: a version is less than a bound that no key reaches.
 // So it always holds, needs no further grant, and is valid at every version.
@@ -34,4 +37,17 @@ func DecodeCursorMarker(txn *Txn) (cursorKey []byte) {
 		return nil
 	}
 	return last.Key
+}
+
+// MarkPossibleCursor takes the request of a client of version 2, whose consumers send no marker. It sets
+// Txn.MayBeCursor if the request equals their write, whose first operation saves the cursor. So may that of a counter.
+func MarkPossibleCursor(request *Request) {
+	txn := request.Txn
+	if txn == nil || request.Origin.Forwarded || len(txn.Compares) != 1 || len(txn.Then) == 0 || len(txn.Else) > 0 {
+		return
+	}
+	compare, put := &txn.Compares[0], &txn.Then[0]
+	isSwap := compare.Field == FieldModIndex && compare.Relation == RelationEqual && bytes.Equal(compare.Key, put.Key)
+	isNumeric := len(put.Value) > 0 && len(bytes.TrimLeft(put.Value, "0123456789.")) == 0
+	txn.MayBeCursor = isSwap && put.Kind == OperationPut && isNumeric
 }

@@ -25,6 +25,8 @@ const (
 	PurposeSupersede
 	// PurposeCursor is the put with which a consumer saves its position.
 	PurposeCursor
+	// PurposePossibleCursor is a put of a client of version 2 that equals the one with which it saves a cursor.
+	PurposePossibleCursor
 )
 
 // Annotation is the purpose of one change.

@@ -32,8 +32,20 @@ type writeFence struct {
 	raisingCount int
 }
 
-func newWriteFence(inherited []protocol.Fence) writeFence {
-	return writeFence{current: protocol.Fence{ID: rand.Uint64() | 1}, inherited: slices.Clone(inherited)}
+func newWriteFence(inherited []protocol.Fence, isLinked bool) writeFence {
+	id := rand.Uint64() | 1
+	if isLinked {
+		id = protocol.LinkFenceID(id)
+	}
+	return writeFence{current: protocol.Fence{ID: id}, inherited: slices.Clone(inherited)}
+}
+
+// adopt takes the epoch of a refusal. It is above the current one only if the fence is linked.
+func (f *writeFence) adopt(epoch uint64) {
+	if epoch > f.current.Epoch {
+		f.current.Epoch = epoch - 1
+		f.raise()
+	}
 }
 
 // raise makes every later attempt exclude those that were sent so far.

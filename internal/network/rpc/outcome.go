@@ -78,6 +78,9 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		if call.isWrite() && refusal.Code == protocol.CodeOverloaded {
 			c.overload.recordRefusal(call, c.clock.now)
 		}
+		if call.effect == effectOnce {
+			c.fence.adopt(refusal.GetFenceEpoch())
+		}
 		// Only repeated refusals of one leader count while it serves other writes.
 		if call.retry.refuser != link.key || call.retry.refuserTerm != link.view.Term {
 			call.retry.refuser, call.retry.refuserTerm = link.key, link.view.Term

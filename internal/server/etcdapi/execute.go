@@ -119,12 +119,12 @@ func (s *Server) prepare(ctx context.Context, request *protocol.Request) (servic
 	if err != nil || !request.IsWrite() {
 		return caller, err
 	}
-	request.ID.Name, err = getRequestID(ctx)
+	request.ID.Name, err = s.getRequestID(ctx)
 	return caller, err
 }
 
 // getRequestID returns the request ID of the call, or "" if it has none.
-func getRequestID(ctx context.Context) (string, error) {
+func (s *Server) getRequestID(ctx context.Context) (string, error) {
 	switch ids := metadata.ValueFromIncomingContext(ctx, requestIDKey); {
 	case len(ids) == 0:
 		return "", nil
@@ -132,8 +132,16 @@ func getRequestID(ctx context.Context) (string, error) {
 		return "", status.Errorf(codes.InvalidArgument,
 			"peerlog: metadata %q has the values %q, expected one that is not empty", requestIDKey, ids)
 	default:
-		return ids[0], nil
+		return ids[0], s.checkScope(ids[0])
 	}
+}
+
+func (s *Server) checkScope(requestID string) error {
+	self := s.service.Members().FindByKey(s.service.Self())
+	if self == nil || s.usesTLS() { // the ID of a caller with a certificate has that caller's scope
+		return nil
+	}
+	return convertError(kv.CheckScopeOfSender(requestID, self))
 }
 
 func markReplay(ctx context.Context) {

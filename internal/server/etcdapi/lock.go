@@ -38,7 +38,7 @@ func (s *Server) acquireHold(ctx context.Context, request *acquireRequest, isCam
 	if err != nil {
 		return nil, err
 	}
-	requestID, err := getRequestID(ctx)
+	requestID, err := s.getRequestID(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -126,7 +126,7 @@ func (s *Server) serveUnlock(ctx context.Context, request *unlockRequest) (*lock
 
 // releaseHold serves an Unlock or Resign, whose transaction is release.
 func (s *Server) releaseHold(ctx context.Context, key []byte, release *protocol.Txn) (*lockResponse, error) {
-	requestID, err := getRequestID(ctx)
+	requestID, err := s.getRequestID(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -188,6 +188,9 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 		r.addReply(reply{callID: callID}, requestBytes, false, nil, err)
 		return nil
 	}
+	if r.stream.Version() < version.V3 {
+		protocol.MarkPossibleCursor(request)
+	}
 	if r.allowsEarly && request.IsWrite() {
 		write := &earlyWrite{stream: r, callID: callID, requestBytes: requestBytes}
 		caller := r.caller

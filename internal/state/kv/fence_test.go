@@ -62,3 +62,26 @@ func TestInterleavedClientsReadTheirFencesOnce(t *testing.T) {
 	measureRound(1, 2)
 	require.Equal(t, measureRound(1, 0), measureRound(1, 2))
 }
+
+func TestSharedFenceExcludesTheLinkedFencesOfItsOwner(t *testing.T) {
+	f, linkedID := newFixture(t), protocol.LinkFenceID(5)
+	f.mustEvaluate(makeFencedPut(linkedID, 0))
+	f.mustEvaluate(makeFencedPut(protocol.SharedFenceID, 3))
+	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 2))
+	f.mustEvaluate(makeFencedPut(5, 0))
+	f.mustEvaluate(makeFencedPut(linkedID, 3))
+	require.EqualValues(t, 1, f.getHeld(tagFence, adminKey), "an adopted epoch needs no record")
+
+	f.mustEvaluate(makeFencedPut(linkedID, 4))
+	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 3))
+	f.mustEvaluate(makeFencedPut(protocol.SharedFenceID, 3))
+}
+
+func TestLinkedFenceOutlastsTheSharedOneThatItReliesOn(t *testing.T) {
+	f, linkedID := newFixture(t), protocol.LinkFenceID(5)
+	f.mustEvaluate(makeFencedPut(protocol.SharedFenceID, 3))
+	f.advanceClock(protocol.FenceRetention - time.Second)
+	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 1)) // which its sender takes for a raised fence
+	f.advanceClock(protocol.FenceRetention + time.Minute)
+	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 0))
+}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -62,6 +63,20 @@ func (e *Evaluator) loadFirstKeys() (*firstKeys, error) {
 		e.firstKeys = loaded
 	}
 	return e.firstKeys, nil
+}
+
+// recordRotations is recordFirstKeys for a member change. Below cluster version 3 it refuses a new key for a client
+// or leaf instead, because a leader of version 2 would look for the member's outcomes under that key.
+func (e *Evaluator) recordRotations(previous *membership.List, rotations keyRotations) error {
+	if e.ClusterVersion() >= version.V3 {
+		return e.recordFirstKeys(e.members, rotations)
+	}
+	for _, former := range rotations.listFormerKeys() {
+		if member := previous.FindByKey(former); !member.Role.IsFullReplica() {
+			return protocol.NewEarlyKeyChangeError(member.Name, e.ClusterVersion())
+		}
+	}
+	return nil
 }
 
 // recordFirstKeys passes the first key of each former key of rotations on to its successor in next.

@@ -42,22 +42,28 @@ func (f *fixture) requireOwner(owner identity.Key, ids []int64) {
 }
 
 func TestKeyRotationKeepsLeasesAndClaims(t *testing.T) {
-	for _, clusterVersion := range []version.Protocol{version.V2, version.V3} {
-		f := newFixtureAtVersion(t, clusterVersion)
-		id := f.grantWithKeys(truckKey, "truck/1/route")
-		f.mustEvaluate(makeTxn(makePut("truck/1/job/1", "deliver")))
-		_, err := f.evaluateAs(truckKey, makeClaim("truck/1/job/", "truck/1/run/", id, 0))
-		require.NoError(t, err)
-		f.rotateKey("truck", secondKey)
+	f := newFixture(t)
+	id := f.grantWithKeys(truckKey, "truck/1/route")
+	f.mustEvaluate(makeTxn(makePut("truck/1/job/1", "deliver")))
+	_, err := f.evaluateAs(truckKey, makeClaim("truck/1/job/", "truck/1/run/", id, 0))
+	require.NoError(t, err)
+	f.rotateKey("truck", secondKey)
 
-		f.advanceClock(time.Minute)
-		require.Equal(t, []string{"truck/1/route", "truck/1/run/1"}, f.listKeys(store.SpaceUser))
-		f.requireOwner(secondKey, []int64{id})
-		require.EqualValues(t, 1, f.getHeld(tagLease, secondKey))
-		f.commitMemberChange(protocol.MemberChange{Remove: []string{"truck"}})
-		require.Equal(t, []string{"truck/1/job/1"}, f.listKeys(store.SpaceUser))
-		f.requireExactCounts(tagLease)
+	f.advanceClock(time.Minute)
+	require.Equal(t, []string{"truck/1/route", "truck/1/run/1"}, f.listKeys(store.SpaceUser))
+	f.requireOwner(secondKey, []int64{id})
+	require.EqualValues(t, 1, f.getHeld(tagLease, secondKey))
+	f.commitMemberChange(protocol.MemberChange{Remove: []string{"truck"}})
+	require.Equal(t, []string{"truck/1/job/1"}, f.listKeys(store.SpaceUser))
+	f.requireExactCounts(tagLease)
+}
+
+func TestKeyRotationIsRefusedWhileALeaderOfVersion2IsPossible(t *testing.T) {
+	f := newFixtureAtVersion(t, version.V2)
+	for _, name := range []string{"truck", "truck2"} {
+		f.requireRefusal(protocol.CodeMembershipRefused, f.makeRotation(name, secondKey))
 	}
+	f.commitMemberChange(protocol.MemberChange{Remove: []string{"truck"}})
 }
 
 func TestKeyRotationEndsLeasesOnRequest(t *testing.T) {

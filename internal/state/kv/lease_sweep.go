@@ -5,7 +5,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -82,11 +81,8 @@ func (e *Evaluator) changeMembersAndLeases(request *protocol.Request) (*membersh
 // updateOwners follows the change of request, which has replaced the member list previous.
 func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Request) error {
 	rotations := listRotations(previous, request.MemberChange.Update)
-	// A leader of version 2 would look for the outcomes of a member under its current key.
-	if e.ClusterVersion() >= version.V3 {
-		if err := e.recordFirstKeys(e.members, rotations); err != nil {
-			return err
-		}
+	if err := e.recordRotations(previous, rotations); err != nil {
+		return err
 	}
 	if err := e.deleteLeafRemovals(previous, e.members); err != nil {
 		return err

@@ -16,8 +16,8 @@ import (
 // That embargo is a lease with no key, so it follows the cluster clock, and an admin can read and revoke it.
 // See journal/lost-locks.md.
 
-// embargoOwner is the key of no member, so only a member that may write every key can use its lease.
-var embargoOwner = identity.Key(sha256.Sum256([]byte("peerlog lock embargo")))
+// nonMemberKey has no private key. It owns the embargo, which so only a member that may write every key can use.
+var nonMemberKey = identity.Key(sha256.Sum256([]byte("peerlog: no member")))
 
 // loadEmbargo returns the embargo that is in force, or nil. isSuccessor reports whether the last restore of the
 // history was a succession.
@@ -30,7 +30,7 @@ func loadEmbargo(source view) (embargo *lease, isSuccessor bool, err error) {
 		return nil, false, err
 	}
 	exists, err := readSystemValue(source, makeLeaseKey(embargo.id), embargo.decode)
-	if !exists || err != nil || embargo.owner != embargoOwner { // a member may choose the ID once it is free
+	if !exists || err != nil || embargo.owner != nonMemberKey { // a member may choose the ID once it is free
 		return nil, true, err
 	}
 	return embargo, true, nil
@@ -74,8 +74,8 @@ func (e *Evaluator) startEmbargo(unfinished *lease, id int64, minTTL time.Durati
 			break
 		}
 	}
-	e.extendLease(&lease{id: id, owner: embargoOwner, ttl: ttl}, e.state.Position().ClusterTime+LeaseSlack)
-	return id, e.countKey(makeLeaseKey(id), embargoOwner, 1)
+	e.extendLease(&lease{id: id, owner: nonMemberKey, ttl: ttl}, e.state.Position().ClusterTime+LeaseSlack)
+	return id, e.countKey(makeLeaseKey(id), nonMemberKey, 1)
 }
 
 // findLongestLockTTL also searches the contenders of the state, which a leader of version 2 has not recorded.

@@ -10,8 +10,7 @@ import (
 
 // movedRetryChecker finds the outcome of an etcd caller without a certificate in a scope other than that of its retry.
 // Below cluster version 3 the route selects the scope, so a retry that moves to or from a leaf would apply again.
-// Those outcomes outlast the rise. The keys and the refusals equal those of version 2, whose leaders may alternate
-// with this one.
+// Those outcomes outlast the rise. The keys equal those of version 2, whose leaders may alternate with this one.
 type movedRetryChecker struct {
 	evaluator  *Evaluator
 	leafScopes *leafScopeIndex // nil until loadLeafScopes has read it
@@ -20,13 +19,18 @@ type movedRetryChecker struct {
 // checkRetry precedes a named write whose scope is set. It refuses write, or returns its outcome, if another scope
 // has that outcome.
 func (c *movedRetryChecker) checkRetry(write *Write) (_ *protocol.Response, isFound bool, _ error) {
+	_, leafName, hasScope := protocol.CutRequestScope(write.Request.ID.Name)
 	switch {
 	case !write.Access.Caller.IsZero():
 		return nil, false, nil
+	case write.scope.IsZero() && hasScope && !mayChangeKeys(write.Request):
+		return nil, false, c.checkOutcomeOfLeaf(write, leafName)
 	case write.scope.IsZero():
 		return nil, false, c.checkLeafOutcomes(write)
 	case c.evaluator.ClusterVersion() >= version.V3:
 		return c.replaySharedOutcome(write)
+	case !mayChangeKeys(write.Request) && hasScope:
+		return nil, false, c.checkForeignOutcome(write, identity.Key{})
 	case !mayChangeKeys(write.Request): // unrelated lease grants often have equal payloads
 		return nil, false, nil
 	}
@@ -49,6 +53,16 @@ func (c *movedRetryChecker) replaySharedOutcome(write *Write) (_ *protocol.Respo
 		return nil, false, err
 	}
 	return c.evaluator.replayNamed(makeOutcomeKey(identity.Key{}, write.Request.ID.Name), write)
+}
+
+// checkOutcomeOfLeaf takes a name with the scope leafName that a voter or follower has forwarded below version 3.
+func (c *movedRetryChecker) checkOutcomeOfLeaf(write *Write, leafName string) error {
+	leaf := c.evaluator.members.FindByName(leafName)
+	keys, err := c.evaluator.loadFirstKeys()
+	if leaf == nil || err != nil {
+		return err
+	}
+	return c.checkForeignOutcome(write, keys.getFirstKey(leaf.Key))
 }
 
 // checkLeafOutcomes takes a write of the shared scope. A leaf can block only a write that it has made itself below

@@ -179,3 +179,55 @@ func TestLeafCannotBlockTheRevocationOfAFutureLease(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, revokeLease(voterKey))
 }
+
+func TestLeafRefusesTheScopeOfAnotherLeafAtVersion2(t *testing.T) {
+	f := newFixtureAtVersion(t, version.V2)
+	otherLeaf := f.addSecondLeaf()
+	_, err := f.evaluateLoopback(truck2Key, makeLeafPut("put-1;scope=truck2"))
+	require.NoError(t, err)
+	_, err = f.evaluateLoopback(otherLeaf, makeLeafPut("put-1;scope=truck2"))
+	require.Equal(t, protocol.CodeInvalidArgument, protocol.GetCode(err))
+}
+
+func TestLeaseGrantWithAScopeAppliesOnceAtVersion2(t *testing.T) {
+	for firstNode, secondNode := range map[identity.Key]identity.Key{scopeVoterKey: truck2Key, truck2Key: scopeVoterKey} {
+		f := newFixtureAtVersion(t, version.V2)
+		const name = "grant-1;scope=truck2"
+		f.grantThroughLoopback(firstNode, name)
+		retry := &protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Hour, ID: protocol.RequestID{Name: name}}
+		_, err := f.evaluateLoopback(secondNode, retry)
+		require.Equal(t, protocol.CodeRequestIDConflict, protocol.GetCode(err))
+	}
+}
+
+func TestLockWithNoLeaseHasOneOutcomeThroughListenersOfBothVersions(t *testing.T) {
+	type route struct {
+		node identity.Key
+		name string
+	}
+	nameOfVersion2 := protocol.FormatLockLeaseName(0x2a, "")
+	nameOfVersion3 := protocol.FormatLockLeaseName(0x2a, "a;scope=truck2")
+	routes := []route{
+		{scopeVoterKey, nameOfVersion2}, {scopeVoterKey, nameOfVersion3},
+		{truck2Key, nameOfVersion2}, {truck2Key, nameOfVersion3},
+	}
+	for _, firstVersion := range []version.Protocol{version.V2, version.V3} {
+		for _, first := range routes {
+			f := newFixtureAtVersion(t, firstVersion)
+			granted, err := f.evaluateLoopback(first.node, makeLeafPut(first.name))
+			require.NoError(t, err)
+			f.commit()
+			f.maxClusterVersions = map[identity.Key]version.Protocol{{1}: version.V3, {2}: version.V3, {3}: version.V3}
+			f.evaluator.RaiseClusterVersion()
+			f.commit()
+			for _, retry := range routes {
+				replay, err := f.evaluateLoopback(retry.node, makeLeafPut(retry.name))
+				require.NoError(t, err)
+				require.Equal(t, granted.LogIndex, replay.LogIndex, "%v, and then %v", first, retry)
+			}
+			f.advanceClock(namedRetention + time.Second)
+			require.Zero(t, f.getHeld(tagNamed, first.node))
+			f.requireExactCounts(tagNamed)
+		}
+	}
+}

@@ -77,8 +77,17 @@ func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
 	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
+	isLock := isLockOfAnonymousCaller(write)
+	if isLock {
+		if response, isFound, err := e.replayLockOutcome(write); isFound || err != nil {
+			return response, err
+		}
+	}
 	if response, isFound, err := e.movedRetries.checkRetry(write); isFound || err != nil {
 		return response, err
+	}
+	if isLock {
+		return e.executeLock(key, write)
 	}
 	parsed, err := protocol.ParseRequestName(resolved.name)
 	if err != nil {
@@ -111,10 +120,13 @@ func (e *Evaluator) executeString(key []byte, write *Write, window time.Duration
 	if err := e.checkShareOfRequest(e.quotas.strings, owner, write); err != nil {
 		return nil, err
 	}
-	return e.executeNamed(key, write, func() error {
-		e.putSystem(makeSystemKey(tagExpiry, uint64(e.now+window), key), owner[:])
-		return e.addHeld(tagNamed, owner, 1)
-	})
+	return e.executeNamed(key, write, func() error { return e.registerString(key, owner, window) })
+}
+
+// registerString adds the count and the expiry of the outcome at key.
+func (e *Evaluator) registerString(key []byte, owner identity.Key, window time.Duration) error {
+	e.putSystem(makeSystemKey(tagExpiry, uint64(e.now+window), key), owner[:])
+	return e.addHeld(tagNamed, owner, 1)
 }
 
 // checkShareOfRequest admits every member change: it is how an admin stops the member that has filled a quota.

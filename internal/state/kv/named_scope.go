@@ -40,8 +40,8 @@ func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, erro
 	if isThroughLeaf {
 		resolved.scope = keys.getFirstKey(sender.Key)
 	}
-	if e.ClusterVersion() < version.V3 {
-		return resolved, nil
+	if err := CheckScopeOfSender(name, sender); err != nil || e.ClusterVersion() < version.V3 {
+		return resolved, err
 	}
 	unscoped, leafName, hasScope := protocol.CutRequestScope(name)
 	// A leaf of version 2 derives this name without the scope, after a grant whose name had to have one.
@@ -51,14 +51,9 @@ func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, erro
 		return resolved, nil
 	}
 	leaf := e.members.FindByName(leafName)
-	switch {
-	case leaf == nil || leaf.Role != membership.RoleLeaf:
+	if leaf == nil || leaf.Role != membership.RoleLeaf {
 		return resolved, protocol.Errorf(protocol.CodeInvalidArgument,
 			"request ID %q has the scope %q, which is not the name of a leaf", name, leafName)
-	case isThroughLeaf && leaf.Key != sender.Key:
-		return resolved, protocol.Errorf(protocol.CodeInvalidArgument,
-			"request ID %q has the scope of leaf %q, which leaf %q may not use; send it to %[2]q, a voter or a follower",
-			name, leafName, sender.Name)
 	}
 	resolved.scope = keys.getFirstKey(leaf.Key)
 	resolved.timedName = unscoped
@@ -66,6 +61,18 @@ func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, erro
 		resolved.name = unscoped
 	}
 	return resolved, nil
+}
+
+// CheckScopeOfSender refuses the name of an etcd caller without a certificate if sender is a leaf, and the name has
+// another scope. That holds at every cluster version. A leader of version 2 does not check it, so the leaf does too.
+func CheckScopeOfSender(name string, sender *membership.Member) error {
+	_, leafName, hasScope := protocol.CutRequestScope(name)
+	if !hasScope || sender.Role.IsFullReplica() || leafName == sender.Name {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeInvalidArgument,
+		"request ID %q has the scope %q, which leaf %q may not use; send it to that leaf, a voter or a follower",
+		name, leafName, sender.Name)
 }
 
 // replayWithoutScope answers a request for which resolved.lacksScope is set.

@@ -81,6 +81,8 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 		err = t.evaluator.reinstateClaims(txn)
 		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {
 			t.evaluator.attributor.annotate(cursorKey, record.Annotation{Purpose: record.PurposeCursor})
+		} else if txn.MayBeCursor {
+			t.evaluator.attributor.annotate(txn.Then[0].Key, record.Annotation{Purpose: record.PurposePossibleCursor})
 		}
 	}
 	if err != nil {

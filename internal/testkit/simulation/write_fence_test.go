@@ -1,8 +1,10 @@
 package simulation
 
 import (
+	"bytes"
 	"context"
 	"net"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
@@ -69,7 +71,9 @@ func (c *lingeringConn) Close() error {
 	return c.Conn.Close()
 }
 
-func TestSharedFenceCoversTheNextClientAndRefusesNoLiveWrite(t *testing.T) {
+// requireNextProcessWins ends a client with an abandoned put, before the put of the client that getSecond returns.
+// config is that of the commands of a script.
+func requireNextProcessWins(t *testing.T, getSecond func(c *cluster, config client.Config) *siteClient) {
 	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
 		config := c.clientConfig
 		config.SharesWriteFence, config.PeerCacheFile = true, filepath.Join(c.directory, "script.peers")
@@ -89,10 +93,27 @@ func TestSharedFenceCoversTheNextClientAndRefusesNoLiveWrite(t *testing.T) {
 		requireLaterPutWins(t, c, &siteClient{first, firstHost}, "first", "second", func() *siteClient {
 			isClosing.Store(true)
 			require.NoError(t, first.Close())
-			return c.openClient("second", "B", config)
+			return getSecond(c, config)
 		})
 		_, err = concurrent.Put(t.Context(), "route", nil)
 		require.NoError(t, err)
+	})
+}
+
+func TestSharedFenceCoversTheNextClientAndRefusesNoLiveWrite(t *testing.T) {
+	requireNextProcessWins(t, func(c *cluster, config client.Config) *siteClient {
+		return c.openClient("second", "B", config)
+	})
+}
+
+func TestCommandOfVersion2ExcludesTheAbandonedWriteOfANewerOne(t *testing.T) {
+	requireNextProcessWins(t, func(c *cluster, config client.Config) *siteClient {
+		// Such a command reads only this file, and raises only the shared fence. So does a client that has no other.
+		content, err := os.ReadFile(config.PeerCacheFile + ".fence")
+		require.NoError(t, err)
+		config.PeerCacheFile += ".old"
+		require.NoError(t, os.WriteFile(config.PeerCacheFile+".fence", bytes.TrimSpace(content), 0o600))
+		return c.openClient("second", "B", config)
 	})
 }
 

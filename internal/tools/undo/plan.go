@@ -43,6 +43,8 @@ type Step struct {
 	IsJobClaimed bool
 	// IsCursor means that a consumer has saved its position in the key. It would repeat its effects from an earlier one.
 	IsCursor bool
+	// MayBeCursor means that a consumer or a leader of protocol version 2 may have done so, which record no purpose.
+	MayBeCursor bool
 	// ClaimProblem, if set, concerns the write at ClaimIndex.
 	ClaimProblem ClaimProblem
 	ClaimIndex   uint64
@@ -192,12 +194,31 @@ func (p *Plan) addChange(event *client.Event) {
 		step.lastDequeue = &client.Event{KeyValue: client.KeyValue{ModIndex: event.ModIndex}, Purpose: event.Purpose}
 	}
 	step.IsCursor = step.IsCursor || event.Purpose == client.PurposeCursor
+	step.MayBeCursor = step.MayBeCursor || mayBeCursor(event)
 	step.modIndex, step.lease = 0, 0
 	if event.Type == client.EventPut {
 		step.modIndex, step.lease = event.ModIndex, event.Lease
 	} else if !step.wasDeleted {
 		step.wasDeleted, step.wasExpired = true, event.Writer == client.ClusterWriter
 	}
+}
+
+// mayBeCursor reports whether event may be the save of a cursor although its purpose does not say so. Such a put has
+// no lease, and replaces a cursor by one that is neither earlier nor beyond the put itself.
+func mayBeCursor(event *client.Event) bool {
+	isUnmarked := event.Purpose == client.PurposeUnknown || event.Purpose == client.PurposePossibleCursor
+	if !isUnmarked || event.Type != client.EventPut || event.Lease != 0 {
+		return false
+	}
+	saved, err := client.ParseCursor(string(event.Value))
+	if err != nil || saved == (client.Cursor{}) || saved.LogIndex() > event.ModIndex {
+		return false
+	}
+	if event.Previous == nil {
+		return true
+	}
+	previous, err := client.ParseCursor(string(event.Previous.Value))
+	return err == nil && previous.LogIndex() <= saved.LogIndex()
 }
 
 // cloneKeyValue keeps a value from holding the whole response that it came in.
