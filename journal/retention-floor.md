@@ -68,6 +68,35 @@ reports and that entry, so the floor could lie below what any voter has, and eve
 Before step 3 the oldest entries may have one holder, so the old guesses are replaced by the pessimistic answer: a silent voter may have the whole log.
 A restore withdraws the floor and repeats steps 2 and 3, because `--events-from` can add events below it.
 
+## Before the first floor
+
+Until step 1, a voter deleted by its free space, so the full disks of the first paragraph still lost events. That lasted through a rolling upgrade, under `hold_cluster_version`,
+and for as long as logs that nearly fill their disks wait for an admin's size.
+
+| Option | Why not |
+|---|---|
+| Delete only beyond `retention_bytes` | The default is 400 GB. On a smaller disk, version 2 has always bounded the log by the free space, so a healthy cluster would fill up and refuse puts. |
+| Log the policy at cluster version 2 | Voters of version 2 ignore it, so it would promise what a majority does not keep. |
+| Keep the size that the log has at the first start | A young log would stop growing on an empty disk. |
+| Measure the disk at each start | A full disk reopens the storage, so that measurement is taken at the worst moment. |
+| **The largest size that the disk has allowed, and at least the log of the first start, in a file** | Chosen. It never falls, and a disk that was full at the upgrade raises it once it is freed. |
+
+The size leaves the same room as the first policy, and the voter keeps its `RESERVE` as under a floor. In the test, a log that its disk had bounded stayed within 15% of its size
+through two more disks of events, with the working space free throughout. Two things differ from version 2. Live data that outgrows the free reserve now ends in refused puts instead of lost events,
+and voters on one file system do not divide it until the policy does. A voter still makes room for a snapshot if its disk is what bounds the log, because it could never append again otherwise.
+
+## A range that was lost with the parent cluster
+
+After a succession, step 2 raised the floor above a range that no survivor held, although a lagging voter had the events before it. Those stayed readable on that voter, but no backup had them.
+
+| Option | Why not |
+|---|---|
+| A list of lost ranges in the policy | Gaps, reports, backups and readers would each have to subtract it. |
+| The source covers its gaps when it founds the successor | It does not know what the other voters hold, and would hide their entries. |
+| **A voter covers the range with one empty events-only entry, once every voter has denied it** | Chosen. A restore already marks skipped log indexes so, and readers, backups and the backfill need no change. |
+
+It applies only below the founding index and before step 3. Later, a range that no voter has still waits for its disk or for an admin. At an upgrade the floor still rises above such a range, because retention made it.
+
 ## `retention_bytes` on a voter
 
 Ignoring it after the first entry would silently undo the documented way to keep more events. Following it in both directions would expire events

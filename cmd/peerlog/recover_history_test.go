@@ -95,3 +95,30 @@ func TestRecoverAsksTheFollowersOfTheBackup(t *testing.T) {
 	arguments = append(arguments, "--from", file, "--keep-backup-members")
 	c.requireFailure(1, "these nodes have newer data: follower-1", arguments...)
 }
+
+func TestRecoverKeepsTheEventsBeforeALostRange(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3, Followers: 1, ConfigureNode: listAddresses})
+	c.run(0, "log", "append", "truck/1/log", "first")
+	c.run(0, "wait")
+	c.cluster.FindByName("voter-3").Kill()
+	c.eraseNode("follower-1")
+	c.run(0, "log", "append", "truck/1/log", "lost") // no survivor has it
+	c.run(0, "put", "truck/1/route", "Turin")
+	c.startNodes("follower-1")
+	c.run(0, "wait", "follower-1")
+	c.run(0, "log", "append", "truck/1/log", "third")
+	c.run(0, "wait", "follower-1")
+	c.killNodes("voter-1", "voter-2")
+	c.startNodes("voter-3")
+	c.waitForStorage("voter-3")
+	directory := t.TempDir()
+	c.run(0, "recover", "--yes", "--stopped=voter-1,voter-2")
+	c.waitForOutput(`"settled": ?true`, "retention", "show", "--json")
+	c.run(0, "wait")
+	stdout, _ := c.run(0, "backup", filepath.Join(directory, "file.backup"))
+	require.Contains(t, stdout, "appended events: 2,")
+	require.Contains(t, stdout, "log indexes 2 to 2, missing 3 to 3, log indexes 4 to 5")
+	stdout, stderr := c.run(exitFailure, "log", "read", "truck/1/log")
+	require.Regexp(t, `(?s)first.*third`, stdout)
+	require.Contains(t, stderr, "log index 3 is compacted; the oldest available index is 4")
+}

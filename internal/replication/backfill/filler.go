@@ -242,6 +242,10 @@ func (f *Filler) markUnavailable(planned *plan) error {
 	switch {
 	case result == verdictUnknown:
 		return planned.describeSilence()
+	case f.config.Store.ObeysFloor() && isLostWithParent(f.config.Store, planned):
+		f.config.Logger.Warn("a part of the log was lost before the succession; reads of it fail as compacted",
+			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
+		return recordLostRange(f.config.Store, gap)
 	case f.config.Store.ObeysFloor():
 		return fmt.Errorf("no voter has the log before index %d; if no disk with it will return, accept the loss with "+
 			"`peerlog retention expire %d`", gap.Through.LogIndex+1, gap.Through.LogIndex)

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
@@ -89,5 +90,41 @@ func TestReportOfAVoterOfProtocolVersion2ComesFromASurvey(t *testing.T) {
 		require.True(t, report.IsComplete)
 		require.EqualValues(t, 20, report.AppliedIndex)
 		require.Zero(t, report.OldestIndex)
+	})
+}
+
+func TestEveryVoterCopiesTheEventsBeforeALostRange(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		lagging := c.voters[1]
+		for _, voter := range c.voters {
+			voter.reopenAsVoter(vfs.NewMem())
+			voter.Options.RetentionBytes = 0
+			voter.Reopen(t, voter.Options.FS)
+		}
+		c.appendEvents(10, c.follower, lagging)
+		olderEvents := lagging.listEvents()
+		c.appendEvents(20, c.follower)
+		foundingIndex := uint64(len(c.entries) + 1)
+		batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: []record.Change{
+			store.NewClusterVersionChange(version.Current, foundingIndex),
+			store.NewRetentionPolicyChange(store.RetentionPolicy{Bytes: 1 << 30}, foundingIndex),
+		}}
+		c.entries = append(c.entries, wal.Entry{Index: foundingIndex, Term: c.term, Data: batch.Encode()})
+		c.appendEvents(0, c.follower)
+		for _, voter := range c.voters {
+			voter.installFrom(c.follower)
+		}
+		c.startNodes(lagging, c.voters[0])
+		time.Sleep(time.Minute)
+		require.Contains(t, lagging.filler.GetStatus().Error, "waiting for", "the absent voter may hold the range")
+
+		c.startNodes(c.voters[2])
+		for _, voter := range c.voters {
+			voter.waitUntilComplete(time.Minute)
+			require.Zero(t, voter.FindCompleteStart())
+			require.Equal(t, olderEvents, voter.listEvents())
+			_, err := voter.FindEventRaftIndex(20)
+			require.Equal(t, protocol.CodeCompacted, protocol.GetCode(err))
+		}
 	})
 }

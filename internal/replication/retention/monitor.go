@@ -83,7 +83,7 @@ func (m *Monitor) Close() {
 	m.cancel()
 	m.goroutines.Wait()
 	// An append can stop a full log before the first query ends, and again after each reopening.
-	if m.config.Store.HasFullLog() && m.config.Store.ObeysFloor() {
+	if m.config.Store.HasFullLog() {
 		m.queryVoters(context.Background(), func(voters []*membership.Member, reports map[identity.Key]Report) bool {
 			return len(reports) > len(voters)/2
 		})
@@ -216,7 +216,7 @@ func (m *Monitor) PlanPolicy(current store.RetentionPolicy) store.RetentionPolic
 	if current.Bytes == 0 && !hasAskedAll {
 		return current // the smallest disk may be that of the last voter to answer
 	}
-	survey := Survey{VoterCount: len(voters)}
+	survey := Survey{VoterCount: len(voters), FoundingIndex: m.config.Store.FoundingIndex()}
 	for key, report := range reports {
 		survey.Reports = append(survey.Reports, report)
 		if key == m.config.Self {

@@ -17,6 +17,8 @@ type Survey struct {
 	VoterCount int
 	// Own is the leader's report, which Reports also holds, or nil.
 	Own *Report
+	// FoundingIndex is that of the store. The entries through it are those of a parent cluster or a backup.
+	FoundingIndex uint64
 }
 
 func (s *Survey) hasAllReports() bool { return len(s.Reports) == s.VoterCount }
@@ -59,7 +61,7 @@ func PlanPolicy(current store.RetentionPolicy, survey *Survey) store.RetentionPo
 	hasPolicy := func(report Report) bool { return report.PolicyBytes != 0 }
 	hasRanges := func(report Report) bool { return hasPolicy(report) && len(report.Ranges) > 0 }
 	if survey.countReports(hasRanges) == survey.VoterCount {
-		raiseFloor(findCommonStart(survey.Reports))
+		raiseFloor(findCommonStart(survey.Reports, survey.FoundingIndex))
 	}
 	isComplete := func(report Report) bool { return hasPolicy(report) && report.IsComplete }
 	next.IsSettled = survey.countReports(isComplete) > survey.VoterCount/2
@@ -68,7 +70,10 @@ func PlanPolicy(current store.RetentionPolicy, survey *Survey) store.RetentionPo
 
 // findCommonStart returns the lowest floor above which the voters together hold every entry. A voter that was
 // absent can hold older entries, before a range that retention has deleted everywhere. Nobody could fill that gap.
-func findCommonStart(reports []Report) store.Floor {
+//
+// A range below foundingIndex was lost with the parent cluster instead, and the entries before it have not expired.
+// The floor stays below those, and the backfill records that range as a permanent gap.
+func findCommonStart(reports []Report, foundingIndex uint64) store.Floor {
 	var ranges []store.HeldRange
 	for _, report := range reports {
 		ranges = append(ranges, report.Ranges...)
@@ -76,7 +81,8 @@ func findCommonStart(reports []Report) store.Floor {
 	slices.SortFunc(ranges, func(a, b store.HeldRange) int { return cmp.Compare(b.ThroughIndex, a.ThroughIndex) })
 	start := ranges[0].Floor
 	for _, held := range ranges[1:] {
-		if held.ThroughIndex >= start.RaftIndex && held.Floor.RaftIndex < start.RaftIndex {
+		isContinued := held.ThroughIndex >= start.RaftIndex || start.RaftIndex <= foundingIndex
+		if isContinued && held.Floor.RaftIndex < start.RaftIndex {
 			start = held.Floor
 		}
 	}
@@ -162,8 +168,7 @@ func findCapacity(reports []Report) capacity {
 	for _, report := range measured {
 		space, sharerCount := report.Space, sharerCounts[report.Space.Device]
 		usableBytes := space.LogBytes + space.FreeBytes/sharerCount
-		// On a disk that is smaller than the reserve, the log still gets a quarter.
-		maxBytes := max(usableBytes-space.ReserveBytes/sharerCount-space.GrowthBytes, usableBytes/4, minDerivedBytes)
+		maxBytes := max(space.GetMaxLogBytes(sharerCount), minDerivedBytes)
 		smallest.halfBytes = min(smallest.halfBytes, max(usableBytes/2, minDerivedBytes))
 		smallest.maxBytes = min(smallest.maxBytes, maxBytes)
 	}

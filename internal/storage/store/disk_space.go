@@ -205,10 +205,10 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	}
 	start := time.Now()
 	target := position.RaftIndex
-	if before.logSpace == nil && s.floor.getDeletableIndex() < target {
+	if before.logSpace == nil && s.getDeletableIndex() < target {
 		// The log above the floor stays on this file system, so a copy of its values would only take more space.
 		s.engine.TrimHistory(target)
-		target = s.floor.getDeletableIndex()
+		target = s.getDeletableIndex()
 	}
 	err := s.releaseLog(ctx, target)
 	fileBytes := s.engine.GetStatistics().FileBytes

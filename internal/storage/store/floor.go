@@ -18,12 +18,13 @@ import (
 //   - It deletes no entry above the floor, whatever its free space is.
 //   - Every range above the floor that it lacks is a gap, which it copies and never reports as compacted.
 //
-// Followers and leaves keep their local retention, and so does a voter of a cluster that has no policy yet.
+// Followers and leaves keep their local retention. A voter of a cluster that has no policy yet has interimRetention.
 type floorState struct {
 	isVoter bool
 	policy  atomic.Pointer[RetentionPolicy] // nil until the cluster logs one
 	// adoptedIndex is the Raft index of the highest floor that a peer has reported as applied.
 	adoptedIndex atomic.Uint64
+	interim      interimRetention
 }
 
 // getBindingPolicy returns nil unless the store obeys the floor.
@@ -35,12 +36,15 @@ func (f *floorState) getBindingPolicy() *RetentionPolicy {
 }
 
 // getDeletableIndex returns the Raft index through which retention may delete the log.
-func (f *floorState) getDeletableIndex() uint64 {
-	policy := f.getBindingPolicy()
-	if policy == nil {
+func (s *Store) getDeletableIndex() uint64 {
+	if !s.floor.isVoter {
 		return math.MaxUint64
 	}
-	return max(policy.Floor.RaftIndex, f.adoptedIndex.Load())
+	adoptedIndex := s.floor.adoptedIndex.Load()
+	if policy := s.floor.policy.Load(); policy != nil {
+		return max(policy.Floor.RaftIndex, adoptedIndex)
+	}
+	return max(findCut(s.listAllSegments(), s.getInterimBytes()), adoptedIndex)
 }
 
 // ObeysFloor reports whether the store is a voter's, and has applied the cluster's RetentionPolicy.
@@ -74,12 +78,15 @@ func (s *Store) getRetentionBytes() int64 {
 	if policy := s.floor.getBindingPolicy(); policy != nil {
 		return policy.Bytes
 	}
+	if s.floor.isVoter {
+		return s.getInterimBytes()
+	}
 	return s.configuredBytes
 }
 
 // getProtectedBytes returns the size of the segments that the floor keeps from deletion.
 func (s *Store) getProtectedBytes() (protectedBytes int64) {
-	deletableIndex := s.floor.getDeletableIndex()
+	deletableIndex := s.getDeletableIndex()
 	if deletableIndex == math.MaxUint64 {
 		return 0
 	}
@@ -203,6 +210,13 @@ type LogSpace struct {
 	GrowthBytes int64
 	// Device names the log's file system on this host, or is empty.
 	Device string
+}
+
+// GetMaxLogBytes returns the largest log that leaves the free reserve and the growth of the state, if sharerCount
+// voters share the free space. On a disk that is smaller than the reserve, the log still gets a quarter.
+func (l LogSpace) GetMaxLogBytes(sharerCount int64) int64 {
+	usableBytes := l.LogBytes + l.FreeBytes/sharerCount
+	return max(usableBytes-l.ReserveBytes/sharerCount-l.GrowthBytes, usableBytes/4)
 }
 
 // GetLogSpace measures the disk.

@@ -10,7 +10,7 @@ import (
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
-// A voter that obeys the floor can stay full for hours, until an admin lowers the retention. If it released its
+// A voter can stay full for hours, until an admin lowers the retention. If it released its
 // reserve file meanwhile, appends or another program would take the space, and cleaning could not copy the live
 // values of the expired segments. So it releases the file only for the duration of a round that can free space.
 //
@@ -42,11 +42,11 @@ func (s *Store) getReserveSizes() reserveSizes {
 // isWaitingForFloor reports whether a round would need the reserve and could free nothing.
 // It needs maintenanceMutex.
 func (s *Store) isWaitingForFloor(space DiskSpace) bool {
-	if !s.ObeysFloor() || min(space.FreeBytes, space.getLogSpace().FreeBytes) >= reserveSlackBytes {
+	if !s.floor.isVoter || min(space.FreeBytes, space.getLogSpace().FreeBytes) >= reserveSlackBytes {
 		return false
 	}
 	segments := s.listAllSegments()
-	hasExpiredSegment := len(segments) > 1 && segments[0].LastIndex <= s.floor.getDeletableIndex()
+	hasExpiredSegment := len(segments) > 1 && segments[0].LastIndex <= s.getDeletableIndex()
 	s.maintenance.mutex.Lock()
 	hasGarbage := len(s.maintenance.garbage) > 0
 	s.maintenance.mutex.Unlock()
@@ -56,7 +56,7 @@ func (s *Store) isWaitingForFloor(space DiskSpace) bool {
 // restoreReserve ends a round. As far as the disk has space, it gives each reserve file its size
 // before the round, and at least the cleaning share. It needs maintenanceMutex.
 func (s *Store) restoreReserve(before reserveSizes) error {
-	if !s.ObeysFloor() || s.log.Size() < minLogBytesForReserve {
+	if !s.floor.isVoter || s.log.Size() < minLogBytesForReserve {
 		return nil
 	}
 	space := s.GetDiskSpace()

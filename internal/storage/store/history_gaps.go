@@ -197,7 +197,7 @@ func (s *Store) trimHistory(limit, heldLimit int64) error {
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
 	}
-	throughIndex := s.floor.getDeletableIndex()
+	throughIndex := s.getDeletableIndex()
 	heldIndex, isHeld := s.log.GetOldestHold()
 	if isHeld && liveBytes+historyBytes <= min(heldLimit, 2*limit) {
 		throughIndex = min(throughIndex, heldIndex)

@@ -44,6 +44,9 @@ type maintenanceState struct {
 // StartMaintenance starts the background work. Open calls it unless Options.DefersMaintenance is set.
 func (s *Store) StartMaintenance() {
 	s.loadReserveSizes()
+	s.maintenanceMutex.Lock()
+	s.raiseInterimRetention()
+	s.maintenanceMutex.Unlock()
 	space := s.GetDiskSpace()
 	s.directory.TargetFileBytes = min(s.directory.TargetFileBytes, disk.MaxFileBytes(space.CapacityBytes))
 	s.limitSegmentSize(space)
@@ -93,6 +96,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 	}
 	s.forgetOldQuota()
 	s.estimateKeyBytes()
+	s.raiseInterimRetention()
 	reserveBefore := s.getReserveSizes()
 	err := s.runRound(ctx)
 	if disk.IsFull(err) && s.checkOpen() == nil {
@@ -145,7 +149,7 @@ func (s *Store) runRound(ctx context.Context) error {
 	releaseTarget := s.getReleaseTarget()
 	if space.logSpace == nil && space.isLow() {
 		// The floor follows a lower retention in a later entry. Until then, copied values would only use up the reserve.
-		releaseTarget = min(releaseTarget, s.floor.getDeletableIndex())
+		releaseTarget = min(releaseTarget, s.getDeletableIndex())
 	}
 	if err := s.releaseLog(ctx, max(releaseTarget, s.getEarlyReleaseTarget())); err != nil {
 		return err
@@ -216,7 +220,7 @@ func (s *Store) freeSpace(ctx context.Context) error {
 		allowance := max(s.getRetentionBytes(), 2*s.EstimateSnapshotBytes(0, s.Filter()))
 		through = max(heldIndex, findCut(segments, limit+min(heldLimit-limit, allowance)))
 	}
-	through = min(through, s.engine.GetStatistics().ReleasedIndex, s.floor.getDeletableIndex())
+	through = min(through, s.engine.GetStatistics().ReleasedIndex, s.getDeletableIndex())
 	if through < segments[0].LastIndex {
 		return nil
 	}
