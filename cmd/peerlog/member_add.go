@@ -40,6 +40,8 @@ An entry of --file that is a member already is skipped, so the command can be re
 	directory := command.Flags().String("dir", "", "parent `directory` for each new member's config file and key")
 	command.MarkFlagsMutuallyExclusive("file", "role")
 	isDryRun := addDryRunFlag(command)
+	isForced := command.Flags().Bool("force", false,
+		"exceed 20,000 members although a follower or relay is not known to be upgraded")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		validate := membership.ValidateMembers
 		if *directory != "" {
@@ -59,7 +61,7 @@ An entry of --file that is a member already is skipped, so the command can be re
 				return newUsageError("%w", err)
 			}
 		}
-		change := client.MemberChange{Add: members, Intent: encodeIntent("add", members)}
+		change := client.MemberChange{Add: members, Force: *isForced, Intent: encodeIntent("add", members)}
 		if *path == "" && !*isDryRun {
 			return addMembers(ctx, in, change, *directory)
 		}
@@ -82,9 +84,10 @@ func addMissingMembers(
 	for index := range missing {
 		diffs = append(diffs, membership.Diff{After: &missing[index]})
 	}
+	encoder := node.NewConfigEncoder(in.config.ClusterID, current.Members)
 	for _, member := range existing {
 		if directory != "" && !isDryRun && isAwaitingConfig(directory, member) {
-			if err := writeMemberConfig(in, directory, member, current.Members); err != nil {
+			if err := writeMemberConfig(in, directory, member, encoder); err != nil {
 				return err
 			}
 		}
@@ -122,12 +125,13 @@ func addMembers(ctx context.Context, in *invocation, change client.MemberChange,
 		return err
 	}
 	if directory != "" {
+		encoder, listed := node.NewConfigEncoder(in.config.ClusterID, list.Members), indexMembersByName(list.Members)
 		for _, member := range members {
-			if added, _ := findMemberByName(list.Members, member.Name); added.Key != member.Key {
+			if added := listed[member.Name]; added.Key != member.Key {
 				return &exitError{exitRequestIDConflict, fmt.Errorf("an earlier command with --request-id %s has added %s "+
 					"with the key %s, and not the one in %s", in.requestID, member.Name, added.Key, directory)}
 			}
-			if err := writeMemberConfig(in, directory, member, list.Members); err != nil {
+			if err := writeMemberConfig(in, directory, member, encoder); err != nil {
 				return fmt.Errorf("%s is now a member, but its config file was not written (peerlog member config prints it): %w", member.Name, err)
 			}
 		}
@@ -164,8 +168,8 @@ func prepareMemberDirectory(directory string, member *client.Member) error {
 	return err
 }
 
-func writeMemberConfig(in *invocation, directory string, member client.Member, members []client.Member) error {
-	content, err := node.EncodeJoiningConfig(in.config.ClusterID, member, members)
+func writeMemberConfig(in *invocation, directory string, member client.Member, encoder *node.ConfigEncoder) error {
+	content, err := encoder.Encode(member)
 	if err != nil {
 		return err
 	}
@@ -197,7 +201,7 @@ To change the seeds of an existing file and keep its other settings, use update-
 		if err != nil {
 			return err
 		}
-		content, err := node.EncodeJoiningConfig(in.config.ClusterID, member, list.Members)
+		content, err := node.NewConfigEncoder(in.config.ClusterID, list.Members).Encode(member)
 		if err == nil {
 			in.printResult(map[string]string{"config": string(content)}, "%s", content)
 		}

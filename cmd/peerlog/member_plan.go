@@ -40,8 +40,9 @@ func diffMember(before, after client.Member) (diff membership.Diff, isChanged bo
 }
 
 func listUpdateDiffs(current client.MemberList, updates []client.Member) (diffs []membership.Diff, err error) {
+	listed := indexMembersByName(current.Members)
 	for _, updated := range updates {
-		before, err := findMemberByName(current.Members, updated.Name)
+		before, err := listed.find(updated.Name)
 		if err != nil {
 			return nil, &exitError{exitNotApplied, err}
 		}
@@ -56,8 +57,9 @@ func listUpdateDiffs(current client.MemberList, updates []client.Member) (diffs 
 func splitMissingMembers(
 	current client.MemberList, members []client.Member,
 ) (missing, existing []client.Member, err error) {
+	listed := indexMembersByName(current.Members)
 	for _, member := range members {
-		before, err := findMemberByName(current.Members, member.Name)
+		before, err := listed.find(member.Name)
 		if err != nil {
 			missing = append(missing, member)
 			continue
@@ -120,8 +122,9 @@ func applyMemberUpdate(
 		return err
 	}
 	change.Expected = nil
+	listed := indexMembersByName(current.Members)
 	for _, updated := range change.Update {
-		member, err := findMemberByName(current.Members, updated.Name)
+		member, err := listed.find(updated.Name)
 		if err != nil {
 			return err
 		}
@@ -172,4 +175,22 @@ func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) 
 		}
 	}
 	return nil
+}
+
+// memberIndex finds the members of a file in a list without a scan for each.
+type memberIndex map[string]client.Member
+
+func indexMembersByName(members []client.Member) memberIndex {
+	index := make(memberIndex, len(members))
+	for _, member := range members {
+		index[member.Name] = member
+	}
+	return index
+}
+
+func (x memberIndex) find(name string) (client.Member, error) {
+	if member, isListed := x[name]; isListed {
+		return member, nil
+	}
+	return findMemberByName(nil, name) // for its error
 }

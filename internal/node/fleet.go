@@ -16,6 +16,7 @@ import (
 func (i *instance) startFleet() {
 	getLogIndex := func() uint64 { return i.store.Position().LogIndex }
 	config := fleet.Config{Transport: i.transport, GetReport: i.getReport, GetLogIndex: getLogIndex, Logger: i.logger}
+	config.Projections = i.store.Projections()
 	if i.consensus != nil {
 		sampler := fleet.StartWriteSampler(i.isLeader, getLogIndex, i.service.GetCommitHistogram())
 		i.onStop(sampler.Close)

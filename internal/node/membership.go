@@ -1,12 +1,15 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -74,4 +77,14 @@ func (i *instance) checkMembership() error {
 // isNewerVoter reports whether key is in a linked voter list that this node has not applied yet.
 func (i *instance) isNewerVoter(key identity.Key) bool {
 	return i.isBehindVoterList() && i.transport.GetVoterList().Keys.Contains(key)
+}
+
+// queryNodeVersion returns the protocol version of a connection to node.
+func (i *instance) queryNodeVersion(ctx context.Context, node identity.Key) (version.Protocol, error) {
+	stream, err := i.transport.OpenStream(ctx, node, transport.StreamFleet)
+	if err != nil {
+		return 0, err
+	}
+	defer stream.Close()
+	return stream.Version(), nil
 }

@@ -109,14 +109,14 @@ func WriteClusterWithID(
 			return clusterID, nil, err
 		}
 	}
-	seeds := listSeeds(list.Members())
+	seeds, leaves := listSeeds(list.Members()), membership.NewLeafFinder(members)
 	for index := range members {
 		member, config := &members[index], specs[index].Config
 		config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, seeds
 		if member.Role == membership.RoleVoter {
 			config.EtcdEndpoints = etcdEndpoints
 		}
-		if err := writeMember(directory, member, config, members); err != nil {
+		if err := writeMember(directory, member, config, members, leaves); err != nil {
 			return clusterID, nil, err
 		}
 		if privateKey, ok := generatedKeys[member.Key]; ok {
@@ -137,7 +137,10 @@ func newFirstList(members []membership.Member) (*membership.List, error) {
 	return (&membership.List{}).Replace(members)
 }
 
-func writeMember(directory string, member *membership.Member, config Config, members []membership.Member) error {
+func writeMember(
+	directory string, member *membership.Member, config Config,
+	members []membership.Member, leaves *membership.LeafFinder,
+) error {
 	if err := disk.CreateDirectory(vfs.Default, filepath.Join(directory, member.Name)); err != nil {
 		return err
 	}
@@ -148,25 +151,37 @@ func writeMember(directory string, member *membership.Member, config Config, mem
 			return err
 		}
 	}
-	return configfile.Save(GetConfigPath(directory, member), newFileContent(config, member, members))
+	return configfile.Save(GetConfigPath(directory, member), newFileContent(config, member, leaves))
 }
 
-// EncodeJoiningConfig returns the config file of a member of a cluster that already exists.
-func EncodeJoiningConfig(clusterID identity.ClusterID, member membership.Member, members []membership.Member) ([]byte, error) {
+// ConfigEncoder creates the config files of members of a cluster that already exists.
+type ConfigEncoder struct {
+	clusterID identity.ClusterID
+	seeds     []transport.Seed
+	leaves    *membership.LeafFinder
+}
+
+// NewConfigEncoder indexes members, so one encoder should serve all members of a change.
+func NewConfigEncoder(clusterID identity.ClusterID, members []membership.Member) *ConfigEncoder {
+	return &ConfigEncoder{clusterID: clusterID, seeds: listSeeds(members), leaves: membership.NewLeafFinder(members)}
+}
+
+// Encode returns the config file of member.
+func (e *ConfigEncoder) Encode(member membership.Member) ([]byte, error) {
 	config := NewMemberSpec(member).Config
-	config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, listSeeds(members)
-	return toml.Marshal(newFileContent(config, &member, members))
+	config.ClusterID, config.Role, config.Seeds = e.clusterID, member.Role, e.seeds
+	return toml.Marshal(newFileContent(config, &member, e.leaves))
 }
 
 // newFileContent returns a Config or a client.Config, with the paths of a member's directory.
-func newFileContent(config Config, member *membership.Member, members []membership.Member) any {
+func newFileContent(config Config, member *membership.Member, leaves *membership.LeafFinder) any {
 	if config.Role != membership.RoleClient {
 		config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
 		return config
 	}
 	config.KeyFile = KeyFileName
 	clientConfig := config.GetClientConfig()
-	if leaf := member.FindOwnLeaf(members); leaf != nil {
+	if leaf := leaves.FindOwnLeaf(member); leaf != nil {
 		clientConfig.Nodes = map[string]client.Seed{client.LocalNodePrefix + leaf.Name: {Key: leaf.Key, Role: leaf.Role}}
 	}
 	return clientConfig

@@ -20,8 +20,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// MaxFileBytes holds a list of membership.MaxMembers members several times over.
-const MaxFileBytes = 32 << 20
+// MaxFileBytes holds a list of membership.MaxMembers members twice over.
+const MaxFileBytes = 64 << 20
 
 // Load decodes the file at path into the struct that value points to, which keeps its fields for absent keys.
 func Load(path string, value any) error {

@@ -34,19 +34,30 @@ func cutMarker(prefixes Prefixes, marker string) (Prefixes, bool) {
 
 // Append appends the encoding of l.
 func (l *List) Append(buffer []byte) []byte {
+	buffer = l.appendHeader(slices.Grow(buffer, l.getEncodedBytes()))
+	for _, member := range l.members {
+		buffer = member.Append(buffer)
+	}
+	return buffer
+}
+
+func (l *List) appendHeader(buffer []byte) []byte {
 	buffer = wire.AppendUint(buffer, l.version)
 	buffer = wire.AppendUint(buffer, l.lastRaftID)
-	return AppendMembers(buffer, l.members)
+	return wire.AppendUint(buffer, uint64(len(l.members)))
 }
+
+func (l *List) getEncodedBytes() int { return len(l.appendHeader(nil)) + l.memberBytes }
 
 // DecodeList decodes and validates the output of List.Append.
 func DecodeList(encoded []byte) (*List, error) {
 	decoder := wire.NewDecoder(encoded)
-	list := &List{version: decoder.ReadUint(), lastRaftID: decoder.ReadUint(), members: ReadMembers(decoder)}
+	version, lastRaftID, members := decoder.ReadUint(), decoder.ReadUint(), ReadMembers(decoder)
 	if err := decoder.Finish(); err != nil {
 		return nil, fmt.Errorf("decode member list: %w", err)
 	}
-	if err := list.buildIndexes(); err != nil {
+	list, err := buildList(version, lastRaftID, members)
+	if err != nil {
 		return nil, fmt.Errorf("%w: %w", wire.ErrMalformed, err)
 	}
 	return list, nil
@@ -56,32 +67,37 @@ func DecodeList(encoded []byte) (*List, error) {
 func AppendMembers(buffer []byte, members []Member) []byte {
 	buffer = wire.AppendUint(buffer, uint64(len(members)))
 	for index := range members {
-		member := &members[index]
-		buffer = wire.AppendBytes(buffer, member.Name)
-		buffer = append(buffer, member.Key[:]...)
-		buffer = append(buffer, byte(member.Role))
-		buffer = wire.AppendBytes(buffer, member.Site)
-		buffer = wire.AppendStrings(buffer, member.Addresses)
-		buffer = wire.AppendStrings(buffer, member.Read)
-		write := member.Write
-		if member.FeedServer {
-			write = append(slices.Clip(write), feedServerMarker)
-		}
-		if member.Recover {
-			write = append(slices.Clip(write), recoverMarker)
-		}
-		buffer = wire.AppendStrings(buffer, write)
-		buffer = wire.AppendBool(buffer, member.Admin)
-		buffer = wire.AppendUint(buffer, member.RaftID)
-		buffer = wire.AppendBool(buffer, member.Learner)
+		buffer = members[index].Append(buffer)
 	}
 	return buffer
 }
 
+// Append appends the encoding of m.
+func (m *Member) Append(buffer []byte) []byte {
+	buffer = wire.AppendBytes(buffer, m.Name)
+	buffer = append(buffer, m.Key[:]...)
+	buffer = append(buffer, byte(m.Role))
+	buffer = wire.AppendBytes(buffer, m.Site)
+	buffer = wire.AppendStrings(buffer, m.Addresses)
+	buffer = wire.AppendStrings(buffer, m.Read)
+	write := m.Write
+	if m.FeedServer {
+		write = append(slices.Clip(write), feedServerMarker)
+	}
+	if m.Recover {
+		write = append(slices.Clip(write), recoverMarker)
+	}
+	buffer = wire.AppendStrings(buffer, write)
+	buffer = wire.AppendBool(buffer, m.Admin)
+	buffer = wire.AppendUint(buffer, m.RaftID)
+	return wire.AppendBool(buffer, m.Learner)
+}
+
 // ReadMembers reads the output of AppendMembers without validating the members.
 func ReadMembers(decoder *wire.Decoder) []Member {
-	var members []Member
-	for range decoder.ReadCount(minMemberBytes) {
+	count := decoder.ReadCount(minMemberBytes)
+	members := slices.Grow([]Member(nil), min(count, MaxMembers))
+	for range count {
 		member := Member{Name: decoder.ReadString()}
 		decoder.ReadFixed(member.Key[:])
 		member.Role = Role(decoder.ReadUint8())

@@ -1,11 +1,11 @@
 package membership
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/wire"
 )
@@ -18,17 +18,17 @@ type Diff struct {
 // ListDiffs returns the removals, and then the additions and updates, that turn before into after.
 // A nil before has no members.
 func ListDiffs(before, after *List) []Diff {
-	before = cmp.Or(before, &List{})
+	delta := NewDelta(cmp.Or(before, &List{}), after)
 	var diffs []Diff
-	for index := range before.members {
-		if member := &before.members[index]; after.FindByName(member.Name) == nil {
-			diffs = append(diffs, Diff{Before: member})
+	for _, name := range delta.removed {
+		if after.FindByName(name) == nil {
+			diffs = append(diffs, Diff{Before: before.FindByName(name)})
 		}
 	}
-	for index := range after.members {
-		member := &after.members[index]
-		previous := before.FindByName(member.Name)
-		if !bytes.Equal(appendOptionalMember(nil, previous), appendOptionalMember(nil, member)) {
+	var comparer memberComparer
+	for _, changed := range slices.Concat(delta.updated, delta.added) {
+		previous, member := before.FindByName(changed.Name), after.FindByName(changed.Name)
+		if previous == nil || !comparer.isEqual(previous, member) { // it may only have moved to the end
 			diffs = append(diffs, Diff{Before: previous, After: member})
 		}
 	}

@@ -2,7 +2,6 @@ package membership
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 )
@@ -40,28 +39,45 @@ func (l *List) isUsefulLeaf(leaf *Member, granted Prefixes) bool {
 	})
 }
 
-// FindOwnLeaf returns the leaf among members on whose machine the client m probably runs, or nil. Of the leaves
-// that hold keys which m may read, that is the one after which m is named, as in truck-7-app, or else the only one.
-// An admin, or a client that reads everything, must have such a name.
-func (m *Member) FindOwnLeaf(members []Member) *Member {
-	var named, last *Member
-	leafCount := 0
+// LeafFinder finds the leaf on whose machine a client probably runs.
+type LeafFinder struct {
+	byName  map[string]*Member
+	holders *HolderIndex
+}
+
+// NewLeafFinder indexes the leaves among members.
+func NewLeafFinder(members []Member) *LeafFinder {
+	var leaves []*Member
+	byName := map[string]*Member{}
 	for index := range members {
-		leaf := &members[index]
-		if leaf.Role != RoleLeaf || len(m.Read.intersect(leaf.Read)) == 0 {
-			continue
-		}
-		last = leaf
-		leafCount++
-		suffix, hasPrefix := strings.CutPrefix(m.Name, leaf.Name)
-		if hasPrefix && strings.IndexAny(suffix, "-_.") == 0 && (named == nil || len(leaf.Name) > len(named.Name)) {
-			named = leaf
+		if leaf := &members[index]; leaf.Role == RoleLeaf {
+			leaves, byName[leaf.Name] = append(leaves, leaf), leaf
 		}
 	}
-	if named == nil && leafCount == 1 && !m.IsAdmin() && !m.Read.covers(AllPrefixes) {
-		return last
+	return &LeafFinder{byName: byName, holders: NewHolderIndex(leaves, (*Member).GetReadPrefixes)}
+}
+
+// FindOwnLeaf returns the leaf of client, or nil. Of the leaves that hold keys which client may read, that is the
+// one after which it is named, as in truck-7-app, or else the only one.
+// An admin, or a client that reads everything, must have such a name.
+func (f *LeafFinder) FindOwnLeaf(client *Member) *Member {
+	for name := range ListNameStems(client.Name) {
+		if leaf := f.byName[name]; leaf != nil && len(client.Read.intersect(leaf.Read)) > 0 {
+			return leaf
+		}
 	}
-	return named
+	if client.IsAdmin() || client.Read.covers(AllPrefixes) {
+		return nil
+	}
+	var only *Member
+	for index := range f.holders.FindOverlapping(client.Read) {
+		leaves := f.holders.Groups[index].Leaves
+		if len(leaves) > 1 || only != nil && only != leaves[0] {
+			return nil
+		}
+		only = leaves[0]
+	}
+	return only
 }
 
 // covers reports whether p matches every key that other matches.

@@ -56,8 +56,8 @@ func TestOwnLeafFollowsTheNameOrTheGrants(t *testing.T) {
 		{client: Member{Name: "truck-7-billing", Read: Prefixes{"billing/"}}},
 		{client: Member{Name: "dispatch", Read: Prefixes{"truck/"}}},
 	} {
-		require.Equal(t, test.expected, test.client.FindOwnLeaf(members), test.client.Name)
+		require.Equal(t, test.expected, NewLeafFinder(members).FindOwnLeaf(&test.client), test.client.Name)
 	}
 	admin := Member{Name: "admin", Role: RoleClient, Admin: true, Read: AllPrefixes}
-	require.Nil(t, admin.FindOwnLeaf(members[:2]))
+	require.Nil(t, NewLeafFinder(members[:2]).FindOwnLeaf(&admin))
 }

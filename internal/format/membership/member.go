@@ -92,3 +92,14 @@ func (m *Member) GetWritePrefixes() Prefixes {
 
 // IsAdmin reports whether the member may administer the cluster.
 func (m *Member) IsAdmin() bool { return m.Admin || m.Role == RoleVoter }
+
+// IsInEveryList reports whether partial lists keep the member: it is a possible upstream or relay of any leaf,
+// or it may inspect any node or sign a succession.
+func (m *Member) IsInEveryList() bool {
+	return m.Role.IsFullReplica() || m.Role == RoleRelay || m.Admin || m.Recover
+}
+
+// GetsWholeList reports whether the member may learn of every other one.
+func (m *Member) GetsWholeList() bool {
+	return m.IsInEveryList() || m.Role == RoleClient && slices.Contains(m.Read, "")
+}

@@ -22,7 +22,7 @@ const (
 	FrameResponse                 // call ID | response
 	FrameError                    // call ID | error; the call ID is 0 on a watch stream
 	FrameView                     // view; sent on a change, and as a heartbeat while requests are pending
-	FrameGetMembers               // empty
+	FrameGetMembers               // empty, or from version 3 on the identity of the client's list
 	FrameMembers                  // member list
 	FrameWatchRequest             // watch request
 	FrameWatchResponse            // watch response
@@ -43,6 +43,9 @@ const (
 
 	FrameChunkOffer     // offer; on a watch stream it precedes the request
 	FrameChunkReference // reference; stands for a FramePart with that chunk
+
+	// FrameMemberDelta is of version 3. It may answer a FrameGetMembers that names its base.
+	FrameMemberDelta
 )
 
 // HeartbeatInterval is the longest that a node stays silent on a request stream with pending requests.

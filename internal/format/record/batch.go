@@ -4,6 +4,7 @@
 package record
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -76,7 +77,34 @@ type Batch struct {
 	LastLogIndex uint64
 	// ClusterTime is a replicated clock that never runs faster than real time.
 	ClusterTime time.Duration
-	// Members is the new member list, or nil if it is unchanged.
+	// Members is the new member list, or nil. At most one of it and MemberDelta is set.
 	Members *membership.List
-	Changes []Change
+	// MemberDelta changes the previous list. A node of protocol version 2 cannot decode a batch that has one.
+	MemberDelta *membership.Delta
+	Changes     []Change
+}
+
+// GetMembersVersion returns the version of the member list that b introduces, or 0 if it leaves the list unchanged.
+func (b *Batch) GetMembersVersion() uint64 {
+	if b.MemberDelta != nil {
+		return b.MemberDelta.Version()
+	}
+	return b.Members.GetIdentity().Version
+}
+
+// SetMembers makes b change the member list from previous, which may be nil, to next. A list that protocol version 2
+// accepts is logged whole, because its followers store the same bytes as all others.
+func (b *Batch) SetMembers(previous, next *membership.List) {
+	b.Members, b.MemberDelta = next, nil
+	if previous != nil && next != nil && !next.FitsVersion2() {
+		b.Members, b.MemberDelta = nil, membership.NewDelta(previous, next)
+	}
+}
+
+// ApplyMembers returns the member list after b, given the one before it.
+func (b *Batch) ApplyMembers(previous *membership.List) (*membership.List, error) {
+	if b.MemberDelta != nil {
+		return previous.Apply(b.MemberDelta)
+	}
+	return cmp.Or(b.Members, previous), nil
 }

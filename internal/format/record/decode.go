@@ -94,10 +94,29 @@ func checkPrefix(data []byte) error {
 	if len(data) < prefixBytes || uint64(len(data)) > math.MaxUint32 {
 		return fmt.Errorf("%w: invalid size of %d bytes", ErrCorrupt, len(data))
 	}
-	if data[0] != formatVersion {
-		return fmt.Errorf("%w: format version is %d, expected %d", ErrCorrupt, data[0], formatVersion)
+	if data[0] != formatVersion && data[0] != largeMembersFormatVersion {
+		return fmt.Errorf("%w: format version is %d, expected %d or %d",
+			ErrCorrupt, data[0], formatVersion, largeMembersFormatVersion)
 	}
 	return nil
+}
+
+// FitsVersion2 reports whether a node of protocol version 2 can decode the data of an entry.
+func FitsVersion2(data []byte) bool { return len(data) == 0 || data[0] == formatVersion }
+
+func (b *Batch) decodeMembers(version byte, encoded []byte) (err error) {
+	if version == largeMembersFormatVersion {
+		isDelta, err := wire.Decode(encoded[:min(1, len(encoded))], (*wire.Decoder).ReadBool)
+		if err != nil {
+			return err
+		}
+		if encoded = encoded[1:]; isDelta {
+			b.MemberDelta, err = wire.Decode(encoded, membership.ReadDelta)
+			return err
+		}
+	}
+	b.Members, err = membership.DecodeList(encoded)
+	return err
 }
 
 func readHeader(decoder *wire.Decoder) (header Header, memberBytes uint64) {
@@ -122,9 +141,8 @@ func decodeMetadata(data []byte) (*Batch, []ValueLocation, []blockExtent, error)
 	decoder := wire.NewDecoder(metadata[prefixBytes:])
 	header, memberBytes := readHeader(decoder)
 	batch := &Batch{BaseLogIndex: header.BaseLogIndex, LastLogIndex: header.LastLogIndex, ClusterTime: header.ClusterTime}
-	if members := decoder.ReadRaw(memberBytes); members != nil {
-		var err error
-		if batch.Members, err = membership.DecodeList(members); err != nil {
+	if members := decoder.ReadRaw(memberBytes); members != nil || data[0] != formatVersion {
+		if err := batch.decodeMembers(data[0], members); err != nil {
 			return nil, nil, nil, fmt.Errorf("%w: %w", ErrCorrupt, err)
 		}
 	}

@@ -25,9 +25,14 @@ import (
 //
 // The index delta is signed and relative to the previous ModIndex, or to the
 // base log index. Values fill the blocks in order and never span two.
+//
+// Version 2 differs only in the member list, which is a membership.Delta or too large for protocol version 2:
+//
+//	member list: is delta (1 byte) | delta or list
 const (
-	formatVersion = 1
-	prefixBytes   = 5
+	formatVersion             = 1
+	largeMembersFormatVersion = 2
+	prefixBytes               = 5
 
 	// MaxValueBytes bounds the sum of the value lengths in one batch, and so the
 	// memory that decoding a highly compressed batch can allocate.
@@ -109,7 +114,16 @@ func (e *encoder) encodeMetadata(b *Batch) {
 	buffer = wire.AppendUint(buffer, b.BaseLogIndex)
 	buffer = wire.AppendUint(buffer, b.LastLogIndex)
 	buffer = wire.AppendInt(buffer, int64(b.ClusterTime))
-	buffer = membership.AppendOptionalList(buffer, b.Members)
+	switch {
+	case b.MemberDelta != nil:
+		buffer[0] = largeMembersFormatVersion
+		buffer = wire.AppendBytes(buffer, b.MemberDelta.Append(wire.AppendBool(nil, true)))
+	case b.Members != nil && !b.Members.FitsVersion2():
+		buffer[0] = largeMembersFormatVersion
+		buffer = wire.AppendBytes(buffer, b.Members.Append(wire.AppendBool(nil, false)))
+	default:
+		buffer = membership.AppendOptionalList(buffer, b.Members)
+	}
 	buffer = append(wire.AppendUint(buffer, e.blockCount), e.blockTable...)
 	buffer = wire.AppendUint(buffer, uint64(len(b.Changes)))
 	previousIndex := b.BaseLogIndex

@@ -17,8 +17,8 @@ var ErrUnauthorized = errors.New("the signer is not known to have the recover gr
 // they are the clients with the admin grant, because a lost quorum could no longer give it to anybody.
 func ListRecoverers(members *membership.List) voterchain.Keys {
 	var granted, admins []*membership.Member
-	for index := range members.Members() {
-		switch member := &members.Members()[index]; {
+	for member := range members.All() {
+		switch {
 		case member.Recover:
 			granted = append(granted, member)
 		case member.Admin && member.Role == membership.RoleClient:

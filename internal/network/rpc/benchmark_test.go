@@ -10,6 +10,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -40,6 +41,12 @@ func (b acknowledgingBackend) Submit(_ context.Context, caller service.Caller, _
 }
 func (b acknowledgingBackend) GetView() protocol.View    { return protocol.View{Term: 1, Leader: b.key} }
 func (b acknowledgingBackend) Members() *membership.List { return b.members }
+
+func (b acknowledgingBackend) GetProjections() *projection.Tracker {
+	tracker := &projection.Tracker{}
+	tracker.Add(b.Members())
+	return tracker
+}
 
 // connectOverLoopback runs both ends in this process, with real TCP and TLS.
 func connectOverLoopback(b *testing.B, earlyCount *atomic.Uint64) *rpc.Client {

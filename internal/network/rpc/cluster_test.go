@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/rpc"
@@ -80,7 +81,9 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 		sessions: map[uint64]map[uint64]uint64{},
 	}
 	c.network.SetDefaultDelay(oneWayDelay)
-	members := []membership.Member{{Name: "client", Key: c.clientKey.Public(), Role: membership.RoleClient}}
+	members := []membership.Member{
+		{Name: "client", Key: c.clientKey.Public(), Role: membership.RoleClient, Read: membership.AllPrefixes},
+	}
 	var nodes []*fakeNode
 	for _, name := range []string{"v0", "v1", "v2", "leaf"} {
 		privateKey, role := identity.GeneratePrivateKey(), membership.RoleVoter
@@ -188,6 +191,12 @@ func (n *fakeNode) setIntercept(intercept func(*protocol.Request, doneFunc) bool
 }
 
 func (n *fakeNode) Members() *membership.List { return cmp.Or(n.ownMembers.Load(), n.cluster.members) }
+
+func (n *fakeNode) GetProjections() *projection.Tracker {
+	tracker := &projection.Tracker{}
+	tracker.Add(n.Members())
+	return tracker
+}
 
 func (n *fakeNode) GetView() (view protocol.View) {
 	n.cluster.update(func() {

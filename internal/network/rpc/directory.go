@@ -4,7 +4,10 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // directory is what the client knows about the members.
@@ -12,6 +15,8 @@ type directory struct {
 	seeds   []identity.Key   // the configured ones that are not known to be removed, and the newest known voters
 	members *membership.List // nil until the first list arrives
 	voters  []identity.Key
+	// isFromLeaf means that members may lack leaves that this client may use, and isLeafMissed that a call needed one.
+	isFromLeaf, isLeafMissed bool
 
 	// wasNodeListed means that a member list has had Config.NodeName, which is therefore no typing error.
 	wasNodeListed bool
@@ -48,6 +53,18 @@ func (d *directory) isNewerVersion(version uint64) bool {
 	return version != 0 && (d.members == nil || version > d.members.Version())
 }
 
+// isLeaf reports whether key is a leaf in the client's list.
+func (d *directory) isLeaf(key identity.Key) bool {
+	member := d.members.FindByKey(key)
+	return member != nil && member.Role == membership.RoleLeaf
+}
+
+// needsListOf reports whether the client should adopt the list of source, which has version.
+func (d *directory) needsListOf(source identity.Key, version uint64) bool {
+	completesList := d.isFromLeaf && d.isLeafMissed && !d.isLeaf(source) && version != 0
+	return d.isTrusted(source) && (d.isNewerVersion(version) || completesList)
+}
+
 func (d *directory) getName(key identity.Key) string {
 	if member := d.members.FindByKey(key); member != nil {
 		return member.Name
@@ -60,6 +77,11 @@ func (c *Client) setMembersLocked(members *membership.List) (isNewer bool) {
 	if members == nil || !c.directory.isNewerVersion(members.Version()) {
 		return false
 	}
+	c.replaceMembersLocked(members)
+	return true
+}
+
+func (c *Client) replaceMembersLocked(members *membership.List) {
 	if c.directory.isMember(c.config.OfflineNode) && members.FindByKey(c.config.OfflineNode) == nil {
 		c.dropOfflineNodeLocked()
 	}
@@ -74,7 +96,6 @@ func (c *Client) setMembersLocked(members *membership.List) (isNewer bool) {
 		c.directory.voters = append(c.directory.voters, voter.Key)
 	}
 	c.hasDiscovered, c.ranking.dueAt = false, 0
-	return true
 }
 
 // isReadable reports whether member, which may be nil, is a node that serves reads.
@@ -85,7 +106,18 @@ func isReadable(member *membership.Member) bool {
 // hasCurrentMembersLocked reports whether the member list is the leader's. That of a seed may lag.
 func (c *Client) hasCurrentMembersLocked() bool {
 	hasLeader := c.leader != nil && c.leader.isConnected()
-	return hasLeader && c.directory.members != nil && !c.directory.isNewerVersion(c.leader.view.MembersVersion)
+	return hasLeader && c.directory.members != nil && !c.directory.isFromLeaf &&
+		!c.directory.isNewerVersion(c.leader.view.MembersVersion)
+}
+
+// exceedsLeafListLocked reports whether call asks for the whole member list, which the configured leaf lacks.
+func (c *Client) exceedsLeafListLocked(call *call) bool {
+	if call.kind != protocol.KindListMembers || call.read.Local {
+		return false
+	}
+	_, isLeaf := c.getConfiguredNodeLocked()
+	self := c.directory.members.FindByKey(c.config.Transport.Self())
+	return isLeaf && self != nil && self.GetsWholeList()
 }
 
 func (c *Client) dropOfflineNodeLocked() {
@@ -99,7 +131,12 @@ func (c *Client) dropOfflineNodeLocked() {
 func (c *Client) handleMembers(link *link, members *membership.List) {
 	c.membersMutex.Lock()
 	c.mutex.Lock()
-	isAccepted := c.directory.isTrusted(link.key) && c.directory.isNewerVersion(members.Version())
+	isOlder := members.Version() < c.directory.members.GetIdentity().Version
+	isAccepted := c.directory.needsListOf(link.key, members.Version()) && !isOlder
+	if isOlder && c.directory.isFromLeaf {
+		link.requestedMembersVersion = 0 // the node lags, and may not announce that it has caught up
+		c.directory.isLeafMissed = false
+	}
 	c.mutex.Unlock()
 	if isAccepted && c.config.OnMembers != nil {
 		c.config.OnMembers(members) // the transport must know a key before it is dialed
@@ -107,7 +144,8 @@ func (c *Client) handleMembers(link *link, members *membership.List) {
 	c.mutex.Lock()
 	c.membersMutex.Unlock()
 	if isAccepted {
-		c.setMembersLocked(members)
+		c.replaceMembersLocked(members)
+		c.directory.isFromLeaf, c.directory.isLeafMissed = c.directory.isLeaf(link.key), false
 		for _, link := range c.links {
 			link.dial.dueAt = 0
 		}
@@ -119,6 +157,33 @@ func (c *Client) handleMembers(link *link, members *membership.List) {
 	}
 	c.requestMembersLocked()
 	c.unlockAndDeliver()
+}
+
+// encodeHeldMembers returns the message of a FrameGetMembers. held may be nil.
+func encodeHeldMembers(peerVersion version.Protocol, held *membership.List) []byte {
+	if peerVersion < version.V3 || held == nil {
+		return nil
+	}
+	return held.GetIdentity().Append(nil)
+}
+
+// handleMemberDelta is handleMembers for the message of a FrameMemberDelta.
+func (c *Client) handleMemberDelta(link *link, message []byte) error {
+	delta, err := wire.Decode(message, membership.ReadDelta)
+	if err != nil {
+		return err
+	}
+	members := c.getMembers()
+	if members.GetIdentity() != delta.Base() { // another node's list has arrived since the request
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		link.requestedMembersVersion = 0
+		return nil
+	}
+	if members, err = members.Apply(delta); err == nil {
+		c.handleMembers(link, members)
+	}
+	return err
 }
 
 // discoverLocked connects to every voter, at most once per tick. An open stream

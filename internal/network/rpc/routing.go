@@ -98,6 +98,7 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	if !c.config.OfflineNode.IsZero() && !c.directory.isMember(c.config.OfflineNode) && c.hasCurrentMembersLocked() {
 		c.dropOfflineNodeLocked()
 	}
+	call.route.isOnVoter = call.route.isOnVoter || c.exceedsLeafListLocked(call)
 	key, isPinned := c.getPreferredNodeLocked(call.route)
 	// The voters take over from a removed node as they do from one that is down.
 	if key.IsZero() && c.config.NodeName != "" && !call.route.isOnVoter && (isPinned || !c.isNodeRemovedLocked()) {
@@ -130,6 +131,7 @@ func (c *Client) isNodeRemovedLocked() bool {
 
 // checkNodeNameLocked refuses call if Config.NodeName, which is not in the member list, is certainly unknown.
 func (c *Client) checkNodeNameLocked(call *call) {
+	c.directory.isLeafMissed = true
 	c.discoverLocked()
 	if c.hasCurrentMembersLocked() {
 		c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "%s", c.describeUnknownName()))
@@ -139,6 +141,7 @@ func (c *Client) checkNodeNameLocked(call *call) {
 // connectPreferredLocked returns the link to key, or nil while the transport cannot dial that key.
 func (c *Client) connectPreferredLocked(key identity.Key) *link {
 	if !c.directory.isMember(key) && !c.directory.isSeed(key) {
+		c.directory.isLeafMissed = true
 		c.discoverLocked()
 		mustWait := c.directory.members == nil
 		if key == c.config.OfflineNode && !c.directory.isOfflineNodeDropped {

@@ -59,7 +59,7 @@ func (c *Client) requestMembersLocked() {
 	request := &c.membersRequest
 	if source := request.source; source != nil {
 		idleDuration := min(time.Since(request.time), source.getTransferAge())
-		isAwaited := c.directory.isNewerVersion(source.view.MembersVersion)
+		isAwaited := c.directory.needsListOf(source.key, source.view.MembersVersion)
 		if isAwaited && idleDuration < source.probe.roundTrip+membersFallbackDelay {
 			return
 		}
@@ -68,8 +68,8 @@ func (c *Client) requestMembersLocked() {
 	var best *link
 	for _, link := range c.links {
 		version := link.view.MembersVersion
-		isCandidate := c.directory.isNewerVersion(version) && version > link.requestedMembersVersion
-		if isCandidate && c.directory.isTrusted(link.key) && (best == nil || version > best.view.MembersVersion) {
+		isCandidate := c.directory.needsListOf(link.key, version) && version > link.requestedMembersVersion
+		if isCandidate && (best == nil || version > best.view.MembersVersion) {
 			best = link
 		}
 	}

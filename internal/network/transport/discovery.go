@@ -27,6 +27,8 @@ const (
 	publishDelay = time.Second
 	// Each node waits a random share of publishSpacing per member more, so that a fleet does not arrive at once.
 	publishSpacing = 10 * time.Millisecond
+	// maxPublishSpread lets 30,000 nodes arrive at 500 a second, which four cores of a voter admit.
+	maxPublishSpread = time.Minute
 	// minReissueInterval stops two processes with one key from superseding each other's record in a loop.
 	minReissueInterval = 10 * time.Second
 )
@@ -338,7 +340,11 @@ func (t *Transport) getPublishDelayLocked() time.Duration {
 	if t.members == nil {
 		return publishDelay
 	}
-	return publishDelay + time.Duration(t.publishShare*float64(len(t.members.Members())))*publishSpacing
+	spread := min(time.Duration(t.members.Len())*publishSpacing, maxPublishSpread)
+	if t.hasRole(membership.RoleLeaf) && len(t.members.FeedServers()) > 0 {
+		spread = maxPublishSpread // its list omits the other leaves, and feed servers imply many
+	}
+	return publishDelay + time.Duration(t.publishShare*float64(spread))
 }
 
 // maintainRegistrationsLocked keeps this node findable.

@@ -26,7 +26,11 @@ func newRemovalRefusal(key identity.Key) error {
 }
 
 // isRemovedSince reports whether a list newer than listedVersion lacks key, which the caller has found untrusted.
+// A leaf cannot tell, because its list is partial.
 func (t *Transport) isRemovedSince(key identity.Key, listedVersion uint64) bool {
+	if t.hasRole(membership.RoleLeaf) {
+		return false
+	}
 	members := t.Members()
 	return members != nil && listedVersion > 0 && members.Version() > listedVersion && members.FindByKey(key) == nil
 }

@@ -49,7 +49,7 @@ const (
 
 const (
 	// A fetch lists prefixes, which only the size of the member list bounds.
-	maxRequestBytes = membership.MaxEncodedBytes + 1<<10
+	maxRequestBytes = membership.MaxMemberBytes + 1<<10
 	maxReplyBytes   = 64 << 20
 	minPieceBytes   = 3 // of an encoded piece
 )

@@ -100,7 +100,7 @@ type fileContent struct {
 	chunks  chunkSequence
 	events  *eventSequence // nil before the events section
 	summary Summary
-	// tailMembers is the last list in the tail, or nil.
+	// tailMembers is the list after the tail, or nil if that has no batch.
 	tailMembers *membership.List
 }
 

@@ -342,8 +342,8 @@ func (r *Replica) ReadLogEnd() (members *membership.List, logIndex uint64, err e
 				return nil, 0, err
 			}
 			logIndex = batch.LastLogIndex
-			if batch.Members != nil {
-				members = batch.Members
+			if members, err = batch.ApplyMembers(members); err != nil {
+				return nil, 0, err
 			}
 		}
 	}

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -48,10 +49,8 @@ func (c *fileContent) addTailBatch(data []byte) error {
 		return fmt.Errorf("a batch starts at log index %d, expected %d", batch.BaseLogIndex, end.LogIndex)
 	}
 	end.LogIndex = batch.LastLogIndex
-	if batch.Members != nil {
-		c.tailMembers = batch.Members
-	}
-	return nil
+	c.tailMembers, err = batch.ApplyMembers(cmp.Or(c.tailMembers, c.chunks.last.Members))
+	return err
 }
 
 // saveTail ends the events section, and writes the entries after the applied one.

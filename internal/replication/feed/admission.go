@@ -37,7 +37,7 @@ func (s *Server) grantAccess(c *child, role membership.Role, raftIndex uint64) *
 		return newRefusal(refusedDenied, "a voter copies only from voters")
 	}
 	c.role, c.filter = member.Role, snapshot.GetGrantedFilter(member)
-	return nil
+	return memberSource{c}.checkVersion(members)
 }
 
 // admitNeighbor gives c a neighbor's slot, or returns why not.
@@ -65,7 +65,7 @@ func (s *Server) admitChild(ctx context.Context, c *child, join joinRequest) *re
 	refused := s.reserveSlot(ctx, c, join, cost)
 	if refused != nil {
 		refused.cost, refused.vacancies = cost, s.children.listVacancies()
-		refused.leader, refused.members = s.getAvoidedLeader(), s.getNewerMembers(join)
+		refused.leader, refused.members = s.getAvoidedLeader(), memberSource{c}.getNewer(join.membersVersion)
 	}
 	return refused
 }
@@ -115,14 +115,6 @@ func (s *Server) addChild(c *child) bool {
 	}
 	// A relayed follower is a poor upstream. The newcomer brings slots of its own, so the evicted one finds another.
 	return s.children.addChild(c, limits.followerCount, isChildRelayed)
-}
-
-// getNewerMembers returns nil if the child already has this node's member list.
-func (s *Server) getNewerMembers(join joinRequest) *membership.List {
-	if members := s.config.Store.Members(); members.Version() > join.membersVersion {
-		return members
-	}
-	return nil
 }
 
 // findVacancy returns the shallowest vacancy in this follower's subtree.

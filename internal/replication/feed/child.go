@@ -95,6 +95,9 @@ func (c *child) checkGrant() error {
 	if err := snapshot.CheckGrant(members, c.key, c.role, c.filter); err != nil {
 		return err
 	}
+	if refused := (memberSource{c}).checkVersion(members); refused != nil {
+		return refused
+	}
 	c.checkedMemberList.Store(members)
 	return nil
 }

@@ -13,7 +13,7 @@ import (
 func TestLeafWithLargePrefixListResumesItsSnapshot(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		prefixes := []string{"big"}
-		for number := range membership.MaxEncodedBytes * 5 / 8 / 4000 {
+		for number := range membership.MaxMemberBytes * 5 / 8 / 4000 {
 			prefixes = append(prefixes, fmt.Sprintf("%04000d", number))
 		}
 		c.addNode(voter, "")

@@ -85,9 +85,9 @@ const (
 )
 
 const (
-	// A start or a cursor lists prefixes, which only the size of the member list bounds.
-	// A cursor has three lists: the held prefixes, the snapshot's filter and the staged member list.
-	maxUpwardBytes   = 3*membership.MaxEncodedBytes + 64<<10
+	// A start or a cursor lists prefixes, which only the size of a member bounds. A cursor has the held prefixes,
+	// the snapshot's filter and, in protocol version 2, a staged member list of at most that size.
+	maxUpwardBytes   = 3*membership.MaxMemberBytes + 64<<10
 	maxDownwardBytes = 64 << 20
 	maxNumber        = 1 << 20 // of a cost or a depth
 )

@@ -247,6 +247,7 @@ func (r *receiver) isFallback(key identity.Key) bool {
 // before a snapshot brings the list to its store. members may be nil.
 func (r *receiver) learnMembers(members *membership.List) {
 	if getVersion(members) > getVersion(r.getMembers()) && !r.needsRemovedVoter(members) {
+		members = r.replica.store.NarrowMembers(members)
 		r.mutex.Lock()
 		r.learnedMembers = members
 		r.mutex.Unlock()

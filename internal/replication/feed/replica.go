@@ -212,7 +212,7 @@ func hasChanges(entry wal.Entry) bool {
 	}
 	batch, _, err := record.DecodeMetadata(entry.Data)
 	isVisible := func(change record.Change) bool { return !change.Kind.IsSystem() || change.IsCompaction() }
-	return err != nil || slices.ContainsFunc(batch.Changes, isVisible) || batch.Members != nil
+	return err != nil || slices.ContainsFunc(batch.Changes, isVisible) || batch.GetMembersVersion() > 0
 }
 
 func (r *replica) applyEntries(entries []wal.Entry) error {

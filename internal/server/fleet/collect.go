@@ -83,7 +83,11 @@ func queryVoters(ctx context.Context, t *transport.Transport, seeds []identity.K
 			hasReply = true
 			time.AfterFunc(lateReplyTimeout+time.Since(startTime), cancel)
 		}
-		t.SetMembers(finished.reply.members)
+		// The partial list of a leaf must not replace a whole one.
+		sender := finished.reply.members.FindByKey(finished.key)
+		if sender == nil || sender.GetsWholeList() || t.Members() == nil {
+			t.SetMembers(finished.reply.members)
+		}
 		startQueries()
 	}
 	return hasReply

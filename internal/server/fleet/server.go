@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/network/fragment"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -29,6 +30,8 @@ func MayViewFleet(member *membership.Member) bool {
 // Config connects a Server to its node.
 type Config struct {
 	Transport *transport.Transport
+	// Projections, if set, saves indexing the member list for each query.
+	Projections *projection.Tracker
 	// GetReport returns the node's current report.
 	GetReport func() Report
 	// GetVoterReport is nil unless the node is a voter.
@@ -104,7 +107,11 @@ func (s *Server) serveRequest(conn *fragment.Conn, stream *transport.Stream) ([]
 			return nil, fmt.Errorf("%s %q has no grant to see the state of this leaf", requester.Role, requester.Name)
 		}
 		request := readQuery(decoder)
-		return s.buildReply(request, members, requester).encode(protocolVersion), decoder.Finish()
+		reply := s.buildReply(request, members, requester)
+		if members.Version() > request.membersVersion {
+			reply.members = s.projectMembers(members, peer, protocolVersion)
+		}
+		return reply.encode(protocolVersion), decoder.Finish()
 	case messagePing:
 		return s.servePing(decoder, protocolVersion, requester)
 	case messageSize:
@@ -137,9 +144,6 @@ func (s *Server) servePush(
 
 func (s *Server) buildReply(request query, members *membership.List, requester *membership.Member) *queryReply {
 	reply := &queryReply{isPermitted: MayViewFleet(requester), reports: []Report{s.config.GetReport()}}
-	if members.Version() > request.membersVersion {
-		reply.members = members
-	}
 	if s.config.GetVoterReport != nil {
 		reply.voter = s.config.GetVoterReport()
 	}
@@ -153,6 +157,22 @@ func (s *Server) buildReply(request query, members *membership.List, requester *
 		reply.voter.DiskHeadroomBytes = 0
 	}
 	return reply
+}
+
+// projectMembers returns the part of members, or of a newer list, that peer may learn of and can decode.
+func (s *Server) projectMembers(
+	members *membership.List, peer identity.Key, protocolVersion version.Protocol,
+) (projected *membership.List) {
+	if s.config.Projections != nil {
+		projected = s.config.Projections.Project(peer)
+	}
+	if projected.GetIdentity().Version < members.Version() { // the transport learns a list before a snapshot ends
+		projected = projection.Project(members, peer)
+	}
+	if protocolVersion < version.V3 {
+		return projected.ReduceToVersion2(peer)
+	}
+	return projected
 }
 
 func (s *Server) servePing(

@@ -70,6 +70,7 @@ type requestStream struct {
 	server        *Server
 	stream        *transport.Stream
 	caller        service.Caller
+	members       memberSender
 	disconnect    func()
 	chunks        *resume.Cache // of the member's interrupted requests
 	offer         resume.Offer  // of the client's interrupted responses
@@ -103,6 +104,8 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 	}
 	defer r.releaseMemory()
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
+	r.caller.IsVersion2 = stream.Version() < version.V3
+	r.members = memberSender{backend: s.backend, client: client, isVersion2: r.caller.IsVersion2}
 	r.chunks = s.getChunkCache(client)
 	s.addStream(r)
 	defer s.removeStream(r)
@@ -161,6 +164,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 			r.mutex.Unlock()
 			syncutil.Notify(r.wakeWriter)
 		case protocol.FrameGetMembers:
+			err = r.members.setHeldList(message)
 			r.mutex.Lock()
 			r.needsMembers = true
 			r.mutex.Unlock()
@@ -315,6 +319,7 @@ func (r *requestStream) addReply(next reply, requestBytes int, isWrite bool, res
 
 // notify makes the writer send view if it is new, or as a heartbeat if the client is waiting in silence.
 func (r *requestStream) notify(view protocol.View, isHeartbeatDue bool) {
+	view = r.members.narrowView(view)
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if isHeartbeatDue {
@@ -362,6 +367,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 		writtenBytes := 0
 		for index, next := range replies {
 			var frameType uint8
+			next.response = r.members.fitResponse(next.response)
 			frameType, buffer = next.encode(buffer[:0], r.stream.Version())
 			if err := writer.Write(frameType, nil, buffer); err != nil {
 				return err
@@ -391,7 +397,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 
 func (r *requestStream) writeClusterState(writer *protocol.MessageWriter, needsView, needsMembers bool) error {
 	if needsView {
-		view := r.server.backend.GetView()
+		view := r.members.narrowView(r.server.backend.GetView())
 		r.mutex.Lock()
 		r.sentView = view
 		r.mutex.Unlock()
@@ -400,9 +406,7 @@ func (r *requestStream) writeClusterState(writer *protocol.MessageWriter, needsV
 		}
 	}
 	if needsMembers {
-		if members := r.server.backend.Members(); members != nil {
-			return writer.Write(protocol.FrameMembers, nil, members.Append(nil))
-		}
+		return r.members.writeList(writer)
 	}
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/service"
@@ -33,6 +34,7 @@ type Backend interface {
 	GetView() protocol.View
 	GetAppliedEntry() (entry protocol.EntryID, changed <-chan struct{})
 	Members() *membership.List
+	GetProjections() *projection.Tracker
 }
 
 // Server handles the streams of one transport.

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/service"
@@ -38,6 +39,8 @@ func (f *fixture) Submit(ctx context.Context, _ service.Caller, _ *protocol.Requ
 }
 func (*fixture) GetView() protocol.View    { return protocol.View{} }
 func (*fixture) Members() *membership.List { return nil }
+
+func (*fixture) GetProjections() *projection.Tracker { return &projection.Tracker{} }
 
 func runWithStream(t *testing.T, test func(*testing.T, *fixture)) {
 	synctest.Test(t, func(t *testing.T) {

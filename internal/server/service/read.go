@@ -102,7 +102,7 @@ func (s *Service) readState(
 	case protocol.KindListLeases:
 		return kv.ListLeases(state, &access)
 	case protocol.KindListMembers:
-		response.Members = s.Members()
+		response.Members, err = s.listMembers(caller, request)
 	case protocol.KindGetStateHash:
 		err = s.computeHash(ctx, request, response)
 	default:

@@ -4,8 +4,10 @@ import (
 	"context"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -35,7 +37,9 @@ func (s *Service) enqueueMemberChange(write queuedWrite) {
 			remaining = append(remaining, voter)
 		}
 	}
-	if change.Force || !hasRemoval {
+	// Below cluster version 3, the evaluator refuses such a change.
+	outgrowsVersion2 := s.config.Store.ClusterVersion() >= version.V3 && kv.OutgrowsVersion2(s.Members(), change)
+	if change.Force || !hasRemoval && !outgrowsVersion2 {
 		s.proposer.enqueue(write)
 		return
 	}
@@ -48,7 +52,12 @@ func (s *Service) enqueueMemberChange(write queuedWrite) {
 	}
 	slots := s.limits.adminWaits
 	s.startBlocking(write.ctx, Caller{}, slots, enqueue, func(ctx context.Context) (*protocol.Response, error) {
-		s.config.Retention.SurveyVoters(ctx, remaining)
+		if hasRemoval {
+			s.config.Retention.SurveyVoters(ctx, remaining)
+		}
+		if outgrowsVersion2 {
+			return nil, s.checkNodesAreUpgraded(ctx, change)
+		}
 		return nil, ctx.Err()
 	})
 }

@@ -41,6 +41,8 @@ type Caller struct {
 	Forward bool
 	// Connection tells the streams of one key apart, which share that key's part of the leader's queue.
 	Connection uint64
+	// IsVersion2 means that the caller speaks protocol version 2.
+	IsVersion2 bool
 	// Early, if set on a write that is not forwarded, may get its outcome before the commit.
 	Early EarlyReceiver
 }
@@ -85,6 +87,8 @@ type Config struct {
 	FindVoterLink func(membersVersion uint64) (voterchain.Link, bool)
 	// QueryDiskHeadroom returns how much another voter's store may grow. Without it no write is refused for space.
 	QueryDiskHeadroom func(ctx context.Context, voter identity.Key) (int64, error)
+	// QueryNodeVersion connects to a node, and returns the protocol version of that connection. A voter needs it.
+	QueryNodeVersion func(ctx context.Context, node identity.Key) (version.Protocol, error)
 	// Retention is needed on a voter.
 	Retention RetentionMonitor
 	// GetStatus returns the node's status as JSON, as far as caller may see it.

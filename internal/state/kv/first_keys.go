@@ -103,9 +103,15 @@ func (e *Evaluator) recordFirstKeys(next *membership.List, rotations keyRotation
 
 // checkDistinct refuses two members with one first key, each of which would get the outcomes of the other.
 func (k *firstKeys) checkDistinct(members *membership.List) error {
+	if len(k.memberKeys) == 0 {
+		return nil
+	}
 	names := map[identity.Key]string{}
-	for _, member := range members.Members() {
+	for member := range members.All() {
 		first := k.getFirstKey(member.Key)
+		if _, isRecorded := k.memberKeys[first]; !isRecorded { // the current keys are distinct
+			continue
+		}
 		if other, isUsed := names[first]; isUsed {
 			return protocol.Errorf(protocol.CodeMembershipRefused, "members %q and %q have both had the key %s, "+
 				"so they would share their request IDs; give the newer member a key of its own", other, member.Name, first)

@@ -35,11 +35,11 @@ func (e *Evaluator) logLeafRemovals(previous *membership.List, removedNames []st
 // deleteLeafRemovals deletes the record of each key that next adds to previous. Otherwise a later rotation of that
 // key would count as its removal. After an error, roll back.
 func (e *Evaluator) deleteLeafRemovals(previous, next *membership.List) error {
-	for _, member := range next.Members() {
-		if previous.FindByKey(member.Key) != nil {
+	for _, diff := range membership.ListDiffs(previous, next) {
+		if diff.After == nil || previous.FindByKey(diff.After.Key) != nil {
 			continue
 		}
-		key := makeLeafRemovalKey(member.Key)
+		key := makeLeafRemovalKey(diff.After.Key)
 		membersVersion, err := readSystemNumber(e.overlay, key...)
 		if err != nil {
 			return err

@@ -45,7 +45,11 @@ func (e *Evaluator) scheduleLeaseSweep(previous, next *membership.List, rotation
 		return err
 	}
 	var removed []identity.Key
-	for _, member := range previous.Members() {
+	for _, diff := range membership.ListDiffs(previous, next) {
+		member := diff.Before
+		if member == nil {
+			continue
+		}
 		_, isRotated := rotations[member.Key]
 		if next.FindByKey(member.Key) == nil && !isRotated && !member.Role.IsFullReplica() {
 			removed = append(removed, member.Key)

@@ -36,6 +36,9 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 		return nil, protocol.Errorf(protocol.CodeOverloaded, "another membership change is in progress")
 	}
 	next, err := applyMemberChange(e.members, change)
+	if err == nil && !next.FitsVersion2() && e.ClusterVersion() < version.V3 {
+		err = fmt.Errorf("a list of %d members needs cluster version %d; upgrade every voter first", next.Len(), version.V3)
+	}
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
 	}
@@ -85,15 +88,16 @@ func (e *Evaluator) PromoteLearner() {
 	if e.members.CountVoters() < membership.MinChangeableVoterCount {
 		return // a leader of protocol version 2 has added the learner
 	}
-	index := slices.IndexFunc(e.members.Members(), func(member membership.Member) bool {
-		return member.Learner && e.health.IsCaughtUp(member.Key) && !e.health.IsStalled(member.Key)
+	voters := e.members.FilterByRole(membership.RoleVoter)
+	index := slices.IndexFunc(voters, func(voter *membership.Member) bool {
+		return voter.Learner && e.health.IsCaughtUp(voter.Key) && !e.health.IsStalled(voter.Key)
 	})
 	if index < 0 {
 		return
 	}
-	members := slices.Clone(e.members.Members())
-	members[index].Learner = false
-	next, err := e.members.Replace(removeVacantSeat(members))
+	promoted := *voters[index]
+	promoted.Learner = false
+	next, err := e.members.Edit(listFilledSeats(voters), []membership.Member{promoted}, nil)
 	if err == nil {
 		err = checkVoterChange(e.members, next, e.health)
 	}
@@ -108,48 +112,41 @@ func (e *Evaluator) PromoteLearner() {
 	}
 }
 
+// OutgrowsVersion2 reports whether change would take current beyond what protocol version 2 accepts.
+func OutgrowsVersion2(current *membership.List, change *protocol.MemberChange) bool {
+	if !current.FitsVersion2() {
+		return false
+	}
+	next, err := applyMemberChange(current, change)
+	return err == nil && !next.FitsVersion2()
+}
+
 func applyMemberChange(current *membership.List, change *protocol.MemberChange) (*membership.List, error) {
-	updates := map[string]*membership.Member{} // nil removes
-	for _, name := range change.Remove {
-		updates[name] = nil
-	}
-	for index, updated := range change.Update {
-		updates[updated.Name] = &change.Update[index]
-	}
-	if len(updates) != len(change.Remove)+len(change.Update) {
-		return nil, errors.New("the change removes or updates one name twice")
-	}
-	for name := range updates {
-		if current.FindByName(name) == nil {
-			return nil, fmt.Errorf("no member has the name %q", name)
-		}
-	}
-	var members []membership.Member
-	for _, member := range current.Members() {
-		updated, isChanged := updates[member.Name]
-		switch {
-		case !isChanged:
-			members = append(members, member)
-		case updated == nil:
+	updates, additions := slices.Clone(change.Update), slices.Clone(change.Add)
+	for index := range updates {
+		updated := &updates[index]
+		switch member := current.FindByName(updated.Name); {
+		case member == nil: // Edit reports it
 		case updated.Role != member.Role:
-			return nil, fmt.Errorf("member %q is a %s and cannot become a %s; remove it and add it again", member.Name, member.Role, updated.Role)
+			return nil, fmt.Errorf("member %q is a %s and cannot become a %s; remove it and add it again",
+				member.Name, member.Role, updated.Role)
 		case member.Role == membership.RoleVoter && updated.Key != member.Key:
 			// Until every voter applied the change, two processes could act as one Raft ID.
-			return nil, fmt.Errorf("voter %q cannot change its key in one step; add a voter with the new key, then remove this one", member.Name)
+			return nil, fmt.Errorf("voter %q cannot change its key in one step; "+
+				"add a voter with the new key, then remove this one", member.Name)
 		default:
-			replacement := *updated
-			replacement.RaftID, replacement.Learner = member.RaftID, member.Learner
-			members = append(members, replacement)
+			updated.RaftID, updated.Learner = member.RaftID, member.Learner
 		}
 	}
-	for _, added := range change.Add {
-		if existing := current.FindByKey(added.Key); existing != nil && (added.Role == membership.RoleVoter || existing.Role == membership.RoleVoter) {
+	for index := range additions {
+		added := &additions[index]
+		existing := current.FindByKey(added.Key)
+		if existing != nil && (added.Role == membership.RoleVoter || existing.Role == membership.RoleVoter) {
 			return nil, fmt.Errorf("key %s already belongs to %s %q", added.Key, existing.Role, existing.Name)
 		}
 		added.RaftID, added.Learner = 0, added.Role == membership.RoleVoter
-		members = append(members, added)
 	}
-	return current.Replace(members)
+	return current.Edit(change.Remove, updates, additions)
 }
 
 var (

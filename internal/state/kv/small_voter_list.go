@@ -32,7 +32,11 @@ func keepVoterCount(current, next *membership.List, isForced bool) (*membership.
 			"acknowledged writes; add the replacement of %q first, or pass --force to leave its seat vacant",
 			membership.MinChangeableVoterCount, removed.Name)
 	default:
-		return current.Replace(append(slices.Clone(next.Members()), membership.NewVacantSeat(removed)))
+		seated, err := next.Edit(nil, nil, []membership.Member{membership.NewVacantSeat(removed)})
+		if err != nil {
+			return nil, err
+		}
+		return seated.WithVersion(next.Version()), nil
 	}
 }
 
@@ -45,13 +49,12 @@ func findRemovedVoter(current, next *membership.List) *membership.Member {
 	})]
 }
 
-// removeVacantSeat returns members without their first vacant seat, for the promotion that fills it.
-func removeVacantSeat(members []membership.Member) []membership.Member {
-	index := slices.IndexFunc(members, func(member membership.Member) bool { return member.IsVacantSeat() })
-	if index < 0 {
-		return members
+// listFilledSeats returns the name of the first vacant seat among voters, if any, which a promotion fills.
+func listFilledSeats(voters []*membership.Member) []string {
+	if index := slices.IndexFunc(voters, (*membership.Member).IsVacantSeat); index >= 0 {
+		return []string{voters[index].Name}
 	}
-	return slices.Delete(members, index, index+1)
+	return nil
 }
 
 // countVacantSeatChanges returns how many vacant seats only one of the lists has.

@@ -49,7 +49,8 @@ type Export struct {
 	err            error
 	hashesOmitted  bool
 	isBackground   bool
-	maxWorkers     int // 0 unless isBackground
+	getMembers     func() *membership.List // nil unless ReplaceMembers was called
+	maxWorkers     int                     // 0 unless isBackground
 
 	// Derived once from filter and receiver, which may have thousands of prefixes.
 	keyRanges        []keyRange
@@ -144,6 +145,9 @@ func (e *Export) StartWithSmallChunks() { e.nextChunkBytes = firstChunkBytes }
 // A recovery that loses writes reuses their log indexes and can reuse their terms, so a position identifies no value.
 func (e *Export) HashOmittedValues() { e.hashesOmitted = true }
 
+// ReplaceMembers makes the snapshot carry the result of getMembers, which is called once the final state is known.
+func (e *Export) ReplaceMembers(getMembers func() *membership.List) { e.getMembers = getMembers }
+
 // Next returns the next chunk, or io.EOF after the last. An error is final, and
 // wraps wal.ErrCompacted if the transfer was too slow for the log's retention.
 func (e *Export) Next(ctx context.Context) (chunk []byte, err error) {
@@ -188,6 +192,8 @@ func (e *Export) buildChunk(ctx context.Context) ([]byte, error) {
 	after := e.progress
 	if after.phase != phaseComplete {
 		after.state.Members = nil
+	} else if e.getMembers != nil {
+		after.state.Members = e.getMembers()
 	}
 	return encodeChunk(&after, changes, blocks, omittedHash), nil
 }

@@ -205,10 +205,7 @@ func (h *RangeHasher) replayEntry(data []byte, members *membership.List) (*membe
 			delete(h.itemHashes, string(change.Key))
 		}
 	}
-	if batch.Members != nil {
-		return batch.Members, nil
-	}
-	return members, nil
+	return batch.ApplyMembers(members)
 }
 
 // MarkCorrupt fails the store with an error that wraps ErrCorrupt and cause. It is for wrong data with valid checksums.

@@ -28,9 +28,11 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/background"
 	"github.com/delvane/peerlog/internal/storage/store/datafile"
@@ -78,6 +80,8 @@ type Options struct {
 	Log       *wal.Log
 	// InitialMembers is the member list at Raft index 0, on founding voters only.
 	InitialMembers *membership.List
+	// LeafKey is the node's key if it is a leaf, and otherwise zero. See NarrowMembers.
+	LeafKey identity.Key
 	// InitialVersion is the cluster version that goes with InitialMembers. The default is version.Current.
 	InitialVersion version.Protocol
 	// RetentionBytes is the size above which the oldest log segments are removed.
@@ -131,6 +135,8 @@ type Store struct {
 
 	clusterVersion atomic.Pointer[clusterVersionRecord]
 	creationOrder  creationOrder
+	projections    projection.Tracker
+	leafKey        identity.Key
 
 	failure atomic.Pointer[error]
 	failed  chan struct{}
@@ -169,6 +175,7 @@ func Open(options Options) (*Store, error) {
 		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 		configuredBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
 		keepsWholeLog:   options.DisablesRetention,
+		leafKey:         options.LeafKey,
 		failed:          make(chan struct{}),
 	}
 	s.floor.isVoter = options.IsVoter
@@ -240,7 +247,9 @@ func (s *Store) applyEntry(entry *wal.Entry) error {
 		}
 		update.Changes, update.Locations = batch.Changes, locations
 		update.State.LogIndex, update.State.ClusterTime = batch.LastLogIndex, max(batch.ClusterTime, current.ClusterTime)
-		update.State.Members = cmp.Or(batch.Members, current.Members)
+		if update.State.Members, err = batch.ApplyMembers(current.Members); err != nil {
+			return fmt.Errorf("%w: %w", ErrCorrupt, err)
+		}
 	}
 	if err := s.engine.Apply(update); err != nil {
 		return err
@@ -254,6 +263,10 @@ func (s *Store) applyEntry(entry *wal.Entry) error {
 }
 
 func (s *Store) publish(state engine.State, installCount uint64) {
+	if current := s.published.Load(); current == nil || current.Members != state.Members {
+		state.Members = s.NarrowMembers(state.Members)
+		s.projections.Add(state.Members) // first, so that a reader of the state finds no older projection
+	}
 	next := &publishedState{State: state, installCount: installCount, changed: make(chan struct{})}
 	next.publishedAt = time.Now()
 	if current := s.published.Load(); current != nil && current.installCount == installCount {

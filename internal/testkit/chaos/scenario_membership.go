@@ -15,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
@@ -217,7 +218,7 @@ func (r *Run) waitForCutOff(start time.Duration, key identity.Key) {
 	r.Measure(keyCutOff, start)
 }
 
-// checkMemberLists checks that every node has the current member list, with exactly the scenario's voters.
+// checkMemberLists checks that every node has its part of the current member list, with exactly the scenario's voters.
 func checkMemberLists(r *Run) {
 	var expected client.MemberList
 	r.runJSONCommand(0, &expected, "member", "list")
@@ -231,6 +232,10 @@ func checkMemberLists(r *Run) {
 		r.Failf("member-list", "the voters are %s, expected %s", names, formatNames(r.GetVoters()))
 	}
 	for _, n := range append(r.GetReplicas(), r.GetNodes(membership.RoleRelay)...) {
+		if n.Role == membership.RoleLeaf {
+			checkLeafMembers(r, n, expected.Members)
+			continue
+		}
 		r.WaitForStatus(n, fmt.Sprint("has member list version ", expected.Version), func(status node.Status) bool { return status.MembersVersion == expected.Version })
 		if n.Role != membership.RoleRelay {
 			var actual client.MemberList
@@ -238,5 +243,18 @@ func checkMemberLists(r *Run) {
 				r.Failf("member-list", "%s has the member list %+v, expected %+v", n.Name, actual, expected)
 			}
 		}
+	}
+}
+
+// checkLeafMembers checks that leaf has exactly its projection of members. Its version may be older.
+func checkLeafMembers(r *Run, leaf *Node, members []client.Member) {
+	whole, err := (&membership.List{}).Replace(members)
+	r.Must(err)
+	expected := projection.Project(whole, leaf.Key).Members()
+	r.WaitForCatchUp(leaf)
+	var actual client.MemberList
+	r.runJSONCommand(0, &actual, "member", "list", "--local", "--node", leaf.Name)
+	if !reflect.DeepEqual(actual.Members, expected) {
+		r.Failf("member-list", "%s has the members %+v, expected %+v", leaf.Name, actual.Members, expected)
 	}
 }

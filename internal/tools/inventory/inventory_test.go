@@ -87,7 +87,7 @@ func TestLoadNamesTheCause(t *testing.T) {
 		{"hosts = [{address = 'a', name = '../b', voters = 1}]", `name is "../b"`},
 		{"hosts = [{address = 'a', voters = 1, leaves = -1}]", "leaf count is -1"},
 		{"hosts = [{address = 'a', voters = 1, leaves = 6000}]", "last port 67109"},
-		{"hosts = [{address = 'a', voters = 1, clients = 20000}]", "20001 members"},
+		{"hosts = [{address = 'a', voters = 1, clients = 100000}]", "100001 members"},
 		{"hosts = [{address = 'a', voters = 1}, {address = 'a'}]", "already in use"},
 		{"hosts = [{address = 'a', voters = 1}, {name = 'b', address = 'a', first_port = 7109, leaves = 1}]", "overlapping ports"},
 		{voterHost + "relay_only_percent = 20", "needs a host with relays"},

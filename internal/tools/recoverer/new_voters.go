@@ -66,7 +66,7 @@ func (v *NewVoters) WriteDirectories(configuredID identity.ClusterID, proposal *
 		if _, err := os.Stat(configPath); err == nil {
 			continue
 		}
-		content, err := node.EncodeJoiningConfig(configuredID, member, proposal.members.Members())
+		content, err := node.NewConfigEncoder(configuredID, proposal.members.Members()).Encode(member)
 		if err != nil {
 			return err
 		}
