@@ -25,13 +25,22 @@ const (
 	// holderReadInterval is how often a waiter reads the holder that its progress lines name.
 	holderReadInterval = maxProgressInterval
 	holderReadTimeout  = time.Second
+
+	// supervisorArgument selects runLockSupervisor, and precedes the descriptor or handle that it inherits.
+	supervisorArgument = "--supervise-lock-command"
+	// leaseUpdatesPerTTL is how often the supervisor learns of renewals. So it can be early by a hundredth of the TTL.
+	leaseUpdatesPerTTL = 100
 )
+
+var errCommandOutlastedLease = &exitError{exitFailure, fmt.Errorf("stopped the command: %w", client.ErrLeaseNotRenewed)}
 
 // lockFlags are the flags of "peerlog lock".
 type lockFlags struct {
 	ttl, wait time.Duration
 	value     string
 	isTry     bool
+	// startsNoDaemon is the caller's statement that each descendant of the command ends before its parent.
+	startsNoDaemon bool
 }
 
 func newLockCommand() *cobra.Command {
@@ -59,6 +68,8 @@ With --request-id, only the first command to get the lock proceeds; later ones e
 	command.Flags().DurationVar(&flags.wait, "wait", 0, "give up after this long, with exit code 4 (default no limit)")
 	command.Flags().BoolVar(&flags.isTry, "try", false, "exit with code 4 at once if the lock is held")
 	command.Flags().StringVar(&flags.value, "value", "", "store this `value` in the key of the lock")
+	command.Flags().BoolVar(&flags.startsNoDaemon, "no-daemons", false,
+		"state that COMMAND starts no daemon; required on macOS, where one would outlive the lock")
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		switch {
 		case flags.ttl <= 0:
@@ -71,6 +82,10 @@ With --request-id, only the first command to get the lock proceeds; later ones e
 		if len(arguments) > 1 { // before the wait, which may be long
 			if _, err := exec.LookPath(arguments[1]); err != nil {
 				return err
+			}
+			if !flags.startsNoDaemon && !canTrackOrphans() {
+				return newUsageError("this system cannot track a daemon of %s, which would run on after the lock ends; "+
+					"pass --no-daemons if each of its descendants ends before its parent", arguments[1])
 			}
 		}
 		lock, err := waitForLock(ctx, in, arguments[0], flags)

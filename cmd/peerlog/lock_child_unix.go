@@ -18,8 +18,8 @@ import (
 	"github.com/delvane/peerlog/client"
 )
 
-// leaseUpdatesPerTTL is how often the supervisor learns of renewals. So it can be early by a hundredth of the TTL.
-const leaseUpdatesPerTTL = 100
+// canTrackOrphans reports whether a descendant of the command is found after its parent has exited.
+func canTrackOrphans() bool { return becomeSubreaper() }
 
 // runUntilCancelled runs child under a supervisor, and returns once child and all of its descendants have ended.
 // They are stopped when child exits, ctx ends or lock is lost.
@@ -65,7 +65,7 @@ func runUntilCancelled(ctx context.Context, lock *client.Lock, child *exec.Cmd) 
 	case result.StartError != "":
 		return 0, errors.New(result.StartError)
 	case result.HasLeaseEnded:
-		return 0, &exitError{exitFailure, fmt.Errorf("stopped the command: %w", client.ErrLeaseNotRenewed)}
+		return 0, errCommandOutlastedLease
 	}
 	return result.Status, nil
 }

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,13 +19,31 @@ import (
 const jobPollInterval = 10 * time.Millisecond
 
 // runUntilCancelled runs child in a job object, and returns once child and all of its descendants have ended.
-// They are killed when child exits, ctx ends or this process dies. Windows has no SIGTERM.
-func runUntilCancelled(ctx context.Context, _ *client.Lock, child *exec.Cmd) (syscall.WaitStatus, error) {
+// They are killed when child exits, ctx ends, the lease ends or this process dies. Windows has no SIGTERM.
+func runUntilCancelled(ctx context.Context, lock *client.Lock, child *exec.Cmd) (syscall.WaitStatus, error) {
+	return runSupervised(ctx, lock.GetLease(), child)
+}
+
+// canTrackOrphans holds because no descendant leaves a job object.
+func canTrackOrphans() bool { return true }
+
+func runSupervised(ctx context.Context, lease leaseTimer, child *exec.Cmd) (syscall.WaitStatus, error) {
 	job, err := newJobObject()
 	if err != nil {
 		return syscall.WaitStatus{}, fmt.Errorf("create a job object for the command: %w", err)
 	}
 	defer job.close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	supervisor, err := startSupervisor(job, lease, cancel)
+	if err != nil {
+		return syscall.WaitStatus{}, fmt.Errorf("start the supervisor of the command: %w", err)
+	}
+	status, err := runInJob(ctx, job, child)
+	return status, cmp.Or(supervisor.stop(), err)
+}
+
+func runInJob(ctx context.Context, job jobObject, child *exec.Cmd) (_ syscall.WaitStatus, err error) {
 	// A process that child started before its assignment would be outside the job.
 	child.SysProcAttr = &syscall.SysProcAttr{CreationFlags: windows.CREATE_SUSPENDED}
 	if err := child.Start(); err != nil {
@@ -53,11 +72,8 @@ func runUntilCancelled(ctx context.Context, _ *client.Lock, child *exec.Cmd) (sy
 	return child.ProcessState.Sys().(syscall.WaitStatus), nil
 }
 
-// runLockSupervisor does nothing, since Windows has no supervisor.
-func runLockSupervisor([]string) {}
-
-// jobObject is a set of processes that their descendants join. No process inherits its handle, so the end of this
-// process closes it, which kills them.
+// jobObject is a set of processes that their descendants join. Only the supervisor inherits its handle, so the end
+// of both processes closes it, which kills them.
 type jobObject struct{ handle windows.Handle }
 
 func newJobObject() (jobObject, error) {

@@ -26,8 +26,6 @@ import (
 const (
 	// supervisorName does not contain "peerlog", so that a kill of processes by that name spares the supervisor.
 	supervisorName = "lock-supervisor"
-	// supervisorArgument selects runLockSupervisor, and precedes the descriptor of the socket.
-	supervisorArgument = "--supervise-lock-command"
 
 	noDeadline = time.Duration(math.MaxInt64)
 )

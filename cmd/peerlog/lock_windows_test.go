@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +16,21 @@ import (
 )
 
 const lockRoleVariable = "LOCK_TEST_ROLE"
+
+// The supervisor is this executable.
+func init() { runLockSupervisor(os.Args[1:]) }
+
+// fakeLease is renewed until isSuspended is set. Then it blocks, as all code of a suspended process does.
+type fakeLease struct{ isSuspended atomic.Bool }
+
+func (*fakeLease) TTL() time.Duration { return 3 * time.Second }
+
+func (l *fakeLease) GetRemainingTime() time.Duration {
+	if l.isSuspended.Load() {
+		select {}
+	}
+	return l.TTL()
+}
 
 func newLockRoleCommand(role string) *exec.Cmd {
 	command := exec.Command(os.Args[0], "-test.run=^TestLockRole$")
@@ -28,7 +44,7 @@ func TestLockRole(t *testing.T) {
 	case "holder":
 		command := newLockRoleCommand("command")
 		command.Stdin, command.Stdout = os.Stdin, os.Stdout
-		_, err := runUntilCancelled(t.Context(), nil, command)
+		_, err := runSupervised(t.Context(), &fakeLease{}, command)
 		require.NoError(t, err)
 	case "command":
 		descendant := newLockRoleCommand("descendant")
@@ -80,7 +96,7 @@ func TestDescendantsEndWithTheLock(t *testing.T) {
 			command, exitCodes := newLockRoleCommand("command"), make(chan uint32, 1)
 			descendant, input := startDescendant(t, command, func() {
 				go func() {
-					status, err := runUntilCancelled(ctx, nil, command)
+					status, err := runSupervised(ctx, &fakeLease{}, command)
 					if err != nil {
 						t.Error(err)
 					}
@@ -96,6 +112,18 @@ func TestDescendantsEndWithTheLock(t *testing.T) {
 			requireExit(t, descendant)
 		})
 	}
+	t.Run("the holder is suspended", func(t *testing.T) {
+		command, lease, result := newLockRoleCommand("command"), &fakeLease{}, make(chan error, 1)
+		descendant, _ := startDescendant(t, command, func() {
+			go func() {
+				_, err := runSupervised(t.Context(), lease, command)
+				result <- err
+			}()
+		})
+		lease.isSuspended.Store(true)
+		requireExit(t, descendant)
+		require.ErrorIs(t, <-result, errCommandOutlastedLease)
+	})
 	t.Run("the holder is killed", func(t *testing.T) {
 		holder := newLockRoleCommand("holder")
 		descendant, _ := startDescendant(t, holder, func() { require.NoError(t, holder.Start()) })
