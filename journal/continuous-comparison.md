@@ -25,6 +25,12 @@ A sole voter is a majority, but it does not overrule a single follower, whose co
 The simulation runs a pass every 2 s, and fails on any difference. A build with that pass also ran `leader-changes`, `kill-all` and `power-loss`
 on real processes. All 1,196 decided verdicts that replicas received were matches, and none was a dispute. The cost at 15 million keys was not measured.
 
+## Why not at once
+
+A replica with a wrong value and valid checksums has the same files as a right replica of a cluster in which that value was written. So no local check can tell them apart, and each detection needs a message
+from another replica, made after the fault. A fault can happen just after any comparison. To find it before the next read, every read would have to fetch the value from a majority.
+That would end local and offline reads (P3), and multiply the disk reads of the others. So the interval can be shortened but not removed, and the manual states it as an assumption.
+
 ## Value files of version 1
 
 A replica that loads value files without block checksums runs a first pass by itself, and serves nothing until that matches. A file records this state, because the next
@@ -40,3 +46,6 @@ Three voters and a follower of the first release were stopped, one value file wa
 
 With one voter, the follower refused the read throughout. The first build reported a dispute when only one of three voters had started, and so delayed the repair by 15 s.
 A dispute now needs answers from a majority.
+
+`backup --from-node` and `restore --from-node` copied such files with no comparison. They also opened the store without the record, so a checkpoint during the command let the node itself serve unchecked afterwards.
+They now keep the record, and refuse what the node would not serve. If the other voters are lost, nothing is left to compare with, and `--accept-uncompared` takes the last copy as it is.

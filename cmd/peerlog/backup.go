@@ -27,6 +27,7 @@ type backupOptions struct {
 	nodeConfigPath                string
 	isLocal, isVerifyOnly, isJSON bool
 	omitsEvents                   bool
+	acceptsUncompared             bool
 }
 
 func newBackupCommand() *cobra.Command {
@@ -69,6 +70,7 @@ and every appended event that the log retains. The client needs the admin grant.
 	for _, other := range []string{"node", "no-events"} {
 		command.MarkFlagsMutuallyExclusive("from-node", other)
 	}
+	addUncomparedFlag(command, &options.acceptsUncompared)
 	flags.BoolVar(&options.isVerifyOnly, "verify", false, "only verify an existing FILE")
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return command
@@ -121,6 +123,9 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
 		_, err := useSalvagedNode(ctx, options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
+			if err := checkCompared(replica, config, options.acceptsUncompared); err != nil {
+				return err
+			}
 			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
 		})
 		return err

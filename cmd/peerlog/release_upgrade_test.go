@@ -146,3 +146,18 @@ func TestSoleSurvivorOfAnEarlierReleaseRecovers(t *testing.T) {
 		})
 	}
 }
+
+func TestUncomparedFilesAreCopiedOnlyOnRequest(t *testing.T) {
+	t.Parallel()
+	f := unpackRelease(t, "96579a4")
+	// The fixture is too small for value files, whose loading writes this record.
+	require.NoError(t, os.WriteFile(filepath.Join(f.directory, "cluster/voter-1/data/replica/uncompared"), nil, 0o600))
+	source := "--from-node=" + f.getConfigPath("voter-1")
+	for _, arguments := range [][]string{
+		{"backup", source, filepath.Join(f.directory, "uncompared.backup")},
+		{"restore", source, "--keep-backup-members", "--ignore-other-survivors", "--dir", filepath.Join(f.directory, "new")},
+	} {
+		f.requireFailure(exitFailure, "no comparison has checked them", arguments...)
+		f.run(0, append(arguments, "--accept-uncompared")...)
+	}
+}

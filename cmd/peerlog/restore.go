@@ -25,6 +25,7 @@ type restoreOptions struct {
 	eventsPath, directory                string
 	logIndex                             uint64
 	isJSON, ignoresOtherSurvivors        bool
+	acceptsUncompared                    bool
 
 	// At most one of these chooses the members.
 	membersPath, membersNodeConfigPath, clientConfigPath string
@@ -97,6 +98,7 @@ members from the newest old node that --config reaches, or from another flag.`,
 		"do not ask the running nodes whether one has a newer or longer log")
 	flags.StringVar(&options.eventsPath, "events-from", "",
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
+	addUncomparedFlag(command, &options.acceptsUncompared)
 	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
 	command.MarkFlagsMutuallyExclusive("from", "from-node", "from-etcd")
 	command.MarkFlagsMutuallyExclusive("from", "from-etcd", "events-from")
@@ -221,6 +223,9 @@ func loadRestoreSource(
 	}
 	if options.backupPath == "" {
 		return useSalvagedNode(ctx, options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
+			if err := checkCompared(survivor, config, options.acceptsUncompared); err != nil {
+				return err
+			}
 			if !options.ignoresOtherSurvivors {
 				progress.setStage("comparing the logs of the other survivors")
 				if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {

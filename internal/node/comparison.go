@@ -10,7 +10,7 @@ func (i *instance) getUncomparedPath() string {
 	if !i.config.Role.IsFullReplica() {
 		return ""
 	}
-	return i.directory.join(replicaName, "uncompared")
+	return i.directory.join(replicaName, store.UncomparedName)
 }
 
 // comparedReplica is not readable while its store awaits the first comparison.

@@ -29,32 +29,34 @@ func (i *instance) openStore(ctx context.Context, options store.Options) error {
 	}
 	// A checkpoint would mix a foreign log into the state, and retention would delete that log.
 	options.DefersMaintenance = isUnconfirmed
-	if i.store, err = store.Open(options); err == nil {
+	var storeErr error
+	if i.store, storeErr = store.Open(options); storeErr == nil {
 		i.closers = append(i.closers, i.store.Close)
 	}
-	if !isUnconfirmed {
-		return err
+	if storeErr == nil && isUnconfirmed {
+		storeErr = confirmation.CheckState(i.store, i.privateKey.Public())
 	}
-	if err == nil {
-		err = confirmation.CheckState(i.store, i.privateKey.Public())
+	if errors.Is(storeErr, confirmation.ErrForeignState) {
+		storeErr = fmt.Errorf("%w: %w", parts.ErrLost, storeErr)
 	}
-	if errors.Is(err, confirmation.ErrForeignState) {
-		err = fmt.Errorf("%w: %w", parts.ErrLost, err)
-	}
-	if i.config.Role == membership.RoleVoter { // the upstream of a follower compares its position
-		// This precedes a failure of the state, because the repair would keep the events of a foreign log.
-		stage := &confirmationStage{instance: &instance{process: i.process, log: i.log}}
-		if err == nil {
-			stage.store = i.store
+	stage := &confirmationStage{instance: &instance{process: i.process, log: i.log}}
+	if storeErr == nil && i.successions.IsSettled() {
+		stage.store = i.store
+		if stage.rivals, err = i.directory.readRivals(i.store.Members()); err != nil {
+			return err
 		}
+	}
+	// This precedes storeErr, because a repair would keep the events of a foreign log.
+	// A follower needs no stage, since its upstream compares its position.
+	if i.config.Role == membership.RoleVoter && (isUnconfirmed || len(stage.rivals) > 0) {
 		if err := stage.run(ctx); err != nil {
 			return err
 		}
 	}
-	if err == nil {
+	if storeErr == nil && isUnconfirmed {
 		i.store.StartMaintenance()
 	}
-	return err
+	return storeErr
 }
 
 // hasUnconfirmedReplica reports whether a full replica has entries that this release has neither written nor adopted.
@@ -71,6 +73,7 @@ func (i *instance) hasUnconfirmedReplica() (bool, error) {
 // but `peerlog recover`. Its instance borrows the log and the store, which is nil if the state does not open.
 type confirmationStage struct {
 	*instance
+	rivals        voterchain.Keys // see rivalsName
 	loggedProblem string
 }
 
@@ -89,6 +92,7 @@ func (s *confirmationStage) startTransport() (err error) {
 		AdvertiseAddresses: s.config.AdvertiseAddresses,
 		RelayOnly:          s.config.RelayOnly,
 		MaxClusterVersion:  version.V1, // a rise would end the rollback, and must compare the member lists
+		MembersDigest:      transport.NewMembersDigest(s.getOwnMembers()),
 		PeerCache:          readOnlyPeerCache{peerCache{s.directory}},
 		MaxSockets:         s.sockets.peer,
 		Seeds:              s.config.Seeds,
@@ -117,13 +121,13 @@ func (s *confirmationStage) getOwnMembers() *membership.List {
 	return s.store.Members()
 }
 
-// run returns nil once the log is confirmed, and errNextStage at the end of ctx.
+// run returns nil once the log is confirmed and no rival remains, and errNextStage at the end of ctx.
 func (s *confirmationStage) run(ctx context.Context) (err error) {
 	defer func() {
 		if isRetired := s.stopRecovery(); isRetired {
 			err = errNextStage
 		}
-		_ = s.stop() // it has written nothing
+		_ = s.stop() // it closes no file
 	}()
 	if err := s.startTransport(); err != nil {
 		return fatalError{err}
@@ -134,7 +138,10 @@ func (s *confirmationStage) run(ctx context.Context) (err error) {
 	confirmer := &confirmation.Confirmer{Transport: s.transport, Log: s.log, Store: s.store, SeedVoters: seedVoters}
 	for {
 		result, err := confirmer.RunRound(ctx)
-		if err != nil || result.IsConfirmed {
+		if err == nil && s.store != nil {
+			s.rivals, err = s.updateRivals(s.rivals)
+		}
+		if err != nil || result.IsConfirmed && len(s.rivals) == 0 {
 			return err
 		}
 		s.reportProblem(result)
@@ -211,7 +218,13 @@ func (s *confirmationStage) reportProblem(result confirmation.Result) {
 		"voters has the same history (%d have); start the other voters, or run `peerlog recover`",
 		s.directory.GetLogPath(), result.ConsistentCount)
 	log := s.logger.Info
-	if len(result.ContradictingKeys) > 0 {
+	switch {
+	case len(s.rivals) > 0:
+		problem = fmt.Errorf("this voter and %s were founded with different voters, so each side could commit without "+
+			"the other; empty data_dir on each voter with the wrong list and start it, or run `peerlog recover`",
+			s.formatVoterNames(s.rivals))
+		log = s.logger.Error
+	case len(result.ContradictingKeys) > 0:
 		problem = fmt.Errorf("%s is of an earlier release, and has another history than the log of %s; on the voter "+
 			"that has another cluster's log, mount the right volume or empty data_dir",
 			s.directory.GetLogPath(), s.formatVoterNames(result.ContradictingKeys))

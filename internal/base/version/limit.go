@@ -9,6 +9,8 @@ type Limit struct {
 	Accepted Protocol
 	// HasOtherMembers means that the voter has another member list than this one, with the same version number.
 	HasOtherMembers bool
+	// HasRivalQuorum also means that a majority of that list's voters can be disjoint from one of this list's.
+	HasRivalQuorum bool
 }
 
 // GetPermitted returns the highest cluster version that the leader may log as far as this voter is concerned.

@@ -51,6 +51,18 @@ func ListKeys(members []*membership.Member) (keys Keys) {
 	return keys
 }
 
+// HasDisjointMajority reports whether a majority of k and one of other can have no key in common.
+func (k Keys) HasDisjointMajority(other Keys) bool {
+	sharedCount := 0
+	for _, key := range k {
+		if other.Contains(key) {
+			sharedCount++
+		}
+	}
+	countSharedInMajority := func(keys Keys) int { return max(len(keys)/2+1-(len(keys)-sharedCount), 0) }
+	return countSharedInMajority(k)+countSharedInMajority(other) <= sharedCount
+}
+
 // Link states that version Version of the member list replaced the voters Previous by Next.
 type Link struct {
 	Version        uint64

@@ -9,6 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/voterchain"
 )
 
 // The version of a connection is negotiated by TLS ALPN. A peer of version 1 offers no protocol name and selects none.
@@ -78,6 +79,8 @@ func (t *Transport) GetVersionLimit(key identity.Key) version.Limit {
 					Accepted:        conn.maxClusterVersion,
 					HasOtherMembers: t.hasOtherFoundersLocked(conn),
 				}
+				ownVoters := t.config.MembersDigest.Voters
+				highest.HasRivalQuorum = highest.HasOtherMembers && ownVoters.HasDisjointMajority(conn.membersDigest.Voters)
 			}
 		}
 	}
@@ -110,6 +113,7 @@ func (t *Transport) checkVoterVersionLocked(peerRole membership.Role, peerVersio
 type MembersDigest struct {
 	Version uint64
 	Hash    [sha256.Size]byte
+	Voters  voterchain.Keys
 }
 
 // NewMembersDigest returns the digest of members, which may be nil.
@@ -117,7 +121,11 @@ func NewMembersDigest(members *membership.List) MembersDigest {
 	if members == nil {
 		return MembersDigest{}
 	}
-	return MembersDigest{Version: members.Version(), Hash: sha256.Sum256(members.Append(nil))}
+	return MembersDigest{
+		Version: members.Version(),
+		Hash:    sha256.Sum256(members.Append(nil)),
+		Voters:  voterchain.NewVoterList(members).Keys,
+	}
 }
 
 // hasOtherFoundersLocked reports whether the voter of conn has another member list under the number of this
@@ -125,13 +133,13 @@ func NewMembersDigest(members *membership.List) MembersDigest {
 func (t *Transport) hasOtherFoundersLocked(conn *connection) bool {
 	own, other := t.config.MembersDigest, conn.membersDigest
 	isCurrent := t.members != nil && t.members.Version() == own.Version
-	isComparable := own != MembersDigest{} && other != MembersDigest{} && other.Version == own.Version
+	isComparable := len(own.Voters) > 0 && len(other.Voters) > 0 && other.Version == own.Version
 	return isCurrent && isComparable && other.Hash != own.Hash
 }
 
 // reportMaxClusterVersionLocked tells another voter how far it may raise the cluster version.
 //
-//	version (1) | from protocol version 3: member list version (varint) | hash of that list (32)
+//	version (1) | from protocol version 3: member list version (varint) | hash of that list (32) | its voters
 func (t *Transport) reportMaxClusterVersionLocked(conn *connection) {
 	if !t.hasRole(membership.RoleVoter) || conn.peerRole != membership.RoleVoter {
 		return
@@ -140,6 +148,7 @@ func (t *Transport) reportMaxClusterVersionLocked(conn *connection) {
 	if conn.version >= version.V3 {
 		body = wire.AppendUint(body, t.config.MembersDigest.Version)
 		body = append(body, t.config.MembersDigest.Hash[:]...)
+		body = t.config.MembersDigest.Voters.Append(body)
 	}
 	conn.sendNotice(messageMaxClusterVersion, body)
 }
@@ -151,6 +160,7 @@ func (t *Transport) handleMaxClusterVersion(conn *connection, body []byte) error
 	if conn.version >= version.V3 {
 		digest.Version = decoder.ReadUint()
 		decoder.ReadFixed(digest.Hash[:])
+		digest.Voters = voterchain.ReadKeys(decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode maximum cluster version: %w", err)

@@ -155,6 +155,15 @@ func (r *Replica) loadBase(ctx context.Context, founding *Founding, survivor *Re
 	return r.replaceState(ctx, survivor)
 }
 
+// CommitPrefix applies the replica's whole log if that leads to base. An install keeps only committed entries as
+// history, and no other survivor may have these.
+func (r *Replica) CommitPrefix(ctx context.Context, base succession.EntryID) error {
+	if lastIndex, lastTerm := r.Log.Last(); lastTerm != base.Term || lastIndex > base.RaftIndex {
+		return nil
+	}
+	return r.commitWholeLog(ctx)
+}
+
 // commitWholeLog applies the entries that may have been acknowledged before the replica learned of their commit.
 func (r *Replica) commitWholeLog(ctx context.Context) error {
 	lastIndex, _ := r.Log.Last()

@@ -98,3 +98,19 @@ func checkFounded(t *testing.T, replica *Replica, events []string) {
 	_, err = state.FindRaftIndex(9000)
 	require.NoError(t, err)
 }
+
+func TestOnlyALogThatLeadsToTheBaseIsCommitted(t *testing.T) {
+	for base, expectedIndex := range map[succession.EntryID]uint64{
+		{Term: 1, RaftIndex: 9}: 6,
+		{Term: 2, RaftIndex: 9}: 5, // a later leader may have replaced entry 6
+		{Term: 1, RaftIndex: 5}: 5,
+	} {
+		fileSystem := vfs.NewMem()
+		prepareFounding(t, fileSystem, false)
+		survivor, err := OpenReplica(fileSystem, "log", "state")
+		require.NoError(t, err)
+		require.NoError(t, survivor.CommitPrefix(t.Context(), base))
+		require.Equal(t, expectedIndex, survivor.Store.Position().RaftIndex, base)
+		require.NoError(t, survivor.Close())
+	}
+}

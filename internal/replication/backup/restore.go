@@ -59,6 +59,8 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 		FS: fileSystem, Directory: stateDirectory, Log: log,
 		// The copies of a restore take free space, which must not cost the survivor or a copy its events.
 		DisablesRetention: true,
+		// The next checkpoint has checksums, so without this file the node would later serve with no comparison.
+		UncomparedPath: fileSystem.PathJoin(fileSystem.PathDir(stateDirectory), store.UncomparedName),
 	})
 	if err != nil {
 		return nil, errors.Join(err, log.Close())

@@ -76,8 +76,11 @@ func (n *Node) Found(ctx context.Context) error {
 // to report. Its own error is ctx's, ErrDiverged, or a failure of the storage.
 func (n *Node) CopyFounding(ctx context.Context, report func(error)) error {
 	last, local := n.Record.Adopted.GetLast(), n.Replica
-	source, _ := last.FindSource()
+	source, base := last.FindSource()
 	if local.Store.Position().Term < last.Term {
+		if err := local.CommitPrefix(ctx, base); err != nil {
+			return err
+		}
 		if err := n.repeatCopy(ctx, source, n.copyState, report); errors.Is(err, errFounded) {
 			return nil
 		} else if err != nil {

@@ -11,6 +11,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
+// UncomparedName is the name of Options.UncomparedPath in the parent of a node's Options.Directory.
+const UncomparedName = "uncompared"
+
 var errUncompared = protocol.Errorf(protocol.CodeUnavailable,
 	"its value files are of version 1, and have yet to match those of a majority of the voters")
 
