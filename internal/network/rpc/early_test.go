@@ -115,3 +115,70 @@ func TestUnconfirmedEarlyOutcomeIsDiscarded(t *testing.T) {
 		require.Len(t, w.cluster.listAppliedKeys(), 2, "the write was repeated")
 	})
 }
+
+// runWithTwoNearVoters runs test with a client whose writes get the next entry as an early outcome, and nothing else.
+func runWithTwoNearVoters(t *testing.T, test func(t *testing.T, w *earlyWrite, submitWrite func() protocol.EntryID)) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		for _, voter := range cluster.voters[1:3] {
+			cluster.network.SetDelay("client", voter.name, time.Millisecond)
+			cluster.network.SetDelay(voter.name, "client", time.Millisecond)
+		}
+		w := &earlyWrite{cluster: cluster, client: cluster.newClient(rpc.Config{}), result: make(chan error, 1)}
+		_, err := w.client.Execute(t.Context(), newPut("key"))
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		entry, leader := earlyEntry, cluster.voters[0]
+		test(t, w, func() protocol.EntryID {
+			entry.Index++
+			isEvaluated := make(chan struct{})
+			leader.setIntercept(func(*protocol.Request, doneFunc) bool {
+				leader.lastEarly.ReceiveEarly(entry, &protocol.Response{}, nil)
+				leader.intercept = nil
+				close(isEvaluated)
+				return true
+			})
+			w.client.Submit(t.Context(), newPut("key"), func(_ *protocol.Response, err error) { w.result <- err })
+			<-isEvaluated
+			return entry
+		})
+	})
+}
+
+func (w *earlyWrite) requireSuccess(t *testing.T) {
+	t.Helper()
+	select {
+	case err := <-w.result:
+		require.NoError(t, err)
+	case <-time.After(50 * time.Millisecond):
+		require.Fail(t, "the write was not confirmed")
+	}
+}
+
+func TestEitherNearVoterConfirmsEarlyOutcome(t *testing.T) {
+	runWithTwoNearVoters(t, func(t *testing.T, w *earlyWrite, submitWrite func() protocol.EntryID) {
+		for index := range 300 { // beyond the longest lookahead
+			w.cluster.voters[1+index%2].setAppliedEntry(submitWrite())
+			w.requireSuccess(t)
+		}
+	})
+}
+
+func TestReadsPreferTheNearVoterThatReportsCommitsOnTime(t *testing.T) {
+	runWithTwoNearVoters(t, func(t *testing.T, w *earlyWrite, submitWrite func() protocol.EntryID) {
+		for _, timely := range []*fakeNode{w.cluster.voters[1], w.cluster.voters[2], w.cluster.voters[1]} {
+			for range 200 {
+				timely.setAppliedEntry(submitWrite())
+				w.requireSuccess(t)
+			}
+			timely.setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+				done(&protocol.Response{LogIndex: 1234}, nil)
+				return true
+			})
+			response, err := w.client.Execute(t.Context(), &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{}})
+			require.NoError(t, err)
+			require.EqualValues(t, 1234, response.LogIndex, "expected %s to serve the read", timely.name)
+			timely.setIntercept(nil)
+		}
+	})
+}

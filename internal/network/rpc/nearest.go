@@ -15,7 +15,7 @@ const (
 
 // ranking lists the voters that are nearer than the leader.
 type ranking struct {
-	voters []*link // nearest first
+	voters []*link // in the order of isPreferredTo
 	dueAt  time.Duration
 }
 
@@ -44,7 +44,7 @@ func (c *Client) listNearVotersLocked() []*link {
 		if link.roundTrip == 0 || hasMeasuredLeader && !link.isNearerThan(c.leader) {
 			continue
 		}
-		rank := slices.IndexFunc(ranking.voters, link.isNearerThan)
+		rank := slices.IndexFunc(ranking.voters, link.isPreferredTo)
 		if rank < 0 {
 			rank = len(ranking.voters)
 		}
@@ -54,6 +54,19 @@ func (c *Client) listNearVotersLocked() []*link {
 }
 
 func (l *link) isNearerThan(other *link) bool { return l.roundTrip+minRoundTripGain <= other.roundTrip }
+
+// isPreferredTo prefers the voter of a site that stalls less, and otherwise the nearer one.
+func (l *link) isPreferredTo(other *link) bool {
+	isSameSite := (l.roundTrip - other.roundTrip).Abs() < maxSiteSpread
+	switch {
+	case isSameSite && other.confirmer.isLaterThan(&l.confirmer):
+		return true
+	case isSameSite && l.confirmer.isLaterThan(&other.confirmer):
+		return false
+	default:
+		return l.isNearerThan(other)
+	}
+}
 
 // isCurrentLocked reports whether nothing shows that voter is cut off or behind.
 func (c *Client) isCurrentLocked(voter *link) bool {

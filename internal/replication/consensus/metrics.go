@@ -73,6 +73,10 @@ func newMetrics(n *Node) (*metrics, error) {
 			Name: "peerlog_raft_slowness_seconds",
 			Help: "The latency that this voter's disk, processors and paths add to a write while it leads.",
 		}, func() float64 { return n.GetStatus().Slowness.Seconds() }),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "peerlog_raft_paused_ratio",
+			Help: "The share of the last 5 s in which a write would have waited over 10 ms for this voter's CPU.",
+		}, func() float64 { return n.GetStatus().PausedRatio }),
 		newGauge("silent_voters", "On the leader, the other voters that a recovery after a power loss would wait for.",
 			countSilentVoters),
 		newGauge("term", "The current Raft term.", func(status Status) uint64 { return status.Term }),

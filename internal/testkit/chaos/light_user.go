@@ -23,9 +23,12 @@ type lightUser struct {
 	lock   *client.Lock
 }
 
-func (r *Run) newLightUser() *lightUser {
-	sender, _ := r.NewClient("light-user", devcluster.Sites[0])
-	lock, err := sender.Lock(r.Context, "light/lock", lightLockTTL)
+func (r *Run) newLightUser() *lightUser { return r.newLightUserIn(devcluster.Sites[0], "") }
+
+// newLightUserIn appends suffix to the names of the user and its lock.
+func (r *Run) newLightUserIn(site, suffix string) *lightUser {
+	sender, _ := r.NewClient("light-user"+suffix, site)
+	lock, err := sender.Lock(r.Context, "light/lock"+suffix, lightLockTTL)
 	r.Must(err)
 	return &lightUser{run: r, client: sender, lock: lock}
 }

@@ -2,20 +2,39 @@ package chaos
 
 import (
 	"context"
+	"math/rand/v2"
 	"sync"
 	"time"
 )
 
+// The range of a random pause, and of the time between two.
+const minRandomPause, maxRandomPause = 5 * time.Millisecond, 50 * time.Millisecond
+
 // Starve lets nodes run for a tenth of each period, as a CPU quota does, until heal is called.
 func (r *Run) Starve(period time.Duration, nodes ...*Node) (heal func()) {
+	return r.pauseRepeatedly(nodes, func() (pause, gap time.Duration) { return period - period/10, period / 10 })
+}
+
+// PauseAtRandom pauses n for half of the time, as a hypervisor with other tenants does, until heal is called.
+func (r *Run) PauseAtRandom(n *Node) (heal func()) {
+	random := rand.New(rand.NewPCG(r.Random.Uint64(), 0))
+	drawDuration := func() time.Duration {
+		return minRandomPause + time.Duration(random.Int64N(int64(maxRandomPause-minRandomPause)))
+	}
+	return r.pauseRepeatedly([]*Node{n}, func() (pause, gap time.Duration) { return drawDuration(), drawDuration() })
+}
+
+func (r *Run) pauseRepeatedly(nodes []*Node, getDurations func() (pause, gap time.Duration)) (heal func()) {
 	ctx, cancel := context.WithCancel(r.Context)
 	var running sync.WaitGroup
 	for _, n := range nodes {
 		running.Go(func() {
-			for isRunning := true; isRunning; isRunning = sleepUntilDone(ctx, period/10) {
+			for isRunning := true; isRunning; {
+				pause, gap := getDurations()
 				_ = n.Pause() // another fault may have stopped it
-				sleepUntilDone(ctx, period-period/10)
+				sleepUntilDone(ctx, pause)
 				_ = n.Resume()
+				isRunning = sleepUntilDone(ctx, gap)
 			}
 		})
 	}

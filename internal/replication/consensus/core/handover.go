@@ -22,8 +22,9 @@ type handover struct {
 	// isAutomatic is set unless an operator has named target.
 	isAutomatic bool
 	// cause is set if the leader has decided on the handover, and slowness is then its mean slowness.
-	cause    HandoverCause
-	slowness time.Duration
+	cause       HandoverCause
+	slowness    time.Duration
+	pausedShare share // 0 unless cause is CauseStarvedCPU
 
 	term         uint64
 	deadlineTick int64
@@ -136,6 +137,7 @@ func (m *Machine) describeHandover(timeoutNow *Message) {
 	if request := m.handover; request != nil {
 		timeoutNow.Flags |= selectFlag(FlagAutomatic, request.isAutomatic)
 		timeoutNow.Hint, timeoutNow.Index = uint64(request.cause), uint64(request.slowness)
+		timeoutNow.Commit = uint64(request.pausedShare)
 	}
 }
 
@@ -185,6 +187,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 		reconnectionTicks int64
 		slownessRank      time.Duration
 		betterPlacedCount int
+		pausedRank        share
 		matchIndex        uint64
 		roundTrip         time.Duration
 	}
@@ -200,6 +203,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			reconnectionTicks: m.getReconnectionTicks(p),
 			slownessRank:      p.condition.slowness / (minSlownessGain / 2),
 			betterPlacedCount: m.countBetterPlaced(p),
+			pausedRank:        p.condition.pausedShare / mildPausedShare,
 			matchIndex:        m.replica.raft.getProgress(p.id).Match,
 			roundTrip:         roundTrip,
 		})
@@ -213,6 +217,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			cmp.Compare(a.reconnectionTicks, b.reconnectionTicks),
 			cmp.Compare(a.slownessRank, b.slownessRank),
 			cmp.Compare(a.betterPlacedCount, b.betterPlacedCount),
+			cmp.Compare(a.pausedRank, b.pausedRank),
 			cmp.Compare(b.matchIndex, a.matchIndex),
 			cmp.Compare(a.roundTrip, b.roundTrip),
 		)

@@ -56,10 +56,11 @@ type placement struct {
 	ledSampleCount, nextAttemptCount int
 	predecessor                      predecessor
 
-	// This voter reports at least demotedSlowness until demotionEndTick.
-	demotedSlowness time.Duration
-	demotionEndTick int64
-	demotionCount   int
+	// This voter reports at least demotedSlowness and demotedPausedShare until demotionEndTick.
+	demotedSlowness    time.Duration
+	demotedPausedShare share
+	demotionEndTick    int64
+	demotionCount      int
 }
 
 // predecessor is a leader that has told this voter to campaign for term.
@@ -70,6 +71,8 @@ type predecessor struct {
 	// slowness is what it had as the leader. If this voter is slow from the start too, the load is the
 	// cause, and every other leader would be as slow. It is 0 once this voter has led without being slow.
 	slowness time.Duration
+	// pausedShare is the same for its pauses.
+	pausedShare share
 }
 
 func (m *Machine) tickPlacement() {
@@ -111,6 +114,15 @@ func (m *Machine) checkSlowness() {
 		return
 	}
 	state.ledSampleCount++
+	canStart := state.ledSampleCount >= state.nextAttemptCount && m.handover == nil
+	if m.checkLastingSlowness(canStart) || m.checkPauses(canStart) {
+		state.nextAttemptCount = state.ledSampleCount + sampleCount
+	}
+}
+
+// checkLastingSlowness reports whether it has started a handover.
+func (m *Machine) checkLastingSlowness(canStart bool) (hasStarted bool) {
+	state := &m.placement
 	if m.monitor.meanSlowness >= minSlownessGain/2 {
 		m.startSurvey()
 	}
@@ -122,17 +134,15 @@ func (m *Machine) checkSlowness() {
 	// A fault that has ended is no reason to move. One sample can lack a packet loss by chance, so two count.
 	newestSlowness := max(m.monitor.samples[sampleCount-1].getTotal(), m.monitor.samples[sampleCount-2].getTotal())
 	isStillSlow := min(ownSlowness, newestSlowness) >= minSlownessGain
-	if !isStillSlow || state.ledSampleCount < state.nextAttemptCount || m.handover != nil {
-		return
+	if !isStillSlow || !canStart {
+		return false
 	}
 	// Among voters that are equally noisy, one or two are always faster by chance.
 	isFaster := func(p *peer) bool { return m.isMuchFaster(p, ownSlowness) }
 	if 2*m.countOtherVoters(isFaster) < m.countOtherVoters(m.isActive) {
-		return
+		return false
 	}
-	if m.startAutomaticHandover(isFaster, lasting.getMainCause(), ownSlowness) {
-		state.nextAttemptCount = state.ledSampleCount + sampleCount
-	}
+	return m.startAutomaticHandover(isFaster, lasting.getMainCause(), ownSlowness)
 }
 
 // isMuchFaster compares the clients' latency under candidate with that under this leader, whose lasting slowness
@@ -151,9 +161,10 @@ func (m *Machine) isMuchFaster(candidate *peer, ownSlowness time.Duration) bool 
 	return ownLatency-candidateLatency >= max(minSlownessGain, candidateLatency)
 }
 
-// isSlower reports whether p has told this leader of a slowness that is clearly above its own.
+// isSlower reports whether p has told this leader of a slowness, or of pauses, clearly above its own.
 func (m *Machine) isSlower(p *peer) bool {
-	return m.hasCondition(p, storageStallTicks) && p.condition.slowness >= m.monitor.meanSlowness+minSlownessGain/2
+	hasMoreSlowness := p.condition.slowness >= m.monitor.meanSlowness+minSlownessGain/2
+	return m.hasCondition(p, storageStallTicks) && hasMoreSlowness || m.isPausedMore(p)
 }
 
 // startAutomaticHandover hands over to the best voter that satisfies isBetter, and reports whether it has tried.
@@ -168,7 +179,9 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 	m.config.Logger.Info("handing over to a faster voter", "cause", cause.String(),
 		"successor", successor.key.ShortString(), "is_in_leader_site", successor.location.isPreferred,
 		"latency", m.estimateLatency(m.self)+own,
-		"successor_latency", m.estimateLatency(successor)+successor.condition.slowness)
+		"successor_latency", m.estimateLatency(successor)+successor.condition.slowness,
+		"paused_percent", m.monitor.meanPausedShare.getPercent(),
+		"successor_paused_percent", successor.condition.pausedShare.getPercent())
 	m.StartHandover(successor.key, func(err error) {
 		if err != nil {
 			m.config.Logger.Warn("the handover to a faster voter failed", "error", err)
@@ -181,6 +194,9 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 	})
 	if request := m.handover; request != nil {
 		request.isAutomatic, request.cause, request.slowness = true, cause, m.monitor.meanSlowness
+		if cause == CauseStarvedCPU {
+			request.pausedShare = m.estimateCurrentPausedShare()
+		}
 		// The proposals in flight may wait for the rest of one slow sync, and then for another.
 		request.deadlineTick += min(2*int64(m.monitor.storageStall/m.config.TickInterval), 2*stallTicks)
 	}
@@ -192,7 +208,7 @@ const HandoverEvent Event = "handover_"
 
 func (m *Machine) recordDemotion() {
 	state := &m.placement
-	state.demotedSlowness = m.monitor.meanSlowness
+	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.estimateCurrentPausedShare()
 	state.demotionEndTick = m.now + demotionTicks<<min(state.demotionCount, maxDemotionDoublings)
 	state.demotionCount++
 }
@@ -214,6 +230,7 @@ func (m *Machine) recordPredecessor(sender *peer, timeoutNow *Message) {
 	m.placement.predecessor = predecessor{
 		term: timeoutNow.Term + 1, name: m.members.FindByKey(sender.key).Name,
 		cause: HandoverCause(timeoutNow.Hint), slowness: decodeDuration(timeoutNow.Index),
+		pausedShare: decodeShare(timeoutNow.Commit),
 	}
 }
 

@@ -48,17 +48,26 @@ type pathSample struct {
 type condition struct {
 	slowness, storageStall time.Duration
 	tick                   int64 // 0 before the first such message
+	// hasPausedShare is not set for a voter of version 2.
+	pausedShare    share
+	hasPausedShare bool
+	time           time.Duration // of Config.Clock, if hasPausedShare is set
 }
 
-// addCondition writes this voter's condition to the Hint and Index of message, and returns message.
+// addCondition writes this voter's condition to message, and returns message.
 func (m *Machine) addCondition(message *Message) *Message {
 	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.monitor.storageStall)
+	message.Commit = 1 + uint64(m.getReportedPausedShare())
 	return message
 }
 
 func (m *Machine) recordCondition(sender *peer, message *Message) {
 	sender.condition = condition{
 		slowness: decodeDuration(message.Hint), storageStall: decodeDuration(message.Index), tick: m.now,
+	}
+	if message.Commit != 0 && m.config.Clock != nil {
+		sender.condition.time = m.config.Clock.Now()
+		sender.condition.pausedShare, sender.condition.hasPausedShare = decodeShare(message.Commit-1), true
 	}
 }
 

@@ -139,9 +139,13 @@ func (m *Machine) updateForwarder(p *peer) {
 		m.setForwarder(p, m.chooseForwarder(p))
 	case !m.needsForwarder(p) || !isSameSite(p, route.forwarder):
 		m.setForwarder(p, nil)
-	case route.hasSlowForwarder(m.now) && m.canForward(p, route.forwarder):
+	case m.hasWorseForwarder(p) && m.canForward(p, route.forwarder):
 		m.setForwarder(p, nil) // the two then exchange their roles
 	}
+}
+
+func (m *Machine) hasWorseForwarder(p *peer) bool {
+	return p.route.hasSlowForwarder(m.now) || p.route.forwarder.condition.isPausedMuchMore(&p.condition)
 }
 
 func (m *Machine) setForwarder(p, forwarder *peer) {
@@ -225,6 +229,10 @@ func (m *Machine) canForward(forwarder, recipient *peer) bool {
 	case own.hasLaterCongestionReport(other):
 		return false
 	case other.hasLaterCongestionReport(own):
+		return true
+	case forwarder.condition.isPausedMuchMore(&recipient.condition):
+		return false
+	case recipient.condition.isPausedMuchMore(&forwarder.condition):
 		return true
 	case m.isForwarder(forwarder):
 		return true

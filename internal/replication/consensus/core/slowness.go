@@ -55,6 +55,8 @@ func (s slowness) getMainCause() HandoverCause {
 type sample struct {
 	slowness
 	starvedTime time.Duration
+	// pausedTime is the part of that and of shorter pauses that exceeds toleratedLateness.
+	pausedTime time.Duration
 	// Late ticks, whatever their cause, make the syncs and the probes of the period seem slower than they were.
 	lateTickCount int
 	maxLateness   time.Duration
@@ -64,7 +66,8 @@ type sample struct {
 type monitor struct {
 	samples [sampleCount]sample // oldest first
 	// meanSlowness is the estimate that this voter reports. It includes every disturbance.
-	meanSlowness time.Duration
+	meanSlowness    time.Duration
+	meanPausedShare share
 
 	// The period in progress ends at endTime.
 	current      sample
@@ -97,12 +100,13 @@ func (m *Machine) tickMonitor() (hasNewSample bool) {
 		state.tickTime, state.endTime = now, now+m.getSamplePeriod()
 	}
 	lateness := now - state.tickTime - m.config.TickInterval
+	// A tick that the process delays by its own work would be as late on any other leader.
+	starvation := max(0, lateness-(cpuTime-state.cpuTime))
+	state.current.pausedTime += max(0, starvation-toleratedLateness)
 	if lateness >= minTickLateness {
 		state.lateTickTime = now
 		state.current.lateTickCount++
 		state.current.maxLateness = max(state.current.maxLateness, lateness)
-		// A tick that the process delays by its own work would be as late on any other leader.
-		starvation := max(0, lateness-(cpuTime-state.cpuTime))
 		state.current.starvedTime += starvation
 		state.current.slowness[CauseStarvedCPU] += schedulingWaitsPerWrite * m.estimateWait(starvation)
 	}
@@ -159,7 +163,7 @@ func (m *Machine) finishSample() {
 	state.samples[sampleCount-1] = finished
 	state.current, state.shortestSync = sample{}, 0
 	state.probes.surveySampleCount = max(0, state.probes.surveySampleCount-1)
-	state.meanSlowness = state.computeMeanSlowness()
+	state.meanSlowness, state.meanPausedShare = state.computeMeanSlowness(), m.computeMeanPausedShare()
 }
 
 func (s *monitor) getSteadySamples() []sample { return s.samples[sampleCount-steadySampleCount:] }

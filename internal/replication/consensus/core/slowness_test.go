@@ -347,13 +347,17 @@ func (c *timedCluster) newNoise(given faults, percent int, voterIDs ...int) func
 	}
 }
 
-func TestNoiseCausesNoHandover(t *testing.T) {
+func TestNoiseMovesOnlyALeaderThatAloneIsPaused(t *testing.T) {
 	for name, given := range map[string]faults{"steal": {isStopped: true}, "disk": {isSyncing: true}} {
 		for _, voterIDs := range [][]int{{1}, {2, 3, 4, 5}, {1, 2, 3, 4, 5}} {
 			t.Run(fmt.Sprint(name, voterIDs), func(t *testing.T) {
 				c := startTimedCluster(t, "5 0", nil)
 				c.runFaults(time.Minute, c.newNoise(given, 40, voterIDs...))
-				require.Empty(t, c.causes)
+				if given.isStopped && len(voterIDs) == 1 {
+					require.Equal(t, []core.HandoverCause{core.CauseStarvedCPU}, c.causes)
+				} else {
+					require.Empty(t, c.causes)
+				}
 			})
 		}
 	}

@@ -47,6 +47,8 @@ type Status struct {
 	Predecessor   string
 	// Slowness is the latency that this voter's disk, processors and paths have recently added, or would as the leader.
 	Slowness time.Duration
+	// PausedRatio is the recent share of the time in which a write would have waited over 10 ms for this voter's CPU.
+	PausedRatio float64
 	// Problem says why the reachable voters are no quorum, or that a read hangs, or is empty.
 	Problem string
 	// AwaitedVoters names the voters that a recovery waits for, because they are unreachable, copy or have a stalled
@@ -84,6 +86,7 @@ func (m *Machine) publishStatus() {
 	status := &Status{
 		IsVerified: m.isVerified(), Trust: m.trust, ReadableIndex: m.reads.firstIndex,
 		CompletedMembersVersion: m.getCompletedVersion(), Slowness: m.monitor.meanSlowness,
+		PausedRatio: float64(m.monitor.meanPausedShare) / float64(wholeShare),
 	}
 	if m.mode == modeRaft {
 		m.describeReplica(status)
