@@ -34,7 +34,7 @@ const (
 	FrameEarlyResponse // entry ID | call ID | response; it holds if the entry commits, and else a FrameError follows
 	FrameEarlyError    // entry ID | call ID | error; likewise
 	FrameCommitted     // entry ID; the leader sends it instead of the final results of that entry's early outcomes
-	FrameAwaitEntry    // entry ID; asks for a FrameCommitted after each apply, until the node has reached the entry
+	FrameAwaitEntry    // entry ID; asks for a FrameCommitted after each commit, until the node has reached the entry
 	FramePing          // empty; asks for a FramePong
 	FramePong          // empty
 	FrameTunnel        // key; the first frame of a tunnel names the leader, and that of its exit the client

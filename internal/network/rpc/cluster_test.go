@@ -341,6 +341,10 @@ func (n *fakeNode) GetAppliedEntry() (entry protocol.EntryID, changed <-chan str
 	return entry, changed
 }
 
+func (n *fakeNode) GetCommittedEntry() (protocol.EntryID, <-chan struct{}) {
+	return n.GetAppliedEntry()
+}
+
 func (n *fakeNode) setAppliedEntry(entry protocol.EntryID) {
 	n.cluster.update(func() {
 		if n.appliedChanged != nil {

@@ -106,6 +106,7 @@ func (l *loop) finishStep() {
 	if l.startReadRound() {
 		l.machine.Flush()
 	}
+	l.commits.publishEntry(l.machine.GetCommitted())
 	l.unlock()
 }
 

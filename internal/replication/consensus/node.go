@@ -71,6 +71,7 @@ type Node struct {
 
 	status       atomic.Pointer[Status]
 	readProgress ReadProgress
+	commits      commitSignal
 
 	mutex             sync.Mutex // guards the fields below
 	leadership        *Leadership

@@ -54,20 +54,20 @@ func (r *requestStream) awaitEntry(message []byte) error {
 	return err
 }
 
-// writeAppliedEntry reports each newly applied entry until the node has reached awaited.
-// While it has not, the returned channel is closed by the next apply.
-func (r *requestStream) writeAppliedEntry(
+// writeCommittedEntry reports each newly committed entry until the node has reached awaited.
+// While it has not, the returned channel is closed by the next commit.
+func (r *requestStream) writeCommittedEntry(
 	writer *protocol.MessageWriter, awaited protocol.EntryID,
 ) (changed <-chan struct{}, err error) {
 	if !awaited.IsAfter(r.reportedEntry) {
 		return nil, nil
 	}
-	applied, changed := r.server.backend.GetAppliedEntry()
-	if applied.IsAfter(r.reportedEntry) {
-		r.reportedEntry = applied
-		err = writer.Write(protocol.FrameCommitted, protocol.AppendEntryID(nil, applied), nil)
+	committed, changed := r.server.backend.GetCommittedEntry()
+	if committed.IsAfter(r.reportedEntry) {
+		r.reportedEntry = committed
+		err = writer.Write(protocol.FrameCommitted, protocol.AppendEntryID(nil, committed), nil)
 	}
-	if !awaited.IsAfter(applied) {
+	if !awaited.IsAfter(committed) {
 		return nil, err
 	}
 	return changed, err

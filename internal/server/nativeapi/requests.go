@@ -77,7 +77,7 @@ type requestStream struct {
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
 	allowsEarly   bool             // the reader's
-	reportedEntry protocol.EntryID // the writer's: the last applied entry that it has sent
+	reportedEntry protocol.EntryID // the writer's: the last committed entry that it has sent
 
 	mutex          sync.Mutex         // guards the fields below
 	requestBytes   int                // of the requests in the backend
@@ -360,7 +360,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 				return err
 			}
 		}
-		applied, err := r.writeAppliedEntry(&writer, awaitedEntry)
+		committed, err := r.writeCommittedEntry(&writer, awaitedEntry)
 		if err != nil {
 			return err
 		}
@@ -389,7 +389,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 		}
 		select {
 		case <-r.wakeWriter:
-		case <-applied:
+		case <-committed:
 		case <-ctx.Done():
 		}
 	}

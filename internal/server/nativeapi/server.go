@@ -32,7 +32,7 @@ type Backend interface {
 	Submit(ctx context.Context, caller service.Caller, request *protocol.Request, done func(*protocol.Response, error))
 	Watch(ctx context.Context, caller service.Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error
 	GetView() protocol.View
-	GetAppliedEntry() (entry protocol.EntryID, changed <-chan struct{})
+	GetCommittedEntry() (entry protocol.EntryID, changed <-chan struct{})
 	Members() *membership.List
 	GetProjections() *projection.Tracker
 }

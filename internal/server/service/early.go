@@ -29,3 +29,12 @@ func (s *Service) GetAppliedEntry() (entry protocol.EntryID, changed <-chan stru
 func (s *Service) isChangingMembers() bool {
 	return s.proposer != nil && s.proposer.memberChangeCount.Load() > 0
 }
+
+// GetCommittedEntry is GetAppliedEntry, except that a voter does not wait for its store.
+func (s *Service) GetCommittedEntry() (entry protocol.EntryID, changed <-chan struct{}) {
+	if s.config.Consensus == nil {
+		return s.GetAppliedEntry()
+	}
+	committed, changed := s.config.Consensus.GetCommitted()
+	return protocol.EntryID(committed), changed
+}

@@ -191,6 +191,14 @@ func (m *Machine) Stop(err error) {
 	}
 }
 
+// GetCommitted returns the last entry that this voter knows to be committed. It confirms early outcomes (R13).
+func (m *Machine) GetCommitted() EntryID {
+	if m.mode != modeRaft {
+		return m.copy.applied.EntryID
+	}
+	return m.replica.getCommitted()
+}
+
 func (m *Machine) isLeader() bool { return m.mode == modeRaft && m.replica.role == raft.StateLeader }
 
 func (m *Machine) assertInvariants() {

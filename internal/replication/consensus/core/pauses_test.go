@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
+	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
 
 var oneHandoverForPauses = []core.HandoverCause{core.CauseStarvedCPU}
@@ -107,4 +108,26 @@ func TestSuccessorThatIsPausedLaterHandsOver(t *testing.T) {
 		}
 		require.Len(t, c.causes, 3)
 	})
+}
+
+func TestPausedForwarderIsReplaced(t *testing.T) {
+	// Voters 2 and 5 share a site, which is not the leader's.
+	for pausedID, expectedID := range map[int]int{2: 5, 5: 2} {
+		t.Run(fmt.Sprint("voter ", pausedID), func(t *testing.T) {
+			c := startTimedCluster(t, "5 0", func(_ int, config *core.Config) { config.ForwardAppends = true })
+			percents := make([]int, pausedID)
+			percents[pausedID-1], c.writeInterval = 50, tick
+			pauses := c.newPausesByID(percents...)
+			c.runFaults(3*time.Second, pauses)
+			delay, forwarderIDs := c.Filter, map[int]bool{}
+			c.Filter = func(envelope coretest.Envelope) bool {
+				if envelope.From.ID == 1 && envelope.Message.Flags.Has(core.FlagForwarded) {
+					forwarderIDs[envelope.To.ID] = true
+				}
+				return delay(envelope)
+			}
+			c.runFaults(5*time.Second, pauses)
+			require.Equal(t, map[int]bool{expectedID: true}, forwarderIDs)
+		})
+	}
 }

@@ -43,6 +43,9 @@ type Voter struct {
 
 // Process is the driver of one core.Machine.
 type Process struct {
+	// LastAppended is the entry of the last proposal that Raft accepted.
+	LastAppended core.EntryID
+
 	Machine *core.Machine
 	Status  *core.Status
 
@@ -109,7 +112,9 @@ func (p *Process) Propose(key string, members *membership.List, done func(error)
 		batch.Changes = []record.Change{{Kind: record.KindPut, KeyValue: pair}}
 	}
 	batch.LastLogIndex = p.logIndex
-	p.Machine.Propose([]core.Proposal{{Epoch: p.epoch, Data: batch.Encode(), Members: members, Done: done}})
+	proposal := core.Proposal{Epoch: p.epoch, Data: batch.Encode(), Members: members, Done: done}
+	proposal.OnAppend = func(entry core.EntryID) { p.LastAppended = entry }
+	p.Machine.Propose([]core.Proposal{proposal})
 	p.Machine.Flush()
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
@@ -18,9 +19,16 @@ type history struct {
 	refusedKeys []string
 	// appliedCount is the number of committed entries whose keys are in visibleKeys.
 	appliedCount int
+	// earlyOutcomes wait for a voter to report their commit.
+	earlyOutcomes []earlyOutcome
 	// reads have their raft index, and wait for their voter to apply it.
 	reads   []read
 	leaders map[uint64]*coretest.Process // by term
+}
+
+type earlyOutcome struct {
+	key   string
+	entry core.EntryID
 }
 
 type read struct {
@@ -36,7 +44,22 @@ func (w *world) startWrite(v *coretest.Voter) {
 	}
 	w.history.writeCount++
 	key := fmt.Sprint("key-", w.history.writeCount)
+	process, previous := v.Process, v.LastAppended
 	v.Propose(key, nil, func(err error) { w.recordOutcome(key, err) })
+	if process.LastAppended != previous {
+		w.history.earlyOutcomes = append(w.history.earlyOutcomes, earlyOutcome{key: key, entry: process.LastAppended})
+	}
+}
+
+// confirmOutcome acknowledges outcome if any voter reports its commit, whether or not a voter has applied it (R13).
+func (w *world) confirmOutcome(outcome earlyOutcome) (isConfirmed bool) {
+	for _, v := range w.Voters {
+		if v.Process != nil && protocol.EntryID(v.Machine.GetCommitted()).Confirms(protocol.EntryID(outcome.entry)) {
+			w.history.recordVisible(outcome.key)
+			return true
+		}
+	}
+	return false
 }
 
 func (w *world) recordOutcome(key string, err error) {
@@ -105,6 +128,7 @@ func (w *world) checkSafety() {
 		h.recordVisible(key)
 	}
 	h.appliedCount = len(applied)
+	h.earlyOutcomes = slices.DeleteFunc(h.earlyOutcomes, w.confirmOutcome)
 	h.reads = slices.DeleteFunc(h.reads, w.finishRead)
 	for _, v := range w.Voters {
 		switch {
