@@ -5,18 +5,18 @@ import (
 	"time"
 )
 
-// A write that reaches the leader during a pause of its machine waits for the rest of that pause. Pauses that add little
-// to the mean latency, and so to the slowness, still decide the p99. See journal/paused-voter.md.
+// A write that reaches the leader during a pause of its machine waits for the rest of that pause. Pauses that add
+// little to the mean latency, and so to the slowness, still decide the p99. See journal/paused-voter.md.
 const (
 	// The first toleratedLateness of a tick do not count. A pause begins half a tick before the next tick is due,
 	// on average, so the paused share is about that of the writes that wait for over 10 ms.
 	toleratedLateness = 5 * time.Millisecond
 	// A leader is severely paused from severePausedShare on, in all but quietSampleCount of the steady samples.
 	// Faults of up to 2 s never are.
-	severePausedShare share = 50_000
-	quietSampleCount        = 2
+	severePausedShare = 5 * wholeShare / 100
+	quietSampleCount  = 2
 	// It is mildly paused from a mean of mildPausedShare on. That must last for Config.PlacementDelay.
-	mildPausedShare share = 20_000
+	mildPausedShare = 2 * wholeShare / 100
 	// Another voter is quieter if its share is lower by quieterFactor.
 	quieterFactor = 3
 	// A severely paused leader accepts a successor whose position adds up to maxSuccessorDelay to the mean latency.
