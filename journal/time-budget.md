@@ -72,3 +72,42 @@ So the order of work is: feed servers, fewer bytes, no dependence on one voter, 
 
 The question: do feed servers keep every node current at full size, where simulation says that they do, and in which stage is the write's tail?
 It takes the same 33 machines and nine feed servers with 4 cores. The voters' retention is 3 GB, so that they clean.
+The commit is 30ddd99. There was no error, election or violation. The run ended before the last comparison of all keys. Plain TCP carried a median of 843 Mbit/s.
+
+| Phase | Limit, counted as above | Half | 90% | Last |
+|---|---|---|---|---|
+| Load 15 million keys on all nodes | 101 s | 372 s | 372 s | 372 s |
+| A feed server's lag p99 | 15 ms | 100 ms | | 119 ms |
+| A follower's lag p99 while online | 15 ms | 134 ms | 289 ms | 7.5 s |
+| A leaf's lag p99 while online | 55 ms | 160 ms | 221 ms | 9.2 s |
+
+34 of 40 followers and 183 of 200 leaves were within 250 ms. **Every late node was on a machine with 12% steal or more, and all nodes on the 15 machines with less were current.**
+With the tree, healthy machines were late too. The load has no tail any more, but it took longer, because this leader's host withheld 30% of its CPU.
+
+| A write, ms, from A / B / C | Bare echo | Limit: an echo with the write's four legs and a sync | Measured |
+|---|---|---|---|
+| Typical | 20 / 21 / 31 | 25 / 27 / 36 | 32 / 32 / 40 |
+| Slowest 1% | 29 / 64 / 37 | 65 / 90 / 67 | **200 / 141 / 133** |
+| Slowest 1%, with the fleet stopped | 27 / 25 / 33 | 45 / 42 / 52 | 72 / 59 / 87 |
+
+| Stage of a write from A, ms | Typical | Slowest 1% | Limit |
+|---|---|---|---|
+| From the client to the leader and back, with the next row | 6.8 | 130 | 0.3 |
+| The leader's queue, evaluation and encoding | 1.3 | 8 | 0.1 |
+| From the append to the quorum | 23.7 | 58 | 20.5 |
+| A voter's sync, which is part of that | 0.7 | 1.6 to 5 | 0.3 |
+
+| Machines, under churn | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The leader | 18 | 29 | 10 | 43 | 26 | 4 | 36 | 283 | 327 |
+| 6 other voters | 9 | 18 | 5 (3-9) | 67 | 9 | 3 | 33 | 82 | 91 (22-188) |
+| 9 feed servers | 16 | 20 | 2 (0-12) | 60 | 17 | 1 | 23 | 77 | 352 (258-570) |
+| 3 relays | 6 | 26 | 2 (1-6) | 66 | 16 | 0 | 0 | 253 | 248 |
+| 20 of the fleet | 22 | 23 | 4 (0-23) | 48 | 36 | 7 | 53 | 151 | 1 |
+
+- **The write's tail got worse, and the fleet is not its cause: it is the leader's machine.** Site A's p99 was 40 ms in the median second with under 5% steal on the leader,
+  and 111 ms in those with over 20%. The delay is before the leader reads a request. Its tunnel carries 610 Mbit/s on one core, so it has no slack after a pause.
+- Six healthier voters stood by, and the leader never handed over. It logged "appends wait for bandwidth" for all of them at once.
+- Cleaning does not explain it: the leader deleted segments 13 times in the phase, mostly outside the slow seconds, and no stage on a voter's CPU or disk exceeded 5 ms at p99.
+
+So the next steps are fewer bytes through the leader, and a handover from a leader whose machine is the slow one.
