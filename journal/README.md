@@ -78,6 +78,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [retention](retention.md) | Checkpoints and cleaning | The handling of a full disk, by [disk-space](disk-space.md) |
 | [background-work](background-work.md) | One budget for cleaning, hashes and backups, and the log's page cache | |
 | [disk-space](disk-space.md) | Disks that do not fill | The voters' retention on a full disk, by [retention-floor](retention-floor.md) |
+| [repair-in-place](repair-in-place.md) | A repair is an install that keeps the log where it is | |
 | [retention-floor](retention-floor.md) | One logged floor for the retention of all voters | |
 | [reserve-under-a-floor](reserve-under-a-floor.md) | How a full voter keeps the space that cleaning needs | |
 | [part-identity](part-identity.md) | Which files belong to a node, and which are the latest | |

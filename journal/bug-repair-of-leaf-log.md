@@ -22,3 +22,6 @@ segments with earlier prefixes, which exist for a few seconds after a change.
 `TestDamagedHistorySegmentOfALeafKeepsItsLaterEntries` and `TestDamagedHistorySegmentKeepsItsIntactEntries` in `store`.
 
 **Later.** A leaf with no recorded prefixes takes them from its checkpoint before the repair (`TestLeafSalvageTakesUnrecordedPrefixesFromTheCheckpoint`).
+
+**Fixed last.** With the [repair in place](repair-in-place.md), a leaf gets the term boundaries with its snapshot, and keeps exactly the entries that the recovery has kept
+(`TestLeafRepairKeepsTheEntriesThatAForcedRecoveryHasKept`). The tests above now have `Repair` for `Salvage` in their names.

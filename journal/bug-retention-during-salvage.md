@@ -1,6 +1,6 @@
 # Retention drops the entries that a salvage has just copied
 
-**Open.** The case is `repair_with_low_disk_space`.
+**Fixed** by the [repair in place](repair-in-place.md), which has no salvage. The test is `TestRepairOnANearlyFullDiskKeepsTheWholeLog`.
 
 **Found by** an independent model tester. A voter with the only copy of the older log had a damaged checkpoint and a disk that was 94% full.
 Its repair lost 300 to 1,100 of 3,000 events, some of them from the middle of the log, and ended with over 100 MB free.

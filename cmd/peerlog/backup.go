@@ -122,7 +122,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	}
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
-		_, err := useSalvagedNode(ctx, options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
+		_, err := useStoppedNode(options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
 			if err := checkCompared(replica, config, options.acceptsUncompared); err != nil {
 				return err
 			}

@@ -6,7 +6,6 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,7 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
-func TestStoppedNodeGivesTheIntactEventsOfItsDamagedLog(t *testing.T) {
+func TestRepairedFollowerGivesTheIntactEventsOfItsDamagedLog(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1})
 	follower := c.cluster.FindByName("follower-1")
 	c.run(0, "put", "key", "value")
@@ -29,41 +28,23 @@ func TestStoppedNodeGivesTheIntactEventsOfItsDamagedLog(t *testing.T) {
 	c.run(0, "wait", follower.Name)
 	require.NoError(t, follower.Stop())
 
-	// An erased follower gets only a snapshot, which is what a repair has before its salvage.
-	dataPath, directory := filepath.Join(filepath.Dir(follower.ConfigPath), node.DataDirectoryName), t.TempDir()
-	require.NoError(t, os.CopyFS(filepath.Join(directory, "damaged"), os.DirFS(filepath.Join(dataPath, "replica"))))
-	require.NoError(t, os.RemoveAll(dataPath))
+	dataPath := filepath.Join(filepath.Dir(follower.ConfigPath), node.DataDirectoryName)
+	require.NoError(t, os.WriteFile(filepath.Join(dataPath, "replica", "state", "CHECKPOINT"), []byte("damaged"), 0o600))
 	require.NoError(t, follower.Start())
 	c.run(0, "wait", follower.Name)
 	require.NoError(t, follower.Stop())
-	require.NoError(t, os.CopyFS(directory, os.DirFS(dataPath)))
-	resetData := func() {
-		require.NoError(t, os.RemoveAll(dataPath))
-		require.NoError(t, os.CopyFS(dataPath, os.DirFS(directory)))
-	}
 	countBackupEvents := func() int {
 		var summary backup.Summary
 		c.runJSON(0, &summary, "backup", "--from-node", follower.ConfigPath, filepath.Join(t.TempDir(), "file.backup"))
 		return int(summary.Events.Count)
 	}
 
-	resetData()
-	assert.Equal(t, len(topics), countBackupEvents(), "backup before the salvage")
+	assert.Equal(t, len(topics), countBackupEvents(), "backup after the repair")
 
-	resetData()
 	var result restoreResult
 	c.runJSON(0, &result, "restore", "--from-node", follower.ConfigPath, "--ignore-other-survivors",
 		"--dir", filepath.Join(t.TempDir(), "restored"))
-	assert.EqualValues(t, len(topics), result.Events.Count, "restore before the salvage")
-
-	resetData()
-	require.NoError(t, follower.Start())
-	require.Eventually(t, func() bool {
-		_, err := os.Stat(filepath.Join(dataPath, "damaged"))
-		return err != nil
-	}, time.Minute, 10*time.Millisecond)
-	require.NoError(t, follower.Stop())
-	assert.Equal(t, len(topics), countBackupEvents(), "backup after the follower's salvage")
+	assert.EqualValues(t, len(topics), result.Events.Count, "restore after the repair")
 
 	paths, err := filepath.Glob(filepath.Join(dataPath, "replica", "log", "*.history"))
 	require.NoError(t, err)

@@ -222,7 +222,7 @@ func loadRestoreSource(
 		return identity.ClusterID{}, nil
 	}
 	if options.backupPath == "" {
-		return useSalvagedNode(ctx, options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
+		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
 			if err := checkCompared(survivor, config, options.acceptsUncompared); err != nil {
 				return err
 			}
@@ -257,18 +257,6 @@ func loadRestoreSource(
 		return identity.ClusterID{}, fmt.Errorf("%s: %w", options.backupPath, err)
 	}
 	return summary.ClusterID, nil
-}
-
-// useSalvagedNode is useStoppedNode for a caller that needs the events, some of which may be in a damaged log.
-func useSalvagedNode(
-	ctx context.Context, configPath string, use func(*backup.Replica, *node.Config) error,
-) (identity.ClusterID, error) {
-	return useStoppedNode(configPath, func(replica *backup.Replica, config *node.Config) error {
-		if err := node.SalvageDamagedLog(ctx, config, replica.Store); err != nil {
-			return err
-		}
-		return use(replica, config)
-	})
 }
 
 // useStoppedNode calls use with the storage of the voter or follower that configPath describes.

@@ -21,12 +21,8 @@ func (i *instance) startBackfill() {
 	}
 	i.loadJoinIndex()
 	i.store.EnableBackfill(i.config.Role == membership.RoleVoter)
-	// Until a repair ends, the node neither copies nor denies what it may find in its damaged log.
-	i.isSalvagePending.Store(i.directory.isRepairing())
-	isCurrent := func() bool { return i.isCurrent() && !i.isSalvagePending.Load() }
-	isServing := func() bool { return i.isVerified() && !i.isSalvagePending.Load() }
 	config := backfill.Config{
-		Transport: i.transport, Store: i.store, IsCurrent: isCurrent, Logger: i.logger, Registerer: i.registry,
+		Transport: i.transport, Store: i.store, IsCurrent: i.isCurrent, Logger: i.logger, Registerer: i.registry,
 	}
 	if i.subscriber != nil {
 		config.GetUpstream = func() identity.Key { return i.subscriber.GetStatus().Upstream }
@@ -37,23 +33,22 @@ func (i *instance) startBackfill() {
 		return
 	}
 	serverConfig := backfill.ServerConfig{
-		Transport: i.transport, Store: i.store, IsServing: isServing, IsLeader: i.isLeader, Registerer: i.registry,
-		IsSalvagePending: i.isSalvagePending.Load,
+		Transport: i.transport, Store: i.store, IsServing: i.isVerified, IsLeader: i.isLeader, Registerer: i.registry,
 	}
 	if i.config.Role == membership.RoleVoter {
-		i.startRetentionMonitor(isServing)
+		i.startRetentionMonitor()
 		serverConfig.BuildReport = i.retention.BuildReport
 	}
 	i.onStop(backfill.NewServer(serverConfig).Close)
 }
 
-func (i *instance) startRetentionMonitor(isServing func() bool) {
+func (i *instance) startRetentionMonitor() {
 	queryReport := func(ctx context.Context, voter identity.Key, minRaftIndex uint64) (retention.Report, error) {
 		return backfill.QueryReport(ctx, i.transport, voter, minRaftIndex)
 	}
 	i.retention = retention.StartMonitor(retention.Config{
 		Self: i.transport.Self(), Store: i.store, ConfiguredBytes: i.config.RetentionBytes, QueryReport: queryReport,
-		IsLeader: i.isLeader, IsServing: isServing, Logger: i.logger, Registerer: i.registry,
+		IsLeader: i.isLeader, IsServing: i.isVerified, Logger: i.logger, Registerer: i.registry,
 	})
 	i.onStop(i.retention.Close)
 }
@@ -78,7 +73,6 @@ func (i *instance) addBackfillStatus(status *Status) {
 	if i.filler == nil {
 		return
 	}
-	status.IsSalvagePending = i.isSalvagePending.Load()
 	oldest := i.filler.GetOldest()
 	status.OldestLogIndex, status.OldestTime = oldest.LogIndex, oldest.Time
 	status.Backfill = new(i.filler.GetStatus())

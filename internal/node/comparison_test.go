@@ -88,7 +88,7 @@ func TestReplicaThatDiffersFromTheMajorityIsRepaired(t *testing.T) {
 				}
 				time.Sleep(firstPassDuration)
 				c.waitForLeader(c.voters)
-				require.Regexp(t, "data is damaged; moving it aside.*the "+space+" differ", different.readLog())
+				require.Regexp(t, "data is damaged; replacing it.*the "+space+" differ", different.readLog())
 				require.Equal(t, "right", c.readValue(different))
 				for _, v := range c.listOthers(different) {
 					require.NotContains(t, v.readLog(), "data is damaged")

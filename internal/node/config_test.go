@@ -80,21 +80,6 @@ func TestDataDirectoryHasOneOwnerAndOneUser(t *testing.T) {
 	require.ErrorContains(t, err, "format version 4")
 }
 
-func TestRepairKeepsTheFirstDamagedReplica(t *testing.T) {
-	config := Config{DataDirectory: t.TempDir(), Role: membership.RoleVoter}
-	directory, err := OpenDataDirectory(vfs.Default, &config, identity.Key{1})
-	require.NoError(t, err)
-	defer directory.Close()
-	for _, name := range []string{"original", "partial"} {
-		require.NoError(t, os.MkdirAll(directory.join(replicaName, name), 0o700))
-		require.NoError(t, os.WriteFile(directory.join(replicaName, name, "file"), nil, 0o600))
-		require.NoError(t, directory.quarantineReplica())
-		require.True(t, directory.isRepairing())
-		require.DirExists(t, directory.join(damagedName, "original"))
-		require.NoDirExists(t, directory.join(replicaName))
-	}
-}
-
 func TestRunRefusesAMarkerFileThatCannotBeCreated(t *testing.T) {
 	config, err := LoadConfig(writeSingleVoter(t))
 	require.NoError(t, err)

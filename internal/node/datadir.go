@@ -19,7 +19,6 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/parts"
-	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -33,7 +32,8 @@ import (
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/
-//	damaged/    a replica that failed a checksum, kept until its replacement is readable and has its intact log
+//	repair      a request to empty the replica for a repair; see repair.go
+//	damaged/    a replica whose repair an earlier release has not finished
 //	discarded/  a replica that is being deleted
 const (
 	lockFileName  = "LOCK"
@@ -45,6 +45,8 @@ const (
 	incomingName  = "incoming"
 	damagedName   = "damaged"
 	discardedName = "discarded"
+
+	repairRequestName = "repair"
 )
 
 type owner struct {
@@ -331,32 +333,6 @@ func (d *DataDirectory) RaiseFormatVersion(formatVersion version.Protocol) error
 	raised := d.owner
 	raised.FormatVersion = formatVersion
 	return d.writeOwner(raised)
-}
-
-// isRepairing reports whether the replica replaces a damaged one and is not yet complete.
-func (d *DataDirectory) isRepairing() bool { return d.exists(damagedName) }
-
-// quarantineReplica moves a damaged replica aside. During a repair the earlier one is
-// kept instead, because it may be the last copy of acknowledged writes.
-func (d *DataDirectory) quarantineReplica() error {
-	if hasFiles, err := d.hasFiles(d.join(replicaName)); errors.Is(err, os.ErrNotExist) || err == nil && !hasFiles {
-		return d.getParts().Forget()
-	}
-	if d.isDamagedReplicaReplaced() {
-		if err := d.keepUnsalvagedLog(); err != nil {
-			return err
-		}
-		if err := d.discard(damagedName); err != nil {
-			return err
-		}
-	}
-	if d.isRepairing() {
-		return d.discard(replicaName)
-	}
-	if err := d.moveReplica(damagedName); err != nil {
-		return err
-	}
-	return store.ReleaseReserve(d.fs, d.join(damagedName, stateName))
 }
 
 func (d *DataDirectory) renameSubdirectory(oldName, newName string) error {

@@ -17,7 +17,7 @@ import (
 func (d *DataDirectory) hasData() (bool, error) {
 	names, err := d.fs.List(d.path)
 	switch {
-	case slices.Contains(names, damagedName):
+	case slices.Contains(names, damagedName), slices.Contains(names, repairRequestName):
 		return true, nil
 	case slices.Contains(names, replicaName):
 		return d.hasFiles(d.join(replicaName))

@@ -10,7 +10,7 @@ import (
 )
 
 // A replica with a mount point is moved aside entry by entry, because the mount must stay at its path.
-// The files of each mount go to a subdirectory of that mount, such as replica/log/damaged.
+// The files of each mount go to a subdirectory of that mount, such as replica/log/diverged-1.
 // The move is not atomic, so its target has movingSuffix until it ends, and each opening resumes it.
 const movingSuffix = ".moving"
 

@@ -2,7 +2,6 @@ package node
 
 import (
 	"math"
-	"path/filepath"
 	"slices"
 	"strings"
 	"syscall"
@@ -123,7 +122,7 @@ func TestReplicaWithAMountPointIsMovedAsideWhollyOrNotAtAll(t *testing.T) {
 					require.NoError(t, directory.Close())
 					if actual := listReplicaFiles(t, mounted, "data"); moveErr == nil || !slices.Equal(before, actual) {
 						require.Equal(t, after, actual)
-						require.Equal(t, slices.Contains(after, quarantined[0]), directory.isRepairing())
+						require.Equal(t, slices.Contains(after, quarantined[0]), directory.exists(damagedName))
 					}
 					if moveErr == nil {
 						return
@@ -132,9 +131,10 @@ func TestReplicaWithAMountPointIsMovedAsideWhollyOrNotAtAll(t *testing.T) {
 				}
 			}
 			both := slices.Sorted(slices.Values(slices.Concat(original, quarantined)))
-			runWithFailures((*DataDirectory).quarantineReplica, original, quarantined)
-			runWithFailures((*DataDirectory).quarantineReplica, both, quarantined) // damage during the repair
-			runWithFailures(func(d *DataDirectory) error { return d.discard(replicaName) }, original, nil)
+			discard := func(d *DataDirectory) error { return d.discard(replicaName) }
+			runWithFailures(func(d *DataDirectory) error { return d.moveReplica(damagedName) }, original, quarantined)
+			runWithFailures(discard, both, quarantined)
+			runWithFailures(discard, original, nil)
 		})
 	}
 }
@@ -154,7 +154,6 @@ func TestVoterRepairsALogOnItsOwnMount(t *testing.T) {
 		c.waitForLeader(c.voters)
 		require.Contains(t, c.readModIndexes(v), "key")
 		require.False(t, directory.isRepairing())
-		require.False(t, directory.exists(filepath.Join(replicaName, logName, damagedName)))
 
 		require.NoError(t, v.stop())
 		c.start(v)

@@ -10,11 +10,11 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 const (
@@ -54,10 +54,76 @@ func (d *DataDirectory) isUnreadable(path string) bool {
 	return errors.Is(err, syscall.EIO)
 }
 
+// requestRepair durably makes the next opening begin a repair. Its steps are not atomic, and a replica on which only
+// some have run could open, for example without its trust record.
+func (d *DataDirectory) requestRepair() error {
+	if hasFiles, err := d.hasFiles(d.join(replicaName)); errors.Is(err, fs.ErrNotExist) || err == nil && !hasFiles {
+		return d.getParts().Forget()
+	}
+	if err := d.releaseReserves(); err != nil {
+		return err
+	}
+	return disk.ReplaceFile(d.fs, d.join(repairRequestName), nil)
+}
+
+// isRepairRequested fails unless it is certain, because a repair empties the replica.
+func (d *DataDirectory) isRepairRequested() (bool, error) {
+	_, err := d.fs.Stat(d.join(repairRequestName))
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// prepareRepair makes the replica open as an empty one that keeps its former log and state. It is idempotent.
+// With lacksSpace it gives up the former state, because the manifests of the log need some.
+func (d *DataDirectory) prepareRepair(logOptions wal.Options, lacksSpace bool) error {
+	// The previous process may have died before it synced the request.
+	if err := disk.SyncDirectory(d.fs, d.path); err != nil {
+		return err
+	}
+	if err := d.getParts().Forget(); err != nil {
+		return err
+	}
+	if lacksSpace {
+		if err := store.RemoveFormerState(d.fs, d.GetStatePath()); err != nil {
+			return err
+		}
+	}
+	if err := store.BeginRepair(d.GetStatePath(), logOptions); err != nil {
+		return err
+	}
+	// The other files of the replica, such as the trust record, describe its former content.
+	names, err := d.fs.List(d.join(replicaName))
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		if name == logName || name == stateName || isUnmovedName(name) {
+			continue
+		}
+		if err := d.fs.RemoveAll(d.join(replicaName, name)); err != nil {
+			return err
+		}
+	}
+	return disk.SyncDirectory(d.fs, d.join(replicaName))
+}
+
+// finishRepairRequest follows the first opening after prepareRepair, which has yet to store anything.
+func (d *DataDirectory) finishRepairRequest(log *wal.Log) error {
+	if err := d.getParts().Adopt(log); err != nil {
+		return err
+	}
+	if err := d.fs.Remove(d.join(repairRequestName)); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(d.fs, d.path)
+}
+
 // freeSpaceForRepair deletes one part of the damaged replica if its replacement does not fit beside it. A voter
 // waits for a leader, which has every acknowledged write; until then the damaged replica may be the last copy.
 func (i *instance) freeSpaceForRepair(ctx context.Context) error {
-	if time.Now().Before(i.nextLeaderQueryTime) || !i.directory.isRepairing() || !i.lacksSpaceForRepair() {
+	if time.Now().Before(i.nextLeaderQueryTime) || !i.store.IsRepairing() || !i.lacksSpaceForRepair() {
 		return nil
 	}
 	if i.consensus != nil {
@@ -69,8 +135,14 @@ func (i *instance) freeSpaceForRepair(ctx context.Context) error {
 			return nil
 		}
 	}
+	hasFreed, err := i.store.FreeSpaceForRepair()
+	if !hasFreed {
+		i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
+	} else if i.lastShrinkTime.IsZero() {
+		i.logger.Warn("deleting the damaged state and then the oldest log, as far as the copy from a peer needs its space")
+	}
 	i.lastShrinkTime = time.Now()
-	return i.shrinkDamagedReplica(ctx)
+	return err
 }
 
 // lacksSpaceForRepair also holds while the feed still waits after the last deletion. The feed resumes only
@@ -87,27 +159,4 @@ func (i *instance) lacksSpaceForRepair() bool {
 	default:
 		return i.subscriber.GetStatus().State == feed.StateDiskFull
 	}
-}
-
-// shrinkDamagedReplica deletes the state, or else the oldest log segment. The other segments may hold the only
-// copy of some events.
-func (i *instance) shrinkDamagedReplica(ctx context.Context) error {
-	d := i.directory
-	if i.config.Role == membership.RoleRelay { // it salvages nothing
-		i.logger.Warn("deleting the damaged replica, because the copy from a peer needs its space")
-		return d.discard(damagedName)
-	}
-	statePath := d.findDamagedPath(stateName)
-	if _, err := d.fs.Stat(statePath); !errors.Is(err, fs.ErrNotExist) {
-		i.logger.Warn("deleting the damaged replica, oldest log first, as far as the copy from a peer needs its space")
-		return d.fs.RemoveAll(statePath)
-	}
-	if i.store.GetDiskSpace().HasSeparateLogHeadroom() {
-		i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
-		return nil
-	}
-	if err := i.log.RemoveOldestSegment(ctx, d.findDamagedPath(logName)); !errors.Is(err, fs.ErrNotExist) {
-		return err
-	}
-	return d.discard(damagedName)
 }

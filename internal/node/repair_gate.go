@@ -17,18 +17,18 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/storage/disk"
-	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 const repairQueryTimeout = 2 * time.Second
 
-// repairGate keeps a voter from moving its files aside unless the other voters can replace them. So a minority repairs
-// itself, and a start of every voter on the wrong volumes changes nothing.
+// repairGate keeps a voter or follower from changing its files unless the voters can replace them. So a minority
+// repairs itself, a start of every voter on the wrong volumes changes nothing, and a last survivor keeps its data.
 //
 // A leader alone would not do as the condition: after a power loss, the election needs this voter's report of its loss.
 type repairGate struct {
 	// config has the voter's key in the role of a client, so the voter takes no part in Raft meanwhile.
-	config transport.Config
+	config  transport.Config
+	isVoter bool
 }
 
 // newRepairGate prefers the voters of the peer cache, which follows the member list, to those of the configuration.
@@ -39,7 +39,7 @@ func (p *process) newRepairGate() repairGate {
 			seeds = addConfiguredSeeds(cached, seeds)
 		}
 	}
-	return repairGate{config: transport.Config{
+	return repairGate{isVoter: p.config.Role == membership.RoleVoter, config: transport.Config{
 		PrivateKey: p.privateKey,
 		ClusterID:  p.config.ClusterID,
 		BootID:     identity.NewBootID(),
@@ -79,7 +79,10 @@ func (g repairGate) check(ctx context.Context) error {
 	if err := keyed.Start(); err != nil {
 		return err
 	}
-	tally := voterTally{voterCount: 1}
+	var tally voterTally
+	if g.isVoter {
+		tally.voterCount = 1
+	}
 	var others []transport.Seed
 	for _, seed := range g.config.Seeds {
 		if seed.Key == keyed.Self() || !seed.Role.IsFullReplica() {
@@ -105,7 +108,7 @@ func (g repairGate) check(ctx context.Context) error {
 	if tally.isSufficient() {
 		return nil
 	}
-	return fmt.Errorf("this voter changes no file until the voters have a leader, or a majority plus one has data "+
+	return fmt.Errorf("this node changes no file until the voters have a leader, or a majority plus one has data "+
 		"(%d of %d have); mount the right volumes, start the other voters, or run `peerlog recover`",
 		tally.withDataCount, tally.voterCount)
 }
@@ -157,8 +160,9 @@ func (t *voterTally) queryNode(ctx context.Context, keyed *transport.Transport, 
 	return true
 }
 
-// beginRepair moves the replica with damage aside, if it is this node's and can be replaced. It returns the problem
-// to report. A refusal after a failed opening is followed by another opening, because the right volume may return.
+// beginRepair requests the repair of the replica with damage, if it is this node's and can be replaced.
+// It returns the problem to report. A refusal after a failed opening is followed by another opening,
+// because the right volume may return.
 func (p *process) beginRepair(ctx context.Context, damage error) error {
 	for {
 		refusal := p.checkRepair(ctx)
@@ -175,16 +179,11 @@ func (p *process) beginRepair(ctx context.Context, damage error) error {
 			return problem
 		}
 	}
-	p.logger.Error("data is damaged; moving it aside to copy it from peers", "error", damage)
+	p.logger.Error("data is damaged; replacing it by a copy from peers", "error", damage)
 	p.populatedPaths = nil
 	p.loggedRefusal = ""
-	if d := p.directory; p.config.Role == membership.RoleLeaf {
-		if err := store.RecordFilterOfDamagedLog(d.fs, d.GetStatePath(), d.GetLogPath()); err != nil {
-			p.logger.Debug("cannot record the prefixes of the damaged log", "error", err) // the repair needs none
-		}
-	}
-	if err := p.directory.quarantineReplica(); err != nil {
-		p.logger.Error("cannot move the data aside", "error", err)
+	if err := p.directory.requestRepair(); err != nil {
+		p.logger.Error("cannot begin the repair", "error", err)
 		return errors.Join(damage, err)
 	}
 	return damage
@@ -197,7 +196,7 @@ func (p *process) checkRepair(ctx context.Context) error {
 		findNearestDirectory(d.fs, d.GetLogPath()),
 		findNearestDirectory(d.fs, d.GetStatePath()),
 	}
-	if p.config.Role == membership.RoleVoter {
+	if p.config.Role.IsFullReplica() {
 		if err := p.newRepairGate().check(ctx); err != nil {
 			return err
 		}

@@ -169,6 +169,10 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	default:
 		return err
 	}
+	if p.directory != nil && p.directory.exists(damagedName) {
+		p.logger.Warn("an earlier release has left a damaged replica, which this one does not use; "+
+			"delete it once the node is ready", "path", p.directory.join(damagedName))
+	}
 	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
 	for {
 		previous := *p.problem.Load()

@@ -66,7 +66,7 @@ type Status struct {
 	// OldestLogIndex and OldestTime say how far back the log reaches. Each is omitted if unknown.
 	OldestLogIndex uint64    `json:"oldest_log_index,omitempty"`
 	OldestTime     time.Time `json:"oldest_time,omitzero"`
-	// IsSalvagePending means that a node's damaged log may still hold entries that its new log lacks.
+	// IsSalvagePending means that the damaged log of a node of version 2 may hold entries that its new log lacks.
 	IsSalvagePending bool `json:"salvage_pending,omitempty"`
 
 	// Retention is set on a voter.

@@ -183,7 +183,7 @@ func TestMajorityOnEarlierVolumesChangesNothingWhileTheLeaderRemains(t *testing.
 		time.Sleep(20*time.Second + time.Microsecond) // not during an opening
 		c.stopVoters()
 		for _, v := range others {
-			require.NotContains(t, v.readLog(), "moving it aside", v.name)
+			require.NotContains(t, v.readLog(), "replacing it", v.name)
 		}
 		c.swapVolumes(others, "/earlier", "/latest")
 		c.requireKeys("second")

@@ -64,8 +64,6 @@ type testNode struct {
 	isUnready  atomic.Bool
 	upstream   identity.Key
 
-	isSalvagePending atomic.Bool
-
 	transport *transport.Transport
 	server    *Server
 	filler    *Filler
@@ -162,8 +160,7 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 		n.filler = Start(config)
 		n.server = NewServer(ServerConfig{
 			Transport: n.transport, Store: n.Store, IsLeader: n.isLeader.Load,
-			IsServing:        func() bool { return !n.isUnready.Load() && !n.isSalvagePending.Load() },
-			IsSalvagePending: n.isSalvagePending.Load,
+			IsServing: func() bool { return !n.isUnready.Load() },
 		})
 		n.stop = sync.OnceFunc(func() {
 			n.filler.Close()

@@ -38,8 +38,6 @@ type ServerConfig struct {
 	// IsServing reports whether the node is verified, and so safe to copy from.
 	IsServing func() bool
 	IsLeader  func() bool
-	// IsSalvagePending reports whether a damaged log may hold entries that Store lacks.
-	IsSalvagePending func() bool
 	// BuildReport is nil except on a voter.
 	BuildReport func() (retention.Report, error)
 	Registerer  prometheus.Registerer
@@ -100,9 +98,6 @@ func (s *Server) serveRequest(
 		return err
 	}
 	if messageType == messageListRanges {
-		if s.config.IsSalvagePending() { // the list would replace the requester's record of the damaged log
-			return errNotServing
-		}
 		return conn.WriteMessage(messageInventory, s.listRanges().encode())
 	}
 	if !s.config.IsServing() {

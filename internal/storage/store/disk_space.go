@@ -63,8 +63,8 @@ func (d DiskSpace) GetHeadroomBytes() int64 {
 
 func (d DiskSpace) getOwnHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
 
-// HasSeparateLogHeadroom reports whether the log has its own file system, and that one has its working space free.
-func (d DiskSpace) HasSeparateLogHeadroom() bool {
+// hasSeparateLogHeadroom reports whether the log has its own file system, and that one has its working space free.
+func (d DiskSpace) hasSeparateLogHeadroom() bool {
 	return d.logSpace != nil && d.logSpace.getOwnHeadroomBytes() >= 0
 }
 

@@ -52,6 +52,8 @@ type Export struct {
 	getMembers     func() *membership.List // nil unless ReplaceMembers was called
 	maxWorkers     int                     // 0 unless isBackground
 
+	addsTermBoundaries bool
+
 	// Derived once from filter and receiver, which may have thousands of prefixes.
 	keyRanges        []keyRange
 	isSelected       func(*record.Change) bool
@@ -174,6 +176,9 @@ func (e *Export) buildChunk(ctx context.Context) ([]byte, error) {
 	builder := chunkBuilder{targetBytes: e.nextChunkBytes}
 	e.nextChunkBytes = min(2*e.nextChunkBytes, targetChunkBytes)
 	if e.err = e.fillChunk(ctx, &builder); e.err != nil {
+		return nil, e.err
+	}
+	if e.err = e.appendTermBoundaries(&builder); e.err != nil {
 		return nil, e.err
 	}
 	blocks := packValuesInParallel(nil, builder.changes, e.maxWorkers)

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/storage/store/datafile"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
@@ -187,6 +189,9 @@ func (i *Import) Add(data []byte) error {
 }
 
 func (i *Import) writeChunk(next *chunk) error {
+	if err := i.takeTermBoundaries(next); err != nil {
+		return err
+	}
 	if err := i.checkHeldRequestIDs(next); err != nil {
 		return err
 	}
@@ -293,8 +298,11 @@ func (i *Import) Install() (Position, error) {
 	if state.RaftIndex < current.RaftIndex {
 		return Position{}, fmt.Errorf("%w: its Raft index %d is below the applied index %d", ErrInvalidSnapshot, state.RaftIndex, current.RaftIndex)
 	}
-	if err := s.recordHistoryFilter(); err != nil {
+	if err := cmp.Or(s.checkFormerLog(state.Position), s.recordHistoryFilter()); err != nil {
 		return Position{}, fmt.Errorf("keep the log as history: %w", err)
+	}
+	if s.log.HasFormerLog() {
+		defer syncutil.Notify(s.maintenance.hasAdoptedLog)
 	}
 	lastIndex, _ := s.log.Last()
 	term, err := s.log.Term(state.RaftIndex)
@@ -317,7 +325,7 @@ func (i *Import) Install() (Position, error) {
 	s.discardFiles(datafile.SubtractFiles(replaced, s.engine.ListFiles()))
 	s.creationOrder.clear()
 	s.publish(state, current.installCount+1)
-	s.recordFilterForSalvage()
+	s.recordFilterForRepair()
 	return state.Position, nil
 }
 
@@ -327,6 +335,9 @@ func (s *Store) finishInstall() error {
 	err := s.engine.Install(engine.Snapshot{State: state, KeyFiles: s.staged.keyFiles, ValueFiles: s.staged.valueFiles})
 	if err == nil && !s.staged.keepsLog {
 		err = s.log.ResetKeepingHistory(state.RaftIndex, state.Term, state.Filter.Append(nil))
+	}
+	if err == nil {
+		err = RemoveFormerState(s.directory.FS, s.directory.Path)
 	}
 	if err != nil {
 		return err

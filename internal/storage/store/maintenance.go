@@ -36,6 +36,8 @@ type maintenanceState struct {
 	hasFailed      atomic.Bool  // the last background round ended with an error
 	uncheckedBytes atomic.Int64 // appended since WaitForAppendSpace last measured the disk
 
+	hasAdoptedLog chan struct{} // signals that a former log has become the history, and is due for a scrub
+
 	mutex     sync.Mutex // guards the fields below; never held across I/O
 	interrupt context.CancelFunc
 	garbage   []datafile.File
@@ -364,8 +366,10 @@ func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
 
 // getDiskLimits is getRetentionLimits by free space alone.
 func (s *Store) getDiskLimits() (limit, heldLimit int64) {
+	recoveringBytes := s.log.GetRecoveringBytes() // read twice, because a copy may begin or end in between
 	space := s.GetDiskSpace().getLogSpace()
-	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes
+	recoveringBytes = max(recoveringBytes, s.log.GetRecoveringBytes())
+	usable := s.log.Size() + s.log.GetHistoryBytes() + space.FreeBytes + recoveringBytes
 	reserve := space.getFreeReserveBytes()
 	// The log makes room for a snapshot only if that then fits.
 	if importBytes := s.diskSpace.importBytes.Load(); importBytes <= usable-reserve {

@@ -51,7 +51,7 @@ func (s *Store) recoverState(initialMembers *membership.List, initialVersion ver
 			return err
 		}
 	}
-	s.recordFilterForSalvage()
+	s.recordFilterForRepair()
 	s.discardFiles(datafile.SubtractFiles(s.directory.ListInitialFiles(), append(s.engine.ListFiles(), s.staged.listFiles()...)))
 	if err := s.replayLog(state.RaftIndex+1, max(replayThrough, min(s.log.HardState().Commit, lastIndex))); err != nil {
 		return err

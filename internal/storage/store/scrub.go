@@ -16,13 +16,23 @@ const (
 	scrubBytesPerSecond = 16 << 20
 	scrubPassInterval   = time.Hour
 	firstScrubDelay     = time.Second
+	// A repair reads no record of a sealed segment, so the damage that caused it may still be in the history.
+	repairScrubBytesPerSecond = 256 << 20
 )
 
 func (s *Store) runScrubber() {
-	pace := func(byteCount int64) error {
-		return syncutil.Sleep(s.lifetime, time.Duration(byteCount)*time.Second/scrubBytesPerSecond)
-	}
-	for delay := firstScrubDelay; syncutil.Sleep(s.lifetime, delay) == nil; delay = scrubPassInterval {
+	for delay := firstScrubDelay; ; delay = scrubPassInterval {
+		bytesPerSecond := time.Duration(scrubBytesPerSecond)
+		select {
+		case <-time.After(delay):
+		case <-s.maintenance.hasAdoptedLog:
+			bytesPerSecond = repairScrubBytesPerSecond
+		case <-s.lifetime.Done():
+			return
+		}
+		pace := func(byteCount int64) error {
+			return syncutil.Sleep(s.lifetime, time.Duration(byteCount)*time.Second/bytesPerSecond)
+		}
 		if err := s.scrub(pace); err != nil && s.checkOpen() == nil {
 			s.logger.Warn("the scrub ended early", "error", err) // damage would have stopped the store
 		}

@@ -168,7 +168,7 @@ func decodeChunk(data []byte) (c chunk, err error) {
 				decoder.Failf("block of change %d exceeds the %d bytes of value blocks", index, len(c.blocks))
 			case change.ModIndex > state.LogIndex:
 				decoder.Failf("change %d has log index %d, above the snapshot's %d", index, change.ModIndex, state.LogIndex)
-			case !isSelected(&change.Change):
+			case !isSelected(&change.Change) && !isTermBoundary(&change.Change):
 				decoder.Failf("key %q is outside the snapshot's filter", change.Key)
 			}
 		}

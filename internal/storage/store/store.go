@@ -179,6 +179,7 @@ func Open(options Options) (*Store, error) {
 		failed:          make(chan struct{}),
 	}
 	s.floor.isVoter = options.IsVoter
+	s.maintenance.hasAdoptedLog = make(chan struct{}, 1)
 	s.budget = background.NewBudget(s.isIdle)
 	var err error
 	if s.directory, err = datafile.OpenDirectory(cmp.Or(options.FS, vfs.Default), options.Directory); err == nil {

@@ -71,7 +71,7 @@ func (l *Log) Reset(index, term uint64) error { return l.ResetKeepingHistory(ind
 
 // ResetKeepingHistory is Reset for a log whose later entries have filter. If that is the filter of the last
 // SetHistoryFilter, the history stays and gains the committed entries through index. With another filter,
-// everything that the log held becomes a gap. It is idempotent.
+// everything that the log held becomes a gap. The same holds for a former log. It is idempotent.
 func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 	l.writeMutex.Lock()
 	defer l.writeMutex.Unlock()
@@ -107,6 +107,8 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dropLocked(len(l.views), base, retained.getSegmentSet())
+	l.discardOmittedLocked(l.former, retained)
+	l.former, l.formerLast = history{}, Entry{}
 	l.publishHistoryLocked(retained)
 	l.views, l.sizeBytes, l.state = append(l.views, w.view), next.capacity, w.state
 	l.cache = entryCache{limitBytes: l.cache.limitBytes}
@@ -117,6 +119,10 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 // prepareHistoryForReset durably lists the history that a reset to index will leave, and returns it.
 func (l *Log) prepareHistoryForReset(index uint64, filter []byte) (retained history, err error) {
 	switch {
+	case l.former.hasStart:
+		if retained, err = l.retainFormerLog(index, filter); err != nil {
+			return history{}, err
+		}
 	case len(filter) == 0 && len(l.history.filter) == 0 && !l.history.hasStart:
 		return history{}, nil
 	case len(filter) > 0 && bytes.Equal(filter, l.history.filter):

@@ -119,12 +119,7 @@ func (l *Log) notifyHistoryChangedLocked() {
 
 // publishHistoryLocked replaces the history, and schedules the removal of the segments that next omits.
 func (l *Log) publishHistoryLocked(next history) {
-	kept := next.getSegmentSet()
-	for _, listed := range l.history.listAllSegments() {
-		if !kept[listed.segment] {
-			l.discardLocked(listed.segment)
-		}
-	}
+	l.discardOmittedLocked(l.history, next)
 	if invariants.IsEnabled {
 		previousIndex := next.start.index
 		for _, listed := range next.segments {
@@ -136,6 +131,15 @@ func (l *Log) publishHistoryLocked(next history) {
 	}
 	l.history = next
 	l.notifyHistoryChangedLocked()
+}
+
+func (l *Log) discardOmittedLocked(previous, next history) {
+	kept := next.getSegmentSet()
+	for _, listed := range previous.listAllSegments() {
+		if !kept[listed.segment] {
+			l.discardLocked(listed.segment)
+		}
+	}
 }
 
 func (h history) listAllSegments() []historySegment { return slices.Concat(h.segments, h.unreadable) }
@@ -166,7 +170,7 @@ func (l *Log) shrinkHistory(next history) error {
 func (l *Log) SetHistoryFilter(filter []byte) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	if bytes.Equal(l.history.filter, filter) {
+	if bytes.Equal(l.history.filter, filter) || l.former.hasStart { // beside a former log, the live one has no entry
 		return nil
 	}
 	next := history{filter: bytes.Clone(filter), start: l.history.start, hasStart: l.history.hasStart}

@@ -145,8 +145,9 @@ func (l *Log) readHistoryManifest() (history, error) {
 	}
 }
 
-// loadHistory sets l.history, without the segments that are still live. A damaged or missing one is unreadable.
-func (l *Log) loadHistory() error {
+// loadHistory sets l.history or l.former, without the segments that are still live.
+// A damaged or missing one is unreadable.
+func (l *Log) loadHistory(firstSequence uint64) error {
 	loaded, err := l.readHistoryManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
@@ -160,10 +161,14 @@ func (l *Log) loadHistory() error {
 	for _, listed := range loaded.listAllSegments() {
 		l.reserveSequence(listed.sequence) // a new file must not take the name of a missing one
 	}
+	isFormer := l.isFormerLog(loaded, firstSequence)
 	// A reset lists the live segments before it moves the base, and may have stopped in between.
 	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool {
-		return listed.last.index > l.base.index
+		return listed.last.index > l.base.index && !isFormer
 	})
+	for _, listed := range loaded.unreadable {
+		listed.capacity = l.measureFile(listed.segment)
+	}
 	var group errgroup.Group
 	var unreadableMutex sync.Mutex
 	group.SetLimit(summaryReadConcurrency)
@@ -173,6 +178,7 @@ func (l *Log) loadHistory() error {
 			err := l.retryHistoryRead(func() error { return l.loadHistorySegment(listed) })
 			if errors.Is(err, errUnreadableSector) || errors.Is(err, ErrCorrupt) {
 				l.reportUnreadable(listed.segment, err)
+				listed.capacity = l.measureFile(listed.segment)
 				unreadableMutex.Lock()
 				defer unreadableMutex.Unlock()
 				loaded.unreadable = append(loaded.unreadable, *listed)
@@ -184,7 +190,11 @@ func (l *Log) loadHistory() error {
 	}
 	err = group.Wait()
 	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool { return listed.segment == nil })
-	l.history = loaded.removeEmptyStart(l.base)
+	if isFormer {
+		l.former = loaded
+	} else {
+		l.history = loaded.removeEmptyStart(l.base)
+	}
 	return err
 }
 
@@ -229,7 +239,7 @@ func (l *Log) renameHistorySegments(listed history) {
 // discardUnlisted schedules the removal of the files with these sequences that the history does not list.
 func (l *Log) discardUnlisted(sequences []uint64) {
 	isListed := make(map[uint64]bool, len(l.history.segments))
-	for _, listed := range l.history.listAllSegments() {
+	for _, listed := range slices.Concat(l.history.listAllSegments(), l.former.listAllSegments()) {
 		isListed[listed.sequence] = true
 	}
 	for _, sequence := range sequences {
@@ -238,13 +248,19 @@ func (l *Log) discardUnlisted(sequences []uint64) {
 		}
 		l.reserveSequence(sequence)
 		obsolete := l.newSegment(sequence, 0)
-		if info, err := l.options.FS.Stat(obsolete.path); err == nil {
-			obsolete.capacity = info.Size()
-		} else if info, err := l.options.FS.Stat(obsolete.historyPath); err == nil {
-			obsolete.capacity = info.Size()
-		}
+		obsolete.capacity = l.measureFile(obsolete)
 		l.obsolete = append(l.obsolete, obsolete)
 	}
+}
+
+// measureFile returns the size of the file of s, or 0 if it has none.
+func (l *Log) measureFile(s *segment) int64 {
+	for _, path := range []string{s.path, s.historyPath} {
+		if info, err := l.options.FS.Stat(path); err == nil {
+			return info.Size()
+		}
+	}
+	return 0
 }
 
 // reserveSequence keeps new copied segments from taking sequence. Only Open calls it.

@@ -3,25 +3,20 @@ package wal
 import (
 	"cmp"
 	"iter"
-	"math"
 )
 
 // copyIntactRecords fills gap with the entries of listed whose records verify. It needs neither the header nor the
 // slots of that segment, except for the entry after a damaged one if indexes skip.
 func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
 	data, readErr := l.readDamagedSegment(listed.segment)
-	output := &salvageWriter{
-		held:         []Range{{AfterIndex: gap.ThroughIndex, ThroughIndex: math.MaxUint64}},
+	output := &gapWriter{
+		throughIndex: gap.ThroughIndex,
 		newAppender:  newAppender,
 		isEventsOnly: listed.isEventsOnly,
 		last:         entryID{index: gap.AfterIndex, term: gap.AfterTerm},
 	}
 	defer output.close()
-	entries := listed.scanDenseEntries(data)
-	if l.options.Sparse || listed.isEventsOnly {
-		entries = l.newSparseScan(listed.base.index).scanSegment(listed.segment, data)
-	}
-	for afterIndex, entry := range entries {
+	for afterIndex, entry := range l.scanIntactEntries(listed, data) {
 		if afterIndex < gap.AfterIndex && !listed.isEventsOnly { // it would repeat changes that the log holds
 			continue
 		}
@@ -32,7 +27,14 @@ func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender Ne
 	return cmp.Or(output.commit(), readErr)
 }
 
-// scanDenseEntries yields each intact committed entry in data, with the index after which its range begins.
+// scanIntactEntries yields each intact committed entry in data, with the index after which its range begins.
+func (l *Log) scanIntactEntries(listed historySegment, data []byte) iter.Seq2[uint64, Entry] {
+	if l.options.Sparse || listed.isEventsOnly {
+		return l.newSparseScan(listed.base.index).scanSegment(listed.segment, data)
+	}
+	return listed.scanDenseEntries(data)
+}
+
 func (s historySegment) scanDenseEntries(data []byte) iter.Seq2[uint64, Entry] {
 	if s.sequence&copiedSequenceBit != 0 {
 		return s.scanCopiedEntries(data)

@@ -52,7 +52,9 @@ func (l *Log) reportUnreadable(failed *segment, cause error) {
 func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr error) {
 	l.recoveryMutex.Lock()
 	defer l.recoveryMutex.Unlock()
+	defer l.recoveringBytes.Store(0)
 	for _, listed := range l.getHistory().unreadable {
+		l.recoveringBytes.Store(listed.capacity)
 		var err error
 		for _, gap := range l.getHistory().listGaps(listed) {
 			// ErrCorrupt deletes the file, so it must not hide a failure that a later call can overcome.
@@ -73,6 +75,10 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 	}
 	return firstErr
 }
+
+// GetRecoveringBytes returns the size of the file whose entries RecoverUnreadableHistory is copying, or 0.
+// The copy replaces that file, so retention must not free space for both.
+func (l *Log) GetRecoveringBytes() int64 { return l.recoveringBytes.Load() }
 
 // VisitUnreadableEntries passes visit the intact entries that only unreadable segments hold, in ascending order, from
 // afterIndex to the next readable segment or throughIndex. It writes nothing, and returns only an error of visit.

@@ -1,8 +1,6 @@
 package wal
 
 import (
-	"context"
-
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -14,10 +12,26 @@ func (l *Log) GetSyncedCommit() uint64 { return l.syncedCommit.Load() }
 
 // ReadLogID returns the ID of the log in directory, or 0 if no file shows one. It writes nothing.
 func ReadLogID(fileSystem vfs.FS, directory string) uint64 {
-	reader := &Log{options: Options{FS: fileSystem}}
-	former, _, err := reader.openFormerLog(context.Background(), directory)
-	if err != nil {
-		return 0
+	l := &Log{options: Options{FS: fileSystem, Directory: directory}}
+	if start, err := l.readManifest(); err == nil {
+		return start.LogID
 	}
-	return former.id
+	sequences, _, _ := l.listFiles() // a failure lists none
+	for _, sequence := range sequences {
+		if id, err := l.readHeaderLogID(sequence); err == nil {
+			return id
+		}
+	}
+	return 0
+}
+
+func (l *Log) readHeaderLogID(sequence uint64) (uint64, error) {
+	s := l.newSegment(sequence, 0)
+	prefix, _, err := l.readPrefix(s)
+	if err != nil {
+		return 0, err
+	}
+	var header segmentHeader
+	err = decodeBlock(s.path, headerMagic, prefix, &header)
+	return header.LogID, err
 }

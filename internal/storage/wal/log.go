@@ -12,6 +12,7 @@
 //   - Memory use does not grow with the number of entries in sealed segments.
 //   - Committed entries at or below the base may stay readable as history. It can
 //     have gaps, which a read reports and never crosses. Damage there makes a gap.
+//   - A repair keeps each intact committed entry, and copies only those of damaged segments.
 //
 // Callers must not open one directory twice, and must acknowledge an entry only
 // after Sync. Readers see an entry before it is synced.
@@ -101,6 +102,10 @@ type Log struct {
 	recoveryMutex syncutil.Mutex // serializes RecoverUnreadableHistory; taken before the others
 	copiedCount   atomic.Uint64  // numbers the copied segments; no existing file has a higher number
 
+	// recoveringBytes is the size of the unreadable segment whose entries are being copied.
+	recoveringBytes atomic.Int64
+
+	formerLast      Entry  // the result of the last cutFormerLog, if its index is not 0; guarded by manifestMutex
 	compactionCount uint64 // calls of Compact that dropped a segment; written under manifestMutex and mutex
 
 	mutex      sync.RWMutex // guards the fields below; never held during I/O
@@ -117,6 +122,7 @@ type Log struct {
 
 	history        history // changed only under manifestMutex too
 	historyChanged chan struct{}
+	former         history // changed only under manifestMutex too; see former.go
 }
 
 type entryID struct{ index, term uint64 }
@@ -124,6 +130,23 @@ type entryID struct{ index, term uint64 }
 // Open opens or creates the log in options.Directory, and trims a torn tail.
 // Everything that the opened log holds is durable.
 func Open(options Options) (*Log, error) {
+	l, err := newLog(options)
+	if err != nil {
+		return nil, err
+	}
+	if err = l.load(); err == nil {
+		err = l.metrics.register(options.Registerer)
+	}
+	if err != nil {
+		_ = l.releaseResources() // err is the cause
+		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
+	}
+	l.goroutines.Go(l.runRemover)
+	return l, nil
+}
+
+// newLog returns a Log that has read no file.
+func newLog(options Options) (*Log, error) {
 	if options.FS == nil {
 		options.FS = vfs.Default
 	}
@@ -151,15 +174,6 @@ func Open(options Options) (*Log, error) {
 	}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.metrics = newMetrics(l)
-	err := l.load()
-	if err == nil {
-		err = l.metrics.register(options.Registerer)
-	}
-	if err != nil {
-		_ = l.releaseResources() // err is the cause
-		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
-	}
-	l.goroutines.Go(l.runRemover)
 	return l, nil
 }
 
@@ -196,6 +210,7 @@ func (l *Log) releaseResources() error {
 	}
 	l.mutex.RLock() // a HistoryWriter may still discard its segment
 	segments := slices.AppendSeq(slices.Clone(l.obsolete), maps.Keys(l.history.getSegmentSet()))
+	segments = slices.AppendSeq(segments, maps.Keys(l.former.getSegmentSet()))
 	l.mutex.RUnlock()
 	for _, segment := range segments {
 		l.files.closeSegment(segment)

@@ -43,7 +43,7 @@ func (l *Log) load() error {
 	}
 	l.id, l.base, l.state = start.LogID, entryID{start.BaseIndex, start.BaseTerm}, start.State
 	obsoleteCount, _ := slices.BinarySearch(sequences, start.FirstSequence)
-	if err := l.loadHistory(); err != nil {
+	if err := l.loadHistory(start.FirstSequence); err != nil {
 		return err
 	}
 	l.discardUnlisted(slices.Concat(sequences[:obsoleteCount], copiedSequences))
@@ -52,6 +52,7 @@ func (l *Log) load() error {
 		return err
 	}
 	l.renameHistorySegments(l.history) // a reset may have stopped before it
+	l.renameHistorySegments(l.former)
 	for _, name := range temporaryNames {
 		if err := disk.RemoveInSteps(l.ctx, fileSystem, fileSystem.PathJoin(directory, name)); err != nil {
 			return err

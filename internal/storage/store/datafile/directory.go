@@ -104,6 +104,9 @@ func OpenDirectory(fileSystem vfs.FS, path string) (*Directory, error) {
 	return d, nil
 }
 
+// IsDataFile reports whether name is that of a data file.
+func IsDataFile(name string) bool { return strings.HasSuffix(name, fileSuffix) }
+
 // GetFreeBytes returns the available disk space, which is unlimited on a file system that does not report it.
 func (d *Directory) GetFreeBytes() int64 {
 	usage, err := d.FS.GetDiskUsage(d.Path)

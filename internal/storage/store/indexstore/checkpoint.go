@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	manifestName = "CHECKPOINT"
+	// ManifestName is the file that commits a checkpoint.
+	ManifestName = "CHECKPOINT"
 
 	// Replay costs at most about 1 µs per change and per KiB, plus these amounts per
 	// entry and per new key. A checkpoint is due when that exceeds minReplayCost plus a
@@ -58,7 +59,7 @@ func (c *checkpoint) read(decoder *wire.Decoder) {
 // ReadCheckpointState returns the state of the checkpoint in directory without opening it, or the zero value if none.
 func ReadCheckpointState(directory *datafile.Directory) (engine.State, error) {
 	var stored checkpoint
-	err := directory.ReadManifest(manifestName, stored.read)
+	err := directory.ReadManifest(ManifestName, stored.read)
 	return stored.State, err
 }
 
@@ -109,7 +110,7 @@ func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64
 	if err := e.Log.Sync(); err != nil { // a leaf applies entries that have no changes without a sync
 		return fmt.Errorf("sync the log for a checkpoint: %w", err)
 	}
-	if err := e.Directory.WriteManifest(manifestName, next.encode()); err != nil {
+	if err := e.Directory.WriteManifest(ManifestName, next.encode()); err != nil {
 		// Either manifest may survive, so no file can be removed. %v hides a full
 		// disk from the store, which makes this error fatal.
 		return fmt.Errorf("commit checkpoint: %v", err) //nolint:errorlint // see above

@@ -71,7 +71,7 @@ func newVersion1Store(t *testing.T) *version1Store {
 	require.NoError(t, writer.WriteKeys(s.changes))
 	stored.KeyFiles, err = writer.Finish(nil)
 	require.NoError(t, err)
-	require.NoError(t, directory.WriteManifest(manifestName, stored.encode()))
+	require.NoError(t, directory.WriteManifest(ManifestName, stored.encode()))
 	s.options = engine.Options{
 		Directory: directory, Log: log, HistoryChanges: 1, Budget: background.NewBudget(func() bool { return true }),
 		GetCleaningUrgency: func() background.Urgency { return background.Overdue },

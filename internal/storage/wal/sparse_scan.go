@@ -1,17 +1,7 @@
 package wal
 
 import (
-	"bytes"
-	"cmp"
-	"context"
-	"errors"
-	"io/fs"
 	"iter"
-	"slices"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // sparseScan finds the range of each intact entry in segments whose indexes skip. Such entries are all committed,
@@ -88,78 +78,4 @@ func (l *Log) findPrecedingIndex(s *segment, index uint64) (precedingIndex uint6
 		return 0, false
 	}
 	return slots[0].index, true
-}
-
-// hasHistoryFilter reports whether the entries of the former log l are known to have filter.
-func (l *Log) hasHistoryFilter(filter []byte) bool {
-	loaded, err := l.readHistoryManifest()
-	return err == nil && len(filter) > 0 && bytes.Equal(loaded.filter, filter)
-}
-
-// RecordMissingFilter is SetHistoryFilter for the damaged log in directory, unless that has a history manifest.
-func RecordMissingFilter(fileSystem vfs.FS, directory string, filter []byte) error {
-	reader := &Log{options: Options{FS: fileSystem}}
-	former, _, err := reader.openFormerLog(context.Background(), directory)
-	if err != nil {
-		return err
-	}
-	if _, err := fileSystem.Stat(former.getHistoryManifestPath()); !errors.Is(err, fs.ErrNotExist) || former.id == 0 {
-		return err
-	}
-	return former.writeHistoryManifest(history{filter: filter})
-}
-
-// findLastTerm returns the term of the last intact entry in the live segments of the former log l, or of its base.
-func (l *Log) findLastTerm(sequences []uint64) uint64 {
-	start, _ := l.readManifest() // without it, only the entries count
-	for _, sequence := range slices.Backward(sequences) {
-		s := l.newSegment(sequence, 0)
-		if !l.hasLiveName(s) || sequence < start.FirstSequence {
-			continue
-		}
-		data, _ := l.readDamagedSegment(s) // checksums decide
-		var lastTerm uint64
-		for _, entry := range l.newSparseScan(0).scanSegment(s, data) {
-			lastTerm = entry.Term
-		}
-		if lastTerm > 0 {
-			return lastTerm
-		}
-	}
-	return start.BaseTerm
-}
-
-// salvageSparseSegments is salvageDenseSegments for a sparse log.
-func (l *Log) salvageSparseSegments(sequences []uint64, baseIndex uint64, output *salvageWriter) error {
-	start, _ := l.readManifest() // without it, no segment has FirstSequence
-	scan, nextSequence := l.newSparseScan(start.BaseIndex), start.FirstSequence
-	var copiedPath string
-	for _, sequence := range sequences {
-		s := l.newSegment(sequence, 0)
-		if !l.hasLiveName(s) || sequence < start.FirstSequence { // an obsolete segment may have another filter
-			continue
-		}
-		scan.isAfterIndexKnown = scan.isAfterIndexKnown && sequence == nextSequence
-		nextSequence = sequence + 1
-		data, _ := l.readDamagedSegment(s) // checksums decide
-		for afterIndex, entry := range scan.scanSegment(s, data) {
-			if err := cmp.Or(l.ctx.Err(), output.appendEntry(afterIndex, entry)); err != nil {
-				return err
-			}
-		}
-		if err := output.commit(); err != nil {
-			return err
-		}
-		if scan.coveredIndex > baseIndex {
-			continue
-		}
-		// The last copied segment stays, because it shows a resumed call where the next range begins.
-		if copiedPath != "" {
-			if err := disk.RemoveInSteps(l.ctx, l.options.FS, copiedPath); err != nil {
-				return err
-			}
-		}
-		copiedPath = s.path
-	}
-	return nil
 }

@@ -1,12 +1,11 @@
 package store_test
 
 import (
-	"context"
 	"crypto/rand"
+	mathrand "math/rand/v2"
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -56,54 +55,64 @@ func requireLeafEntries(t *testing.T, leaf *storetest.Replica, expected []wal.En
 	require.EqualValues(t, len(expected)*leafEntrySpan, coveredCount)
 }
 
-// copyFormerLog copies the log of the closed replica former to formerLogPath of replacement.
-func copyFormerLog(t *testing.T, former, replacement *storetest.Replica) {
-	_, err := vfs.Clone(former.Options.FS, replacement.Options.FS, former.LogOptions.Directory, formerLogPath)
-	require.NoError(t, err)
+// newStoppedLeaf returns a closed leaf whose log has entries.
+func newStoppedLeaf(t *testing.T, entries []wal.Entry) *storetest.Replica {
+	leaf := newLeaf(t, leafEntrySpan, eventFilter)
+	for _, entry := range entries {
+		require.NoError(t, leaf.Commit([]wal.Entry{entry}))
+	}
+	require.NoError(t, leaf.Close())
+	return leaf
 }
 
-func TestLeafSalvageKeepsEachIntactEntry(t *testing.T) {
-	entries := newLeafEntries()
+func TestLeafRepairKeepsEachIntactEntry(t *testing.T) {
+	entries, source := newLeafEntries(), newRecoveredSource(t, record.TermBoundary{})
 	for position, damaged := range entries {
-		former, leaf := newLeaf(t, leafEntrySpan, eventFilter), newLeaf(t, 30, eventFilter)
-		for _, entry := range entries {
-			require.NoError(t, former.Commit([]wal.Entry{entry}))
-		}
-		require.NoError(t, former.Close())
-		copyFormerLog(t, former, leaf)
-		damageFiles(t, leaf.Options.FS, formerLogPath, "", formatEventKey(damaged.Index, 1))
-
-		ctx := conditionalContext{Context: t.Context(), isCanceled: func() bool { return len(listEntries(t, leaf)) > 4 }}
-		if err := leaf.SalvageLog(ctx, formerLogPath); err != nil {
-			require.ErrorIs(t, err, context.Canceled)
-		}
-		require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
+		leaf := newStoppedLeaf(t, entries)
+		damageFiles(t, leaf.Options.FS, leaf.LogOptions.Directory, "", formatEventKey(damaged.Index, 1))
+		beginRepair(t, leaf)
+		leaf.Reopen(t, leaf.Options.FS)
+		installRepair(t, leaf, source, eventFilter)
 		requireLeafEntries(t, leaf, slices.Delete(slices.Clone(entries), position, position+1))
 	}
 }
 
-func TestLeafSalvageDropsALogWithOtherPrefixes(t *testing.T) {
-	former := newLeaf(t, leafEntrySpan, eventFilter)
-	leaf := newLeaf(t, 30, store.Filter{Prefixes: membership.Prefixes{"event/", "route/"}})
-	require.NoError(t, former.Commit(newLeafEntries()))
-	require.NoError(t, former.Close())
-	copyFormerLog(t, former, leaf)
-	require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
+func TestLeafRepairClaimsNoIndexOfALostEntry(t *testing.T) {
+	entries, source := newLeafEntries(), newRecoveredSource(t, record.TermBoundary{})
+	for seed := range uint64(100) {
+		leaf := newStoppedLeaf(t, entries)
+		damageRandomSegment(t, leaf, mathrand.New(mathrand.NewPCG(seed, 0)))
+		beginRepair(t, leaf)
+		installRepair(t, leaf, source, eventFilter)
+		kept := listEntries(t, leaf)
+		require.Subset(t, entries, kept)
+		require.GreaterOrEqual(t, len(kept), len(entries)-4, "one segment has 3 entries; seed %d", seed)
+		requireLeafEntries(t, leaf, kept)
+	}
+}
+
+func TestLeafRepairDropsALogWithOtherPrefixes(t *testing.T) {
+	leaf := newStoppedLeaf(t, newLeafEntries())
+	beginRepair(t, leaf)
+	filter := store.Filter{Prefixes: membership.Prefixes{"event/", "route/"}}
+	installRepair(t, leaf, newRecoveredSource(t, record.TermBoundary{}), filter)
 	requireLeafEntries(t, leaf, nil)
 }
 
-func TestLeafSalvageDropsALogThatEndsBeforeAForcedRecovery(t *testing.T) {
-	const forcedTerm = 1 + record.MinForcedTermSkip
-	for _, lastTerm := range []uint64{1, forcedTerm} {
-		former, leaf := newLeaf(t, leafEntrySpan, eventFilter), newLeaf(t, 30, eventFilter)
-		require.NoError(t, leaf.Commit([]wal.Entry{{Index: 30 + leafEntrySpan, Term: forcedTerm}}))
-		entries := newLeafEntries()
-		entries[len(entries)-1].Term = lastTerm
-		require.NoError(t, former.Commit(entries))
-		require.NoError(t, former.Close())
-		copyFormerLog(t, former, leaf)
-		require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
-		require.Equal(t, lastTerm == forcedTerm, len(listEntries(t, leaf)) > 1)
+func TestLeafRepairKeepsTheEntriesThatAForcedRecoveryHasKept(t *testing.T) {
+	entries := newLeafEntries()
+	for boundaryIndex, expected := range map[uint64][]wal.Entry{31: entries, 17: entries[:4], 4: nil} {
+		source := newRecoveredSource(t, record.TermBoundary{RaftIndex: boundaryIndex, Term: 1 + record.MinForcedTermSkip})
+		leaf := newStoppedLeaf(t, entries)
+		beginRepair(t, leaf)
+		err := transferSnapshot(t, leaf, source, eventFilter, func(*store.Export) {})
+		require.ErrorIs(t, err, store.ErrNoTermBoundaries, "an upstream of version 2")
+
+		installRepair(t, leaf, source, eventFilter)
+		requireLeafEntries(t, leaf, expected)
+		boundaries, err := leaf.ListTermBoundaries()
+		require.NoError(t, err)
+		require.Empty(t, boundaries, "a leaf holds no system key")
 	}
 }
 
@@ -118,17 +127,13 @@ func TestDamagedHistorySegmentOfALeafKeepsItsLaterEntries(t *testing.T) {
 	requireLeafEntries(t, leaf, slices.Delete(entries, 1, 2))
 }
 
-func TestLeafSalvageTakesUnrecordedPrefixesFromTheCheckpoint(t *testing.T) {
-	former, leaf := newLeaf(t, leafEntrySpan, eventFilter), newLeaf(t, 30, eventFilter)
+func TestLeafRepairTakesUnrecordedPrefixesFromTheCheckpoint(t *testing.T) {
 	entries := newLeafEntries()
-	require.NoError(t, former.Commit(entries))
-	require.NoError(t, former.Close())
-	fileSystem, logPath := former.Options.FS, former.LogOptions.Directory
+	leaf := newStoppedLeaf(t, entries)
 	for _, name := range []string{"history", "history-copy"} { // format version 1 has neither
-		require.NoError(t, fileSystem.Remove(fileSystem.PathJoin(logPath, name)))
+		require.NoError(t, leaf.Options.FS.Remove(leaf.Options.FS.PathJoin(leaf.LogOptions.Directory, name)))
 	}
-	require.NoError(t, store.RecordFilterOfDamagedLog(fileSystem, former.Options.Directory, logPath))
-	copyFormerLog(t, former, leaf)
-	require.NoError(t, leaf.SalvageLog(t.Context(), formerLogPath))
+	beginRepair(t, leaf)
+	installRepair(t, leaf, newRecoveredSource(t, record.TermBoundary{}), eventFilter)
 	requireLeafEntries(t, leaf, entries)
 }

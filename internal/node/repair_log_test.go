@@ -4,9 +4,10 @@ import (
 	"bytes"
 	"crypto/rand"
 	"fmt"
+	mathrand "math/rand/v2"
 	"slices"
 	"strings"
-	"sync/atomic"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -16,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // damageLog changes the first occurrence of text in the files of the log.
@@ -39,22 +41,12 @@ func (v *testVoter) damageLog(t *testing.T, text string) {
 	require.FailNow(t, "no file of the log contains "+text)
 }
 
+// isRepairing reports whether a repair has begun and has yet to install a snapshot.
+func (d *DataDirectory) isRepairing() bool {
+	return d.exists(repairRequestName) || store.HasFormerState(d.fs, d.GetStatePath())
+}
+
 func TestRepairNeedsOnlyTheDamagedEntriesFromPeers(t *testing.T) {
-	checkRepairKeepsLog(t, func(errorfs.Op) error { return nil })
-}
-
-func TestSalvageRetriesAfterAFullDisk(t *testing.T) {
-	var attemptCount atomic.Int64
-	checkRepairKeepsLog(t, func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName) && attemptCount.Add(1) <= 3 {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-	require.EqualValues(t, 4, attemptCount.Load())
-}
-
-func checkRepairKeepsLog(t *testing.T, injector errorfs.InjectorFunc) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		const entryCount, valueBytes = 20, 4000
 		leader := c.waitForLeader(c.voters)
@@ -68,7 +60,6 @@ func checkRepairKeepsLog(t *testing.T, injector errorfs.InjectorFunc) {
 		damaged := c.listOthers(leader)[0]
 		require.NoError(t, damaged.stop())
 		damaged.damageLog(t, "key/5")
-		damaged.dataFS = errorfs.Wrap(damaged.dataFS, injector)
 		c.start(damaged)
 		c.waitForLeader(c.voters)
 		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
@@ -79,40 +70,52 @@ func checkRepairKeepsLog(t *testing.T, injector errorfs.InjectorFunc) {
 	})
 }
 
-func TestDamageDuringSalvageKeepsTheNewerReplica(t *testing.T) {
-	d := &DataDirectory{fs: vfs.NewMem(), path: "data"}
-	require.NoError(t, d.fs.MkdirAll(d.join(replicaName), 0o700))
-	require.NoError(t, disk.ReplaceFile(d.fs, d.join(replicaName, "newer"), nil))
-	require.NoError(t, d.fs.MkdirAll(d.join(damagedName), 0o700))
-	require.NoError(t, disk.ReplaceFile(d.fs, d.join(damagedName, replacedName), nil))
-	require.NoError(t, d.quarantineReplica())
-	require.True(t, d.exists(damagedName+"/newer"))
-	require.False(t, d.isDamagedReplicaReplaced())
-}
-
-func TestLongFullDiskCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *testing.T) {
-	runCluster(t, func(t *testing.T, c *testCluster) {
-		damaged := c.listOthers(c.waitForLeader(c.voters))[0]
-		for range 30 {
-			require.NoError(t, c.putRandom("key"))
+func TestVoterResumesItsRepairAfterACrashAtEveryFileOperation(t *testing.T) {
+	prepare := func(_ int, v *testVoter) { v.dataFS = vfs.NewCrashableMem() }
+	runPreparedCluster(t, prepare, func(t *testing.T, c *testCluster) {
+		const entryCount, valueBytes = 10, 4000
+		leader := c.waitForLeader(c.voters)
+		for number := range entryCount {
+			put := makePut("key/%d", number)
+			put.Value = make([]byte, valueBytes)
+			_, _ = rand.Read(put.Value) // never fails
+			c.mustExecute(leader, makeTxn(put))
 		}
-		require.NoError(t, damaged.stop())
-		damaged.damageLog(t, "PLOGMANI")
-		var attemptCount atomic.Int64
-		damaged.dataFS = errorfs.Wrap(damaged.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			isAttempt := operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName)
-			if isAttempt && attemptCount.Add(1) <= 31 {
-				return syscall.ENOSPC
+		time.Sleep(time.Second)
+		v := c.listOthers(leader)[0]
+		require.NoError(t, v.stop())
+		v.damageLog(t, "key/5")
+		waitForRepair := func() {
+			c.start(v)
+			c.waitForStatus([]*testVoter{v}, func(status Status) bool {
+				require.Less(t, status.Backfill.ReceivedBytes, int64(3*valueBytes))
+				return status.IsReady && status.Backfill.IsComplete && status.OldestLogIndex == 2
+			})
+			require.Len(t, c.readModIndexes(v), entryCount)
+			require.NoError(t, v.stop())
+			require.False(t, (&DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}).isRepairing())
+		}
+
+		memory, random := v.dataFS.(*vfs.MemFS), mathrand.New(mathrand.NewPCG(1, 2))
+		directory := &DataDirectory{fs: memory, path: v.config.DataDirectory}
+		var crashedDisks []vfs.FS
+		var mutex sync.Mutex
+		v.dataFS = errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			mutex.Lock()
+			defer mutex.Unlock()
+			// The tests of package store crash within the install.
+			if operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && directory.exists(repairRequestName) {
+				config := vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * (len(crashedDisks) % 2), RNG: random}
+				crashedDisks = append(crashedDisks, memory.CrashClone(config))
 			}
 			return nil
 		}))
-		c.start(damaged)
-		time.Sleep(40 * time.Second)
-		require.Contains(t, damaged.readLog(), "deleting the oldest segment")
-		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
-			require.Less(t, status.Backfill.ReceivedBytes, int64(2<<20))
-			return status.Backfill.IsComplete
-		})
+		waitForRepair()
+		require.Greater(t, len(crashedDisks), 50)
+		for _, crashed := range crashedDisks {
+			v.dataFS, v.markerFS = crashed, vfs.NewMem()
+			waitForRepair()
+		}
 	})
 }
 
@@ -129,32 +132,31 @@ func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *test
 		damaged.damageLog(t, "PLOGMANI")
 		directory := &DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}
 		require.NoError(t, disk.ReplaceFile(directory.fs, directory.join("filler"), make([]byte, 5<<20)))
-		listSegments := func(path string) []string {
-			names, _ := directory.fs.List(path) // a missing directory has none
-			slices.Sort(names)
-			return slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, ".segment") })
-		}
-		original := listSegments(directory.GetLogPath())
-		var salvaged atomic.Value
-		damaged.dataFS = errorfs.Wrap(damaged.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, replacedName) {
-				salvaged.CompareAndSwap(nil, listSegments(directory.findDamagedPath(logName)))
+		listSegments := func() (numbers []string) {
+			names, err := directory.fs.List(directory.GetLogPath())
+			require.NoError(t, err)
+			for _, name := range names {
+				if number, _, isSegment := strings.Cut(name, "."); isSegment && len(number) == 16 && number[0] == '0' {
+					numbers = append(numbers, number)
+				}
 			}
-			return nil
-		}))
+			slices.Sort(numbers)
+			return numbers
+		}
+		original := listSegments()
 		c.start(damaged)
 		time.Sleep(2 * reopenDelay)
-		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
-			return status.IsReady && !status.IsSalvagePending
-		})
-		kept, _ := salvaged.Load().([]string)
+		c.waitForLeader(c.voters)
+		kept := slices.DeleteFunc(listSegments(), func(number string) bool { return !slices.Contains(original, number) })
 		require.Greater(t, len(kept), 1)
-		require.Less(t, len(kept), len(original))
-		require.Equal(t, original[len(original)-len(kept):], kept)
+		firstPosition := slices.Index(original, kept[0])
+		require.Positive(t, firstPosition)
+		require.GreaterOrEqual(t, firstPosition+len(kept), len(original)-1, "only a spare may follow the kept segments")
+		require.Equal(t, original[firstPosition:][:len(kept)], kept)
 	})
 }
 
-func TestSecondDamageKeepsTheUnsalvagedLog(t *testing.T) {
+func TestSecondDamageKeepsTheFormerLog(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
 		v := c.listOthers(c.waitForLeader(c.voters))[0]
 		for range 8 {
@@ -164,15 +166,15 @@ func TestSecondDamageKeepsTheUnsalvagedLog(t *testing.T) {
 		v.damageLog(t, "PLOGMANI")
 		directory := &DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}
 		v.dataFS = errorfs.Wrap(v.dataFS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".history") {
-				return syscall.ENOSPC
+			if operation.Kind == errorfs.OpCreate && strings.HasSuffix(operation.Path, ".data") {
+				return syscall.EACCES
 			}
 			return nil
 		}))
 		c.start(v)
 		time.Sleep(5 * reopenDelay)
 		require.NoError(t, v.stop())
-		require.True(t, directory.isDamagedReplicaReplaced())
+		require.True(t, directory.isRepairing())
 
 		v.dataFS = directory.fs
 		v.damageLog(t, "PLOGMANI")

@@ -1,0 +1,143 @@
+package store
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// A repair is an install in place. BeginRepair makes the store and its log empty, and deletes nothing. The install
+// of the next snapshot then makes the former log the history, as it does with the log of an intact store, and deletes
+// the former state. No value of that state is used again.
+
+// FormerStateName is the subdirectory that holds the state from BeginRepair until the install.
+// Until then, it may be the last copy of some writes.
+const FormerStateName = "former"
+
+// BeginRepair prepares the closed store in directory, and its log, for the install that replaces their damaged content.
+// After a crash or an error, the caller must repeat the call before it opens either.
+func BeginRepair(directory string, logOptions wal.Options) error {
+	fileSystem := cmp.Or(logOptions.FS, vfs.Default)
+	formerPath := fileSystem.PathJoin(directory, FormerStateName)
+	if err := moveStateFiles(fileSystem, directory, formerPath); err != nil {
+		return fmt.Errorf("move the damaged state to %s: %w", formerPath, err)
+	}
+	filter := Filter{Prefixes: membership.AllPrefixes, IncludeSystem: true}.Append(nil)
+	if logOptions.Sparse {
+		filter = readLogFilter(&datafile.Directory{FS: fileSystem, Path: formerPath})
+	}
+	return wal.BeginRepair(logOptions, filter)
+}
+
+// moveStateFiles deletes the files instead if formerPath exists, because no snapshot has been installed since.
+func moveStateFiles(fileSystem vfs.FS, directory, formerPath string) error {
+	names, err := fileSystem.List(directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	hasFormer := slices.Contains(names, FormerStateName)
+	temporaryPath := formerPath + disk.TemporarySuffix
+	isMoving := slices.Contains(names, fileSystem.PathBase(temporaryPath))
+	names = slices.DeleteFunc(names, func(name string) bool { return !isStateFile(name) })
+	if hasFormer {
+		for _, name := range names {
+			if err := fileSystem.RemoveAll(fileSystem.PathJoin(directory, name)); err != nil {
+				return err
+			}
+		}
+		return disk.SyncDirectory(fileSystem, directory)
+	}
+	if len(names) == 0 && !isMoving {
+		return nil
+	}
+	if err := disk.CreateDirectory(fileSystem, temporaryPath); err != nil {
+		return err
+	}
+	for _, name := range names {
+		source, target := fileSystem.PathJoin(directory, name), fileSystem.PathJoin(temporaryPath, name)
+		if err := fileSystem.Rename(source, target); err != nil {
+			return err
+		}
+	}
+	if err := disk.SyncDirectory(fileSystem, temporaryPath); err != nil {
+		return err
+	}
+	if err := fileSystem.Rename(temporaryPath, formerPath); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fileSystem, directory)
+}
+
+func isStateFile(name string) bool {
+	return name == indexstore.ManifestName || name == importManifestName || datafile.IsDataFile(name)
+}
+
+// readLogFilter returns the encoded filter of the log that belongs to the state in directory, or nil if that is
+// unknown. Format version 1 recorded none in the log, and emptied the log at each change of the filter.
+func readLogFilter(directory *datafile.Directory) []byte {
+	var staged stagedSnapshot
+	err := directory.ReadManifest(importManifestName, staged.read)
+	if err != nil || staged.isCommitted { // the checkpoint may have the next filter already
+		return nil
+	}
+	state, err := indexstore.ReadCheckpointState(directory)
+	if err != nil || state.RaftIndex == 0 {
+		return nil
+	}
+	return state.Filter.Append(nil)
+}
+
+// recordFilterForRepair lets a repair tell which prefixes a leaf's log has. The caller excludes an install.
+func (s *Store) recordFilterForRepair() {
+	if !s.Filter().IncludeSystem && s.Position().RaftIndex > 0 {
+		_ = s.recordHistoryFilter() // a node must start on a full disk, and each start tries again
+	}
+}
+
+// IsRepairing reports whether the store keeps a former state or log, and awaits the install that replaces them.
+func (s *Store) IsRepairing() bool {
+	return s.Position().RaftIndex == 0 && (s.log.HasFormerLog() || HasFormerState(s.directory.FS, s.directory.Path))
+}
+
+// HasFormerState reports whether the store in directory has a subdirectory FormerStateName.
+func HasFormerState(fileSystem vfs.FS, directory string) bool {
+	_, err := fileSystem.Stat(fileSystem.PathJoin(directory, FormerStateName))
+	return err == nil
+}
+
+// RemoveFormerState deletes the former state of the store in directory, if it has one.
+func RemoveFormerState(fileSystem vfs.FS, directory string) error {
+	if !HasFormerState(fileSystem, directory) {
+		return nil
+	}
+	if err := fileSystem.RemoveAll(fileSystem.PathJoin(directory, FormerStateName)); err != nil {
+		return err
+	}
+	return disk.SyncDirectory(fileSystem, directory)
+}
+
+// FreeSpaceForRepair deletes the former state, or else the oldest segment of the former log, whose other segments
+// may hold the only copy of some events. It keeps a log whose own file system has space.
+func (s *Store) FreeSpaceForRepair() (hasFreed bool, err error) {
+	switch {
+	case HasFormerState(s.directory.FS, s.directory.Path):
+		return true, RemoveFormerState(s.directory.FS, s.directory.Path)
+	case !s.log.HasFormerLog() || s.GetDiskSpace().hasSeparateLogHeadroom():
+		return false, nil
+	default:
+		s.log.DropOldestFormerSegment()
+		return true, nil
+	}
+}
