@@ -75,6 +75,14 @@ func (a Attribution) Find(logIndex uint64) Span {
 	return a[position]
 }
 
+// OrUnknown returns a, which is the attribution of batch, or an unknown span if batch has log indexes without one.
+func (a Attribution) OrUnknown(batch *Batch) Attribution {
+	if len(a) == 0 && batch.LastLogIndex > batch.BaseLogIndex {
+		return Attribution{{LastIndex: batch.LastLogIndex}}
+	}
+	return a
+}
+
 // Extend appends span, or merges it into the last span if they differ only in LastIndex.
 func (a Attribution) Extend(span Span) Attribution {
 	if len(a) > 0 {
@@ -251,10 +259,7 @@ type AttributionFilter struct {
 // AddBatch adds the source batch, whose attribution is spans. kept are those of its
 // changes that the coalesced batch holds.
 func (f *AttributionFilter) AddBatch(source *Batch, spans Attribution, kept []Change) {
-	if len(spans) == 0 && source.LastLogIndex > source.BaseLogIndex {
-		spans = Attribution{{LastIndex: source.LastLogIndex}}
-	}
-	for _, span := range spans {
+	for _, span := range spans.OrUnknown(source) {
 		if span.ClockRunBase != f.last.ClockRunBase {
 			f.addLast()
 		}

@@ -46,6 +46,10 @@ func (s *Server) checkPull(role membership.Role, otherLoad int) *refusal {
 	return nil
 }
 
+// isLeafStandby reports whether the stream announces only the entries with changes for its leaf. The leaf's upstream
+// sends those at once, so they suffice to see it stall, and the other writes cost the standby nothing.
+func (s *sender) isLeafStandby() bool { return s.kind == kindNeighbor && s.role == membership.RoleLeaf }
+
 func (s *sender) sendAnnouncement() error {
 	position, otherLoad := s.store.Position(), s.setLoad(s.load)
 	message := announcement{
@@ -55,7 +59,10 @@ func (s *sender) sendAnnouncement() error {
 		isAvailable:       s.kind == kindSubscription || s.server.checkPull(s.role, otherLoad) == nil,
 		isFedThroughRelay: s.server.origin.isFedThroughRelay(),
 	}
-	if s.server.isFeedServer(s.server.config.Transport.Self()) {
+	if s.isLeafStandby() {
+		message.raftIndex = s.server.routes.GetLastMatch(s.route.prefixes)
+	}
+	if s.server.isOwnNodeFeedServer() {
 		// A child compares loads on the scale of a depot, and should not move a backlog for a difference of one copy.
 		message.load = otherLoad * DefaultMaxChildren / max(1, s.server.getLimits().followerCount)
 	}
@@ -79,18 +86,21 @@ func (s *sender) announceUntilRequest(ctx context.Context) (message, error) {
 	}
 	timer := time.NewTimer(0)
 	defer timer.Stop()
-	var storeChanged <-chan struct{}
+	var indexChanged <-chan struct{}
 	var claim freshnessClaim
 	var sendTime time.Time
 	for {
 		select {
 		case request := <-s.requests:
 			return request, nil
-		case <-storeChanged:
-			storeChanged = nil
+		case <-indexChanged:
+			indexChanged = nil
 			timer.Reset(announcementInterval - time.Since(sendTime))
 		case <-timer.C:
-			storeChanged, sendTime = s.store.Changed(), time.Now()
+			indexChanged, sendTime = s.store.Changed(), time.Now()
+			if s.isLeafStandby() {
+				indexChanged = s.route.matched
+			}
 			timer.Reset(heartbeatInterval)
 			if err := s.sendAnnouncement(); err != nil {
 				return message{}, err

@@ -67,7 +67,7 @@ type child struct {
 	appliedIndex      atomic.Uint64
 	resumeIndex       atomic.Uint64
 	vacancy           atomic.Pointer[vacancy]
-	isBusy            atomic.Bool // see busyWindow
+	isBusy            atomic.Bool // only a leaf of version 2 reports it
 	readCount         atomic.Int32
 	demandedIndex     atomic.Uint64 // the highest ReadIndex that the child was told
 	demandChanged     chan struct{}

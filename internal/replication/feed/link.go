@@ -115,16 +115,7 @@ func (l *link) writeMessages(ctx context.Context, reads *readQueue, createPing f
 	}
 	ticker := time.NewTicker(pingInterval)
 	defer ticker.Stop()
-	wasBusy := false
-	sendPing := func() error {
-		if isBusy := l.receiver.isBusy.Load(); isBusy != wasBusy && l.source.canPause {
-			wasBusy = isBusy
-			if err := l.conn.WriteMessage(messageBusy, wire.AppendBool(nil, isBusy)); err != nil {
-				return err
-			}
-		}
-		return l.conn.WriteMessage(messagePing, createPing().encode())
-	}
+	sendPing := func() error { return l.conn.WriteMessage(messagePing, createPing().encode()) }
 	err := sendPing()
 	for err == nil {
 		select {

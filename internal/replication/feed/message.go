@@ -54,7 +54,7 @@ import (
 //	                         <--   entries..., or refuse     with announcements during a backlog
 //	pause                    -->                             void, like a start, if it crosses a snapshotOffer
 //	                         <--   announcement...           until the next start
-//	busy                     -->                             when that changes on a leaf; see busyWindow
+//	busy                     -->                             when that changes on a leaf of version 2
 //
 //	join:          the fields of version 1 | member name of the pinned upstream (bytes)
 //	announcement:  raft index | cluster time | load | is available | is fed through a relay

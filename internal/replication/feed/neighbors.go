@@ -12,6 +12,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -183,6 +184,10 @@ func (n *neighborSet) openLink(ctx context.Context, key identity.Key) (*link, er
 	stream, err := n.receiver.transport.OpenStream(ctx, key, transport.StreamFeed)
 	if err != nil {
 		return nil, err
+	}
+	if n.receiver.role == membership.RoleLeaf && stream.Version() < version.V3 {
+		stream.Close()
+		return nil, fmt.Errorf("%w: it announces every index, which the leaf's upstream does not send", errUnsuitableNeighbor)
 	}
 	l := newLink(n.receiver, stream)
 	l.flow = flowPaused

@@ -89,7 +89,6 @@ type receiver struct {
 	server atomic.Pointer[Server] // of the same node, if it is a follower
 	// isRejected means that a voter has refused this node's key since its last subscription.
 	isRejected atomic.Bool
-	isBusy     atomic.Bool // see busyWindow
 	// joiningStreams has each *transport.Stream that awaits the reply to a join.
 	joiningStreams sync.Map
 	// resumeDeadline is when findUpstream gives up the staged snapshot, or zero before the first refusedResume.

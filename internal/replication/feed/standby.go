@@ -9,8 +9,8 @@ import (
 )
 
 // A leaf is busy for busyDuration after each busyWindow in which it committed changes minBusyCommits times.
-// Only a busy leaf has a standby, which is a neighbor stream to a second voter or feed server, and only it gets
-// its index after every scan. Together those cost about 70 short messages a second.
+// Only a busy leaf has a standby, which is a neighbor stream to a second voter or feed server, because that
+// doubles the traffic of an idle leaf.
 const (
 	busyWindow     = 2 * time.Second
 	minBusyCommits = 10
@@ -29,18 +29,11 @@ func (n *neighborSet) runStandby(ctx context.Context) {
 
 func (n *neighborSet) keepStandbyWhileBusy(ctx context.Context) {
 	r := n.receiver
-	r.isBusy.Store(true)
-	defer r.isBusy.Store(false)
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	goroutines.Go(func() {
-		// Until a ping has reported isBusy, the upstream's index can trail the standby's by more than switchDelay.
-		if syncutil.Sleep(ctx, 2*pingInterval) == nil {
-			n.maintainNeighbor(ctx, 0)
-		}
-	})
+	goroutines.Go(func() { n.maintainNeighbor(ctx, 0) })
 	for busyTime := time.Now(); time.Since(busyTime) < busyDuration && ctx.Err() == nil; {
 		if r.observeBusyWindow(ctx) {
 			busyTime = time.Now()
