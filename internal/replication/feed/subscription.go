@@ -23,6 +23,7 @@ const (
 	stallPollInterval = 100 * time.Millisecond
 
 	maxImprovementBackoff = 16 // as a multiple of the delay in getImprovementPolicy
+	maxFallbackBackoff    = 4  // so the fleet leaves the voters at most 18 s after a feed server has returned
 )
 
 var (
@@ -205,6 +206,9 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 				}
 			}
 			due, backoff = nil, min(2*backoff, maxImprovementBackoff)
+			if s.receiver.isFallback(s.getKey()) {
+				backoff = min(backoff, maxFallbackBackoff)
+			}
 		case <-s.silence.C:
 			// Waiting for heartbeatTimeout would leave no time to search within the 3 s that a child has to resume.
 			if !s.stream.IsStalled() {

@@ -27,6 +27,8 @@ const retentionBytes = 256 << 20
 type ClusterOptions struct {
 	// Voters is 7 and Relays is 2 unless set.
 	Voters, Relays, Followers, Leaves int
+	// FeedServers are followers besides those. They have no fleet link.
+	FeedServers int
 	// HasFaultyDisks runs every node on faultfs, which CutPower and SetDiskFaults need.
 	HasFaultyDisks bool
 	// HasFleetLinks gives followers 1 Gbit/s links, and leaves 10 Mbit/s links with an 80 ms round trip.
@@ -51,7 +53,7 @@ func (r *Run) startProcesses(options ClusterOptions) {
 		Directory: filepath.Join(r.directory, "cluster"), SiteRTT: devcluster.ReferenceSiteRTT,
 		Executable: cmp.Or(options.Executable, r.options.Executable),
 		Voters:     cmp.Or(options.Voters, 7), Relays: cmp.Or(options.Relays, 2),
-		Followers: options.Followers, Leaves: options.Leaves,
+		FeedServers: options.FeedServers, Followers: options.Followers, Leaves: options.Leaves,
 		ConfigureNode: func(member *membership.Member, config *node.Config) {
 			config.ElectionTimeout.Duration = electionTimeout
 			if member.Role.IsFullReplica() {
@@ -102,7 +104,7 @@ func getFleetLink(role membership.Role) (bitsPerSecond int64, delay time.Duratio
 func (r *Run) addFleetLinks() {
 	const queueDepth = 200 * time.Millisecond
 	var rules []netproxy.Rule
-	for _, n := range r.GetReadOnlyNodes() {
+	for _, n := range Exclude(r.GetReadOnlyNodes(), r.GetFeedServers()...) {
 		bitsPerSecond, delay := getFleetLink(n.Role)
 		rules = append(rules,
 			netproxy.Rule{From: SelectNodes(n), To: netproxy.AnyHost, Delay: delay, Link: netproxy.NewLink(bitsPerSecond, queueDepth)},
@@ -157,6 +159,11 @@ func (r *Run) GetVoters() []*Node { return r.GetNodes(membership.RoleVoter) }
 // GetReadOnlyNodes returns the followers and leaves.
 func (r *Run) GetReadOnlyNodes() []*Node {
 	return r.GetNodes(membership.RoleFollower, membership.RoleLeaf)
+}
+
+// GetFeedServers returns those of the followers that are feed servers.
+func (r *Run) GetFeedServers() []*Node {
+	return slices.DeleteFunc(r.GetNodes(membership.RoleFollower), func(n *Node) bool { return !n.FeedServer })
 }
 
 // GetReplicas returns the voters, followers and leaves.
