@@ -3,18 +3,29 @@ package main
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/procfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/indexstore"
+	"github.com/delvane/peerlog/internal/storage/wal"
 	"github.com/delvane/peerlog/internal/tools/bench"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
+
+var quietLogger = slog.New(slog.DiscardHandler)
 
 // latencies is a histogram for concurrent use.
 type latencies struct {
@@ -51,13 +62,14 @@ type leafGroup struct {
 func (g *leafGroup) startLeaves(ctx context.Context, privateKeys []identity.PrivateKey, logIndex uint64) {
 	config, err := node.LoadConfig(g.servers[0].ConfigPath)
 	check(err)
+	position := fetchPosition(ctx, g.startTransport(privateKeys[0], config.ClusterID), g.servers[0].Key, logIndex)
 	var starts errgroup.Group
 	starts.SetLimit(16 * len(g.servers))
 	startTime := time.Now()
 	for number, privateKey := range privateKeys {
 		starts.Go(func() error {
 			leaf := newSyntheticLeaf(g, number, privateKey, config.ClusterID)
-			leaf.position.LogIndex = logIndex
+			leaf.position = position
 			go leaf.run(ctx)
 			<-leaf.subscribed
 			return nil
@@ -65,6 +77,38 @@ func (g *leafGroup) startLeaves(ctx context.Context, privateKeys []identity.Priv
 	}
 	check(starts.Wait())
 	fmt.Printf("%d leaves subscribed in %.1f s\n", len(privateKeys), time.Since(startTime).Seconds())
+}
+
+func (g *leafGroup) startTransport(key identity.PrivateKey, clusterID identity.ClusterID) *transport.Transport {
+	config := transport.Config{PrivateKey: key, ClusterID: clusterID, Role: membership.RoleLeaf, Logger: quietLogger}
+	for _, server := range g.servers {
+		config.Seeds = append(config.Seeds, transport.Seed{Key: server.Key, Role: server.Role, Addresses: server.Addresses})
+	}
+	keyed, err := transport.New(config)
+	check(err)
+	check(keyed.Start())
+	return keyed
+}
+
+// fetchPosition runs a real leaf in memory until it has logIndex, and closes keyed.
+func fetchPosition(
+	ctx context.Context, keyed *transport.Transport, server identity.Key, logIndex uint64,
+) store.Position {
+	defer keyed.Close()
+	disk := vfs.NewMem()
+	log, err := wal.Open(wal.Options{FS: disk, Directory: "log", Sparse: true, Logger: quietLogger})
+	check(err)
+	defer log.Close()
+	local, err := store.Open(store.Options{FS: disk, Directory: "state", Log: log, OpenEngine: indexstore.Open})
+	check(err)
+	defer local.Close()
+	defer feed.StartSubscriber(feed.SubscriberConfig{
+		Transport: keyed, Log: log, Store: local, Role: membership.RoleLeaf, Seeds: []identity.Key{server},
+	}).Close()
+	for local.Position().LogIndex < logIndex {
+		check(syncutil.Sleep(ctx, 10*time.Millisecond))
+	}
+	return local.Position()
 }
 
 func (g *leafGroup) sumCPUSeconds() (seconds float64) {

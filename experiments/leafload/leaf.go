@@ -5,7 +5,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"log/slog"
 	"math"
 	"math/rand/v2"
 	"sync"
@@ -55,7 +54,7 @@ type syntheticLeaf struct {
 	subscribed        chan struct{}
 	closeSubscribed   func()
 
-	position     store.Position // its RaftIndex is 0 until the first subscription
+	position     store.Position
 	appliedIndex atomic.Uint64
 	returnTime   time.Time // zero before the first outage
 }
@@ -68,16 +67,7 @@ func newSyntheticLeaf(g *leafGroup, number int, key identity.PrivateKey, cluster
 	if rand.IntN(100) < *busyPercent {
 		l.standby = g.servers[(number+1)%len(g.servers)].Key
 	}
-	config := transport.Config{
-		PrivateKey: key, ClusterID: clusterID, Role: membership.RoleLeaf, Logger: slog.New(slog.DiscardHandler),
-	}
-	for _, server := range g.servers {
-		config.Seeds = append(config.Seeds, transport.Seed{Key: server.Key, Role: server.Role, Addresses: server.Addresses})
-	}
-	var err error
-	l.transport, err = transport.New(config)
-	check(err)
-	check(l.transport.Start())
+	l.transport = g.startTransport(key, clusterID)
 	return l
 }
 
@@ -142,9 +132,6 @@ func (l *syntheticLeaf) join(ctx context.Context) (conn *fragment.Conn, serverIn
 	acceptance := wire.NewDecoder(payload)
 	_, _ = acceptance.ReadUint(), acceptance.ReadUint() // cost and depth
 	serverIndex = acceptance.ReadUint()
-	if l.position.RaftIndex == 0 {
-		l.position.RaftIndex, l.position.Term = serverIndex, acceptance.ReadUint()
-	}
 	start := appendNumbers(nil, l.position.RaftIndex, l.position.Term, l.position.LogIndex)
 	start = wire.AppendUint(wire.AppendInt(start, int64(l.position.ClusterTime)), math.MaxUint32)
 	return conn, serverIndex, conn.WriteMessage(messageStart, l.filter.Append(start))

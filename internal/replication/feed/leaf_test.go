@@ -130,3 +130,9 @@ func TestNodeWithAFullDiskSaysSoAndStopsDownloading(t *testing.T) {
 		c.checkConverges(3*time.Second, node)
 	})
 }
+
+func TestIndexIntervalBoundsMessageRate(t *testing.T) {
+	require.Equal(t, leafIndexInterval, getIndexInterval(1))
+	require.Equal(t, 250*time.Millisecond, getIndexInterval(maxIndexMessageRate/4))
+	require.Equal(t, heartbeatInterval, getIndexInterval(DefaultServerMaxLeaves))
+}

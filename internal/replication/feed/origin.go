@@ -66,13 +66,11 @@ func (o voterOrigin) refreshFreshness(ctx context.Context, tracker *freshness) {
 type followerOrigin struct{ receiver *receiver }
 
 func (followerOrigin) isVoter() bool             { return false }
-func (o followerOrigin) getDepth() int           { return o.receiver.getStatus().Depth }
+func (o followerOrigin) getDepth() int           { return o.receiver.getPath().depth }
 func (o followerOrigin) getLeader() identity.Key { return o.receiver.getLeader() }
 func (o followerOrigin) mayBeRemoved() bool      { return o.receiver.isRejected.Load() }
 
-func (o followerOrigin) isFedThroughRelay() bool {
-	return isRelayed(o.receiver.transport, o.receiver.getStatus().Upstream)
-}
+func (o followerOrigin) isFedThroughRelay() bool { return o.receiver.getPath().isRelayed }
 
 func (o followerOrigin) isLagging() bool {
 	return o.receiver.sources.isBehindSource(o.receiver.replica.store.Position())

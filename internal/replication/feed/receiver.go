@@ -64,6 +64,8 @@ type Status struct {
 	PullCount         int `json:"pull_count"`
 	// Error is the latest failure in StateSearching and StateDiskFull.
 	Error string `json:"error,omitempty"`
+
+	isRelayed bool // the subscription's stream crosses a relay
 }
 
 // receiver keeps a replica subscribed to some upstream.
@@ -177,6 +179,19 @@ func (r *receiver) getStatus() Status {
 		status.StalenessSeconds = staleness.Seconds()
 	}
 	return status
+}
+
+// upstreamPath describes how a node is fed.
+type upstreamPath struct {
+	depth     int
+	isRelayed bool
+}
+
+// getPath is cheap, because each heartbeat to each child needs it.
+func (r *receiver) getPath() upstreamPath {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	return upstreamPath{depth: r.status.Depth, isRelayed: r.status.isRelayed}
 }
 
 func (r *receiver) updateStatus(update func(*Status)) {

@@ -173,3 +173,20 @@ func TestCoalescedEntriesAreTrimmedOnlyWithinOneHistory(t *testing.T) {
 		require.Error(t, err, name)
 	}
 }
+
+func TestStandbyAnnouncesOnlyOwnChanges(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		truck, stopLoad := c.startBusyLeaf()
+		stopLoad()
+		ownIndex := c.put(10, "truck/0/last")
+		for range 200 {
+			time.Sleep(5 * time.Millisecond)
+			c.put(10, "truck/1/other")
+		}
+		sources := truck.subscriber.receiver.sources
+		sources.update(func() { require.Equal(t, ownIndex, sources.neighbors[0].announced.raftIndex) })
+		require.Zero(t, truck.subscriber.GetStatus().PullCount)
+		c.checkConverges(time.Second, truck)
+		c.checkEachChangeOnce(truck)
+	})
+}

@@ -74,9 +74,11 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 		status.State, status.Upstream, status.Depth, status.Error = StateLive, s.getKey(), s.depth+1, ""
 		status.LastUpstream = s.getKey()
 		status.SubscriptionCount++
+		status.isRelayed = !s.stream.Relay().IsZero()
 	})
 	defer r.updateStatus(func(status *Status) {
 		status.State, status.Upstream, status.UpstreamLogIndex, status.CatchUp = StateSearching, identity.Key{}, 0, nil
+		status.isRelayed = false
 	})
 	r.learnMembers(s.members)
 	r.isRejected.Store(false)
