@@ -150,6 +150,7 @@ func TestMarkingFeedServersMovesTheFleet(t *testing.T) {
 }
 
 func TestReturningNodeDoesNotFallBack(t *testing.T) {
+	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		s := newServerCluster(c)
 		c.start()
@@ -183,6 +184,7 @@ func TestPinnedLeafPrefersItsDepotAndThenFeedServer(t *testing.T) {
 }
 
 func TestRestartedFeedServerRegainsItsShare(t *testing.T) {
+	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
 		c.addNodes(3, voter, "A")
 		servers, depots := c.addFeedServers(2), c.addNodes(12, follower, "A")

@@ -180,7 +180,7 @@ func (r *Router) routeEntryLocked(entry *decodedEntry) error {
 		return err
 	}
 	beginsClockRun := table.end.addBatch(entry)
-	isCommon := beginsClockRun || entry.batch.Members != nil
+	isCommon := beginsClockRun || entry.batch.GetMembersVersion() > 0
 	for index := range entry.batch.Changes {
 		change := &entry.batch.Changes[index]
 		if change.IsCompaction() {

@@ -81,6 +81,10 @@ func (l *routedLog) appendRandomEntry() {
 	case 2:
 		request := record.KeyValue{Key: []byte{record.CompactionTag}, Value: []byte{1}}
 		batch.Changes = append(batch.Changes, record.Change{Kind: record.KindSystemPut, KeyValue: request})
+	case 3:
+		next, err := l.members.Replace(l.members.Members())
+		require.NoError(l.t, err)
+		batch.MemberDelta = membership.NewDelta(l.members, next)
 	}
 	var spans record.Attribution
 	for range l.random.IntN(3) {
@@ -134,7 +138,8 @@ func TestRoutedBatchEqualsScannedBatch(t *testing.T) {
 		l.router.maxMatches = 100 + l.random.IntN(1000)
 		routed, scanned := make([]testSender, len(leaves)), make([]testSender, len(leaves))
 		for index, prefixes := range leaves {
-			routed[index].batch.Prefixes, scanned[index].batch.Prefixes = prefixes, prefixes
+			batch := Batch{Prefixes: prefixes, SelectMembers: func(uint64) *membership.List { return l.members }}
+			routed[index].batch, scanned[index].batch = batch, batch
 		}
 		for range 150 {
 			for range 1 + l.random.IntN(5) {
