@@ -395,7 +395,7 @@ In 2 minutes with the fleet on 135 machines, no operation failed and no answer w
 | Lag p99 of the median node | follower 82 ms, leaf 186 ms. 749 nodes were within 250 ms and 970 within 1 s. |
 | Feed resumes after an address change, p50 / p99 | seen 0.43 / 2.1 s, silent 1.5 / 4.0 s |
 | Follower with 24 leaves; leaf | 0.37 cores and 718 MB; 0.02 cores and 48 MB |
-| State hashes | 1,003 equal. 4 were unknown, after timeouts and at a relay's [circuit limit](../docs/sizing.md#up-to-10000-read-only-nodes). |
+| State hashes | 1,003 equal. 4 were unknown, after timeouts and at a relay's [circuit limit](../docs/sizing.md#feed-servers). |
 
 ## Separate machines
 

@@ -138,6 +138,7 @@ func (w *workstation) followPage(name string, tests map[string]sectionTest) {
 func TestDeploymentAndRunbook(t *testing.T) {
 	w := startWorkstation(t)
 	const truckHasRoute = `test "$(peerlog get truck/7/route --node truck-7)" = Turin` + "\n"
+	const truckIsOnServer = `until [[ $(peerlog status | awk '$1 == "truck-7" {print $7}') == feed-* ]]; do sleep 1; done`
 	listVoters := func(names string) string {
 		return `test "$(peerlog member list | awk '$2 == "voter" {print $1}' | xargs)" = "$(echo ` + names + `)"` + "\n"
 	}
@@ -145,7 +146,7 @@ func TestDeploymentAndRunbook(t *testing.T) {
 		"1. Unpack a release":                   {after: `peerlog --version`},
 		"2. Create the cluster":                 {after: `test "$(stat -c %a cluster/*/key.pem | sort -u)" = 600`},
 		"3. Start the nodes":                    {after: listVoters("voter-{1..7}")},
-		"4. Add a depot, a truck and a service": {after: truckHasRoute},
+		"4. Add a depot, a truck and a service": {after: truckHasRoute + truckIsOnServer},
 	})
 	w.followPage("runbook.md", map[string]sectionTest{
 		"Upgrade the nodes": {
@@ -173,7 +174,7 @@ func TestDeploymentAndRunbook(t *testing.T) {
 				peerlog get truck/7/route --node voter-3 --local`,
 		},
 		"Replace a site": {
-			before: `kill -KILL $(cat "$HOSTS"/{voter-{1,3,8},relay-1}.pid); peerlog put site/A lost`,
+			before: `kill -KILL $(cat "$HOSTS"/{voter-{1,3,8},relay-1,feed-1}.pid); peerlog put site/A lost`,
 			after:  truckHasRoute + listVoters("voter-{4..7} voter-{9..11}"),
 		},
 		"Undo a write": {after: `test "$(peerlog get dock/3/owner)" = truck-7`},

@@ -164,6 +164,8 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 		if cost < costFallback && s.origin.isLagging() {
 			cost += costFallback
 		}
+	case member.Role == membership.RoleFollower && self.Role == membership.RoleFollower && !c.stream.Relay().IsZero():
+		cost = addMinorCost(cost, costWeakPath) // both are behind NAT, and the relay carries the log twice
 	case member.Role == membership.RoleLeaf:
 		crowdedCount := roster.getCrowdedLeafCount(self, roster.members.FindByKey(leader))
 		if s.children.countOthers(membership.RoleLeaf, c.key) >= crowdedCount {

@@ -173,6 +173,12 @@ func (s *candidateSet) estimateCost(key identity.Key, depth int) int {
 	}
 	preferences := s.roster.newPlacement(self, s.receiver.pinnedName)
 	cost := s.roster.computePlacementCost(preferences, upstream, depth)
+	if upstream.Role == membership.RoleFollower && !upstream.FeedServer {
+		cost = s.receiver.slowUpstream.raiseCost(key, cost)
+		if self.Role == membership.RoleFollower && s.receiver.getPath().isRelayed {
+			cost = addMinorCost(cost, costWeakPath) // the path to another depot is likely to be relayed too
+		}
+	}
 	// A leaf cannot know that it has a long replay. Then the voters report costFallback, and a follower must rank first.
 	mayBeLongReplay := self.Role == membership.RoleLeaf && preferences.pinned == nil && s.roster.total.serverCount == 0
 	if mayBeLongReplay && cost >= costFallback && upstream.Role == membership.RoleFollower {

@@ -13,7 +13,10 @@ const (
 	costOtherSite = 4
 	// costOverloaded replaces costCrowded on a feed server with twice its share, whose children then use other sites.
 	costOverloaded = costOtherSite + costCrowded
-	maxDepthCost   = 9
+	// costWeakPath makes a follower prefer a voter in another site to a follower that feeds it through a relay,
+	// or whose uplink may be too small.
+	costWeakPath = costOtherSite + 2
+	maxDepthCost = 9
 	// costFallback means that the child belongs on another upstream, that it has no slot, or that the feed server lags.
 	costFallback  = 16
 	costRelayed   = 32  // the upstream is itself fed through a relay
@@ -24,6 +27,9 @@ const (
 	// overflowMaxCost, in a join, asks for a slot beyond MaxChildren: the follower has reached no free one.
 	overflowMaxCost = maxCost + 1
 )
+
+// addMinorCost adds a term below costFallback to cost, without letting such terms add up to a larger one.
+func addMinorCost(cost, term int) int { return min(cost+term, cost|(costFallback-1)) }
 
 // getStalenessLimit returns the staleness above which the children of an
 // upstream at depth look for another. It grows with depth, so that only the top

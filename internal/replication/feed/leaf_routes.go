@@ -42,12 +42,13 @@ func (r *leafRoutes) open(filter store.Filter) (route leafRoute, closeRoute func
 
 // run routes each applied entry while a leaf has a stream. A feed server always does, because any leaf may come.
 func (r *leafRoutes) run(ctx context.Context, isFeedServer func() bool) {
-	for syncutil.Sleep(ctx, routeInterval) == nil {
+	for ctx.Err() == nil {
 		var storeChanged <-chan struct{}
 		var markCheck <-chan time.Time
 		if isFeedServer() || !r.StopIfUnused() {
 			storeChanged = r.store.Changed()
 			r.Advance(r.store.Position().RaftIndex)
+			_ = syncutil.Sleep(ctx, routeInterval) // the loop checks ctx
 		} else {
 			markCheck = time.After(time.Second)
 		}

@@ -70,7 +70,8 @@ type Status struct {
 
 // receiver keeps a replica subscribed to some upstream.
 type receiver struct {
-	conflicts snapshotConflicts
+	conflicts    snapshotConflicts
+	slowUpstream slowUpstream
 
 	transport *transport.Transport
 	role      membership.Role

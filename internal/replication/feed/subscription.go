@@ -171,6 +171,10 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 	if s.receiver.isFallback(s.getKey()) { // an upstream of version 2 knows no feed servers
 		beat.cost = max(beat.cost, costFallback)
 	}
+	if s.isUpstreamTooSlow() {
+		s.receiver.slowUpstream.record(s.getKey())
+		beat.cost = max(beat.cost, costFallback)
+	}
 	s.receiver.setLeader(beat.leader)
 	s.receiver.recordUpstream(beat.cost < costStale)
 	if s.currentCost.Swap(int64(beat.cost)) != int64(beat.cost) {
@@ -184,6 +188,14 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 		s.stall.observeHeartbeat(s.progress.isAwaitingData(position.LogIndex < beat.logIndex), progress)
 	}
 	return beat, nil
+}
+
+// isUpstreamTooSlow reports whether this node and its upstream are depots, and the backlog does not shrink.
+func (s *subscription) isUpstreamTooSlow() bool {
+	r := s.receiver
+	upstream, status := r.getMembers().FindByKey(s.getKey()), r.getStatus()
+	isDepot := upstream != nil && upstream.Role == membership.RoleFollower && !upstream.FeedServer
+	return isDepot && r.role == membership.RoleFollower && status.State == StateCatchingUp && status.CatchUp.IsTooSlow
 }
 
 // findSuccessor looks for a better upstream whenever the cost or a stall calls for it.
