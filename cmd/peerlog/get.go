@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -85,10 +86,44 @@ func printKey(ctx context.Context, in *invocation, key string, options []client.
 	return err
 }
 
-// printRange holds one page in memory. After an error the JSON is incomplete, so no reader takes it for the whole range.
+// scanPagesAhead is ScanPages that requests the next page while the caller handles the current one.
+func scanPagesAhead(
+	ctx context.Context, source *client.Client, keys client.Range, options []client.ReadOption,
+) iter.Seq2[client.Page, error] {
+	return func(yield func(client.Page, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		pages := make(chan client.Page)
+		var scanErr error // set before pages is closed
+		go func() {
+			defer close(pages)
+			for page, err := range source.ScanPages(ctx, keys, options...) {
+				if scanErr = err; err == nil {
+					pages <- page
+				}
+			}
+		}()
+		defer func() {
+			cancel()
+			for range pages {
+				continue // until the scan has ended
+			}
+		}()
+		for page := range pages {
+			if !yield(page, nil) {
+				return
+			}
+		}
+		if scanErr != nil {
+			yield(client.Page{}, scanErr)
+		}
+	}
+}
+
+// printRange holds two pages in memory.
+// After an error the JSON is incomplete, so no reader takes it for the whole range.
 func printRange(ctx context.Context, in *invocation, keys client.Range, options []client.ReadOption, hasValue bool) error {
 	separator, isFirstPage := "", true
-	for page, err := range in.client.ScanPages(ctx, keys, options...) {
+	for page, err := range scanPagesAhead(ctx, in.client, keys, options) {
 		if err != nil {
 			return err
 		}

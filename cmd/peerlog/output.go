@@ -22,7 +22,11 @@ type output struct {
 	isJSON bool
 }
 
-func newOutput(writer io.Writer, isJSON bool) output { return output{bufio.NewWriter(writer), isJSON} }
+const outputBufferBytes = 256 << 10
+
+func newOutput(writer io.Writer, isJSON bool) output {
+	return output{Writer: bufio.NewWriterSize(writer, outputBufferBytes), isJSON: isJSON}
+}
 
 // printResult prints value as one line of JSON, or else the formatted line.
 func (o output) printResult(value any, format string, arguments ...any) {
@@ -72,11 +76,23 @@ func (o output) printTable(rows [][]string) {
 
 // quoteIfNeeded keeps a key or value on one line and in one column, and control codes off the terminal.
 func quoteIfNeeded(text string) string {
-	isPlain := utf8.ValidString(text) && !strings.HasPrefix(text, `"`) && !strings.ContainsFunc(text, func(r rune) bool { return !strconv.IsPrint(r) })
+	rest := skipPrintableASCII(text)
+	isPlain := !strings.HasPrefix(text, `"`) && utf8.ValidString(rest) &&
+		!strings.ContainsFunc(rest, func(r rune) bool { return !strconv.IsPrint(r) })
 	if isPlain {
 		return text
 	}
 	return strconv.Quote(text)
+}
+
+// skipPrintableASCII is several times faster than a test of each rune.
+func skipPrintableASCII(text string) string {
+	for index := range len(text) {
+		if text[index] < ' ' || text[index] > '~' {
+			return text[index:]
+		}
+	}
+	return ""
 }
 
 // escapeUnprintable replaces each unprintable character of text, except those in kept, with its Go escape sequence.

@@ -270,5 +270,5 @@ func exportChunks(ctx context.Context, source *store.Store, visit func(chunk []b
 	}
 	defer export.Close()
 	export.RunInBackground()
-	return snapshot.SendChunks(ctx, export, nil, func(chunk snapshot.Chunk) error { return visit(chunk.Data) })
+	return snapshot.SendChunks(ctx, export, func(chunk snapshot.Chunk) error { return visit(chunk.Data) })
 }

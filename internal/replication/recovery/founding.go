@@ -205,7 +205,7 @@ func (n *Node) sendCopy(ctx context.Context, conn *fragment.Conn, peer identity.
 	}
 	defer export.Close()
 	export.HashOmittedValues()
-	return snapshot.SendChunks(ctx, export, nil, func(chunk snapshot.Chunk) error {
+	return snapshot.SendChunks(ctx, export, func(chunk snapshot.Chunk) error {
 		return conn.WriteMessage(messageData, chunk.Data)
 	})
 }

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/semaphore"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
 	"github.com/delvane/peerlog/internal/testkit/race"
@@ -22,14 +22,14 @@ func TestReceiverThatIsAheadDelaysNoOtherSnapshot(t *testing.T) {
 		target, err := ahead.OpenImport(Everything)
 		require.NoError(t, err)
 		defer target.Close()
-		readers := semaphore.NewWeighted(1)
+		exporter := NewExporter(ExporterConfig{Store: source.Store, Log: source.Log})
 		sendSnapshot := func(cursor []byte) error {
-			export, err := source.OpenExport(cursor, Everything)
+			export, err := exporter.Open(Request{Cursor: cursor, Filter: Everything, Version: version.Current})
 			if err != nil {
 				return err
 			}
 			defer export.Close()
-			return SendChunks(t.Context(), export, readers, func(Chunk) error { return nil })
+			return SendChunks(t.Context(), export, func(Chunk) error { return nil })
 		}
 		aheadResult := make(chan error, 1)
 		go func() { aheadResult <- sendSnapshot(target.Cursor()) }()

@@ -3,6 +3,7 @@ package service
 import (
 	"cmp"
 	"runtime"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
@@ -30,7 +31,9 @@ type limits struct {
 	// adminWaits is for member changes and handovers, which must work while the other limits are reached.
 	adminWaits             *share.Pool
 	smallScans, largeScans *share.Pool
-	memory                 Memory
+	// isScanParallel lets one scan at a time read values on half of the cores. The others have one each.
+	isScanParallel atomic.Bool
+	memory         Memory
 }
 
 func newLimits(config *Config) limits {

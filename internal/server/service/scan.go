@@ -5,11 +5,14 @@ import (
 	"context"
 	"errors"
 	"math"
+	"runtime"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/state/kv"
+	"github.com/delvane/peerlog/internal/storage/background"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -29,7 +32,9 @@ func (s *Service) readManyKeys(ctx context.Context, txn *protocol.Txn, memory *r
 		}
 		defer slots.Release(memory.owner, 1)
 		state := s.config.Store.WithContext(ctx)
-		return kv.ReadTxn(&boundedState{State: state, ctx: ctx, remainingBytes: maxBytes, memory: memory}, txn)
+		bounded := &boundedState{State: state, ctx: ctx, remainingBytes: maxBytes, memory: memory}
+		bounded.isScanParallel = &s.limits.isScanParallel
+		return kv.ReadTxn(bounded, txn)
 	}
 	response, err := runScan(s.limits.smallScans, maxSmallScanBytes)
 	if errors.Is(err, errScanBudgetSpent) {
@@ -46,6 +51,7 @@ type boundedState struct {
 	remainingBytes int64
 	memory         *readMemory
 	retainedBytes  int64
+	isScanParallel *atomic.Bool
 }
 
 // AddRetained implements kv.MemoryMeter.
@@ -71,6 +77,13 @@ func (b *boundedState) Get(key []byte, query store.Query) (record.KeyValue, bool
 }
 
 func (b *boundedState) Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
+	if query.ExpectedBytes > 0 {
+		query.ExpectedBytes, query.MaxWorkers = int(min(int64(query.ExpectedBytes), b.remainingBytes)), 1
+		if b.isScanParallel.CompareAndSwap(false, true) {
+			defer b.isScanParallel.Store(false)
+			query.MaxWorkers = min(max(runtime.GOMAXPROCS(0)/2, 1), background.MaxWorkers)
+		}
+	}
 	var boundErr error
 	err := b.State.Scan(start, end, query, func(keyValue record.KeyValue) bool {
 		boundErr = b.chargeBytes(len(keyValue.Key) + len(keyValue.Value) + scannedKeyOverhead)

@@ -33,7 +33,7 @@ func scanRange(source view, keyRange protocol.KeyRange, query store.Query, visit
 	return err
 }
 
-// rangeReader executes one range operation. It scans keys only and reads a value
+// rangeReader executes one range operation. Unless it fillsLargePage, it scans keys only and reads a value
 // only for a key that is returned, because a value may cost a disk read.
 type rangeReader struct {
 	source    view
@@ -74,6 +74,10 @@ func (r *rangeReader) scan(keyRange protocol.KeyRange) error {
 	r.hasValues = !options.CountOnly &&
 		(options.SortField == protocol.FieldValue || (keyRange.IsSingleKey() && !options.KeysOnly))
 	query := store.Query{AtIndex: r.atIndex, KeysOnly: !r.hasValues, Descending: options.Descending && !needsSort}
+	if fillsLargePage(options) {
+		r.hasValues, query.KeysOnly = true, false
+		query.ExpectedBytes = int(min(options.PageBytes, uint64(r.maxBytes)))
+	}
 	err := scanRange(r.source, keyRange, query, func(keyValue record.KeyValue) bool {
 		r.result.Count++
 		switch {
@@ -102,6 +106,17 @@ func (r *rangeReader) scan(keyRange protocol.KeyRange) error {
 		}
 	}
 	return r.err
+}
+
+// minLargePageBytes makes the few values that a scan reads beyond its page negligible.
+const minLargePageBytes = 64 << 10
+
+// fillsLargePage reports whether a range returns the value of every key that it visits, until a large page is full.
+func fillsLargePage(options *protocol.RangeOptions) bool {
+	isFiltered := options.MinModIndex|options.MaxModIndex|options.MinCreateIndex|options.MaxCreateIndex != 0
+	returnsValues := !options.KeysOnly && !options.CountOnly
+	return options.PageBytes >= minLargePageBytes && options.Limit == 0 && options.SortField == protocol.FieldKey &&
+		returnsValues && !isFiltered
 }
 
 func (r *rangeReader) countKeys(keyRange protocol.KeyRange) (err error) {

@@ -37,20 +37,21 @@ const (
 // Export produces the chunks of one snapshot. It pins no state, only the log
 // tail. It is not safe for concurrent use.
 type Export struct {
-	store          *Store
-	filter         Filter
-	receiver       cursor
-	progress       progress
-	installCount   uint64
-	hasEnd         bool // progress.state is the final state
-	tailChunkCount int  // since the last chunk of keys
-	nextChunkBytes int  // the target size
-	hold           *wal.Hold
-	err            error
-	hashesOmitted  bool
-	isBackground   bool
-	getMembers     func() *membership.List // nil unless ReplaceMembers was called
-	maxWorkers     int                     // 0 unless isBackground
+	store             *Store
+	filter            Filter
+	receiver          cursor
+	progress          progress
+	installCount      uint64
+	hasEnd            bool // progress.state is the final state
+	tailChunkCount    int  // since the last chunk of keys
+	nextChunkBytes    int  // the target size
+	hold              *wal.Hold
+	err               error
+	hashesOmitted     bool
+	isBackground      bool
+	separatesUserKeys bool
+	getMembers        func() *membership.List // nil unless ReplaceMembers was called
+	maxWorkers        int                     // 0 unless isBackground
 
 	addsTermBoundaries bool
 
@@ -149,6 +150,15 @@ func (e *Export) HashOmittedValues() { e.hashesOmitted = true }
 
 // ReplaceMembers makes the snapshot carry the result of getMembers, which is called once the final state is known.
 func (e *Export) ReplaceMembers(getMembers func() *membership.List) { e.getMembers = getMembers }
+
+// EndChunkAfterUserKeys keeps the rest of the snapshot out of the chunk after which HasScannedUserKeys is true.
+func (e *Export) EndChunkAfterUserKeys() { e.separatesUserKeys = true }
+
+// HasScannedUserKeys reports whether only system keys and the log remain.
+func (e *Export) HasScannedUserKeys() bool { return e.progress.phase > phaseUserKeys }
+
+// GetEmptyReceiverCursor returns the Import.Cursor of a new store that has staged the chunks so far.
+func (e *Export) GetEmptyReceiverCursor() []byte { return newEmptyCursor(e.progress).encode() }
 
 // Next returns the next chunk, or io.EOF after the last. An error is final, and
 // wraps wal.ErrCompacted if the transfer was too slow for the log's retention.
@@ -270,7 +280,11 @@ func (e *Export) fillChunk(ctx context.Context, builder *chunkBuilder) error {
 		return e.advanceState()
 	}
 	e.tailChunkCount = 0
-	for e.progress.phase != phaseComplete && !builder.isFull() {
+	endPhase := phaseComplete
+	if e.separatesUserKeys && !e.HasScannedUserKeys() {
+		endPhase = phaseSystemKeys
+	}
+	for e.progress.phase != endPhase && !builder.isFull() {
 		err := ctx.Err()
 		if err == nil && e.progress.phase == phaseLogTail {
 			err = e.addLogTail(builder)

@@ -56,7 +56,11 @@ func (s Reader) Scan(start, end []byte, query Query, visit func(record.KeyValue)
 		defer pageBuffers.Put(buffers)
 		request.Recycled, request.RecycledKeys = buffers.Items, buffers.Keys
 	}
+	expectedBytes := query.ExpectedBytes
 	for isPinned := false; ; {
+		if expectedBytes > 0 {
+			request.MaxItems, request.MaxBytes = maxPageItems, min(expectedBytes, maxPageBytes)
+		}
 		page, err := s.readPage(request)
 		if err != nil {
 			return err
@@ -80,7 +84,18 @@ func (s Reader) Scan(start, end []byte, query Query, visit func(record.KeyValue)
 			return nil
 		}
 		request.MaxItems = min(4*request.MaxItems, maxPageItems)
+		if expectedBytes > 0 {
+			expectedBytes -= countPageBytes(page)
+			request.MaxItems, request.MaxBytes = firstPageItems, maxPageBytes // in case that was the last large page
+		}
 	}
+}
+
+func countPageBytes(page engine.Page) (byteCount int) {
+	for index := range page.Items {
+		byteCount += len(page.Items[index].Key) + len(page.Items[index].Value)
+	}
+	return byteCount
 }
 
 // CountKeys returns the number of user keys in [start, end) at atIndex, as a Scan

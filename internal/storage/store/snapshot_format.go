@@ -112,6 +112,14 @@ func (c *cursor) encode() []byte {
 	return wire.AppendChecksum(staged.append(wire.AppendStrings(buffer, c.prefixes)), 0)
 }
 
+// newEmptyCursor describes a store that has applied nothing.
+func newEmptyCursor(staged progress) *cursor {
+	return &cursor{logIndex: record.InitialLogIndex, prefixes: membership.AllPrefixes, progress: staged}
+}
+
+// IsEmptyCursor reports whether data is the cursor of a store that has applied and staged nothing.
+func IsEmptyCursor(data []byte) bool { return bytes.Equal(data, newEmptyCursor(progress{}).encode()) }
+
 func decodeCursor(data []byte) (c cursor, err error) {
 	if len(data) > 0 {
 		err = decodeMessage("cursor", data, func(decoder *wire.Decoder) {

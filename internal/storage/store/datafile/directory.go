@@ -132,6 +132,16 @@ func (d *Directory) getPath(number uint64) string {
 	return d.FS.PathJoin(d.Path, fmt.Sprintf("%010d%s", number, fileSuffix))
 }
 
+// Create returns an empty file with a new number, open for reading and writing.
+func (d *Directory) Create() (File, vfs.File, error) {
+	number := d.lastNumber.Add(1)
+	handle, err := d.FS.Create(d.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return File{}, nil, fmt.Errorf("create data file: %w", err)
+	}
+	return File{Number: number}, handle, nil
+}
+
 // Open opens file for reading and verifies its size.
 func (d *Directory) Open(file File) (vfs.File, error) {
 	path := d.getPath(file.Number)

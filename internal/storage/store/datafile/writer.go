@@ -73,12 +73,11 @@ func (w *Writer) createFile() error {
 	if w.handle != nil {
 		return nil
 	}
-	number := w.directory.lastNumber.Add(1)
-	handle, err := w.directory.FS.Create(w.directory.getPath(number), vfs.WriteCategoryUnspecified)
+	file, handle, err := w.directory.Create()
 	if err != nil {
-		return fmt.Errorf("create data file: %w", err)
+		return err
 	}
-	w.file, w.handle, w.output = File{Number: number}, handle, disk.NewBulkWriter(handle)
+	w.file, w.handle, w.output = file, handle, disk.NewBulkWriter(handle)
 	return nil
 }
 
