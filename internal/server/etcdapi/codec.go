@@ -2,7 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 
@@ -44,40 +43,14 @@ func (h *outgoingHold) release() {
 	}
 }
 
-// newBuffer returns data as a buffer that releases h when gRPC has sent or discarded it. h may be nil.
-func (h *outgoingHold) newBuffer(data []byte) mem.Buffer {
-	if h == nil {
-		return mem.SliceBuffer(data)
-	}
-	data = slices.Grow(data, max(minTrackedBytes-len(data), 0))
-	return newTrackedBuffer(&data, h, h.release)
-}
-
-// trackedPool is the mem.BufferPool of one buffer of newTrackedBuffer.
-type trackedPool struct {
-	mem.BufferPool
-	cleanup runtime.Cleanup
-}
-
-func (p *trackedPool) Put(data *[]byte) {
-	p.cleanup.Stop()
-	p.BufferPool.Put(data)
-}
-
-// newTrackedBuffer is mem.NewBuffer, except that the garbage collector calls onDrop if the buffer is never freed.
-// gRPC does not free the response of a call that its client has just cancelled. onDrop must not refer to data.
-func newTrackedBuffer(data *[]byte, pool mem.BufferPool, onDrop func()) mem.Buffer {
-	cleanup := runtime.AddCleanup(data, func(onDrop func()) { onDrop() }, onDrop)
-	return mem.NewBuffer(data, &trackedPool{BufferPool: pool, cleanup: cleanup})
-}
-
 // encodedMessage is a message that needs no further encoding.
 type encodedMessage struct{ buffers mem.BufferSlice }
 
 // responseCodec is gRPC's protobuf codec, which also passes on encoded messages and tracks held ones.
 type responseCodec struct {
 	encoding.CodecV2
-	holds sync.Map // from a message that is about to be encoded to its *outgoingHold
+	holds   sync.Map // from a message that is about to be encoded to its *outgoingHold
+	buffers bufferTracker
 }
 
 // attachHold makes the encoding of message release hold, which may be nil.
@@ -113,7 +86,7 @@ func (c *responseCodec) Marshal(message any) (mem.BufferSlice, error) {
 		message, queue = wrapped.message, wrapped.queue
 	}
 	if attached, isHeld := c.holds.LoadAndDelete(message); isHeld {
-		return marshalHeld(message.(proto.Message), attached.(*outgoingHold))
+		return c.marshalHeld(message.(proto.Message), attached.(*outgoingHold))
 	}
 	encoded, err := c.CodecV2.Marshal(message)
 	if err != nil || queue == nil {
@@ -123,14 +96,23 @@ func (c *responseCodec) Marshal(message any) (mem.BufferSlice, error) {
 	buffer := queue.Get(encoded.Len())
 	encoded.CopyTo(*buffer)
 	byteCount := getQueuedBytes(buffer)
-	return mem.BufferSlice{newTrackedBuffer(buffer, queue, func() { queue.subtract(byteCount) })}, nil
+	return mem.BufferSlice{c.buffers.newBuffer(buffer, queue, func() { queue.subtract(byteCount) })}, nil
 }
 
-func marshalHeld(message proto.Message, hold *outgoingHold) (mem.BufferSlice, error) {
+func (c *responseCodec) marshalHeld(message proto.Message, hold *outgoingHold) (mem.BufferSlice, error) {
 	data, err := proto.Marshal(message)
 	if err != nil {
 		hold.release()
 		return nil, err
 	}
-	return mem.BufferSlice{hold.newBuffer(data)}, nil
+	return mem.BufferSlice{c.newHeldBuffer(data, hold)}, nil
+}
+
+// newHeldBuffer returns data as a buffer that releases hold when gRPC has sent or discarded it. hold may be nil.
+func (c *responseCodec) newHeldBuffer(data []byte, hold *outgoingHold) mem.Buffer {
+	if hold == nil {
+		return mem.SliceBuffer(data)
+	}
+	data = slices.Grow(data, max(minTrackedBytes-len(data), 0))
+	return c.buffers.newBuffer(&data, hold, hold.release)
 }

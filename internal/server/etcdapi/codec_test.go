@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"runtime"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -14,9 +15,15 @@ import (
 	"github.com/delvane/peerlog/internal/base/share"
 )
 
+// The bubble makes the test crash if the runtime's cleanup goroutine uses the timer of a hold.
 func TestResponseThatIsNeverFreedStopsCounting(t *testing.T) {
+	synctest.Test(t, requireDroppedResponsesAreReleased)
+}
+
+func requireDroppedResponsesAreReleased(t *testing.T) {
 	pool := share.NewPool(share.Limit{Capacity: 1 << 20})
 	codec := &responseCodec{CodecV2: encoding.GetCodecV2(protocodec.Name)}
+	go codec.buffers.run(t.Context())
 	var queue responseQueue
 	getUsedBytes := func() int64 {
 		runtime.GC()
@@ -38,7 +45,7 @@ func TestResponseThatIsNeverFreedStopsCounting(t *testing.T) {
 			}
 			runtime.KeepAlive(buffers)
 			isReleased := func() bool { return getUsedBytes() == 0 }
-			require.Eventually(t, isReleased, 30*time.Second, time.Millisecond, "isHeld %t, isFreed %t", isHeld, isFreed)
+			require.Eventually(t, isReleased, time.Hour, time.Second, "isHeld %t, isFreed %t", isHeld, isFreed)
 		}
 	}
 }

@@ -175,6 +175,7 @@ func Start(config Config, backend Service) (*Server, error) {
 	s.checkLeader()
 	s.workers.Go(s.runLeaderMonitor)
 	s.workers.Go(s.runLeaderProbe)
+	s.workers.Go(func() { s.codec.buffers.run(s.ctx) })
 	s.startServing(s.grpc.Serve, sockets)
 	s.startServing(s.grpc.Serve, pipes)
 	s.startServing(s.gateway.http.Serve, s.gateway.clients)

@@ -47,7 +47,7 @@ func (w *watchStream) sendFragmentsLocked(fragments []fragment, last *pb.WatchRe
 		if err != nil {
 			return err
 		}
-		message := &encodedMessage{buffers: append(next.buffers, next.hold.newBuffer(tail))}
+		message := &encodedMessage{buffers: append(next.buffers, w.server.codec.newHeldBuffer(tail, next.hold))}
 		hold := next.hold
 		next.hold = nil
 		if err := w.stream.SendMsg(message); err != nil {
