@@ -46,6 +46,8 @@ const (
 
 	// FrameMemberDelta is of version 3. It may answer a FrameGetMembers that names its base.
 	FrameMemberDelta
+	// FrameRequestGroup is of version 3. It stands for several FrameRequest messages; see RequestWriter.
+	FrameRequestGroup
 )
 
 // HeartbeatInterval is the longest that a node stays silent on a request stream with pending requests.

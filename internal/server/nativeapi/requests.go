@@ -129,6 +129,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 	offerReservation := r.server.getMemory().NewResumeReservation(r.caller.Key)
 	defer offerReservation.Release()
 	refuse := func(callID uint64, err error) { r.refuseUnread(ctx, callID, err) }
+	submit := func(message []byte) error { return r.submitRequest(ctx, message) }
 	for {
 		assembler.releaseComplete()
 		frameType, payload, err := r.stream.ReadFrame()
@@ -145,6 +146,8 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 		switch frameType {
 		case protocol.FrameRequest:
 			err = r.submitRequest(ctx, message)
+		case protocol.FrameRequestGroup:
+			err = protocol.ReadRequestGroup(message, submit)
 		case protocol.FrameCancel:
 			err = r.cancelRequest(message)
 		case protocol.FrameChunkOffer:
