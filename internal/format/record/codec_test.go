@@ -96,6 +96,26 @@ func TestDecodeBlockRejectsExcessiveExpansion(t *testing.T) {
 	require.ErrorContains(t, err, "above the limit")
 }
 
+func TestParallelEncodingKeepsTheBlocks(t *testing.T) {
+	listBlockOffsets := func(data []byte) (offsets []uint32) {
+		_, locations, err := DecodeMetadata(data)
+		require.NoError(t, err)
+		for _, location := range locations {
+			offsets = append(offsets, location.Offset)
+		}
+		return offsets
+	}
+	for seed := range uint64(20) {
+		batch := generateBatch(rand.New(rand.NewPCG(seed, 0)), 100*int(seed+2), 2*targetBlockBytes)
+		require.Greater(t, len(findSegmentBounds(batch.Changes)), 2, "seed %d needs several segments", seed)
+		data := batch.EncodeWith(CompressionZstd)
+		decoded, err := Decode(data)
+		require.NoError(t, err)
+		require.Equal(t, batch, decoded)
+		require.Equal(t, listBlockOffsets(batch.EncodeWith(CompressionS2)), listBlockOffsets(data))
+	}
+}
+
 func TestEveryCompressionRoundTrips(t *testing.T) {
 	content := generateValue(rand.New(rand.NewPCG(1, 0)), targetBlockBytes, true)
 	for name, encoding := range map[string]byte{"none": encodingRaw, "s2": encodingS2, "zstd": encodingZstd} {

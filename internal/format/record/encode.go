@@ -39,6 +39,11 @@ const (
 	MaxValueBytes = 256 << 20
 
 	maxPooledBytes = 4 << 20
+
+	// segmentBytes of values take zstd about 200 µs, which repays the start of a goroutine.
+	segmentBytes = 64 << 10
+	// maxSegmentWorkers compress about 1 GB/s with zstd.
+	maxSegmentWorkers = 4
 )
 
 func (k Kind) hasValue() bool { return k == KindPut || k == KindEvent || k == KindSystemPut }
@@ -51,6 +56,8 @@ type encoder struct {
 	blockTable  []byte
 	blockCount  uint64
 	pending     []byte // the values of the unfinished block
+	// followsRawBlock means that the last block did not shrink.
+	followsRawBlock bool
 }
 
 var encoderPool = sync.Pool{New: func() any { return new(encoder) }}
@@ -61,27 +68,81 @@ func (b *Batch) Encode() []byte { return b.EncodeWith(CompressionS2) }
 
 // EncodeWith is Encode with a choice of codec.
 func (b *Batch) EncodeWith(compression Compression) []byte {
-	e := encoderPool.Get().(*encoder)
-	e.compression = compression
-	e.encodeValues(b.Changes)
+	e := acquireEncoder(compression)
+	e.encodeSegments(b.Changes)
 	e.encodeMetadata(b)
 	data := bytes.Join([][]byte{e.metadata, e.blocks}, nil) // allocates without zeroing
+	e.release()
+	return data
+}
+
+func acquireEncoder(compression Compression) *encoder {
+	e := encoderPool.Get().(*encoder)
+	e.compression = compression
+	return e
+}
+
+func (e *encoder) release() {
 	if cap(e.metadata)+cap(e.blocks) <= maxPooledBytes {
 		encoderPool.Put(e)
 	}
-	return data
+}
+
+// findSegmentBounds returns the indexes in changes at which a segment starts, and then len(changes).
+// A segment ends with a block, once it has segmentBytes of values.
+func findSegmentBounds(changes []Change) []int {
+	bounds := make([]int, 1, 2)
+	totalBytes, segmentStartBytes, blockBytes := 0, 0, 0
+	for index := range changes {
+		if !changes[index].Kind.hasValue() {
+			continue
+		}
+		valueBytes := len(changes[index].Value)
+		if totalBytes += valueBytes; totalBytes > MaxValueBytes {
+			panic(fmt.Sprintf("record: batch has more than %d value bytes", MaxValueBytes))
+		}
+		if blockBytes += valueBytes; blockBytes < targetBlockBytes {
+			continue
+		}
+		if blockBytes = 0; totalBytes-segmentStartBytes >= segmentBytes {
+			bounds, segmentStartBytes = append(bounds, index+1), totalBytes
+		}
+	}
+	return append(bounds, len(changes))
+}
+
+// encodeSegments is encodeValues, on several goroutines if the codec is zstd. One would limit the write rate.
+func (e *encoder) encodeSegments(changes []Change) {
+	bounds := findSegmentBounds(changes)
+	segmentCount, partCount := len(bounds)-1, 1
+	if e.compression == CompressionZstd {
+		partCount = min(segmentCount, maxSegmentWorkers)
+	}
+	getPart := func(number int) []Change {
+		return changes[bounds[segmentCount*number/partCount]:bounds[segmentCount*(number+1)/partCount]]
+	}
+	var workers sync.WaitGroup
+	helpers := make([]*encoder, partCount-1)
+	for index := range helpers {
+		helpers[index] = acquireEncoder(e.compression)
+		workers.Go(func() { helpers[index].encodeValues(getPart(index + 1)) })
+	}
+	e.encodeValues(getPart(0))
+	workers.Wait()
+	for _, helper := range helpers {
+		e.blocks, e.blockTable = append(e.blocks, helper.blocks...), append(e.blockTable, helper.blockTable...)
+		e.blockCount += helper.blockCount
+		helper.release()
+	}
 }
 
 func (e *encoder) encodeValues(changes []Change) {
 	e.blocks, e.blockTable, e.blockCount = e.blocks[:0], e.blockTable[:0], 0
-	valueBytes := 0
+	e.followsRawBlock = false
 	for index := range changes {
 		change := &changes[index]
 		if !change.Kind.hasValue() {
 			continue
-		}
-		if valueBytes += len(change.Value); valueBytes > MaxValueBytes {
-			panic(fmt.Sprintf("record: batch has more than %d value bytes", MaxValueBytes))
 		}
 		if len(change.Value) >= targetBlockBytes {
 			e.flushPending()
@@ -101,8 +162,12 @@ func (e *encoder) flushPending() {
 }
 
 func (e *encoder) addBlock(content []byte) {
-	start := len(e.blocks)
-	e.blocks = e.compression.appendBlock(e.blocks, content)
+	start, compression := len(e.blocks), e.compression
+	if e.followsRawBlock && compression == CompressionZstd {
+		compression = CompressionS2 // which recognizes incompressible bytes several times faster
+	}
+	e.blocks = compression.appendBlock(e.blocks, content)
+	e.followsRawBlock = e.blocks[start] == encodingRaw && len(content) >= minCompressibleBytes
 	e.blockTable = wire.AppendUint(e.blockTable, uint64(len(e.blocks)-start))
 	e.blockTable = wire.AppendUint(e.blockTable, uint64(len(content)))
 	e.blockCount++
