@@ -13,15 +13,16 @@ import (
 // Compression selects how a writer encodes blocks. Every reader decodes all of them.
 type Compression uint8
 
-// The codecs. journal/batch-format.md compares them.
+// The codecs. journal/write-rate.md compares the first two, and journal/batch-format.md all three.
 const (
-	CompressionS2 Compression = iota
+	// CompressionZstd is the default for the log, because the links limit a cluster before the CPUs do.
+	CompressionZstd Compression = iota
+	// CompressionS2 saves a leader about 4 µs for a write of 1 KB, and halves the cost of reading an uncached value.
+	// It is not the default because JSON takes half as many bytes again. Use it on one site with fast links.
+	CompressionS2
 	// CompressionNone saves a read of an uncached value the decoding of its block. It is not the default because
-	// it triples the disk and network bytes of JSON. Use it for scan-heavy loads on one site with fast disks.
+	// JSON takes five times the disk and network bytes. Use it for scan-heavy loads on one site with fast disks.
 	CompressionNone
-	// CompressionZstd stores JSON in 40% fewer bytes than s2. It is not the default because it lowers
-	// the maximum write rate by a fifth. Use it when the links between sites are the limit.
-	CompressionZstd
 )
 
 var compressionNames = []string{CompressionS2: "s2", CompressionNone: "none", CompressionZstd: "zstd"}
