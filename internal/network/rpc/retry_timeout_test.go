@@ -20,7 +20,7 @@ func TestBacklogSurvivesASecondHandover(t *testing.T) {
 		}
 		results := make(chan error, writeCount)
 		for key := range writeCount {
-			client.Submit(t.Context(), newPut(key, make([]byte, 10_000)...), func(_ *protocol.Response, err error) {
+			client.Submit(t.Context(), newPut(key, newIncompressibleValue(10_000)...), func(_ *protocol.Response, err error) {
 				results <- err
 			})
 		}

@@ -195,7 +195,7 @@ func TestCopiesNeedLossAndNoQueue(t *testing.T) {
 			c.voters[0].setIntercept(func(*protocol.Request, doneFunc) bool { attemptCount++; return false })
 			c.network.SetUplink("client", 150<<10) // enough for the writes, but not for their copies
 			for range writeCount {
-				client.Submit(t.Context(), newPut("key", make([]byte, 1<<10)...), func(*protocol.Response, error) {})
+				client.Submit(t.Context(), newPut("key", newIncompressibleValue(1<<10)...), func(*protocol.Response, error) {})
 				time.Sleep(10 * time.Millisecond)
 				require.Less(t, c.network.GetQueueDelay("client", "v0"), 200*time.Millisecond)
 			}
