@@ -40,6 +40,7 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [write-path-review](write-path-review.md) | Defects found by reading the write and read paths | |
 | [time-budget](time-budget.md) | Where the time of the main job goes at full size, and its limits | |
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
+| [write-rate](write-rate.md) | The maximum write rate, and the bytes through the leader | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
 | [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |

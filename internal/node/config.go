@@ -46,7 +46,7 @@ type Config struct {
 	ElectionTimeout              configfile.Duration `toml:"election_timeout,omitempty" type:"duration" help:"the same on all voters (default 300ms)"`
 	MaxRequestBytes              int                 `toml:"max_request_bytes,omitempty" type:"N" help:"limit on the keys and values of one request"`
 	MaxNamedRequests             int                 `toml:"max_named_requests,omitempty" type:"N" help:"limit on the named request IDs remembered at once"`
-	BatchCompression             record.Compression  `toml:"batch_compression,omitempty" type:"zstd|s2|none" help:"how a leader compresses batches"`
+	BatchCompression             record.Compression  `toml:"batch_compression,omitempty" type:"s2|zstd|none" help:"how a leader compresses batches"`
 	RetentionBytes               int64               `toml:"retention_bytes,omitempty" type:"N" help:"size of the retained log"`
 	HistoryChanges               int                 `toml:"history_changes,omitempty" type:"N" help:"changes kept for reads at a past index"`
 	Upstream                     string              `toml:"upstream,omitempty" type:"name" help:"a leaf's follower"`
