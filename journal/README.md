@@ -94,6 +94,8 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 |---|---|---|
 | [feed-tree](feed-tree.md) | The tree of read-only nodes, and staleness | The placement of leaves, by [feed-neighbors](feed-neighbors.md) |
 | [feed-neighbors](feed-neighbors.md) | Leaves on voters, and pulls from neighbors | |
+| [feed-servers](feed-servers.md) | Feed servers in place of a tree of depots, and the fallback to that tree | |
+| [leaf-router](leaf-router.md) | Routing each entry once to its leaves, and the messages of an idle leaf | |
 | [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
 | [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
 | [leaf-erasure](leaf-erasure.md) | What a removed leaf does with its replica | |
