@@ -5,6 +5,7 @@ Usage: measure.py PEERLOG CASE...
 
 A case names the paused voters, joined by "+": A1 is the leader, then A2, A3, B1, B2, C1 and C2. "none" is the control.
 "B1:10" pauses B1 for 10% of the time instead of half. Each case prints one line, with figures for sites A/B/C in ms.
+It ends with the CPU time and the system calls for each write, on A1/B1.
 """
 
 import argparse
@@ -35,6 +36,12 @@ def sum_metric(nodes: list[Node], name: str) -> float:
     return sum(float(value) for node in nodes for value in re.findall(pattern, fetch_page(node, "metrics"), re.M))
 
 
+def read_costs(node: Node) -> list[float]:
+    """Returns the CPU time in microseconds, and the numbers of read and write calls."""
+    calls = re.findall(r"sysc[rw]: (\d+)", Path(f"/proc/{node['pid']}/io").read_text())
+    return [sum_metric([node], "process_cpu_seconds_total") * 1e6, *map(float, calls)]
+
+
 def label_voters(voters: list[Node]) -> dict[str, Node]:
     labels = {}
     for site in SITES:
@@ -60,7 +67,8 @@ def run_case(arguments: argparse.Namespace, manifest: dict[str, Any], case: str)
     counts_before = [sum_metric(voters, f"peerlog_raft_{name}_total") for name in counters]
     pausers = []
     for label, _, percent in (target.partition(":") for target in case.split("+") if target != "none"):
-        pausers.append(threading.Thread(target=pause_at_random, args=(labels[label]["pid"], int(percent or 50), stopped)))
+        pause_arguments = (labels[label]["pid"], int(percent or 50), stopped)
+        pausers.append(threading.Thread(target=pause_at_random, args=pause_arguments))
         pausers[-1].start()
     warm_up = arguments.leader_warm_up if "A1" in case else arguments.warm_up
     flags = f"--json --keep-keys --rate {arguments.rate // 3} --warm-up {warm_up}s --duration {arguments.seconds}s"
@@ -74,9 +82,9 @@ def run_case(arguments: argparse.Namespace, manifest: dict[str, Any], case: str)
     ]
     time.sleep(warm_up + 1)
     costed = [labels["A1"], labels["B1"]]
-    cpu_before = [sum_metric([node], "process_cpu_seconds_total") for node in costed]
+    costs_before = [read_costs(node) for node in costed]
     time.sleep(arguments.seconds - 1)
-    cpu_after = [sum_metric([node], "process_cpu_seconds_total") for node in costed]
+    costs_after = [read_costs(node) for node in costed]
     results = [json.loads(generator.communicate()[0]) for generator in generators]
     stopped.set()
     for pauser in pausers:
@@ -85,7 +93,9 @@ def run_case(arguments: argparse.Namespace, manifest: dict[str, Any], case: str)
     for name in ("p50", "p99", "read_p99"):
         line += f" {name} " + "/".join(f"{result[name + '_ms']:.1f}" for result in results)
     write_count = arguments.rate * (arguments.seconds - 1)
-    line += " us " + "/".join(f"{(end - start) / write_count * 1e6:.0f}" for start, end in zip(cpu_before, cpu_after))
+    for index, name in enumerate(("us", "reads", "writes")):
+        costs = [(after[index] - before[index]) / write_count for before, after in zip(costs_before, costs_after)]
+        line += f" {name} " + "/".join(f"{cost:.2g}" for cost in costs)
     events = {"errors": sum(result["errors"] + result["violations"] for result in results)}
     for name, before in zip(counters, counts_before):
         events[name] = int(sum_metric(voters, f"peerlog_raft_{name}_total") - before)
@@ -100,10 +110,12 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=4)
     parser.add_argument("--warm-up", type=int, default=1, help="seconds")
     parser.add_argument("--leader-warm-up", type=int, default=5, help="seconds, in a case that pauses the leader")
+    parser.add_argument("--relays", type=int, default=0)
     parser.add_argument("--directory", default="/dev/shm", help="parent of the data directories")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.directory) as directory:
-        command = [arguments.peerlog, "dev", "--dir", directory, "--site-rtt", "20ms,30ms,45ms", "--relays", "0"]
+        command = [arguments.peerlog, "dev", "--dir", directory, "--site-rtt", "20ms,30ms,45ms"]
+        command += ["--relays", str(arguments.relays)]
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as cluster:
             try:
                 manifest_path = Path(directory, "cluster.json")

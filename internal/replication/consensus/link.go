@@ -29,6 +29,9 @@ type link struct {
 	scratch []byte            // the loop's
 	outbox  *transport.Outbox // the loop's
 
+	// redundantAckTime is when an acknowledgement last took every path. It is the loop's.
+	redundantAckTime time.Time
+
 	ready   signal
 	stop    context.CancelFunc
 	hasLoss atomic.Bool
@@ -49,15 +52,31 @@ type link struct {
 func (k *link) SendControl(m *core.Message) bool {
 	var parts [1][]byte
 	payload := m.Encode(parts[:0], k.scratch)[0]
+	if k.needsEveryPath(m) {
+		return k.config.Transport.QueueMessage(k.outbox, k.key, uint8(m.Kind), payload) == nil
+	}
+	return k.config.Transport.QueueMessageOnce(k.outbox, k.key, uint8(m.Kind), payload) == nil
+}
+
+// needsEveryPath reports whether m should also travel through a relay while the direct path seems healthy.
+func (k *link) needsEveryPath(m *core.Message) bool {
 	switch m.Kind {
 	case core.KindAnnouncement, core.KindPositionRequest, core.KindPositionResponse:
 		// Other voters' messages cover the loss of these, and so do the leader's commit index and the retry of a read.
-		return k.config.Transport.QueueMessageOnce(k.outbox, k.key, uint8(m.Kind), payload) == nil
+		return false
 	case core.KindProbe, core.KindProbeResponse:
 		// A copy through a relay would hide the faults of the path that the appends take.
-		return k.config.Transport.QueueMessageOnce(k.outbox, k.key, uint8(m.Kind), payload) == nil
+		return false
+	case core.KindAppendResponse:
+		// An acknowledgement covers the earlier ones, so a failed direct path delays a commit by about one tick.
+		now := time.Now()
+		if !m.Flags.Has(core.FlagRejected) && now.Sub(k.redundantAckTime) < k.config.getTickInterval() {
+			return false
+		}
+		k.redundantAckTime = now
+		return true
 	default:
-		return k.config.Transport.QueueMessage(k.outbox, k.key, uint8(m.Kind), payload) == nil
+		return true
 	}
 }
 
