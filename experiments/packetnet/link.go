@@ -26,9 +26,10 @@ type Link struct {
 	config   LinkConfig
 	inFlight chan scheduledPacket
 
-	mutex     sync.Mutex
-	idleTime  time.Time // when the queue will be empty
-	sentBytes int64
+	mutex      sync.Mutex
+	idleTime   time.Time // when the queue will be empty
+	sentBytes  int64
+	resumeTime time.Time
 }
 
 type scheduledPacket struct {
@@ -44,6 +45,7 @@ func (n *Network) AddLink(config LinkConfig) *Link {
 			select {
 			case scheduled := <-link.inFlight:
 				time.Sleep(time.Until(scheduled.arrivalTime))
+				time.Sleep(time.Until(link.getResumeTime()))
 				n.deliverPacket(scheduled.packet)
 			case <-n.closed:
 				return
@@ -51,6 +53,19 @@ func (n *Network) AddLink(config LinkConfig) *Link {
 		}
 	})
 	return link
+}
+
+// Stall delivers no packet for duration, as a machine without CPU does.
+func (l *Link) Stall(duration time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.resumeTime = time.Now().Add(duration)
+}
+
+func (l *Link) getResumeTime() time.Time {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.resumeTime
 }
 
 // GetSentBytes returns the size of the IP packets that have entered the queue, lost ones included.
