@@ -1,7 +1,7 @@
 //go:build linux
 
 // Command stalledpath sends a message each millisecond over TCP on a path that stalls, and prints the delay above the
-// path's for each congestion control. It needs root. See journal/congestion-control.md.
+// path's for each congestion control. It needs root. See journal/receive-window.md.
 package main
 
 import (
@@ -98,7 +98,8 @@ func stallLinks(ctx context.Context, links []*packetnet.Link) {
 func describeLimits(sender net.Conn) (description string) {
 	require(0, require(sender.(*net.TCPConn).SyscallConn()).Control(func(descriptor uintptr) {
 		info := require(unix.GetsockoptTCPInfo(int(descriptor), unix.IPPROTO_TCP, unix.TCP_INFO))
-		description = fmt.Sprintf("retransmitted %d, cwnd %d x %d, window %d KB, waited %d ms for it and %d ms for the buffer",
+		description = fmt.Sprintf(
+			"retransmitted %d, cwnd %d x %d, window %d KB, %d ms window-limited, %d buffer-limited",
 			info.Total_retrans, info.Snd_cwnd, info.Snd_mss, info.Snd_wnd>>10, info.Rwnd_limited/1000, info.Sndbuf_limited/1000)
 	}))
 	return description

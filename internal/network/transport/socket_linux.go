@@ -16,6 +16,9 @@ const maxUnsentBytes = 256 << 10
 // buffer, after a dead connection is closed. The liveness timeouts end an open one sooner.
 const unacknowledgedTimeout = congestedSilenceTimeout + 2*time.Second
 
+// initialReceiveWindowBytes is about 1 Gbit/s for a round trip of 30 ms. Only unread bytes take memory.
+const initialReceiveWindowBytes = 4 << 20
+
 func enableBBR(descriptor int) error {
 	return unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
 }
@@ -26,6 +29,16 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 		_ = enableBBR(int(descriptor))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+	})
+}
+
+// growReceiveBuffer gives conn room for a window of initialReceiveWindowBytes, where the kernel's tuning starts at
+// 64 KiB and, with large packets, takes up to 2 s on a long path. SO_RCVBUF would end that tuning, and is limited to
+// 208 KiB on most systems. A low-water mark grows the buffer without either effect. See journal/receive-window.md.
+func growReceiveBuffer(conn net.Conn) {
+	controlSocket(conn, func(descriptor int) {
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, initialReceiveWindowBytes)
+		_ = unix.SetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVLOWAT, 1)
 	})
 }
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"io"
 	"net"
 	"testing"
 	"time"
@@ -56,4 +57,24 @@ func TestRestartBBRResetsItsModel(t *testing.T) {
 	require.Positive(t, getTCPState(dialed).minRTT)
 	restartBBR(dialed)
 	require.False(t, hasBandwidthEstimate())
+}
+
+func TestGrownReceiveBufferStillDeliversOneByte(t *testing.T) {
+	receiver, sender := connectSockets(t)
+	var err error
+	getBufferBytes := func() (byteCount int) {
+		controlSocket(receiver, func(descriptor int) {
+			byteCount, err = unix.GetsockoptInt(descriptor, unix.SOL_SOCKET, unix.SO_RCVBUF)
+		})
+		require.NoError(t, err)
+		return byteCount
+	}
+
+	defaultBytes := getBufferBytes()
+	growReceiveBuffer(receiver)
+	time.AfterFunc(10*time.Millisecond, func() { _, _ = sender.Write([]byte{1}) })
+	require.NoError(t, receiver.SetReadDeadline(time.Now().Add(time.Minute)))
+	_, err = io.ReadFull(receiver, make([]byte, 1))
+	require.NoError(t, err)
+	require.Greater(t, getBufferBytes(), min(defaultBytes, initialReceiveWindowBytes/2))
 }

@@ -19,3 +19,5 @@ func getTCPState(net.Conn) tcpState { return tcpState{} }
 func isMissingPackets(net.Conn) bool { return false }
 
 func restartBBR(net.Conn) {}
+
+func growReceiveBuffer(net.Conn) {}
