@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
@@ -15,26 +14,20 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-const (
-	// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
-	fenceFormat = ".fence-%x-%d"
-	// All commands of protocol version 2 share one fence, and keep its epoch in one file.
-	sharedFenceSuffix = ".fence"
-	// mirrorSuffix ends that file if it only makes those commands exclude the writes of a linked fence. They ignore
-	// the white space. This version does not raise such an epoch, which would refuse the writes of every live command.
-	mirrorSuffix = "\n\n"
-)
+// fenceFormat is the end of the name of a fence file, with the fence's ID and epoch.
+const fenceFormat = ".fence-%x-%d"
 
 // fenceFiles passes write fences between processes. One that ends after an unknown outcome leaves an empty file beside
 // the peer cache. The next raises that fence, which no live process uses, and deletes the file.
 type fenceFiles struct {
 	cachePath string
+	shared    sharedFenceFile
 	loaded    []protocol.Fence
 }
 
 // loadFenceFiles lists the fences beside cachePath, and deletes those that are too old for any attempt to survive.
 func loadFenceFiles(cachePath string) *fenceFiles {
-	files := &fenceFiles{cachePath: cachePath}
+	files := &fenceFiles{cachePath: cachePath, shared: sharedFenceFile(cachePath + sharedFenceSuffix)}
 	entries, _ := os.ReadDir(filepath.Dir(cachePath)) // save reports a directory that cannot be used
 	for _, entry := range entries {
 		suffix, hasPrefix := strings.CutPrefix(entry.Name(), filepath.Base(cachePath))
@@ -59,52 +52,55 @@ func (f *fenceFiles) readFence(suffix string) (fence protocol.Fence, err error) 
 		_, err = fmt.Sscanf(suffix, fenceFormat, &fence.ID, &fence.Epoch)
 		return fence, err
 	}
-	epoch, isMirror := f.readSharedEpoch()
+	epoch, isMirror := f.shared.readEpoch()
 	if epoch == 0 || isMirror {
 		return fence, os.ErrNotExist
 	}
 	return protocol.Fence{ID: protocol.SharedFenceID, Epoch: epoch}, nil
 }
 
-// readSharedEpoch returns 0 if the file of the shared fence is missing or unreadable.
-func (f *fenceFiles) readSharedEpoch() (epoch uint64, isMirror bool) {
-	content, _ := os.ReadFile(f.cachePath + sharedFenceSuffix)
-	epoch, _ = strconv.ParseUint(strings.TrimSpace(string(content)), 10, 63)
-	return epoch, strings.HasSuffix(string(content), mirrorSuffix)
-}
-
-// raiseSharedEpoch makes the next command of version 2 send at least epoch.
-func (f *fenceFiles) raiseSharedEpoch(epoch uint64) error {
-	current, isMirror := f.readSharedEpoch()
-	suffix := mirrorSuffix
-	if current != 0 && !isMirror { // a command of version 2 has an abandoned write too
-		suffix = "\n"
+// mirrorEpochs raises the shared epoch to minEpoch and to that of every fence file. A concurrent command may have
+// done so between the read and the write of raiseEpoch, so it repeats until the result covers that command's file too.
+func (f *fenceFiles) mirrorEpochs(minEpoch uint64) error {
+	const maxAttemptCount = 16
+	for range maxAttemptCount {
+		if err := f.shared.raiseEpoch(minEpoch); err != nil {
+			return err
+		}
+		for _, fence := range loadFenceFiles(f.cachePath).loaded {
+			minEpoch = max(minEpoch, fence.Epoch)
+		}
+		if epoch, _ := f.shared.readEpoch(); epoch >= minEpoch {
+			return nil
+		}
 	}
-	return configfile.Replace(f.cachePath+sharedFenceSuffix, fmt.Append(nil, max(current, epoch), suffix), 0o644)
+	return fmt.Errorf("%s does not keep the epoch %d", f.shared, minEpoch)
 }
 
 func (f *fenceFiles) getPath(fence protocol.Fence) string {
 	if fence.ID == protocol.SharedFenceID {
-		return f.cachePath + sharedFenceSuffix
+		return string(f.shared)
 	}
 	return f.cachePath + fmt.Sprintf(fenceFormat, fence.ID, fence.Epoch)
 }
 
-// save deletes the file of each loaded fence that is not in unrecorded, and creates those of the new ones.
+// save discards each loaded fence that is not in unrecorded, and creates the files of the new ones.
 func (f *fenceFiles) save(unrecorded []protocol.Fence) error {
 	for _, fence := range f.loaded {
-		// Another process may have raised the shared epoch since.
-		epoch, _ := f.readSharedEpoch()
-		isReplaced := fence.ID == protocol.SharedFenceID && epoch != fence.Epoch
-		if !slices.Contains(unrecorded, fence) && !isReplaced {
-			_ = os.Remove(f.getPath(fence)) // a file that stays only costs the next process one commit
+		// After an error, the fence only costs the next process one commit.
+		switch {
+		case slices.Contains(unrecorded, fence):
+		case fence.ID == protocol.SharedFenceID:
+			_ = f.shared.markRecorded(fence.Epoch)
+		default:
+			_ = os.Remove(f.getPath(fence))
 		}
 	}
 	for _, fence := range unrecorded {
 		if slices.Contains(f.loaded, fence) {
 			continue
 		}
-		err := errors.Join(configfile.Replace(f.getPath(fence), nil, 0o644), f.raiseSharedEpoch(fence.Epoch))
+		err := errors.Join(configfile.Replace(f.getPath(fence), nil, 0o644), f.mirrorEpochs(fence.Epoch))
 		if err != nil {
 			return fmt.Errorf("the write can apply after those of the next process; use a writable peer_cache_file: %w", err)
 		}

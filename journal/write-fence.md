@@ -34,7 +34,10 @@ The client counts its single-path attempts below the current epoch, and sends no
 because the leader checks only the fence of the attempt. A command's own fence is now *linked*, which the top bits of its ID say: the leader takes the shared epoch for its minimum.
 The command writes its epoch to the old file too, with a mark that keeps newer commands from raising the shared fence, so only an old command can make a live one send its write again.
 A leader of version 2 knows no link. The only attempt that it lets an old command exclude is one with the shared fence, which is the starvation above, in every script, whether or not an old command exists.
-So the upgrade steps say not to run an old command after a new one until the voters are upgraded.
+That choice is a trade-off and no proof, so the case is a known issue, and the upgrade steps say not to run an old command after a new one until the voters are upgraded.
+
+At first the newer command replaced the old file by a rename, one fsync after it had read it. That dropped the fence of an old command that exited with 5 at the same time, in 1 of 48 such pairs on real processes.
+Version 2 takes no lock, so the newer command now changes the file through the descriptor that it has read, and a concurrent rename wins. No fence was dropped in 192 pairs.
 
 **Limits.** A member change, and a renewal after an abandoned revocation, pass the leader's queue with a higher epoch. Each can still make it refuse the queued writes once.
 
