@@ -30,6 +30,7 @@ func (t *Transport) wakeMonitor() {
 func (t *Transport) runMonitor() {
 	timer := time.NewTimer(0)
 	defer timer.Stop()
+	var walk peerWalk
 	// Round(0) strips the monotonic reading, which can stop while the machine sleeps.
 	lastWallTime := time.Now().Round(0)
 	for {
@@ -50,17 +51,18 @@ func (t *Transport) runMonitor() {
 			t.logger.Info("resumed after a sleep or pause", "duration", gap.Round(time.Millisecond))
 			t.handleNetworkChangeLocked()
 		}
-		timer.Reset(t.tickLocked())
+		timer.Reset(t.tickLocked(&walk))
 		lastWallTime = wallTime
 		t.mutex.Unlock()
 	}
 }
 
 // tickLocked returns the delay before the next tick.
-func (t *Transport) tickLocked() time.Duration {
+func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
+	peers := walk.selectPeers(t.clock.now, t.peers, t.voters, t.relays)
 	// A leaf has one slow link, which all of its connections share.
 	var linkBulkTime time.Duration
-	for _, peer := range t.peers {
+	for peer := range peers {
 		peer.lanes[laneControl].isMaintained, peer.lanes[laneData].isMaintained = false, false
 		for conn := range peer.allConnections {
 			if conn.observe(t.clock.now) {
@@ -91,19 +93,22 @@ func (t *Transport) tickLocked() time.Duration {
 	}
 
 	delay := tickInterval
-	for id, peer := range t.peers {
+	for peer := range peers {
 		t.checkHealthLocked(peer, linkBulkTime)
 		t.spreadLinksLocked(peer)
 		for lane := range laneCount {
-			delay = min(delay, t.sendPingsLocked(peer, lane))
+			if laneDelay := t.sendPingsLocked(peer, lane); laneDelay < tickInterval {
+				delay = min(delay, laneDelay)
+				walk.markUrgent(peer.id)
+			}
 			t.maintainLaneLocked(peer, lane)
 		}
 		if peer.isUnused() {
-			delete(t.peers, id)
+			delete(t.peers, peer.id)
 		}
 	}
 	t.detectOutageLocked()
-	return delay
+	return walk.limitDelay(t.clock.now, delay)
 }
 
 // drainDuplicates retires what a connection that has just answered a probe outranks.
