@@ -29,6 +29,8 @@ type Member = membership.Member
 type MemberList struct {
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
+	// HasOnlyVoters is set by [Client.ChangeMembers] for a list of more than 20,000 members or 4 MiB.
+	HasOnlyVoters bool `json:"has_only_voters,omitempty"`
 	// IsReplay is set by [Client.ChangeMembers] like [TxnResult.IsReplay].
 	IsReplay bool `json:"is_replay,omitempty"`
 }
@@ -66,15 +68,19 @@ func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) 
 		Version:  response.Members.Version(),
 		Members:  slices.Clone(response.Members.Members()),
 		IsReplay: response.IsReplay,
+
+		HasOnlyVoters: response.HasOnlyVoters,
 	}, nil
 }
 
-// ListMembers returns the member list.
+// ListMembers returns the member list. A client that is no admin and cannot read every key gets only itself, the
+// voters, followers, relays and admins, and the leaves that it may use. A [Local] read on a leaf gets at most that
+// leaf's part.
 func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) (MemberList, error) {
 	return c.executeMembers(ctx, &protocol.Request{Kind: protocol.KindListMembers, Read: collectOptions(options).read})
 }
 
-// ChangeMembers applies change and returns the new list. It needs the admin grant.
+// ChangeMembers applies change and returns the new list, or only the voters of a large one. It needs the admin grant.
 // A change that would lose the quorum, or older events, fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
 	if err := c.checkKeyChanges(ctx, &change); err != nil {

@@ -124,6 +124,12 @@ func addMembers(ctx context.Context, in *invocation, change client.MemberChange,
 	if err != nil {
 		return err
 	}
+	if directory != "" && list.HasOnlyVoters {
+		if list, err = in.client.ListMembers(ctx); err != nil {
+			return fmt.Errorf("the members were added, but their config files were not written "+
+				"(peerlog member config prints them): %w", err)
+		}
+	}
 	if directory != "" {
 		encoder, listed := node.NewConfigEncoder(in.config.ClusterID, list.Members), indexMembersByName(list.Members)
 		for _, member := range members {

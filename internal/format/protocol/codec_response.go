@@ -32,6 +32,7 @@ const (
 	responseRaftIndex // version 2 from here on
 	responseReplay
 	responseLeaseOwner
+	responseOnlyVoters // version 3
 	responseFieldsEnd
 )
 
@@ -62,7 +63,8 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 		bitIf(response.Lease != nil, responseLease)|bitIf(len(response.Leases) > 0, responseLeases)|
 		bitIf(response.Lock != nil, responseLock)|bitIf(response.Members != nil, responseMembers)|
 		bitIf(len(response.Status) > 0, responseStatus)|bitIf(response.StateHash != nil, responseStateHash)|
-		bitIf(raftIndex != 0, responseRaftIndex)|bitIf(isReplay, responseReplay)|bitIf(hasOwner, responseLeaseOwner))
+		bitIf(raftIndex != 0, responseRaftIndex)|bitIf(isReplay, responseReplay)|bitIf(hasOwner, responseLeaseOwner)|
+		bitIf(response.HasOnlyVoters, responseOnlyVoters))
 	buffer = wire.AppendUint(buffer, response.LogIndex)
 	buffer = appendOptionalUint(buffer, raftIndex)
 	if response.Txn != nil {
@@ -186,6 +188,7 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 			decoder.Failf("%v", err)
 		}
 	}
+	response.HasOnlyVoters = fields.has(responseOnlyVoters)
 	response.Status = fields.readBytes(responseStatus)
 	if fields.has(responseStateHash) {
 		response.StateHash = &StateHash{}

@@ -19,8 +19,9 @@ var (
 	ErrNotMember = errors.New("not a member")
 	// ErrRemoved is a kind of ErrNotMember: the peer's list is newer than the last one known to have the key.
 	ErrRemoved error = removedError{}
-	// ErrPeerOutdated accompanies ErrNotMember if the peer's list is older than one that has the key.
-	ErrPeerOutdated = errors.New("the peer's member list is outdated")
+	// ErrPeerOutdated accompanies ErrNotMember if the peer's list is older than one that has the key,
+	// or if the peer is a leaf, which cannot tell.
+	ErrPeerOutdated = errors.New("the peer's member list is outdated, or a leaf's partial one")
 
 	// ErrOtherSuccession is a kind of ErrUnreachable: one end has yet to adopt the successor cluster of the other.
 	ErrOtherSuccession = fmt.Errorf("%w: the cluster has a successor", ErrUnreachable)

@@ -44,11 +44,11 @@ func newRoster(members *membership.List) *roster {
 	if members == nil {
 		return r
 	}
-	for _, member := range members.Members() {
+	for member := range members.All() {
 		site := r.bySite[member.Site]
-		site.addMember(&member)
+		site.addMember(member)
 		r.bySite[member.Site] = site
-		r.total.addMember(&member)
+		r.total.addMember(member)
 	}
 	return r
 }

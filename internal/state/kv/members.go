@@ -64,6 +64,13 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 	return next, nil
 }
 
+// omitLargeList keeps only the voters of a list that is logged as a delta. The response is logged too, for retries.
+func omitLargeList(response *protocol.Response) {
+	if members := response.Members; members != nil && !members.FitsVersion2() {
+		response.Members, response.HasOnlyVoters = members.Select(members.FilterByRole(membership.RoleVoter)), true
+	}
+}
+
 // hasUnappliedMembers serializes membership changes, as Raft requires for voters.
 func (e *Evaluator) hasUnappliedMembers() bool {
 	return e.state.Members().Version() != e.members.Version()
