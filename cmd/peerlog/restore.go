@@ -25,7 +25,9 @@ type restoreOptions struct {
 	eventsPath, directory                string
 	logIndex                             uint64
 	isJSON, ignoresOtherSurvivors        bool
-	acceptsUncompared                    bool
+	acceptsUncompared, acceptsDamage     bool
+	// isNodeDamaged is set for the second attempt, which copies the intact content of the node first.
+	isNodeDamaged bool
 
 	// At most one of these chooses the members.
 	membersPath, membersNodeConfigPath, clientConfigPath string
@@ -42,8 +44,9 @@ type restoreResult struct {
 	Events            *backup.EventSummary `json:"events"`
 	Survivors         *survivorComparison  `json:"survivors,omitempty"`
 	Leases            []leaseJSON          `json:"leases,omitempty"`
+	Damage            *damageJSON          `json:"damage,omitempty"`
 
-	membersReport string
+	membersReport, damageReport string
 }
 
 func newRestoreCommand() *cobra.Command {
@@ -79,6 +82,9 @@ members from the newest old node that --config reaches, or from another flag.`,
 			}
 			progress := startProgress(command.ErrOrStderr())
 			result, err := restoreCluster(command.Context(), &options, progress)
+			if options.isNodeDamaged = options.nodeConfigPath != "" && isDamage(err); options.isNodeDamaged {
+				result, err = restoreCluster(command.Context(), &options, progress)
+			}
 			progress.stop()
 			if err != nil {
 				return err
@@ -88,7 +94,8 @@ members from the newest old node that --config reaches, or from another flag.`,
 					"A member that kept its key needs its %s beside its configuration file.\n",
 				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
 				formatEventSummary(result.Events, result.OldLogIndex),
-				formatRestoredLeases(result.Leases)+result.Survivors.formatReport()+result.membersReport, node.KeyFileName)
+				result.damageReport+formatRestoredLeases(result.Leases)+result.Survivors.formatReport()+result.membersReport,
+				node.KeyFileName)
 		},
 	}
 	flags := command.Flags()
@@ -96,6 +103,8 @@ members from the newest old node that --config reaches, or from another flag.`,
 	flags.StringVar(&options.nodeConfigPath, "from-node", "", "`CONFIG` file of a stopped voter or follower")
 	flags.BoolVar(&options.ignoresOtherSurvivors, "ignore-other-survivors", false,
 		"do not ask the running nodes whether one has a newer or longer log")
+	flags.BoolVar(&options.acceptsDamage, "accept-damage", false,
+		"with --from-node, restore without the keys and writes that damage has destroyed")
 	flags.StringVar(&options.eventsPath, "events-from", "",
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
 	addUncomparedFlag(command, &options.acceptsUncompared)
@@ -142,7 +151,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		return result, err
 	}
 	defer source.Close()
-	oldClusterID, err := loadRestoreSource(ctx, options, source, &result, progress)
+	oldClusterID, err := loadRestoreSource(ctx, options, source, workDirectory, &result, progress)
 	if err != nil {
 		return result, err
 	}
@@ -211,7 +220,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 
 // loadRestoreSource fills destination, and returns the ID of the cluster that the data is from.
 func loadRestoreSource(
-	ctx context.Context, options *restoreOptions, destination *backup.Replica,
+	ctx context.Context, options *restoreOptions, destination *backup.Replica, workDirectory string,
 	result *restoreResult, progress *progressReporter,
 ) (identity.ClusterID, error) {
 	if options.etcdPath != "" {
@@ -222,29 +231,11 @@ func loadRestoreSource(
 		return identity.ClusterID{}, nil
 	}
 	if options.backupPath == "" {
-		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) (err error) {
-			if err := checkCompared(survivor, config, options.acceptsUncompared); err != nil {
-				return err
-			}
-			if !options.ignoresOtherSurvivors {
-				progress.setStage("comparing the logs of the other survivors")
-				if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
-					return err
-				}
-			}
-			progress.setStage("copying from %s", options.nodeConfigPath)
-			if options.eventsPath == "" {
-				if err := result.Survivors.checkNoOlderEvents(&backup.EventSummary{}); err != nil { // before the long copy
-					return err
-				}
-				return destination.CopyFrom(ctx, survivor)
-			}
-			file, err := os.Open(options.eventsPath)
-			if err != nil {
-				return err
-			}
-			defer file.Close()
-			return destination.CopyWithOlderEvents(ctx, survivor, config.ClusterID, file)
+		if options.isNodeDamaged {
+			return loadDamagedSurvivor(ctx, options, destination, workDirectory, result, progress)
+		}
+		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) error {
+			return copySurvivor(ctx, options, destination, survivor, config, result, progress)
 		})
 	}
 	file, err := os.Open(options.backupPath)
@@ -259,10 +250,45 @@ func loadRestoreSource(
 	return summary.ClusterID, nil
 }
 
+func copySurvivor(
+	ctx context.Context, options *restoreOptions, destination, survivor *backup.Replica, config *node.Config,
+	result *restoreResult, progress *progressReporter,
+) (err error) {
+	if err := checkCompared(survivor, config, options.acceptsUncompared); err != nil {
+		return err
+	}
+	if !options.ignoresOtherSurvivors {
+		progress.setStage("comparing the logs of the other survivors")
+		if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
+			return err
+		}
+	}
+	progress.setStage("copying from %s", options.nodeConfigPath)
+	if options.eventsPath == "" {
+		if err := result.Survivors.checkNoOlderEvents(&backup.EventSummary{}); err != nil { // before the long copy
+			return err
+		}
+		return destination.CopyFrom(ctx, survivor)
+	}
+	file, err := os.Open(options.eventsPath)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return destination.CopyWithOlderEvents(ctx, survivor, config.ClusterID, file)
+}
+
 // useStoppedNode calls use with the storage of the voter or follower that configPath describes.
 func useStoppedNode(
 	configPath string, use func(*backup.Replica, *node.Config) error,
 ) (identity.ClusterID, error) {
+	return useNodeConfig(configPath, func(config *node.Config, key identity.Key) error {
+		return useReplica(config, key, func(replica *backup.Replica) error { return use(replica, config) })
+	})
+}
+
+// useNodeConfig calls use with the configuration and the key of the voter or follower that configPath describes.
+func useNodeConfig(configPath string, use func(*node.Config, identity.Key) error) (identity.ClusterID, error) {
 	config, err := node.LoadConfigWith(configPath, configfile.ReadEnvironment(&node.Config{}))
 	if err != nil {
 		return identity.ClusterID{}, err
@@ -274,10 +300,7 @@ func useStoppedNode(
 	if err != nil {
 		return identity.ClusterID{}, err
 	}
-	err = useReplica(&config, privateKey.Public(), func(replica *backup.Replica) error {
-		return use(replica, &config)
-	})
-	if err != nil {
+	if err := use(&config, privateKey.Public()); err != nil {
 		return identity.ClusterID{}, fmt.Errorf("read %s: %w", config.DataDirectory, err)
 	}
 	return config.ClusterID, nil
@@ -311,12 +334,15 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 	if err := directory.AdoptRestoredReplica(*config); err != nil {
 		return err
 	}
-	if err := directory.CheckLogPresent(); err != nil {
+	if err := cmp.Or(directory.CheckNoRepairRequest(), directory.CheckLogPresent()); err != nil {
 		return err
 	}
 	replica, err := backup.OpenReplica(vfs.Default, directory.GetLogPath(), directory.GetStatePath())
 	if err != nil {
 		return err
+	}
+	if replica.Store.IsRepairing() {
+		return errors.Join(node.ErrRepairing, replica.Close())
 	}
 	if config.Role == membership.RoleVoter {
 		if err := directory.CheckLatestLog(replica.Log); err != nil {

@@ -54,6 +54,18 @@ func (d *DataDirectory) isUnreadable(path string) bool {
 	return errors.Is(err, syscall.EIO)
 }
 
+// ErrRepairing reports a stopped node whose repair has begun and has installed no snapshot.
+var ErrRepairing = errors.New("its data is damaged, and its repair has not ended")
+
+// CheckNoRepairRequest returns ErrRepairing if the replica must not be opened before the node has emptied it.
+func (d *DataDirectory) CheckNoRepairRequest() error {
+	isRequested, err := d.isRepairRequested()
+	if isRequested {
+		return ErrRepairing
+	}
+	return err
+}
+
 // requestRepair durably makes the next opening begin a repair. Its steps are not atomic, and a replica on which only
 // some have run could open, for example without its trust record.
 func (d *DataDirectory) requestRepair() error {

@@ -148,7 +148,7 @@ func (t *voterTally) queryNode(ctx context.Context, keyed *transport.Transport, 
 	if t.addStatus(seed.Role, status) {
 		return true
 	}
-	if status.Leader == "" {
+	if seed.Role == membership.RoleVoter && status.Leader == "" { // a follower does not track the leader
 		return false
 	}
 	if _, err := node.Execute(ctx, &protocol.Request{Kind: protocol.KindListMembers}); err != nil {

@@ -29,6 +29,8 @@ type eventExport struct {
 	startIndex uint64
 	// required has the entries whose absence fails the export.
 	required []wal.Range
+	// omitted has the Raft indexes of the entries that count as a gap.
+	omitted map[uint64]bool
 	// onProgress, if set, gets the Raft index through which the export no longer needs the log.
 	onProgress func(raftIndex uint64)
 
@@ -37,14 +39,6 @@ type eventExport struct {
 	addedIndex, sentIndex uint64
 	logIndex              uint64 // after the last batch that was added
 	sentAt                time.Time
-}
-
-// exportEvents runs an eventExport that requires no entry.
-func exportEvents(
-	ctx context.Context, source *store.Store, afterIndex uint64, position store.Position, send func(wal.Entry) error,
-) error {
-	export := eventExport{send: send, startIndex: afterIndex}
-	return export.run(ctx, source, position)
 }
 
 // run passes the events that source holds after startIndex and through position to send. The last entry has the
@@ -131,7 +125,10 @@ func findNextRange(source *store.Store, from, through uint64) (first, last uint6
 
 func (e *eventExport) addEntries(entries []wal.Entry) error {
 	var cache leaffilter.Cache
-	for index, entry := range entries {
+	for _, entry := range entries {
+		if e.omitted[entry.Index] {
+			entry.Data = nil
+		}
 		if len(entry.Data) > 0 {
 			header, err := record.DecodeHeader(entry.Data)
 			if err != nil {
@@ -145,7 +142,7 @@ func (e *eventExport) addEntries(entries []wal.Entry) error {
 			e.logIndex = header.LastLogIndex
 		}
 		e.addedIndex = entry.Index
-		if err := e.filter.AddEntries(&cache, entries[index:index+1], e.sendEntries); err != nil {
+		if err := e.filter.AddEntries(&cache, []wal.Entry{entry}, e.sendEntries); err != nil {
 			return err
 		}
 	}

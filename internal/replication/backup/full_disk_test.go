@@ -54,14 +54,14 @@ func TestLocalBackupOnAFullDiskHasTheIntactEventsOfADamagedSegment(t *testing.T)
 	defer replica.Close()
 	position := replica.Store.Position()
 	sequence := newEventSequence(position)
-	require.NoError(t, exportEvents(t.Context(), replica.Store, 0, position, sequence.addEntry))
+	require.NoError(t, (&eventExport{send: sequence.addEntry}).run(t.Context(), replica.Store, position))
 	summary, err := sequence.finish()
 	require.NoError(t, err)
 	require.EqualValues(t, 19, summary.Count)
 	require.Len(t, summary.Ranges, 2)
 
 	failSend := func(wal.Entry) error { return syscall.EPIPE }
-	require.ErrorIs(t, exportEvents(t.Context(), replica.Store, 0, position, failSend), syscall.EPIPE)
+	require.ErrorIs(t, (&eventExport{send: failSend}).run(t.Context(), replica.Store, position), syscall.EPIPE)
 }
 
 func TestDamagedHistoryOnAFullDiskReportsTheLackOfSpace(t *testing.T) {

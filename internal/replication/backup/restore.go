@@ -40,6 +40,8 @@ type Replica struct {
 	rebase *rebase // nil before Rebase
 	// keepsLeases is set for the data of etcd, whose clients expect their leases and locks to continue.
 	keepsLeases bool
+	// incompleteEntries is described at reconstruct.Report.
+	incompleteEntries map[uint64]bool
 }
 
 // rebase is the step from an old history to a new one.
@@ -165,7 +167,8 @@ func (r *Replica) bindEventExport(ctx context.Context, end store.Position) entry
 func (r *Replica) exportEvents(
 	ctx context.Context, afterIndex uint64, end store.Position, add func(wal.Entry) error,
 ) error {
-	if err := exportEvents(ctx, r.Store, afterIndex, end, add); err != nil {
+	export := eventExport{send: add, startIndex: afterIndex, omitted: r.incompleteEntries}
+	if err := export.run(ctx, r.Store, end); err != nil {
 		return err
 	}
 	if err := r.Store.CheckHistoryReadable(afterIndex, end.RaftIndex); err != nil {

@@ -188,12 +188,17 @@ func (l *lease) reserveBytes(byteCount uint64) error {
 	return nil
 }
 
+// getRevocationBytes returns what an attached key adds to the revocation of its lease.
+func getRevocationBytes(key []byte) uint64 {
+	return uint64(2*(len(key)+keyValueOverhead) + taggedKeyBytes)
+}
+
 // moveAttachment detaches key from the lease from and attaches it to the lease to. 0 is no lease.
 func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) error {
 	if from == to {
 		return nil
 	}
-	revocationBytes := uint64(2*(len(key)+keyValueOverhead) + taggedKeyBytes)
+	revocationBytes := getRevocationBytes(key)
 	if to != 0 {
 		target, err := loadLease(e.overlay, to, access)
 		if err != nil {

@@ -92,11 +92,11 @@ func readLogFilter(directory *datafile.Directory) []byte {
 	if err != nil || staged.isCommitted { // the checkpoint may have the next filter already
 		return nil
 	}
-	state, err := indexstore.ReadCheckpointState(directory)
-	if err != nil || state.RaftIndex == 0 {
+	stored, err := indexstore.ReadCheckpoint(directory)
+	if err != nil || stored.State.RaftIndex == 0 {
 		return nil
 	}
-	return state.Filter.Append(nil)
+	return stored.State.Filter.Append(nil)
 }
 
 // recordFilterForRepair lets a repair tell which prefixes a leaf's log has. The caller excludes an install.

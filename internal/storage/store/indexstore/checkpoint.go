@@ -34,38 +34,42 @@ const (
 	stepSize = 512
 )
 
-// checkpoint is the manifest:
+// Checkpoint is the manifest:
 //
 //	state | replay through | released index | key files | value files
 //
 // The key files are a scan of the index that began at State and ran while
 // entries were applied, so they are consistent only after the log is replayed
-// from State through replayThrough. No location in them is at or below releasedIndex.
-type checkpoint struct {
+// from State through ReplayThrough. No location in them is at or below ReleasedIndex.
+type Checkpoint struct {
 	engine.Snapshot
-	replayThrough, releasedIndex uint64
+	ReplayThrough, ReleasedIndex uint64
 }
 
-func (c *checkpoint) encode() []byte {
-	buffer := wire.AppendUint(wire.AppendUint(c.State.Append(nil), c.replayThrough), c.releasedIndex)
+func (c *Checkpoint) encode() []byte {
+	buffer := wire.AppendUint(wire.AppendUint(c.State.Append(nil), c.ReplayThrough), c.ReleasedIndex)
 	return datafile.AppendFiles(datafile.AppendFiles(buffer, c.KeyFiles), c.ValueFiles)
 }
 
-func (c *checkpoint) read(decoder *wire.Decoder) {
-	c.State, c.replayThrough, c.releasedIndex = engine.ReadState(decoder), decoder.ReadUint(), decoder.ReadUint()
+func (c *Checkpoint) read(decoder *wire.Decoder) {
+	c.State, c.ReplayThrough, c.ReleasedIndex = engine.ReadState(decoder), decoder.ReadUint(), decoder.ReadUint()
 	c.KeyFiles, c.ValueFiles = datafile.ReadFiles(decoder), datafile.ReadFiles(decoder)
 }
 
-// ReadCheckpointState returns the state of the checkpoint in directory without opening it, or the zero value if none.
-func ReadCheckpointState(directory *datafile.Directory) (engine.State, error) {
-	var stored checkpoint
-	err := directory.ReadManifest(ManifestName, stored.read)
-	return stored.State, err
+// ReadCheckpoint returns the checkpoint in directory without loading its keys, or the zero value if it has none.
+func ReadCheckpoint(directory *datafile.Directory) (stored Checkpoint, err error) {
+	err = directory.ReadManifest(ManifestName, stored.read)
+	return stored, err
+}
+
+// WriteCheckpoint atomically replaces the checkpoint in directory.
+func WriteCheckpoint(directory *datafile.Directory, next Checkpoint) error {
+	return directory.WriteManifest(ManifestName, next.encode())
 }
 
 // Maintain is the only writer of checkpoint and valueFiles besides Install, so it reads them without the lock.
 func (e *indexEngine) Maintain(ctx context.Context, releaseThrough uint64) error {
-	if !e.isCheckpointDue() && releaseThrough <= e.checkpoint.releasedIndex && !e.Directory.NeedsSpace.Load() {
+	if !e.isCheckpointDue() && releaseThrough <= e.checkpoint.ReleasedIndex && !e.Directory.NeedsSpace.Load() {
 		return nil
 	}
 	e.pacing.stepStartTime = time.Now()
@@ -95,7 +99,7 @@ func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64
 	defer func(start time.Time) {
 		e.nextInterruptionTime = time.Now().Add(cleaningToCheckpointRatio * time.Since(start))
 	}(time.Now())
-	next := checkpoint{releasedIndex: max(releaseThrough, e.checkpoint.releasedIndex)}
+	next := Checkpoint{ReleasedIndex: max(releaseThrough, e.checkpoint.ReleasedIndex)}
 	next.ValueFiles = datafile.SubtractFiles(e.valueFiles, emptiedFiles)
 	e.mutex.RLock()
 	next.State = e.state
@@ -105,12 +109,12 @@ func (e *indexEngine) writeCheckpoint(ctx context.Context, releaseThrough uint64
 		return fmt.Errorf("write checkpoint: %w", err)
 	}
 	e.mutex.RLock()
-	next.replayThrough = e.state.RaftIndex
+	next.ReplayThrough = e.state.RaftIndex
 	e.mutex.RUnlock()
 	if err := e.Log.Sync(); err != nil { // a leaf applies entries that have no changes without a sync
 		return fmt.Errorf("sync the log for a checkpoint: %w", err)
 	}
-	if err := e.Directory.WriteManifest(ManifestName, next.encode()); err != nil {
+	if err := WriteCheckpoint(e.Directory, next); err != nil {
 		// Either manifest may survive, so no file can be removed. %v hides a full
 		// disk from the store, which makes this error fatal.
 		return fmt.Errorf("commit checkpoint: %v", err) //nolint:errorlint // see above

@@ -59,7 +59,7 @@ func (e *indexEngine) clean(ctx context.Context, releaseThrough uint64) ([]dataf
 	// History ends with the log's retention; otherwise it could keep unbounded bytes on disk.
 	e.TrimHistory(releaseThrough)
 	victims, err := e.selectVictims(ctx)
-	if err != nil || len(victims) == 0 && releaseThrough <= e.checkpoint.releasedIndex {
+	if err != nil || len(victims) == 0 && releaseThrough <= e.checkpoint.ReleasedIndex {
 		return nil, err
 	}
 	isVictim := map[datafile.Source]bool{}

@@ -53,7 +53,7 @@ func newVersion1Store(t *testing.T) *version1Store {
 	log, err = wal.Open(logOptions)
 	require.NoError(t, err)
 
-	var stored checkpoint
+	var stored Checkpoint
 	stored.State.LogIndex = 1
 	writer := directory.NewWriter()
 	for file := range slices.Chunk(s.changes[firstInFile1:], 2*valuesPerSource) {
