@@ -111,3 +111,8 @@ With the tree, healthy machines were late too. The load has no tail any more, bu
 - Cleaning does not explain it: the leader deleted segments 13 times in the phase, mostly outside the slow seconds, and no stage on a voter's CPU or disk exceeded 5 ms at p99.
 
 So the next steps are fewer bytes through the leader, and a handover from a leader whose machine is the slow one.
+
+## With compressed requests, zstd and redundant commit notices
+
+The question: with fewer bytes through the leader, a handover from a paused leader and shared snapshot images, what is left of the write's tail at full size,
+and at which rate do separate machines saturate? The layout is the same, except that the generators have 8 cores, for phases at 60,000 and 120,000 writes/s.
