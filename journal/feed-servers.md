@@ -31,7 +31,9 @@ The fourth row is the surprise: even with a voter as its upstream, a depot is la
 - **Voters and depots refuse nobody.** They report a cost of 16, which children of both versions already leave. So the fallback and the return need no mode, no
   agreement and no new message. A child raises the cost itself if its upstream is of version 2.
 - **A gate before the fallback.** A search goes through all candidates while the node's own link is down, so on its return the node would attach to whichever it was
-  dialing. Until some node has answered, it therefore only probes voters and depots, rarely, with a cost limit that they refuse.
+  dialing. So it falls back only 1 s after it has heard from a relay or got a refusal, and not while a server refuses handshakes as busy.
+  My first gate probed a voter or depot after 1 s instead. The pending dial completes when the link returns, so 26 nodes cost the voters 69 handshakes in 40 s
+  of churn: 32 from probes, and most others from lookups of a server's address. With the relays as evidence, and no such lookup at the voters, it is 1.
 - **Attempts in flight** may exceed four by the number of servers. Otherwise the four dead servers of a site hold every slot for 5 s.
 - **Standbys reuse the neighbors.** A depot has two, and one is in another site. Its rules of switching are unchanged.
 - **A server compares itself with its neighbors,** and reports a cost of 16 at 200 ms, for the leaves that have no standby. The cost of 32 was wrong for this: it ranks
@@ -42,7 +44,7 @@ The fourth row is the surprise: even with a voter as its upstream, a depot is la
 
 ## Results
 
-Simulated time, 60 s, 40 followers and 40 leaves, before the [router](leaf-router.md). One run each.
+Simulated time, 60 s, 40 followers and 40 leaves, with the first gate, and before the [router](leaf-router.md). One run each.
 
 ```sh
 go test ./internal/replication/feed -v -run 'ReferenceChurn$' -churn-followers 40 -churn-leaves 40 -churn-duration 60s FLAGS
@@ -60,3 +62,6 @@ trace it further. The leaves lost 20 ms to the extra hop, because the server coa
 On separate machines with 15 million keys and nine servers, 34 of 40 followers and 183 of 200 leaves met the target; see [time-budget](time-budget.md).
 
 In the scenario `feed-servers`, the worst follower's p99 was 106 and 114 ms in two runs, and the worst leaf's 147 and 170 ms. With all servers killed, the fleet resumed within 3.4 s.
+
+Six depots behind NAT with uplinks of 20 Mbit/s, three voters and no feed server, in network namespaces: all six now settle on voters, and were at most 224 ms stale
+after 30 s of 29 Mbit/s (one run).

@@ -270,6 +270,9 @@ func (t *Transport) listLookupServersLocked(key identity.Key) (relays, voters []
 		relays = t.listRelaysLocked(key)
 		relays = slices.DeleteFunc(relays, t.isRelayDownLocked)
 		relays = relays[:min(len(relays), relayRegistrationCount)]
+		if member := t.members.FindByKey(key); member != nil && member.FeedServer && len(member.Addresses) > 0 {
+			return relays, nil // otherwise each node whose own link is down would dial the voters
+		}
 		if role != membership.RoleVoter {
 			return relays, t.listDirectoryVotersLocked(key)
 		}

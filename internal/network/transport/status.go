@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -37,6 +38,8 @@ type PeerStatus struct {
 	IsResponsive bool `json:"is_responsive"`
 	// HasDuplicate is set for a minute after two live processes presented this key.
 	HasDuplicate bool `json:"has_duplicate,omitempty"`
+	// IsBusy means that the peer refused the last dial with ErrBusy, for which OpenStream keeps waiting.
+	IsBusy bool `json:"-"`
 	// LastError is the error of the last dial, unless a connection has come up since.
 	LastError   string             `json:"last_error,omitempty"`
 	Connections []ConnectionStatus `json:"connections,omitempty"`
@@ -117,6 +120,7 @@ func (t *Transport) addStatusLocked(status PeerStatus, peer *peer) PeerStatus {
 	}
 	if peer.lastErr != nil {
 		status.LastError = peer.lastErr.Error()
+		status.IsBusy = errors.Is(peer.lastErr, ErrBusy)
 	}
 	for conn := range peer.allConnections {
 		stats := conn.session.GetStats()

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -9,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/tools/fleetlag"
 )
 
@@ -37,6 +39,7 @@ func newServerCluster(c *testCluster) *serverCluster {
 func (s *serverCluster) startUnderLoad() (stopLoad func()) {
 	s.start()
 	stopLoad = s.startLoad(20*time.Millisecond, len(s.leaves), 100)
+	s.t.Cleanup(stopLoad)
 	s.waitUntil(30*time.Second, "the fleet is on the feed servers, with its standbys", func() bool {
 		return s.isFleetOnServers() && !slices.ContainsFunc(s.fleet, func(node *testNode) bool {
 			expectedCount := standbyServerCount
@@ -58,7 +61,7 @@ func (s *serverCluster) isFleetOnServers() bool {
 	}
 	for _, node := range slices.Concat(s.voters, s.depots) {
 		for _, c := range slices.Concat(node.server.children.listChildren(), node.server.neighbors.listChildren()) {
-			if !node.server.isFeedServer(c.key) {
+			if c.role != membership.RoleRelay && !node.server.isFeedServer(c.key) {
 				return false
 			}
 		}
@@ -111,21 +114,34 @@ func TestFleetMeetsLagTargetWhileFeedServersFail(t *testing.T) {
 	}
 }
 
-func TestFleetFallsBackToTreeAndReturns(t *testing.T) {
+// runWithAndWithoutRelay covers both ways in which a node learns that its own link works.
+func runWithAndWithoutRelay(t *testing.T, test func(t *testing.T, s *serverCluster)) {
 	skipUnderRace(t)
-	runTest(t, func(t *testing.T, c *testCluster) {
-		s := newServerCluster(c)
+	for relayCount := range 2 {
+		t.Run(fmt.Sprint("relays=", relayCount), func(t *testing.T) {
+			runTest(t, func(t *testing.T, c *testCluster) {
+				s := newServerCluster(c)
+				c.addNodes(relayCount, membership.RoleRelay, testSites...)
+				test(t, s)
+			})
+		})
+	}
+}
+
+func TestFleetFallsBackToTreeAndReturns(t *testing.T) {
+	runWithAndWithoutRelay(t, func(t *testing.T, s *serverCluster) {
 		stopLoad := s.startUnderLoad()
 		for _, server := range s.servers {
-			c.network.Isolate(server.host)
+			s.network.Isolate(server.host)
 		}
 		time.Sleep(7 * time.Second)
-		require.LessOrEqual(t, s.measureMaxLag(2*time.Second, s.fleet), fleetlag.Limit)
+		maxLag := s.measureMaxLag(2*time.Second, s.fleet)
 		stopLoad()
-		c.network.Heal()
-		c.waitUntil(time.Minute, "the fleet is on the feed servers again", s.isFleetOnServers)
-		c.put(100, "truck/0/last")
-		c.checkConverges(time.Second, s.fleet...)
+		require.LessOrEqual(t, maxLag, fleetlag.Limit)
+		s.network.Heal()
+		s.waitUntil(time.Minute, "the fleet is on the feed servers again", s.isFleetOnServers)
+		s.put(100, "truck/0/last")
+		s.checkConverges(time.Second, s.fleet...)
 	})
 }
 
@@ -150,19 +166,17 @@ func TestMarkingFeedServersMovesTheFleet(t *testing.T) {
 }
 
 func TestReturningNodeDoesNotFallBack(t *testing.T) {
-	skipUnderRace(t)
-	runTest(t, func(t *testing.T, c *testCluster) {
-		s := newServerCluster(c)
-		c.start()
-		c.waitUntil(30*time.Second, "the fleet is on the feed servers", s.isFleetOnServers)
+	runWithAndWithoutRelay(t, func(t *testing.T, s *serverCluster) {
+		s.start()
+		s.waitUntil(30*time.Second, "the fleet is on the feed servers", s.isFleetOnServers)
 		for _, node := range s.fleet {
-			c.network.Isolate(node.host)
+			s.network.Isolate(node.host)
 		}
 		time.Sleep(4 * time.Second)
 		for _, node := range s.fleet {
 			time.Sleep(370 * time.Millisecond)
-			c.network.Rejoin(node.host)
-			c.waitUntil(3*time.Second, "the node has an upstream", func() bool { return node.findUpstream() != nil })
+			s.network.Rejoin(node.host)
+			s.waitUntil(3*time.Second, "the node has an upstream", func() bool { return node.findUpstream() != nil })
 			require.True(t, node.findUpstream().FeedServer, node.Name)
 		}
 	})

@@ -26,6 +26,8 @@ var errNoImprovement = errors.New("no better upstream was found")
 
 // searchPolicy is what differs between the search of a node that has no upstream and of one that has.
 type searchPolicy interface {
+	// refresh is called before each choice of a candidate.
+	refresh(now time.Time)
 	// getLimit returns the highest cost at which c is acceptable.
 	getLimit(c *candidate, now time.Time) int
 	// isEligible reports whether c may be asked after joinCount attempts.
@@ -69,6 +71,7 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 	for {
 		s.addLinkedVoters()
 		now := time.Now()
+		policy.refresh(now)
 		next := s.selectNext(now)
 		if next == nil && s.inFlightCount == 0 && policy.isImprovement() {
 			return nil, errNoImprovement

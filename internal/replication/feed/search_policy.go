@@ -79,6 +79,10 @@ func (p *attachPolicy) isGated(c *candidate, now time.Time) bool {
 	return c != p.previous && !p.fallback.isOpen(now) && p.receiver.isFallback(c.key)
 }
 
+func (p *attachPolicy) refresh(now time.Time) {
+	p.fallback.observePeers(p.receiver.transport, p.roster.members, now)
+}
+
 func (p *attachPolicy) isEligible(c *candidate, _ int) bool {
 	now := time.Now()
 	return !p.isGated(c, now) || p.fallback.isProbeDue(now)
@@ -120,10 +124,7 @@ func (p *attachPolicy) handleFailure(c *candidate) error {
 		p.receiver.reportError(fmt.Errorf("subscribe to %s: %w", c.key.ShortString(), c.err))
 	}
 	now := time.Now()
-	switch {
-	case errors.Is(c.err, transport.ErrBusy) && !p.receiver.isFallback(c.key):
-		p.fallback.restart(now) // the server is alive, and the voters admit handshakes no faster
-	case reason != 0:
+	if reason != 0 {
 		p.fallback.recordAnswer(now)
 	}
 	// Stale nodes name no vacancies, so a stale upstream's refusal does not show that the tree has none.
@@ -200,6 +201,7 @@ type improvementPolicy struct {
 
 func (improvementPolicy) isImprovement() bool                  { return true }
 func (p improvementPolicy) getLimit(*candidate, time.Time) int { return p.limit }
+func (improvementPolicy) refresh(time.Time)                    {}
 func (improvementPolicy) handleAttempt(*candidate, time.Time)  {}
 func (improvementPolicy) handleNetworkChange()                 {}
 func (improvementPolicy) handleFailure(*candidate) error       { return nil }
