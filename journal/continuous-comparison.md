@@ -49,3 +49,6 @@ A dispute now needs answers from a majority.
 
 `backup --from-node` and `restore --from-node` copied such files with no comparison. They also opened the store without the record, so a checkpoint during the command let the node itself serve unchecked afterwards.
 They now keep the record, and refuse what the node would not serve. If the other voters are lost, nothing is left to compare with, and `--accept-uncompared` takes the last copy as it is.
+
+The first pass waited for the voter's verification, which deadlocked an upgrade after a power loss with one voter far behind. The election needed that voter, which needed a snapshot,
+which needed the pass. A run with the first release and a retention of 4 MiB showed it. Voters now run that pass while they are unverified.

@@ -13,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/parts"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // removeLabels makes the stopped voter's directory look like one of version 2.
@@ -120,5 +121,23 @@ func TestVoterOfAnEarlierReleaseWaitsForAMajority(t *testing.T) {
 		require.True(t, c.voters[1].isLabeled())
 		c.start(c.voters[2])
 		c.requireOnlyAcknowledgedKey()
+	})
+}
+
+// The third voter may need a snapshot before any election, and only a voter that has compared its files sends one.
+func TestUnverifiedVotersCompareTheirFilesOfVersion1(t *testing.T) {
+	runUpgradedCluster(t, func(t *testing.T, c *testCluster, _ []vfs.FS) {
+		getPath := func(v *testVoter) string {
+			return filepath.Join(v.config.DataDirectory, replicaName, store.UncomparedName)
+		}
+		for _, v := range c.voters[:2] {
+			require.NoError(t, disk.ReplaceFile(v.dataFS, getPath(v), nil))
+			c.start(v)
+		}
+		time.Sleep(30 * time.Second)
+		for _, v := range c.voters[:2] {
+			_, err := v.dataFS.Stat(getPath(v))
+			require.ErrorIs(t, err, os.ErrNotExist, v.name)
+		}
 	})
 }

@@ -41,7 +41,7 @@ func runFirstPass(ctx context.Context, config Config, replica *participant) {
 
 // runStep returns the delay before the next step.
 func (f *firstPass) runStep(ctx context.Context) time.Duration {
-	if !f.config.IsServing() || f.config.Store.Members() == nil {
+	if !f.config.mayCompare(true) || f.config.Store.Members() == nil {
 		return firstPassPollInterval
 	}
 	start := f.replica.progress.findUnmatched()

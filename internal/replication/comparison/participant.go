@@ -16,6 +16,16 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
+var errNotServing = errors.New("the replica has not caught up since its start")
+
+// mayCompare lets a voter take part in a first pass before it is verified. After a power loss, the election may need a
+// voter that needs a snapshot, which no replica sends before its first pass. Applied entries are committed however
+// old the disk is, so two voters have equal data at one position.
+func (c *Config) mayCompare(isFirstPass bool) bool {
+	self := c.Store.Members().FindByKey(c.Transport.Self())
+	return c.IsServing() || isFirstPass && self != nil && isVoting(self)
+}
+
 // participant answers the checks of one replica, and acts on their verdicts.
 type participant struct {
 	config       Config
@@ -44,8 +54,8 @@ func (p *participant) handleStream(ctx context.Context, stream *transport.Stream
 
 func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream) error {
 	members := p.config.Store.Members()
-	if members == nil || !p.config.IsServing() {
-		return errors.New("the replica has not caught up since its start")
+	if members == nil {
+		return errNotServing
 	}
 	sender, self := members.FindByKey(stream.Peer()), p.config.Transport.Self()
 	if sender == nil || !sender.Role.IsFullReplica() {
@@ -54,6 +64,9 @@ func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream)
 	request, err := receiveMessage(stream, messageRange, readRequest)
 	if err != nil {
 		return err
+	}
+	if !p.config.mayCompare(request.isFirstPass) {
+		return errNotServing
 	}
 	keys := request.keys
 	if request.isFirstPass && sender.Role == membership.RoleVoter && bytes.Compare(sender.Key[:], self[:]) < 0 {
