@@ -220,7 +220,7 @@ func (e *Evaluator) returnJobs(id int64) error {
 			return err
 		}
 		// A restore ends several leases at one log index, which holds at most one change of a key.
-		latest := e.overlay.getSpace(false).latest[string(job.Key)]
+		latest := e.overlay.getSpace(false).find(job.Key)
 		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
 		if isCurrent && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)

@@ -17,7 +17,7 @@ func (e *Evaluator) FindCoveredRenewal(write *Write) *protocol.Lease {
 		return nil
 	}
 	// An unapplied deadline or member list may never commit.
-	_, isUnapplied := e.overlay.getSpace(true).latest[string(makeLeaseKey(request.Lease))]
+	isUnapplied := e.overlay.getSpace(true).find(makeLeaseKey(request.Lease)) != nil
 	if isUnapplied || e.hasUnappliedMembers() || write.Access.reauthorize(e.members, request) != nil {
 		return nil
 	}

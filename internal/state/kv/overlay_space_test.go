@@ -14,7 +14,8 @@ import (
 )
 
 func makeOverlayEntry(key []byte) *overlayEntry {
-	return &overlayEntry{Change: record.Change{Kind: record.KindPut, KeyValue: record.KeyValue{Key: key}}}
+	change := record.Change{Kind: record.KindPut, KeyValue: record.KeyValue{Key: key}}
+	return &overlayEntry{Change: change, hash: hashKey(key)}
 }
 
 func listEntries(space *overlaySpace, start, end []byte) (entries []*overlayEntry) {

@@ -53,6 +53,9 @@ func generatePrereadRequest(random *rand.Rand) *protocol.Request {
 	if random.IntN(4) == 0 {
 		put.Lease = lease
 	}
+	if random.IntN(6) == 0 {
+		put = protocol.Operation{Kind: protocol.OperationDelete, KeyRange: put.KeyRange, PreviousValue: put.PreviousValue}
+	}
 	if txn.Then = []protocol.Operation{put}; len(txn.Compares) > 0 && random.IntN(2) == 0 {
 		txn.Compares[0].KeyRange = put.KeyRange
 	}
@@ -63,7 +66,8 @@ func generatePrereadRequest(random *rand.Rand) *protocol.Request {
 func requireSameOutcome(t *testing.T, plain, subject *fixture, write *Write, seed uint64) {
 	expected, expectedErr := plain.evaluateAs(adminKey, write.Request)
 	plain.commit()
-	subject.evaluator.Prefetch(write)
+	subject.evaluator.Prefetch(write, false)
+	subject.evaluator.Prefetch(write, true)
 	actual, actualErr := subject.evaluator.Evaluate(write)
 	require.Equal(t, expectedErr, actualErr, "seed %d", seed)
 	if expectedErr == nil {

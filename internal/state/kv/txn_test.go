@@ -86,7 +86,7 @@ func TestOverlayMatchesImmediateApplication(t *testing.T) {
 		require.Positive(t, errorCount, "the run must exercise rollback")
 		require.Equal(t, eager.listKeys(store.SpaceUser), lazy.listKeys(store.SpaceUser))
 		space := lazy.evaluator.overlay.getSpace(false)
-		require.Zero(t, len(space.latest)+space.order.Len()+len(space.unordered), "applied entries must leave the overlay")
+		require.Zero(t, space.latest.count+space.order.Len()+len(space.unordered), "applied entries must leave the overlay")
 	}
 }
 
