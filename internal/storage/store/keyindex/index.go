@@ -27,8 +27,8 @@ import (
 
 const (
 	prefetchGroupSize = 64
-	// stepChangeCount changes take about 10 µs.
-	stepChangeCount = 16
+	// stepChangeCount changes take about 3 µs.
+	stepChangeCount = 4
 )
 
 // table is one key space.
