@@ -36,8 +36,8 @@ func newServerCluster(c *testCluster) *serverCluster {
 	return s
 }
 
-func (s *serverCluster) startUnderLoad() (stopLoad func()) {
-	s.start()
+func (s *serverCluster) startUnderLoad(stopped ...*testNode) (stopLoad func()) {
+	s.start(stopped...)
 	stopLoad = s.startLoad(20*time.Millisecond, len(s.leaves), 100)
 	s.t.Cleanup(stopLoad)
 	s.waitUntil(30*time.Second, "the fleet is on the feed servers, with its standbys", func() bool {
@@ -218,23 +218,28 @@ func TestIdleLeafLeavesLaggingFeedServer(t *testing.T) {
 	runTest(t, func(t *testing.T, c *testCluster) {
 		s := newServerCluster(c)
 		truck := c.addNode(leaf, "A", "idle/")
+		// Listed leaves that never start keep the share of each server above its load.
+		absent := c.addNodes(20, leaf, testSites...)
 		var slowServer atomic.Pointer[testNode]
 		for _, server := range s.servers {
 			server.observeDisk = func(operation errorfs.Op) error {
 				if slowServer.Load() == server && operation.Kind == errorfs.OpFileSyncData {
-					time.Sleep(400 * time.Millisecond)
+					time.Sleep(300 * time.Millisecond)
 				}
 				return nil
 			}
 		}
-		defer s.startUnderLoad()()
+		defer s.startUnderLoad(absent...)()
 		c.waitUntil(10*time.Second, "a feed server feeds the leaf", func() bool {
 			return truck.findUpstream() != nil && truck.findUpstream().FeedServer
 		})
 		lagging := truck.findUpstream()
 		slowServer.Store(lagging)
 		defer slowServer.Store(nil)
-		c.waitUntil(15*time.Second, "the leaf has moved", func() bool { return truck.findUpstream() != lagging })
+		c.waitUntil(15*time.Second, "the leaf has moved", func() bool {
+			require.False(t, lagging.server.isStale())
+			return truck.findUpstream() != lagging
+		})
 		require.True(t, truck.findUpstream().FeedServer)
 	})
 }

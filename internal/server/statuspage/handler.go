@@ -30,7 +30,7 @@ var (
 	pageSource string
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
-		"formatCount": units.FormatCount, "formatDuration": units.FormatDuration,
+		"formatCount": units.FormatCount, "formatDuration": units.FormatDuration, "limitMarks": limitMarks,
 	}).Parse(pageSource))
 )
 

@@ -13,6 +13,30 @@ import (
 // maxProblemRows keeps the rest of the page on the screen while many leaves are offline.
 const maxProblemRows = 6
 
+// The page shows at most maxMatchRows nodes in its table, and maxMarks in each group of marks, so that it does not
+// grow with a fleet of thousands.
+const (
+	maxMatchRows = 1000
+	maxMarks     = 400
+)
+
+// markGroup is the data of the template "marks".
+type markGroup struct {
+	Nodes        []*fleet.Node
+	OmittedCount int
+}
+
+// limitMarks keeps the order of a small group, and takes the most urgent nodes of a large one.
+func limitMarks(nodes []*fleet.Node) markGroup {
+	if len(nodes) <= maxMarks {
+		return markGroup{Nodes: nodes}
+	}
+	byUrgency := slices.SortedStableFunc(slices.Values(nodes), func(a, b *fleet.Node) int {
+		return slices.Index(fleet.Healths, a.Health) - slices.Index(fleet.Healths, b.Health)
+	})
+	return markGroup{Nodes: byUrgency[:maxMarks], OmittedCount: len(nodes) - maxMarks}
+}
+
 // page is the data of page.html.
 type page struct {
 	// Err says why there is no view; the other fields are then unset.
@@ -34,9 +58,12 @@ type page struct {
 	Matches []*fleet.Node
 }
 
+// ListRows returns the first of Matches.
+func (p *page) ListRows() []*fleet.Node { return p.Matches[:min(len(p.Matches), maxMatchRows)] }
+
 type site struct {
 	Name string
-	// Core has the voters and relays, which are shown by name.
+	// Core has the voters, relays and feed servers, which are shown by name.
 	Core, Followers, Leaves []*fleet.Node
 	Roles                   []fleet.RoleSummary
 }
@@ -70,10 +97,10 @@ func groupBySite(nodes []*fleet.Node) []site {
 	for _, name := range slices.Sorted(maps.Keys(bySite)) {
 		s := site{Name: name, Roles: fleet.SummarizeRoles(bySite[name])}
 		for _, n := range bySite[name] {
-			switch n.Role {
-			case membership.RoleFollower:
+			switch {
+			case n.Role == membership.RoleFollower && n.FeedLoad == nil:
 				s.Followers = append(s.Followers, n)
-			case membership.RoleLeaf:
+			case n.Role == membership.RoleLeaf:
 				s.Leaves = append(s.Leaves, n)
 			default:
 				s.Core = append(s.Core, n)

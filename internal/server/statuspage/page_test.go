@@ -2,6 +2,7 @@ package statuspage
 
 import (
 	"errors"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
 	"net/url"
@@ -69,4 +70,22 @@ func TestPageExplainsALostQuorumAndListsEveryVoter(t *testing.T) {
 	require.Regexp(t, "no quorum: 3 of 7 voters answer, and 4 are needed.*No answer from d, e, f, g",
 		fetchPage(view, nil, "").Body.String())
 	require.Len(t, newPage(view, identity.Key{}, "").Problems, 7)
+}
+
+func TestPageOfLargeFleetIsBoundedAndMarksTheProblems(t *testing.T) {
+	load := &fleet.FeedLoad{LeafCount: 30_000}
+	view := &fleet.View{Nodes: []*fleet.Node{{Name: "server", Role: membership.RoleFollower, FeedLoad: load}}}
+	for number := range load.LeafCount {
+		view.Nodes = append(view.Nodes, &fleet.Node{
+			Name: fmt.Sprint("leaf-", number), Role: membership.RoleLeaf, Upstream: "server", Health: fleet.HealthOK,
+		})
+	}
+	view.Nodes[len(view.Nodes)-1].Health = fleet.HealthLagging
+	document := fetchPage(view, nil, "").Body.String()
+	require.Less(t, len(document), 1<<20)
+	for _, text := range []string{
+		"feeds followers 0, leaves 30,000", `title="leaf-29999: lagging`, "and 29600 more", "the first 1000 are shown",
+	} {
+		require.True(t, strings.Contains(document, text), text)
+	}
 }
