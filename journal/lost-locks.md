@@ -21,7 +21,7 @@ So it either never grants a lock again, or it needs a bound from outside the los
 | A limit on the TTL of every lock | It is exact, but refuses TTLs that etcd and version 2 accept. A limit that suits them all would also be the length of each outage. |
 | The longest TTL of any live lease | A lock that nobody holds at the end of the surviving log leaves no trace. A route on a lease of 24 hours stops all locks for a day. |
 | A flag that `recover` requires | The operator of a disaster rarely knows the TTLs of all programs, and the log does. |
-| **The longest TTL that a lock has ever had, and at least `--lock-ttl`, by default a minute** | Chosen. It misses only a TTL above a minute whose first use is in the lost writes, or was under a leader of version 2 and has ended. The command asks about that. |
+| **The longest TTL that a lock has ever had, and at least `--lock-ttl`, by default a minute** | Chosen. It misses only a TTL above a minute whose first use is in the lost writes, or was under a leader of version 2 and has left no contender or claim. The command asks about that. |
 
 ## The rule
 
@@ -34,5 +34,8 @@ So it either never grants a lock again, or it needs a bound from outside the los
 `peerlog restore` has no embargo. It makes a separate cluster, which no old client can reach without a new configuration.
 
 **Cost.** Waiters do not keep their order during the embargo. A program that records processed messages by creating leased keys takes locks in this sense, so its TTL counts, and it is refused meanwhile.
+
+**On real processes,** with a TTL of 12 s and `--lock-ttl=1ms`, holders and waiters of clientv3's `Mutex` and `Election` and of `peerlog lock` ran across a recovery that lost half of their locks.
+Each old waiter failed, the last old holder ended 6 s after the recovery, and the first new one began after 12 s.
 
 **Tests.** `lock_embargo_test.go` in `internal/state/kv`, and `TestLockOfTheLostWritesIsNotGrantedAgain`.

@@ -36,7 +36,9 @@ The leader now stores a copy of each such outcome under the lease and the payloa
 
 **What the upgrade assumes.** Below cluster version 3, a leaf and a leader of this release each refuse another leaf's suffix, and the leader refuses a moved `LeaseGrant` that has one. Two cases have no fix.
 If the leader and the listeners all have version 2, no new code sees the request. And one ID with no suffix that arrives through two leaves is either a retry or the write of a second truck with the same program,
-which version 2 promises to apply. A refusal would fail that write during an upgrade that must fail none. Version 2 already tells such clients to use one leaf, and the upgrade steps repeat it.
+which version 2 promises to apply.
+The same holds for the lease of a `Lock` with no lease and no suffix, because all such grants have one payload. On real processes, its retry took the released lock again in each move to or from a leaf.
+A refusal would fail that write during an upgrade that must fail none. Version 2 already tells such clients to use one leaf, and the upgrade steps repeat it.
 
 **Cost.** A program that sends `request-id` through a leaf's etcd listener must add the suffix.
 

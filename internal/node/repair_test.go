@@ -116,6 +116,7 @@ func TestRepairTakesTheSpaceOfTheDamagedReplicaOnlyUnderALeader(t *testing.T) {
 		require.NoError(t, absent.stop())
 		time.Sleep(30 * time.Second)
 		require.True(t, directory.isRepairing())
+		require.NotContains(t, damaged.readLog(), "needs its space")
 
 		c.start(absent)
 		c.waitForLeader(c.voters)

@@ -78,7 +78,7 @@ func (e *Evaluator) startEmbargo(unfinished *lease, id int64, minTTL time.Durati
 	return id, e.countKey(makeLeaseKey(id), nonMemberKey, 1)
 }
 
-// findLongestLockTTL also searches the contenders of the state, which a leader of version 2 has not recorded.
+// findLongestLockTTL also searches the live contenders and claims, which a leader of version 2 has not recorded.
 func (e *Evaluator) findLongestLockTTL() (time.Duration, error) {
 	recorded, err := readSystemNumber(e.overlay, tagLongestLockTTL)
 	if err != nil {
@@ -91,7 +91,11 @@ func (e *Evaluator) findLongestLockTTL() (time.Duration, error) {
 	longestTTL := time.Duration(recorded)
 	for _, attachmentKey := range attachmentKeys {
 		id := int64(getKeyNumber(attachmentKey))
-		if !isGeneratedContenderKey(attachmentKey[taggedKeyBytes:], id) {
+		isLockOrClaim, err := keepsLeaseByDefault(e.overlay, attachmentKey[taggedKeyBytes:], id)
+		if err != nil {
+			return 0, err
+		}
+		if !isLockOrClaim {
 			continue
 		}
 		holder, err := loadLease(e.overlay, id, nil)

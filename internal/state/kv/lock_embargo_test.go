@@ -96,6 +96,16 @@ func TestEmbargoCoversAContenderOfVersion2(t *testing.T) {
 	f.requireEmbargoEnd(time.Hour)
 }
 
+func TestEmbargoCoversAClaimOfVersion2(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(makeTxn(makePut("job/1", "value")))
+	f.mustEvaluate(makeClaim("job/", "run/", f.grantWithTTL(time.Hour), 0))
+	f.evaluator.deleteSystem([]byte{tagLongestLockTTL})
+	f.commit()
+	f.restore(newSuccession(time.Minute), f.replica.Members())
+	f.requireEmbargoEnd(time.Hour)
+}
+
 func TestEmbargoOutlastsASecondSuccession(t *testing.T) {
 	for _, secondEmbargo := range []time.Duration{0, time.Minute} {
 		f := newFixture(t)

@@ -54,7 +54,7 @@ func (f *fixture) isGuardValid(key string, field protocol.Field, token uint64) b
 
 func TestNoTokenOfALeasedKeySurvivesARestore(t *testing.T) {
 	const generatedID = protocol.MinRandomLeaseID
-	for _, listChanges := range []restoreFunction{ListRestoreChanges, newSuccession(0)} {
+	for isSuccession, listChanges := range map[bool]restoreFunction{false: ListRestoreChanges, true: newSuccession(0)} {
 		f := newFixture(t)
 		for _, id := range []int64{7, generatedID} {
 			f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease, Lease: id, TTL: time.Hour})
@@ -86,7 +86,7 @@ func TestNoTokenOfALeasedKeySurvivesARestore(t *testing.T) {
 		}
 
 		f.requireRefusal(protocol.CodeLeaseNotFound, makeRenewal(7))
-		if _, isSuccessor, _ := loadEmbargo(f.replica.Store); isSuccessor { // whose renewal ends no lease
+		if isSuccession { // after which a renewal ends no lease
 			f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 7})
 		}
 		f.commit()

@@ -141,6 +141,7 @@ func returnOldMajority(r *Run, oldVoters, offline []*Node) {
 	heal()
 	for _, n := range oldVoters {
 		expectRetiredVoter(r, n)
+		r.unsampledNodes.Delete(n) // its restart below must serve nothing of the second history
 	}
 	r.WaitForCatchUp(offline...)
 	for _, n := range offline {

@@ -150,7 +150,7 @@ func (r *Run) expectNoQuorum(duration time.Duration, voters ...*Node) {
 func (r *Run) expectNoLocalReads(duration time.Duration, n *Node) {
 	store := etcdserverpb.NewKVClient(r.DialEtcd(n))
 	request := history.Request{Kind: history.LocalRead, Key: n.GetReadPrefixes()[0] + "r0"}
-	r.WaitForStatus(n, "has opened its storage, or found it incomplete", func(status node.Status) bool {
+	initial := r.WaitForStatus(n, "has opened its storage, or found it incomplete", func(status node.Status) bool {
 		return status.State != "stopped" || strings.Contains(status.Problem, parts.ErrLost.Error())
 	})
 	for deadline := r.Now() + duration; r.Now() < deadline; r.Sleep(localReadInterval) {
@@ -158,6 +158,9 @@ func (r *Run) expectNoLocalReads(duration time.Duration, n *Node) {
 			r.Failf("unverified-read", "%s answered a read at log index %d before it could catch up, in: %s", n.Name, result.LogIndex, r.phaseName)
 			return
 		}
+	}
+	if initial.State == "stopped" && r.GetStatus(n).State != "stopped" {
+		r.expectNoLocalReads(duration, n) // an open storage must refuse for the whole duration
 	}
 }
 
