@@ -29,8 +29,8 @@ type Member = membership.Member
 type MemberList struct {
 	Version uint64   `json:"version"`
 	Members []Member `json:"members"`
-	// HasOnlyVoters is set by [Client.ChangeMembers] for a list of more than 20,000 members or 4 MiB.
-	HasOnlyVoters bool `json:"has_only_voters,omitempty"`
+	// IsPartial means that Members may omit some; see [Client.ListMembers] and [Client.ChangeMembers].
+	IsPartial bool `json:"is_partial,omitempty"`
 	// IsReplay is set by [Client.ChangeMembers] like [TxnResult.IsReplay].
 	IsReplay bool `json:"is_replay,omitempty"`
 }
@@ -65,11 +65,10 @@ func (c *Client) executeMembers(ctx context.Context, request *protocol.Request) 
 		return MemberList{}, err
 	}
 	return MemberList{
-		Version:  response.Members.Version(),
-		Members:  slices.Clone(response.Members.Members()),
-		IsReplay: response.IsReplay,
-
-		HasOnlyVoters: response.HasOnlyVoters,
+		Version:   response.Members.Version(),
+		Members:   slices.Clone(response.Members.Members()),
+		IsReplay:  response.IsReplay,
+		IsPartial: response.HasPartialMembers,
 	}, nil
 }
 
@@ -80,7 +79,8 @@ func (c *Client) ListMembers(ctx context.Context, options ...ConsistencyOption) 
 	return c.executeMembers(ctx, &protocol.Request{Kind: protocol.KindListMembers, Read: collectOptions(options).read})
 }
 
-// ChangeMembers applies change and returns the new list, or only the voters of a large one. It needs the admin grant.
+// ChangeMembers applies change and returns the new list, or only its voters if it has more than 20,000 members or
+// 4 MiB. It needs the admin grant.
 // A change that would lose the quorum, or older events, fails with [ErrMembershipRefused].
 func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...RequestID) (MemberList, error) {
 	if err := c.checkKeyChanges(ctx, &change); err != nil {

@@ -58,6 +58,9 @@ func newMemberListCommand() *cobra.Command {
 			})
 		}
 		in.printTable(rows)
+		if list.IsPartial {
+			fmt.Fprintln(in.command.ErrOrStderr(), "This list may omit leaves and clients. An admin gets all from a voter.")
+		}
 		return nil
 	})
 }

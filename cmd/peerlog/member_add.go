@@ -124,7 +124,7 @@ func addMembers(ctx context.Context, in *invocation, change client.MemberChange,
 	if err != nil {
 		return err
 	}
-	if directory != "" && list.HasOnlyVoters {
+	if directory != "" && list.IsPartial {
 		if list, err = in.client.ListMembers(ctx); err != nil {
 			return fmt.Errorf("the members were added, but their config files were not written "+
 				"(peerlog member config prints them): %w", err)

@@ -35,8 +35,9 @@ const memberChoices = `A key that was revoked after the backup would be a member
 
 // memberSource is a member list and where it came from.
 type memberSource struct {
-	list   *membership.List
-	origin string
+	isPartial bool // list omits members, so it must not be restored
+	list      *membership.List
+	origin    string
 	// The rest describes a running node. Its log may have a newer version than the list that it serves.
 	end         logEnd
 	role        membership.Role
@@ -210,6 +211,10 @@ func queryOldMembers(
 		}
 		answers = append(answers, newAnswers...)
 		newest := selectMembers(answers)
+		if newest.isPartial {
+			return memberSource{}, newUsageError("the client of %s may list only some of the members; "+
+				"pass the configuration of an admin.\n%s", configPath, memberChoices)
+		}
 		if newest.list == nil || !hasNewReplica(newest.list, known) {
 			usedVersion := restored.Version()
 			if newest.list != nil {
@@ -319,7 +324,7 @@ func queryNodeMembers(ctx context.Context, keyed *transport.Transport, seed clie
 	// A node that has restarted serves no read until it has caught up.
 	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
 	if response, err = queryOldNode(ctx, keyed, seed.Key, request); err == nil {
-		answer.list = response.Members
+		answer.list, answer.isPartial = response.Members, response.HasPartialMembers
 	}
 	return answer
 }

@@ -13,6 +13,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/units"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -37,6 +38,7 @@ Without --node, the exit code is 1 if no reachable node is the leader.`,
 		Args: requireArguments(),
 	}
 	isProblemsOnly := command.Flags().Bool("problems", false, "list only the nodes that are not healthy")
+	showsAll := command.Flags().Bool("all", false, fmt.Sprintf("list every leaf, not only the first %d", maxListedLeaves))
 	bindClient(command, readFlags, func(ctx context.Context, in *invocation, _ []string) error {
 		if in.minIndex != 0 {
 			if _, err := in.client.GetLogIndex(ctx, client.Local(), client.MinIndex(in.minIndex)); err != nil {
@@ -46,7 +48,7 @@ Without --node, the exit code is 1 if no reachable node is the leader.`,
 		if in.node != "" {
 			return printNodeStatus(ctx, in)
 		}
-		return printFleetStatus(ctx, in, *isProblemsOnly)
+		return printFleetStatus(ctx, in, *isProblemsOnly, *showsAll)
 	})
 	command.MarkFlagsMutuallyExclusive("node", "problems")
 	return command
@@ -67,7 +69,7 @@ func collectFleet(ctx context.Context, in *invocation) (*fleet.View, *transport.
 	return view, keyed, nil
 }
 
-func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly bool) error {
+func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, showsAll bool) error {
 	view, keyed, err := collectFleet(ctx, in)
 	if err != nil {
 		return err
@@ -81,7 +83,14 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly bool) 
 		if !isProblemsOnly {
 			nodes = append(nodes, slices.DeleteFunc(view.Nodes, func(n *fleet.Node) bool { return n.Health != fleet.HealthOK })...)
 		}
-		printFleetTable(in, nodes)
+		listed := nodes
+		if !showsAll {
+			listed = limitLeaves(nodes)
+		}
+		printFleetTable(in, listed)
+		if omittedCount := len(nodes) - len(listed); omittedCount > 0 {
+			fmt.Fprintf(in, "\n%d more leaves; --all lists them\n", omittedCount)
+		}
 	case isProblemsOnly:
 		view.Nodes = view.ListProblems()
 		in.printJSON(view)
@@ -92,6 +101,23 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly bool) 
 		return fmt.Errorf("no reachable node is the leader; %s", leaderProblem)
 	}
 	return nil
+}
+
+// maxListedLeaves keeps the summary and the other nodes within reach in a terminal. JSON has every node.
+const maxListedLeaves = 250
+
+// limitLeaves returns nodes without the leaves after the first maxListedLeaves.
+func limitLeaves(nodes []*fleet.Node) (listed []*fleet.Node) {
+	leafCount := 0
+	for _, n := range nodes {
+		if n.Role == membership.RoleLeaf {
+			leafCount++
+		}
+		if n.Role != membership.RoleLeaf || leafCount <= maxListedLeaves {
+			listed = append(listed, n)
+		}
+	}
+	return listed
 }
 
 func printFleetSummary(in *invocation, view *fleet.View) {

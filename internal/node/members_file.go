@@ -64,8 +64,9 @@ func IsJSONMembersFile(content []byte) bool {
 
 func decodeMembersJSON(content []byte, validate func([]membership.Member) error) ([]membership.Member, error) {
 	var file struct {
-		Version uint64              `json:"version"`
-		Members []membership.Member `json:"members"`
+		Version   uint64              `json:"version"`
+		Members   []membership.Member `json:"members"`
+		IsPartial bool                `json:"is_partial"`
 	}
 	decoder := json.NewDecoder(bytes.NewReader(content))
 	decoder.DisallowUnknownFields()
@@ -74,6 +75,9 @@ func decodeMembersJSON(content []byte, validate func([]membership.Member) error)
 	}
 	if _, err := decoder.Token(); !errors.Is(err, io.EOF) {
 		return nil, errors.New("the file has more than one JSON document")
+	}
+	if file.IsPartial {
+		return nil, errors.New(`"is_partial" is set, so the file may omit members; list them as an admin, from a voter`)
 	}
 	if len(file.Members) == 0 {
 		return nil, errors.New(`"members" is empty`)

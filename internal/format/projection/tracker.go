@@ -55,10 +55,18 @@ func (t *Tracker) getNewest() *membership.List {
 
 // Project returns the part of the newest list that key may learn of, or nil if there is no list.
 func (t *Tracker) Project(key identity.Key) *membership.List {
+	projected, _ := t.ProjectAndReport(key)
+	return projected
+}
+
+// ProjectAndReport is Project that also reports whether the result omits a member.
+func (t *Tracker) ProjectAndReport(key identity.Key) (projected *membership.List, isPartial bool) {
 	if newest := t.getNewest(); getsWholeList(newest, key) {
-		return newest
+		return newest, false
 	}
-	return t.getIndex().project(key)
+	indexed := t.getIndex()
+	projected = indexed.project(key)
+	return projected, projected != indexed.list
 }
 
 // GetChangeVersion returns a version since which the projection of key has not changed, or 0 if there is no list.

@@ -32,7 +32,7 @@ const (
 	responseRaftIndex // version 2 from here on
 	responseReplay
 	responseLeaseOwner
-	responseOnlyVoters // version 3
+	responsePartialMembers // version 3
 	responseFieldsEnd
 )
 
@@ -64,7 +64,7 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 		bitIf(response.Lock != nil, responseLock)|bitIf(response.Members != nil, responseMembers)|
 		bitIf(len(response.Status) > 0, responseStatus)|bitIf(response.StateHash != nil, responseStateHash)|
 		bitIf(raftIndex != 0, responseRaftIndex)|bitIf(isReplay, responseReplay)|bitIf(hasOwner, responseLeaseOwner)|
-		bitIf(response.HasOnlyVoters, responseOnlyVoters))
+		bitIf(response.HasPartialMembers, responsePartialMembers))
 	buffer = wire.AppendUint(buffer, response.LogIndex)
 	buffer = appendOptionalUint(buffer, raftIndex)
 	if response.Txn != nil {
@@ -188,7 +188,7 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 			decoder.Failf("%v", err)
 		}
 	}
-	response.HasOnlyVoters = fields.has(responseOnlyVoters)
+	response.HasPartialMembers = fields.has(responsePartialMembers)
 	response.Status = fields.readBytes(responseStatus)
 	if fields.has(responseStateHash) {
 		response.StateHash = &StateHash{}

@@ -16,8 +16,8 @@ type Response struct {
 	RaftIndex uint64
 	// IsReplay, of version 2, marks the stored outcome of an earlier call with the same RequestID.Name.
 	IsReplay bool
-	// HasOnlyVoters, of version 3, means that Members omits the other members.
-	HasOnlyVoters bool
+	// HasPartialMembers, of version 3, means that Members may omit some.
+	HasPartialMembers bool
 
 	Txn       *TxnResult
 	Session   uint64

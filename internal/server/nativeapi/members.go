@@ -58,6 +58,6 @@ func (s *memberSender) fitResponse(response *protocol.Response) *protocol.Respon
 		return response
 	}
 	reduced := *response
-	reduced.Members, reduced.HasOnlyVoters = response.Members.ReduceToVersion2(s.client), false
+	reduced.Members, reduced.HasPartialMembers = response.Members.ReduceToVersion2(s.client), false
 	return &reduced
 }

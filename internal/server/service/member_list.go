@@ -9,22 +9,24 @@ import (
 // GetProjections follows the applied member list.
 func (s *Service) GetProjections() *projection.Tracker { return s.config.Store.Projections() }
 
-// listMembers returns the members that caller may learn of.
-func (s *Service) listMembers(caller Caller, request *protocol.Request) (*membership.List, error) {
+// listMembers puts the members that caller may learn of into response.
+func (s *Service) listMembers(caller Caller, request *protocol.Request, response *protocol.Response) error {
 	members := s.Members()
-	if caller.Forward { // the etcd listener passes on only the nodes that have endpoints
-		return members, nil
-	}
 	self, requester := members.FindByKey(s.config.Self), members.FindByKey(caller.Key)
+	holdsWholeList := self == nil || self.GetsWholeList()
 	expectsWholeList := requester != nil && requester.GetsWholeList()
 	switch {
-	case expectsWholeList && self != nil && !self.GetsWholeList() && !request.Read.Local:
+	case caller.Forward: // the etcd listener passes on only the nodes that have endpoints
+		response.Members = members
+	case expectsWholeList && !holdsWholeList && !request.Read.Local:
 		// With this code, a client of any version turns to a voter.
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "a leaf holds only a part of the member list")
+		return protocol.Errorf(protocol.CodeUnavailable, "a leaf holds only a part of the member list")
 	case caller.IsVersion2 && requester != nil && requester.IsAdmin() && !members.FitsVersion2():
-		return nil, protocol.Errorf(protocol.CodeTooLarge, "the list has %d members, and this client holds at most %d; "+
+		return protocol.Errorf(protocol.CodeTooLarge, "the list has %d members, and this client holds at most %d; "+
 			"upgrade it", members.Len(), membership.MaxVersion2Members)
 	default:
-		return s.GetProjections().Project(caller.Key), nil
+		response.Members, response.HasPartialMembers = s.GetProjections().ProjectAndReport(caller.Key)
+		response.HasPartialMembers = response.HasPartialMembers || !holdsWholeList
 	}
+	return nil
 }

@@ -102,7 +102,7 @@ func (s *Service) readState(
 	case protocol.KindListLeases:
 		return kv.ListLeases(state, &access)
 	case protocol.KindListMembers:
-		response.Members, err = s.listMembers(caller, request)
+		err = s.listMembers(caller, request, response)
 	case protocol.KindGetStateHash:
 		err = s.computeHash(ctx, request, response)
 	default:

@@ -31,7 +31,7 @@ func TestChangeOfALargeListLogsLessThanOneKilobyte(t *testing.T) {
 	removal := makeMemberChange(protocol.MemberChange{Remove: []string{"c7"}})
 	removal.ID.Name = "remove-c7"
 	first := f.mustEvaluate(removal)
-	require.True(t, first.HasOnlyVoters)
+	require.True(t, first.HasPartialMembers)
 	f.finishBatch()
 	require.Less(t, len(f.unapplied[0].Encode(record.CompressionNone)), 1<<10)
 	f.commit()
@@ -41,6 +41,6 @@ func TestChangeOfALargeListLogsLessThanOneKilobyte(t *testing.T) {
 	f.commitMemberChange(protocol.MemberChange{Remove: []string{"c8"}})
 	require.Nil(t, f.replica.Members().FindByName("c8"))
 	replayed := f.mustEvaluate(removal)
-	require.True(t, replayed.HasOnlyVoters)
+	require.True(t, replayed.HasPartialMembers)
 	require.Equal(t, first.Members.Append(nil), replayed.Members.Append(nil))
 }

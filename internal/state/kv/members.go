@@ -67,7 +67,7 @@ func (e *Evaluator) changeMembers(change *protocol.MemberChange) (*membership.Li
 // omitLargeList keeps only the voters of a list that is logged as a delta. The response is logged too, for retries.
 func omitLargeList(response *protocol.Response) {
 	if members := response.Members; members != nil && !members.FitsVersion2() {
-		response.Members, response.HasOnlyVoters = members.Select(members.FilterByRole(membership.RoleVoter)), true
+		response.Members, response.HasPartialMembers = members.Select(members.FilterByRole(membership.RoleVoter)), true
 	}
 }
 
