@@ -32,6 +32,7 @@ let a later commit record confirm entries that a reset had dropped.
 
 **Wrong guesses.** I expected the rename alone to end the loss. The copy of one damaged segment still lowered the free space below retention's reserve for a moment, so retention now counts that
 segment as free while it is copied. A spare segment of 26 MiB also left no block for the manifests, so a repair deletes the spare first.
+A leaf with 1 MiB free stalled, because its feed failed before it had staged a chunk, and only a staged chunk made the repair free space. A feed that waits for space now does so too.
 
 **Limits.**
 
@@ -39,6 +40,7 @@ segment as free while it is copied. A spare segment of 26 MiB also left no block
 - Until the scrub reaches a damaged record in a sealed segment, the node reports that range as held, as with any damage that is not yet found.
 - The log keeps its ID, so a copy from before the repair is recognized by its commit index alone, which is recorded within 2 s of the install.
 - Entries above the snapshot's index are dropped, and come again from the cluster.
+- A disk with no free block and no `RESERVE` cannot take the new manifests, so the repair waits for space.
 - A rollback to version 2 between the start of a repair and its install deletes the former log.
 
 **Tests.** In `store`: `TestRepairSurvivesACrashAtEveryFileOperation`, `TestRepairOfARandomLogKeepsNoUncommittedEntry`, `TestRepairOnANearlyFullDiskKeepsTheWholeLog` and

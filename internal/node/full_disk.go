@@ -65,7 +65,8 @@ func (i *instance) estimateReplicaBytes(member *membership.Member) int64 {
 // copy fits, the old one stays readable. A follower never discards: it may be the last full copy.
 func (i *instance) checkReplacement(ctx context.Context) error {
 	members := i.transport.Members()
-	if i.config.Role != membership.RoleLeaf || members == nil {
+	// A repair frees the space itself, and keeps as much of the log as fits.
+	if i.config.Role != membership.RoleLeaf || members == nil || i.store.IsRepairing() {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, sizeQueryTimeout)

@@ -157,14 +157,14 @@ func (i *instance) freeSpaceForRepair(ctx context.Context) error {
 	return err
 }
 
-// lacksSpaceForRepair also holds while the feed still waits after the last deletion. The feed resumes only
-// after a minimum gain of free space, which can exceed what the snapshot needs.
+// lacksSpaceForRepair also holds while the feed waits for space. It can do so before it has staged a chunk,
+// and resumes only after a minimum gain of free space, which can exceed what the snapshot needs.
 func (i *instance) lacksSpaceForRepair() bool {
 	const feedResumeTimeout = time.Second
 	switch {
 	case i.store.LacksSpaceForCatchUp():
 		return true
-	case i.lastShrinkTime.IsZero() || time.Since(i.lastShrinkTime) < feedResumeTimeout:
+	case time.Since(i.lastShrinkTime) < feedResumeTimeout:
 		return false
 	case i.catchUp != nil:
 		return i.catchUp.GetStatus().State == feed.StateDiskFull

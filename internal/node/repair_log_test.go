@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"fmt"
 	mathrand "math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,8 +17,10 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
+	"github.com/delvane/peerlog/internal/storage/store/storetest"
 )
 
 // damageLog changes the first occurrence of text in the files of the log.
@@ -46,24 +49,31 @@ func (d *DataDirectory) isRepairing() bool {
 	return d.exists(repairRequestName) || store.HasFormerState(d.fs, d.GetStatePath())
 }
 
+const smallValueBytes = 4000
+
+// putSmallValues puts each key/NUMBER in an entry of its own, and returns the leader once every voter has them.
+func (c *testCluster) putSmallValues(entryCount int) *testVoter {
+	leader := c.waitForLeader(c.voters)
+	for number := range entryCount {
+		put := makePut("key/%d", number)
+		put.Value = make([]byte, smallValueBytes)
+		_, _ = rand.Read(put.Value) // never fails
+		c.mustExecute(leader, makeTxn(put))
+	}
+	time.Sleep(time.Second)
+	return leader
+}
+
 func TestRepairNeedsOnlyTheDamagedEntriesFromPeers(t *testing.T) {
 	runCluster(t, func(t *testing.T, c *testCluster) {
-		const entryCount, valueBytes = 20, 4000
-		leader := c.waitForLeader(c.voters)
-		for number := range entryCount {
-			put := makePut("key/%d", number)
-			put.Value = make([]byte, valueBytes)
-			_, _ = rand.Read(put.Value) // never fails
-			c.mustExecute(leader, makeTxn(put))
-		}
-		time.Sleep(time.Second)
+		leader := c.putSmallValues(20)
 		damaged := c.listOthers(leader)[0]
 		require.NoError(t, damaged.stop())
 		damaged.damageLog(t, "key/5")
 		c.start(damaged)
 		c.waitForLeader(c.voters)
 		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
-			require.Less(t, status.Backfill.ReceivedBytes, int64(3*valueBytes))
+			require.Less(t, status.Backfill.ReceivedBytes, int64(3*smallValueBytes))
 			return status.Backfill.IsComplete && status.OldestLogIndex == 2
 		})
 		require.False(t, (&DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}).isRepairing())
@@ -73,22 +83,15 @@ func TestRepairNeedsOnlyTheDamagedEntriesFromPeers(t *testing.T) {
 func TestVoterResumesItsRepairAfterACrashAtEveryFileOperation(t *testing.T) {
 	prepare := func(_ int, v *testVoter) { v.dataFS = vfs.NewCrashableMem() }
 	runPreparedCluster(t, prepare, func(t *testing.T, c *testCluster) {
-		const entryCount, valueBytes = 10, 4000
-		leader := c.waitForLeader(c.voters)
-		for number := range entryCount {
-			put := makePut("key/%d", number)
-			put.Value = make([]byte, valueBytes)
-			_, _ = rand.Read(put.Value) // never fails
-			c.mustExecute(leader, makeTxn(put))
-		}
-		time.Sleep(time.Second)
+		const entryCount = 10
+		leader := c.putSmallValues(entryCount)
 		v := c.listOthers(leader)[0]
 		require.NoError(t, v.stop())
 		v.damageLog(t, "key/5")
 		waitForRepair := func() {
 			c.start(v)
 			c.waitForStatus([]*testVoter{v}, func(status Status) bool {
-				require.Less(t, status.Backfill.ReceivedBytes, int64(3*valueBytes))
+				require.Less(t, status.Backfill.ReceivedBytes, int64(3*smallValueBytes))
 				return status.IsReady && status.Backfill.IsComplete && status.OldestLogIndex == 2
 			})
 			require.Len(t, c.readModIndexes(v), entryCount)
@@ -184,4 +187,44 @@ func TestSecondDamageKeepsTheFormerLog(t *testing.T) {
 			return status.IsReady && status.Backfill.IsComplete && status.OldestLogIndex == 2
 		})
 	})
+}
+
+func TestLeafWhoseSnapshotDoesNotFitKeepsTheNewestPartOfItsLog(t *testing.T) {
+	const diskBytes, keyCount, putCount = 16 << 20, 24, 64
+	addresses := []string{"leaf:7000"}
+	spec := MemberSpec{
+		Member: membership.Member{Name: "leaf", Role: membership.RoleLeaf, Read: []string{"key/"}, Addresses: addresses},
+		Config: Config{
+			ListenAddress: addresses[0], AdvertiseAddresses: addresses, MarkerFile: filepath.Join(t.TempDir(), "marker"),
+		},
+	}
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		member := c.members.FindByName("leaf")
+		config, err := LoadConfig(GetConfigPath(c.directory, member))
+		require.NoError(t, err)
+		config.RetentionBytes = segmentsPerRetention * minSegmentBytes
+		leaf := &testVoter{name: member.Name, key: member.Key, config: config, dataFS: vfs.NewMem(), markerFS: vfs.NewMem()}
+		c.start(leaf)
+		c.client.SetMembers(c.members)
+		c.waitForStatus([]*testVoter{leaf}, func(status Status) bool { return status.IsReady })
+		for number := range putCount {
+			require.NoError(t, c.putRandom(fmt.Sprint("key/", number%keyCount)))
+		}
+		isCurrent := func(status Status) bool { return status.IsReady && status.LogIndex == putCount+1 }
+		c.waitForStatus([]*testVoter{leaf}, isCurrent)
+		require.NoError(t, leaf.stop())
+
+		leaf.damageLog(t, "PLOGMANI")
+		limited := storetest.NewLimitedDisk(leaf.dataFS, diskBytes, syscall.ENOSPC)
+		usage, err := limited.GetDiskUsage("")
+		require.NoError(t, err)
+		require.NoError(t, disk.ReplaceFile(limited, "filler", make([]byte, usage.AvailBytes-1<<20)))
+		leaf.dataFS = limited
+		c.start(leaf)
+		c.waitForStatus([]*testVoter{leaf}, func(status Status) bool {
+			return isCurrent(status) && status.OldestLogIndex < putCount && status.Backfill.ReceivedBytes == 0
+		})
+		require.Contains(t, leaf.readLog(), "needs its space")
+		require.NotContains(t, leaf.readLog(), "discarding the data")
+	}, spec)
 }
