@@ -35,3 +35,26 @@ No event may be skipped, and the batch's attribution depends on entries that hav
 same bytes as a full scan, with read errors, dropped matches and changing prefixes. The router grants nothing: the sender still filters what it reads.
 
 My wrong guess was that the scan would be all. Once it was gone, the cost in each heartbeat showed: it took the transport's lock to ask whether the node is relayed.
+
+## Results
+
+One feed server with `GOMAXPROCS=4` and 1,000 synthetic leaves, each with three writes a second, of which 60% have a standby stream. Eight cores of a busy
+machine, on loopback. The three variants ran in turn, three times. Lag counts from a write's scheduled time.
+
+```sh
+go build ./cmd/peerlog && cd experiments
+go run ./leafload -peerlog ../peerlog -leaves 1000 -rate 15000 -prefixes 5000 -duration 3s
+```
+
+| Variant | CPU for a leaf, ms/s | Messages/s for a leaf | Lag p99, ms | Return after 6 s: p50; p99, ms |
+|---|---|---|---|---|
+| Before, with `-report-busy` | 2.09, 2.84, 2.32 | 41 to 49 | 140, 82, 110 | 203, 281, 117; 348, 457, 317 |
+| Router, standby announcements and index interval; busy leaves still get every index (`-report-busy`) | 1.11, 1.53, 1.38 | 28 to 31 | 114, 76, 97 | 6.2, 2.5, 2.2; 83, 196, 97 |
+| All | **0.74, 0.98, 0.91** | 8 | 34, 28, 27 | **1.4, 1.6, 1.2**; 5, 457, 34 |
+
+The router costs a feed server without leaves 0.03 to 0.07 core at this rate. These runs preceded the forwarding to leaves without delay.
+A return ends when the leaf has the server's index. The 457 ms are probably the index interval, which a leaf waits for if its last change filled a message.
+
+**The target of 0.3 ms/s is missed.** In a profile, routing and filtering were a tenth of the server's CPU. The rest follows the number of
+messages: about 14 a second for a leaf in both directions, each with a system call and a wake-up, and the transport's monitor. 30,000 trucks on nine servers would
+take three cores of each; that was not run.
