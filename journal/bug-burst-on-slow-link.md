@@ -1,6 +1,6 @@
 # A transfer fails on a slow link that is alive
 
-**Open.** The cases are `upload_on_slow_link`, `burst_on_slow_link` and `read_on_slow_link`.
+**Fixed** by the [send window](send-window.md). The tests are in `shared_link_test.go`. The rest describes the earlier code.
 
 **Found by** an independent model tester, with no fault. The model that wrote the cases found the failed reads.
 A write ends with an unknown outcome, and a read with `gave up after 5s`. No result was wrong.

@@ -14,3 +14,5 @@ and would add connections for every short lock. With a link queue of 2 s, the te
 probably because the spare connections share that queue and its drops. Pacing the upload was not tried.
 
 **Test.** `TestClientKeepsASpareConnectionFromItsFirstRenewal` in the simulation. The known issue `renewal_on_saturated_link` combines both remaining triggers.
+
+The [send window](send-window.md) has since replaced the second connection, and fixed what was left.

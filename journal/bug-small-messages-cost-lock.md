@@ -14,3 +14,5 @@ It did so for 7 of 8 clients that began just after the grant, and for none of 8 
 Dialing the leader as soon as the upload begins did not help: the lock was lost in 4 of 4 runs. The cause is not known. Pacing the upload was not tried.
 
 **Test.** `TestSmallMessagesDoNotCostAClientItsLock` in the simulation.
+
+The [send window](send-window.md) has since replaced the second connection, and fixed what was left.

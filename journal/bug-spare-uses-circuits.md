@@ -1,6 +1,6 @@
 # Lease holders use twice as many relay circuits
 
-**Open.** The case is `lease_holders_on_relay`.
+**Fixed** by the [send window](send-window.md), with which renewals share the connection. The test is `TestRepeatedRenewalsNeedNoFurtherConnection`.
 
 **Found by** an independent model tester. With seven voters behind one relay, 24 lease holders that shared a key used up its 256 circuits, and a further client failed. Before, 34 worked.
 

@@ -1,6 +1,6 @@
 # On a slow link, a read of the log blames a running voter
 
-**Open.** The case is `log_read_on_slow_link`.
+**Fixed** by the [send window](send-window.md) and its limit on handshakes. Six of six reads then succeeded. The rest describes the earlier code.
 
 **Found by** an independent model tester. One of seven voters was dead, all had the same retention, and the client had a link of 64 kbit/s with a queue of 500 ms.
 `peerlog log read` printed the retained event, and exited with 1 after 32 to 46 s in 2 of 2 runs:

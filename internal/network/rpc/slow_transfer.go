@@ -14,6 +14,8 @@ const (
 	membersFallbackDelay = 500 * time.Millisecond
 	// backlogCallCount calls of one packet each, which show no slow transfer, take 1.5 s at 128 kbit/s.
 	backlogCallCount = 16
+	// maxAbandonedBytes is far above the views and pongs that a node sends without a call during one transfer.
+	maxAbandonedBytes = 8 << 10
 )
 
 // membersRequest is the download of the member list. Only one runs, since copies would share a slow link.
@@ -29,17 +31,41 @@ func (l *link) getTransferAge() time.Duration {
 	return l.stream.GetSlowTransferAge()
 }
 
-// observeTransferLocked runs on each tick. Progress of a slow transfer counts like a frame from the node.
+func (l *link) getQueueAllowance() time.Duration {
+	if l.stream == nil {
+		return 0
+	}
+	return l.stream.GetQueueAllowance()
+}
+
+// observeTransferLocked runs on each tick. Progress of a slow transfer counts like a frame from the node. A pause
+// within its allowance moves no call, but counts toward the retry timeout.
 func (c *Client) observeTransferLocked(link *link) {
 	if link.getTransferAge() > transferGap {
+		link.probe.awaitedBytes = 0
 		return
 	}
+	pause := max(link.stream.GetTransferProgress().Age-transferGap, 0)
+	heardAt := max(link.heardAt, c.clock.now-pause)
 	link.recordLife(c.clock.now)
+	link.heardAt = heardAt
 	if link != c.membersRequest.source {
+		link.cancelAbandonedResponse()
 		return
 	}
+	link.probe.awaitedBytes = 0
 	for _, waiting := range c.waiting { // the member list may be what they wait for
-		waiting.retry.failingSince = c.clock.now
+		waiting.retry.failingSince = max(waiting.retry.failingSince, heardAt)
+	}
+}
+
+// cancelAbandonedResponse closes the stream if it fills a slow link with the response to a call that has moved.
+func (l *link) cancelAbandonedResponse() {
+	arrivedBytes := l.stream.GetArrivedBytes()
+	if l.hasCalls() || l.probe.awaitedBytes == 0 {
+		l.probe.awaitedBytes = arrivedBytes
+	} else if arrivedBytes-l.probe.awaitedBytes > maxAbandonedBytes {
+		l.stream.Close()
 	}
 }
 

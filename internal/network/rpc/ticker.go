@@ -114,9 +114,9 @@ func (c *Client) checkSilenceLocked(link *link) {
 		link.heardAt = c.clock.now
 		return
 	}
-	hasTimedOut := c.clock.now-link.heardAt >= silenceTimeout
+	hasTimedOut := c.clock.now-link.heardAt >= silenceTimeout+link.getQueueAllowance()
 	isStalled := link.state == linkLive && len(link.sent) > 0 && link.isStalled()
-	if link.state != linkLive || (!hasTimedOut && !isStalled) {
+	if link.state != linkLive || (!hasTimedOut && !isStalled) || link.getTransferAge() <= transferGap {
 		return
 	}
 	link.setState(linkSilent)

@@ -127,7 +127,7 @@ func TestWriteIsNotAppliedOnlyIfEveryCopyIsRefused(t *testing.T) {
 		"the other is lost": {
 			settleOther: func(c *fakeCluster, _ doneFunc) {
 				c.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool { done(nil, refusal); return true })
-				c.network.Reset("client")
+				c.network.BlackHole("client") // after a reset, a connection with traffic would resume
 			},
 			expectedCode: protocol.CodeUnknownOutcome,
 		},

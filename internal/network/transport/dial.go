@@ -128,6 +128,7 @@ func (t *Transport) recordDialFailureLocked(peer *peer, lane lane, goal dialGoal
 			}
 		}
 		peer.lastErr = err
+		t.endDetachedLocked(peer, lane, "", err)
 	}
 	dial.err = err
 	dial.totalFailures++

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"net"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // Slow replies may mean overload, so a race adds attempts sparingly. See journal/admission.md.
@@ -182,17 +184,38 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 	connectTime := time.Now()
 	r.recordDialStep(connectTime.Sub(startTime))
 	syncutil.Notify(r.progressed)
-	stopWatching := r.watchHandshake(raw)
-	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
-	stopWatching()
+	link, err := r.authenticateInTurn(ctx, raw, connectTime.Sub(startTime))
 	if err != nil {
 		r.recordDialStep(0) // no answer follows
 		r.querySuccessor(ctx, address, err)
 		return nil, err
 	}
-	r.recordDialStep(min(connectTime.Sub(startTime), time.Since(connectTime))) // either may include a retransmission
+	r.recordDialStep(min(connectTime.Sub(startTime), link.rtt)) // either may include a retransmission
 	link.address = address
 	return link, nil
+}
+
+// authenticateInTurn passes the handshakeGate of a client first, unless a transfer is waiting for the connection.
+func (r *dialRace) authenticateInTurn(ctx context.Context, raw net.Conn, roundTrip time.Duration) (*link, error) {
+	r.mutex.Lock()
+	isResuming := slices.ContainsFunc(r.peer.lanes[r.lane].connections, (*connection).isResumable)
+	r.mutex.Unlock()
+	replyDuration := time.Duration(-1)
+	if r.hasRole(membership.RoleClient) && !isResuming {
+		postponeNextRoute := func() { syncutil.Notify(r.progressed) }
+		release, err := r.handshakeGate.acquire(ctx, roundTrip, r.delay, postponeNextRoute)
+		if err != nil {
+			raw.Close()
+			return nil, err
+		}
+		defer func() { release(replyDuration) }()
+	}
+	defer r.watchHandshake(raw)()
+	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
+	if err == nil {
+		replyDuration = link.replyDuration
+	}
+	return link, err
 }
 
 func (r *dialRace) recordDialStep(roundTrip time.Duration) {

@@ -59,6 +59,7 @@ func (t *Transport) recordConnectResult(peer *peer, address string, err error) {
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	t.endDetachedLocked(peer, laneData, address, err)
 	// Removing outdated addresses bounds the list.
 	current := t.listCurrentAddressesLocked(peer)
 	peer.exit.refusedAddresses = slices.DeleteFunc(peer.exit.refusedAddresses, func(refused string) bool {

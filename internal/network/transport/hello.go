@@ -71,7 +71,7 @@ func computeTicket(clusterID identity.ClusterID, dialer, acceptor identity.Key) 
 //
 //	version (1) | cluster ID (16) | boot ID (16) | role (1) | lane (1) | dial sequence (varint) |
 //	relay key (32, zero if direct) | the sender's address record (length-prefixed, empty from a client) |
-//	a memberState
+//	a memberState | optionally, a resumeOffer
 type hello struct {
 	clusterID    identity.ClusterID
 	bootID       identity.BootID
@@ -81,13 +81,14 @@ type hello struct {
 	relay        identity.Key
 	record       []byte
 	memberState
+	offer *resumeOffer
 }
 
 func (h *hello) encode() []byte {
 	encoded := append(append([]byte{protocolVersion}, h.clusterID[:]...), h.bootID[:]...)
 	encoded = wire.AppendUint(append(encoded, byte(h.role), byte(h.lane)), h.dialSequence)
 	encoded = wire.AppendBytes(append(encoded, h.relay[:]...), h.record)
-	return appendMemberState(encoded, h.memberState)
+	return appendResumeOffer(appendMemberState(encoded, h.memberState), h.offer)
 }
 
 func decodeHello(data []byte) (decoded hello, err error) {
@@ -103,6 +104,7 @@ func decodeHello(data []byte) (decoded hello, err error) {
 	decoder.ReadFixed(decoded.relay[:])
 	decoded.record = decoder.ReadBytes()
 	decoded.memberState = readMemberState(decoder)
+	decoded.offer = readResumeOffer(decoder)
 	if err := decoder.Finish(); err != nil {
 		return hello{}, fmt.Errorf("decode hello: %w", err)
 	}

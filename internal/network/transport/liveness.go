@@ -111,6 +111,13 @@ func (c *connection) startLiveness(now time.Duration) {
 	c.receiveTime, c.sendTime, c.useTime, c.drainTime = now, now, now, now
 }
 
+// restartLiveness forgets the silence of a connection that has resumed on a new socket.
+func (c *connection) restartLiveness(now time.Duration) {
+	c.startLiveness(now)
+	c.receivedBytes, c.isLongSilent, c.networkChangeProbe, c.hasProbeTimeout = 0, false, 0, false
+	c.isStalled.Store(false)
+}
+
 func (c *connection) sendPing(now time.Duration) uint64 {
 	sequence := c.session.SendPing()
 	c.pingTime, c.pingTimes[sequence%pingHistoryLength] = now, now
@@ -169,6 +176,9 @@ func (c *connection) observe(now time.Duration) (isConfirmed bool) {
 // isSuspect reports whether a replacement should be dialed while the connection
 // still has time to answer. The dial is abandoned if it does.
 func (c *connection) isSuspect() bool {
+	if c.allowsResumption && c.session.GetStats().IsDetached {
+		return true
+	}
 	if c.isLongSilent {
 		return c.socket.receivedBytes.Load() == c.receivedBytes
 	}
@@ -207,15 +217,30 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	if c.stats.IsClosed {
 		return false
 	}
-	silence, allowance, timeout := now-c.receiveTime, 2*c.stats.RTT, silenceTimeout
-	if isCongested {
+	silence, allowance := now-c.receiveTime, 2*c.stats.RTT+time.Duration(c.queueAllowance.Load())
+	awaitsResumption := c.stats.Transfer.IsSlow && c.isResumable()
+	timeout := silenceTimeout
+	switch {
+	case awaitsResumption:
+		timeout = mux.ResumptionTimeout
+	case isCongested:
+		timeout = congestedSilenceTimeout
+	case c.peer.id.isClient() && c.receiveTime >= c.trafficEndTime && !c.stats.IsDetached:
+		// The pings of a client's standby connection may be waiting behind its transfer with another node.
 		timeout = congestedSilenceTimeout
 	}
-	c.isStalled.Store(min(silence, c.getPingAge(now)) > stallTimeout+allowance+c.stallAllowance)
+	c.isStalled.Store(c.stats.IsDetached || min(silence, c.getPingAge(now)) > stallTimeout+allowance+c.stallAllowance)
 	c.hasLatePings.Store(silence < stallTimeout && c.getPingAge(now) > c.stats.MinRTT+latePingDelay)
 	c.isLongSilent = !isCongested && (silence > suspicionTimeout+allowance ||
 		isClient && c.isStalled.Load() && c.receiveTime < c.trafficEndTime && silence > clientSuspicionTimeout+allowance)
-	if silence > timeout+allowance || c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance {
+	if awaitsResumption { // a needless replacement costs only its handshake, and the pause allowance is running
+		c.isLongSilent = silence > suspicionTimeout+c.stats.RTT
+	}
+	hasFailedProbe := c.hasProbeTimeout && min(silence, now-c.probeStartTime) > probeTimeout+allowance
+	if hasFailedProbe && awaitsResumption {
+		c.hasProbeTimeout = false
+		c.session.Detach()
+	} else if hasFailedProbe || silence > timeout+allowance {
 		c.session.Abort(fmt.Errorf("%w: nothing received for %v", errSilent, silence.Round(time.Millisecond)))
 		return true
 	}
@@ -263,6 +288,10 @@ func (c *connection) updateLag(now time.Duration, isOvertaken bool) {
 // pingIfDue keeps both directions from going quiet. The acceptor waits longer,
 // so that on an idle connection the dialer's pings serve both ends.
 func (c *connection) pingIfDue(now, interval time.Duration) {
+	if !c.isBetweenVoters && c.stats.AnsweredPing < c.stats.SentPing {
+		return // another ping could only wait behind that one
+	}
+	interval += time.Duration(c.queueAllowance.Load())
 	// Only its own pings show a voter that its messages are lost while the peer's still arrive, or that its data waits.
 	needsOwnPings := c.isBetweenVoters && c.lane == laneControl || c.needsQueuePings(now)
 	if !c.isOutbound && interval > 0 && !needsOwnPings {

@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/testkit/race"
 )
@@ -238,8 +239,9 @@ func TestClientNoticesASilentPeer(t *testing.T) {
 func TestSaturatedLinkIsNotTakenForDead(t *testing.T) {
 	t.Parallel()
 	runCluster(t, "voter1 leaf1", func(t *testing.T, c *cluster) {
-		c.startAll()
 		leaf, voter := c.nodes["leaf1"], c.nodes["voter1"]
+		leaf.config.MaxVersion = version.V2 // which gets no send window
+		c.startAll()
 		leaf.Handle(transport.StreamFeed, discardFrames)
 		control := leaf.connect(t, voter, transport.StreamRaftControl)
 		c.network.SetBandwidth("voter1", "leaf1", 500_000) // the leaf's window of 2 MiB is a queue of 4 s

@@ -25,6 +25,7 @@ const (
 	messageMaxClusterVersion                 // version (1), between voters of version 2 or later
 	messageLinks                             // voter links, from version 2 on
 	messageReceipt                           // stall allowance in ms (varint), for a slow record; from version 2 on
+	messageSlowLink                          // the sender's link is slow; from version 3 on
 )
 
 // Message is what a peer passed to SendMessage. The receiver owns Payload.
@@ -138,6 +139,9 @@ func (t *Transport) handleMessage(conn *connection, message []byte) error {
 		return t.handleLinks(conn, body)
 	case messageReceipt:
 		return conn.handleReceipt(body)
+	case messageSlowLink:
+		conn.session.PresumeSlowLink(slowLinkDuration)
+		return nil
 	case messageLoss:
 		conn.session.RecordLoss()
 		return nil

@@ -12,7 +12,7 @@ type metrics struct {
 	refusals                                                      *prometheus.CounterVec
 	sentBytes                                                     prometheus.Counter
 	handshakes, dialFailures, timeouts, failovers, networkChanges prometheus.Counter
-	linkConflicts                                                 prometheus.Counter
+	linkConflicts, resumptions                                    prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -33,6 +33,7 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		timeouts:       newCounter("timeouts_total", "Connections closed because the peer was silent."),
 		failovers:      newCounter("failovers_total", "Times that a data connection lagged behind another path."),
 		linkConflicts:  newCounter("voter_list_conflicts_total", "Signed voter lists that contradict this node's."),
+		resumptions:    newCounter("resumptions_total", "Connections that have continued on a new socket."),
 		networkChanges: newCounter("network_changes_total", "Local address changes and wake-ups."),
 	}
 }

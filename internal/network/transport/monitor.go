@@ -82,6 +82,7 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 			}
 		}
 	}
+	t.shareLinkStateLocked()
 	t.detectRemovalLocked()
 	t.searchSeedsLocked()
 	t.maintainRegistrationsLocked()

@@ -74,4 +74,9 @@ func (t *Transport) probeRoute(ctx context.Context, probed route, key identity.K
 }
 
 // Relay returns the relay that carries the stream, or a zero key if it is direct.
-func (s *Stream) Relay() identity.Key { return s.conn.relay }
+func (s *Stream) Relay() identity.Key {
+	if path := s.conn.sharedPath.Load(); path != nil {
+		return path.relay
+	}
+	return identity.Key{}
+}

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"net"
@@ -47,6 +48,7 @@ type socket struct {
 	remainder       *[]byte // the records that TryWrite has sent only up to remainderOffset, or nil
 	remainderOffset int
 	writeErr        error
+	recordBytes     int // of plaintext; 0 is the maximum of TLS
 }
 
 func (s *socket) Read(destination []byte) (int, error) {
@@ -110,6 +112,9 @@ type secureConn struct {
 	socket *socket
 }
 
+// SetRecordBytes implements mux.RecordWriter.
+func (c *secureConn) SetRecordBytes(byteCount int) { c.socket.recordBytes = byteCount }
+
 func (c *secureConn) Read(destination []byte) (int, error) {
 	count, err := c.Conn.Read(destination)
 	c.socket.records.endRecord()
@@ -124,12 +129,17 @@ func (c *secureConn) HasBufferedInput() bool {
 // encrypt returns the records for data, after any that TLS has written by itself. An error is latched in writeErr.
 func (c *secureConn) encrypt(data []byte) (records *[]byte) {
 	s := c.socket
+	recordBytes := min(cmp.Or(s.recordBytes, tlsRecordBytes), tlsRecordBytes)
 	s.writeMutex.Lock()
 	s.isBuffered = true
-	s.reservePendingLocked(len(data) + (len(data)/tlsRecordBytes+1)*tlsRecordOverheadBytes)
+	s.reservePendingLocked(len(data) + (len(data)/recordBytes+1)*tlsRecordOverheadBytes)
 	s.writeMutex.Unlock()
 
-	_, s.writeErr = c.Conn.Write(data)
+	for record := range slices.Chunk(data, recordBytes) {
+		if _, s.writeErr = c.Conn.Write(record); s.writeErr != nil {
+			break
+		}
+	}
 
 	s.writeMutex.Lock()
 	defer s.writeMutex.Unlock()

@@ -52,7 +52,8 @@ func TestReadFrameWithinEndsWithItsConnectionDuringASlowTransfer(t *testing.T) {
 	require.ErrorIs(t, session.Run(), os.ErrDeadlineExceeded)
 
 	const timeout = time.Minute
-	stream := &Stream{Stream: muxStream, conn: &connection{socket: &socket{}}}
+	stream := &Stream{Stream: muxStream, conn: &connection{session: session}}
+	stream.conn.sharedPath.Store(&connectionPath{socket: &socket{}})
 	startTime := time.Now()
 	stream.conn.receiptTime.Store(startTime.UnixNano())
 	_, _, err = stream.ReadFrameWithin(timeout)

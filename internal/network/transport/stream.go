@@ -38,7 +38,7 @@ func (s *Stream) HasLatePings() bool { return s.conn.hasLatePings.Load() }
 func (s *Stream) HasFrequentLoss() bool { return s.conn.session.GetStats().HasFrequentLoss }
 
 // IsRelayed reports whether the connection passes through a relay.
-func (s *Stream) IsRelayed() bool { return !s.conn.relay.IsZero() }
+func (s *Stream) IsRelayed() bool { return !s.Relay().IsZero() }
 
 // GetRTT returns the smoothed round trip of the connection, which starts as that of its handshake.
 func (s *Stream) GetRTT() time.Duration { return s.conn.session.GetStats().RTT }
@@ -75,7 +75,7 @@ func (t *Transport) admitStream(conn *connection, streamType StreamType) (mux.St
 	if !streamType.isValid() || t.getHandler(streamType) == nil {
 		return mux.StreamOptions{}, fmt.Errorf("%s %s does not serve %s streams", t.config.Role, t.self.ShortString(), streamType)
 	}
-	if conn.socket != nil && streamTypes[streamType].lane != conn.lane {
+	if conn.sharedPath.Load() != nil && streamTypes[streamType].lane != conn.lane {
 		return mux.StreamOptions{}, fmt.Errorf("a %s stream cannot use the %s lane", streamType, conn.lane)
 	}
 	return t.getStreamOptions(streamType), nil
@@ -181,8 +181,8 @@ func (t *Transport) getLoopbackLocked() *connection {
 		t.loopback = nil
 		outbound, inbound := net.Pipe()
 		for _, carrier := range []net.Conn{outbound, inbound} {
-			conn := &connection{peer: &peer{id: peerID{key: t.self}}, peerBootID: t.config.BootID, isOutbound: carrier == outbound}
-			conn.version = t.config.MaxVersion
+			conn := &connection{peer: &peer{id: peerID{key: t.self}}, peerBootID: t.config.BootID}
+			conn.version, conn.isOutbound = t.config.MaxVersion, carrier == outbound
 			conn.session = t.newSession(conn, carrier, 0)
 			t.loopback = append(t.loopback, conn)
 			t.tasks.Go(func() { _ = conn.session.Run() }) // its streams report the cause

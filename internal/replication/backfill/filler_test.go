@@ -267,3 +267,23 @@ func TestNewVoterCopiesRestoredEventsAndTheirPermanentGap(t *testing.T) {
 		require.True(t, c.voters[2].ListRanges()[0].IsEventsOnly)
 	})
 }
+
+func TestEntryThatOutlastsEverySocketIsCopied(t *testing.T) {
+	runCluster(t, func(t *testing.T, c *testCluster) {
+		c.missEvents(c.follower, 0, c.voters...)
+		value := make([]byte, 400_000)
+		_, _ = c.random.Read(value) // never fails
+		event := record.KeyValue{Key: []byte("photo"), Value: value}
+		c.addEntry(&record.Batch{Changes: []record.Change{{Kind: record.KindEvent, KeyValue: event}}})
+		c.missEvents(c.follower, 10, c.voters...)
+		c.network.UseSmallPackets()
+		c.network.SetConnectionRate(c.follower.member.Name, 50_000)
+		c.startNodes(append(c.voters, c.follower)...)
+		for range 6 {
+			time.Sleep(3 * time.Second)
+			c.network.Reset(c.follower.member.Name)
+		}
+		require.True(t, c.follower.filler.GetStatus().IsComplete)
+		c.follower.requireEventsFrom(0)
+	})
+}

@@ -44,7 +44,7 @@ func TestUploadThroughALeafDoesNotCostAnEtcdCallerItsLease(t *testing.T) {
 	})
 }
 
-func TestLeafKeepsASpareConnectionFromItsFirstRenewal(t *testing.T) {
+func TestRenewalsOfALeafNeedNoFurtherConnection(t *testing.T) {
 	runWithEtcdWriters(t, func(t *testing.T, c *cluster, _, leaf *machine) {
 		leases := pb.NewLeaseClient(c.openEtcdConnection(leaf))
 		granted, err := leases.LeaseGrant(t.Context(), &pb.LeaseGrantRequest{TTL: 3600})
@@ -58,6 +58,6 @@ func TestLeafKeepsASpareConnectionFromItsFirstRenewal(t *testing.T) {
 		}
 		initialCount := countIdleSockets()
 		require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
-		require.Greater(t, countIdleSockets(), initialCount)
+		require.LessOrEqual(t, countIdleSockets(), initialCount)
 	})
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
@@ -49,7 +50,7 @@ func TestInterruptedReadAndWatchResume(t *testing.T) {
 		result, err := truck.Get(ctx, "photo")
 		require.NoError(t, err)
 		require.NoError(t, <-putResult)
-		require.True(t, bytes.Equal(changed, result.Value))
+		require.True(t, bytes.Equal(value, result.Value), "the read continues, and is not executed again")
 
 		eventCount := 0
 		for event, err := range truck.FollowLog(ctx, client.Key("photo"), writtenIndex, client.ThroughIndex(writtenIndex)) {
@@ -76,7 +77,7 @@ func TestInterruptedWriteResumesAndAppliesOnce(t *testing.T) {
 
 func TestLongMessagesArriveOnShortConnections(t *testing.T) {
 	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
-		const connectionBytes = 60_000
+		const connectionBytes = 25_000
 		value, truck := newIncompressibleValue(200_000), c.openClient("truck", "B", c.clientConfig)
 		c.limitConnections(truck.host, slowLinkRate)
 		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
@@ -103,7 +104,7 @@ func TestLongMessagesArriveOnShortConnections(t *testing.T) {
 }
 
 func TestInterruptedReadEndsWhileItsValueIsReplaced(t *testing.T) {
-	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+	runScript(t, settings{VoterCount: 3, HistoryChanges: 1}, nil, func(t *testing.T, c *cluster) {
 		values := map[uint64][]byte{}
 		replaceValue := func(ctx context.Context) error {
 			value := make([]byte, longMessageBytes)
@@ -122,11 +123,29 @@ func TestInterruptedReadEndsWhileItsValueIsReplaced(t *testing.T) {
 			}
 		})
 		result, err := truck.Get(ctx, "map")
+		txnResult, txnErr := truck.Txn(ctx, client.Txn{Then: []client.Op{client.OpGet("map")}})
 		cancel()
 		writer.Wait()
 		require.NoError(t, err)
 		require.Equal(t, result.ModIndex, result.LogIndex)
 		require.True(t, bytes.Equal(values[result.LogIndex], result.Value))
+		require.NoError(t, txnErr)
+		require.True(t, bytes.Equal(values[txnResult.LogIndex], txnResult.Results[0].KeyValues[0].Value))
+	})
+}
+
+func TestInterruptedBackupResumes(t *testing.T) {
+	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+		_, err := c.admin.Put(t.Context(), "map", newIncompressibleValue(longMessageBytes))
+		require.NoError(t, err)
+		voter := c.listVoters()[0]
+		c.limitConnections(voter.host, slowLinkRate)
+		c.resetRegularly(voter.host)
+		var file bytes.Buffer
+		request := backup.Request{ClusterID: c.clientConfig.ClusterID, Node: voter.member.Key}
+		_, err = backup.Download(t.Context(), c.probe, request, &file)
+		require.NoError(t, err)
+		require.Greater(t, file.Len(), longMessageBytes)
 	})
 }
 

@@ -67,12 +67,14 @@ func (c *cluster) addClients(clientCount int) {
 }
 
 // resetRegularly breaks the connections of h every 15 s until the test ends.
-func (c *cluster) resetRegularly(h *host) {
+func (c *cluster) resetRegularly(h *host) { c.breakRegularly(h, (*simnet.Network).Reset) }
+
+func (c *cluster) breakRegularly(h *host, breakSockets func(*simnet.Network, string)) {
 	go func() {
 		for {
 			select {
 			case <-time.After(15 * time.Second):
-				c.network.applyToHost(h, (*simnet.Network).Reset)
+				c.network.applyToHost(h, breakSockets)
 			case <-c.t.Context().Done():
 				return
 			}

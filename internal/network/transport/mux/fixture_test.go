@@ -2,6 +2,7 @@ package mux
 
 import (
 	"errors"
+	"net"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -60,17 +61,26 @@ type sessionPair struct {
 	accepted         chan *Stream
 }
 
-func (l *link) connect(options StreamOptions) *sessionPair {
+func (l *link) connectSockets() (outbound, inbound net.Conn) {
 	listener, err := l.Host("acceptor").Listen(":0")
 	require.NoError(l.t, err)
 	defer listener.Close()
-	outbound, err := l.Host("dialer").Dial(l.t.Context(), listener.Addr().String())
+	outbound, err = l.Host("dialer").Dial(l.t.Context(), listener.Addr().String())
 	require.NoError(l.t, err)
-	inbound, err := listener.Accept()
+	inbound, err = listener.Accept()
 	require.NoError(l.t, err)
+	return outbound, inbound
+}
 
+func (l *link) connect(options StreamOptions) *sessionPair {
+	return l.connectWith(options, func(*Config) {})
+}
+
+func (l *link) connectWith(options StreamOptions, configure func(*Config)) *sessionPair {
+	outbound, inbound := l.connectSockets()
 	pair := &sessionPair{t: l.t, options: options, accepted: make(chan *Stream, options.MaxStreams)}
 	config := newTestConfig(options, func(stream *Stream) { pair.accepted <- stream })
+	configure(&config)
 	pair.acceptor = NewSession(inbound, config)
 	config.IsDialer = true
 	pair.dialer = NewSession(outbound, config)

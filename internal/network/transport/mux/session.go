@@ -7,6 +7,8 @@
 //   - Everything queued when a write starts leaves in that one write.
 //   - A small flush is written on the calling goroutine, if the connection is an idle DirectWriter.
 //   - Frames that arrived before the peer closed the stream or the connection stay readable.
+//   - With a send window, stream data holds the queue of a slow link near 200 ms.
+//   - A session that resumes on another connection loses and repeats no byte.
 package mux
 
 import (
@@ -61,6 +63,14 @@ type Config struct {
 	IsDialer bool
 	// RTT is the first estimate of the round trip.
 	RTT time.Duration
+	// SendWindowBytes is the send window until the session has measured one. 0 disables the window.
+	SendWindowBytes int64
+	// MirrorsPeerRate assumes that the peer receives at least as fast as it sends, as on a mobile link.
+	MirrorsPeerRate bool
+	// IsResumable needs a send window and OnDetach, which reports that the connection has failed during a transfer.
+	// The session then waits for Resume or Abort.
+	IsResumable bool
+	OnDetach    func()
 	// GetStreamOptions admits an inbound stream. The peer is told the text of an error.
 	GetStreamOptions func(streamType uint8) (StreamOptions, error)
 	// OnStream receives each admitted stream and must arrange for it to be closed.
@@ -73,12 +83,15 @@ type Config struct {
 
 // Session multiplexes one connection.
 type Session struct {
-	conn      net.Conn
 	config    Config
 	startTime time.Time
 	sendable  signal // wakes the writer goroutine
+	resumed   signal // wakes the reader of a detached session
+	reader    connReader
 
 	mutex          sync.Mutex // guards the rest, and every field of a Stream that is not marked otherwise
+	conn           net.Conn
+	resumeOffset   uint64 // of the first byte that conn delivers
 	streams        map[uint32]*Stream
 	inboundCounts  map[uint8]int
 	nextStreamID   uint32
@@ -92,6 +105,9 @@ type Session struct {
 	lossTime       time.Time
 	losses         recurrence
 	delays         delayDetector
+	window         sendWindow
+	progress       progress
+	retained       retainedOutput
 	// lastPingTime and lastPongTime belong to the last answered ping, and count from startTime.
 	lastPingTime, lastPongTime time.Duration
 }
@@ -115,6 +131,12 @@ type Stats struct {
 	HasFrequentLoss bool
 	// HasQueue and HasStalls classify the delay of recent pongs; see delayDetector.
 	HasQueue, HasStalls bool
+	// SendWindowBytes is the larger of MeasuredWindowBytes and an assumed window.
+	SendWindowBytes, MeasuredWindowBytes int64
+	Transfer                             Transfer
+	// IsDetached is set while the session waits for Resume. InterruptionTime is when that last changed, or zero.
+	IsDetached       bool
+	InterruptionTime time.Time
 }
 
 // signal wakes one goroutine and remembers one wake-up.
@@ -127,8 +149,9 @@ func NewSession(conn net.Conn, config Config) *Session {
 	session := &Session{
 		conn: conn, config: config, startTime: time.Now(), sendable: make(signal, 1),
 		streams: map[uint32]*Stream{}, inboundCounts: map[uint8]int{}, nextStreamID: 2,
-		stats: Stats{RTT: config.RTT},
+		stats: Stats{RTT: config.RTT}, window: sendWindow{assumedBytes: config.SendWindowBytes}, resumed: make(signal, 1),
 	}
+	session.reader.session, session.reader.conn = session, conn
 	if config.IsDialer {
 		session.nextStreamID = 1
 	}
@@ -142,9 +165,9 @@ func (s *Session) Run() error {
 	err := s.runReader()
 	s.mutex.Lock()
 	s.endLocked(err, false)
-	err = s.err
+	err, conn := s.err, s.conn
 	s.mutex.Unlock()
-	s.conn.Close()
+	conn.Close()
 	writer.Wait()
 	return err
 }
@@ -162,14 +185,16 @@ func (s *Session) endLocked(cause error, discardsInput bool) {
 		}
 	}
 	s.sendable.notify()
+	s.resumed.notify()
 }
 
 // Abort closes the connection at once and fails every stream with cause.
 func (s *Session) Abort(cause error) {
 	s.mutex.Lock()
 	s.endLocked(cause, false)
+	conn := s.conn
 	s.mutex.Unlock()
-	s.conn.Close()
+	conn.Close()
 }
 
 // Shutdown fails every stream with cause and discards its unread input. It
@@ -283,11 +308,20 @@ func (s *Session) SendPing() uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.stats.SentPing++
-	var payload [pingBytes]byte
-	binary.BigEndian.PutUint64(payload[:], s.stats.SentPing)
-	binary.BigEndian.PutUint64(payload[8:], uint64(time.Since(s.startTime)))
-	s.enqueueLocked(segmentPing, 0, payload[:], nil)
+	s.appendPingLocked(s.stats.SentPing)
+	s.sendable.notify()
 	return s.stats.SentPing
+}
+
+func (s *Session) appendPingLocked(sequence uint64) {
+	now := time.Since(s.startTime)
+	var payload [pingBytes]byte
+	binary.BigEndian.PutUint64(payload[:], sequence)
+	binary.BigEndian.PutUint64(payload[8:], uint64(now))
+	s.appendSegmentLocked(segmentPing, 0, payload[:], nil)
+	if s.hasSendWindow() {
+		s.window.recordPing(now, s.stats.SentBytes)
+	}
 }
 
 // GetStats returns a snapshot of the session.
@@ -298,6 +332,8 @@ func (s *Session) GetStats() Stats {
 	stats.StreamCount, stats.IsClosed, stats.IsLossy = len(s.streams), s.err != nil, s.isLossyLocked()
 	stats.HasFrequentLoss = stats.IsLossy && s.losses.isFrequent(time.Since(s.startTime))
 	stats.HasQueue, stats.HasStalls = s.delays.hasQueue, s.delays.hasStalls(s.lastPongTime)
+	stats.SendWindowBytes, stats.MeasuredWindowBytes = s.window.getBytes(), s.window.measuredBytes
+	stats.Transfer = s.getTransferLocked()
 	return stats
 }
 

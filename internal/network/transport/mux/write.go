@@ -1,6 +1,7 @@
 package mux
 
 import (
+	"net"
 	"slices"
 	"time"
 )
@@ -14,6 +15,12 @@ type DirectWriter interface {
 	// TryWrite accepts all of data, and reports whether it has been sent. Otherwise
 	// the next Write, which may be empty, sends the remainder first or returns the error.
 	TryWrite(data []byte) (isSent bool)
+}
+
+// RecordWriter is a connection whose peer can read nothing of a record before its end, as with TLS.
+type RecordWriter interface {
+	// SetRecordBytes limits the records of the following writes. Only the writer calls it.
+	SetRecordBytes(byteCount int)
 }
 
 // writeState says who may write to the connection.
@@ -49,9 +56,9 @@ func (o *Outbox) Flush() {
 
 // flush starts to send the queue, and never blocks.
 func (s *Session) flush() {
-	direct, isDirect := s.conn.(DirectWriter)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	direct, isDirect := s.conn.(DirectWriter)
 	if s.queue == nil || s.writeState == writeDirect {
 		return
 	}
@@ -76,31 +83,38 @@ func (s *Session) flush() {
 
 func (s *Session) runWriter() {
 	s.finishBackgroundWrite()
+	var failed net.Conn // the session stays in writeBackground while it has this connection, so that no flush writes
 	for range s.sendable {
 		s.mutex.Lock()
-		if s.writeState == writeDirect {
+		conn, hasRemainder, hasEnded := s.conn, s.writeState == writeBackground, s.err != nil
+		if s.writeState == writeDirect || conn == failed {
 			s.mutex.Unlock()
+			if conn == failed && hasEnded {
+				return
+			}
 			continue
 		}
-		hasRemainder, hasEnded := s.writeState == writeBackground, s.err != nil
 		queue := s.takeQueueLocked(writeBackground)
 		s.mutex.Unlock()
 
 		var err error
 		if queue != nil {
-			_, err = s.conn.Write(*queue)
+			_, err = conn.Write(*queue)
 			releaseQueue(queue)
 		} else if hasRemainder {
-			_, err = s.conn.Write(nil)
+			_, err = conn.Write(nil)
 		}
 		if err != nil {
-			// The reader ends the session, after the replies that have already arrived.
-			_ = s.conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+			// The reader ends or detaches the session, after the replies that have already arrived.
+			_ = conn.SetReadDeadline(time.Now().Add(lingerTimeout))
+			failed = conn
 		}
-		if err != nil || hasEnded {
+		if hasEnded {
 			return // in writeBackground, so that no flush writes either
 		}
-		s.finishBackgroundWrite()
+		if err == nil {
+			s.finishBackgroundWrite()
+		}
 	}
 }
 
@@ -114,13 +128,23 @@ func (s *Session) finishBackgroundWrite() {
 func (s *Session) takeQueueLocked(next writeState) *[]byte {
 	queue := s.queue
 	s.queue, s.writeState = nil, next
+	if queue != nil && s.hasSendWindow() {
+		s.retainLocked(*queue)
+		if records, hasRecords := s.conn.(RecordWriter); hasRecords { // a marker must not wait for the data behind it
+			records.SetRecordBytes(int(s.window.getMarkerInterval()) + 2*segmentHeaderBytes + pingBytes)
+		}
+	}
+	s.wakeBlockedStreamsLocked()
+	return queue
+}
+
+func (s *Session) wakeBlockedStreamsLocked() {
 	s.queueEpoch++
 	for _, stream := range s.blockedStreams {
 		stream.writable.notify()
 	}
 	clear(s.blockedStreams)
 	s.blockedStreams = s.blockedStreams[:0]
-	return queue
 }
 
 func releaseQueue(queue *[]byte) {
