@@ -4,7 +4,7 @@ Each entry records one design decision: the problem, the options with their numb
 [the manual](../README.md#documentation) describes today's. The last column names the later entries that replaced a part of it.
 
 Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers are models.
-The README lists the [bugs that are still open](../README.md#known-issues), such as the [burst on a slow link](bug-burst-on-slow-link.md).
+The README lists the [bugs that are still open](../README.md#known-issues).
 
 ## Consensus and recovery
 
@@ -111,6 +111,8 @@ The README lists the [bugs that are still open](../README.md#known-issues), such
 | [liveness](liveness.md) | The timeouts that detect a dead path | |
 | [roaming](roaming.md) | Resuming after an address change or an outage | |
 | [admission](admission.md) | Handshakes during a mass redial | |
+| [send-window](send-window.md) | A window that keeps a slow link's queue short, and one signal of progress | |
+| [session-resumption](session-resumption.md) | A connection continues on a new socket | |
 | [pacing](pacing.md) | Pacing bulk streams by delay | The pause and the treatment of jitter, by [pacing-noise](pacing-noise.md) |
 | [pacing-noise](pacing-noise.md) | Pacing through jitter, loss and a busy CPU | The first baseline, by [catch-up-start](catch-up-start.md) |
 | [pacing-rounds](pacing-rounds.md) | A simpler pacer, which was not adopted | |

@@ -35,6 +35,9 @@ A TLS record ends at each marker. Otherwise the first window is one record, and 
   | 400 KB at 128 kbit/s | 11 succeeded, in 35 to 45 s | 12, in 33 to 35 s |
   | 200 KB at 64 kbit/s | None succeeded within 60 s | 12, in 33 to 56 s |
 
+  With the later changes below, 7 of 12 reads at 64 kbit/s succeeded, because the first window overflowed the queue before three pongs had shown it.
+  So a slow handshake also makes both ends presume a slow link for 8 s, and start at 4,800 bytes. Then 11 of 12 succeeded, in 35 to 56 s, and all 12 at 128 kbit/s.
+
 - **The receiver first measured the delay itself**, from the sender's clock in each ping. Its first ping had already waited behind handshakes, so the estimate was too low and a read moved after 10 s.
 - **A partition looked like a queue**, because it makes pongs late too. Those arrive together, so a transfer is slow only after two late pongs have arrived apart.
 - **A pause that counted as life** made a read on a dead link fail after 10 s instead of 5 s. We first tried to find the start of each transfer from the gaps between markers,
