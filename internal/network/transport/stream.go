@@ -29,7 +29,8 @@ func (s *Stream) PeerBootID() identity.BootID { return s.conn.peerBootID }
 
 // IsStalled reports whether the connection has ended, or has been silent while
 // a ping is overdue. It is an early and fallible sign that the peer is gone.
-func (s *Stream) IsStalled() bool { return s.conn.isStalled.Load() }
+// A transfer within its allowance is not stalled, because another peer would have to start it again.
+func (s *Stream) IsStalled() bool { return s.conn.isStalled.Load() && s.GetSlowTransferAge() > 0 }
 
 // HasLatePings reports whether the connection delivers data while its pings are late, as they are behind a backlog.
 func (s *Stream) HasLatePings() bool { return s.conn.hasLatePings.Load() }
