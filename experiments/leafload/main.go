@@ -60,7 +60,7 @@ func main() {
 		ConfigureNode: func(_ *membership.Member, config *node.Config) { config.HTTPProfiles = true },
 	})
 	check(err)
-	defer cluster.Stop()
+	defer func() { _ = cluster.Stop() }()
 	admin, err := client.Open(cluster.GetClientConfigPath(devcluster.Sites[0]))
 	check(err)
 	defer admin.Close()
