@@ -22,9 +22,10 @@ type handover struct {
 	// isAutomatic is set unless an operator has named target.
 	isAutomatic bool
 	// cause is set if the leader has decided on the handover, and slowness is then its mean slowness.
-	cause       HandoverCause
-	slowness    time.Duration
-	pausedShare share // 0 unless cause is CauseStarvedCPU
+	cause    HandoverCause
+	slowness time.Duration
+	// These are 0 unless cause is CauseStarvedCPU.
+	pausedShare, stolenShare share
 
 	term         uint64
 	deadlineTick int64
@@ -137,7 +138,7 @@ func (m *Machine) describeHandover(timeoutNow *Message) {
 	if request := m.handover; request != nil {
 		timeoutNow.Flags |= selectFlag(FlagAutomatic, request.isAutomatic)
 		timeoutNow.Hint, timeoutNow.Index = uint64(request.cause), uint64(request.slowness)
-		timeoutNow.Commit = uint64(request.pausedShare)
+		timeoutNow.Commit, timeoutNow.LogTerm = uint64(request.pausedShare), uint64(request.stolenShare)
 	}
 }
 
@@ -188,6 +189,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 		slownessRank      time.Duration
 		betterPlacedCount int
 		pausedRank        share
+		stolenRank        share
 		matchIndex        uint64
 		roundTrip         time.Duration
 	}
@@ -204,6 +206,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			slownessRank:      p.condition.slowness / (minSlownessGain / 2),
 			betterPlacedCount: m.countBetterPlaced(p),
 			pausedRank:        p.condition.pausedShare / mildPausedShare,
+			stolenRank:        p.condition.stolenShare / (severeStolenShare / quieterFactor),
 			matchIndex:        m.replica.raft.getProgress(p.id).Match,
 			roundTrip:         roundTrip,
 		})
@@ -218,6 +221,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			cmp.Compare(a.slownessRank, b.slownessRank),
 			cmp.Compare(a.betterPlacedCount, b.betterPlacedCount),
 			cmp.Compare(a.pausedRank, b.pausedRank),
+			cmp.Compare(a.stolenRank, b.stolenRank),
 			cmp.Compare(b.matchIndex, a.matchIndex),
 			cmp.Compare(a.roundTrip, b.roundTrip),
 		)

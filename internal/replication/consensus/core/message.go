@@ -43,7 +43,7 @@ const (
 	KindPreVoteResponse
 	KindVote         // Sequence: identifies the candidate's process
 	KindVoteResponse // Sequence: echoed
-	KindTimeoutNow   // Hint: a HandoverCause; Index, Commit: the sender's slowness in nanoseconds and paused share
+	KindTimeoutNow   // Hint: a HandoverCause; Index, Commit, LogTerm: the sender's slowness, paused and stolen shares
 	KindReadResponse // Sequence: echoed
 	KindResign       // the sender no longer leads Term
 	// The kinds below may have term 0.
@@ -58,10 +58,10 @@ const (
 	KindPositionRequest  // Sequence: chosen by the sender
 	KindPositionResponse // Sequence: echoed; Index, LogTerm: the sender's last synced entry
 	KindAnnouncement     // Index, LogTerm: an entry that the sender has synced in that term
-	KindRoundTrips       // Hint, Index, Commit: as in a probe response
+	KindRoundTrips       // Hint, Index, Commit, LogTerm: as in a probe response
 	KindProbe            // Sequence: chosen by the sender
 	// Sequence: echoed; Hint, Index: the sender's slowness and storage stall in nanoseconds;
-	// Commit: 1 plus its paused share, or 0 if it measures none
+	// Commit: 1 plus its paused share, or 0 if it measures none; LogTerm: its stolen share
 	KindProbeResponse
 )
 

@@ -71,8 +71,8 @@ type predecessor struct {
 	// slowness is what it had as the leader. If this voter is slow from the start too, the load is the
 	// cause, and every other leader would be as slow. It is 0 once this voter has led without being slow.
 	slowness time.Duration
-	// pausedShare is the same for its pauses.
-	pausedShare share
+	// These are the same for its pauses and its machine's steal.
+	pausedShare, stolenShare share
 }
 
 func (m *Machine) tickPlacement() {
@@ -115,7 +115,7 @@ func (m *Machine) checkSlowness() {
 	}
 	state.ledSampleCount++
 	canStart := state.ledSampleCount >= state.nextAttemptCount && m.handover == nil
-	if m.checkLastingSlowness(canStart) || m.checkPauses(canStart) {
+	if m.checkLastingSlowness(canStart) || m.checkPauses(canStart) || m.leaveSteal(canStart) {
 		state.nextAttemptCount = state.ledSampleCount + sampleCount
 	}
 }
@@ -180,8 +180,10 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 		"successor", successor.key.ShortString(), "is_in_leader_site", successor.location.isPreferred,
 		"latency", m.estimateLatency(m.self)+own,
 		"successor_latency", m.estimateLatency(successor)+successor.condition.slowness,
-		"paused_percent", m.monitor.meanPausedShare.getPercent(),
-		"successor_paused_percent", successor.condition.pausedShare.getPercent())
+		"paused_ratio", m.monitor.pauses.getMean().getRatio(),
+		"successor_paused_ratio", successor.condition.pausedShare.getRatio(),
+		"steal_ratio", m.monitor.steal.shares.getCurrent().getRatio(),
+		"successor_steal_ratio", successor.condition.stolenShare.getRatio())
 	m.StartHandover(successor.key, func(err error) {
 		if err != nil {
 			m.config.Logger.Warn("the handover to a faster voter failed", "error", err)
@@ -195,7 +197,7 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 	if request := m.handover; request != nil {
 		request.isAutomatic, request.cause, request.slowness = true, cause, m.monitor.meanSlowness
 		if cause == CauseStarvedCPU {
-			request.pausedShare = m.estimateCurrentPausedShare()
+			request.pausedShare, request.stolenShare = m.monitor.pauses.getCurrent(), m.monitor.steal.shares.getCurrent()
 		}
 		// The proposals in flight may wait for the rest of one slow sync, and then for another.
 		request.deadlineTick += min(2*int64(m.monitor.storageStall/m.config.TickInterval), 2*stallTicks)
@@ -208,7 +210,7 @@ const HandoverEvent Event = "handover_"
 
 func (m *Machine) recordDemotion() {
 	state := &m.placement
-	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.estimateCurrentPausedShare()
+	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.monitor.pauses.getCurrent()
 	state.demotionEndTick = m.now + demotionTicks<<min(state.demotionCount, maxDemotionDoublings)
 	state.demotionCount++
 }
@@ -230,7 +232,7 @@ func (m *Machine) recordPredecessor(sender *peer, timeoutNow *Message) {
 	m.placement.predecessor = predecessor{
 		term: timeoutNow.Term + 1, name: m.members.FindByKey(sender.key).Name,
 		cause: HandoverCause(timeoutNow.Hint), slowness: decodeDuration(timeoutNow.Index),
-		pausedShare: decodeShare(timeoutNow.Commit),
+		pausedShare: decodeShare(timeoutNow.Commit), stolenShare: decodeShare(timeoutNow.LogTerm),
 	}
 }
 

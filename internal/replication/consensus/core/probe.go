@@ -48,7 +48,8 @@ type pathSample struct {
 type condition struct {
 	slowness, storageStall time.Duration
 	tick                   int64 // 0 before the first such message
-	// hasPausedShare is not set for a voter of version 2.
+	// hasPausedShare is not set for a voter of version 2, which reports neither share.
+	stolenShare    share
 	pausedShare    share
 	hasPausedShare bool
 	time           time.Duration // of Config.Clock, if hasPausedShare is set
@@ -58,6 +59,7 @@ type condition struct {
 func (m *Machine) addCondition(message *Message) *Message {
 	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.monitor.storageStall)
 	message.Commit = 1 + uint64(m.getReportedPausedShare())
+	message.LogTerm = uint64(m.monitor.steal.shares.getCurrent())
 	return message
 }
 
@@ -66,7 +68,7 @@ func (m *Machine) recordCondition(sender *peer, message *Message) {
 		slowness: decodeDuration(message.Hint), storageStall: decodeDuration(message.Index), tick: m.now,
 	}
 	if message.Commit != 0 && m.config.Clock != nil {
-		sender.condition.time = m.config.Clock.Now()
+		sender.condition.time, sender.condition.stolenShare = m.config.Clock.Now(), decodeShare(message.LogTerm)
 		sender.condition.pausedShare, sender.condition.hasPausedShare = decodeShare(message.Commit-1), true
 	}
 }

@@ -35,6 +35,8 @@ type Clock interface {
 	Now() time.Duration
 	// GetCPUTime returns the CPU time that the process has used, divided by the number of its processors.
 	GetCPUTime() time.Duration
+	// ReadHostTimes is called once for each sample.
+	ReadHostTimes() HostTimes
 }
 
 // slowness has a latency for each HandoverCause, which is 0 except for the four that a voter measures.
@@ -66,8 +68,7 @@ type sample struct {
 type monitor struct {
 	samples [sampleCount]sample // oldest first
 	// meanSlowness is the estimate that this voter reports. It includes every disturbance.
-	meanSlowness    time.Duration
-	meanPausedShare share
+	meanSlowness time.Duration
 
 	// The period in progress ends at endTime.
 	current      sample
@@ -82,6 +83,8 @@ type monitor struct {
 	storageStallTick int64
 
 	probes probeState
+	pauses shareWindow
+	steal  stealMonitor
 }
 
 func (m *Machine) getSamplePeriod() time.Duration {
@@ -161,9 +164,11 @@ func (m *Machine) finishSample() {
 	finished.slowness[CausePathDelay], finished.slowness[CausePacketLoss] = m.finishPathSamples()
 	copy(state.samples[:], state.samples[1:])
 	state.samples[sampleCount-1] = finished
+	state.pauses.addSample(finished.pausedTime, m.getSamplePeriod())
+	state.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
 	state.current, state.shortestSync = sample{}, 0
 	state.probes.surveySampleCount = max(0, state.probes.surveySampleCount-1)
-	state.meanSlowness, state.meanPausedShare = state.computeMeanSlowness(), m.computeMeanPausedShare()
+	state.meanSlowness = state.computeMeanSlowness()
 }
 
 func (s *monitor) getSteadySamples() []sample { return s.samples[sampleCount-steadySampleCount:] }

@@ -43,18 +43,25 @@ type timedMachine struct {
 	*coretest.Voter
 	cluster *timedCluster
 	faults
-	cpuTime time.Duration
+	cpuTime   time.Duration
+	hostTimes core.HostTimes
 	// The sync in progress began at syncStart. The next reading of the clock adds finishedSyncTime.
 	syncStart, finishedSyncTime time.Duration
 }
 
 // faults apply to one voter for one tick.
 type faults struct {
-	isStopped bool // the process gets no CPU
-	isBusy    bool // it uses all of its CPU, and its event loop gets none
-	isSyncing bool // its sync does not finish
-	sendDelay time.Duration
+	isStopped  bool // the process gets no CPU
+	isBusy     bool // it uses all of its CPU, and its event loop gets none
+	isSyncing  bool // its sync does not finish
+	sendDelay  time.Duration
+	stolenTime time.Duration // of hostDemand
 }
+
+// hostDemand is the CPU time that each machine asks for in one tick.
+const hostDemand = 2 * tick
+
+func (m *timedMachine) ReadHostTimes() core.HostTimes { return m.hostTimes }
 
 func (m *timedMachine) GetCPUTime() time.Duration { return m.cpuTime }
 
@@ -129,6 +136,8 @@ func (c *timedCluster) step() {
 		return isDue
 	})
 	for _, m := range c.machines {
+		m.hostTimes.Busy += hostDemand - m.stolenTime
+		m.hostTimes.Stolen += m.stolenTime
 		if m.isBusy {
 			m.cpuTime += tick
 		}

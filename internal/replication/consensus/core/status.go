@@ -86,7 +86,7 @@ func (m *Machine) publishStatus() {
 	status := &Status{
 		IsVerified: m.isVerified(), Trust: m.trust, ReadableIndex: m.reads.firstIndex,
 		CompletedMembersVersion: m.getCompletedVersion(), Slowness: m.monitor.meanSlowness,
-		PausedRatio: float64(m.monitor.meanPausedShare) / float64(wholeShare),
+		PausedRatio: m.monitor.pauses.getMean().getRatio(),
 	}
 	if m.mode == modeRaft {
 		m.describeReplica(status)

@@ -1,0 +1,51 @@
+package core
+
+import "time"
+
+// A hypervisor can withhold the CPU from the kernel's network code and from a tunnel, while this process's ticks are
+// on time. So each voter also measures the share of its machine's demand for CPU that was stolen. That share does not
+// depend on the load, so a follower's predicts what it would have as the leader. See journal/paused-voter.md.
+
+// severeStolenShare is the lasting share at which a leader hands over.
+const severeStolenShare = 30 * wholeShare / 100
+
+// HostTimes are sums over the processors of a machine since its boot. They are zero if the system reports none.
+type HostTimes struct {
+	Busy time.Duration
+	// Stolen is the time for which a processor had work and the hypervisor did not run it.
+	Stolen time.Duration
+}
+
+// stealMonitor has the stolen share of each of a voter's samples.
+type stealMonitor struct {
+	last   HostTimes
+	shares shareWindow
+}
+
+// addSample ends a period. A demand below one processor counts as that much, because the counters are coarse.
+func (s *stealMonitor) addSample(current HostTimes, period time.Duration) {
+	previous := s.last
+	s.last = current
+	busy, stolen := current.Busy-previous.Busy, current.Stolen-previous.Stolen
+	if previous == (HostTimes{}) || busy < 0 || stolen < 0 {
+		stolen = 0
+	}
+	s.shares.addSample(stolen, max(busy+stolen, period))
+}
+
+// leaveSteal runs after each sample of a leader. One better voter is enough, because steal lasts for tens of seconds.
+func (m *Machine) leaveSteal(canStart bool) (hasStarted bool) {
+	state, steal := &m.placement, &m.monitor.steal.shares
+	if state.ledSampleCount >= sampleCount && steal.getMean() < severeStolenShare/2 {
+		state.predecessor.stolenShare = 0
+	}
+	lastingShare := steal.getLasting()
+	if !canStart || lastingShare < severeStolenShare {
+		return false
+	}
+	return m.startAutomaticHandover(func(p *peer) bool {
+		// A host that throttles whichever voter leads would do the same to p.
+		expectedShare := max(p.condition.stolenShare, m.getPredecessor().stolenShare)
+		return m.hasRecentShares(p) && quieterFactor*expectedShare <= lastingShare && m.isAsWellPlaced(p)
+	}, CauseStarvedCPU, 0)
+}
