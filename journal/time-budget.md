@@ -116,3 +116,36 @@ So the next steps are fewer bytes through the leader, and a handover from a lead
 
 The question: with fewer bytes through the leader, a handover from a paused leader and shared snapshot images, what is left of the write's tail at full size,
 and at which rate do separate machines saturate? The layout is the same, except that the generators have 8 cores, for phases at 60,000 and 120,000 writes/s.
+The commit is 526dab1. No phase had an error, an election or a violation, and the run ended before the last comparison of all keys. Plain TCP carried a median of 951 Mbit/s.
+
+| Phase | Limit, counted as above | Half | 90% | Last |
+|---|---|---|---|---|
+| Load 15 million keys on all nodes | 54 s, for the 3.2 GB of zstd | 135 s | 142 s | over 225 s |
+| A feed server's lag p99 | 15 ms | 47 ms | | 56 ms |
+| A follower's lag p99 while online | 15 ms | 62 ms | 86 ms | 19 s |
+| A leaf's lag p99 while online | 55 ms | 132 ms | 147 ms | 9.8 s |
+| An erased follower's snapshot | 26 s | | | over 90 s under load |
+
+38 of 40 followers and 190 of 200 leaves were within 250 ms. **The twelve late nodes were all the nodes of one machine,** which had 40% steal during the load and 22% under churn.
+Its followers began the phase 1.5 million writes behind, and their catch-up took the machine from its leaves. The worst of the other 228 nodes had 158 ms.
+
+| A write, ms, from A / B / C | Limit: the echo with four legs and a sync | Measured | The leader's Mbit/s in; out |
+|---|---|---|---|
+| 30,000/s under churn: typical | 24 / 25 / 35 | 29 / 29 / 39 | 108; 271 |
+| Slowest 1% | 33 / 37 / 47 | **44 / 55 / 64** | |
+| With the fleet stopped: slowest 1% | 31 / 35 / 47 | 35 / 41 / 51 | |
+| 60,000/s: slowest 1% | 35 / 43 / 49 | 50 / 53 / 62 | |
+| 120,000/s, of which 118,950 were served: typical | 37 / 36 / 47 | 473 / 328 / 303 | 447; 972 |
+
+| Machines, under churn | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The leader | 24 | 27 | 11 | 37 | 30 | 4 | 32 | 108 | 271 |
+| 6 other voters | 8 | 17 | 8 (7-54) | 67 | 9 | 3 | 28 | 53 | 51 (10-178) |
+| 9 feed servers | 12 | 14 | 4 (2-12) | 66 | 13 | 1 | 18 | 49 | 252 (182-285) |
+| 3 relays | 4 | 20 | 7 (7-12) | 67 | 14 | 0 | 0 | 153 | 150 |
+| 20 of the fleet | 17 | 19 | 5 (2-21) | 57 | 28 | 5 | 43 | 97 | 1 |
+
+- With the same 11% steal on the leader as in the last run, the p99 from A fell from 200 to 44 ms. These are different machines, so the run cannot divide that among the changes.
+- **What is left at 30,000/s is the wait for confirmations in B and C:** 4 ms typically, and 30 ms at p99, although the leader's quorum took only 10 ms above its floor.
+  A client there needs a fourth copy from site A, and one of the two other voters in A had 54% steal.
+- **The rate is limited by the leader's uplink.** At 120,000/s it sends five times the log, and even the echo then waits up to 2 s. Its evaluator was not the limit.
