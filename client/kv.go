@@ -3,12 +3,10 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"iter"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 const scanPageBytes = 1 << 20
@@ -119,27 +117,7 @@ func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOptio
 	}
 }
 
-// readRange fixes the log index of a read whose response keeps being interrupted. Only then does each attempt
-// continue the last one while the values change. That index is from within the call, so the consistency is the same.
 func (c *Client) readRange(ctx context.Context, keys protocol.KeyRange, options options) (OpResult, uint64, error) {
-	limited, fixed := options, options
-	limited.hasInterruptionLimit = options.rangeOptions.AtIndex == 0
-	result, logIndex, err := c.executeRange(ctx, keys, limited)
-	if !errors.Is(err, rpc.ErrInterrupted) {
-		return result, logIndex, err
-	}
-	current, err := c.executeTxn(ctx, Txn{}, options)
-	if err != nil {
-		return OpResult{}, 0, err
-	}
-	fixed.rangeOptions.AtIndex = current.LogIndex
-	if result, logIndex, err = c.executeRange(ctx, keys, fixed); errors.Is(err, ErrCompacted) {
-		return c.executeRange(ctx, keys, options) // the caller did not choose that index
-	}
-	return result, logIndex, err
-}
-
-func (c *Client) executeRange(ctx context.Context, keys protocol.KeyRange, options options) (OpResult, uint64, error) {
 	read := Op{protocol.Operation{Kind: protocol.OperationRange, KeyRange: keys, Range: &options.rangeOptions}}
 	result, err := c.executeTxn(ctx, Txn{Then: []Op{read}}, options)
 	if err != nil {

@@ -19,8 +19,6 @@ type options struct {
 	isReplay     *bool
 	// allowsAnyNode lets a local read leave the configured leaf.
 	allowsAnyNode bool
-	// hasInterruptionLimit lets a read fail with rpc.ErrInterrupted.
-	hasInterruptionLimit bool
 }
 
 type option interface{ apply(*options) }

@@ -267,9 +267,6 @@ func (c *Client) getTarget(request *protocol.Request, options *options) (rpc.Tar
 	if options.allowsAnyNode {
 		target = target.WithAnyNode()
 	}
-	if options.hasInterruptionLimit {
-		target = target.WithInterruptionLimit()
-	}
 	if order := options.order; order != nil {
 		if order.client != c {
 			return target, protocol.Errorf(protocol.CodeInvalidArgument, "the order belongs to another Client")

@@ -38,3 +38,7 @@ which is a [limit of its link](../docs/sizing.md#links).
 
 On real processes, each of these failed before and passes now, in one or two runs: a read of 400 KB on sockets that end after 25 KB; a read and a transaction whose value is replaced at each break;
 a backup on sockets that end after 200 KB; and four reads of 400 KB from seven voters at 128 kbit/s with a reset every 15 s, in under 46 s.
+
+The chunk offers are deleted for requests and watches, where an offer from a peer of version 2 is ignored. We deleted them from the feed too, and had to put them back:
+without them `TestMajorityResumesAfterACopyOnATruckLink` fails, because a voter copies from another voter. They also keep a leaf of version 2 catching up.
+That attempt showed that a leaf left its upstream during each resumption, because the connection counted as stalled.

@@ -2,11 +2,9 @@ package protocol
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 )
@@ -39,10 +37,11 @@ const (
 	FramePong          // empty
 	FrameTunnel        // key; the first frame of a tunnel names the leader, and that of its exit the client
 
-	// The frames below are of version 2, and belong to both streams. See package resume.
+	// A peer of version 2 offers the chunks of an interrupted message, on a watch stream before the request. This
+	// version ignores that and offers none, so neither end sends a reference to a chunk.
 
-	FrameChunkOffer     // offer; on a watch stream it precedes the request
-	FrameChunkReference // reference; stands for a FramePart with that chunk
+	FrameChunkOffer
+	_ // a reference to a chunk
 
 	// FrameMemberDelta is of version 3. It may answer a FrameGetMembers that names its base.
 	FrameMemberDelta
@@ -128,15 +127,11 @@ type FrameWriter interface {
 // MessageWriter splits messages into frames.
 type MessageWriter struct {
 	Stream FrameWriter
-	Offer  *resume.Offer // may be nil
-	parts  [2][]byte     // a variadic call through an interface would allocate
+	parts  [2][]byte // a variadic call through an interface would allocate
 }
 
 // Write writes the concatenation of head, which must be short, and body.
 func (w *MessageWriter) Write(frameType uint8, head, body []byte) error {
-	if len(body) > maxPartBytes && w.Offer.IsActive() {
-		return w.writeChunks(frameType, head, body)
-	}
 	for len(body) > maxPartBytes {
 		if err := w.writeFrame(FramePart, head, body[:maxPartBytes]); err != nil {
 			return err
@@ -144,24 +139,6 @@ func (w *MessageWriter) Write(frameType uint8, head, body []byte) error {
 		head, body = nil, body[maxPartBytes:]
 	}
 	return w.writeFrame(frameType, head, body)
-}
-
-func (w *MessageWriter) writeChunks(messageType uint8, head, body []byte) error {
-	if len(head) > 0 { // the receiver's chunks include it
-		body = slices.Concat(head, body)
-	}
-	for part := range w.Offer.SplitMessage(body) {
-		frameType := uint8(FramePart)
-		if part.IsLast {
-			frameType = messageType
-		} else if part.IsReference {
-			frameType = FrameChunkReference
-		}
-		if err := w.writeFrame(frameType, nil, part.Payload); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 func (w *MessageWriter) writeFrame(frameType uint8, head, body []byte) error {
@@ -175,22 +152,6 @@ func (w *MessageWriter) writeFrame(frameType uint8, head, body []byte) error {
 type MessageAssembler struct {
 	MaxBytes int
 	partial  []byte
-}
-
-// ResolveFrame turns a FrameChunkReference into its FramePart, and returns any other frame as it is.
-func ResolveFrame(chunks *resume.Cache, frameType uint8, payload []byte) (uint8, []byte, error) {
-	if frameType != FrameChunkReference {
-		return frameType, payload, nil
-	}
-	chunk, err := chunks.GetChunk(payload)
-	return FramePart, chunk, err
-}
-
-// SavePartial adds an incomplete message to chunks, and returns its length. It follows the end of stream.
-func (a *MessageAssembler) SavePartial(chunks *resume.Cache, stream interface{ GetPartialPayload() []byte }) int {
-	a.partial = append(a.partial, stream.GetPartialPayload()...)
-	chunks.AddPartial(a.partial)
-	return len(a.partial)
 }
 
 // Add takes one frame. It returns the whole message unless frameType is FramePart.

@@ -24,7 +24,6 @@ type retryState struct {
 	dueAt        time.Duration // of the next attempt
 	backoff      time.Duration
 	lastError    *protocol.Error
-	resumedBytes int64 // see recordResumeProgress
 	// refuser and refuserTerm are the node that last refused the call, and its term then.
 	refuser     identity.Key
 	refuserTerm uint64
@@ -129,8 +128,6 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 		c.shedLocked(call)
 	case retry.hasFailedFor(c.config.RetryTimeout, now):
 		c.expireLocked(call, c.config.RetryTimeout)
-	case call.interruptionLimit != 0 && c.interruptedCount.Load() >= call.interruptionLimit:
-		c.finishLocked(call, nil, newLocalError(ErrInterrupted))
 	default:
 		retry.scheduleAttempt(now)
 		c.waiting = append(c.waiting, call)

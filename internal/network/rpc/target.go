@@ -13,8 +13,6 @@ type Target struct {
 	route         route
 	allowsAnyNode bool
 	order         *Order
-
-	hasInterruptionLimit bool
 }
 
 // OnNode returns the target that reads from the node key only. The zero key selects as Client does.
@@ -35,13 +33,6 @@ func (t Target) WithAnyNode() Target {
 // WithOrder adds the writes to order, which must be of the same Client.
 func (t Target) WithOrder(order *Order) Target {
 	t.order = order
-	return t
-}
-
-// WithInterruptionLimit makes a read fail with ErrInterrupted instead of a retry, once long responses were interrupted
-// repeatedly. Its attempts may share no chunk unless the caller fixes their log index.
-func (t Target) WithInterruptionLimit() Target {
-	t.hasInterruptionLimit = true
 	return t
 }
 

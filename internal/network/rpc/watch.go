@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -33,7 +32,6 @@ type watch struct {
 	// partialCount is the number of events at request.StartIndex that send has seen, and repeatCount is
 	// how many of them the current stream has yet to repeat. Every node sends them in the same order.
 	partialCount, repeatCount int
-	chunks                    resume.Cache // of its interrupted responses
 
 	source *identity.Key               // of WithWatchSource, or nil
 	onGap  func(availableIndex uint64) // of WithGapsFromVoters, or nil
@@ -64,7 +62,6 @@ func (t Target) Watch(
 		defer c.addWatchCount(t.route, -1)
 	}
 	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
-	defer w.chunks.Clear()
 	w.source, _ = ctx.Value(watchSourceKey{}).(*identity.Key)
 	w.onGap, _ = ctx.Value(watchGapKey{}).(func(uint64))
 	w.route.isLocal = true
@@ -194,12 +191,8 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 	}
 	w.repeatCount = w.partialCount
 	assembler := protocol.MessageAssembler{MaxBytes: protocol.MaxResponseMessageBytes}
-	defer assembler.SavePartial(&w.chunks, stream)
 	for checkedAt := time.Now(); ; {
 		frameType, message, err := stream.ReadFrameWithin(watchSilenceTimeout)
-		if err == nil {
-			frameType, message, err = protocol.ResolveFrame(&w.chunks, frameType, message)
-		}
 		if err != nil {
 			return interruption{err}
 		}
@@ -242,9 +235,6 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 }
 
 func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRequest) error {
-	if err := writeChunkOffer(stream, &w.chunks); err != nil {
-		return err
-	}
 	encoded := protocol.AppendWatchRequest(nil, request)
 	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }

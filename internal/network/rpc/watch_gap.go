@@ -28,7 +28,6 @@ func (w *watch) skipEmptyGap(ctx context.Context, node identity.Key, refusal err
 		return refusal
 	}
 	probe := &watch{client: w.client, route: route{isOnVoter: true, isLocal: true}, request: w.request, send: findEvent}
-	defer probe.chunks.Clear()
 	probe.request.EndIndex = min(availableIndex-1, cmp.Or(w.request.EndIndex, availableIndex))
 	probe.request.AllowsPartial, probe.request.PreviousValue = true, false
 	probeErr := probe.run(ctx)

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
@@ -72,8 +71,6 @@ type requestStream struct {
 	caller        service.Caller
 	members       memberSender
 	disconnect    func()
-	chunks        *resume.Cache // of the member's interrupted requests
-	offer         resume.Offer  // of the client's interrupted responses
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
 	allowsEarly   bool             // the reader's
@@ -106,7 +103,6 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
 	r.caller.IsVersion2 = stream.Version() < version.V3
 	r.members = memberSender{backend: s.backend, client: client, isVersion2: r.caller.IsVersion2}
-	r.chunks = s.getChunkCache(client)
 	s.addStream(r)
 	defer s.removeStream(r)
 	defer context.AfterFunc(ctx, func() { _ = stream.SetWriteDeadline(time.Now().Add(flushTimeout)) })()
@@ -125,17 +121,11 @@ func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, cl
 func (r *requestStream) readRequests(ctx context.Context) error {
 	assembler := r.newAssembler()
 	defer assembler.reservation.Release()
-	defer assembler.assembler.SavePartial(r.chunks, r.stream)
-	offerReservation := r.server.getMemory().NewResumeReservation(r.caller.Key)
-	defer offerReservation.Release()
 	refuse := func(callID uint64, err error) { r.refuseUnread(ctx, callID, err) }
 	submit := func(message []byte) error { return r.submitRequest(ctx, message) }
 	for {
 		assembler.releaseComplete()
 		frameType, payload, err := r.stream.ReadFrame()
-		if err == nil {
-			frameType, payload, err = protocol.ResolveFrame(r.chunks, frameType, payload)
-		}
 		if err != nil {
 			return err
 		}
@@ -150,8 +140,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 			err = protocol.ReadRequestGroup(message, submit)
 		case protocol.FrameCancel:
 			err = r.cancelRequest(message)
-		case protocol.FrameChunkOffer:
-			err = acceptOffer(&r.offer, offerReservation, message)
+		case protocol.FrameChunkOffer: // ignored
 		case protocol.FrameAllowEarly:
 			r.allowsEarly = true
 		case protocol.FrameAwaitEntry:
@@ -206,9 +195,6 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 		return nil
 	}
 	isWrite := request.NeedsLeader()
-	if !isWrite && r.offer.IsActive() {
-		shortenFirstPage(request)
-	}
 	done := func(response *protocol.Response, err error) {
 		r.addReply(reply{callID: callID}, requestBytes, isWrite, response, err)
 	}
@@ -336,13 +322,7 @@ func (r *requestStream) notify(view protocol.View, isHeartbeatDue bool) {
 
 // writeReplies returns once ctx has ended and the replies until then are written.
 func (r *requestStream) writeReplies(ctx context.Context) error {
-	writer := protocol.MessageWriter{Stream: r.stream, Offer: &r.offer}
-	// The offer precedes the first view, which a client awaits before it repeats a request.
-	if offer := r.chunks.EncodeOffer(); len(offer) > 0 {
-		if err := writer.Write(protocol.FrameChunkOffer, nil, offer); err != nil {
-			return err
-		}
-	}
+	writer := protocol.MessageWriter{Stream: r.stream}
 	var replies []reply
 	defer func() { releaseHolds(replies) }()
 	var buffer []byte

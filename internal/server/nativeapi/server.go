@@ -12,8 +12,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -47,16 +45,11 @@ type Server struct {
 	mutex     sync.Mutex // guards the fields below
 	streams   map[*requestStream]struct{}
 	isPolling bool
-
-	// chunkCaches has lost the keys that the member list of prunedMembersVersion lacks.
-	chunkCaches          map[identity.Key]*resume.Cache
-	prunedMembersVersion uint64
 }
 
 // Register serves backend on the request, tunnel and watch streams of t.
 func Register(t *transport.Transport, backend Backend) *Server {
 	s := &Server{backend: backend, transport: t, handlers: t.NewHandlerGroup(), streams: map[*requestStream]struct{}{}}
-	s.chunkCaches = map[identity.Key]*resume.Cache{}
 	s.handlers.Handle(transport.StreamRequest, func(ctx context.Context, stream *transport.Stream) {
 		s.serveRequests(ctx, stream, stream.Peer())
 	})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/resume"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/service"
@@ -23,13 +22,8 @@ func (s *Server) serveWatch(ctx context.Context, stream *transport.Stream) {
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	_ = stream.SetReadDeadline(time.Now().Add(watchRequestTimeout))
 	frameType, payload, err := stream.ReadFrame()
-	var offer resume.Offer
 	if err == nil && frameType == protocol.FrameChunkOffer {
-		reservation := s.getMemory().NewResumeReservation(stream.Peer())
-		defer reservation.Release()
-		if err = acceptOffer(&offer, reservation, payload); err == nil {
-			frameType, payload, err = stream.ReadFrame()
-		}
+		frameType, payload, err = stream.ReadFrame()
 	}
 	if err != nil || frameType != protocol.FrameWatchRequest {
 		return
@@ -40,7 +34,7 @@ func (s *Server) serveWatch(ctx context.Context, stream *transport.Stream) {
 		cancel()
 	})
 
-	writer := protocol.MessageWriter{Stream: stream, Offer: &offer}
+	writer := protocol.MessageWriter{Stream: stream}
 	send := func(frameType uint8, message []byte) error {
 		if err := writer.Write(frameType, nil, message); err != nil {
 			return err

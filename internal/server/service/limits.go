@@ -58,7 +58,6 @@ func newLimits(config *Config) limits {
 			largeResponses: newPool("large_response_bytes", memoryBytes/6),
 			streams:        newPool("stream_bytes", memoryBytes/10),
 			receives:       newPool("receive_bytes", getReceiveCapacity(memoryBytes, config.MaxRequestBytes)),
-			resumes:        newPool("resume_bytes", memoryBytes/25),
 		},
 	}
 }

@@ -23,7 +23,7 @@ const (
 // result until done returns, and a watch's until send returns, so a front end must hold it before then.
 // A nil Memory counts nothing.
 type Memory struct {
-	smallResponses, largeResponses, events, streams, receives, resumes *share.Pool
+	smallResponses, largeResponses, events, streams, receives *share.Pool
 }
 
 // GetMemory returns the node's memory for responses.
@@ -73,14 +73,6 @@ func (m *Memory) GetReceivePool() *share.Pool {
 		return newUnsharedPool()
 	}
 	return m.receives
-}
-
-// NewResumeReservation returns a reservation for the chunks of interrupted requests, or for an offer of chunks.
-func (m *Memory) NewResumeReservation(owner identity.Key) *share.Reservation {
-	if m == nil {
-		return newUnsharedPool().NewReservation(owner)
-	}
-	return m.resumes.NewReservation(owner)
 }
 
 func newUnsharedPool() *share.Pool { return share.NewPool(share.Limit{Capacity: defaultMemoryBytes}) }
