@@ -60,6 +60,8 @@ type fakeNode struct {
 	key        identity.Key
 	transport  *transport.Transport
 	ownMembers atomic.Pointer[membership.List] // replaces the list of the cluster
+	// projections, if set, has followed the lists up to ownMembers.
+	projections atomic.Pointer[projection.Tracker]
 
 	leader       identity.Key
 	term         uint64
@@ -193,6 +195,9 @@ func (n *fakeNode) setIntercept(intercept func(*protocol.Request, doneFunc) bool
 func (n *fakeNode) Members() *membership.List { return cmp.Or(n.ownMembers.Load(), n.cluster.members) }
 
 func (n *fakeNode) GetProjections() *projection.Tracker {
+	if tracker := n.projections.Load(); tracker != nil {
+		return tracker
+	}
 	tracker := &projection.Tracker{}
 	tracker.Add(n.Members())
 	return tracker

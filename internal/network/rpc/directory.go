@@ -148,6 +148,9 @@ func (c *Client) handleMembers(link *link, members *membership.List) {
 		c.directory.isFromLeaf, c.directory.isLeafMissed = c.directory.isLeaf(link.key), false
 		for _, link := range c.links {
 			link.dial.dueAt = 0
+			if c.directory.isFromLeaf && !c.directory.isLeaf(link.key) {
+				link.requestedMembersVersion = 0 // it announces only the changes that affect the client
+			}
 		}
 		c.updateLeaderLocked()
 		c.dispatchWaitingLocked(true)
