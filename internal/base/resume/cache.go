@@ -6,22 +6,15 @@ import (
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
-
-	"github.com/delvane/peerlog/internal/base/share"
 )
 
 // Cache holds at most maxChunkCount chunks of interrupted messages. Its zero value is empty.
 // It is safe for concurrent use.
 type Cache struct {
-	// Reservation, if not nil, also bounds the bytes of the chunks. It must be set before the first use.
-	Reservation *share.Reservation
-
-	generation atomic.Uint64
-	mutex      sync.Mutex // guards Reservation and the fields below
-	chunks     map[chunkHash]cachedChunk
-	expiry     *time.Timer
+	mutex  sync.Mutex // guards the fields below
+	chunks map[chunkHash]cachedChunk
+	expiry *time.Timer
 }
 
 type cachedChunk struct {
@@ -30,7 +23,7 @@ type cachedChunk struct {
 }
 
 // AddPartial keeps the chunks of partial, the leading bytes of a message. If they do not fit beside the earlier
-// chunks, they replace those. If they do not fit alone, the cache stays as it is.
+// chunks, they replace those.
 func (c *Cache) AddPartial(partial []byte) {
 	if len(partial) < minChunkBytes {
 		return
@@ -50,26 +43,13 @@ func (c *Cache) AddPartial(partial []byte) {
 		}
 	}
 	maps.Copy(merged, added)
-	if c.replaceChunksLocked(merged) || c.replaceChunksLocked(added) {
-		c.generation.Add(1)
+	if len(merged) > maxChunkCount {
+		merged = added
 	}
+	c.replaceChunksLocked(merged)
 }
 
-// replaceChunksLocked reports whether chunks are within maxChunkCount and Reservation.
-func (c *Cache) replaceChunksLocked(chunks map[chunkHash]cachedChunk) bool {
-	if len(chunks) > maxChunkCount {
-		return false
-	}
-	if c.Reservation != nil {
-		var byteCount int64
-		for _, chunk := range chunks {
-			byteCount += int64(cap(chunk.content))
-		}
-		if !c.Reservation.TryGrow(byteCount) {
-			return false
-		}
-		c.Reservation.Resize(byteCount)
-	}
+func (c *Cache) replaceChunksLocked(chunks map[chunkHash]cachedChunk) {
 	c.chunks = chunks
 	if c.expiry != nil {
 		c.expiry.Stop()
@@ -77,7 +57,6 @@ func (c *Cache) replaceChunksLocked(chunks map[chunkHash]cachedChunk) bool {
 	if len(chunks) > 0 {
 		c.expiry = time.AfterFunc(chunkLifetime, c.Clear)
 	}
-	return true
 }
 
 // Clear frees every chunk.
@@ -86,9 +65,6 @@ func (c *Cache) Clear() {
 	defer c.mutex.Unlock()
 	c.replaceChunksLocked(nil)
 }
-
-// GetGeneration returns the number of messages that AddPartial has kept.
-func (c *Cache) GetGeneration() uint64 { return c.generation.Load() }
 
 // EncodeOffer returns the input of Offer.SetHashes, which is empty if there is nothing to offer.
 func (c *Cache) EncodeOffer() []byte {

@@ -1,4 +1,5 @@
-// Package resume lets a message arrive although every connection breaks before its end.
+// Package resume lets a feed message arrive although every connection breaks before its end. It is for the
+// connections that the transport does not resume: between voters, and with a peer of version 2.
 //
 // The receiver keeps the leading bytes of an interrupted message in a Cache, and offers the hashes of their chunks on
 // its next stream. The sender builds its messages as usual, and replaces each chunk that is in the Offer by its hash.

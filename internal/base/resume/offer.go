@@ -15,8 +15,7 @@ const maxHashedBytes = 16 << 20
 // Offer is the set of chunks that the receiver of one stream has. Its zero value is empty.
 // It is safe for concurrent use.
 type Offer struct {
-	current      atomic.Pointer[hashSet]
-	omittedBytes atomic.Int64
+	current atomic.Pointer[hashSet]
 }
 
 type hashSet struct {
@@ -39,17 +38,11 @@ func (o *Offer) SetHashes(encoded []byte) error {
 	return nil
 }
 
-// IsActive reports whether the sender should use SplitMessage. o may be nil.
+// IsActive reports whether the sender should use SplitMessage.
 func (o *Offer) IsActive() bool {
-	if o == nil {
-		return false
-	}
 	set := o.current.Load()
 	return set != nil && set.hashedBytes.Load() < maxHashedBytes && time.Since(set.receivedAt) < offerLifetime
 }
-
-// GetOmittedBytes returns the size of the chunks that SplitMessage has replaced by references.
-func (o *Offer) GetOmittedBytes() int64 { return o.omittedBytes.Load() }
 
 // Part is a chunk of at most 16 KiB, or a reference to one.
 type Part struct {
@@ -71,7 +64,6 @@ func (o *Offer) SplitMessage(message []byte) iter.Seq[Part] {
 			part.IsLast = len(rest) == 0
 			hash := hashChunk(part.Payload)
 			if _, isOffered := slices.BinarySearchFunc(set.hashes, hash, compareHashes); isOffered && !part.IsLast {
-				o.omittedBytes.Add(int64(len(part.Payload)))
 				part = Part{Payload: hash[:], IsReference: true}
 			}
 			if !yield(part) {

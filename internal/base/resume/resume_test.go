@@ -9,9 +9,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/share"
 )
 
 func newRandomMessage(seed byte, byteCount int) []byte {
@@ -56,20 +53,10 @@ func TestMessageArrivesThoughEachAttemptDiffers(t *testing.T) {
 	}
 }
 
-func TestCacheStaysWithinItsShareAndExpires(t *testing.T) {
+func TestCacheExpires(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := share.NewPool(share.Limit{Capacity: 500_000})
-		cache := Cache{Reservation: pool.NewReservation(identity.Key{1})}
-		first, second := newRandomMessage(1, 300_000), newRandomMessage(2, 300_000)
-		cache.AddPartial(first)
-		evictedReference := cache.EncodeOffer()[:hashBytes]
-		cache.AddPartial(second)
-		cache.AddPartial(newRandomMessage(3, 600_000))
-		require.LessOrEqual(t, pool.GetUsage().Used, pool.GetMaxAmount())
-		require.Len(t, transferMessage(t, &cache, second, 20_000), len(second))
-		_, err := cache.GetChunk(evictedReference)
-		require.ErrorContains(t, err, "not cached")
-
+		var cache Cache
+		cache.AddPartial(newRandomMessage(1, 300_000))
 		time.Sleep(maxOfferedAge - time.Second)
 		var offer Offer
 		encoded := cache.EncodeOffer()
@@ -78,10 +65,11 @@ func TestCacheStaysWithinItsShareAndExpires(t *testing.T) {
 		time.Sleep(offerLifetime)
 		require.False(t, offer.IsActive())
 		require.Empty(t, cache.EncodeOffer())
-		_, err = cache.GetChunk(encoded[:hashBytes])
+		_, err := cache.GetChunk(encoded[:hashBytes])
 		require.NoError(t, err, "a chunk outlives its last offer")
 		time.Sleep(2 * offerLifetime)
-		require.Zero(t, pool.GetUsage().Used)
+		_, err = cache.GetChunk(encoded[:hashBytes])
+		require.ErrorContains(t, err, "not cached")
 	})
 }
 
