@@ -149,3 +149,9 @@ Its followers began the phase 1.5 million writes behind, and their catch-up took
 - **What is left at 30,000/s is the wait for confirmations in B and C:** 4 ms typically, and 30 ms at p99, although the leader's quorum took only 10 ms above its floor.
   A client there needs a fourth copy from site A, and one of the two other voters in A had 54% steal.
 - **The rate is limited by the leader's uplink.** At 120,000/s it sends five times the log, and even the echo then waits up to 2 s. Its evaluator was not the limit.
+
+## 240 full copies
+
+The question: are 240 full copies current under churn, where the tree kept 69, and what does the loss of a site's feed servers cost them?
+One machine cannot hold them: they need about 80 cores and 12 Gbit/s. A machine's tunnel carries about 700 Mbit/s, so the smallest cluster has 27 feed servers,
+9 relays and 60 machines with four followers each, beside the voters and generators. It uses 3 million keys, as the run of the tree did, to fit their memory.
