@@ -13,6 +13,18 @@ func (l *List) FitsVersion2() bool {
 	return len(l.members) <= MaxVersion2Members && l.getEncodedBytes() <= maxVersion2EncodedBytes
 }
 
+// SelectVersion2AdmissionList returns the list by which receiver, a process of protocol version 2, may admit its peers.
+// It returns nil for a full replica or a relay that cannot hold l: with a partial list, that node would tell each
+// omitted member that it was removed.
+func (l *List) SelectVersion2AdmissionList(receiver identity.Key) *List {
+	member := l.FindByKey(receiver)
+	acceptsPartialList := member != nil && (member.Role == RoleLeaf || member.Role == RoleClient)
+	if !acceptsPartialList && !l.FitsVersion2() {
+		return nil
+	}
+	return l.ReduceToVersion2(receiver)
+}
+
 // ReduceToVersion2 returns l if it FitsVersion2, and otherwise a partial list that does. That has the voters, then
 // receiver and the members of every partial list, and then as many of the others as fit.
 func (l *List) ReduceToVersion2(receiver identity.Key) *List {

@@ -18,10 +18,11 @@ func (s memberSource) getProjections() *projection.Tracker {
 func (s memberSource) isVersion2() bool { return s.child.stream.Version() < version.V3 }
 
 // getNewest returns the child's part of a list that is at least as new as the store's.
+// It returns nil for a child that checkVersion refuses for that list.
 func (s memberSource) getNewest() *membership.List {
 	members := s.getProjections().Project(s.child.key)
 	if s.isVersion2() {
-		return members.ReduceToVersion2(s.child.key)
+		return members.SelectVersion2AdmissionList(s.child.key)
 	}
 	return members
 }

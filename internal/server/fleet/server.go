@@ -159,7 +159,8 @@ func (s *Server) buildReply(request query, members *membership.List, requester *
 	return reply
 }
 
-// projectMembers returns the part of members, or of a newer list, that peer may learn of and can decode.
+// projectMembers returns the part of members, or of a newer list, that peer may learn of and can decode,
+// or nil if there is none. A node that shows its status page admits peers by the result.
 func (s *Server) projectMembers(
 	members *membership.List, peer identity.Key, protocolVersion version.Protocol,
 ) (projected *membership.List) {
@@ -170,7 +171,7 @@ func (s *Server) projectMembers(
 		projected = projection.Project(members, peer)
 	}
 	if protocolVersion < version.V3 {
-		return projected.ReduceToVersion2(peer)
+		return projected.SelectVersion2AdmissionList(peer)
 	}
 	return projected
 }
