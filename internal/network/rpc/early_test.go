@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -180,5 +181,48 @@ func TestReadsPreferTheNearVoterThatReportsCommitsOnTime(t *testing.T) {
 			require.EqualValues(t, 1234, response.LogIndex, "expected %s to serve the read", timely.name)
 			timely.setIntercept(nil)
 		}
+	})
+}
+
+func TestPointReadTakesTheFirstOfTwoStallingVoters(t *testing.T) {
+	runWithTwoNearVoters(t, func(t *testing.T, w *earlyWrite, submitWrite func() protocol.EntryID) {
+		nearVoters := w.cluster.voters[1:3]
+		stallInTurn := func() {
+			for index := range 40 {
+				nearVoters[index/10%2].setAppliedEntry(submitWrite())
+				w.requireSuccess(t)
+			}
+		}
+		// The voter that gets the read first calls answerFirst, and a second one succeeds.
+		countAttempts := func(keys protocol.KeyRange, answerFirst func(doneFunc)) (attemptCount int) {
+			for _, voter := range nearVoters {
+				voter.setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+					if attemptCount++; attemptCount == 1 {
+						answerFirst(done)
+					} else {
+						done(&protocol.Response{}, nil)
+					}
+					return true
+				})
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), 4*time.Millisecond)
+			defer cancel()
+			txn := &protocol.Txn{Then: []protocol.Operation{{Kind: protocol.OperationRange, KeyRange: keys}}}
+			_, err := w.client.Execute(ctx, &protocol.Request{Kind: protocol.KindTxn, Txn: txn})
+			require.NoError(t, err)
+			synctest.Wait()
+			return attemptCount
+		}
+		oneKey := protocol.KeyRange{Key: []byte("key")}
+		succeed := func(done doneFunc) { done(&protocol.Response{}, nil) }
+		refuse := func(done doneFunc) { done(nil, protocol.Errorf(protocol.CodeUnavailable, "no quorum")) }
+
+		require.Equal(t, 1, countAttempts(oneKey, succeed), "no voter has stalled")
+		stallInTurn()
+		require.Equal(t, 2, countAttempts(oneKey, func(doneFunc) {}))
+		require.Equal(t, 2, countAttempts(oneKey, refuse))
+		require.Equal(t, 1, countAttempts(protocol.NewPrefixRange([]byte("key")), succeed), "a range is not copied")
+		time.Sleep(2 * time.Second)
+		require.Equal(t, 1, countAttempts(oneKey, succeed), "the lateness is outdated")
 	})
 }

@@ -157,9 +157,13 @@ func (c *Client) sendCopyLocked(write *call) {
 	}
 	tunnel := c.loss.takeTurn(c.loss.paths[1:])
 	if len(tunnel.queue) < maxBatchCalls {
-		write.copy = &call{original: write, kind: write.kind, state: callWaiting}
-		tunnel.enqueue(write.copy)
+		enqueueCopy(write, tunnel)
 	}
+}
+
+func enqueueCopy(original *call, path *link) {
+	original.copy = &call{original: original, kind: original.kind, state: callWaiting}
+	path.enqueue(original.copy)
 }
 
 // withdrawCopy ends the copy of call, if it has one. A copy in flight may still apply.
@@ -168,7 +172,7 @@ func (call *call) withdrawCopy() {
 	if duplicate == nil {
 		return
 	}
-	if duplicate.state == callSent && duplicate.link.cancelAttempt(duplicate) {
+	if duplicate.state == callSent && duplicate.link.cancelAttempt(duplicate) && call.isWrite() {
 		call.retry.isUnknown = true
 	}
 	duplicate.setState(callFinished, nil)
@@ -185,7 +189,7 @@ func (c *Client) settleCopiesLocked(answered *call, refusal *protocol.Error) (de
 		write.link.cancelAttempt(write)
 		return write
 	}
-	if refusal.Code == protocol.CodeUnknownOutcome {
+	if refusal.Code == protocol.CodeUnknownOutcome && write.isWrite() {
 		write.retry.isUnknown = true
 	}
 	if answered == write { // the attempt of the copy becomes its own
