@@ -14,6 +14,8 @@ const (
 	roundTripsExpiryTicks = 2*roundTripsTicks + PollTicks
 	// Paths whose delays differ by less than delayTolerance count as equally fast.
 	delayTolerance = 2 * time.Millisecond
+	// minFallbackGain is what an announcement must save if it helps only while two voters stall.
+	minFallbackGain = 5 * time.Millisecond
 	// unreachable is the delay of a path that is not known to work. Sums of a few do not overflow.
 	unreachable = time.Duration(math.MaxInt64 >> 8)
 )
@@ -81,12 +83,17 @@ func (m *Machine) getDelay(from, to *peer) time.Duration {
 
 // getQuorumDelay returns the time from a message of source until destination has heard from a majority that got it.
 func (m *Machine) getQuorumDelay(source, destination *peer) time.Duration {
+	return m.getDelayOfVoters(source, destination, m.getMajority())
+}
+
+// getDelayOfVoters is getQuorumDelay for voterCount voters.
+func (m *Machine) getDelayOfVoters(source, destination *peer, voterCount int) time.Duration {
 	delays := make([]time.Duration, len(m.voters))
 	for index, voter := range m.voters {
 		delays[index] = m.getDelay(source, voter) + m.getDelay(voter, destination)
 	}
 	slices.Sort(delays)
-	return min(delays[m.getMajority()-1], unreachable)
+	return min(delays[voterCount-1], unreachable)
 }
 
 // selectRecipients leaves out the messages that could not make a read or a commit any sooner.
@@ -102,7 +109,7 @@ func (m *Machine) selectRecipients() {
 	readDelay := m.getQuorumDelay(m.self, m.self)
 	for _, p := range m.peers {
 		p.isDistant = m.isLocated(p) && 2*m.getDelay(m.self, p) > readDelay+delayTolerance
-		p.skipsAnnouncements = leader != nil && !m.canHastenCommit(leader, p)
+		p.skipsAnnouncements = leader != nil && !m.canHastenCommit(leader, p) && !m.isFallback(leader, p)
 	}
 }
 
@@ -115,6 +122,22 @@ func (m *Machine) canHastenCommit(leader, recipient *peer) bool {
 	noticeDelay := m.getQuorumDelay(leader, leader) + m.getDelay(leader, recipient)
 	ownDelay := m.getDelay(leader, m.self) + m.getDelay(m.self, recipient)
 	return learnedDelay+delayTolerance < noticeDelay && ownDelay <= learnedDelay+delayTolerance
+}
+
+// isFallback reports whether this voter's announcements let recipient commit much sooner while two voters stall, one
+// of which is noisy. With voters placed 3/2/2, that saves the third site 12 ms while both of the leader's neighbors do.
+func (m *Machine) isFallback(leader, recipient *peer) bool {
+	ownDelay := m.getDelay(leader, m.self) + m.getDelay(m.self, recipient)
+	isNoisyAndSooner := func(p *peer) bool {
+		return p.condition.isNoisy() && m.getDelay(leader, p)+m.getDelay(p, recipient)+delayTolerance < ownDelay
+	}
+	if !slices.ContainsFunc(m.peers, isNoisyAndSooner) {
+		return false
+	}
+	voterCount := min(m.getMajority()+2, len(m.voters))
+	learnedDelay := m.getDelayOfVoters(leader, recipient, voterCount)
+	noticeDelay := m.getDelayOfVoters(leader, leader, voterCount) + m.getDelay(leader, recipient)
+	return learnedDelay+minFallbackGain <= noticeDelay && ownDelay <= learnedDelay+delayTolerance
 }
 
 // estimateWriteLatency returns the mean latency of a write under leader, for

@@ -50,9 +50,16 @@ func (m *Machine) isPausedMore(candidate *peer) bool {
 	return m.hasCondition(candidate, storageStallTicks) && candidate.condition.pausedShare >= limit
 }
 
-// isPausedMuchMore compares two other voters by their reports to this leader.
-func (c *condition) isPausedMuchMore(other *condition) bool {
-	return other.hasPausedShare && c.pausedShare >= max(mildPausedShare, quieterFactor*other.pausedShare)
+// getNoise returns the greater of a voter's two shares, each relative to the level at which a leader hands over.
+func (c *condition) getNoise() float64 {
+	return max(c.pausedShare.getRatio()/mildPausedShare.getRatio(), c.stolenShare.getRatio()/severeStolenShare.getRatio())
+}
+
+func (c *condition) isNoisy() bool { return c.getNoise() >= 1 }
+
+// isNoisierThan never holds in both directions.
+func (c *condition) isNoisierThan(other *condition) bool {
+	return c.isNoisy() && other.hasPausedShare && c.getNoise() >= 2*other.getNoise()
 }
 
 // checkPauses runs after each sample of a leader. It reports whether it has started a handover.

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
-	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
 
 var oneHandoverForPauses = []core.HandoverCause{core.CauseStarvedCPU}
@@ -119,15 +118,9 @@ func TestPausedForwarderIsReplaced(t *testing.T) {
 			percents[pausedID-1], c.writeInterval = 50, tick
 			pauses := c.newPausesByID(percents...)
 			c.runFaults(3*time.Second, pauses)
-			delay, forwarderIDs := c.Filter, map[int]bool{}
-			c.Filter = func(envelope coretest.Envelope) bool {
-				if envelope.From.ID == 1 && envelope.Message.Flags.Has(core.FlagForwarded) {
-					forwarderIDs[envelope.To.ID] = true
-				}
-				return delay(envelope)
-			}
+			routes := c.recordRoutes(isForwarded)
 			c.runFaults(5*time.Second, pauses)
-			require.Equal(t, map[int]bool{expectedID: true}, forwarderIDs)
+			require.Equal(t, map[[2]int]bool{{1, expectedID}: true, {expectedID, pausedID}: true}, routes)
 		})
 	}
 }

@@ -145,7 +145,7 @@ func (m *Machine) updateForwarder(p *peer) {
 }
 
 func (m *Machine) hasWorseForwarder(p *peer) bool {
-	return p.route.hasSlowForwarder(m.now) || p.route.forwarder.condition.isPausedMuchMore(&p.condition)
+	return p.route.hasSlowForwarder(m.now) || p.route.forwarder.condition.isNoisierThan(&p.condition)
 }
 
 func (m *Machine) setForwarder(p, forwarder *peer) {
@@ -224,15 +224,15 @@ func (m *Machine) canForward(forwarder, recipient *peer) bool {
 		return false
 	case m.isForwarder(forwarder) && isSameSite(forwarder, m.self):
 		return false // the leader's site may be the only one, and more recipients would only move the full uplink
+	case forwarder.condition.isNoisierThan(&recipient.condition):
+		return false // its stalls make its neighbor's link to it seem congested, so the cases below would choose it
+	case recipient.condition.isNoisierThan(&forwarder.condition):
+		return true
 	case own.link.IsCongested != other.link.IsCongested:
 		return other.link.IsCongested
 	case own.hasLaterCongestionReport(other):
 		return false
 	case other.hasLaterCongestionReport(own):
-		return true
-	case forwarder.condition.isPausedMuchMore(&recipient.condition):
-		return false
-	case recipient.condition.isPausedMuchMore(&forwarder.condition):
 		return true
 	case m.isForwarder(forwarder):
 		return true

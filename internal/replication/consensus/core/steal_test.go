@@ -1,12 +1,14 @@
 package core_test
 
 import (
+	"maps"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/replication/consensus/core"
+	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
 
 // stealByID takes the percents of the first voters.
@@ -51,4 +53,57 @@ func TestStealUnderLeadersLoadMovesLeadershipOnce(t *testing.T) {
 	c := startTimedCluster(t, "5 0", nil)
 	c.runFaults(time.Minute, onLeader(repeatFaults(faults{stolenTime: hostDemand / 2}, 1, 1)))
 	require.Equal(t, []core.HandoverCause{core.CauseStarvedCPU}, c.causes)
+}
+
+// recordRoutes returns the pairs of voter IDs between which a matching message is sent from now on.
+func (c *timedCluster) recordRoutes(matches func(*core.Message) bool) map[[2]int]bool {
+	delay, routes := c.Filter, map[[2]int]bool{}
+	c.Filter = func(envelope coretest.Envelope) bool {
+		if matches(envelope.Message) {
+			routes[[2]int{envelope.From.ID, envelope.To.ID}] = true
+		}
+		return delay(envelope)
+	}
+	return routes
+}
+
+func isForwarded(message *core.Message) bool { return message.Flags.Has(core.FlagForwarded) }
+
+// Voters 4 and 7 are in the leader's site.
+func TestVoterWithStealDoesNotForwardForItsNeighbor(t *testing.T) {
+	c := startTimedCluster(t, "7 0", nil)
+	c.writeInterval = tick
+	steal := stealByID(0, 0, 0, 70)
+	c.runFaults(3*time.Second, steal)
+	c.GetLinkConditions = func(from, to *coretest.Voter) (isCongested, hasStalls bool) {
+		// Only a link that carries appends has a queue.
+		isDirect := c.now < 7*time.Second
+		hasBriefQueue := from.ID == 1 && to.ID == 7 && !isDirect && c.now%time.Second < 3*tick
+		return to.ID == 4 && (from.ID == 7 || from.ID == 1 && isDirect) || hasBriefQueue, false
+	}
+	routes := c.recordRoutes(isForwarded)
+	c.runFaults(5*time.Second, steal)
+	require.Equal(t, map[[2]int]bool{{1, 7}: true, {7, 4}: true}, routes)
+}
+
+func TestSecondSiteAnnouncesToTheThirdWhileANeighborOfTheLeaderIsNoisy(t *testing.T) {
+	c := startTimedCluster(t, "7 0", nil)
+	const siteC, siteA, siteB = 0, 1, 2 // a voter's ID modulo 3
+	millis := [3][3]time.Duration{siteA: {siteB: 20, siteC: 30}, siteB: {siteC: 45}}
+	c.GetRoundTrip = func(from, to *coretest.Voter) time.Duration {
+		return time.Millisecond*(millis[from.ID%3][to.ID%3]+millis[to.ID%3][from.ID%3]) + 100*time.Microsecond
+	}
+	listRoutes := func(getFaults func(*timedMachine, time.Duration) faults) map[[2]int]bool {
+		c.runFaults(5*time.Second, getFaults)
+		routes := c.recordRoutes(func(message *core.Message) bool { return message.Kind == core.KindAnnouncement })
+		c.runFaults(time.Second, getFaults)
+		return maps.Clone(routes)
+	}
+	usual := listRoutes(stealByID())
+	require.Len(t, usual, 16)
+	expected := map[[2]int]bool{{2, 3}: true, {2, 6}: true, {5, 3}: true, {5, 6}: true}
+	maps.Copy(expected, usual)
+	require.Len(t, expected, 20)
+	require.Equal(t, expected, listRoutes(stealByID(0, 0, 0, 70)))
+	require.Equal(t, usual, listRoutes(stealByID()))
 }
