@@ -105,6 +105,11 @@ func TestHelloOfAnotherVersion(t *testing.T) {
 	require.ErrorIs(t, err, ErrVersion)
 }
 
+func TestHelloWithoutARoleIsRefused(t *testing.T) {
+	_, err := decodeHello((&hello{lane: laneData}).encode())
+	require.ErrorContains(t, err, "role has value 0")
+}
+
 func TestConfigErrors(t *testing.T) {
 	key := identity.GeneratePrivateKey()
 	for expected, config := range map[string]Config{

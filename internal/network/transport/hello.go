@@ -98,7 +98,9 @@ func decodeHello(data []byte) (decoded hello, err error) {
 	}
 	decoder.ReadFixed(decoded.clusterID[:])
 	decoder.ReadFixed(decoded.bootID[:])
-	decoded.role = membership.Role(decoder.ReadUint8())
+	if decoded.role = membership.Role(decoder.ReadUint8()); decoded.role == 0 { // which marks a loopback connection
+		decoder.Failf("role has value 0")
+	}
 	decoded.lane = readLane(decoder)
 	decoded.dialSequence = decoder.ReadUint()
 	decoder.ReadFixed(decoded.relay[:])
