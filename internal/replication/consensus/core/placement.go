@@ -191,7 +191,7 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 		}
 		m.host.CountEvent(HandoverEvent + Event(cause.String()))
 		if cause != CausePlacement {
-			m.recordDemotion()
+			m.recordDemotion(cause)
 		}
 	})
 	if request := m.handover; request != nil {
@@ -208,9 +208,13 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 // HandoverEvent, followed by the name of a HandoverCause, is the Event of a completed handover.
 const HandoverEvent Event = "handover_"
 
-func (m *Machine) recordDemotion() {
+func (m *Machine) recordDemotion(cause HandoverCause) {
 	state := &m.placement
 	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.monitor.pauses.getCurrent()
+	if cause == CauseStarvedCPU {
+		// Steal need not delay a tick. A mildly paused successor would then hand the leadership back, again and again.
+		state.demotedPausedShare = max(state.demotedPausedShare, mildPausedShare)
+	}
 	state.demotionEndTick = m.now + demotionTicks<<min(state.demotionCount, maxDemotionDoublings)
 	state.demotionCount++
 }

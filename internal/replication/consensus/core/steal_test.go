@@ -107,3 +107,13 @@ func TestSecondSiteAnnouncesToTheThirdWhileANeighborOfTheLeaderIsNoisy(t *testin
 	require.Equal(t, expected, listRoutes(stealByID(0, 0, 0, 70)))
 	require.Equal(t, usual, listRoutes(stealByID()))
 }
+
+func TestStealAndMildPausesDoNotExchangeTheLeadership(t *testing.T) {
+	runWithSeeds(t, "3 0", func(t *testing.T, c *timedCluster) {
+		pauses, steal := c.newPausesByID(0, 5, 5), stealByID(50)
+		c.runFaults(100*time.Second, func(m *timedMachine, elapsed time.Duration) faults {
+			return faults{isStopped: pauses(m, elapsed).isStopped, stolenTime: steal(m, elapsed).stolenTime}
+		})
+		require.Equal(t, oneHandoverForPauses, c.causes)
+	})
+}
