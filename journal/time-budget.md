@@ -61,7 +61,7 @@ What the machines did. The first four columns divide all of their CPU time. The 
   although one of their machines had only 6% steal. Two of the next three shared the machine with 45% steal.
 - **The last leaves were on slow machines.** Of the 17 last, 15 were on the machines with 45% and 24% steal.
 - **The write's tail follows the machines.** The echo's p99 is 8 to 29 ms above the floor, and a write, which has twice the legs, is 29 to 61 ms above it. The seconds with the
-  highest p99 did not coincide with the leader's bursts of disk writes.
+  highest p99 did not follow the leader's bursts of disk writes.
 - **The snapshot and `verify` are limited by one computation:** each value costs the decompression of its 16 KiB block.
 
 This run missed one reference condition: with a retention of 6 GB, the leader deleted no segment during the phases.
@@ -127,7 +127,7 @@ The commit is 526dab1. No phase had an error, an election or a violation, and th
 | An erased follower's snapshot | 26 s | | | over 90 s under load |
 
 38 of 40 followers and 190 of 200 leaves were within 250 ms. **The twelve late nodes were all the nodes of one machine,** which had 40% steal during the load and 22% under churn.
-Its followers began the phase 1.5 million writes behind, and their catch-up took the machine from its leaves. The worst of the other 228 nodes had 158 ms.
+One of its followers began the phase 1.5 million writes behind, and its catch-up probably delayed the leaves there. The worst of the other 228 nodes had 158 ms.
 
 | A write, ms, from A / B / C | Limit: the echo with four legs and a sync | Measured | The leader's Mbit/s in; out |
 |---|---|---|---|
@@ -155,3 +155,33 @@ Its followers began the phase 1.5 million writes behind, and their catch-up took
 The question: are 240 full copies current under churn, where the tree kept 69, and what does the loss of a site's feed servers cost them?
 One machine cannot hold them: they need about 80 cores and 12 Gbit/s. A machine's tunnel carries about 700 Mbit/s, so the smallest cluster has 27 feed servers,
 9 relays and 60 machines with four followers each, beside the voters and generators. It uses 3 million keys, as the run of the tree did, to fit their memory.
+The commit is a5f06a6. There was no error or violation, and the generators read all keys back correctly. `peerlog verify` was stopped after 150 s, with 204 of 274 hashes.
+These hosts were the busiest so far: the median machine had 12% steal, and plain TCP carried 15 to 1,899 Mbit/s, with a median of 435.
+
+| Phase | Limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Load 3 million keys on all nodes | 11 s on the fastest machine and 47 s on the median one: four followers share its rate, and each needs 0.64 GB | 33 s | 51 s | 80 s |
+| A feed server's lag p99 under churn | 15 ms | 131 ms | 173 ms | 440 ms |
+| A follower's lag p99 under churn | 15 ms | 164 ms | 473 ms | 21 s |
+| The same, in 40 s during which the nine servers of site C are killed for 15 s | 15 ms | 181 ms | 371 ms | 5.5 s |
+| An erased follower's snapshot, under load | 12 s | | | 81 s |
+
+| Followers within 250 ms | Under churn | Without site C's servers |
+|---|---|---|
+| All | 188 of 240 | 176 of 240 |
+| Direct, on machines with under 10% steal | **82 of 84** | 101 of 126 |
+| Direct, on the others | 86 of 108 | 54 of 66 |
+| Only through a relay | **20 of 48** | 21 of 48 |
+
+| Machines, under churn | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The leader | 13 | 20 | 36 | 31 | 27 | 5 | 22 | 103 | 208 |
+| 6 other voters | 7 | 15 | 13 (6-20) | 64 | 11 | 2 | 22 | 53 | 145 (30-165) |
+| 27 feed servers | 8 | 15 | 16 (1-52) | 58 | 15 | 2 | 8 | 48 | 434 (260-662) |
+| 9 relays | 4 | 20 | 10 (1-34) | 60 | 19 | 0 | 0 | 230 | 224 (137-406) |
+| 60 of the fleet | 18 | 18 | 12 (1-53) | 51 | 27 | 5 | 53 | 183 | 1 |
+
+- **A healthy depot no longer suffers for the machines above it, unless it needs a relay.** With the tree, 30% of the healthy ones were current. A node leaves a slow feed server, but it stays with a slow relay.
+- **The new handover for steal made the writes worse.** One second into the phase, the leader had a burst of steal and handed over. Its successor then had 36% steal, and led for the remaining 149 s,
+  while the first had 6%. The write p99 was 268 / 230 / 270 ms, against 123 / 127 / 136 for the echo with four legs. In the next phase, under the first leader, it was 50 / 67 / 65 ms.
+- The feed resumed 0.27 s after a seen address change and 1.0 s after a silent one, at p99. In the last run it took 0.5 and 1.6 s, with leaves on links of 80 ms among the nodes.

@@ -5,7 +5,9 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -18,7 +20,10 @@ func TestVotersWithDeletedDataRefuseWritesAndKeepTheirData(t *testing.T) {
 	voters := c.cluster.FilterByRole(membership.RoleVoter)
 	c.requireOutput("Lyon\n", "get", "route", "--node", voters[0].Name)
 	for _, voter := range voters {
-		require.NoError(t, os.RemoveAll(voter.DataDirectory))
+		// The running voter can create a file between the deletion of a directory's files and that of the directory.
+		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+			assert.NoError(attempt, os.RemoveAll(voter.DataDirectory))
+		}, time.Minute, time.Millisecond)
 	}
 	require.Error(t, c.newCommand(t.Context(), "put", "route", "Turin", "--timeout", "1s").Run())
 	c.waitForOutput("deleted or replaced", "status", "--node", voters[0].Name)

@@ -57,7 +57,9 @@ func (s *Service) GetCommitHistogram() prometheus.Histogram { return s.proposer.
 // registerReadMetrics adds the metrics that every role has.
 func (s *Service) registerReadMetrics() {
 	factory := promauto.With(s.config.Registerer)
-	s.readCounter = factory.NewCounter(prometheus.CounterOpts{Name: "peerlog_reads_total", Help: "Requests that only read keys."})
+	s.readCounter = factory.NewCounter(prometheus.CounterOpts{
+		Name: "peerlog_reads_total", Help: "Requests that only read keys.",
+	})
 	factory.NewGaugeFunc(prometheus.GaugeOpts{Name: "peerlog_watches", Help: "Open watches."}, func() (count float64) {
 		for range s.watches.Range {
 			count++

@@ -196,7 +196,8 @@ func checkVoterChange(current, next *membership.List, health VoterHealth) error 
 		if activeCount+verifyingCount > voterCount/2 {
 			return fmt.Errorf("%w: only %d of the resulting %d voters count", errVerifyingVoters, activeCount, voterCount)
 		}
-		return fmt.Errorf("the change would lose the quorum: only %d of the resulting %d voters are reachable", activeCount, voterCount)
+		return fmt.Errorf("the change would lose the quorum: only %d of the resulting %d voters are reachable",
+			activeCount, voterCount)
 	}
 	if workingCount := activeCount - len(stalledNames); changeCount == 1 && workingCount <= voterCount/2 {
 		return fmt.Errorf("%w on %s: only %d of the resulting %d voters can write",
