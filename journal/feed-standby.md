@@ -34,6 +34,10 @@ The price is up to 40 syncs a second instead of 20. The limiter for changes is d
 In `TestBusyLeafPullsFromItsStandbyWhileItsVoterFails`, with an 80 ms round trip, the longest lag was 235 to 260 ms for a voter that applies nothing, sends
 500 ms late or is cut off, for 0.7 or 5 s. A busy leaf's process used 0.04 core. 33 such leaves and two followers cost a voter 0.14 core at 30,000 writes/s.
 
+With feed servers the standby is in another site, and the scenario `feed-servers` failed with a leaf's p99 of 262 ms and a maximum of 303 ms. The sum allowed that:
+30 ms until the announcement, 40 for its way, a switch delay of 100, 15 until the next selection, and 80 for the pull, plus the distance between the sites.
+Only the switch delay was free, so a leaf's is now 40 ms. A needless switch costs it one round trip, which stays within the target.
+
 ## A follower's catch-up with no link limit
 
 `scripts/bench-catch-up.sh peerlog 30000` pauses a follower for 8 s. The rule for lag expects about 360,000 JSON-like writes/s from a 1 Gbit/s link.

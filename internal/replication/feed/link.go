@@ -36,7 +36,7 @@ type link struct {
 
 func newLink(r *receiver, stream *transport.Stream) *link {
 	conn := fragment.NewResumingConn(stream, &r.chunks)
-	view := newSource(stream.Peer(), canPauseStream(r.role), conn.GetReceivedBytes)
+	view := newSource(stream.Peer(), r.role, conn.GetReceivedBytes)
 	view.getArrivedBytes = stream.GetArrivedBytes
 	view.getSlowTransferAge = stream.GetSlowTransferAge
 	return &link{receiver: r, stream: stream, conn: conn, source: view}

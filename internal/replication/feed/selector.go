@@ -17,8 +17,10 @@ import (
 
 const (
 	selectionInterval = 15 * time.Millisecond
-	// A source that has nothing more is replaced by one that had more switchDelay ago.
-	switchDelay = 100 * time.Millisecond
+	// A source that has nothing more is replaced by one that had more a switch delay ago.
+	// A leaf's is shorter, because the announcement and the pull take one and a half of its long round trips.
+	followerSwitchDelay = 100 * time.Millisecond
+	leafSwitchDelay     = 40 * time.Millisecond
 	// A source that has more is replaced once it has sent nothing for silenceDelay.
 	silenceDelay = 300 * time.Millisecond
 	// The upstream becomes the source again once it and this node have been current for returnDelay.
@@ -43,6 +45,7 @@ type indexSample struct {
 type source struct {
 	key              identity.Key
 	canPause         bool
+	switchDelay      time.Duration
 	getReceivedBytes func() int64
 	getArrivedBytes  func() int64 // includes incomplete frames
 	selectionChanged chan struct{}
@@ -64,9 +67,15 @@ type source struct {
 	rateTime time.Time
 }
 
-func newSource(key identity.Key, canPause bool, getReceivedBytes func() int64) *source {
+// newSource describes the stream from key to this node, which has ownRole.
+func newSource(key identity.Key, ownRole membership.Role, getReceivedBytes func() int64) *source {
+	switchDelay := followerSwitchDelay
+	if ownRole == membership.RoleLeaf {
+		switchDelay = leafSwitchDelay
+	}
 	return &source{
-		key: key, canPause: canPause, getReceivedBytes: getReceivedBytes, selectionChanged: make(chan struct{}, 1),
+		key: key, canPause: canPauseStream(ownRole), switchDelay: switchDelay,
+		getReceivedBytes: getReceivedBytes, selectionChanged: make(chan struct{}, 1),
 	}
 }
 
@@ -79,7 +88,7 @@ func (s *source) recordIndex(raftIndex uint64, now time.Time) {
 // getDueIndex returns the index that the source had switchDelay ago, and drops older samples.
 func (s *source) getDueIndex(now time.Time) uint64 {
 	isDue := func(position int) bool {
-		return position < len(s.samples) && now.Sub(s.samples[position].time) >= switchDelay
+		return position < len(s.samples) && now.Sub(s.samples[position].time) >= s.switchDelay
 	}
 	for isDue(1) {
 		s.samples = s.samples[1:]

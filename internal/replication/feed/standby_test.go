@@ -88,7 +88,7 @@ func TestBusyLeafPullsFromItsStandbyWhileItsVoterFails(t *testing.T) {
 					setFault(c, upstream, truck, false)
 					maxLag = max(maxLag, c.getMaxLag(truck, 5*time.Second))
 					t.Logf("maximum lag: %v", maxLag)
-					require.Less(t, maxLag, 400*time.Millisecond)
+					require.Less(t, maxLag, 220*time.Millisecond)
 					require.Zero(t, truck.subscriber.GetStatus().PullSource)
 					stopLoad()
 					c.checkConverges(time.Second, truck)
