@@ -36,7 +36,7 @@ In `TestBusyLeafPullsFromItsStandbyWhileItsVoterFails`, with an 80 ms round trip
 
 With feed servers the standby is in another site, and the scenario `feed-servers` failed with a leaf's p99 of 262 ms and a maximum of 303 ms. The sum allowed that:
 30 ms until the announcement, 40 for its way, a switch delay of 100, 15 until the next selection, and 80 for the pull, plus the distance between the sites.
-Only the switch delay was free, so a leaf's is now 40 ms. A needless switch costs it one round trip, which stays within the target.
+Only the switch delay was free, so a leaf's is now 40 ms. A needless switch costs it one round trip, which stays within the target. The longest lag in that test is now 171 to 186 ms.
 
 ## A follower's catch-up with no link limit
 
