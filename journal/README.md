@@ -20,7 +20,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [explorer](explorer.md) | A search of the real consensus code under combined faults | |
 | [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |
 | [leader-placement](leader-placement.md) | Which voter should lead, and the choice of a successor | The placement rule, by [round-trip](round-trip.md) |
-| [slow-leader](slow-leader.md) | When a slow leader hands over, and when it must not | |
+| [slow-leader](slow-leader.md) | When a slow leader hands over, and when it must not | The threshold for starvation, by [paused-voter](paused-voter.md) |
 | [failover](failover.md) | Evidence of a crash, and campaigns in turns | |
 | [site-forwarding](site-forwarding.md) | One copy of a batch for each voter, or for each site | The default on a full link, by [full-uplink](full-uplink.md) |
 | [full-uplink](full-uplink.md) | Detecting a full link, and keeping a backlog off it | The duration of forwarding, by [false-congestion](false-congestion.md) |
@@ -39,6 +39,9 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [write-path](write-path.md) | The bottlenecks of the write path in order, and what fewer hand-offs gained | |
 | [write-path-review](write-path-review.md) | Defects found by reading the write and read paths | |
 | [time-budget](time-budget.md) | Where the time of the main job goes at full size, and its limits | |
+| [write-stages](write-stages.md) | Timing each stage of a write in the product | |
+| [paused-voter](paused-voter.md) | No dependence on one stalled machine: commit reports, reads, the leader and forwarders | |
+| [receive-window](receive-window.md) | Why a new connection was slow for 2 s, and why BBR was not the cause | |
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
 | [write-rate](write-rate.md) | The maximum write rate, and the bytes through the leader | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |

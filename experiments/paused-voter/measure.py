@@ -95,7 +95,7 @@ def run_case(arguments: argparse.Namespace, manifest: dict[str, Any], case: str)
     write_count = arguments.rate * (arguments.seconds - 1)
     for index, name in enumerate(("us", "reads", "writes")):
         costs = [(after[index] - before[index]) / write_count for before, after in zip(costs_before, costs_after)]
-        line += f" {name} " + "/".join(f"{cost:.2g}" for cost in costs)
+        line += f" {name} " + "/".join(f"{cost:.3g}" for cost in costs)
     events = {"errors": sum(result["errors"] + result["violations"] for result in results)}
     for name, before in zip(counters, counts_before):
         events[name] = int(sum_metric(voters, f"peerlog_raft_{name}_total") - before)

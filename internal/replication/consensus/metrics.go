@@ -60,7 +60,7 @@ func newMetrics(n *Node) (*metrics, error) {
 		writer:    workerStages{queue: stage.NewHistogram(stage.SyncQueue), work: stage.NewHistogram(stage.Sync)},
 		applier:   workerStages{queue: stage.NewHistogram(stage.ApplyQueue), work: stage.NewHistogram(stage.Apply)},
 	}
-	for cause := core.CausePlacement; cause <= core.CausePacketLoss; cause++ {
+	for cause := core.CausePlacement; cause <= core.CauseSteal; cause++ {
 		m.handovers.WithLabelValues(cause.String()) // a series must exist before its first increase
 	}
 	if m.registerer == nil {

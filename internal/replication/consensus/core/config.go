@@ -72,6 +72,7 @@ type Config struct {
 	LeaderSite     string
 	ConfirmsVoters bool
 	ForwardAppends bool
+	StealHandover  bool
 }
 
 // readClock returns 0 without a Clock.

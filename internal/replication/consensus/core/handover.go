@@ -24,8 +24,7 @@ type handover struct {
 	// cause is set if the leader has decided on the handover, and slowness is then its mean slowness.
 	cause    HandoverCause
 	slowness time.Duration
-	// These are 0 unless cause is CauseStarvedCPU.
-	pausedShare, stolenShare share
+	hold     hold
 
 	term         uint64
 	deadlineTick int64
@@ -138,7 +137,7 @@ func (m *Machine) describeHandover(timeoutNow *Message) {
 	if request := m.handover; request != nil {
 		timeoutNow.Flags |= selectFlag(FlagAutomatic, request.isAutomatic)
 		timeoutNow.Hint, timeoutNow.Index = uint64(request.cause), uint64(request.slowness)
-		timeoutNow.Commit, timeoutNow.LogTerm = uint64(request.pausedShare), uint64(request.stolenShare)
+		request.hold.writeTo(timeoutNow)
 	}
 }
 
@@ -188,8 +187,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 		reconnectionTicks int64
 		slownessRank      time.Duration
 		betterPlacedCount int
-		pausedRank        share
-		stolenRank        share
+		noiseRank         int
 		matchIndex        uint64
 		roundTrip         time.Duration
 	}
@@ -205,8 +203,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			reconnectionTicks: m.getReconnectionTicks(p),
 			slownessRank:      p.condition.slowness / (minSlownessGain / 2),
 			betterPlacedCount: m.countBetterPlaced(p),
-			pausedRank:        p.condition.pausedShare / mildPausedShare,
-			stolenRank:        p.condition.stolenShare / (severeStolenShare / quieterFactor),
+			noiseRank:         p.condition.getNoiseRank(),
 			matchIndex:        m.replica.raft.getProgress(p.id).Match,
 			roundTrip:         roundTrip,
 		})
@@ -220,8 +217,7 @@ func (m *Machine) chooseSuccessorAmong(isEligible func(*peer) bool) *peer {
 			cmp.Compare(a.reconnectionTicks, b.reconnectionTicks),
 			cmp.Compare(a.slownessRank, b.slownessRank),
 			cmp.Compare(a.betterPlacedCount, b.betterPlacedCount),
-			cmp.Compare(a.pausedRank, b.pausedRank),
-			cmp.Compare(a.stolenRank, b.stolenRank),
+			cmp.Compare(a.noiseRank, b.noiseRank),
 			cmp.Compare(b.matchIndex, a.matchIndex),
 			cmp.Compare(a.roundTrip, b.roundTrip),
 		)

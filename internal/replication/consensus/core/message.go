@@ -43,7 +43,7 @@ const (
 	KindPreVoteResponse
 	KindVote         // Sequence: identifies the candidate's process
 	KindVoteResponse // Sequence: echoed
-	KindTimeoutNow   // Hint: a HandoverCause; Index, Commit, LogTerm: the sender's slowness, paused and stolen shares
+	KindTimeoutNow   // Hint: a HandoverCause; Index: the sender's slowness in nanoseconds; the rest: see hold
 	KindReadResponse // Sequence: echoed
 	KindResign       // the sender no longer leads Term
 	// The kinds below may have term 0.

@@ -40,14 +40,14 @@ func (m *Machine) isQuieter(candidate *peer, ownShare share) bool {
 	if !m.hasRecentShares(candidate) || !m.canSucceed(candidate) {
 		return false
 	}
-	// A load that paused the predecessor would do the same to candidate.
-	return quieterFactor*max(candidate.condition.pausedShare, m.getPredecessor().pausedShare) <= ownShare
+	return quieterFactor*max(candidate.condition.pausedShare, m.getHold().pausedShare) <= ownShare
 }
 
-// isPausedMore reports whether candidate has told this leader of pauses that are a reason not to choose it.
-func (m *Machine) isPausedMore(candidate *peer) bool {
-	limit := max(severePausedShare, 2*m.monitor.pauses.getMean())
-	return m.hasCondition(candidate, storageStallTicks) && candidate.condition.pausedShare >= limit
+// isStarvedMore reports whether candidate has told this leader of pauses or steal that are a reason not to choose it.
+func (m *Machine) isStarvedMore(candidate *peer) bool {
+	hasPauses := candidate.condition.pausedShare >= max(severePausedShare, 2*m.monitor.pauses.getCurrent())
+	hasSteal := candidate.condition.stolenShare >= max(severeStolenShare, 2*m.monitor.steal.shares.getCurrent())
+	return m.monitor.isMeasured() && m.hasCondition(candidate, storageStallTicks) && (hasPauses || hasSteal)
 }
 
 // getNoise returns the greater of a voter's two shares, each relative to the level at which a leader hands over.
@@ -57,6 +57,14 @@ func (c *condition) getNoise() float64 {
 
 func (c *condition) isNoisy() bool { return c.getNoise() >= 1 }
 
+// getNoiseRank orders successors. One that has reported no shares does not count as quiet.
+func (c *condition) getNoiseRank() int {
+	if c.hasPausedShare && !c.isNoisy() {
+		return 0
+	}
+	return 1
+}
+
 // isNoisierThan never holds in both directions.
 func (c *condition) isNoisierThan(other *condition) bool {
 	return c.isNoisy() && other.hasPausedShare && c.getNoise() >= 2*other.getNoise()
@@ -64,10 +72,7 @@ func (c *condition) isNoisierThan(other *condition) bool {
 
 // checkPauses runs after each sample of a leader. It reports whether it has started a handover.
 func (m *Machine) checkPauses(canStart bool) (hasStarted bool) {
-	state, meanShare := &m.placement, m.monitor.pauses.getMean()
-	if state.ledSampleCount >= sampleCount && quieterFactor*meanShare <= state.predecessor.pausedShare {
-		state.predecessor.pausedShare = 0
-	}
+	meanShare := m.monitor.pauses.getMean()
 	for _, p := range m.peers {
 		if meanShare >= mildPausedShare && m.isQuieter(p, meanShare) {
 			p.quieterDuration += m.getSamplePeriod()

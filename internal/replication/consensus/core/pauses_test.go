@@ -39,7 +39,9 @@ func (c *timedCluster) newPausesByID(percents ...int) func(*timedMachine, time.D
 func runWithSeeds(t *testing.T, layout string, test func(t *testing.T, c *timedCluster)) {
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			c := startTimedCluster(t, layout, func(_ int, config *core.Config) { config.PlacementDelay = 30 * time.Second })
+			c := startTimedCluster(t, layout, func(_ int, config *core.Config) {
+				config.PlacementDelay, config.StealHandover = 30*time.Second, true
+			})
 			c.random, c.writeInterval = rand.New(rand.NewPCG(seed, 1)), time.Second
 			test(t, c)
 		})
@@ -86,15 +88,18 @@ func TestLeaderStaysAfterPausesThatHaveEnded(t *testing.T) {
 	})
 }
 
-func TestPausesUnderLeadersLoadMoveLeadershipOnce(t *testing.T) {
-	runWithSeeds(t, "5 0", func(t *testing.T, c *timedCluster) {
-		c.runFaults(90*time.Second, c.newPauses(func(m *timedMachine) int {
+func TestPausesThatFollowTheLeaderMoveItLessAndLessOften(t *testing.T) {
+	runWithSeeds(t, "7 0", func(t *testing.T, c *timedCluster) {
+		pauses := c.newPauses(func(m *timedMachine) int {
 			if m.Status.IsLeader {
 				return 50
 			}
 			return 0
-		}))
-		require.Equal(t, oneHandoverForPauses, c.causes)
+		})
+		for index, duration := range []time.Duration{15, 25, 50} {
+			c.runFaults(duration*time.Second, pauses)
+			require.Len(t, c.causes, index+1)
+		}
 	})
 }
 

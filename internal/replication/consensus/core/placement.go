@@ -25,7 +25,7 @@ const (
 // HandoverCause is why a leader hands over by itself. The values are part of the wire format.
 type HandoverCause uint8
 
-// The causes. From CauseSlowSyncs on, they are kinds of slowness.
+// The causes. Those from CauseSlowSyncs to CausePacketLoss are kinds of slowness.
 const (
 	CauseNone HandoverCause = iota
 	CausePlacement
@@ -33,12 +33,13 @@ const (
 	CauseStarvedCPU
 	CausePathDelay
 	CausePacketLoss
+	CauseSteal
 	handoverCauseCount
 )
 
 var handoverCauseNames = [handoverCauseCount]string{
 	CausePlacement: "placement", CauseSlowSyncs: "slow_syncs", CauseStarvedCPU: "starved_cpu",
-	CausePathDelay: "path_delay", CausePacketLoss: "packet_loss",
+	CausePathDelay: "path_delay", CausePacketLoss: "packet_loss", CauseSteal: "steal",
 }
 
 // String returns the name in logs, metrics and the status, which is empty for CauseNone.
@@ -71,8 +72,7 @@ type predecessor struct {
 	// slowness is what it had as the leader. If this voter is slow from the start too, the load is the
 	// cause, and every other leader would be as slow. It is 0 once this voter has led without being slow.
 	slowness time.Duration
-	// These are the same for its pauses and its machine's steal.
-	pausedShare, stolenShare share
+	hold     hold
 }
 
 func (m *Machine) tickPlacement() {
@@ -114,6 +114,7 @@ func (m *Machine) checkSlowness() {
 		return
 	}
 	state.ledSampleCount++
+	m.updateHold()
 	canStart := state.ledSampleCount >= state.nextAttemptCount && m.handover == nil
 	if m.checkLastingSlowness(canStart) || m.checkPauses(canStart) || m.leaveSteal(canStart) {
 		state.nextAttemptCount = state.ledSampleCount + sampleCount
@@ -161,10 +162,10 @@ func (m *Machine) isMuchFaster(candidate *peer, ownSlowness time.Duration) bool 
 	return ownLatency-candidateLatency >= max(minSlownessGain, candidateLatency)
 }
 
-// isSlower reports whether p has told this leader of a slowness, or of pauses, clearly above its own.
+// isSlower reports whether p has told this leader of a slowness, pauses or steal clearly above its own.
 func (m *Machine) isSlower(p *peer) bool {
 	hasMoreSlowness := p.condition.slowness >= m.monitor.meanSlowness+minSlownessGain/2
-	return m.hasCondition(p, storageStallTicks) && hasMoreSlowness || m.isPausedMore(p)
+	return m.hasCondition(p, storageStallTicks) && hasMoreSlowness || m.isStarvedMore(p)
 }
 
 // startAutomaticHandover hands over to the best voter that satisfies isBetter, and reports whether it has tried.
@@ -190,15 +191,13 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 			return
 		}
 		m.host.CountEvent(HandoverEvent + Event(cause.String()))
-		if cause != CausePlacement {
-			m.recordDemotion(cause)
+		if cause != CausePlacement && cause != CauseSteal { // these show in a follower too
+			m.recordDemotion()
 		}
 	})
 	if request := m.handover; request != nil {
 		request.isAutomatic, request.cause, request.slowness = true, cause, m.monitor.meanSlowness
-		if cause == CauseStarvedCPU {
-			request.pausedShare, request.stolenShare = m.monitor.pauses.getCurrent(), m.monitor.steal.shares.getCurrent()
-		}
+		request.hold = m.createHold(cause)
 		// The proposals in flight may wait for the rest of one slow sync, and then for another.
 		request.deadlineTick += min(2*int64(m.monitor.storageStall/m.config.TickInterval), 2*stallTicks)
 	}
@@ -208,13 +207,9 @@ func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause Handov
 // HandoverEvent, followed by the name of a HandoverCause, is the Event of a completed handover.
 const HandoverEvent Event = "handover_"
 
-func (m *Machine) recordDemotion(cause HandoverCause) {
+func (m *Machine) recordDemotion() {
 	state := &m.placement
 	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.monitor.pauses.getCurrent()
-	if cause == CauseStarvedCPU {
-		// Steal need not delay a tick. A mildly paused successor would then hand the leadership back, again and again.
-		state.demotedPausedShare = max(state.demotedPausedShare, mildPausedShare)
-	}
 	state.demotionEndTick = m.now + demotionTicks<<min(state.demotionCount, maxDemotionDoublings)
 	state.demotionCount++
 }
@@ -236,7 +231,7 @@ func (m *Machine) recordPredecessor(sender *peer, timeoutNow *Message) {
 	m.placement.predecessor = predecessor{
 		term: timeoutNow.Term + 1, name: m.members.FindByKey(sender.key).Name,
 		cause: HandoverCause(timeoutNow.Hint), slowness: decodeDuration(timeoutNow.Index),
-		pausedShare: decodeShare(timeoutNow.Commit), stolenShare: decodeShare(timeoutNow.LogTerm),
+		hold: readHold(timeoutNow),
 	}
 }
 

@@ -48,7 +48,7 @@ type pathSample struct {
 type condition struct {
 	slowness, storageStall time.Duration
 	tick                   int64 // 0 before the first such message
-	// hasPausedShare is not set for a voter of version 2, which reports neither share.
+	// hasPausedShare is not set for a voter that has just started or is of version 2, which reports neither share.
 	stolenShare    share
 	pausedShare    share
 	hasPausedShare bool
@@ -58,8 +58,10 @@ type condition struct {
 // addCondition writes this voter's condition to message, and returns message.
 func (m *Machine) addCondition(message *Message) *Message {
 	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.monitor.storageStall)
-	message.Commit = 1 + uint64(m.getReportedPausedShare())
-	message.LogTerm = uint64(m.monitor.steal.shares.getCurrent())
+	if m.monitor.isMeasured() {
+		message.Commit = 1 + uint64(m.getReportedPausedShare())
+		message.LogTerm = uint64(m.monitor.steal.shares.getCurrent())
+	}
 	return message
 }
 

@@ -25,6 +25,8 @@ func (w *shareWindow) addSample(part, whole time.Duration) {
 	w[sampleCount-1] = share(float64(wholeShare) * min(float64(part)/float64(whole), 1))
 }
 
+func (w *shareWindow) getNewest() share { return w[sampleCount-1] }
+
 func (w *shareWindow) getMean() (mean share) {
 	for _, sampled := range w {
 		mean += sampled
@@ -41,7 +43,7 @@ func (w *shareWindow) getSteadyShare(rank int) share {
 
 // getLasting returns the low estimate that a leader takes for itself. It is 0 once the fault has ended.
 func (w *shareWindow) getLasting() share {
-	return min(w[sampleCount-1], w.getSteadyShare(quietSampleCount))
+	return min(w.getNewest(), w.getSteadyShare(quietSampleCount))
 }
 
 // getCurrent returns the high estimate that a voter reports. It rises before getLasting does, so a fault

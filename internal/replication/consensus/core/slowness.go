@@ -67,6 +67,8 @@ type sample struct {
 // monitor is a voter's measurement of itself.
 type monitor struct {
 	samples [sampleCount]sample // oldest first
+	// takenCount counts the samples of this process.
+	takenCount int
 	// meanSlowness is the estimate that this voter reports. It includes every disturbance.
 	meanSlowness time.Duration
 
@@ -162,14 +164,21 @@ func (m *Machine) finishSample() {
 	syncWait := finished.slowness[CauseSlowSyncs] + state.shortestSync
 	finished.slowness[CauseSlowSyncs] = max(0, syncWait-m.self.quorumRoundTrip)
 	finished.slowness[CausePathDelay], finished.slowness[CausePacketLoss] = m.finishPathSamples()
+	state.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
+	if m.config.StealHandover && state.steal.shares.getNewest() >= severeStolenShare {
+		finished.slowness[CausePacketLoss] = 0 // a stalled processor delays some probes and not others, as loss does
+	}
 	copy(state.samples[:], state.samples[1:])
 	state.samples[sampleCount-1] = finished
+	state.takenCount++
 	state.pauses.addSample(finished.pausedTime, m.getSamplePeriod())
-	state.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
 	state.current, state.shortestSync = sample{}, 0
 	state.probes.surveySampleCount = max(0, state.probes.surveySampleCount-1)
 	state.meanSlowness = state.computeMeanSlowness()
 }
+
+// isMeasured reports whether the samples are real. Until then a process would seem quiet, whatever its machine.
+func (s *monitor) isMeasured() bool { return s.takenCount >= sampleCount }
 
 func (s *monitor) getSteadySamples() []sample { return s.samples[sampleCount-steadySampleCount:] }
 

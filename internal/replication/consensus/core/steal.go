@@ -6,8 +6,11 @@ import "time"
 // on time. So each voter also measures the share of its machine's demand for CPU that was stolen. That share does not
 // depend on the load, so a follower's predicts what it would have as the leader. See journal/paused-voter.md.
 
-// severeStolenShare is the lasting share at which a leader hands over.
+// severeStolenShare is the lasting share at which a leader with Config.StealHandover hands over.
 const severeStolenShare = 30 * wholeShare / 100
+
+// A leader that commits fewer than minLoadedEntryCount entries in a sample stays, because few writes would gain.
+const minLoadedEntryCount = 10
 
 // HostTimes are sums over the processors of a machine since its boot. They are zero if the system reports none.
 type HostTimes struct {
@@ -20,6 +23,8 @@ type HostTimes struct {
 type stealMonitor struct {
 	last   HostTimes
 	shares shareWindow
+	// commitIndex is that at the last sample of a leader.
+	commitIndex uint64
 }
 
 // addSample ends a period. A demand below one processor counts as that much, because the counters are coarse.
@@ -35,17 +40,15 @@ func (s *stealMonitor) addSample(current HostTimes, period time.Duration) {
 
 // leaveSteal runs after each sample of a leader. One better voter is enough, because steal lasts for tens of seconds.
 func (m *Machine) leaveSteal(canStart bool) (hasStarted bool) {
-	state, steal := &m.placement, &m.monitor.steal.shares
-	if state.ledSampleCount >= sampleCount && steal.getMean() < severeStolenShare/2 {
-		state.predecessor.stolenShare = 0
-	}
-	lastingShare := steal.getLasting()
-	if !canStart || lastingShare < severeStolenShare {
+	steal, commitIndex := &m.monitor.steal, m.replica.state.Commit
+	isLoaded := commitIndex >= steal.commitIndex+minLoadedEntryCount
+	steal.commitIndex = commitIndex
+	lastingShare := steal.shares.getLasting()
+	if !m.config.StealHandover || !canStart || !isLoaded || lastingShare < severeStolenShare {
 		return false
 	}
 	return m.startAutomaticHandover(func(p *peer) bool {
-		// A host that throttles whichever voter leads would do the same to p.
-		expectedShare := max(p.condition.stolenShare, m.getPredecessor().stolenShare)
+		expectedShare := max(p.condition.stolenShare, m.getHold().stolenShare)
 		return m.hasRecentShares(p) && quieterFactor*expectedShare <= lastingShare && m.isAsWellPlaced(p)
-	}, CauseStarvedCPU, 0)
+	}, CauseSteal, 0)
 }

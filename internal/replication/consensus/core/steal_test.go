@@ -11,6 +11,14 @@ import (
 	"github.com/delvane/peerlog/internal/replication/consensus/core/coretest"
 )
 
+var oneHandoverForSteal = []core.HandoverCause{core.CauseSteal}
+
+func startLoadedCluster(t *testing.T, layout string) *timedCluster {
+	c := startTimedCluster(t, layout, func(_ int, config *core.Config) { config.StealHandover = true })
+	c.writeInterval = 2 * tick
+	return c
+}
+
 // stealByID takes the percents of the first voters.
 func stealByID(percents ...time.Duration) func(*timedMachine, time.Duration) faults {
 	return func(m *timedMachine, _ time.Duration) faults {
@@ -22,10 +30,10 @@ func stealByID(percents ...time.Duration) func(*timedMachine, time.Duration) fau
 }
 
 func TestLeaderWithStealHandsOverToTheOnlyVoterWithLittle(t *testing.T) {
-	c := startTimedCluster(t, "5 0", nil)
+	c := startLoadedCluster(t, "5 0")
 	c.runFaults(10*time.Second, stealByID(10, 70, 40, 10, 30))
 	c.runFaults(maxHandoverDelay, stealByID(50, 70, 40, 10, 30))
-	require.Equal(t, oneHandoverForPauses, c.causes)
+	require.Equal(t, oneHandoverForSteal, c.causes)
 	require.Equal(t, 4, c.FindLeader().ID)
 
 	c.runFaults(10*time.Second, stealByID(5, 70, 40, 10, 30))
@@ -42,17 +50,69 @@ func TestLeaderStaysUnlessItsStealIsHighLastingAndItsOwn(t *testing.T) {
 		"2 s of each 4 s": onVoters(repeatFaults(faults{stolenTime: hostDemand / 2}, 2000, 4000), 1),
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := startTimedCluster(t, "3 0", nil)
+			c := startLoadedCluster(t, "3 0")
 			c.runFaults(40*time.Second, getFaults)
 			require.Empty(t, c.causes)
 		})
 	}
 }
 
-func TestStealUnderLeadersLoadMovesLeadershipOnce(t *testing.T) {
-	c := startTimedCluster(t, "5 0", nil)
-	c.runFaults(time.Minute, onLeader(repeatFaults(faults{stolenTime: hostDemand / 2}, 1, 1)))
-	require.Equal(t, []core.HandoverCause{core.CauseStarvedCPU}, c.causes)
+func TestLeaderStaysDespiteStealByDefault(t *testing.T) {
+	c := startTimedCluster(t, "3 0", nil)
+	c.writeInterval = tick
+	c.runFaults(20*time.Second, stealByID(60))
+	require.Empty(t, c.causes)
+}
+
+func TestRestartedVoterOfANoisyMachineDoesNotSeemQuiet(t *testing.T) {
+	for name, given := range map[string]faultPattern{
+		"steal":  repeatFaults(faults{stolenTime: hostDemand * 6 / 10}, 1, 1),
+		"pauses": repeatFaults(faults{isStopped: true}, 30, 60),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startLoadedCluster(t, "3 0")
+			for range 3 {
+				c.runFaults(6*time.Second, onVoters(given, 1, 2, 3))
+				c.run(t, "kill 2")
+				c.run(t, "start 2")
+			}
+			require.Empty(t, c.causes)
+		})
+	}
+}
+
+func TestIdleLeaderStaysDespiteSteal(t *testing.T) {
+	c := startLoadedCluster(t, "3 0")
+	c.writeInterval = 10 * tick
+	c.runFaults(20*time.Second, stealByID(60))
+	require.Empty(t, c.causes)
+}
+
+func TestStealThatFollowsTheLeaderMovesItLessAndLessOften(t *testing.T) {
+	c := startLoadedCluster(t, "3 0")
+	for index, duration := range []time.Duration{10, 15, 30, 60} { // the handovers are at about 3, 18, 48 and 108 s
+		c.runFaults(duration*time.Second, onLeader(repeatFaults(faults{stolenTime: hostDemand / 2}, 1, 1)))
+		require.Len(t, c.causes, index+1)
+	}
+}
+
+func TestLeadershipReturnsIfTheStealMovesToTheSuccessor(t *testing.T) {
+	c := startLoadedCluster(t, "3 0")
+	c.runFaults(maxHandoverDelay, stealByID(60, 10, 50))
+	require.Equal(t, 2, c.FindLeader().ID)
+	c.runFaults(16*time.Second, stealByID(10, 55, 50))
+	require.Equal(t, 1, c.FindLeader().ID)
+	require.Len(t, c.causes, 2)
+}
+
+func TestLeadershipDoesNotMoveToAPreferredSiteWithSteal(t *testing.T) {
+	c := startTimedCluster(t, "3 0", func(_ int, config *core.Config) {
+		config.PlacementDelay, config.LeaderSite = 10*time.Second, "site-2"
+	})
+	c.runFaults(20*time.Second, stealByID(0, 60))
+	require.Empty(t, c.causes)
+	c.runFaults(20*time.Second, stealByID())
+	require.Equal(t, []core.HandoverCause{core.CausePlacement}, c.causes)
 }
 
 // recordRoutes returns the pairs of voter IDs between which a matching message is sent from now on.
@@ -110,10 +170,11 @@ func TestSecondSiteAnnouncesToTheThirdWhileANeighborOfTheLeaderIsNoisy(t *testin
 
 func TestStealAndMildPausesDoNotExchangeTheLeadership(t *testing.T) {
 	runWithSeeds(t, "3 0", func(t *testing.T, c *timedCluster) {
+		c.writeInterval = 2 * tick
 		pauses, steal := c.newPausesByID(0, 5, 5), stealByID(50)
 		c.runFaults(100*time.Second, func(m *timedMachine, elapsed time.Duration) faults {
 			return faults{isStopped: pauses(m, elapsed).isStopped, stolenTime: steal(m, elapsed).stolenTime}
 		})
-		require.Equal(t, oneHandoverForPauses, c.causes)
+		require.Equal(t, oneHandoverForSteal, c.causes)
 	})
 }

@@ -1,0 +1,64 @@
+package core
+
+import "time"
+
+// A load can starve whichever voter leads, and each leader in turn would then find the others better. So a successor
+// at first expects its predecessor's pauses or steal of every other voter. The successor's own fault can also be a
+// coincidence, so that hold ends. It doubles for each handover in a row. See journal/paused-voter.md.
+const (
+	minHoldDuration  = 15 * time.Second
+	maxHoldDoublings = 4
+)
+
+// hold is what a leader that hands over for pauses or steal tells its successor. The zero value is no hold.
+type hold struct {
+	pausedShare, stolenShare share
+	// doublingCount counts the earlier handovers since a leader last led without the fault.
+	doublingCount uint64
+}
+
+func (h hold) writeTo(timeoutNow *Message) {
+	timeoutNow.Commit, timeoutNow.LogTerm = uint64(h.pausedShare), uint64(h.stolenShare)
+	timeoutNow.Sequence = h.doublingCount
+}
+
+func readHold(timeoutNow *Message) hold {
+	return hold{
+		pausedShare: decodeShare(timeoutNow.Commit), stolenShare: decodeShare(timeoutNow.LogTerm),
+		doublingCount: min(timeoutNow.Sequence, maxHoldDoublings),
+	}
+}
+
+func (m *Machine) createHold(cause HandoverCause) (created hold) {
+	switch cause {
+	case CauseStarvedCPU:
+		created.pausedShare = m.monitor.pauses.getCurrent()
+	case CauseSteal:
+		created.stolenShare = m.monitor.steal.shares.getCurrent()
+	default:
+		return hold{}
+	}
+	if own := m.getPredecessor().hold; own != (hold{}) {
+		created.doublingCount = own.doublingCount + 1
+	}
+	return created
+}
+
+// updateHold runs after each sample of a leader, and forgets the hold once it has led without the fault.
+func (m *Machine) updateHold() {
+	own := &m.placement.predecessor.hold
+	hasPauses := own.pausedShare > 0 && quieterFactor*m.monitor.pauses.getMean() > own.pausedShare
+	hasSteal := own.stolenShare > 0 && 2*m.monitor.steal.shares.getMean() >= severeStolenShare
+	if m.placement.ledSampleCount >= sampleCount && !hasPauses && !hasSteal {
+		*own = hold{}
+	}
+}
+
+// getHold returns the zero value once the hold has ended.
+func (m *Machine) getHold() hold {
+	own := m.getPredecessor().hold
+	if time.Duration(m.placement.ledSampleCount)*m.getSamplePeriod() >= minHoldDuration<<own.doublingCount {
+		return hold{}
+	}
+	return own
+}
