@@ -38,11 +38,15 @@ type queuedWrite struct {
 	// proposer.enqueue sets these.
 	size    int
 	arrival time.Time
+	// isOrdinary means neither urgent nor ordered. It spares the admission a cache miss on the request.
+	isOrdinary bool
 	// removedBytesAtArrival is flow.removedBytes when the write joined its flow.
 	removedBytesAtArrival int64
 }
 
-func (w *queuedWrite) isUrgent() bool { return w.Request.Kind.IsUrgent() && !w.Request.ID.IsOrdered }
+func (w *queuedWrite) isUrgent() bool {
+	return !w.isOrdinary && w.Request.Kind.IsUrgent() && !w.Request.ID.IsOrdered
+}
 
 // refusalReason says why the leader did not evaluate a write. Every refusal means "not applied".
 type refusalReason uint8
@@ -76,6 +80,14 @@ var refusals = [refusalReasonCount]struct {
 type orderRefusal struct {
 	session, sequence uint64
 	reason            refusalReason
+}
+
+// checkAdmission decides whether w may join target.
+func (w *queuedWrite) checkAdmission(target *flow, window *commitWindow, now time.Time) refusalReason {
+	if w.isOrdinary {
+		return checkBacklog(target, window, now)
+	}
+	return checkAdmission(target, &w.Request.ID, window, now)
 }
 
 // checkAdmission decides whether the write with id may join target.

@@ -60,6 +60,7 @@ func (p *proposer) close() {
 
 func (p *proposer) enqueue(write queuedWrite) {
 	write.size, write.arrival = write.Request.Txn.GetSize()+queuedWriteOverhead, time.Now()
+	write.isOrdinary = !write.Request.Kind.IsUrgent() && !write.Request.ID.IsOrdered
 	limit := maxQueuedBytes
 	if write.isUrgent() {
 		limit += reserveBytes
