@@ -28,7 +28,8 @@ type reply struct {
 // proposal is one batch on its way through consensus. It implements consensus.Observer.
 type proposal struct {
 	batch   *kv.Batch
-	replies []reply // the reporter's
+	encode  func() []byte // encodes batch once, on the first goroutine that calls it
+	replies []reply       // the reporter's
 	start   time.Time
 	timing  batchTiming
 	// memberChangeCount is the proposer's if the batch changes the members, and otherwise nil.
