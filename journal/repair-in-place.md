@@ -28,6 +28,11 @@ a status field that backups waited for, and a call in `restore`. Each had come f
 continues the segment, since a reset leaves an unsealed or missing one in between. So only the last segment is ever sealed by a repair: a seal elsewhere would
 let a later commit record confirm entries that a reset had dropped.
 
+**A foreign log.** A node in repair reported no position, so nothing compared its former log. With another cluster's unlabeled log and a damaged manifest or checkpoint, a follower and a leaf
+served that cluster's events in 6 of 6 runs. A voter did too if its log did not open and the terms were equal. Now the node delays the install, and sends the last timed position of that log
+as a start with the empty filter. The upstream compares it as it does for an intact child, also at version 2, and offers the snapshot again, which resumes at its end. That costs two round trips.
+Sending the position with the first start would save them, but only the snapshot's boundaries tell a suffix that a recovery has lost from a foreign log. A check in the backfill would come after the first read.
+
 **Results.** The case `repair_with_low_disk_space` (40 MB of log from the first release, 30 MiB free, a damaged checkpoint) keeps its oldest event. A repair with an intact log copies no entry.
 
 **Wrong guesses.** I expected the rename alone to end the loss. The copy of one damaged segment still lowered the free space below retention's reserve for a moment, so retention now counts that

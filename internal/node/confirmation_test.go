@@ -42,6 +42,11 @@ func (v *testVoter) replacePart(t *testing.T, source vfs.FS, part string) {
 // runUpgradedCluster founds the cluster twice with the same keys, and passes test the second one after a power loss.
 // That has the key "acknowledged". foreignDisks are those of the first one, whose log is longer. No file has a label.
 func runUpgradedCluster(t *testing.T, test func(t *testing.T, c *testCluster, foreignDisks []vfs.FS)) {
+	runUpgradedClusterWithWrites(t, 1, test)
+}
+
+// runUpgradedClusterWithWrites gives the second cluster writeCount writes. The first one has 20.
+func runUpgradedClusterWithWrites(t *testing.T, writeCount int, test func(*testing.T, *testCluster, []vfs.FS)) {
 	var permits [][]byte
 	savePermit := func(_ int, v *testVoter) {
 		permit, err := os.ReadFile(v.config.PermitFile)
@@ -51,6 +56,7 @@ func runUpgradedCluster(t *testing.T, test func(t *testing.T, c *testCluster, fo
 	runPreparedCluster(t, savePermit, func(t *testing.T, c *testCluster) {
 		writeAndStop := func(key string, writeCount int) {
 			leader := c.waitForLeader(c.voters)
+			time.Sleep(time.Duration(writeCount) * time.Microsecond) // the fake clock would repeat the cluster times
 			for range writeCount {
 				c.mustExecute(leader, makeTxn(makePut("%s", key)))
 			}
@@ -69,7 +75,7 @@ func runUpgradedCluster(t *testing.T, test func(t *testing.T, c *testCluster, fo
 			require.NoError(t, os.WriteFile(v.config.PermitFile, permits[position], 0o600))
 			c.start(v)
 		}
-		writeAndStop("acknowledged", 1)
+		writeAndStop("acknowledged", writeCount)
 		test(t, c, foreignDisks)
 	})
 }
@@ -139,5 +145,28 @@ func TestUnverifiedVotersCompareTheirFilesOfVersion1(t *testing.T) {
 			_, err := v.dataFS.Stat(getPath(v))
 			require.ErrorIs(t, err, os.ErrNotExist, v.name)
 		}
+	})
+}
+
+// A log that does not open cannot be confirmed before its repair, which would keep its entries as the history.
+func TestRepairKeepsNoEntryOfAForeignLog(t *testing.T) {
+	runUpgradedClusterWithWrites(t, 30, func(t *testing.T, c *testCluster, foreignDisks []vfs.FS) {
+		for _, v := range c.voters { // after a power loss, the first election needs all three
+			c.start(v)
+		}
+		c.requireOnlyAcknowledgedKey()
+		wrong := c.voters[0]
+		require.NoError(t, wrong.stop())
+		wrong.removeLabels(t)
+		wrong.replacePart(t, foreignDisks[0], "replica/log")
+		wrong.damageLog(t, "PLOGMANI")
+		c.start(wrong)
+		c.requireOnlyAcknowledgedKey()
+		c.waitForStatus([]*testVoter{wrong}, func(status Status) bool {
+			return status.Backfill.IsComplete && status.OldestLogIndex == 2
+		})
+		require.NoError(t, wrong.stop())
+		path, _, _ := wrong.findInLog(t, "foreign")
+		require.Empty(t, path)
 	})
 }

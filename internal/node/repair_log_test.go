@@ -23,8 +23,8 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
 )
 
-// damageLog changes the first occurrence of text in the files of the log.
-func (v *testVoter) damageLog(t *testing.T, text string) {
+// findInLog returns the first file of the log that contains text, or an empty path.
+func (v *testVoter) findInLog(t *testing.T, text string) (path string, content []byte, offset int) {
 	directory := (&DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}).GetLogPath()
 	names, err := v.dataFS.List(directory)
 	require.NoError(t, err)
@@ -36,12 +36,18 @@ func (v *testVoter) damageLog(t *testing.T, text string) {
 		content, err := disk.ReadFile(v.dataFS, path)
 		require.NoError(t, err)
 		if offset := bytes.Index(content, []byte(text)); offset >= 0 {
-			content[offset] ^= 1
-			require.NoError(t, disk.ReplaceFile(v.dataFS, path, content))
-			return
+			return path, content, offset
 		}
 	}
-	require.FailNow(t, "no file of the log contains "+text)
+	return "", nil, 0
+}
+
+// damageLog changes the first occurrence of text in the files of the log.
+func (v *testVoter) damageLog(t *testing.T, text string) {
+	path, content, offset := v.findInLog(t, text)
+	require.NotEmpty(t, path, "no file of the log contains %s", text)
+	content[offset] ^= 1
+	require.NoError(t, disk.ReplaceFile(v.dataFS, path, content))
 }
 
 // isRepairing reports whether a repair has begun and has yet to install a snapshot.

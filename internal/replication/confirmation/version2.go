@@ -4,7 +4,6 @@ import (
 	"context"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -45,17 +44,8 @@ func (c *Confirmer) askVersion2(ctx context.Context, voter identity.Key, own log
 // findTimedPosition returns the position after the last batch through lastIndex that has a cluster time, or zero.
 func findTimedPosition(log *wal.Log, lastIndex uint64) (position store.Position, err error) {
 	err = searchBackwards(log, lastIndex, func(entry wal.Entry) bool {
-		header, err := record.DecodeHeader(entry.Data)
-		if err != nil || header.ClusterTime == 0 { // a boot entry or a start
-			return true
-		}
-		position = store.Position{
-			RaftIndex:   entry.Index,
-			Term:        entry.Term,
-			LogIndex:    header.LastLogIndex,
-			ClusterTime: header.ClusterTime,
-		}
-		return false
+		position = store.DecodeTimedPosition(entry)
+		return position.RaftIndex == 0
 	})
 	return position, err
 }

@@ -95,6 +95,16 @@ func describeUncommittedIndex(appliedIndex, readIndex uint64) string {
 	return fmt.Sprintf("the child has applied raft index %d, but the cluster's log ends at %d", appliedIndex, readIndex)
 }
 
+// handleDivergence returns the error that ends a subscription whose start the upstream has contradicted with text.
+// A store in repair is empty, so it has sent only the position of its former log.
+func (r *receiver) handleDivergence(text string) error {
+	if !r.replica.store.IsRepairing() {
+		return markFatal(fmt.Errorf("%w: %s", ErrDiverged, text))
+	}
+	r.logger.Warn("dropping the damaged log, because it has another history than the cluster", "cause", text)
+	return errors.Join(errors.New(text), r.replica.store.DropFormerLog())
+}
+
 // HasDiverged reports whether the history of source contradicts position, which source has reached.
 func HasDiverged(source *store.Store, position store.Position) (bool, error) {
 	text, err := describeDivergence(source, position)

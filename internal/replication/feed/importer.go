@@ -11,6 +11,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
@@ -24,6 +25,9 @@ type importer struct {
 	resumeIndex atomic.Uint64 // see ping
 	// isUpstreamCurrent means that the upstream confirmed a ReadIndex after its offer. It is asked after a conflict.
 	isUpstreamCurrent bool
+	// comparedPosition is the end of the former log of a repair that the upstream was last asked to compare.
+	comparedPosition store.Position
+	offeredFilter    store.Filter
 }
 
 func (i *importer) isActive() bool { return i.staged != nil }
@@ -46,6 +50,7 @@ func (i *importer) acceptOffer(ctx context.Context, payload []byte) error {
 	if err != nil {
 		return err
 	}
+	i.offeredFilter = filter
 	i.link.suspendFlow()
 	r.sources.setInSnapshot(true, time.Now())
 	if i.staged, err = r.replica.openImport(filter); err != nil {
@@ -73,6 +78,9 @@ func (i *importer) addChunk(payload []byte) error {
 }
 
 func (i *importer) installSnapshot() error {
+	if isRequested, err := i.requestFormerLogComparison(); isRequested || err != nil {
+		return err
+	}
 	r := i.link.receiver
 	i.progress.setPhase(phaseInstall)
 	if err := r.replica.installSnapshot(i.staged); err != nil {
@@ -85,6 +93,25 @@ func (i *importer) installSnapshot() error {
 	i.progress.setPhase(phaseEntries)
 	r.sources.setInSnapshot(false, time.Now())
 	return i.link.sendStart()
+}
+
+// requestFormerLogComparison delays the install that would make the former log of a repair readable. It sends the end
+// of that log as a start with the empty filter, which an upstream of any version compares with its history. The
+// upstream then reports a divergence, or offers the snapshot again, which resumes at its end.
+func (i *importer) requestFormerLogComparison() (isRequested bool, err error) {
+	if snapshot.IsSameFilter(i.offeredFilter, store.Filter{}) { // such a log has no write
+		return false, nil
+	}
+	position, err := i.staged.FindFormerPosition()
+	if err != nil {
+		return false, i.reportError(err)
+	}
+	if position.RaftIndex == 0 || position == i.comparedPosition {
+		return false, nil
+	}
+	i.comparedPosition = position
+	i.close()
+	return true, i.link.conn.WriteMessage(messageStart, startRequest{position: position}.encode())
 }
 
 // close keeps what was staged for a later subscription.

@@ -3,7 +3,6 @@ package feed
 import (
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -148,7 +147,7 @@ func (s *subscription) handleMessage(ctx context.Context, m message) (err error)
 		}
 		return s.receiver.reads.handleReply(reply)
 	case messageDiverged:
-		return markFatal(fmt.Errorf("%w: %s", ErrDiverged, m.payload))
+		return s.receiver.handleDivergence(string(m.payload))
 	case messageAnnouncement:
 		_, err := s.handleAnnouncement(m.payload)
 		return err

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store/datafile"
 	"github.com/delvane/peerlog/internal/storage/store/indexstore"
@@ -109,6 +110,39 @@ func (s *Store) recordFilterForRepair() {
 // IsRepairing reports whether the store keeps a former state or log, and awaits the install that replaces them.
 func (s *Store) IsRepairing() bool {
 	return s.Position().RaftIndex == 0 && (s.log.HasFormerLog() || HasFormerState(s.directory.FS, s.directory.Path))
+}
+
+// FindFormerPosition returns the last position that the install of the complete snapshot would keep of the former log,
+// or zero. The sender must compare it with its history first, because that log may be another cluster's.
+func (i *Import) FindFormerPosition() (position Position, err error) {
+	if err := i.store.checkFormerLog(i.progress.state.Position); err != nil {
+		return Position{}, err
+	}
+	err = i.store.log.VisitFormerLog(func(entry wal.Entry) bool {
+		position = DecodeTimedPosition(entry)
+		return position.RaftIndex == 0
+	})
+	return position, err
+}
+
+// DecodeTimedPosition returns the position after entry, or zero if it has no cluster time.
+func DecodeTimedPosition(entry wal.Entry) Position {
+	header, err := record.DecodeHeader(entry.Data)
+	if err != nil || header.ClusterTime == 0 {
+		return Position{}
+	}
+	return Position{
+		RaftIndex:   entry.Index,
+		Term:        entry.Term,
+		LogIndex:    header.LastLogIndex,
+		ClusterTime: header.ClusterTime,
+	}
+}
+
+// DropFormerLog durably deletes the whole former log.
+func (s *Store) DropFormerLog() error {
+	_, err := s.log.CutFormerLog(func(uint64, uint64) bool { return true })
+	return err
 }
 
 // HasFormerState reports whether the store in directory has a subdirectory FormerStateName.

@@ -123,6 +123,5 @@ func (s *Store) checkFormerLog(position Position) error {
 	}
 	s.logger.Warn("dropping the damaged log, because the cluster has lost some of its entries",
 		"raft_index", last.Index, "term", last.Term)
-	_, err = s.log.CutFormerLog(func(uint64, uint64) bool { return true })
-	return err
+	return s.DropFormerLog()
 }

@@ -137,6 +137,35 @@ func (l *Log) findLastKeptEntry(listed historySegment, isDropped func(index, ter
 	return kept, nil
 }
 
+// VisitFormerLog passes visit the intact entries of the former log in descending order, for as long as it returns
+// true. It omits those that hold only events. An entry is valid only during the call.
+func (l *Log) VisitFormerLog(visit func(Entry) bool) error {
+	l.manifestMutex.Lock()
+	defer l.manifestMutex.Unlock()
+	ascending := slices.SortedFunc(slices.Values(l.former.listAllSegments()), compareLastIndexes)
+	for _, listed := range slices.Backward(ascending) {
+		if listed.isEventsOnly {
+			continue
+		}
+		data, err := l.readIntactSectors(listed.segment)
+		if err != nil {
+			return err
+		}
+		var entries []Entry
+		for _, entry := range l.scanIntactEntries(listed, data) {
+			if listed.base.index < entry.Index && entry.Index <= listed.last.index {
+				entries = append(entries, entry)
+			}
+		}
+		for _, entry := range slices.Backward(entries) {
+			if !visit(entry) {
+				return nil
+			}
+		}
+	}
+	return nil
+}
+
 // retainFormerLog returns the history for a reset to index. The caller holds manifestMutex.
 func (l *Log) retainFormerLog(index uint64, filter []byte) (history, error) {
 	base := entryID{index: index}
