@@ -50,6 +50,19 @@ func (v *testVoter) damageLog(t *testing.T, text string) {
 	require.NoError(t, disk.ReplaceFile(v.dataFS, path, content))
 }
 
+// measureLog returns the size of the log's files.
+func (v *testVoter) measureLog(t *testing.T) (byteCount int64) {
+	directory := (&DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}).GetLogPath()
+	names, err := v.dataFS.List(directory)
+	require.NoError(t, err)
+	for _, name := range names {
+		info, err := v.dataFS.Stat(v.dataFS.PathJoin(directory, name))
+		require.NoError(t, err)
+		byteCount += info.Size()
+	}
+	return byteCount
+}
+
 // isRepairing reports whether a repair has begun and has yet to install a snapshot.
 func (d *DataDirectory) isRepairing() bool {
 	return d.exists(repairRequestName) || store.HasFormerState(d.fs, d.GetStatePath())
@@ -140,7 +153,11 @@ func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *test
 		require.NoError(t, damaged.stop())
 		damaged.damageLog(t, "PLOGMANI")
 		directory := &DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}
-		require.NoError(t, disk.ReplaceFile(directory.fs, directory.join("filler"), make([]byte, 5<<20)))
+		// The share of the values that cleaning has moved to the state varies, so the filler depends on the log's size.
+		const snapshotBytes, missingBytes = keyCount * 128 << 10, 1 << 20
+		fillerBytes := diskBytes - damaged.measureLog(t) - snapshotBytes + missingBytes
+		unlimited := damaged.dataFS.(*storetest.LimitedDisk).FS // the filler may need space that the state still uses
+		require.NoError(t, disk.ReplaceFile(unlimited, directory.join("filler"), make([]byte, fillerBytes)))
 		listSegments := func() (numbers []string) {
 			names, err := directory.fs.List(directory.GetLogPath())
 			require.NoError(t, err)
