@@ -10,7 +10,7 @@ a status field that backups waited for, and a call in `restore`. Each had come f
 1. A file `repair` in the data directory makes the following steps repeat after a crash.
 2. The state's files move to `state/former/`. They stay until the install, unless the snapshot needs their space.
 3. The log keeps its ID and its files. The history manifest lists the committed range of each segment, and a new manifest starts an empty live log.
-   An intact active segment is sealed where it is. A history beside a base of 0 is the former log, so no file format changed.
+   An intact active segment is sealed where it is. A history beside a base of 0 is the former log.
 4. The snapshot's term boundaries and position cut that list, and the install commits it.
 5. A damaged segment is an unreadable history segment, which the store already knew how to handle: it copies the intact entries, and the backfill fills the rest.
 
@@ -46,7 +46,7 @@ A leaf with 1 MiB free stalled, because its feed failed before it had staged a c
 - The log keeps its ID, so a copy from before the repair is recognized by its commit index alone, which is recorded within 2 s of the install.
 - Entries above the snapshot's index are dropped, and come again from the cluster.
 - A disk with no free block and no `RESERVE` cannot take the new manifests, so the repair waits for space.
-- A rollback to version 2 between the start of a repair and its install deletes the former log.
+- Version 2 does not start between the beginning of a repair and its install. It would delete the former log, so the manifest of that log has a format version that it refuses.
 
 **Tests.** In `store`: `TestRepairSurvivesACrashAtEveryFileOperation`, `TestRepairOfARandomLogKeepsNoUncommittedEntry`, `TestRepairOnANearlyFullDiskKeepsTheWholeLog` and
 `TestLeafRepairKeepsTheEntriesThatAForcedRecoveryHasKept`. In `node`: `TestVoterResumesItsRepairAfterACrashAtEveryFileOperation`.

@@ -171,7 +171,7 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 	}
 	if p.directory != nil && p.directory.exists(damagedName) {
 		p.logger.Warn("an earlier release has left a damaged replica, which this one does not use; "+
-			"delete it once the node is ready", "path", p.directory.join(damagedName))
+			"delete it once `peerlog log read` shows the events that you need", "path", p.directory.join(damagedName))
 	}
 	p.logger.Info("starting", "role", config.Role, "key", p.privateKey.Public(), "cluster_id", config.ClusterID)
 	for {

@@ -41,7 +41,7 @@ func (l *Log) DropOldestFormerSegment() {
 	if len(next.segments) > 0 && next.segments[0].base.index < next.start.index {
 		next.start = next.segments[0].base
 	}
-	_ = l.writeHistoryManifest(next) // the disk may be full, and a missing file is a gap
+	_ = l.writeFormerManifest(next) // the disk may be full, and a missing file is a gap
 	l.replaceFormerLog(next)
 }
 
@@ -103,7 +103,7 @@ func (l *Log) cutFormerLog(isDropped func(index, term uint64) bool) (last Entry,
 		}
 	}
 	slices.Reverse(next.segments)
-	if err := l.writeHistoryManifest(next); err != nil {
+	if err := l.writeFormerManifest(next); err != nil {
 		return Entry{}, err
 	}
 	l.replaceFormerLog(next)

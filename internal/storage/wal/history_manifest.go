@@ -27,7 +27,9 @@ const (
 	historyCopyName      = "history-copy"
 	historyMagic         = "PLOGHIST"
 	historyFormatVersion = 1
-	minListedBytes       = 5
+	// formerFormatVersion has the same layout. Earlier releases refuse it, because they would delete a former log.
+	formerFormatVersion = 2
+	minListedBytes      = 5
 )
 
 func (l *Log) getHistoryManifestPath() string {
@@ -39,7 +41,18 @@ func (l *Log) getHistoryCopyPath() string {
 }
 
 func (l *Log) writeHistoryManifest(written history) error {
-	buffer := wire.AppendUint([]byte(historyMagic), historyFormatVersion)
+	return l.writeHistoryFiles(written, historyFormatVersion)
+}
+
+func (l *Log) writeFormerManifest(written history) error {
+	if len(written.listAllSegments()) == 0 { // no reset would replace this file
+		return l.writeHistoryManifest(written)
+	}
+	return l.writeHistoryFiles(written, formerFormatVersion)
+}
+
+func (l *Log) writeHistoryFiles(written history, formatVersion uint64) error {
+	buffer := wire.AppendUint([]byte(historyMagic), formatVersion)
 	buffer = wire.AppendUint(buffer, l.id)
 	buffer = wire.AppendBytes(buffer, written.filter)
 	buffer = wire.AppendBool(buffer, written.hasStart)
@@ -86,9 +99,9 @@ func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
 		return history{}, newCorruptionError(path, "invalid checksum or magic")
 	}
 	decoder := wire.NewDecoder(content)
-	if version := decoder.ReadUint(); version != historyFormatVersion {
-		return history{}, fmt.Errorf("%s has format version %d, and this program reads version %d",
-			path, version, historyFormatVersion)
+	if version := decoder.ReadUint(); version != historyFormatVersion && version != formerFormatVersion {
+		return history{}, fmt.Errorf("%s has format version %d, and this program reads versions %d and %d",
+			path, version, historyFormatVersion, formerFormatVersion)
 	}
 	if logID := decoder.ReadUint(); logID != l.id {
 		decoder.Failf("log ID is %x, expected %x", logID, l.id)

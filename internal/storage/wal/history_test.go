@@ -331,3 +331,26 @@ func TestCopiedHistoryIsCommittedInSegmentsThatFitTheDisk(t *testing.T) {
 		require.Less(t, uncommittedBytes, disk.MaxFileBytes(capacityBytes))
 	}
 }
+
+func TestEarlierReleasesCanReadTheManifestOnlyAfterARepair(t *testing.T) {
+	log, options := newLogWithHistory(t)
+	path := log.getHistoryManifestPath()
+	requireFormatVersion := func(expected byte) {
+		content, err := disk.ReadFile(options.FS, path)
+		require.NoError(t, err)
+		require.Equal(t, expected, content[len(historyMagic)])
+	}
+	lastIndex, lastTerm := log.Last()
+	require.NoError(t, log.Close())
+	require.NoError(t, BeginRepair(options, testFilter))
+	requireFormatVersion(formerFormatVersion)
+
+	log, err := Open(options)
+	require.NoError(t, err)
+	defer log.Close()
+	_, err = log.CutFormerLog(func(index, _ uint64) bool { return index >= lastIndex })
+	require.NoError(t, err)
+	requireFormatVersion(formerFormatVersion)
+	require.NoError(t, log.ResetKeepingHistory(lastIndex, lastTerm, testFilter))
+	requireFormatVersion(historyFormatVersion)
+}

@@ -61,7 +61,7 @@ func (l *Log) beginRepair(defaultFilter []byte) error {
 			lastSequence = max(lastSequence, sequence)
 		}
 	}
-	if err := l.writeHistoryManifest(former); err != nil {
+	if err := l.writeFormerManifest(former); err != nil {
 		return err
 	}
 	first := l.newSegment(lastSequence+1, minSegmentBytes+sectorBytes)
