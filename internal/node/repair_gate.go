@@ -94,23 +94,24 @@ func (g repairGate) check(ctx context.Context) error {
 		}
 	}
 
-	ctx, cancel := context.WithTimeout(ctx, repairQueryTimeout)
-	defer cancel()
-	var queries sync.WaitGroup
-	for _, seed := range others {
-		queries.Go(func() {
-			if tally.queryNode(ctx, keyed, seed) {
-				cancel()
-			}
-		})
-	}
-	queries.Wait()
-	if tally.isSufficient() {
+	if tally.queryNodes(ctx, keyed, others) || tally.queryNodes(ctx, keyed, g.listLearnedVoters(keyed)) {
 		return nil
 	}
 	return fmt.Errorf("this node changes no file until the voters have a leader, or a majority plus one has data "+
 		"(%d of %d have); mount the right volumes, start the other voters, or run `peerlog recover`",
 		tally.withDataCount, tally.voterCount)
+}
+
+// listLearnedVoters returns the voters that the dials have revealed to a node that missed their addition.
+// Each has the role of a follower, as in addConfiguredSeeds.
+func (g repairGate) listLearnedVoters(keyed *transport.Transport) (learned []transport.Seed) {
+	for _, key := range keyed.GetVoterList().Keys {
+		isSeed := slices.ContainsFunc(g.config.Seeds, func(seed transport.Seed) bool { return seed.Key == key })
+		if !isSeed && key != keyed.Self() {
+			learned = append(learned, transport.Seed{Key: key, Role: membership.RoleFollower})
+		}
+	}
+	return learned
 }
 
 // voterTally counts the answers of the other voters.
@@ -133,6 +134,22 @@ func (t *voterTally) addStatus(role membership.Role, status Status) (isSufficien
 
 // isSufficient needs a majority plus one, as a recovery does. With fewer, only this voter's right volume can help.
 func (t *voterTally) isSufficient() bool { return t.hasQuorum || t.withDataCount > t.voterCount/2+1 }
+
+// queryNodes is queryNode for all of seeds at once.
+func (t *voterTally) queryNodes(ctx context.Context, keyed *transport.Transport, seeds []transport.Seed) bool {
+	ctx, cancel := context.WithTimeout(ctx, repairQueryTimeout)
+	defer cancel()
+	var queries sync.WaitGroup
+	for _, seed := range seeds {
+		queries.Go(func() {
+			if t.queryNode(ctx, keyed, seed) {
+				cancel()
+			}
+		})
+	}
+	queries.Wait()
+	return t.isSufficient()
+}
 
 // queryNode adds the answers of seed, and reports whether the tally is sufficient. The leader in a status may have
 // lost its quorum to the voters that are asking, so only a linearizable read shows a quorum.
