@@ -52,3 +52,6 @@ They now keep the record, and refuse what the node would not serve. If the other
 
 The first pass waited for the voter's verification, which deadlocked an upgrade after a power loss with one voter far behind. The election needed that voter, which needed a snapshot,
 which needed the pass. A run with the first release and a retention of 4 MiB showed it. Voters now run that pass while they are unverified.
+
+The first pass also hashed the member list, which no value file holds. With three founding files that differed in one grant, no hash had a majority, so no voter became ready,
+and the member change that would have ended the difference was refused. With two lists, the voter in the minority repaired itself. The first pass now omits the list.

@@ -3,6 +3,7 @@ package node
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -89,5 +91,21 @@ func TestVotersWithRivalFoundingListsCommitNothing(t *testing.T) {
 func TestFoundingListsThatDifferInOneVoterStopNoWrite(t *testing.T) {
 	runWithExtraFounders(t, []string{"voter-4"}, func(t *testing.T, c *testCluster) {
 		c.mustExecute(c.waitForLeader(c.voters[:2]), makeTxn(makePut("key")))
+	})
+}
+
+// Three different lists would have no majority, and then no voter would ever serve.
+func TestFirstComparisonIgnoresDifferentFoundingLists(t *testing.T) {
+	runWithExtraFounders(t, []string{"voter-4"}, func(t *testing.T, c *testCluster) {
+		for _, v := range c.voters {
+			require.NoError(t, v.stop())
+			path := filepath.Join(v.config.DataDirectory, replicaName, store.UncomparedName)
+			require.NoError(t, disk.ReplaceFile(v.dataFS, path, nil))
+		}
+		for _, v := range c.voters {
+			c.start(v)
+		}
+		c.waitForLeader(c.voters)
+		require.NotContains(t, c.voters[2].readLog(), "differ from those of a majority")
 	})
 }

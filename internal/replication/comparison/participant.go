@@ -77,6 +77,8 @@ func (p *participant) answerCheck(ctx context.Context, stream *transport.Stream)
 	if err != nil {
 		return err
 	}
+	// No value file holds the member list, and founders of version 1 may have different ones until a member change.
+	hasher.OmitsMembers = request.isFirstPass
 	if err := sendMessage(stream, messagePrepared, wire.AppendUint(nil, hasher.MinRaftIndex)); err != nil {
 		return err
 	}

@@ -75,6 +75,8 @@ type RangeHasher struct {
 	itemHashes map[string]xxh3.Uint128
 	// MinRaftIndex is the lowest index that ComputeHash accepts. The scan may have seen any entry through it.
 	MinRaftIndex uint64
+	// OmitsMembers makes ComputeHash hash a range of the system space without the member list.
+	OmitsMembers bool
 }
 
 // NewRangeHasher prepares the hash of keys.
@@ -183,7 +185,11 @@ func (h *RangeHasher) hashSystemKeys(ctx context.Context, throughIndex uint64, h
 		sum.Hi += itemHash.Hi
 		sum.Lo += itemHash.Lo
 	}
-	_, err := hasher.Write(members.Append(wire.AppendUint(wire.AppendUint(nil, sum.Hi), sum.Lo)))
+	encoded := wire.AppendUint(wire.AppendUint(nil, sum.Hi), sum.Lo)
+	if !h.OmitsMembers {
+		encoded = members.Append(encoded)
+	}
+	_, err := hasher.Write(encoded)
 	return err
 }
 
