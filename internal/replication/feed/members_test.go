@@ -124,3 +124,37 @@ func TestLargeListReachesNodesAsDeltas(t *testing.T) {
 		c.checkConverges(time.Minute, oldFollower)
 	})
 }
+
+func TestLaggingUpstreamUndoesNoRevocationOnALeaf(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		current, lagging := c.addNode(membership.RoleVoter, ""), c.addNode(membership.RoleVoter, "")
+		leaf := c.addNodes(1, membership.RoleLeaf)[0]
+		c.start()
+		c.put(1<<20, "truck/0/map") // a snapshot would be larger than the replay
+		c.checkConverges(time.Minute, leaf)
+		leaf.stop()
+		c.editMembers(nil, newTruckClient("app", 0))
+		for number := range 16 {
+			c.put(16<<10, fmt.Sprint("truck/0/", number))
+		}
+		laggingIndex := c.editMembers(nil, newTruckClient("other", 0))
+		lagging.isCutOff.Store(true)
+		c.editMembers([]string{"app"})
+
+		// The first entry of the replay has the newest list.
+		c.network.SetBandwidth(current.host, leaf.host, 32<<10)
+		c.network.Isolate(lagging.host)
+		leaf.start()
+		c.waitUntil(time.Minute, "the leaf has the newest list", func() bool {
+			return leaf.store.Members().Version() == c.members.Version()
+		})
+		c.network.Isolate(current.host)
+		require.Less(t, leaf.store.Position().RaftIndex, laggingIndex)
+		c.network.Rejoin(lagging.host)
+		c.waitForIndex(time.Minute, laggingIndex, leaf)
+		require.False(t, leaf.hasMember("app"))
+		leaf.stop()
+		leaf.start()
+		require.False(t, leaf.hasMember("app"))
+	})
+}

@@ -16,3 +16,12 @@ func (s *Store) NarrowMembers(members *membership.List) *membership.List {
 	}
 	return projection.Project(members, s.leafKey)
 }
+
+// selectMembers returns the list to publish after current, which may be nil. A leaf's list can be ahead of its
+// position, so an upstream that lags may deliver an older one, which would undo a revocation.
+func (s *Store) selectMembers(current *publishedState, received *membership.List) *membership.List {
+	if current != nil && !s.leafKey.IsZero() && received.GetIdentity().Version < current.Members.GetIdentity().Version {
+		return current.Members
+	}
+	return s.NarrowMembers(received)
+}

@@ -265,7 +265,7 @@ func (s *Store) applyEntry(entry *wal.Entry) error {
 
 func (s *Store) publish(state engine.State, installCount uint64) {
 	if current := s.published.Load(); current == nil || current.Members != state.Members {
-		state.Members = s.NarrowMembers(state.Members)
+		state.Members = s.selectMembers(current, state.Members)
 		s.projections.Add(state.Members) // first, so that a reader of the state finds no older projection
 	}
 	next := &publishedState{State: state, installCount: installCount, changed: make(chan struct{})}
