@@ -190,6 +190,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 			return result, err
 		}
 	}
+	progress.setStage("writing the directories of %d members", len(specs))
 	clusterDirectory := filepath.Join(workDirectory, "cluster")
 	var members *membership.List
 	origin := restoreOrigin{oldClusterID: oldClusterID, oldLogIndex: result.OldLogIndex, firstLogIndex: result.LogIndex}
