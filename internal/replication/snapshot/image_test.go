@@ -4,10 +4,12 @@ import (
 	"context"
 	"io"
 	"log/slog"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/version"
@@ -26,7 +28,12 @@ type imageFixture struct {
 }
 
 func newImageFixture(t *testing.T) *imageFixture {
-	f := &imageFixture{t: t, model: storetest.NewModel(1, 4000, 1000), source: storetest.NewReplica(t, store.Options{})}
+	return newImageFixtureOnDisk(t, vfs.NewCrashableMem())
+}
+
+func newImageFixtureOnDisk(t *testing.T, disk vfs.FS) *imageFixture {
+	source := storetest.NewReplica(t, store.Options{FS: disk})
+	f := &imageFixture{t: t, model: storetest.NewModel(1, 4000, 1000), source: source}
 	f.commit(300)
 	f.exporter = NewExporter(ExporterConfig{
 		Store: f.source.Store, Log: f.source.Log, Logger: slog.New(slog.DiscardHandler), MinImageBytes: 1,
@@ -188,6 +195,35 @@ func TestUnusedImageIsRemoved(t *testing.T) {
 		time.Sleep(ResumeTimeout + 2*imageCheckInterval)
 		require.ElementsMatch(t, before, listFiles())
 	})
+}
+
+func TestImageGivesWayToAFullDisk(t *testing.T) {
+	race.SerializeGoroutines()
+	for name, isImageComplete := range map[string]bool{"failed write": false, "no headroom": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				disk := storetest.NewLimitedDisk(vfs.NewMem(), 256<<20, syscall.ENOSPC)
+				f := newImageFixtureOnDisk(t, disk)
+				if isImageComplete {
+					f.start(nil).finish()
+				}
+				receiver := f.start(nil)
+				receiver.receive(2)
+				require.True(t, receiver.usesImage())
+				disk.FillUp()
+				if isImageComplete {
+					time.Sleep(2 * imageCheckInterval)
+				}
+				receiver.receive(1)
+				require.False(t, receiver.usesImage())
+				require.Nil(t, f.exporter.image.file)
+				receiver.finish()
+				later := f.start(nil)
+				require.False(t, later.usesImage())
+				later.finish()
+			})
+		})
+	}
 }
 
 func TestLeafDoesNotWaitForAFullSnapshot(t *testing.T) {
