@@ -1,6 +1,7 @@
 package rpc_test
 
 import (
+	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,7 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
-// The voters announce no new version, because the second change does not affect the client.
+// The voters announce no new version, because the changes do not affect the client.
 func TestClientCompletesTheNewerListOfALeaf(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		cluster := startFakeCluster(t)
@@ -23,9 +24,6 @@ func TestClientCompletesTheNewerListOfALeaf(t *testing.T) {
 			Name: "other", Key: identity.Key{1}, Role: membership.RoleLeaf, Read: membership.Prefixes{"truck/2/"},
 		}
 		first, err := cluster.members.Edit(nil, []membership.Member{narrow, leaf}, []membership.Member{other})
-		require.NoError(t, err)
-		added := membership.Member{Name: "added", Key: identity.Key{2}, Role: membership.RoleClient, Read: leaf.Read}
-		second, err := first.Edit(nil, nil, []membership.Member{added})
 		require.NoError(t, err)
 		tracker := &projection.Tracker{}
 		setVoterLists := func(list *membership.List) {
@@ -47,9 +45,17 @@ func TestClientCompletesTheNewerListOfALeaf(t *testing.T) {
 		}
 		checkNameIsKnown()
 
-		setVoterLists(second)
-		cluster.leaf.ownMembers.Store(projection.Project(second, leaf.Key))
-		time.Sleep(time.Second)
-		checkNameIsKnown()
+		list := first
+		for number := range byte(len(cluster.voters) + 1) { // until the client must ask a voter for the second time
+			added := membership.Member{
+				Name: fmt.Sprint("added-", number), Key: identity.Key{2, number}, Role: membership.RoleClient, Read: leaf.Read,
+			}
+			list, err = list.Edit(nil, nil, []membership.Member{added})
+			require.NoError(t, err)
+			setVoterLists(list)
+			cluster.leaf.ownMembers.Store(projection.Project(list, leaf.Key))
+			time.Sleep(time.Second)
+			checkNameIsKnown()
+		}
 	})
 }

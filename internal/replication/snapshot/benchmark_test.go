@@ -45,7 +45,8 @@ func writeKeys(b *testing.B, state *store.Store, log *wal.Log) {
 				CreateIndex: batch.LastLogIndex, ModIndex: batch.LastLogIndex, Version: 1,
 			}})
 		}
-		entries := []wal.Entry{{Index: position.RaftIndex + 1, Term: 1, Data: batch.Encode()}}
+		data := batch.EncodeWith(record.CompressionZstd) // a node's default
+		entries := []wal.Entry{{Index: position.RaftIndex + 1, Term: 1, Data: data}}
 		require.NoError(b, log.Append(entries, wal.HardState{Term: 1, Commit: entries[0].Index}))
 		require.NoError(b, errors.Join(log.Sync(), state.Apply(entries)))
 	}
