@@ -103,6 +103,8 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
 | [leaf-erasure](leaf-erasure.md) | What a removed leaf does with its replica | |
 | [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
+| [snapshot-image](snapshot-image.md) | One image for many new followers, and large pages of a range | |
+| [member-lists-at-scale](member-lists-at-scale.md) | Partial member lists, deltas, and 100,000 members | |
 | [backfill](backfill.md) | Copying the log entries that a snapshot skipped | |
 
 ## The transport
