@@ -33,6 +33,9 @@ served that cluster's events in 6 of 6 runs. A voter did too if its log did not 
 as a start with the empty filter. The upstream compares it as it does for an intact child, also at version 2, and offers the snapshot again, which resumes at its end. That costs two round trips.
 Sending the position with the first start would save them, but only the snapshot's boundaries tell a suffix that a recovery has lost from a foreign log. A check in the backfill would come after the first read.
 
+**Replaced voters.** The check that precedes a repair asked only the cached and configured voters. A damaged follower that had missed the replacement of all of them never began, although one of their
+addresses led to a new voter. It now also asks the voters that those dials reveal.
+
 **Results.** The case `repair_with_low_disk_space` (40 MB of log from the first release, 30 MiB free, a damaged checkpoint) keeps its oldest event. A repair with an intact log copies no entry.
 
 **Wrong guesses.** I expected the rename alone to end the loss. The copy of one damaged segment still lowered the free space below retention's reserve for a moment, so retention now counts that
