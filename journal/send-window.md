@@ -3,7 +3,7 @@
 ## Problem
 
 Only windows of megabytes limited the bytes in flight. A transfer filled the queue of a slow link, and pings waited behind it. The client then
-repeated the request, opened tunnels and dialed again, all on the same link. Six [known issues](bug-burst-on-slow-link.md) showed it on real processes, behind `tc tbf`.
+repeated the request, opened tunnels and dialed again, all on the same link. Six [known issues](bug-burst-on-slow-link.md) showed it on real processes, behind `tc tbf`; their scripts are in `knownissues/` of commit bcb19bd.
 The queue is in a modem or a relay, so no socket option can bound it.
 
 ## Design
@@ -37,6 +37,11 @@ A TLS record ends at each marker. Otherwise the first window is one record, and 
 
   With the later changes below, 7 of 12 reads at 64 kbit/s succeeded, because the first window overflowed the queue before three pongs had shown it.
   So a slow handshake also makes both ends presume a slow link for 8 s, and start at 4,800 bytes. Then 11 of 12 succeeded, in 35 to 56 s, and all 12 at 128 kbit/s.
+  The other reads moved in mid-transfer: a window of three packets often finds the queue empty, and one prompt pong ended the slow state just before a loss.
+  That state now lasts while such a window is full. In two runs, 24 of 24 reads then succeeded at 64 kbit/s, in 36 to 45 s, and 24 of 24 at 128 kbit/s, in 34 to 36 s.
+
+- **A busy acceptor looked like a slow link**, because it sent the admission reply before it computed its first flight. Requiring a gap within the flight missed the shaper,
+  which releases both packets together: 7 of 12 reads succeeded at 64 kbit/s, and 11 at 128 kbit/s. The acceptor now sends the reply just before the flight.
 
 - **The receiver first measured the delay itself**, from the sender's clock in each ping. Its first ping had already waited behind handshakes, so the estimate was too low and a read moved after 10 s.
 - **A partition looked like a queue**, because it makes pongs late too. Those arrive together, so a transfer is slow only after two late pongs have arrived apart.

@@ -196,11 +196,12 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 }
 
 // authenticateInTurn passes the handshakeGate of a client first, unless a transfer is waiting for the connection.
-func (r *dialRace) authenticateInTurn(ctx context.Context, raw net.Conn, roundTrip time.Duration) (*link, error) {
+func (r *dialRace) authenticateInTurn(
+	ctx context.Context, raw net.Conn, roundTrip time.Duration,
+) (dialed *link, err error) {
 	r.mutex.Lock()
 	isResuming := slices.ContainsFunc(r.peer.lanes[r.lane].connections, (*connection).isResumable)
 	r.mutex.Unlock()
-	replyDuration := time.Duration(-1)
 	if r.hasRole(membership.RoleClient) && !isResuming {
 		postponeNextRoute := func() { syncutil.Notify(r.progressed) }
 		release, err := r.handshakeGate.acquire(ctx, roundTrip, r.delay, postponeNextRoute)
@@ -208,14 +209,10 @@ func (r *dialRace) authenticateInTurn(ctx context.Context, raw net.Conn, roundTr
 			raw.Close()
 			return nil, err
 		}
-		defer func() { release(replyDuration) }()
+		defer func() { release(dialed) }()
 	}
 	defer r.watchHandshake(raw)()
-	link, err := r.authenticate(ctx, raw, nil, r.peer.id.key)
-	if err == nil {
-		replyDuration = link.replyDuration
-	}
-	return link, err
+	return r.authenticate(ctx, raw, nil, r.peer.id.key)
 }
 
 func (r *dialRace) recordDialStep(roundTrip time.Duration) {

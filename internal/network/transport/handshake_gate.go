@@ -36,14 +36,14 @@ func newHandshakeGate() *handshakeGate {
 }
 
 // acquire waits until a handshake may start, and calls onWait at each waitInterval meanwhile.
-// release takes the time from the first to the last byte of the reply, or a negative one after a failure.
+// release takes the result of the handshake, which is nil after a failure.
 func (g *handshakeGate) acquire(
 	ctx context.Context, roundTrip, waitInterval time.Duration, onWait func(),
-) (release func(replyDuration time.Duration), err error) {
+) (release func(dialed *link), err error) {
 	for {
 		holdEndTime, released := g.tryAcquire(roundTrip)
 		if released == nil {
-			return func(replyDuration time.Duration) { g.release(holdEndTime, replyDuration) }, nil
+			return func(dialed *link) { g.release(holdEndTime, dialed) }, nil
 		}
 		onWait()
 		select {
@@ -69,16 +69,17 @@ func (g *handshakeGate) tryAcquire(roundTrip time.Duration) (holdEndTime time.Ti
 	return holdEndTime, nil
 }
 
-func (g *handshakeGate) release(holdEndTime time.Time, replyDuration time.Duration) {
+func (g *handshakeGate) release(holdEndTime time.Time, dialed *link) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if index := slices.Index(g.holdEndTimes, holdEndTime); index >= 0 {
 		g.holdEndTimes = slices.Delete(g.holdEndTimes, index, index+1)
 	}
 	switch {
-	case replyDuration >= slowReplyDuration:
+	case dialed == nil:
+	case dialed.hasSlowReply:
 		g.limit, g.slowReplyTime = 1, time.Now()
-	case replyDuration >= 0:
+	default:
 		g.limit++
 	}
 	close(g.released)

@@ -202,3 +202,24 @@ func TestSendWindowFollowsItsLink(t *testing.T) {
 		require.Less(t, transfer.measure(t, frameUpload), transfer.getWireTime(2*megabit)*5/4)
 	})
 }
+
+func TestTransferStaysSlowThroughStalls(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 leaf1", func(t *testing.T, c *cluster) {
+		c.startAll()
+		c.network.UseSmallPackets()
+		c.limitLink("leaf1", 64*kilobit)
+		transfer := openBulkTransfer(t, c.nodes["leaf1"], c.nodes["voter1"], 1<<20)
+		result := transfer.start(frameDownload)
+		time.Sleep(5 * time.Second)
+		for step := range 1200 {
+			c.network.SetBlocked("leaf1", "voter1", step%40 >= 32) // as while lost packets are sent again
+			time.Sleep(100 * time.Millisecond)
+			require.Zero(t, transfer.stream.GetSlowTransferAge(), "step %d", step)
+		}
+		c.network.Heal()
+		require.NoError(t, <-result)
+		time.Sleep(10 * time.Second)
+		require.Positive(t, transfer.stream.GetSlowTransferAge())
+	})
+}

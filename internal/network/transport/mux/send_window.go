@@ -57,6 +57,7 @@ type sendWindow struct {
 
 	baseRTT    time.Duration // 0 before the first pong
 	updateTime time.Duration // of the last pong
+	fullTime   time.Duration // of the last pong that found the window full
 }
 
 func (w *sendWindow) getBytes() int64 {
@@ -95,6 +96,9 @@ func (w *sendWindow) recordPing(now time.Duration, sessionOffset uint64) {
 
 // recordPong confirms the oldest checkpoint, which must exist. hasStandingQueue means that pongs have long been late.
 func (w *sendWindow) recordPong(now, rtt time.Duration, hasStandingQueue bool) (confirmed checkpoint) {
+	if w.isFull() {
+		w.fullTime = now
+	}
 	confirmed, w.checkpoints = w.checkpoints[0], w.checkpoints[1:]
 	w.confirmedOffset = confirmed.dataOffset
 	w.updateBaseRTT(max(rtt, 1), confirmed.inFlightBytes)
@@ -119,6 +123,15 @@ func (w *sendWindow) recordPong(now, rtt time.Duration, hasStandingQueue bool) (
 	gain := min(float64(w.baseRTT+targetQueueDelay)/float64(max(rtt, confirmed.sendDuration, 1)), maxGain)
 	w.measuredBytes = max(w.measuredBytes, int64(gain*float64(confirmed.inFlightBytes)))
 	return confirmed
+}
+
+// provesFastLink reports whether a prompt pong for confirmed ends a slow transfer. One that fills its window also
+// finds an empty queue after a stall or a resumption, and often if that window holds only a few packets.
+func (w *sendWindow) provesFastLink(now time.Duration, confirmed checkpoint, answersMarker bool) bool {
+	if now-w.fullTime > fastTransferTimeout {
+		return true
+	}
+	return answersMarker && w.getBytes() >= DefaultSendWindowBytes && confirmed.inFlightBytes > w.getBytes()/2
 }
 
 // updateBaseRTT lets the base rise with the pings that wait behind almost no data, as it must if the route changes.
@@ -173,10 +186,8 @@ func (s *Session) confirmCheckpointLocked(now, rtt time.Duration, answersMarker 
 		return
 	}
 	confirmed := window.recordPong(now, rtt, s.progress.outbound.getDuration() >= fastHalfLife)
-	// After a pause or a resumption, the first markers of a full window find an empty queue.
-	delay, halfWindow := rtt-window.baseRTT, window.getBytes()/2
-	isRefilling := confirmed.inFlightBytes <= halfWindow && window.getInFlightBytes() >= halfWindow
-	if isRefilling && delay < slowQueueDelay {
+	delay := rtt - window.baseRTT
+	if delay < slowQueueDelay && !window.provesFastLink(now, confirmed, answersMarker) {
 		delay = max(delay, s.progress.outbound.delay)
 	}
 	s.progress.recordPong(now, delay, answersMarker)
