@@ -18,8 +18,9 @@ import (
 // submitPuts starts putCount puts at once, and waits for them.
 func submitPuts(t *testing.T, sender *siteClient, putCount, valueBytes int) {
 	results := make(chan error, putCount)
+	content := newIncompressibleValue(putCount * valueBytes)
 	for number := range putCount {
-		put := client.OpPut(fmt.Sprint("position/", number), newIncompressibleValue(valueBytes))
+		put := client.OpPut(fmt.Sprint("position/", number), content[number*valueBytes:][:valueBytes])
 		txn := client.Txn{Then: []client.Op{put}}
 		sender.TxnAsync(t.Context(), txn, func(_ client.TxnResult, err error) { results <- err })
 	}
