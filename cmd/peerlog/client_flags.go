@@ -181,16 +181,21 @@ func (in *invocation) readValue(arguments []string) ([]byte, error) {
 	return readLimited(in.command.Context(), in.command.InOrStdin(), "standard input", protocol.MaxRequestBytesCeiling)
 }
 
-// readLimited reads all of source. A read of a terminal cannot be interrupted, so
-// if ctx ends, the reading goroutine is left for the exit of the process.
-func readLimited(ctx context.Context, source io.Reader, name string, maxBytes int64) ([]byte, error) {
+// newCancelableReader returns a reader of source that fails when ctx ends. A read of a terminal cannot be
+// interrupted, so the reading goroutine is then left for the exit of the process.
+func newCancelableReader(ctx context.Context, source io.Reader) io.ReadCloser {
 	reader, writer := io.Pipe()
-	defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
 	go func() {
-		_, err := io.Copy(writer, io.LimitReader(source, maxBytes+1))
+		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
+		_, err := io.Copy(writer, source)
 		writer.CloseWithError(err)
 	}()
-	content, err := io.ReadAll(reader)
+	return reader
+}
+
+// readLimited reads all of source.
+func readLimited(ctx context.Context, source io.Reader, name string, maxBytes int64) ([]byte, error) {
+	content, err := io.ReadAll(newCancelableReader(ctx, io.LimitReader(source, maxBytes+1)))
 	if err != nil {
 		return nil, fmt.Errorf("read %s: %w", name, err)
 	}
