@@ -82,37 +82,11 @@ func (c *Client) Scan(ctx context.Context, keys Range, options ...ReadOption) it
 // ScanPages is like [Client.Scan], in pages of about 1 MiB. It yields at least one page or an error.
 func (c *Client) ScanPages(ctx context.Context, keys Range, options ...ReadOption) iter.Seq2[Page, error] {
 	return func(yield func(Page, error) bool) {
-		remaining, collected := keys.keyRange, collectOptions(options)
-		rangeOptions := &collected.rangeOptions
-		rangeOptions.SkipCount, rangeOptions.PageBytes = true, scanPageBytes
-		for {
-			result, logIndex, err := c.readRange(ctx, remaining, collected)
-			if err != nil {
-				yield(Page{}, err)
-				return
-			}
-			count := uint64(len(result.KeyValues))
-			if !result.More || count == 0 || count == rangeOptions.Limit {
-				yield(Page{result.KeyValues, logIndex}, nil)
-				return
-			}
-			last := result.KeyValues[count-1].Key
-			if !yield(Page{result.KeyValues, logIndex}, nil) || (rangeOptions.Descending && last == "\x00") {
-				return
-			}
-			if rangeOptions.Descending {
-				remaining.End = []byte(last)
-			} else {
-				remaining.Key = append([]byte(last), 0)
-			}
-			if rangeOptions.Limit > 0 {
-				rangeOptions.Limit -= count
-			}
-			// Any node that has reached the index can serve the other pages.
-			rangeOptions.AtIndex = logIndex
-			collected.allowsAnyNode = collected.allowsAnyNode || !collected.read.Local
-			collected.read = protocol.ReadOptions{Local: true, MinIndex: logIndex}
-			collected.read.AllowsOlder = true // later results do not change what that index holds
+		scan := newRangeScan(c, keys, collectOptions(options))
+		if scan.options.prefetches {
+			scan.yieldPrefetchedPages(ctx, yield)
+		} else {
+			scan.yieldPages(ctx, yield)
 		}
 	}
 }

@@ -17,6 +17,7 @@ type options struct {
 	lease        LeaseID
 	order        *Order
 	isReplay     *bool
+	prefetches   bool
 	// allowsAnyNode lets a local read leave the configured leaf.
 	allowsAnyNode bool
 }
@@ -108,6 +109,10 @@ func Limit(keyCount uint64) RangeOption { return func(o *options) { o.rangeOptio
 
 // Descending returns the keys from last to first.
 func Descending() RangeOption { return func(o *options) { o.rangeOptions.Descending = true } }
+
+// Prefetch makes a scan read up to 16 pages ahead of its caller, several of them at once.
+// That is several times faster for a large range, and uses more of the node's cores meanwhile.
+func Prefetch() RangeOption { return func(o *options) { o.prefetches = true } }
 
 // RequestID names a write, so that repeating it within 24 hours, from any process
 // with the same key, returns the first result instead of applying it again. The

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"iter"
 
 	"github.com/spf13/cobra"
 
@@ -86,44 +85,11 @@ func printKey(ctx context.Context, in *invocation, key string, options []client.
 	return err
 }
 
-// scanPagesAhead is ScanPages that requests the next page while the caller handles the current one.
-func scanPagesAhead(
-	ctx context.Context, source *client.Client, keys client.Range, options []client.ReadOption,
-) iter.Seq2[client.Page, error] {
-	return func(yield func(client.Page, error) bool) {
-		ctx, cancel := context.WithCancel(ctx)
-		pages := make(chan client.Page)
-		var scanErr error // set before pages is closed
-		go func() {
-			defer close(pages)
-			for page, err := range source.ScanPages(ctx, keys, options...) {
-				if scanErr = err; err == nil {
-					pages <- page
-				}
-			}
-		}()
-		defer func() {
-			cancel()
-			for range pages {
-				continue // until the scan has ended
-			}
-		}()
-		for page := range pages {
-			if !yield(page, nil) {
-				return
-			}
-		}
-		if scanErr != nil {
-			yield(client.Page{}, scanErr)
-		}
-	}
-}
-
-// printRange holds two pages in memory.
+// printRange holds a few pages in memory.
 // After an error the JSON is incomplete, so no reader takes it for the whole range.
 func printRange(ctx context.Context, in *invocation, keys client.Range, options []client.ReadOption, hasValue bool) error {
 	separator, isFirstPage := "", true
-	for page, err := range scanPagesAhead(ctx, in.client, keys, options) {
+	for page, err := range in.client.ScanPages(ctx, keys, append(options, client.Prefetch())...) {
 		if err != nil {
 			return err
 		}
@@ -136,7 +102,7 @@ func printRange(ctx context.Context, in *invocation, keys client.Range, options 
 				fmt.Fprintf(in, "%s%s", separator, encodeJSON(newKeyValueJSON(keyValue, hasValue)))
 				separator = ","
 			} else {
-				fmt.Fprintln(in, formatKeyValue(keyValue, hasValue))
+				in.printLine(appendKeyValue(in.AvailableBuffer(), keyValue, hasValue))
 			}
 		}
 		if err := in.Flush(); err != nil {

@@ -38,13 +38,14 @@ func newStampJSON(event client.Event) stampJSON {
 	return stampJSON{Time: new(event.Time.Format(timeLayout)), Writer: &event.Writer}
 }
 
-func formatStamp(event client.Event) string {
+func appendStamp(line []byte, event client.Event) []byte {
 	const unknown = "(unknown)" // no member can have this name
-	timeText := unknown
-	if !event.Time.IsZero() {
-		timeText = event.Time.Format(timeLayout)
+	if event.Time.IsZero() {
+		line = append(line, unknown...)
+	} else {
+		line = event.Time.AppendFormat(line, timeLayout)
 	}
-	return timeText + "\t" + quoteIfNeeded(cmp.Or(event.Writer, unknown))
+	return appendQuotedIfNeeded(append(line, '\t'), []byte(cmp.Or(event.Writer, unknown)))
 }
 
 type memberChangeJSON struct {
@@ -69,5 +70,5 @@ func printMemberChange(in *invocation, event client.Event) {
 		stampJSON:  newStampJSON(event),
 	}
 	in.printResult(printed, "%d\t%s\t%s\t%s: %s\t%s",
-		event.ModIndex, event.Type, quoteIfNeeded(name), action, escapeUnprintable(details, ""), formatStamp(event))
+		event.ModIndex, event.Type, quoteIfNeeded(name), action, escapeUnprintable(details, ""), appendStamp(nil, event))
 }

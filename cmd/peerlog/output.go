@@ -3,6 +3,7 @@ package main
 import (
 	"bufio"
 	"bytes"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -37,7 +38,13 @@ func (o output) printResult(value any, format string, arguments ...any) {
 	}
 }
 
-func (o output) printJSON(value any) { fmt.Fprintf(o, "%s\n", encodeJSON(value)) }
+func (o output) printJSON(value any) { o.printLine(encodeJSON(value)) }
+
+// printLine adds the newline. A line that was appended to AvailableBuffer needs no allocation.
+func (o output) printLine(line []byte) {
+	_, _ = o.Write(line) // Flush returns the error
+	_ = o.WriteByte('\n')
+}
 
 var upperControlCodes = regexp.MustCompile(`[\x7f-\x9f]`)
 
@@ -75,24 +82,30 @@ func (o output) printTable(rows [][]string) {
 }
 
 // quoteIfNeeded keeps a key or value on one line and in one column, and control codes off the terminal.
-func quoteIfNeeded(text string) string {
+func quoteIfNeeded(text string) string { return string(appendQuotedIfNeeded(nil, []byte(text))) }
+
+func appendQuotedIfNeeded(line, text []byte) []byte {
 	rest := skipPrintableASCII(text)
-	isPlain := !strings.HasPrefix(text, `"`) && utf8.ValidString(rest) &&
-		!strings.ContainsFunc(rest, func(r rune) bool { return !strconv.IsPrint(r) })
+	isPlain := !bytes.HasPrefix(text, []byte(`"`)) && utf8.Valid(rest) &&
+		!bytes.ContainsFunc(rest, func(r rune) bool { return !strconv.IsPrint(r) })
 	if isPlain {
-		return text
+		return append(line, text...)
 	}
-	return strconv.Quote(text)
+	return strconv.AppendQuote(line, string(text))
 }
 
-// skipPrintableASCII is several times faster than a test of each rune.
-func skipPrintableASCII(text string) string {
-	for index := range len(text) {
-		if text[index] < ' ' || text[index] > '~' {
-			return text[index:]
+// skipPrintableASCII removes the leading groups of 8 bytes that are all from ' ' to '~'.
+// It is several times faster than a test of each rune.
+func skipPrintableASCII(text []byte) []byte {
+	const eachByte = 0x0101010101010101
+	for ; len(text) >= 8; text = text[8:] {
+		// The lowest byte outside that range sets its high bit in one of the two results.
+		word := binary.LittleEndian.Uint64(text)
+		if ((word-' '*eachByte)|(word+eachByte))&(0x80*eachByte) != 0 {
+			break
 		}
 	}
-	return ""
+	return text
 }
 
 // escapeUnprintable replaces each unprintable character of text, except those in kept, with its Go escape sequence.
@@ -157,11 +170,12 @@ func newKeyValueJSON(source client.KeyValue, hasValue bool) keyValueJSON {
 	return converted
 }
 
-func formatKeyValue(keyValue client.KeyValue, hasValue bool) string {
+func appendKeyValue(line []byte, keyValue client.KeyValue, hasValue bool) []byte {
+	line = appendQuotedIfNeeded(line, []byte(keyValue.Key))
 	if !hasValue {
-		return quoteIfNeeded(keyValue.Key)
+		return line
 	}
-	return quoteIfNeeded(keyValue.Key) + "\t" + quoteIfNeeded(string(keyValue.Value))
+	return appendQuotedIfNeeded(append(line, '\t'), keyValue.Value)
 }
 
 // writeJSON is the result of a write.

@@ -99,7 +99,7 @@ func printTxnResult(in *invocation, result *client.TxnResult) {
 func printTxnKeys(output io.Writer, result *client.TxnResult) {
 	for _, operation := range result.Results {
 		for _, keyValue := range operation.KeyValues {
-			fmt.Fprintln(output, formatKeyValue(keyValue, true))
+			fmt.Fprintf(output, "%s\n", appendKeyValue(nil, keyValue, true))
 		}
 		if operation.Txn != nil {
 			printTxnKeys(output, operation.Txn)
