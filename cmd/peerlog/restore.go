@@ -207,11 +207,9 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		}
 	}
 	voters := listFullVoters(members) // a learner starts empty, and counts toward no quorum until it has caught up
-	for index, voter := range voters {
-		progress.setStage("writing the data of %s, voter %d of %d", voter.Name, index+1, len(voters))
-		if err := writeRestoredVoter(ctx, node.GetConfigPath(clusterDirectory, voter), voter.Key, source); err != nil {
-			return result, fmt.Errorf("write the data of %s: %w", voter.Name, err)
-		}
+	progress.setStage("writing the data of the voters")
+	if err := writeRestoredVoters(ctx, clusterDirectory, voters, source, nil); err != nil {
+		return result, fmt.Errorf("write the data of the voters: %w", err)
 	}
 	if err := os.Rename(clusterDirectory, destination); err != nil {
 		return result, err
@@ -307,7 +305,22 @@ func useNodeConfig(configPath string, use func(*node.Config, identity.Key) error
 	return config.ClusterID, nil
 }
 
-func writeRestoredVoter(ctx context.Context, configPath string, key identity.Key, source *backup.Replica) error {
+// writeRestoredVoters adds the replica of each of unopened to opened, and then fills them all from source.
+func writeRestoredVoters(
+	ctx context.Context, clusterDirectory string, unopened []*membership.Member, source *backup.Replica,
+	opened []*backup.Replica,
+) error {
+	if len(unopened) == 0 {
+		return source.CopyRebasedTo(ctx, opened, (*backup.Replica).Close)
+	}
+	return useRestoredVoter(node.GetConfigPath(clusterDirectory, unopened[0]), unopened[0].Key,
+		func(voter *backup.Replica) error {
+			return writeRestoredVoters(ctx, clusterDirectory, unopened[1:], source, append(opened, voter))
+		})
+}
+
+// useRestoredVoter calls use with the empty replica that a new voter adopts at its first start.
+func useRestoredVoter(configPath string, key identity.Key, use func(*backup.Replica) error) error {
 	config, err := node.LoadConfig(configPath)
 	if err != nil {
 		return err
@@ -322,7 +335,7 @@ func writeRestoredVoter(ctx context.Context, configPath string, key identity.Key
 		return err
 	}
 	config.DataDirectory = filepath.Join(config.DataDirectory, node.RestoredName)
-	return useReplica(&config, key, func(voter *backup.Replica) error { return voter.CopyRebased(ctx, source) })
+	return useReplica(&config, key, use)
 }
 
 // useReplica calls use with the storage of a stopped node, under the lock of its data directory.

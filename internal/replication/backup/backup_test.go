@@ -68,7 +68,7 @@ func TestRestoreVersion1Fixture(t *testing.T) {
 	require.ErrorContains(t, source.Rebase(members, summary.LogIndex), "must be above")
 	const logIndex = 1_800_000_000_000_000
 	require.NoError(t, source.Rebase(members, logIndex))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 
 	require.Equal(t, map[string]string{"truck/1/route": "east", "presence/1": "online"}, listPairs(t, voter), "only the lock is gone")
 	require.Equal(t, version.Current, voter.Store.ClusterVersion())

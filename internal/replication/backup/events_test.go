@@ -142,7 +142,7 @@ func restoreFile(t *testing.T, file []byte, members *membership.List, logIndex u
 	_, err := source.LoadFile(t.Context(), bytes.NewReader(file))
 	require.NoError(t, err)
 	require.NoError(t, source.Rebase(members, logIndex))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 	return voter
 }
 
@@ -182,7 +182,7 @@ func TestCopyOfASurvivorKeepsItsEvents(t *testing.T) {
 	expected := appendEvents(t, survivor, 20, members)
 	require.NoError(t, source.CopyFrom(t.Context(), survivor))
 	require.NoError(t, source.Rebase(members, 1000))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 	require.Equal(t, expected, listEvents(t, voter))
 }
 

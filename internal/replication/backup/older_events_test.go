@@ -107,7 +107,7 @@ func TestGapAfterARestoreDoesNotCoverMissingEvents(t *testing.T) {
 	source, voter, members := openMemoryReplica(t), openMemoryReplica(t), makeSingleVoterList(t)
 	appendEvents(t, source, 3, members)
 	require.NoError(t, source.Rebase(members, 1000))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 	gapStart := voter.Store.Position()
 	appendEvents(t, voter, 2, nil)
 	partial := joinBySnapshot(t, voter)

@@ -12,7 +12,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -133,17 +132,6 @@ func (r *Replica) copyLogTail(source *Replica) (err error) {
 	return err
 }
 
-// CopyRebased fills the empty replica of a new voter from source, whose last step was Rebase.
-// The log indexes between the old history and the new one are a permanent gap. Otherwise
-// a watcher could resume across the lost writes with no error.
-func (r *Replica) CopyRebased(ctx context.Context, source *Replica) error {
-	invariants.Assert(source.rebase != nil, "CopyRebased needs a rebased source")
-	if err := r.copySnapshotAndEvents(ctx, source, source.bindEventExport(ctx, source.rebase.oldPosition)); err != nil {
-		return err
-	}
-	return r.writeHistory(ctx, source.rebase.oldPosition.RaftIndex, false, produceEntries(source.rebase.historyEntries))
-}
-
 // entryProducer passes consecutive entries to add.
 type entryProducer func(add func(wal.Entry) error) error
 
@@ -255,8 +243,8 @@ func (r *Replica) CheckLogIndex(logIndex uint64) error {
 }
 
 // Rebase starts a new history at logIndex with new members, and releases every lock
-// of a backup: the old history may have given it to someone else since. The voters of
-// the new cluster then call CopyRebased.
+// of a backup: the old history may have given it to someone else since. CopyRebasedTo then
+// fills the voters of the new cluster.
 func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 	if err := r.CheckLogIndex(logIndex); err != nil {
 		return err

@@ -76,7 +76,7 @@ func TestRestoreEndsLargeLeasesInBoundedEntries(t *testing.T) {
 	commitLockLease(t, source, protocol.MinRandomLeaseID+1, keyCount)
 	foundingBackup := saveReplica(t, source)
 	require.NoError(t, source.Rebase(members, logIndex))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 
 	require.Len(t, listPairs(t, voter), 1, "only the key of appendEvents remains")
 	lastIndex := voter.Store.Position().RaftIndex
@@ -108,7 +108,7 @@ func TestIndexesThatARestoreSkippedAreNotMissingEvents(t *testing.T) {
 	source, voter, members := openMemoryReplica(t), openMemoryReplica(t), makeSingleVoterList(t)
 	appendEvents(t, source, 3, members)
 	require.NoError(t, source.Rebase(members, 1000))
-	require.NoError(t, voter.CopyRebased(t.Context(), source))
+	require.NoError(t, source.CopyRebasedTo(t.Context(), []*Replica{voter}, nil))
 	follower := joinBySnapshot(t, voter)
 	require.NoError(t, follower.writeHistory(t.Context(), 3, false, func(add func(wal.Entry) error) error {
 		return add(source.rebase.historyEntries[0])
