@@ -30,3 +30,15 @@ func TestErrorMessageHasNoControlCodes(t *testing.T) {
 	require.Equal(t, exitFailure, runCommand(t.Context(), []string{"backup", "--verify", "a\x1bc"}, nil, &stdout, &stderr))
 	require.Contains(t, stderr.String(), `a\x1bc`)
 }
+
+func TestEveryUnprintableByteIsQuotedAtEveryOffset(t *testing.T) {
+	for code := range 256 {
+		for offset := 1; offset < 20; offset++ {
+			text := []byte("~ ~ ~  ~~ ~ ~ ~~  ~ ")
+			text[offset] = byte(code)
+			isQuoted := quoteIfNeeded(string(text)) != string(text)
+			require.Equal(t, code < ' ' || code > '~', isQuoted, "byte %#x at offset %d", code, offset)
+		}
+	}
+	require.Equal(t, "1234567é12345678", quoteIfNeeded("1234567é12345678"))
+}
