@@ -44,6 +44,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [receive-window](receive-window.md) | Why a new connection was slow for 2 s, and why BBR was not the cause | |
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
 | [write-rate](write-rate.md) | The maximum write rate, and the bytes through the leader | |
+| [bulk-operations](bulk-operations.md) | Imports that resume, concurrent scans, and one export for a restore | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
 | [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |
