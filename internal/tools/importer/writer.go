@@ -14,9 +14,9 @@ import (
 const (
 	// maxBatchRecords leaves a transaction the compare and the put of the progress key.
 	maxBatchRecords = protocol.MaxTxnOperations - 2
-	// defaultBatchBytes delays the writes of other clients by less than a millisecond.
+	// defaultBatchBytes bounds the delay that one transaction adds to the writes of other clients.
 	defaultBatchBytes = 256 << 10
-	// maxPendingBytes and maxPendingRecords are a quarter of the leader's queue, and 250,000 keys/s at a round trip of 33 ms.
+	// maxPendingBytes is a quarter of the leader's queue. Both limits allow 250,000 keys of 1 KB a second at 33 ms.
 	maxPendingBytes   = 8 << 20
 	maxPendingRecords = 8192
 )
