@@ -30,8 +30,10 @@ To continue an import that has not finished, repeat the command. No line applies
 	flags := command.Flags()
 	flags.StringVar(&options.ProgressKey, "progress-key", "",
 		"unused `key` that holds the progress until the import ends (default "+importer.DefaultProgressPrefix+"HASH)")
-	flags.BoolVar(&options.Restarts, "restart", false, "start at the first line, even if an earlier import has not finished")
-	flags.Func("leased-keys", "`policy` for keys that had a lease: skip or permanent (default an error)", func(text string) error {
+	flags.BoolVar(&options.Restarts, "restart", false,
+		"start at the first line, even if an earlier import has not finished")
+	const leaseUsage = "`policy` for keys that had a lease: skip or permanent (default an error)"
+	flags.Func("leased-keys", leaseUsage, func(text string) error {
 		options.LeasePolicy = importer.LeasePolicy(text)
 		if options.LeasePolicy != importer.SkipLeasedKeys && options.LeasePolicy != importer.MakeLeasedKeysPermanent {
 			return errors.New("expected skip or permanent")
@@ -75,7 +77,8 @@ func runImport(ctx context.Context, in *invocation, source io.Reader, options im
 		return nil
 	case errors.Is(err, client.ErrUnknownOutcome) || errors.Is(err, client.ErrNotApplied):
 		// Exit code 4 would claim that nothing has applied, and 5 that there is a request ID.
-		return &exitError{exitFailure, fmt.Errorf("%w\nTo continue the import, repeat the command without --restart", err)}
+		err = fmt.Errorf("%w\nTo continue the import, repeat the command without --restart", err)
+		return &exitError{code: exitFailure, error: err}
 	default:
 		return err
 	}

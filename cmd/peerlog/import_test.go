@@ -26,7 +26,8 @@ func TestImportReadsTheOutputOfGet(t *testing.T) {
 
 	for _, source := range []string{path, "-"} {
 		c.run(0, "del", "--prefix", "truck/")
-		c.withStdin(exported).requireOutput(`{"imported":3,"already_imported":0,"skipped":0}`+"\n", "import", source, "--json")
+		c.withStdin(exported).requireOutput(`{"imported":3,"already_imported":0,"skipped":0}`+"\n",
+			"import", source, "--json")
 		c.requireOutput(expected, "get", "--prefix", "")
 	}
 	c.withStdin("\n{}").requireFailure(exitFailure, "line 2: ", "import")

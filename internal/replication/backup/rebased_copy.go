@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// maxCopiedIndexBytes bounds the key indexes of the voters that install their snapshot at once, unless it is one voter.
+	// maxCopiedIndexBytes bounds the key indexes of the voters that install at once. One voter may exceed it.
 	maxCopiedIndexBytes = 1 << 30
 	// copyQueueChunks lets the other voters continue while one syncs. Their queues share the chunks.
 	copyQueueChunks = 16

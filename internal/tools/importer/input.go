@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 
 	"github.com/go-json-experiment/json/jsontext"
 
@@ -16,32 +15,36 @@ import (
 
 const (
 	inputBufferBytes = 256 << 10
-	// maxReadBytes bounds the decoder's unread input, in which lineDecoder counts the newlines for each record.
-	maxReadBytes = 8 << 10
+	// Short reads bound the decoder's unread input, in which lineDecoder counts the newlines for each record.
+	// The decoder moves its partial value before each read, so a read also grows by a fraction of a long record.
+	minReadBytes      = 8 << 10
+	readGrowthDivisor = 32
 	// maxRecordTextBytes holds the largest request with every byte written as \u0000.
 	maxRecordTextBytes = 6*protocol.MaxRequestBytesCeiling + 64<<10
 
 	jsonWhitespace = " \t\r\n"
 )
 
-var errTooLarge = fmt.Errorf("the record has more than %d bytes, which no node accepts", protocol.MaxRequestBytesCeiling)
+var errTooLarge = fmt.Errorf("the record has more than %d bytes, which no node accepts",
+	protocol.MaxRequestBytesCeiling)
 
-// countingReader counts the bytes and newlines that it returns, and fails with errTooLarge at limitOffset.
+// countingReader counts the bytes and newlines that it returns, and fails after maxRecordTextBytes of a record.
 type countingReader struct {
-	source              *bufio.Reader
-	offset, limitOffset int64
-	newlineCount        int
-	err                 error // the first error of source, which every later Read repeats
+	source               *bufio.Reader
+	offset, recordOffset int64
+	newlineCount         int
+	err                  error // the first error of source, which every later Read repeats
 }
 
 func (r *countingReader) Read(buffer []byte) (count int, err error) {
 	if r.err != nil {
 		return 0, r.err
 	}
-	if r.offset >= r.limitOffset {
+	recordBytes := r.offset - r.recordOffset
+	if recordBytes >= maxRecordTextBytes {
 		return 0, errTooLarge
 	}
-	count, r.err = r.source.Read(buffer[:min(len(buffer), maxReadBytes)])
+	count, r.err = r.source.Read(buffer[:min(len(buffer), minReadBytes+int(recordBytes/readGrowthDivisor))])
 	r.offset += int64(count)
 	r.newlineCount += bytes.Count(buffer[:count], []byte("\n"))
 	return count, r.err
@@ -56,7 +59,7 @@ type lineDecoder struct {
 // newLineDecoder skips a UTF-8 byte order mark.
 func newLineDecoder(input io.Reader) (*lineDecoder, error) {
 	const utf8Mark = "\xef\xbb\xbf"
-	reader := &countingReader{source: bufio.NewReaderSize(input, inputBufferBytes), limitOffset: math.MaxInt64}
+	reader := &countingReader{source: bufio.NewReaderSize(input, inputBufferBytes)}
 	start, err := reader.source.Peek(len(utf8Mark))
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
@@ -70,12 +73,12 @@ func newLineDecoder(input io.Reader) (*lineDecoder, error) {
 }
 
 // resetLimit allows maxRecordTextBytes after the last token.
-func (d *lineDecoder) resetLimit() { d.reader.limitOffset = d.InputOffset() + maxRecordTextBytes }
+func (d *lineDecoder) resetLimit() { d.reader.recordOffset = d.InputOffset() }
 
 // getLineNumber returns the line of the last token.
 func (d *lineDecoder) getLineNumber() int { return d.getLineNumberOf(d.UnreadBuffer()) }
 
-// peekLineNumber returns the line of the first byte after the last token that is not in skipped, and whether there is one.
+// peekLineNumber returns the line of the next unread byte that is not in skipped, and whether there is one.
 func (d *lineDecoder) peekLineNumber(skipped string) (lineNumber int, hasText bool) {
 	d.PeekKind() // the next read returns its error
 	rest := bytes.TrimLeft(d.UnreadBuffer(), skipped)

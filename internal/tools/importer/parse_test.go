@@ -107,5 +107,5 @@ func TestParseStopsWithinAnEndlessLine(t *testing.T) {
 	_, err := describeRecords(io.MultiReader(strings.NewReader("\n"+`{"key":"a","value":"`), endless))
 	require.ErrorIs(t, err, errTooLarge)
 	require.ErrorContains(t, err, "line 2:")
-	require.Less(t, endless.byteCount, maxRecordTextBytes+2*inputBufferBytes)
+	require.Less(t, endless.byteCount, maxRecordTextBytes+maxRecordTextBytes/16)
 }

@@ -179,7 +179,8 @@ func (w *batchWriter) addRecords(ctx context.Context, records []record) error {
 // writeLargeRecord applies the only record of source, which leaves no space for the progress in its request.
 // The request ID keeps an import that resumes between the two writes from applying the record again.
 func (w *batchWriter) writeLargeRecord(ctx context.Context, source *batch) error {
-	id := client.RequestID(fmt.Sprintf("import-%x-%d-%x", w.confirmed.importID, source.end.recordCount, source.end.digest))
+	id := client.RequestID(fmt.Sprintf("import-%x-%d-%x",
+		w.confirmed.importID, source.end.recordCount, source.end.digest))
 	if _, err := w.key.client.Put(ctx, string(source.records[0].key), source.records[0].value, id); err != nil {
 		return err
 	}
