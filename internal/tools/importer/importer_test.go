@@ -198,8 +198,8 @@ func TestImportResumesIfItsResultWasNotReported(t *testing.T) {
 
 func TestRecordOfTheLargestSizeAppliesOnce(t *testing.T) {
 	f := newFixture(t)
-	input := f.formatLine("large", strings.Repeat("v", maxRequestBytes-len(f.prefix+"large"))) + f.formatLines(0, 3)
-	f.requireFailure("^line 2: ", input[:strings.Index(input, "\n")]+"\n{}")
+	largeLine := f.formatLine("large", strings.Repeat("v", maxRequestBytes-len(f.prefix+"large")))
+	f.requireFailure("^line 2: ", largeLine+"{}")
 
 	// A kill between the put and the progress leaves this state.
 	key := progressKey{client: f.client, name: f.options.ProgressKey}
@@ -209,18 +209,19 @@ func TestRecordOfTheLargestSizeAppliesOnce(t *testing.T) {
 	require.NoError(t, err)
 	require.True(t, isReplaced)
 
-	f.requireImport(Result{ImportedCount: 4}, input)
+	f.requireImport(Result{ImportedCount: 4}, largeLine+f.formatLines(0, 3))
 	f.requireKeys(4, 1)
 }
 
 func TestLeasedKeyNeedsAPolicy(t *testing.T) {
 	f := newFixture(t)
-	input := f.formatLines(0, 1) + strings.Replace(f.formatLines(1, 2), "{", `{"lease":"00000000000000a7",`, 1)
+	leasedLine := strings.Replace(f.formatLines(1, 2), "{", `{"lease":"00000000000000a7",`, 1)
+	input := f.formatLines(0, 1) + leasedLine
 	f.requireFailure("^line 2: .* has a lease", input)
 	f.options.LeasePolicy = SkipLeasedKeys
 	f.requireImport(Result{ResumedCount: 1, SkippedCount: 1}, input)
 	f.requireKeys(1, 1)
 	f.options.LeasePolicy = MakeLeasedKeysPermanent
-	f.requireImport(Result{ImportedCount: 1}, input[strings.Index(input, "\n"):])
+	f.requireImport(Result{ImportedCount: 1}, leasedLine)
 	require.Zero(t, f.requireKeys(2, 1)[1].Lease)
 }
