@@ -58,6 +58,9 @@ func TestRenewalsOfALeafNeedNoFurtherConnection(t *testing.T) {
 		}
 		initialCount := countIdleSockets()
 		require.NoError(t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: granted.ID}))
+		renewed, err := renewals.Recv()
+		require.NoError(t, err)
+		require.Positive(t, renewed.TTL)
 		require.LessOrEqual(t, countIdleSockets(), initialCount)
 	})
 }
