@@ -83,7 +83,10 @@ and for as long as logs that nearly fill their disks wait for an admin's size.
 
 The size leaves the same room as the first policy, and the voter keeps its `RESERVE` as under a floor. In the test, a log that its disk had bounded stayed within 15% of its size
 through two more disks of events, with the working space free throughout. Two things differ from version 2. Live data that outgrows the free reserve now ends in refused puts instead of lost events,
-and voters on one file system do not divide it until the policy does. A voter still makes room for a snapshot if its disk is what bounds the log, because it could never append again otherwise.
+and voters on one file system do not divide it until the policy does.
+
+At first a voter still made room for a snapshot, because it cannot append without one. That could delete the only copy of the oldest events, so it now reports `disk_full` until it gets space or a lower `retention_bytes`.
+A voter in repair has no applied policy. It asks the other voters, and deletes within `retention_bytes` only if one of them is complete above a settled floor.
 
 ## A range that was lost with the parent cluster
 

@@ -42,13 +42,17 @@ func (i *instance) startBackfill() {
 	i.onStop(backfill.NewServer(serverConfig).Close)
 }
 
+func (i *instance) queryRetentionReport(
+	ctx context.Context, voter identity.Key, minRaftIndex uint64,
+) (retention.Report, error) {
+	return backfill.QueryReport(ctx, i.transport, voter, minRaftIndex)
+}
+
 func (i *instance) startRetentionMonitor() {
-	queryReport := func(ctx context.Context, voter identity.Key, minRaftIndex uint64) (retention.Report, error) {
-		return backfill.QueryReport(ctx, i.transport, voter, minRaftIndex)
-	}
 	i.retention = retention.StartMonitor(retention.Config{
-		Self: i.transport.Self(), Store: i.store, ConfiguredBytes: i.config.RetentionBytes, QueryReport: queryReport,
-		IsLeader: i.isLeader, IsServing: i.isVerified, Logger: i.logger, Registerer: i.registry,
+		Self: i.transport.Self(), Store: i.store, ConfiguredBytes: i.config.RetentionBytes,
+		QueryReport: i.queryRetentionReport, IsLeader: i.isLeader, IsServing: i.isVerified,
+		Logger: i.logger, Registerer: i.registry,
 	})
 	i.onStop(i.retention.Close)
 }

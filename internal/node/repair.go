@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -138,6 +139,7 @@ func (i *instance) freeSpaceForRepair(ctx context.Context) error {
 	if time.Now().Before(i.nextLeaderQueryTime) || !i.store.IsRepairing() || !i.lacksSpaceForRepair() {
 		return nil
 	}
+	isLogReplicated := false
 	if i.consensus != nil {
 		// A voter that is catching up takes no part in Raft, so it must ask.
 		ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
@@ -146,15 +148,25 @@ func (i *instance) freeSpaceForRepair(ctx context.Context) error {
 			i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
 			return nil
 		}
+		isLogReplicated = i.queryIsLogReplicated(ctx)
 	}
-	hasFreed, err := i.store.FreeSpaceForRepair()
+	hasFreed, err := i.store.FreeSpaceForRepair(isLogReplicated)
 	if !hasFreed {
 		i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
 	} else if i.lastShrinkTime.IsZero() {
-		i.logger.Warn("deleting the damaged state and then the oldest log, as far as the copy from a peer needs its space")
+		i.logger.Warn("deleting the damaged state and then the oldest log, as far as the copy from a peer needs its space; " +
+			"a voter keeps retention_bytes of its log unless another voter is complete above a settled floor")
 	}
 	i.lastShrinkTime = time.Now()
 	return err
+}
+
+// queryIsLogReplicated reports whether another voter answers that it holds every entry above a settled floor.
+func (i *instance) queryIsLogReplicated(ctx context.Context) bool {
+	return fleet.QueryAnyVoter(ctx, i.transport, i.listReplicaSeeds(), func(ctx context.Context, key identity.Key) bool {
+		report, err := i.queryRetentionReport(ctx, key, 0)
+		return err == nil && report.IsCompleteAboveSettledFloor()
+	})
 }
 
 // lacksSpaceForRepair also holds while the feed waits for space. It can do so before it has staged a chunk,

@@ -18,6 +18,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
@@ -61,6 +62,19 @@ func (v *testVoter) measureLog(t *testing.T) (byteCount int64) {
 		byteCount += info.Size()
 	}
 	return byteCount
+}
+
+// listSegments returns the sorted sequence numbers of the segments that the voter has written itself.
+func (v *testVoter) listSegments(t *testing.T) (numbers []string) {
+	names, err := v.dataFS.List((&DataDirectory{fs: v.dataFS, path: v.config.DataDirectory}).GetLogPath())
+	require.NoError(t, err)
+	for _, name := range names {
+		if number, _, isSegment := strings.Cut(name, "."); isSegment && len(number) == 16 && number[0] == '0' {
+			numbers = append(numbers, number)
+		}
+	}
+	slices.Sort(numbers)
+	return numbers
 }
 
 // isRepairing reports whether a repair has begun and has yet to install a snapshot.
@@ -158,27 +172,54 @@ func TestSnapshotThatDoesNotFitCostsOnlyTheOldestSegmentsOfTheDamagedLog(t *test
 		fillerBytes := diskBytes - damaged.measureLog(t) - snapshotBytes + missingBytes
 		unlimited := damaged.dataFS.(*storetest.LimitedDisk).FS // the filler may need space that the state still uses
 		require.NoError(t, disk.ReplaceFile(unlimited, directory.join("filler"), make([]byte, fillerBytes)))
-		listSegments := func() (numbers []string) {
-			names, err := directory.fs.List(directory.GetLogPath())
-			require.NoError(t, err)
-			for _, name := range names {
-				if number, _, isSegment := strings.Cut(name, "."); isSegment && len(number) == 16 && number[0] == '0' {
-					numbers = append(numbers, number)
-				}
-			}
-			slices.Sort(numbers)
-			return numbers
-		}
-		original := listSegments()
+		original := damaged.listSegments(t)
 		c.start(damaged)
 		time.Sleep(2 * reopenDelay)
 		c.waitForLeader(c.voters)
-		kept := slices.DeleteFunc(listSegments(), func(number string) bool { return !slices.Contains(original, number) })
+		isNew := func(number string) bool { return !slices.Contains(original, number) }
+		kept := slices.DeleteFunc(damaged.listSegments(t), isNew)
 		require.Greater(t, len(kept), 1)
 		firstPosition := slices.Index(original, kept[0])
 		require.Positive(t, firstPosition)
 		require.GreaterOrEqual(t, firstPosition+len(kept), len(original)-1, "only a spare may follow the kept segments")
 		require.Equal(t, original[firstPosition:][:len(kept)], kept)
+	})
+}
+
+func TestRepairBeforeTheFirstFloorDeletesOnlyTheLogBeyondRetentionBytes(t *testing.T) {
+	const diskBytes, keyCount = 20 << 20, 64
+	holdVersion := func(_ int, v *testVoter) {
+		v.foundAtHeldVersion2(t)
+		v.config.RetentionBytes = 32 << 20
+	}
+	runPreparedCluster(t, holdVersion, func(t *testing.T, c *testCluster) {
+		for number := range keyCount {
+			require.NoError(t, c.putRandom(fmt.Sprint("key/", number)))
+		}
+		c.waitForLeader(c.voters)
+		damaged := c.voters[0]
+		require.NoError(t, damaged.stop())
+		damaged.damageLog(t, "PLOGMANI")
+		directory := &DataDirectory{fs: damaged.dataFS, path: damaged.config.DataDirectory}
+		const snapshotBytes, missingBytes = keyCount * 128 << 10, 1 << 20
+		fillerBytes := diskBytes - damaged.measureLog(t) - snapshotBytes + missingBytes
+		require.NoError(t, disk.ReplaceFile(directory.fs, directory.join("filler"), make([]byte, fillerBytes)))
+		damaged.dataFS = storetest.NewLimitedDisk(damaged.dataFS, diskBytes, syscall.ENOSPC)
+		oldestSegment := damaged.listSegments(t)[0]
+
+		c.start(damaged)
+		time.Sleep(time.Minute)
+		require.Equal(t, oldestSegment, damaged.listSegments(t)[0])
+		c.waitForStatus([]*testVoter{damaged}, func(status Status) bool {
+			return !status.IsReady && status.Feed != nil && status.Feed.State == feed.StateDiskFull
+		})
+
+		require.NoError(t, damaged.stop())
+		damaged.config.RetentionBytes = 2 << 20
+		c.start(damaged)
+		time.Sleep(2 * reopenDelay)
+		c.waitForLeader(c.voters)
+		require.NotEqual(t, oldestSegment, damaged.listSegments(t)[0])
 	})
 }
 

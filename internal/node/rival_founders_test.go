@@ -36,16 +36,19 @@ func (v *testVoter) writeFounderOfVersion2(t *testing.T, fileSystem vfs.FS, memb
 	require.NoError(t, errors.Join(state.Close(), log.Close(), directory.Close()))
 }
 
+// foundAtHeldVersion2 replaces the voter's permit by the data of a founder that holds cluster version 2.
+func (v *testVoter) foundAtHeldVersion2(t *testing.T) (permit Permit) {
+	require.NoError(t, configfile.Load(v.config.PermitFile, &permit))
+	require.NoError(t, os.Remove(v.config.PermitFile))
+	v.config.HoldClusterVersion = true
+	v.writeFounderOfVersion2(t, v.dataFS, permit.Members)
+	return permit
+}
+
 // runWithExtraFounders calls test after the last voter has restarted with further voters in its founding list.
 func runWithExtraFounders(t *testing.T, extraNames []string, test func(*testing.T, *testCluster)) {
 	var permit Permit
-	prepare := func(_ int, v *testVoter) {
-		permit = Permit{}
-		require.NoError(t, configfile.Load(v.config.PermitFile, &permit))
-		require.NoError(t, os.Remove(v.config.PermitFile))
-		v.config.HoldClusterVersion = true
-		v.writeFounderOfVersion2(t, v.dataFS, permit.Members)
-	}
+	prepare := func(_ int, v *testVoter) { permit = v.foundAtHeldVersion2(t) }
 	runPreparedCluster(t, prepare, func(t *testing.T, c *testCluster) {
 		c.mustExecute(c.waitForLeader(c.voters), makeTxn(makePut("acknowledged")))
 		edited, members := c.voters[2], slices.Clone(permit.Members)

@@ -37,6 +37,11 @@ type Report struct {
 	Space store.LogSpace
 }
 
+// IsCompleteAboveSettledFloor reports whether the voter has applied a settled policy, and holds all that it retains.
+func (r Report) IsCompleteAboveSettledFloor() bool {
+	return r.PolicyBytes != 0 && len(r.Ranges) == 0 && r.IsComplete
+}
+
 // BuildReport describes this voter.
 func (m *Monitor) BuildReport() (Report, error) {
 	local := m.config.Store

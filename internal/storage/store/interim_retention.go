@@ -28,10 +28,6 @@ func (s *Store) getInterimBytes() int64 {
 	if limitBytes == 0 {
 		return s.configuredBytes
 	}
-	// A voter that needs a snapshot cannot append, so it would wait for ever for the space of one.
-	if importBytes := s.diskSpace.importBytes.Load(); importBytes < limitBytes {
-		limitBytes -= importBytes
-	}
 	return min(s.configuredBytes, limitBytes)
 }
 

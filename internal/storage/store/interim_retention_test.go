@@ -1,7 +1,11 @@
 package store_test
 
 import (
+	"crypto/rand"
+	"strconv"
+	"syscall"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -51,4 +55,43 @@ func TestLogThatTheDiskBoundsKeepsItsSizeBeforeTheFirstFloor(t *testing.T) {
 		require.Positive(t, replica.GetDiskSpace().GetHeadroomBytes(), "the leader would refuse puts")
 	}
 	require.InEpsilon(t, logBytes, replica.Log.Size(), 0.15)
+}
+
+func TestSnapshotDeletesNoLogBeforeTheFirstFloor(t *testing.T) {
+	const totalBytes, valueBytes, keyCount = 48 << 20, 256 << 10, 88
+	runInBubble(t, func(t *testing.T) {
+		fileSystem := storetest.NewLimitedDisk(vfs.NewMem(), totalBytes, syscall.ENOSPC)
+		source, voter := newReplica(t, store.Options{}), newReplica(t, store.Options{FS: fileSystem, IsVoter: true})
+		voter.LogOptions.SegmentBytes = 1 << 20
+		voter.Reopen(t, fileSystem)
+		const eventCount = totalBytes / floorEventBytes * 5 / 8
+		commitMaintainedEvents(t, voter, eventCount)
+		for range eventCount + 1 {
+			require.NoError(t, commitChanges(source, newPut("position", nil)))
+		}
+		for number := range keyCount {
+			value := make([]byte, valueBytes)
+			_, _ = rand.Read(value) // never fails
+			require.NoError(t, commitChanges(source, newPut(strconv.Itoa(number), value)))
+		}
+		oldestIndex := getOldestAfterMaintenance(t, voter)
+
+		target := openImport(t, voter, fullFilter)
+		var err error
+		for _, chunk := range exportChunks(t, source, target.Cursor(), fullFilter) {
+			if err = target.Add(chunk); err != nil {
+				break
+			}
+		}
+		require.ErrorIs(t, err, syscall.ENOSPC)
+		require.NoError(t, target.Close())
+		require.Equal(t, oldestIndex, getOldestAfterMaintenance(t, voter))
+
+		voter.Options.RetentionBytes = 4 << 20
+		voter.Reopen(t, fileSystem)
+		require.Greater(t, getOldestAfterMaintenance(t, voter), oldestIndex)
+		synctest.Wait() // for the removal of the segments
+		voter.InstallFrom(t, source, fullFilter, nil)
+		require.Equal(t, source.Position(), voter.Position())
+	})
 }

@@ -164,11 +164,16 @@ func RemoveFormerState(fileSystem vfs.FS, directory string) error {
 
 // FreeSpaceForRepair deletes the former state, or else the oldest segment of the former log, whose other segments
 // may hold the only copy of some events. It keeps a log whose own file system has space.
-func (s *Store) FreeSpaceForRepair() (hasFreed bool, err error) {
+//
+// isLogReplicated means that another voter holds every entry above a settled floor. Without it, a voter deletes only
+// the part of the former log that exceeds Options.RetentionBytes.
+func (s *Store) FreeSpaceForRepair(isLogReplicated bool) (hasFreed bool, err error) {
 	switch {
 	case HasFormerState(s.directory.FS, s.directory.Path):
 		return true, RemoveFormerState(s.directory.FS, s.directory.Path)
 	case !s.log.HasFormerLog() || s.GetDiskSpace().hasSeparateLogHeadroom():
+		return false, nil
+	case s.floor.isVoter && !isLogReplicated && s.log.GetFormerBytes() <= s.configuredBytes:
 		return false, nil
 	default:
 		s.log.DropOldestFormerSegment()

@@ -397,7 +397,7 @@ func TestRepairFreesTheStateAndThenTheOldestSegments(t *testing.T) {
 	beginRepair(t, r)
 	require.True(t, store.HasFormerState(r.Options.FS, r.Options.Directory))
 	for range 3 {
-		hasFreed, err := r.FreeSpaceForRepair()
+		hasFreed, err := r.FreeSpaceForRepair(false)
 		require.NoError(t, err)
 		require.True(t, hasFreed)
 		require.False(t, store.HasFormerState(r.Options.FS, r.Options.Directory))

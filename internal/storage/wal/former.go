@@ -24,6 +24,16 @@ func (l *Log) HasFormerLog() bool {
 	return l.former.hasStart
 }
 
+// GetFormerBytes returns the size of the readable segments of the former log.
+func (l *Log) GetFormerBytes() (sizeBytes int64) {
+	l.mutex.RLock()
+	defer l.mutex.RUnlock()
+	for position := range l.former.segments {
+		sizeBytes += l.former.segments[position].capacity
+	}
+	return sizeBytes
+}
+
 // DropOldestFormerSegment frees the space of one segment of the former log.
 func (l *Log) DropOldestFormerSegment() {
 	l.manifestMutex.Lock()
