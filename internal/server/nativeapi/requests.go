@@ -31,6 +31,8 @@ const (
 	reservationStepBytes = 64 << 10
 	// reservationRetryInterval is how often a reader at its member's share checks for memory that others have freed.
 	reservationRetryInterval = 20 * time.Millisecond
+	// minBacklogBytes of unread requests take the reader several milliseconds.
+	minBacklogBytes = 256 << 10
 	// maxIdleBufferBytes bounds the encoding buffer that a stream keeps.
 	maxIdleBufferBytes = 64 << 10
 )
@@ -74,6 +76,7 @@ type requestStream struct {
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
 	allowsEarly   bool             // the reader's
+	isBehind      bool             // the reader's: minBacklogBytes wait for it
 	reportedEntry protocol.EntryID // the writer's: the last committed entry that it has sent
 
 	mutex          sync.Mutex         // guards the fields below
@@ -133,6 +136,7 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		r.isBehind = r.stream.Buffered() >= minBacklogBytes
 		switch frameType {
 		case protocol.FrameRequest:
 			err = r.submitRequest(ctx, message)
@@ -190,7 +194,7 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 	if r.allowsEarly && request.IsWrite() {
 		write := &earlyWrite{stream: r, callID: callID, requestBytes: requestBytes}
 		caller := r.caller
-		caller.Early = write
+		caller.Early, caller.IsBehind = write, r.isBehind
 		r.server.backend.Submit(ctx, caller, request, write.finish)
 		return nil
 	}

@@ -45,6 +45,8 @@ type Caller struct {
 	IsVersion2 bool
 	// Early, if set on a write that is not forwarded, may get its outcome before the commit.
 	Early EarlyReceiver
+	// IsBehind means that the calling goroutine has a backlog of requests, so it leaves optional work to the evaluator.
+	IsBehind bool
 }
 
 // Replica is what keeps the store current: consensus on a voter, the feed elsewhere.
