@@ -49,7 +49,8 @@ Three more changes were within the noise:
 | Prereads also pass between the steps of an apply | 215, 227, 227 | 127, 224, 221 | Dropped |
 
 **Prereads cost a single client.** Its connection's goroutine is as serial as the evaluator. It loaded 500,000 keys in 3.1, 3.4, 2.8 s, against 2.6, 2.5, 2.6 s
-without prereads, and 2.6, 2.9, 2.5 s on 5ff527e.
+without prereads, and 2.6, 2.9, 2.5 s on 5ff527e. So a connection with 256 KiB unread skips its prereads. That took the load from 3.9, 2.8, 3.1 s to 2.2, 2.2, 2.3 s.
+At 220,000 mixed writes/s, site A's p99 was 1,015, 89, 109 ms before and 93, 163, 105 after.
 
 ## Fewer bytes
 
@@ -105,8 +106,8 @@ So the smaller writes cost the leader about 10 µs at this rate, and the p99 may
 
 | Target | Limit, and how it is counted | Reached |
 |---|---|---|
-| 250,000 mixed writes/s | 250,000: the evaluator takes 4.0 µs for a write. The machine's 32 cores also end near there, because a write takes 124 µs on all processes, 50 of them in the generators and the delay proxy. | 215,000 to 227,000 of 230,000 offered for 3 s, with a p99 of 481, 126 and 91 ms |
-| Twice Dragonboat's puts, held | 260,000: the disk sustains 400 MB/s, and seven logs take 1,530 bytes for a put | 444,000 to 476,000 as a step |
+| 250,000 mixed writes/s | 250,000: the evaluator takes 4.0 µs for a write. The machine's 32 cores also end near there, because a write takes 124 µs on all processes, 50 of them in the generators and the delay proxy. | 215,000 to 227,000 of 230,000 offered for 3 s, with a p99 of 481, 126 and 91 ms. **190,000 held for 60 s** with a p99 of 69 / 67 / 77 ms, in the only run. |
+| Twice Dragonboat's puts, held | 260,000 to 320,000: the disk sustains 400 to 480 MB/s, and seven logs take 1,530 bytes for a put | One run each: 448,000 against 306,000 as a step, and **321,000 against 145,000 for 60 s**, with a p99 of 65 and 136 ms |
 | 1,100 bytes through the leader | 1,140 for six copies of 190 bytes, before any request or reply | 1,670; about 1,280 with `forward_appends`, by the rows above |
 
 - **The evaluator has no large part left.** Of its 4.0 µs, cache misses on requests that other cores decoded take 0.7, locks' scans 0.4, allocation 0.4,
@@ -114,5 +115,6 @@ So the smaller writes cost the leader about 10 µs at this rate, and the p99 may
 - **A burst is not held because of the disk.** In one run of 24 s, the voters wrote 480 MB/s at 310,000 puts/s with a mean sync of 1.8 ms. After about 11 GB the sync rose to 10 ms,
   and the rate fell to 257,000 at 400 MB/s, with 20 cores idle. Probably the host's write cache was full. In memory the same build held 280,000 to 310,000 throughout.
   I had suspected the trimming of the history and the checkpoints, which also start only after a burst.
+- **Twice Dragonboat is not established.** The step is 1.5 times. The held rate is 2.2 times, but in one pair of runs, and Dragonboat ran second on the same disk.
 - **The bytes need fewer copies.** One copy for each site, the leader's own included, would make three, and about 1,080 bytes.
 - One run of the mixed overload had an election, while the host withheld a fifth of the CPU time. Its cause was not traced.
