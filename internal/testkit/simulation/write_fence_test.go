@@ -22,6 +22,7 @@ func requireLaterPutWins(
 ) {
 	_, err := first.Put(t.Context(), "route", nil)
 	require.NoError(t, err)
+	time.Sleep(3 * time.Second) // a new client can begin in a tunnel, which the block of the direct link would miss
 	oldLeader := c.getLeader()
 	heal := c.network.block([]*host{first.host}, getHosts(oldLeader))
 	ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
