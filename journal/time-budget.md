@@ -185,3 +185,14 @@ These hosts were the busiest so far: the median machine had 12% steal, and plain
 - **The new handover for steal made the writes worse.** One second into the phase, the leader had a burst of steal and handed over. Its successor then had 36% steal, and led for the remaining 149 s,
   while the first had 6%. The write p99 was 268 / 230 / 270 ms, against 123 / 127 / 136 for the echo with four legs. In the next phase, under the first leader, it was 50 / 67 / 65 ms.
 - The feed resumed 0.27 s after a seen address change and 1.0 s after a silent one, at p99. In the last run it took 0.5 and 1.6 s, with leaves on links of 80 ms among the nodes.
+
+## What stands in the way
+
+| Gap | Measurement | Next step |
+|---|---|---|
+| A slow leader's machine | A p99 of 111 against 40 ms with its steal, and of 268 ms at 36% | The [handover for steal](paused-voter.md) is corrected, but off until separate machines show its gain. |
+| Confirmations in B and C | 30 ms at p99, with 54% steal on a voter in A | A noisy voter no longer forwards. That has not run on separate machines. |
+| The leader's uplink | 972 Mbit/s at 120,000 writes/s, for five copies of the log | One copy for the leader's own site too |
+| Overload is queued | At that rate the p99 was 1.4 s, and nothing was refused. On a machine with a load average of 130, one `peerlog demo` served 3,907 of 30,000 writes/s, with a p50 of 15 s. | Bound the waiting time from end to end. |
+| Slow relays | 20 of 48 relayed copies were current, and the relays carried 137 to 406 Mbit/s. | Spread the circuits, and resume through another relay when the queueing delay stays high. |
+| The first snapshot image, and `verify` | 81 s and over 75 s for 3 million keys | Read values in the order of their blocks. |
