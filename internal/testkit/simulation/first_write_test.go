@@ -33,11 +33,12 @@ func TestFirstWriteOfANewClientNeedsOneRemoteRoundTrip(t *testing.T) {
 			return cmp.Compare(c.findVoter(a.Key).site, c.findVoter(b.Key).site)
 		})
 		for _, site := range sites {
-			floor := computeFloor(site, "A", c.listVoters()) + 4*localRoundTrip
+			minFloor := computeFloor(site, "A", c.listVoters()) + 4*localRoundTrip
+			floor := minFloor
 			if site != "A" {
-				floor += otherSeedsDelay
+				floor += otherSeedsDelay // or less, because each other seed is also dialed at a random time
 			}
-			c.assertNearFloor("first put from "+site, floor, func() error {
+			c.assertNearRange("first put from "+site, minFloor, floor, func() error {
 				_, err := c.openNewClient(site).Put(t.Context(), "key", nil)
 				return err
 			})

@@ -69,6 +69,11 @@ func computeFloor(site, source string, running []*machine) time.Duration {
 // assertNearFloor compares the median duration of operation, in simulated time, with floor.
 // A simulated link adds up to a fifth to its delay, and syncs and local hops add a few milliseconds.
 func (c *cluster) assertNearFloor(name string, floor time.Duration, operation func() error) {
+	c.assertNearRange(name, floor, floor, operation)
+}
+
+// assertNearRange is assertNearFloor for an operation whose floor is a random value from minFloor to floor.
+func (c *cluster) assertNearRange(name string, minFloor, floor time.Duration, operation func() error) {
 	var durations []time.Duration
 	for range 5 {
 		start := time.Now()
@@ -79,7 +84,7 @@ func (c *cluster) assertNearFloor(name string, floor time.Duration, operation fu
 	slices.Sort(durations)
 	median := durations[len(durations)/2]
 	c.logf("%s: %v, with a floor of %v", name, median.Round(100*time.Microsecond), floor)
-	assert.GreaterOrEqual(c.t, median, floor, name)
+	assert.GreaterOrEqual(c.t, median, minFloor, name)
 	assert.LessOrEqual(c.t, median, floor+floor/5+4*time.Millisecond, name)
 }
 
