@@ -87,3 +87,12 @@ The probes cost 400 small messages a second in a cluster of seven, and seven tim
 - Late ticks cancel evidence of loss, so a noisy machine takes longer to find it. Loss was tested only on the simulated network, not on the kernel's TCP.
 - An election after a crash avoids only a voter that has handed over for its slowness. Any other slow winner hands over after 1.2 s.
 - A leader whose disk hangs just after every voter has stalled resigns later. In `disk-failure`, which stalls them for 500 ms first, the longest gap was 2.6 s.
+
+## A slow disk that starts a segment
+
+After zstd became the default, the scenario `skewed-sites` failed in most runs. Its leader has syncs of 450 ms and should hand over, but after 1.9 s it resigned as stalled, having applied nothing
+for 930 ms. That is two syncs, as a write that starts a segment needs. I infer that the smaller log moved such a write into the fault; I did not trace the rotation itself.
+My first guess, the new rules for pauses, was wrong. So was a bisection with `--peerlog`, because the failure followed the `chaos` executable, whatever that flag named.
+
+The timeout for a stall now also allows twice the leader's last write, if that ended within 0.9 s. A disk that hangs after prompt writes is left as quickly as before.
+Returning to S2 would only have moved the rotation again. Four of four concurrent runs then handed over, where seven of eight had resigned.

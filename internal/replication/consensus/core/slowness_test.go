@@ -406,3 +406,13 @@ func TestLeaderStaysWhenDisksStallInTurn(t *testing.T) {
 	c.runFaults(stall*time.Millisecond, onVoters(pattern, 1))
 	require.Equal(t, []core.HandoverCause{core.CauseNone}, c.causes, "a stall of the leader alone is a failure")
 }
+
+// A write that starts a segment takes two syncs, which together exceed the timeout for a stalled disk.
+func TestLeaderWithSlowSyncsHandsOverAcrossASegmentStart(t *testing.T) {
+	const syncDuration, doubleSyncEnd = 480 * time.Millisecond, 4 * 480 * time.Millisecond
+	c := startTimedCluster(t, "5 0", nil)
+	c.runFaults(8*time.Second, onVoters(func(elapsed time.Duration) faults {
+		return faults{isSyncing: elapsed%syncDuration != 0 || elapsed == doubleSyncEnd-syncDuration}
+	}, 1))
+	require.Equal(t, []core.HandoverCause{core.CauseSlowSyncs}, c.causes)
+}

@@ -22,7 +22,7 @@ func (r *replica) recordWriteDuration(jobs []WriteJob) {
 	}
 	for _, job := range jobs {
 		if len(job.entries) > 0 {
-			r.disk = diskPrompt
+			r.disk, r.lastWriteTicks = diskPrompt, r.writeWaitTicks
 		}
 	}
 }
