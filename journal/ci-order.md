@@ -20,3 +20,17 @@ tests took 508 s on 1.4 cores. Only the first scenario followed a `sync`, and on
 On 32 cores, the first group now ends after 174 s, and the race, model and release group after 547 s. In race builds, the tests of `node` and `consensus` also run in four processes.
 
 No scenario's limit, timing, workload or seed has changed.
+
+## The wait for a quiet host could not see steal time
+
+A later submission was refused for two gaps, of 199 and 255 ms against 150. The first scenario ran with 32% steal. In the second, one batch's compression took 260 ms,
+where six reruns took at most 2.4 ms. That looks like one withheld CPU, but nothing recorded it. In a run of 50 scenarios, four in a row had 18 to 23% steal,
+and the wait never timed out: it measured an idle machine, from which a hypervisor withholds nothing. Our own load is not the cause, since 70% of 32 cores ran with no steal.
+
+| Option | Result |
+|---|---|
+| Page faults on memory that the host had taken back | A wrong guess. The slowest of 1.5 million first touches took 0.6 ms. |
+| A timer on each CPU, whose stalls excuse a miss | Rejected, as before. It would make the scenarios less strict. |
+| **Measure the steal time while every CPU is half busy, and wait for up to 20 minutes in one run** | Chosen. It adds 0.4 s to each scenario on a quiet host. The episodes that we saw lasted about three minutes, so 15 s was too short. |
+
+Steal that begins during a scenario can still fail it.

@@ -4,14 +4,20 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"runtime"
+	"sync"
 	"time"
 )
 
 const (
 	// settleWindow is the length of one measurement of the host.
 	settleWindow = 400 * time.Millisecond
-	// maxSettledWait bounds both the CPU pressure and the steal time of a quiet host in one settleWindow.
-	maxSettledWait = settleWindow / 50
+	// maxSettledCPUPressure bounds the CPU pressure of a quiet host in one settleWindow.
+	maxSettledCPUPressure = settleWindow / 50
+	// maxSettledStealTime bounds the steal time of a quiet host in one settleWindow under load.
+	maxSettledStealTime = settleWindow / 20
+	// loadSlice is the time for which the load alternately computes and sleeps on each CPU.
+	loadSlice = time.Millisecond
 )
 
 // hostSample is the contention on the host in one settleWindow.
@@ -22,7 +28,7 @@ type hostSample struct {
 }
 
 func (s hostSample) isQuiet() bool {
-	return s.cpuPressure <= maxSettledWait && s.stealTime <= maxSettledWait && s.stallCount == 0
+	return s.cpuPressure <= maxSettledCPUPressure && s.stealTime <= maxSettledStealTime && s.stallCount == 0
 }
 
 // WaitForQuietHost returns once the CPUs, and the disk of parentDirectory, have had no contention for settleWindow.
@@ -48,16 +54,36 @@ func WaitForQuietHost(ctx context.Context, parentDirectory string) error {
 func sampleHost(directory string) (hostSample, error) {
 	startTime := time.Now()
 	initialCPUPressure := readCPUPressure()
-	initialStealTime := readStealTime()
 	monitor, err := startStallMonitor(directory, func() time.Duration { return time.Since(startTime) })
 	if err != nil {
 		return hostSample{}, err
 	}
 	time.Sleep(settleWindow)
 	schedulerStalls, diskStalls := monitor.stop()
+	cpuPressure := readCPUPressure() - initialCPUPressure
 	return hostSample{
-		cpuPressure: readCPUPressure() - initialCPUPressure,
-		stealTime:   readStealTime() - initialStealTime,
+		cpuPressure: cpuPressure,
+		stealTime:   measureStealTimeUnderLoad(),
 		stallCount:  len(schedulerStalls) + len(diskStalls),
 	}, nil
+}
+
+// measureStealTimeUnderLoad returns the steal time in one settleWindow in which every CPU is half busy.
+// A hypervisor withholds nothing from an idle CPU, so without the load a contended host appears quiet.
+func measureStealTimeUnderLoad() time.Duration {
+	initialStealTime := readStealTime()
+	deadline := time.Now().Add(settleWindow)
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			for sliceStart := time.Now(); time.Now().Before(deadline); {
+				if time.Since(sliceStart) >= loadSlice {
+					time.Sleep(loadSlice)
+					sliceStart = time.Now()
+				}
+			}
+		})
+	}
+	workers.Wait()
+	return readStealTime() - initialStealTime
 }
