@@ -136,12 +136,13 @@ func (l *Log) readHistoryFile(path string) (loaded history, data []byte, err err
 	return loaded, data, err
 }
 
-// readHistoryManifest replaces a damaged or unreadable manifest by its copy. It returns ErrCorrupt only if no
-// later attempt can succeed, because the caller then deletes every segment.
+// readHistoryManifest replaces a missing, damaged or unreadable manifest by its copy. It returns fs.ErrNotExist or
+// ErrCorrupt only if no later attempt can succeed, because the caller then deletes every segment.
 func (l *Log) readHistoryManifest() (history, error) {
+	isLost := func(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
 	path := l.getHistoryManifestPath()
 	loaded, _, err := l.readHistoryFile(path)
-	if !errors.Is(err, ErrCorrupt) && !errors.Is(err, errUnreadableSector) {
+	if !isLost(err) && !errors.Is(err, errUnreadableSector) {
 		return loaded, err
 	}
 	loaded, data, copyErr := l.readHistoryFile(l.getHistoryCopyPath())
@@ -150,11 +151,11 @@ func (l *Log) readHistoryManifest() (history, error) {
 		l.options.Logger.Warn("replacing the history manifest by its copy", "error", err)
 		_ = disk.ReplaceFile(l.options.FS, path, data) // after a failure, the next start reads the copy again
 		return loaded, nil
-	case errors.Is(err, ErrCorrupt) && (errors.Is(copyErr, ErrCorrupt) || errors.Is(copyErr, fs.ErrNotExist)):
+	case isLost(err) && isLost(copyErr):
 		return history{}, err
 	default: // no cause is wrapped, because the live log is intact
-		return history{}, fmt.Errorf("%s; %s; if that persists, delete %s to continue without the history",
-			err.Error(), copyErr.Error(), path)
+		return history{}, fmt.Errorf("%s; %s; if that persists, delete %s and %s to continue without the history",
+			err.Error(), copyErr.Error(), path, l.getHistoryCopyPath())
 	}
 }
 

@@ -300,6 +300,19 @@ func TestDamagedHistoryManifestDropsOnlyHistory(t *testing.T) {
 	})
 }
 
+func TestDeletedHistoryManifestIsReplacedByItsCopy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		log, options := newLogWithHistory(t)
+		for _, path := range []string{log.getHistoryManifestPath(), log.getHistoryCopyPath()} {
+			require.NoError(t, log.Close())
+			require.NoError(t, options.FS.Remove(path))
+			log = openLog(t, options)
+			require.Equal(t, "(0,80] (200,210]", formatRanges(log), "after the deletion of %s", path)
+			require.Equal(t, generateRange(0, 80, 1, 1), readHistoryRange(t, log, 0, 80))
+		}
+	})
+}
+
 func FuzzDecodeHistoryManifest(f *testing.F) {
 	log := &Log{id: 1, options: Options{FS: vfs.NewMem()}}
 	f.Add([]byte{1, 1, 1, 'f', 1, 0, 0, 2, 1, 0, 0, 5, 0, 2, 7, 1, 9, 1})
