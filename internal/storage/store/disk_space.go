@@ -119,10 +119,14 @@ func (s *Store) GetDiskSpace() DiskSpace {
 		return space
 	}
 	statistics := s.engine.GetStatistics()
+	obsoleteBytes := s.log.GetObsoleteBytes()
 	usage, err := s.directory.FS.GetDiskUsage(s.directory.Path)
 	if err != nil { // not every file system reports its usage
 		return space
 	}
+	logUsage, isLogSeparate := s.getSeparateLogUsage(usage)
+	// A removal may end after the usage is read. Retention would then delete log for a file that is gone.
+	obsoleteBytes = max(obsoleteBytes, s.log.GetObsoleteBytes())
 	logBytes, stateBytes := s.log.Size()+s.log.GetHistoryBytes(), statistics.FileBytes+s.diskSpace.reserveBytes.Load()
 	logBytes += s.diskSpace.logReserveBytes.Load()
 	measureSpace := func(usage vfs.DiskUsage, fileBytes, obsoleteBytes int64) DiskSpace {
@@ -136,12 +140,12 @@ func (s *Store) GetDiskSpace() DiskSpace {
 		d.WorkingBytes = min(cleaningBytes, maxWorkingBytes)
 		return d
 	}
-	if logUsage, isSeparate := s.getSeparateLogUsage(usage); isSeparate {
+	if isLogSeparate {
 		space = measureSpace(usage, stateBytes, 0)
-		space.logSpace = new(measureSpace(logUsage, logBytes, s.log.GetObsoleteBytes()))
+		space.logSpace = new(measureSpace(logUsage, logBytes, obsoleteBytes))
 		space.unreleasedBytes = min(s.log.EstimateBytesAfter(statistics.ReleasedIndex), statistics.LogValueBytes)
 	} else {
-		space = measureSpace(usage, logBytes+stateBytes, s.log.GetObsoleteBytes())
+		space = measureSpace(usage, logBytes+stateBytes, obsoleteBytes)
 	}
 	// A checkpoint is written beside the previous one. The estimate has the user keys; the rest is for
 	// the location of each value, and for the system keys, which are short.
