@@ -106,6 +106,11 @@ In a fault scenario on one machine with steal, the leader also handed over to a 
 
 A leader with 40% of pauses among quiet voters used to count as noise, and a test required it to stay. It now requires one handover.
 
+### The corrected rule on separate machines
+
+The question: does the corrected handover for steal lower the p99, and does it leave a good leader alone? On one machine all voters share the same steal, so only separate
+machines can answer. Ten suffice: seven voters and three generators, at 30,000 writes/s, with the setting off and on alternately, once for each first leader in site A.
+
 ## Forwarders and announcements
 
 In the third run at full size, one neighbor of the leader had 54% steal, and the p99 in B and C was the floor for two stalled voters in A. That voter's link was congested, so its site got a forwarder.
