@@ -46,12 +46,15 @@ made for the purpose. See docs/inventory.md.`,
 			options.Logger = slog.New(slog.NewTextHandler(command.ErrOrStderr(), nil))
 			options.CompareReplicas = func(ctx context.Context, clientConfigPath string) error {
 				arguments := []string{"verify", "--config", clientConfigPath, "--retry-timeout", options.Plan.SettleTimeout.String()}
+				arguments = append(arguments, "--exclude", inventory.TruckNamePrefix+"*") // they serve no request
 				if code := runCommand(ctx, arguments, command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()); code != 0 {
 					return fmt.Errorf("peerlog verify exited with code %d", code)
 				}
 				return nil
 			}
-			debug.SetGCPercent(benchGCPercent)
+			if options.Host.Trucks == 0 { // the stacks of trucks count as live memory
+				debug.SetGCPercent(benchGCPercent)
+			}
 			return sitebench.RunHost(command.Context(), options)
 		},
 	}

@@ -27,20 +27,21 @@ first_port = 6400
 relay_only_percent = 50
 hosts = [
   { name = "a", address = "%[1]s.1", site = "A", voters = 1, relays = 1, clients = 1 },
-  { name = "b", address = "%[1]s.2", site = "B", followers = 1, leaves = 2, clients = 1 },
+  { name = "b", address = "%[1]s.2", site = "B", followers = 1, leaves = 2, clients = 1, trucks = 4 },
 ]`
 	twoHostPlan = `
 keys = 2000
 preload = true
 warm_up = "0s"
 throughput_test = "100ms"
+dispatch_interval = "500ms"
 leaf_link = { mbit_per_second = 10, round_trip = "10ms" }
 [[phases]]
 name = "short"
 rate = 200
 duration = "2s"
 churn = true
-faults = [{ kind = "redial" }, { kind = "erase", target = "follower-1" }]`
+faults = [{ kind = "redial" }, { kind = "erase", target = "follower-1" }, { kind = "change-member" }]`
 )
 
 func TestBenchOnTwoHostsMergesAndVerifies(t *testing.T) {
@@ -72,6 +73,7 @@ func TestBenchOnTwoHostsMergesAndVerifies(t *testing.T) {
 	require.NoError(t, json.Unmarshal(runExecutable("bench", "report", "records", "--json", "--plots", "plots"), &report))
 	require.Equal(t, "voter-1", report.Leader)
 	require.Len(t, report.Nodes, 5)
+	require.Len(t, report.Trucks.Trucks, 4)
 	require.Len(t, report.Sites, 2)
 	require.Positive(t, report.Throughputs["b"].MbitPerSecond)
 	for _, site := range report.Sites {

@@ -81,6 +81,7 @@ func printBenchReport(output io.Writer, report *sitebench.Report) error {
 			fmt.Fprintf(table, "Lag of each %s while online: %s\n", role.Role, role.Lag)
 		}
 	}
+	printTrucks(table, report.Trucks)
 	printThroughputs(table, report)
 	if report.SeenResume.Count+report.SilentResume.Count > 0 {
 		fmt.Fprintln(table, "\nADDRESS CHANGE\tCOUNT\tRESUME P50 MS\tP99\tMAX")
@@ -150,5 +151,22 @@ func printThroughputs(output io.Writer, report *sitebench.Report) {
 	}
 	if report.Divisor > 1 {
 		fmt.Fprintf(output, "The plan's links and write rate were divided by %d\n", report.Divisor)
+	}
+}
+
+func printTrucks(output io.Writer, trucks *sitebench.TrucksReport) {
+	if trucks == nil {
+		return
+	}
+	fmt.Fprintf(output, "Lag of each truck while online: %s\n", trucks.Lag)
+	fmt.Fprintf(output, "%d trucks on %.1f cores with %.0f MB: lag p50/p99 %s ms, own writes %s ms, %d of %d failed\n",
+		len(trucks.Trucks), trucks.Usage.Cores, trucks.Usage.ResidentMB, formatPercentiles(trucks.AllLags),
+		formatPercentiles(trucks.Writes), trucks.FailedWriteCount, trucks.Writes.Count+trucks.FailedWriteCount)
+	fmt.Fprintf(output, "Trucks made %d handshakes and %d subscriptions, and ended on: %v\n",
+		trucks.HandshakeCount, trucks.SubscriptionCount, trucks.UpstreamCounts)
+	for _, recovery := range trucks.Recoveries {
+		fmt.Fprintf(output, "After the faults at %s, %d trucks were current in %s ms (p50/p99), the last in %.0f ms; "+
+			"%d never\n", recovery.Start, recovery.Delays.Count, formatPercentiles(recovery.Delays),
+			recovery.Delays.MaxMillis, recovery.MissedCount)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"path"
 	"slices"
 	"sync/atomic"
 
@@ -52,14 +53,19 @@ has not reached the index, or no longer has it.`,
 		Args: requireArguments(),
 	}
 	atIndex := command.Flags().Uint64("at-index", 0, "log `index` to compare (default the current one)")
+	excluded := command.Flags().String("exclude", "", "skip the nodes whose name matches `PATTERN`, such as 'truck-*'")
 	return bindClient(command, nodeIsFilter, func(ctx context.Context, in *invocation, _ []string) (err error) {
+		if _, err := path.Match(*excluded, ""); err != nil {
+			return newUsageError("--exclude is %q: %v", *excluded, err)
+		}
 		list, err := in.client.ListMembers(ctx, client.Local())
 		if err != nil {
 			return &exitError{exitUnknownOutcome, fmt.Errorf("unknown: %w", err)}
 		}
 		members := slices.DeleteFunc(list.Members, func(member client.Member) bool {
 			isSelected := in.node == "" || member.Name == in.node || member.Role == client.RoleVoter
-			return !isSelected || member.Role == client.RoleClient || member.Role == client.RoleRelay
+			isExcluded, _ := path.Match(*excluded, member.Name)
+			return !isSelected || isExcluded || member.Role == client.RoleClient || member.Role == client.RoleRelay
 		})
 		if in.node != "" && !slices.ContainsFunc(members, func(member client.Member) bool { return member.Name == in.node }) {
 			return fmt.Errorf("no voter, follower or leaf has the name %q", in.node)

@@ -46,6 +46,8 @@ type Host struct {
 	Followers   int    `toml:"followers,omitempty"`
 	Leaves      int    `toml:"leaves,omitempty"`
 	Clients     int    `toml:"clients,omitempty"`
+	// Trucks counts further leaves, which a benchmark adds and runs within its own process.
+	Trucks int `toml:"trucks,omitempty"`
 }
 
 // FeedServerKind takes the place of the role in the names, the settings and the reports of feed servers.
@@ -119,6 +121,7 @@ func (i *Inventory) validate() error {
 			totals[entry.role] += entry.count
 			memberCount += entry.count
 		}
+		memberCount += host.Trucks
 	}
 	switch voterCount := totals[membership.RoleVoter]; {
 	case voterCount < 1 || voterCount > membership.MaxVoters:
@@ -147,6 +150,9 @@ func (h *Host) validate() error {
 			kind := GetKind(&membership.Member{Role: entry.role, FeedServer: entry.isFeedServer})
 			return fmt.Errorf("the %s count is %d, expected 0 to %d", kind, entry.count, membership.MaxMembers)
 		}
+	}
+	if h.Trucks < 0 || h.Trucks > membership.MaxMembers {
+		return fmt.Errorf("the truck count is %d, expected 0 to %d", h.Trucks, membership.MaxMembers)
 	}
 	if h.FirstPort < 1 || h.FirstPort > math.MaxUint16 || h.GetLastPort() > math.MaxUint16 {
 		return fmt.Errorf("first_port is %d and the last port %d, expected 1 to %d", h.FirstPort, h.GetLastPort(), math.MaxUint16)

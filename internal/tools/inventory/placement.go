@@ -73,7 +73,7 @@ func (i *Inventory) placeMember(host *Host, member membership.Member, number, po
 	if !IsInFleet(&member) {
 		p.Member.Addresses = addresses // the others are discovered
 	} else {
-		p.Config.RelayOnly = number*i.RelayOnlyPercent/100 > (number-1)*i.RelayOnlyPercent/100
+		p.Config.RelayOnly = i.isRelayOnly(number)
 	}
 	if !p.Config.RelayOnly {
 		p.Config.ListenAddress, p.Config.AdvertiseAddresses = node.GetListenAddress(host.Address, strconv.Itoa(port)), addresses

@@ -119,6 +119,9 @@ func isTarget(ctx context.Context, fault *Fault, n *localNode) bool {
 	if fault.Kind == faultRedial {
 		return inventory.IsInFleet(&n.Member)
 	}
+	if fault.Kind == faultChangeMember { // the host of one node makes the change
+		return n.number == 0
+	}
 	return fault.isCandidate(&n.Member) && (fault.Target != targetLeader || devcluster.GetStatuses(ctx, n.Node)[n.Node].IsLeader)
 }
 
@@ -131,6 +134,9 @@ func (p *phaseRun) applyFault(ctx context.Context, fault *Fault, n *localNode) e
 		}
 		defer cluster.Close()
 		return cluster.MoveLeader(context.WithoutCancel(ctx), n.Name)
+	}
+	if fault.Kind == faultChangeMember {
+		return p.trucks.changeMember(context.WithoutCancel(ctx))
 	}
 	defer p.recordOutage(n, p.getOffset())
 	if fault.Kind == faultRedial {

@@ -50,6 +50,7 @@ type hostRun struct {
 	prober           *prober
 	network          *netproxy.Network
 	nodes            []*localNode
+	trucks           *truckFleet
 	clients          []*client.Client
 	generators       []*bench.Generator
 	crashes          []error
@@ -65,6 +66,9 @@ func RunHost(ctx context.Context, options Options) (err error) {
 		return fmt.Errorf("every host needs the first client's directory: %w", err)
 	}
 	if err := os.MkdirAll(h.OutputDirectory, 0o755); err != nil {
+		return err
+	}
+	if h.trucks, err = newTruckFleet(h); err != nil {
 		return err
 	}
 	if h.prober, err = newProber(h.Inventory, h.Host); err != nil {
@@ -90,7 +94,7 @@ func RunHost(ctx context.Context, options Options) (err error) {
 		for _, cluster := range h.clients {
 			_ = cluster.Close()
 		}
-		err = errors.Join(err, h.network.Err(), errors.Join(h.crashes...), stopNodes(h.nodes))
+		err = errors.Join(err, h.network.Err(), errors.Join(h.crashes...), h.trucks.stop(), stopNodes(h.nodes))
 	}()
 	if err := h.openNodes(); err != nil {
 		return err
@@ -110,10 +114,18 @@ func (h *hostRun) runPlan(ctx context.Context) error {
 	if err := h.startGenerators(ctx); err != nil {
 		return err
 	}
+	if h.isFirstHost() && len(h.trucks.all) > 0 {
+		if err := h.trucks.addMembers(ctx); err != nil {
+			return err
+		}
+	}
 	if _, err := h.waitForHosts(ctx, "preload"); err != nil {
 		return err
 	}
 	for index, phase := range h.Plan.Phases {
+		if err := h.trucks.prepare(ctx, phase.StopsFleet); err != nil {
+			return err
+		}
 		loadStart, err := h.prepareStage(ctx, "phase-"+phase.Name, phase.StopsFleet)
 		if err != nil {
 			return err

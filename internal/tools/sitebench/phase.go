@@ -69,6 +69,9 @@ func (h *hostRun) runPhase(ctx context.Context, phaseIndex int, loadStart time.D
 			}
 		})
 	}
+	if len(h.trucks.running) > 0 {
+		tasks.Go(func() { record.Trucks = p.runTrucks(phaseCtx, phaseIndex) })
+	}
 	p.sleepUntilOffset(phaseCtx, 0)
 	if len(h.generators) > 0 {
 		tasks.Go(func() { record.WriteEchoes = h.prober.writeEcho.measureEchoes(phaseCtx) })

@@ -21,11 +21,15 @@ const (
 	faultErase      = "erase"       // kill that also deletes the data, so the node needs a snapshot
 	faultRedial     = "redial"      // resets every connection of every follower and leaf
 	faultMoveLeader = "move-leader" // planned handover
+	// faultChangeMember adds a leaf, and removes it at its next occurrence.
+	faultChangeMember = "change-member"
 )
 
 const (
 	targetLeader     = "leader"
 	targetSitePrefix = "site:"
+	// targetFeedServersPrefix is followed by a site.
+	targetFeedServersPrefix = "feed-servers:"
 	// maxPhaseDuration bounds the samples that a host keeps in memory.
 	maxPhaseDuration = 2 * time.Hour
 	maxDivisor       = 1000
@@ -48,6 +52,10 @@ type Plan struct {
 	Phases        []Phase             `toml:"phases"`
 	// ThroughputTest is the length of each host's download over plain TCP. 0 skips it.
 	ThroughputTest configfile.Duration `toml:"throughput_test"`
+
+	// Each truck writes once in TruckWriteInterval, and its host writes to its prefix once in DispatchInterval.
+	TruckWriteInterval configfile.Duration `toml:"truck_write_interval"`
+	DispatchInterval   configfile.Duration `toml:"dispatch_interval"`
 
 	// divisor applies to the links. The rates of Phases are divided already.
 	divisor int
@@ -83,8 +91,11 @@ type Fault struct {
 // isCandidate reports whether the fault's target can be member.
 func (f *Fault) isCandidate(member *membership.Member) bool {
 	return member.Role != membership.RoleClient && (f.Target == member.Name || f.Target == targetSitePrefix+member.Site ||
-		f.Target == targetLeader && member.Role == membership.RoleVoter)
+		f.Target == targetLeader && member.Role == membership.RoleVoter ||
+		f.Target == targetFeedServersPrefix+member.Site && member.FeedServer)
 }
+
+func (f *Fault) hasTarget() bool { return f.Kind != faultRedial && f.Kind != faultChangeMember }
 
 // LoadPlan reads a plan file and checks that it can run on hosts. It divides the rates of the
 // phases and of the links by divisor, which fits a plan to a slow network.
@@ -95,6 +106,7 @@ func LoadPlan(path string, hosts *inventory.Inventory, divisor int) (*Plan, erro
 	plan := &Plan{KeyCount: 1_000_000, ValueBytes: 1024, divisor: divisor}
 	plan.WarmUp.Duration, plan.SettleTimeout.Duration = 5*time.Second, 5*time.Minute
 	plan.ThroughputTest.Duration = time.Second
+	plan.TruckWriteInterval.Duration, plan.DispatchInterval.Duration = 5*time.Second, 5*time.Second
 	if err := configfile.Load(path, plan); err != nil {
 		return nil, err
 	}
@@ -186,7 +198,7 @@ func (p *Phase) validate(placements []inventory.Placement, generatorCount int) e
 }
 
 func (f *Fault) validate(placements []inventory.Placement, phaseDuration time.Duration) error {
-	kinds := []string{faultKill, faultPause, faultErase, faultRedial, faultMoveLeader}
+	kinds := []string{faultKill, faultPause, faultErase, faultRedial, faultMoveLeader, faultChangeMember}
 	hasCandidate := slices.ContainsFunc(placements, func(p inventory.Placement) bool { return f.isCandidate(&p.Member) })
 	switch {
 	case !slices.Contains(kinds, f.Kind):
@@ -195,12 +207,13 @@ func (f *Fault) validate(placements []inventory.Placement, phaseDuration time.Du
 		return fmt.Errorf("at is %s, expected less than the phase's duration of %s", f.At, phaseDuration)
 	case f.Interval.Duration != 0 && f.Interval.Duration < max(f.Duration.Duration, time.Second):
 		return fmt.Errorf("interval is %s, expected at least 1s and the duration of %s", f.Interval, f.Duration)
-	case f.Kind == faultRedial && f.Target != "":
-		return errors.New("redial takes no target")
+	case !f.hasTarget() && f.Target != "":
+		return fmt.Errorf("%s takes no target", f.Kind)
 	case f.Kind == faultMoveLeader && !hasVoter(placements, f.Target):
 		return fmt.Errorf("target is %q, expected the name of a voter", f.Target)
-	case f.Kind != faultRedial && !hasCandidate:
-		return fmt.Errorf("target is %q, expected %q, the name of a node, or %q and a site", f.Target, targetLeader, targetSitePrefix)
+	case f.hasTarget() && !hasCandidate:
+		return fmt.Errorf("target is %q, expected %q, the name of a node, or %q or %q and a site",
+			f.Target, targetLeader, targetSitePrefix, targetFeedServersPrefix)
 	}
 	return nil
 }

@@ -37,6 +37,7 @@ type hostRecord struct {
 	Generators []generatorRecord `json:"generators"`
 	Nodes      []*nodeRecord     `json:"nodes"`
 	Faults     []FaultEvent      `json:"faults"`
+	Trucks     truckFleetRecord  `json:"trucks,omitzero"`
 	// EchoMicros holds, by voter host, the round trip of the probe of each probeInterval, or 0.
 	EchoMicros map[string][]int64 `json:"echo_us"`
 	// WriteEchoes is zero on a host without clients.
@@ -146,5 +147,6 @@ func (r *hostRecord) isWellFormed() bool {
 		return g.Trace == nil || slices.Contains(g.Trace.WriteLatencies, bench.Histogram{}) || len(g.Acks.Millis) != len(g.Acks.Indexes)
 	})
 	hasBadNode := slices.ContainsFunc(r.Nodes, func(n *nodeRecord) bool { return n == nil || len(n.Applied.Millis) != len(n.Applied.Indexes) })
+	hasBadNode = hasBadNode || slices.Contains(r.Trucks.Trucks, nil)
 	return !hasBadGenerator && !hasBadNode && r.WarmUp >= 0 && r.Phase.Duration.Duration <= maxPhaseDuration
 }

@@ -36,6 +36,7 @@ type Report struct {
 	Roles           []RoleReport         `json:"roles"`
 	Nodes           []NodeReport         `json:"nodes"`
 	Events          []FaultReport        `json:"faults"`
+	Trucks          *TrucksReport        `json:"trucks,omitempty"`
 	// The time from an address change until the feed resumed, if the node saw the change and if not.
 	SeenResume   Summary `json:"resume_after_seen_change"`
 	SilentResume Summary `json:"resume_after_silent_change"`
@@ -155,6 +156,7 @@ func mergeRecords(records []*hostRecord) *Report {
 	report.addLags(buildLagHistories(records))
 	report.addResumes(records)
 	report.addFaults(records)
+	report.addTrucks(records)
 	report.Sites = mergeSites(records)
 	return report
 }
@@ -228,9 +230,7 @@ func (r *Report) addLags(histories []*fleetlag.Node) {
 
 func summarizeLags(samples []fleetlag.Sample) Summary {
 	lags := bench.NewHistogram()
-	for _, sample := range samples {
-		lags.RecordDuration(sample.Lag)
-	}
+	recordLags(lags, samples)
 	return summarizeHistogram(lags)
 }
 
