@@ -20,8 +20,14 @@ const recoverMarker = "\x00peerlog:recover\x00"
 
 // feedServerMarker, as the last write prefix of a follower, encodes Member.FeedServer in the same way. A node of
 // version 2 treats the member as an ordinary follower. Elsewhere the marker stays a prefix, so that every list that
-// such a node writes is valid and keeps its encoding. A further mark of a follower needs a marker before this one.
+// such a node writes is valid and keeps its encoding.
 const feedServerMarker = "\x00peerlog:feed-server\x00"
+
+// One of these markers, before the two above, encodes Member.StandbyVoter or Member.Demoted where that is valid.
+const (
+	standbyMarker = "\x00peerlog:standby-voter\x00"
+	demotedMarker = "\x00peerlog:demoted\x00"
+)
 
 // cutMarker returns prefixes without marker, and true, if marker is the last of them.
 func cutMarker(prefixes Prefixes, marker string) (Prefixes, bool) {
@@ -81,6 +87,12 @@ func (m *Member) Append(buffer []byte) []byte {
 	buffer = wire.AppendStrings(buffer, m.Addresses)
 	buffer = wire.AppendStrings(buffer, m.Read)
 	write := m.Write
+	if m.StandbyVoter {
+		write = append(slices.Clip(write), standbyMarker)
+	}
+	if m.Demoted {
+		write = append(slices.Clip(write), demotedMarker)
+	}
 	if m.FeedServer {
 		write = append(slices.Clip(write), feedServerMarker)
 	}
@@ -108,6 +120,12 @@ func ReadMembers(decoder *wire.Decoder) []Member {
 		member.Write, member.Recover = cutMarker(member.Write, recoverMarker)
 		if member.Role == RoleFollower {
 			member.Write, member.FeedServer = cutMarker(member.Write, feedServerMarker)
+		}
+		if member.mayBeStandby() {
+			member.Write, member.StandbyVoter = cutMarker(member.Write, standbyMarker)
+		}
+		if member.mayBeDemoted() {
+			member.Write, member.Demoted = cutMarker(member.Write, demotedMarker)
 		}
 		member.Admin = decoder.ReadBool()
 		member.RaftID = decoder.ReadUint()

@@ -61,13 +61,14 @@ func (d *Delta) Version() uint64 { return d.version }
 // Len returns the number of members that the delta changes.
 func (d *Delta) Len() int { return len(d.removed) + len(d.updated) + len(d.added) }
 
-// Edit returns the next version. Each of updated replaces the member with its name. An added voter whose RaftID is 0
+// Edit returns the next version. Each of updated replaces the member with its name. A voter whose RaftID is 0
 // gets a new one.
 func (l *List) Edit(removedNames []string, updated, added []Member) (*List, error) {
-	added, lastRaftID := l.assignRaftIDs(added)
+	changed, lastRaftID := l.assignRaftIDs(slices.Concat(updated, added))
+	updated, added = changed[:len(updated)], changed[len(updated):]
 	return l.Apply(&Delta{
 		base: l.GetIdentity(), version: l.version + 1, lastRaftID: lastRaftID,
-		removed: removedNames, updated: slices.Clone(updated), added: added,
+		removed: removedNames, updated: updated, added: added,
 	})
 }
 

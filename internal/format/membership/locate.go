@@ -15,7 +15,7 @@ func (l *List) MayLocate(requester, target identity.Key) bool {
 		return true
 	case member == nil:
 		return false
-	case member.IsAdmin() || member.Role == RoleFollower || member.Role == RoleRelay:
+	case member.IsAdmin() || member.Role.IsFullReplica() || member.Role == RoleRelay:
 		return true
 	default:
 		return member.Role == RoleClient && l.isUsefulLeaf(leaf, member.Read)

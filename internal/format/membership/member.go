@@ -67,11 +67,15 @@ type Member struct {
 	Recover bool `json:"recover,omitempty" toml:"recover,omitempty"`
 	// FeedServer marks a follower in a site, with a stable address, that feeds the other followers and the leaves.
 	FeedServer bool `json:"feed_server,omitempty" toml:"feed_server,omitempty"`
+	// StandbyVoter marks a feed server that may replace a dead voter. While it does, it is a voter and no feed server.
+	StandbyVoter bool `json:"standby_voter,omitempty" toml:"standby_voter,omitempty"`
 
 	// RaftID is assigned to each voter by the cluster and is never reused.
 	RaftID uint64 `json:"raft_id,omitempty" toml:"-"`
 	// Learner marks a voter that is still catching up and counts toward no quorum.
 	Learner bool `json:"learner,omitempty" toml:"-"`
+	// Demoted marks a voter that the leader has made a follower, until it votes again.
+	Demoted bool `json:"demoted,omitempty" toml:"-"`
 }
 
 // GetReadPrefixes returns what the member may read, given its role.
@@ -84,14 +88,14 @@ func (m *Member) GetReadPrefixes() Prefixes {
 
 // GetWritePrefixes returns what the member may write, given its role.
 func (m *Member) GetWritePrefixes() Prefixes {
-	if m.Role == RoleVoter {
+	if m.GetConfiguredRole() == RoleVoter {
 		return AllPrefixes
 	}
 	return m.Write
 }
 
 // IsAdmin reports whether the member may administer the cluster.
-func (m *Member) IsAdmin() bool { return m.Admin || m.Role == RoleVoter }
+func (m *Member) IsAdmin() bool { return m.Admin || m.GetConfiguredRole() == RoleVoter }
 
 // IsInEveryList reports whether partial lists keep the member: it is a possible upstream or relay of any leaf,
 // or it may inspect any node or sign a succession.
