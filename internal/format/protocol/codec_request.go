@@ -17,7 +17,7 @@ const FormatVersion = 1
 //	header:  version | fields | [session | sequence | first pending] | [name] | [origin key] |
 //	         [min index] | [max staleness] | [call] | [predecessor] | [min Raft index] | [max wait] |
 //	         [session time] | [fence ID | fence epoch]
-//	body:    kind | fields | [txn] | [lease] | [TTL] | [name] | [index] | [prefixes] | [member change]
+//	body:    kind | fields | [txn] | [lease] | [TTL] | [name] | [index] | [prefixes] | [member change] | [upload]
 //	member change: added members | updated members | removed names
 //
 // The header holds what may differ between attempts, and the body what must not.
@@ -49,6 +49,7 @@ const (
 	bodyMemberChange
 	bodyForce // version 2 from here on
 	bodyConditional
+	bodyUpload // version 3
 	bodyFieldsEnd
 )
 
@@ -157,7 +158,7 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 	buffer = wire.AppendUint(buffer, bitIf(request.Txn != nil, bodyTxn)|bitIf(request.Lease != 0, bodyLease)|
 		bitIf(request.TTL != 0, bodyTTL)|bitIf(request.IncludeKeys, bodyIncludeKeys)|bitIf(request.Name != "", bodyName)|
 		bitIf(request.Index != 0, bodyIndex)|bitIf(len(request.Prefixes) > 0, bodyPrefixes)|
-		bitIf(request.IsConditional, bodyConditional)|
+		bitIf(request.IsConditional, bodyConditional)|bitIf(len(request.Upload) > 0, bodyUpload)|
 		bitIf(request.isForced(), bodyForce)|bitIf(request.MemberChange != nil, bodyMemberChange))
 	if request.Txn != nil {
 		buffer = AppendTxn(buffer, request.Txn)
@@ -174,7 +175,7 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 		buffer = membership.AppendMembers(buffer, change.Update)
 		buffer = wire.AppendStrings(buffer, change.Remove)
 	}
-	return buffer
+	return appendOptionalBytes(buffer, request.Upload)
 }
 
 // DecodeRequest decodes the output of AppendRequest. The result aliases encoded,
@@ -248,6 +249,7 @@ func readRequestBody(decoder *wire.Decoder, id RequestID, origin Origin, read Re
 			Force:  body.has(bodyForce),
 		}
 	}
+	request.Upload = body.readBytes(bodyUpload)
 	if (request.Kind == KindTxn && request.Txn == nil) || (request.Kind == KindChangeMembers && request.MemberChange == nil) {
 		decoder.Failf("request of kind %d has no payload", request.Kind)
 	}

@@ -57,6 +57,10 @@ const (
 	KindRaiseFloor
 )
 
+// KindUploadOutbox, of version 3, applies the queued writes in Upload. Response.Status has the result.
+// Package queued encodes both.
+const KindUploadOutbox RequestKind = 25
+
 // IsUrgent reports whether requests of kind k pass a backlog: leases, new clients and operators depend on them.
 func (k RequestKind) IsUrgent() bool {
 	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers || k == KindSetRetention
@@ -83,6 +87,7 @@ type Request struct {
 	// IsConditional, of version 2, is for a Txn with no Else. ID.Name then covers only Then, and is used up only if
 	// Then runs.
 	IsConditional bool
+	Upload        []byte
 }
 
 // NewTxnRequest returns a request with an empty Txn that has room for one operation in Then, in one allocation.
@@ -104,7 +109,7 @@ func (r *Request) IsWrite() bool {
 		return r.Txn.HasWrite()
 	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
 		return true
-	case KindClaim, KindSetRetention, KindRaiseFloor:
+	case KindClaim, KindSetRetention, KindRaiseFloor, KindUploadOutbox:
 		return true
 	default:
 		return false

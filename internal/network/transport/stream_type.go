@@ -39,12 +39,15 @@ const (
 	StreamRecovery   // the requests of package recovery
 	StreamComparison // one check of package comparison
 	StreamLogSample  // one request of package confirmation
+	StreamOutbox     // one request of a client to a leaf's outbox
+	StreamUpload     // one upload of a leaf's outbox, through its upstream
 	streamTypeCount
 )
 
 const (
 	maxBatchFrameBytes    = 40 << 20 // a batch of 32 MiB and the entries sent with it
 	maxResponseFrameBytes = 72 << 20 // a response of 64 MiB and its envelope
+	maxOutboxFrameBytes   = 2 << 20  // a queued write of 1.5 MiB and its envelope
 	// A window of 16 MiB sustains 350 MB/s at a round trip of 45 ms. It costs
 	// memory only while the reader is slower than the network.
 	bulkWindowBytes = 16 << 20
@@ -122,6 +125,14 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamLogSample: {
 		name: "log-sample", lane: laneControl, maxStreams: 8, minVersion: version.V3,
 		maxFrameBytes: 8 << 10, windowBytes: 64 << 10,
+	},
+	StreamOutbox: {
+		name: "outbox", lane: laneData, maxStreams: 64, minVersion: version.V3,
+		maxFrameBytes: maxOutboxFrameBytes, windowBytes: 256 << 10,
+	},
+	StreamUpload: {
+		name: "upload", lane: laneData, maxStreams: 4, minVersion: version.V3,
+		maxFrameBytes: maxOutboxFrameBytes, windowBytes: 256 << 10,
 	},
 	StreamComparison: {
 		name: "comparison", lane: laneData, maxStreams: 8, minVersion: version.V3,
