@@ -82,7 +82,7 @@ func New(config Config) (*Client, error) {
 		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
-	rpcConfig.LossRemedy = config.LossRemedy
+	rpcConfig.LossRemedy, rpcConfig.IsMetered = config.LossRemedy, config.Metered
 	if fences != nil {
 		rpcConfig.InheritedFences = fences.loaded
 		rpcConfig.HasLinkedFence = true

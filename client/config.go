@@ -89,6 +89,10 @@ type Config struct {
 	// LossRemedy selects how writes are sent while the connection to the leader loses packets.
 	// The default is LossDuplicate.
 	LossRemedy LossRemedy `toml:"loss_remedy,omitempty"`
+	// Metered stops the pings to the voters as soon as no request needs them, which a client of a leaf otherwise does
+	// after 20 s. It is off because a request then finds a dead connection itself, in about a second; turn it on if the
+	// link is paid by the byte. See journal/idle-leaves.md.
+	Metered bool `toml:"metered,omitempty"`
 	// Seeds must include a voter, follower or leaf. The client learns the other nodes from it.
 	Seeds []Seed `toml:"seeds"`
 	// Nodes describes followers and leaves by name. The one that Node selects can then serve

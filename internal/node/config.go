@@ -67,6 +67,11 @@ type Config struct {
 
 	MemoryBytes int64 `toml:"memory_bytes,omitempty" type:"N" help:"memory to plan with (default 4 GB; leaf 100 MB)"`
 
+	// Metered brings an idle leaf from about 200 to under 50 MB a month. It is off because the leaf then finds a dead
+	// link only after up to 30 s, and has no standby; turn it on if the link is paid by the byte. See
+	// journal/idle-leaves.md.
+	Metered bool `toml:"metered,omitempty" help:"on a leaf, save traffic and find a dead link later"`
+
 	// MaxChildren is a pointer because 0 means none.
 	MaxChildren *int `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
 
@@ -127,6 +132,8 @@ func (c *Config) validate() error {
 		return configfile.Errorf("permit_file", "is for founding voters, and role is %s", c.Role)
 	case c.Upstream != "" && c.Role != membership.RoleLeaf:
 		return configfile.Errorf("upstream", "is for leaves, and role is %s", c.Role)
+	case c.Metered && c.Role != membership.RoleLeaf:
+		return configfile.Errorf("metered", "is for leaves and clients, and role is %s", c.Role)
 	case c.PermitFile == "" && c.MembersFile == "" && len(c.Seeds) == 0:
 		return configfile.Errorf("seeds", "is empty: list at least one relay or voter")
 	case c.Role == membership.RoleRelay && (c.ListenAddress == "" || c.RelayOnly || c.EtcdAddress != ""):

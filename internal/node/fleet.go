@@ -27,6 +27,14 @@ func (i *instance) startFleet() {
 	i.onStop(i.fleet.Close)
 }
 
+// recordPoll runs only once the transport has started, which follows startFleet.
+func (i *instance) recordPoll(poll feed.Poll) {
+	if poll.Staleness == feed.UnknownStaleness {
+		poll.Staleness = -1
+	}
+	i.fleet.RenewReport(poll.Leaf, poll.LogIndex, poll.Interval, poll.Staleness)
+}
+
 func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.GetStatus().IsLeader }
 
 func (i *instance) getReport() fleet.Report {
@@ -43,6 +51,8 @@ func (i *instance) getReport() fleet.Report {
 	}
 	if status.Feed != nil {
 		report.Upstream, report.IsCatchingUp = status.Feed.Upstream, status.Feed.CatchUp != nil
+		report.PollInterval = time.Duration(status.Feed.PollSeconds * float64(time.Second))
+		report.SubscriptionCount = status.Feed.SubscriptionCount
 		if status.Feed.State == feed.StateDiskFull { // without an upstream, the report would reach nobody
 			report.Upstream, report.HasFailed, report.Note = status.Feed.LastUpstream, true, status.Feed.Error
 		}

@@ -189,7 +189,7 @@ func newFileContent(config Config, member *membership.Member, leaves *membership
 
 // GetClientConfig returns the config of a client with the node's cluster, key and seeds.
 func (c *Config) GetClientConfig() client.Config {
-	clientConfig := client.Config{ClusterID: c.ClusterID, KeyFile: c.KeyFile, DialProxy: c.DialProxy}
+	clientConfig := client.Config{ClusterID: c.ClusterID, KeyFile: c.KeyFile, DialProxy: c.DialProxy, Metered: c.Metered}
 	for _, seed := range c.Seeds {
 		clientConfig.Seeds = append(clientConfig.Seeds, client.Seed(seed))
 	}

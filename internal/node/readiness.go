@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -43,7 +44,8 @@ func (p *process) checkReady(maxStaleness time.Duration) error {
 	if err := running.checkReady(); err != nil || !running.hasStaleness() {
 		return err
 	}
-	if running.subscriber.GetStaleness() <= maxStaleness {
+	if maxStaleness == feed.UnknownStaleness ||
+		running.subscriber.RefreshStaleness(context.Background(), maxStaleness, time.Second) <= maxStaleness {
 		return nil
 	}
 	err := fmt.Errorf("the node cannot confirm that it has the writes of %v ago", maxStaleness)

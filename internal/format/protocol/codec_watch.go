@@ -25,6 +25,7 @@ const (
 	watchAllowsPartial
 	watchMemberChanges
 	watchEndsAtOfflineGap
+	watchIgnoresMarks
 	watchFieldsEnd
 )
 
@@ -43,6 +44,7 @@ func AppendWatchRequest(buffer []byte, request *WatchRequest) []byte {
 		bitIf(request.SinceUnixMillis != 0, watchSince)|
 		bitIf(request.IncludeMemberChanges, watchMemberChanges)|
 		bitIf(request.EndsAtOfflineGap, watchEndsAtOfflineGap)|
+		bitIf(request.IgnoresMarks, watchIgnoresMarks)|
 		bitIf(request.AllowsPartial, watchAllowsPartial))
 	buffer = wire.AppendBytes(buffer, request.Key)
 	buffer = wire.AppendBytes(buffer, request.End)
@@ -73,6 +75,7 @@ func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
 	}
 	request.IncludeMemberChanges = fields.has(watchMemberChanges)
 	request.EndsAtOfflineGap = fields.has(watchEndsAtOfflineGap)
+	request.IgnoresMarks = fields.has(watchIgnoresMarks)
 	if fields.has(watchSince) {
 		request.SinceUnixMillis = decoder.ReadInt()
 	}

@@ -217,6 +217,8 @@ type WatchRequest struct {
 	AllowsPartial bool
 	// EndsAtOfflineGap, of version 2, makes a node with no leader report a gap that it has yet to copy as compacted.
 	EndsAtOfflineGap bool
+	// IgnoresMarks, from version 3, means that IsStale and IsOffline matter only in the first response.
+	IgnoresMarks bool
 	// ProgressInterval, if positive, sends an empty response when idle for that long.
 	ProgressInterval time.Duration
 }

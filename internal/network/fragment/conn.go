@@ -63,22 +63,30 @@ func (c *Conn) GetReceivedBytes() int64 { return c.receivedBytes.Load() }
 
 // WriteMessage sends the concatenation of parts and flushes the stream.
 func (c *Conn) WriteMessage(messageType uint8, parts ...[]byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	if err := c.queueMessageLocked(messageType, parts); err != nil {
+		return err
+	}
+	return c.stream.Flush()
+}
+
+// QueueMessage is WriteMessage, except that the message may wait for the next one.
+func (c *Conn) QueueMessage(messageType uint8, parts ...[]byte) error {
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	return c.queueMessageLocked(messageType, parts)
+}
+
+func (c *Conn) queueMessageLocked(messageType uint8, parts [][]byte) error {
 	length := 0
 	for _, part := range parts {
 		length += len(part)
 	}
-	c.writeMutex.Lock()
-	defer c.writeMutex.Unlock()
-	var err error
 	if length <= MaxFrameBytes {
-		err = c.writeFrameLocked(messageType, parts...)
-	} else {
-		err = c.writeFragmentsLocked(messageType, length, parts)
+		return c.writeFrameLocked(messageType, parts...)
 	}
-	if err != nil {
-		return err
-	}
-	return c.stream.Flush()
+	return c.writeFragmentsLocked(messageType, length, parts)
 }
 
 func (c *Conn) writeFragmentsLocked(messageType uint8, length int, parts [][]byte) error {

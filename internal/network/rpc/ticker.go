@@ -94,6 +94,7 @@ func (c *Client) tickLocked() {
 		c.clock.sweepAt = c.clock.now + max(sweepInterval, time.Duration(visitedCount)*sweepIntervalPerCall)
 	}
 	c.dispatchWaitingLocked(false)
+	c.updateQuietLocked()
 }
 
 // startTickingLocked ends an idle period, which counts toward backoffs but not as silence.

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -235,6 +236,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 }
 
 func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRequest) error {
+	request.IgnoresMarks = w.progressInterval == 0 && stream.Version() >= version.V3
 	encoded := protocol.AppendWatchRequest(nil, request)
 	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }

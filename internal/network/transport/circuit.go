@@ -66,6 +66,7 @@ func decodeIncomingCircuit(data []byte) (decoded incomingCircuit, err error) {
 
 // openCircuit runs on the relay.
 func (t *Transport) openCircuit(source peerID, request query) ([]byte, error) {
+	t.wakeLeaf(source.key, request.key)
 	notice := incomingCircuit{lane: request.lane}
 	var target *connection
 	t.mutex.Lock()

@@ -361,9 +361,12 @@ func (t *Transport) maintainRegistrationsLocked() {
 			break
 		}
 		relay := t.getPeerLocked(peerID{key: key})
-		relay.lanes[laneControl].isMaintained = true
-		t.startDialLocked(relay, laneControl, goalAny)
-		if !t.isRelayDownLocked(key) {
+		isOptional := t.mayLeaveRelayLocked(relay)
+		if !isOptional {
+			relay.lanes[laneControl].isMaintained = true
+			t.startDialLocked(relay, laneControl, goalAny)
+		}
+		if isOptional || !t.isRelayDownLocked(key) {
 			t.lastRelayTime = t.clock.now
 			registeredCount++
 		}

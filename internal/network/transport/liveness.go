@@ -104,6 +104,7 @@ type liveness struct {
 	health          health
 
 	congestion
+	quietState
 }
 
 func (c *connection) startLiveness(now time.Duration) {
@@ -217,7 +218,8 @@ func (c *connection) checkTimeouts(now time.Duration, isClient, isCongested bool
 	if c.stats.IsClosed {
 		return false
 	}
-	silence, allowance := now-c.receiveTime, 2*c.stats.RTT+time.Duration(c.queueAllowance.Load())
+	silence := now - max(c.receiveTime, c.lastQuietTime)
+	allowance := 2*c.stats.RTT + time.Duration(c.queueAllowance.Load())
 	awaitsResumption := c.stats.Transfer.IsSlow && c.isResumable()
 	timeout := silenceTimeout
 	switch {
@@ -288,6 +290,9 @@ func (c *connection) updateLag(now time.Duration, isOvertaken bool) {
 // pingIfDue keeps both directions from going quiet. The acceptor waits longer,
 // so that on an idle connection the dialer's pings serve both ends.
 func (c *connection) pingIfDue(now, interval time.Duration) {
+	if c.isQuiet {
+		return
+	}
 	if !c.isBetweenVoters && c.stats.AnsweredPing < c.stats.SentPing {
 		return // another ping could only wait behind that one
 	}
@@ -298,10 +303,10 @@ func (c *connection) pingIfDue(now, interval time.Duration) {
 		interval += 2 * tickInterval
 	}
 	interval -= fastTickInterval / 2 // ticks are not exact
-	sincePing := now - c.pingTime
+	sincePing := now - max(c.pingTime, c.lastQuietTime)
 	needsReceipt := c.isBetweenVoters && c.hasReceived && now < c.trafficEndTime && now-c.sendTime >= receiptInterval
-	isQuiet := now-min(c.receiveTime, c.sendTime) >= interval
-	if needsReceipt || sincePing >= rttSampleInterval || sincePing >= interval && (isQuiet || needsOwnPings) {
+	hasPaused := now-min(c.receiveTime, c.sendTime) >= interval
+	if needsReceipt || sincePing >= rttSampleInterval || sincePing >= interval && (hasPaused || needsOwnPings) {
 		c.sendPing(now)
 	}
 }

@@ -26,6 +26,8 @@ const (
 	messageLinks                             // voter links, from version 2 on
 	messageReceipt                           // stall allowance in ms (varint), for a slow record; from version 2 on
 	messageSlowLink                          // the sender's link is slow; from version 3 on
+	messageQuiet                             // the sender alone monitors the connection; from version 3 on
+	messageWake                              // key (32) of a leaf that should register at its relays; from version 3 on
 )
 
 // Message is what a peer passed to SendMessage. The receiver owns Payload.
@@ -142,6 +144,11 @@ func (t *Transport) handleMessage(conn *connection, message []byte) error {
 	case messageSlowLink:
 		conn.session.PresumeSlowLink(slowLinkDuration)
 		return nil
+	case messageQuiet:
+		conn.isPeerQuiet.Store(hasAccessLink(conn.peerRole))
+		return nil
+	case messageWake:
+		return t.handleWake(conn, body)
 	case messageLoss:
 		conn.session.RecordLoss()
 		return nil

@@ -131,12 +131,15 @@ func (t *Transport) checkHealthLocked(peer *peer, linkBulkTime time.Duration) {
 				isOvertaken = isOvertaken || other.hasOvertaken(conn, now)
 			}
 		}
+		conn.updateQuiet(now)
 		wasLongSilent := conn.isLongSilent
 		if conn.checkTimeouts(now, t.hasRole(membership.RoleClient), isCongested) {
 			t.metrics.timeouts.Inc()
 		}
 		if wasLongSilent && !conn.isLongSilent {
 			peer.notify()
+		} else if !wasLongSilent && conn.isLongSilent && hasAccessLink(t.config.Role) {
+			t.pingQuietConnectionsLocked()
 		}
 		previous := conn.health
 		conn.updateLag(now, isOvertaken)
@@ -212,11 +215,12 @@ func (t *Transport) maintainLaneLocked(peer *peer, lane lane) {
 			// A bulk transfer is not worth moving to a worse path for a lag that may be brief.
 			conn.session.RequestMigration(active.outranks(conn))
 		}
-		if !isInUse && conn.isOutbound && t.clock.now-conn.useTime > idleTimeout || state.isSurplus(conn) {
+		isUnused := !isInUse && conn.isOutbound && t.clock.now-conn.useTime > t.getIdleTimeoutLocked()
+		if isUnused || state.isSurplus(conn) {
 			conn.session.Drain()
 		}
 	}
-	if peer.id.isClient() {
+	if peer.id.isClient() || active.isQuiet {
 		return
 	}
 	t.prepareRedialLocked(active)

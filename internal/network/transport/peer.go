@@ -43,6 +43,7 @@ type peer struct {
 
 	// On a relay: notices to repeat if the peer registers again, since it may have moved before they arrived.
 	incomingCircuits []incomingCircuit
+	wake             wakeRequest
 
 	refusedBootID    identity.BootID // the last process refused as a duplicate
 	firstRefusalTime time.Time

@@ -71,6 +71,7 @@ type child struct {
 	readCount         atomic.Int32
 	demandedIndex     atomic.Uint64 // the highest ReadIndex that the child was told
 	demandChanged     chan struct{}
+	polls             pollState
 	checkedMemberList atomic.Pointer[membership.List]
 	// isLagging means that entries sent a few pings ago are still not applied.
 	// Flow control would show that only after a window of megabytes has filled.
@@ -110,7 +111,7 @@ func (c *child) observeClock(childClock time.Duration) {
 }
 
 func (c *child) run(ctx context.Context) error {
-	c.requests = make(chan message, 1)
+	c.requests, c.polls.replyDue = make(chan message, 1), make(chan struct{}, 1)
 	if c.canPause() {
 		c.requests = make(chan message, maxQueuedRequests)
 	}
@@ -126,7 +127,7 @@ func (c *child) run(ctx context.Context) error {
 
 func (c *child) readMessages(ctx context.Context) error {
 	for {
-		messageType, payload, err := c.conn.ReadMessage(maxUpwardBytes, pingTimeout)
+		messageType, payload, err := c.conn.ReadMessage(maxUpwardBytes, pingTimeout+c.polls.getInterval())
 		if err != nil {
 			return err
 		}
@@ -135,6 +136,8 @@ func (c *child) readMessages(ctx context.Context) error {
 			err = c.queueRequest(message{messageType: messageType, payload: payload})
 		case messageType == messagePing:
 			err = c.handlePing(payload)
+		case messageType == messagePoll && c.kind == kindSubscription && c.role == membership.RoleLeaf:
+			err = c.handlePoll(payload)
 		case messageType == messageBusy && c.canPause():
 			var isBusy bool
 			isBusy, err = wire.Decode(payload, (*wire.Decoder).ReadBool)
@@ -173,6 +176,7 @@ func (c *child) handlePing(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	c.polls.endIdle()
 	c.observeClock(ping.clock)
 	c.appliedIndex.Store(ping.raftIndex)
 	c.resumeIndex.Store(ping.resumeIndex)
@@ -228,16 +232,20 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 	loggedBytes, previous := 0.0, s.config.Store.Position()
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
-	for {
+	for sentCost := 0; ; {
 		select {
 		case <-timer.C:
+			if c.skipsHeartbeat(sentCost) {
+				timer.Reset(idleCheckInterval)
+				continue
+			}
 		case <-c.heartbeatDue:
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 		position, estimateBytesAfter := s.config.Store.Position(), s.config.Log.EstimateBytesAfter
 		beat := heartbeat{
-			cost: s.computeCost(c, c.appliedIndex.Load()), depth: s.origin.getDepth(),
+			cost: c.computeCurrentCost(), depth: s.origin.getDepth(),
 			logIndex: position.LogIndex, leader: s.getAvoidedLeader(),
 		}
 		if beat.isBehind = c.isBehind.Load(); !beat.isBehind {
@@ -250,7 +258,7 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 			beat.backlogBytes = int64(share * float64(estimateBytesAfter(max(c.appliedIndex.Load(), c.snapshotIndex.Load()))))
 			loggedBytes += share * float64(estimateBytesAfter(previous.RaftIndex)-estimateBytesAfter(position.RaftIndex))
 		}
-		beat.loggedBytes, previous = int64(loggedBytes), position
+		beat.loggedBytes, previous, sentCost = int64(loggedBytes), position, beat.cost
 		if freshTime := c.deliveredFreshTime.Load(); freshTime != nil {
 			beat.hasFreshTime, beat.freshTime = true, c.convertToChildClock(*freshTime)
 		}

@@ -49,9 +49,9 @@ func canPauseStream(role membership.Role) bool {
 
 func (l *link) getKey() identity.Key { return l.stream.Peer() }
 
-func (l *link) readMessage() (messageType uint8, payload []byte, err error) {
+func (l *link) readMessage(timeout time.Duration) (messageType uint8, payload []byte, err error) {
 	l.source.inactiveTime.Store(nil)
-	messageType, payload, err = l.conn.ReadMessage(maxDownwardBytes, heartbeatTimeout)
+	messageType, payload, err = l.conn.ReadMessage(maxDownwardBytes, timeout)
 	inactiveTime := time.Now()
 	if err == nil {
 		inactiveTime = inactiveTime.Add(heartbeatTimeout)
@@ -107,33 +107,64 @@ func (l *link) updateFlow() error {
 	return nil
 }
 
-// writeMessages sends pings and changes of the flow, and the requests of reads unless that is nil.
-func (l *link) writeMessages(ctx context.Context, reads *readQueue, createPing func() ping) error {
-	var readSendable <-chan struct{}
-	if reads != nil {
-		readSendable = reads.sendable
+func (l *link) isFlowing() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.flow == flowStarted
+}
+
+// writeMessages sends the changes of the flow, and on the upstream's stream the requests of reads. It calls keepAlive
+// at the start, after each event, and after the delay that keepAlive has returned.
+func (l *link) writeMessages(ctx context.Context, kind streamKind, keepAlive func() (time.Duration, error)) error {
+	r := l.receiver
+	var readSendable, idleChanged <-chan struct{}
+	if kind == kindSubscription {
+		readSendable, idleChanged = r.reads.sendable, r.idle.changed
 	}
-	ticker := time.NewTicker(pingInterval)
-	defer ticker.Stop()
-	sendPing := func() error { return l.conn.WriteMessage(messagePing, createPing().encode()) }
-	err := sendPing()
-	for err == nil {
+	timer := time.NewTimer(pingInterval)
+	defer timer.Stop()
+	for {
+		delay, err := keepAlive()
+		if err != nil {
+			return err
+		}
+		timer.Reset(delay)
 		select {
 		case <-readSendable:
-			if id, ok := reads.takeRequest(l.receiver.replica.store.Position().RaftIndex); ok {
+			if id, ok := r.reads.takeRequest(r.replica.store.Position().RaftIndex); ok {
+				r.idle.recordActivity()
 				err = l.conn.WriteMessage(messageReadRequest, wire.AppendUint(nil, id))
 			}
 		case <-l.source.selectionChanged:
 			err = l.updateFlow()
-		case <-ticker.C:
-			err = sendPing()
+		case <-idleChanged:
+		case <-timer.C:
 		case <-l.stream.Draining():
 			err = errDraining
 		case <-ctx.Done():
 			err = ctx.Err()
 		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+}
+
+// pinger sends the pings of one stream.
+type pinger struct {
+	conn       *fragment.Conn
+	createPing func() ping
+	dueTime    time.Time
+}
+
+// sendIfDue returns the delay before the next ping.
+func (p *pinger) sendIfDue() (time.Duration, error) {
+	now := time.Now()
+	if now.Before(p.dueTime) {
+		return p.dueTime.Sub(now), nil
+	}
+	p.dueTime = now.Add(pingInterval)
+	return pingInterval, p.conn.WriteMessage(messagePing, p.createPing().encode())
 }
 
 // handleAnnouncement decodes an announcement, and reports it to the selector.

@@ -61,6 +61,10 @@ import (
 //	busy:          is busy
 //
 // In version 2, a chunkOffer (see package resume) precedes the join or the neighborHello after an interrupted message.
+//
+// From version 3, a leaf is idle from a poll until its next ping. Its upstream answers each poll with a heartbeat:
+//
+//	poll:          child's clock | raft index | log index | interval in ms | staleness in ms, or -1
 
 const (
 	messageJoin uint8 = iota + 1
@@ -82,6 +86,7 @@ const (
 	messageAnnouncement
 	messageBusy
 	messageChunkOffer
+	messagePoll
 )
 
 const (
@@ -243,6 +248,34 @@ func (m ping) encode() []byte {
 
 func readPing(d *wire.Decoder) ping {
 	return ping{readDuration(d), d.ReadUint(), d.ReadUint(), readVacancy(d)}
+}
+
+type poll struct {
+	clock               time.Duration
+	raftIndex, logIndex uint64
+	interval, staleness time.Duration
+}
+
+func (m poll) encode() []byte {
+	buffer := appendNumbers(wire.AppendInt(nil, int64(m.clock)), m.raftIndex, m.logIndex)
+	buffer = wire.AppendInt(buffer, m.interval.Milliseconds())
+	if m.staleness == UnknownStaleness {
+		return wire.AppendInt(buffer, -1)
+	}
+	return wire.AppendInt(buffer, (m.staleness + time.Millisecond - 1).Milliseconds())
+}
+
+func readPoll(d *wire.Decoder) poll {
+	m := poll{clock: readDuration(d), raftIndex: d.ReadUint(), logIndex: d.ReadUint(), staleness: UnknownStaleness}
+	milliseconds := d.ReadInt()
+	if milliseconds <= 0 || milliseconds > maxPollInterval.Milliseconds() {
+		d.Failf("poll interval is %d ms, expected 1 to %d", milliseconds, maxPollInterval.Milliseconds())
+	}
+	m.interval = time.Duration(milliseconds) * time.Millisecond
+	if milliseconds = d.ReadInt(); milliseconds >= 0 && milliseconds <= maxStaleness.Milliseconds() {
+		m.staleness = time.Duration(milliseconds) * time.Millisecond
+	}
+	return m
 }
 
 type heartbeat struct {

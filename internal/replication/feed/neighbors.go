@@ -220,7 +220,8 @@ func (l *neighborLink) run(ctx context.Context) error {
 	createPing := func() ping { return ping{raftIndex: r.replica.store.Position().RaftIndex} }
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { cancel(l.readMessages(ctx)) })
-	goroutines.Go(func() { cancel(l.writeMessages(ctx, nil, createPing)) })
+	pings := &pinger{conn: l.conn, createPing: createPing}
+	goroutines.Go(func() { cancel(l.writeMessages(ctx, kindNeighbor, pings.sendIfDue)) })
 	err := l.queue.applyGroups(ctx, l.receiver.replica.store, l.applyGroup)
 	cancel(err)
 	goroutines.Wait()
@@ -233,7 +234,7 @@ func (l *neighborLink) run(ctx context.Context) error {
 func (l *neighborLink) readMessages(ctx context.Context) error {
 	availableTime := time.Now()
 	for {
-		messageType, payload, err := l.readMessage()
+		messageType, payload, err := l.readMessage(heartbeatTimeout)
 		if err != nil {
 			return err
 		}

@@ -82,6 +82,12 @@ func (q *readQueue) takeRequest(appliedIndex uint64) (id uint64, ok bool) {
 	return q.lastID, true
 }
 
+func (q *readQueue) hasRequestsInFlight() bool {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	return len(q.inFlight) > 0
+}
+
 func (q *readQueue) handleReply(reply readReply) error {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()

@@ -56,6 +56,8 @@ type Status struct {
 	UpstreamLogIndex uint64 `json:"upstream_log_index"`
 	// StalenessSeconds is the result of GetStaleness, or -1 for UnknownStaleness.
 	StalenessSeconds float64 `json:"staleness_seconds"`
+	// PollSeconds is the interval of the polls of an idle leaf, and otherwise 0.
+	PollSeconds float64 `json:"poll_seconds,omitempty"`
 	// CatchUp is set in StateSnapshot and StateCatchingUp.
 	CatchUp *snapshot.Progress `json:"catch_up,omitempty"`
 	// The counts are since the start of the process.
@@ -81,6 +83,7 @@ type receiver struct {
 	freshness *freshness
 	reads     *readQueue
 	sources   *sourceSelector
+	idle      *idleTracker
 	// pinnedName is the member name of the follower that a leaf prefers, or empty.
 	pinnedName string
 	// See SubscriberConfig.
@@ -113,7 +116,7 @@ func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.
 	}
 	return &receiver{
 		transport: t, role: role, seeds: seeds, logger: logger, replica: replica,
-		freshness: newFreshness(), reads: newReadQueue(), sources: newSourceSelector(role),
+		freshness: newFreshness(), reads: newReadQueue(), sources: newSourceSelector(role), idle: newIdleTracker(),
 		status: Status{State: StateSearching}, detachTime: time.Now(),
 	}
 }
@@ -175,6 +178,7 @@ func (r *receiver) getStatus() Status {
 	status := r.status
 	r.mutex.Unlock()
 	r.sources.fillStatus(&status)
+	status.PollSeconds = r.idle.getPollInterval().Seconds()
 	staleness := r.freshness.getStaleness()
 	if status.StalenessSeconds = -1; staleness != UnknownStaleness {
 		status.StalenessSeconds = staleness.Seconds()

@@ -49,6 +49,8 @@ type replica struct {
 	syncsOnlyChanges bool
 	// changeCommitCount counts the commits that did more than move the position.
 	changeCommitCount atomic.Uint64
+	// onChange, if not nil, is called for each of those commits.
+	onChange func()
 	// applyTime is when the store last got entries, or nil.
 	applyTime atomic.Pointer[time.Time]
 
@@ -198,6 +200,9 @@ func (r *replica) writeEntries(entries []wal.Entry) error {
 	isChange := r.store.Filter().IncludeSystem || slices.ContainsFunc(entries, hasChanges)
 	if isChange {
 		r.changeCommitCount.Add(1)
+	}
+	if isChange && r.onChange != nil {
+		r.onChange()
 	}
 	if isChange || !r.syncsOnlyChanges {
 		return markFatal(r.log.Sync())

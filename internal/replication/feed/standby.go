@@ -20,7 +20,7 @@ const (
 
 // runStandby keeps a standby whenever the leaf is busy.
 func (n *neighborSet) runStandby(ctx context.Context) {
-	for ctx.Err() == nil {
+	for ctx.Err() == nil && !n.receiver.idle.isMetered {
 		if n.receiver.observeBusyWindow(ctx) {
 			n.keepStandbyWhileBusy(ctx)
 		}

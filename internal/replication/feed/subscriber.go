@@ -40,6 +40,8 @@ type SubscriberConfig struct {
 	Seeds []identity.Key
 	// PinnedUpstream is the member name of a follower that a leaf prefers to the voters, or empty.
 	PinnedUpstream string
+	// IsMetered keeps a leaf idle whenever it is current, with fewer polls and no standby.
+	IsMetered bool
 	// TrustDiskOffline makes a node readable after a reboot without contact with
 	// a quorum. It is off because reads then go backwards if the disk was replaced
 	// by an old copy. Turn it on for vehicles that must start offline. See
@@ -79,6 +81,7 @@ func StartSubscriber(config SubscriberConfig) *Subscriber {
 	}
 	s := &Subscriber{receiver: newReceiver(config.Transport, config.Role, config.Seeds, config.Logger, local), failed: make(chan struct{})}
 	s.receiver.pinnedName = config.PinnedUpstream
+	s.receiver.idle.isMetered, local.onChange = config.IsMetered, s.receiver.idle.recordActivity
 	s.receiver.hasFilledDisk, s.receiver.checkFullDisk = config.HasFilledDisk, config.CheckFullDisk
 	registerReceiverMetrics(config.Registerer, s.receiver)
 	var ctx context.Context

@@ -88,13 +88,18 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 	defer r.reads.detach()
 	r.sources.setUpstream(s.source, time.Now())
 	defer r.sources.removeSource(s.source)
+	r.idle.restart(s.link)
+	defer r.idle.restart(nil)
+	r.transport.SetWakeable(s.allowsPolls() && s.isToFeedServer())
+	defer r.transport.SetWakeable(false)
 
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	defer context.AfterFunc(ctx, func() { s.stream.Close() })()
 	var goroutines sync.WaitGroup
 	goroutines.Go(func() { cancel(s.readMessages(ctx)) })
-	goroutines.Go(func() { cancel(s.writeMessages(ctx, r.reads, s.createPing)) })
+	alive := &keepAlive{link: s.link, pings: pinger{conn: s.conn, createPing: s.createPing}}
+	goroutines.Go(func() { cancel(s.writeMessages(ctx, kindSubscription, alive.sendIfDue)) })
 	goroutines.Go(func() {
 		if end.successor = s.findSuccessor(ctx); end.successor != nil {
 			cancel(errMoved)
@@ -125,7 +130,7 @@ func (s *subscription) createPing() ping {
 
 func (s *subscription) readMessages(ctx context.Context) error {
 	for {
-		messageType, payload, err := s.readMessage()
+		messageType, payload, err := s.readMessage(heartbeatTimeout + s.receiver.idle.getMaxSilence())
 		if err != nil {
 			return err
 		}
@@ -181,6 +186,7 @@ func (s *subscription) handleHeartbeat(payload []byte) (heartbeat, error) {
 	}
 	s.receiver.sources.observeHeartbeat(s.source, beat)
 	s.progress.observeHeartbeat(beat)
+	s.receiver.idle.observeHeartbeat(!beat.isBehind)
 	if s.receiver.role == membership.RoleVoter {
 		position := s.receiver.replica.store.Position()
 		progress := countWholeFrames(s.conn.GetReceivedBytes()) + int64(position.RaftIndex)
@@ -218,10 +224,7 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 					return successor
 				}
 			}
-			due, backoff = nil, min(2*backoff, maxImprovementBackoff)
-			if s.receiver.isFallback(s.getKey()) {
-				backoff = min(backoff, maxFallbackBackoff)
-			}
+			due, backoff = nil, min(2*backoff, s.receiver.idle.getMaxBackoff(s.receiver.isFallback(s.getKey())))
 		case <-s.silence.C:
 			// Waiting for heartbeatTimeout would leave no time to search within the 3 s that a child has to resume.
 			if !s.stream.IsStalled() {

@@ -23,7 +23,7 @@ import (
 //
 //	reports:  count | report...
 //	report:   key | version | is ready | is catching up | has failed | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
-//	          | [oldest log index | oldest time in Unix seconds, or 0]
+//	          | [oldest log index | oldest time in Unix seconds, or 0] | poll interval, from version 3
 //	members:  member list (bytes), empty unless it is newer than the requester's
 //	voter:    Raft state | term | is leader | count | (key | contact age)... | count | (log index | writes per second | p50 | p99)...
 //	          | [table age | disk headroom]
@@ -38,11 +38,12 @@ const (
 )
 
 const (
-	maxLabelBytes  = 64 // of a version or a Raft state
-	maxTextBytes   = 512
-	maxDuration    = 10 * 365 * 24 * time.Hour // so that sums do not overflow
-	maxRouteCount  = 64
-	maxUnixSeconds = 1 << 37 // JSON has no form for a time after the year 9999
+	maxLabelBytes   = 64 // of a version or a Raft state
+	maxTextBytes    = 512
+	maxDuration     = 10 * 365 * 24 * time.Hour // so that sums do not overflow
+	maxPollInterval = time.Minute
+	maxRouteCount   = 64
+	maxUnixSeconds  = 1 << 37 // JSON has no form for a time after the year 9999
 
 	minReportBytes = len(identity.Key{}) + 14
 	maxReportBytes = maxLabelBytes + maxTextBytes + 224
@@ -119,7 +120,11 @@ func appendReport(buffer []byte, protocolVersion version.Protocol, r *Report) []
 	buffer = appendDuration(wire.AppendUint(buffer, r.LogIndex), r.Staleness)
 	buffer = appendDuration(appendKey(appendKey(buffer, r.Upstream), r.Relay), r.RTT)
 	buffer = wire.AppendUint(wire.AppendUint(appendDuration(buffer, r.age), r.hopCount), r.lag)
-	return appendTime(wire.AppendUint(buffer, r.OldestLogIndex), r.OldestTime)
+	buffer = appendTime(wire.AppendUint(buffer, r.OldestLogIndex), r.OldestTime)
+	if protocolVersion >= version.V3 {
+		buffer = appendDuration(buffer, r.PollInterval)
+	}
+	return buffer
 }
 
 func readReport(d *wire.Decoder, protocolVersion version.Protocol) Report {
@@ -131,6 +136,9 @@ func readReport(d *wire.Decoder, protocolVersion version.Protocol) Report {
 	}
 	r.OldestLogIndex = d.ReadUint()
 	r.OldestTime = readTime(d)
+	if protocolVersion >= version.V3 {
+		r.PollInterval = min(readDuration(d), maxPollInterval)
+	}
 	return r
 }
 

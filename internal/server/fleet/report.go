@@ -24,6 +24,10 @@ type Report struct {
 	OldestTime     time.Time
 	// Staleness is the feed's bound, negative if that is unknown, and 0 on a voter or a relay.
 	Staleness time.Duration
+	// PollInterval is 0 unless the node is an idle leaf. Its upstream then renews the report at each poll.
+	PollInterval time.Duration
+	// SubscriptionCount is not sent. An idle leaf reports when it changes, because the upstream may have restarted.
+	SubscriptionCount int
 	// Upstream is the feed upstream, or a voter's leader. Relay and RTT describe
 	// the connection to it; Relay is zero if that is direct, and RTT if there is none.
 	Upstream identity.Key

@@ -16,6 +16,8 @@ const (
 	// its recovery or of a report from a child.
 	reportInterval  = 2 * time.Second
 	forwardInterval = 250 * time.Millisecond
+	// An idle leaf reports a change, and otherwise once in pollsPerReport polls.
+	pollsPerReport = 120
 )
 
 // reporter pushes a node's own report, and those of its subtree, to its upstream.
@@ -39,15 +41,20 @@ func (r *reporter) run(ctx context.Context) {
 		}
 		ticker.Reset(forwardInterval)
 		own, now := r.config.GetReport(), time.Now()
-		hasChanged := own.Upstream != sent.Upstream || own.ComputeHealth() != sent.ComputeHealth()
+		hasChanged := own.Upstream != sent.Upstream || own.ComputeHealth() != sent.ComputeHealth() ||
+			own.PollInterval != sent.PollInterval ||
+			own.PollInterval > 0 && (own.Note != sent.Note || own.SubscriptionCount != sent.SubscriptionCount)
 		if own.Upstream.IsZero() || !hasChanged && now.Before(dueTime) && r.table.getSequence() == r.acknowledgedSequence {
+			if own.PollInterval > 0 {
+				ticker.Reset(reportInterval)
+			}
 			continue
 		}
 		if err := r.pushReports(ctx, own.Upstream); err != nil {
 			r.config.Logger.Debug("cannot send the status report", "upstream", own.Upstream.ShortString(), "error", err)
 			continue
 		}
-		sent, dueTime = own, now.Add(reportInterval-forwardInterval/2)
+		sent, dueTime = own, now.Add(max(reportInterval, pollsPerReport*own.PollInterval)-forwardInterval/2)
 		if r.table.getSequence() == 0 && own.ComputeHealth() == HealthOK { // an idle leaf should rarely wake up
 			ticker.Reset(reportInterval)
 		}

@@ -134,12 +134,26 @@ func (s *Server) servePush(
 	own := &reports[0]
 	own.Upstream, own.age, own.hopCount, own.lag = s.config.Transport.Self(), 0, 0, 0
 	hopLag := computeLag(s.config.GetLogIndex(), own.LogIndex)
+	if own.PollInterval > 0 { // see RenewReport
+		hopLag = 0
+	}
 	for index := range reports {
 		reports[index].hopCount++
 		reports[index].lag += hopLag
 	}
 	s.table.add(members, reports)
 	return nil
+}
+
+// RenewReport records a poll of an idle leaf that this node feeds. staleness is negative if it is unknown.
+// The leaf's log index moves rarely, but it lacks none of this node's changes to its keys, so it has no lag.
+func (s *Server) RenewReport(leaf identity.Key, logIndex uint64, pollInterval, staleness time.Duration) {
+	s.table.renew(leaf, s.config.Transport.Self(), func(report *Report) {
+		report.PollInterval, report.Staleness, report.lag = pollInterval, staleness, 0
+		if report.LogIndex > 0 {
+			report.LogIndex = logIndex
+		}
+	})
 }
 
 func (s *Server) buildReply(request query, members *membership.List, requester *membership.Member) *queryReply {

@@ -44,6 +44,19 @@ func (t *table) add(members *membership.List, reports []Report) {
 	}
 }
 
+// renew calls update with the report of key, if it is the one that upstream has received itself, and resets its age.
+func (t *table) renew(key, upstream identity.Key, update func(*Report)) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	stored, isFound := t.entries[key]
+	if !isFound || stored.Upstream != upstream || stored.HasFailed {
+		return
+	}
+	update(&stored.Report)
+	t.sequence++
+	t.entries[key] = entry{Report: stored.Report, creationTime: time.Now(), sequence: t.sequence}
+}
+
 func (t *table) updateMembersLocked(members *membership.List) {
 	if members == t.members {
 		return

@@ -285,13 +285,13 @@ func (v *View) getOverdueIndex() uint64 {
 // ComputeHealth classifies the node by this report.
 func (r *Report) ComputeHealth() Health {
 	switch {
-	case r.HasFailed || r.age > offlineAge+time.Duration(r.hopCount)*forwardInterval:
+	case r.HasFailed || r.age > offlineAge+r.PollInterval+time.Duration(r.hopCount)*forwardInterval:
 		return HealthOffline
 	case r.IsCatchingUp:
 		return HealthCatchingUp
 	case !r.IsReady:
 		return HealthNotReady
-	case r.Staleness < 0 || r.Staleness > laggingStaleness:
+	case r.Staleness < 0 || r.Staleness > laggingStaleness+r.PollInterval:
 		return HealthLagging
 	default:
 		return HealthOK

@@ -16,6 +16,7 @@ const (
 	// silence that a client takes for a failed node.
 	startIndexTimeout    = time.Second
 	startIndexRetryDelay = time.Second
+	maxUnmarkedStaleness = 3 * time.Second
 )
 
 // Watch calls send with every matching change, in order, until ctx ends, send
@@ -31,15 +32,25 @@ func (s *Service) Watch(
 	if request.EndsAtOfflineGap {
 		ctx = watch.WithLeaderCheck(ctx, s.HasLeader)
 	}
+	needsMarks := true
 	return s.watchLog(ctx, caller, request, func(response *protocol.WatchResponse) error {
 		if len(response.Events) == 0 {
-			isOffline := !s.HasLeader()
+			isOffline := !s.HasLeader() || needsMarks && s.isUnconfirmedLeaf(ctx)
+			needsMarks = !request.IgnoresMarks
 			response = &protocol.WatchResponse{
 				LogIndex: response.LogIndex, IsStale: isOffline || s.isLagging(), IsOffline: isOffline,
 			}
 		}
 		return send(response)
 	})
+}
+
+// isUnconfirmedLeaf reports whether this node is an idle leaf that has not heard of a leader for maxUnmarkedStaleness,
+// although it has asked. HasLeader allows for the time between two polls, in which the link may have failed.
+func (s *Service) isUnconfirmedLeaf(ctx context.Context) bool {
+	subscriber := s.config.Subscriber
+	return subscriber != nil && subscriber.GetUnpolledTime() > 0 &&
+		subscriber.RefreshStaleness(ctx, maxUnmarkedStaleness, startIndexTimeout) > maxUnmarkedStaleness
 }
 
 // admitWatch refuses with a code that clients do not retry, since every node would end up as full.

@@ -123,6 +123,7 @@ type Stats struct {
 	DataBytes        uint64
 	StreamCount      int
 	LocalStreamCount int // opened by this end
+	QuietStreamCount int
 	IsDraining       bool
 	IsClosed         bool
 	// IsLossy is set for lossMemory after RecordLoss.
