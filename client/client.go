@@ -47,6 +47,7 @@ type Client struct {
 	goroutines sync.WaitGroup
 	// discardedLeases has each *Lease whose revocation discard has started, until that ends.
 	discardedLeases sync.Map
+	committers      committerSet
 }
 
 // Open returns a client for the configuration file at path.

@@ -1,119 +1,154 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
-	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/cursor"
 )
 
-// idleCursorInterval is how often a consumer with no events moves its cursor, so that retention does not overtake it.
-const idleCursorInterval = time.Minute
+const (
+	// idleCursorInterval is how often a consumer with no events moves its cursor, so that retention does not pass it.
+	idleCursorInterval = time.Minute
+	// maxUncommittedBytes bounds the operations of one consumer, or of one member of a group, that await their commit.
+	maxUncommittedBytes = 32 << 20
+)
 
 // ConsumeLog passes each event of keys to handle, in order, and keeps its position in the key cursorKey, which must
 // be outside keys. options select the events, as for [Client.FollowLog]. If the key does not exist, it starts where
 // they say, or else at the beginning of the log.
 //
 // The operations that handle returns commit together with the cursor, so they apply exactly once for each event.
-// Any other effect of handle can be repeated after a crash. An event with operations takes one round trip, and
-// the others share one.
+// Any other effect of handle can be repeated after a crash. The operations of many events share a transaction, which
+// commits while handle gets the next events. A blocking call of this Client that reads or writes one of their keys
+// waits for that commit, so handle reads the effects of all earlier events.
 //
 // It runs until ctx ends or there is an error, and a new call continues from the stored cursor. The error is
 // [ErrCompareFailed] if another consumer has moved the cursor, and [ErrCompacted] if the log has lost the next event.
 func (c *Client) ConsumeLog(
 	ctx context.Context, cursorKey string, keys Range, handle func(Event) ([]Op, error), options ...WatchOption,
 ) error {
-	if keys.keyRange.Contains([]byte(cursorKey)) {
+	if err := checkNotSelected(cursorKey, keys, options); err != nil {
+		return err
+	}
+	order := c.NewOrder()
+	defer order.closeInBackground()
+	reader := consumer{
+		keys:    keys,
+		options: append([]WatchOption{WithProgress(idleCursorInterval)}, options...),
+		handle:  handle,
+		target:  commitTarget{client: c, order: order, cursorKey: cursorKey, maxPendingBytes: maxUncommittedBytes},
+	}
+	return reader.run(ctx, ctx)
+}
+
+// checkNotSelected refuses a consumer that would get an event for each update of its own cursorKey.
+func checkNotSelected(cursorKey string, keys Range, options []WatchOption) error {
+	request := collectWatchOptions(keys, options)
+	if request.Contains([]byte(cursorKey)) && request.Filter.Matches([]byte(cursorKey)) && !request.OmitPuts {
 		return fmt.Errorf("%w: the cursor key %q is within %s, so each update of it would be an event",
 			ErrInvalidArgument, cursorKey, keys.keyRange)
 	}
-	stored, err := c.loadCursor(ctx, cursorKey)
+	return nil
+}
+
+func (o *Order) closeInBackground() {
+	o.client.startGoroutine(func() { _ = o.Close(o.client.ctx) }) // after a failure, the session expires
+}
+
+// consumer reads the events after one stored cursor.
+type consumer struct {
+	keys    Range
+	options []WatchOption
+	handle  func(Event) ([]Op, error)
+	target  commitTarget
+
+	// position is after the last event that the committer has got.
+	position Cursor
+}
+
+// run reads events until readCtx ends, and commits their effects until commitCtx ends. readCtx must end no later.
+func (c *consumer) run(readCtx, commitCtx context.Context) error {
+	modIndex, err := c.loadCursor(readCtx)
 	if err != nil {
 		return err
 	}
-	options = append([]WatchOption{WithAppended(), WithPartialBatches(), WithProgress(idleCursorInterval)}, options...)
-	options = append(options, stored.overrideStart)
-	for batch, err := range c.WatchBatches(ctx, keys, options...) {
+	readCtx, stopReading := context.WithCancel(readCtx)
+	defer stopReading()
+	effects := startCommitter(commitCtx, c.target, modIndex, stopReading)
+	err = c.readEvents(readCtx, effects, modIndex != 0)
+	return cmp.Or(effects.finish(), err)
+}
+
+// loadCursor sets the position. It returns the mod index of the cursor key, or 0 if that does not exist.
+func (c *consumer) loadCursor(ctx context.Context) (modIndex uint64, err error) {
+	// The last save of an earlier call could otherwise apply after this read, as if another consumer had made it.
+	if err := c.target.client.FenceAbandonedWrites(ctx); err != nil {
+		return 0, err
+	}
+	result, err := c.target.client.Get(ctx, c.target.cursorKey)
+	if err != nil && !errors.Is(err, ErrKeyNotFound) {
+		return 0, err
+	}
+	if c.position, err = ParseCursor(string(result.Value)); err != nil {
+		return 0, fmt.Errorf("cursor key %q: %w", c.target.cursorKey, err)
+	}
+	return result.ModIndex, nil
+}
+
+func (c *consumer) readEvents(ctx context.Context, effects *committer, isCursorStored bool) error {
+	selectStart := func(request *watchOptions) { c.selectStart(request, isCursorStored) }
+	options := slices.Concat([]WatchOption{WithAppended(), WithPartialBatches()}, c.options, []WatchOption{selectStart})
+	for batch, err := range c.target.client.WatchBatches(ctx, c.keys, options...) {
 		if err != nil {
 			return err
 		}
-		if err := stored.consumeBatch(ctx, batch, handle); err != nil {
+		if err := c.consumeBatch(ctx, batch, effects); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// storedCursor is a cursor as a key of the cluster has it.
-type storedCursor struct {
-	client   *Client
-	key      string
-	cursor   Cursor
-	modIndex uint64 // 0 if the key does not exist
-}
-
-func (c *Client) loadCursor(ctx context.Context, key string) (*storedCursor, error) {
-	// The last save of an earlier call could otherwise apply after this read, as if another consumer had made it.
-	if err := c.FenceAbandonedWrites(ctx); err != nil {
-		return nil, err
-	}
-	result, err := c.Get(ctx, key)
-	if err != nil && !errors.Is(err, ErrKeyNotFound) {
-		return nil, err
-	}
-	cursor, err := ParseCursor(string(result.Value))
-	if err != nil {
-		return nil, fmt.Errorf("cursor key %q: %w", key, err)
-	}
-	return &storedCursor{client: c, key: key, cursor: cursor, modIndex: result.ModIndex}, nil
-}
-
-// overrideStart is a WatchOption that starts at the cursor, unless none is stored and request has a start.
-func (s *storedCursor) overrideStart(request *watchOptions) {
+// selectStart makes request start at the position, unless none is stored and request has a start.
+func (c *consumer) selectStart(request *watchOptions, isCursorStored bool) {
 	hasOwnStart := request.StartIndex != 0 || request.SinceUnixMillis != 0
-	if s.modIndex == 0 && hasOwnStart {
-		s.cursor = request.cursor // so that the first, empty batch does not save the start of its transaction
+	if !isCursorStored && hasOwnStart {
+		c.position = request.cursor // so that the first, empty batch does not save the start of its transaction
 		return
 	}
-	FromCursor(s.cursor)(request)
+	FromCursor(c.position)(request)
 	request.SinceUnixMillis = 0 // it would omit the events between the cursor and that time
 	if request.hasEnd && request.EndIndex < request.StartIndex {
 		ThroughIndex(0)(request) // a node refuses a start above the end
 	}
 }
 
-func (s *storedCursor) consumeBatch(ctx context.Context, batch Batch, handle func(Event) ([]Op, error)) error {
-	if len(batch.Events) == 0 && batch.LogIndex >= s.cursor.LogIndex() {
-		return s.save(ctx, Cursor{logIndex: batch.LogIndex + 1}, nil)
+func (c *consumer) consumeBatch(ctx context.Context, batch Batch, effects *committer) error {
+	if len(batch.Events) == 0 && batch.LogIndex >= c.position.LogIndex() {
+		// The first batch is empty. Its commit fixes the start, and finds a missing grant before any event is handled.
+		c.position = cursor.NewAfterIndex(batch.LogIndex)
+		return cmp.Or(effects.add(c.position, nil), effects.flush())
 	}
 	for index, event := range batch.Events {
-		operations, err := handle(event)
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		operations, err := c.handle(event)
 		if err != nil {
 			return err
 		}
 		if len(operations) == 0 && index < len(batch.Events)-1 {
 			continue
 		}
-		if err := s.save(ctx, event.Cursor, operations); err != nil {
+		c.position = event.Cursor
+		if err := effects.add(c.position, operations); err != nil {
 			return err
 		}
 	}
-	return nil
-}
-
-func (s *storedCursor) save(ctx context.Context, cursor Cursor, operations []Op) error {
-	result, err := s.client.Txn(ctx, Txn{
-		If:   []Compare{ModIndex(s.key).Equal(s.modIndex), Version(s.key).Less(protocol.CursorBound)},
-		Then: append([]Op{OpPut(s.key, []byte(cursor.String()))}, operations...),
-	})
-	if err != nil {
-		return err
-	}
-	if !result.Succeeded {
-		return fmt.Errorf("%w: another consumer has changed the cursor key %q", ErrCompareFailed, s.key)
-	}
-	s.cursor, s.modIndex = cursor, result.LogIndex
 	return nil
 }

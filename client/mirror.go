@@ -3,7 +3,6 @@ package client
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -102,6 +101,13 @@ func (m *Mirror) WaitForIndex(ctx context.Context, logIndex uint64) error {
 	}
 }
 
+// getChangeSignal returns a channel that the next change closes.
+func (m *Mirror) getChangeSignal() <-chan struct{} {
+	m.mutex.RLock()
+	defer m.mutex.RUnlock()
+	return m.changed
+}
+
 // Close stops the mirror. Its methods then fail with [ErrClosed].
 func (m *Mirror) Close() {
 	m.cancel()
@@ -124,8 +130,7 @@ func (m *Mirror) follow(ctx context.Context) error {
 }
 
 func needsReload(err error) bool {
-	causes := []error{ErrCompacted, ErrTooLarge, ErrUnavailable, ErrOverloaded, ErrQuotaExceeded}
-	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
+	return matchesAny(err, ErrCompacted, ErrTooLarge, ErrUnavailable, ErrOverloaded, ErrQuotaExceeded)
 }
 
 // Only one goroutine at a time runs load or applyChanges, so they read logIndex without the mutex.

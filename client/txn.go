@@ -254,6 +254,9 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...TxnOption) (TxnRes
 func (c *Client) executeTxn(ctx context.Context, txn Txn, options options) (TxnResult, error) {
 	request := newTxnRequest(txn, options)
 	target, err := c.getTarget(request, &options)
+	if err == nil {
+		err = c.committers.waitForEffects(ctx, request.Txn)
+	}
 	var response *protocol.Response
 	if err == nil {
 		response, err = target.Execute(ctx, request)

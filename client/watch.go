@@ -7,6 +7,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/delvane/peerlog/internal/format/cursor"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -82,10 +83,20 @@ type watchOptions struct {
 	protocol.WatchRequest
 	// cursor, if it is within a transaction, is within the one at StartIndex.
 	cursor Cursor
+	// startsAtOldest moves StartIndex beyond the part of the log that is not retained.
+	startsAtOldest bool
 	// hasEnd distinguishes ThroughIndex(0) from a watch with no end.
 	hasEnd bool
 	// yieldsPartial passes on the parts of a large transaction, instead of joining them.
 	yieldsPartial bool
+}
+
+func collectWatchOptions(keys Range, options []WatchOption) *watchOptions {
+	request := &watchOptions{WatchRequest: protocol.WatchRequest{KeyRange: keys.keyRange, AllowsPartial: true}}
+	for _, option := range options {
+		option(request)
+	}
+	return request
 }
 
 // FromIndex starts at logIndex instead of after the node's current index. If the
@@ -94,7 +105,7 @@ type watchOptions struct {
 func FromIndex(logIndex uint64) WatchOption {
 	return func(request *watchOptions) {
 		if logIndex != 0 {
-			request.StartIndex, request.cursor = logIndex, Cursor{}
+			request.StartIndex, request.cursor, request.startsAtOldest = logIndex, Cursor{}, false
 		}
 	}
 }
@@ -102,7 +113,22 @@ func FromIndex(logIndex uint64) WatchOption {
 // FromCursor starts after the event that had cursor. A cursor within a transaction needs the same
 // keys and types of event as the watch that delivered it; otherwise the error is [ErrInvalidArgument].
 func FromCursor(cursor Cursor) WatchOption {
-	return func(request *watchOptions) { request.StartIndex, request.cursor = cursor.LogIndex(), cursor }
+	return func(request *watchOptions) {
+		request.StartIndex, request.cursor, request.startsAtOldest = cursor.LogIndex(), cursor, false
+	}
+}
+
+// FromOldest starts at the oldest event that the log retains. A later gap is still [ErrCompacted].
+func FromOldest() WatchOption {
+	return func(request *watchOptions) {
+		request.StartIndex, request.cursor, request.startsAtOldest = 1, Cursor{}, true
+	}
+}
+
+// Match delivers only the keys that start with pattern, in which a * matches the rest of a segment, up to the next
+// slash. So "truck/*/done/" matches "truck/7/done/42". The node filters, and needs protocol version 3.
+func Match(pattern string) WatchOption {
+	return func(request *watchOptions) { request.Filter.Pattern = pattern }
 }
 
 // ThroughIndex ends the iteration after logIndex. With ThroughIndex(0) it yields nothing.
@@ -189,10 +215,7 @@ var errStopIteration = errors.New("iteration stopped")
 // WatchBatches is like [Client.Watch], but keeps transactions together and
 // reports progress. The first batch is empty and confirms the start.
 func (c *Client) WatchBatches(ctx context.Context, keys Range, options ...WatchOption) iter.Seq2[Batch, error] {
-	request := &watchOptions{WatchRequest: protocol.WatchRequest{KeyRange: keys.keyRange, AllowsPartial: true}}
-	for _, option := range options {
-		option(request)
-	}
+	request := collectWatchOptions(keys, options)
 	if request.hasEnd && request.EndIndex == 0 {
 		return func(func(Batch, error) bool) {}
 	}
@@ -229,24 +252,19 @@ func (c *Client) resolveWatchStart(ctx context.Context, request *protocol.WatchR
 
 // runWatch yields the batches of request. It returns nil once yield has returned false.
 func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func(Batch, error) bool) error {
-	cursors, err := newCursorCounter(request.cursor, &request.WatchRequest)
-	if err != nil {
-		return convertError(err, false)
+	watch := c.rpc.Watch
+	if !request.yieldsPartial {
+		watch = joinResponses(watch)
+	}
+	if request.startsAtOldest {
+		watch = cursor.StartAtOldest(watch)
 	}
 	isStopped := false
-	var joiner responseJoiner
-	err = c.rpc.Watch(ctx, &request.WatchRequest, func(response *protocol.WatchResponse) error {
-		if !request.yieldsPartial {
-			isComplete, err := joiner.joinResponse(response)
-			if !isComplete {
-				return err
-			}
-		}
-		batch := convertBatch(response, request.PreviousValue)
+	err := cursor.Follow(ctx, watch, &request.WatchRequest, request.cursor, func(page cursor.Page) error {
+		batch := convertBatch(page, request.PreviousValue)
 		if err := decodeMemberChanges(batch.Events); err != nil {
 			return err
 		}
-		cursors.assignCursors(&batch)
 		isStopped = !yield(batch, nil)
 		if isStopped {
 			return errStopIteration
@@ -259,7 +277,7 @@ func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func
 	return convertError(err, false)
 }
 
-func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
+func convertBatch(response cursor.Page, needsPrevious bool) Batch {
 	batch := Batch{
 		LogIndex:  response.LogIndex,
 		Events:    make([]Event, len(response.Events)),
@@ -270,6 +288,7 @@ func convertBatch(response *protocol.WatchResponse, needsPrevious bool) Batch {
 		source := &response.Events[index]
 		batch.Events[index] = Event{Type: EventType(source.Kind), KeyValue: convertKeyValue(&source.KeyValue)}
 		batch.Events[index].Writer, batch.Events[index].Time = source.Stamp.Writer, source.Stamp.GetTime()
+		batch.Events[index].Cursor = response.Cursors[index]
 		batch.Events[index].Purpose = source.Annotation.Purpose
 		batch.Events[index].ClaimIndex = source.Annotation.ClaimIndex
 		if source.Previous != nil {

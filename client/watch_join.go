@@ -1,9 +1,27 @@
 package client
 
-import "github.com/delvane/peerlog/internal/format/protocol"
+import (
+	"context"
+
+	"github.com/delvane/peerlog/internal/format/cursor"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
 
 // maxJoinedBytes bounds the keys and values that a watch holds to deliver one transaction whole.
 const maxJoinedBytes = 256 << 20
+
+// joinResponses returns a watch whose responses hold whole transactions.
+func joinResponses(watch cursor.WatchFunc) cursor.WatchFunc {
+	return func(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
+		var joiner responseJoiner
+		return watch(ctx, request, func(response *protocol.WatchResponse) error {
+			if isComplete, err := joiner.joinResponse(response); !isComplete {
+				return err
+			}
+			return send(response)
+		})
+	}
+}
 
 // responseJoiner joins the responses over which a node has split a transaction.
 type responseJoiner struct {

@@ -43,6 +43,12 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations: {summary: "The leader refuses writes because its queue is full."}
+      # Only the leader has these series, so the aggregation keeps the alert through a change of leader.
+      - alert: PeerlogConsumerGroupLagging
+        expr: max by (job, group) (peerlog_consumer_group_retention_used_ratio) > 0.3
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The consumer group {{ $labels.group }} is {{ $value | humanizePercentage }} of the retention behind; its cursor can expire from 50% on."}
   - name: peerlog-node
     rules:
       - alert: PeerlogNodeNotReady

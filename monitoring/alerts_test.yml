@@ -72,6 +72,16 @@ tests:
       - expr: count(ALERTS{alertname="PeerlogReplicaNotCompared", alertstate="firing"})
         eval_time: 7h
         exp_samples: [{value: 1}]
+  - name: a consumer group falls behind
+    interval: 1m
+    input_series:
+      - {series: 'peerlog_consumer_group_retention_used_ratio{group="billing"}', values: 0+0.01x70}
+      - {series: 'peerlog_consumer_group_retention_used_ratio{group="audit"}', values: 0.01+0x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PeerlogConsumerGroupLagging"}', eval_time: 25m, exp_samples: []}
+      - expr: count by (group) (ALERTS{alertname="PeerlogConsumerGroupLagging", alertstate="firing"})
+        eval_time: 40m
+        exp_samples: [{labels: '{group="billing"}', value: 1}]
   - name: every voter is down
     interval: 15s
     input_series:

@@ -10,7 +10,9 @@ var commandGroups = []struct {
 	title string
 	names []string
 }{
-	{"Data commands:", []string{"put", "get", "del", "txn", "watch", "log", "lease", "lock", "claim", "import"}},
+	{"Data commands:", []string{
+		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "import",
+	}},
 	{"Deployment commands:", []string{"init", "keygen", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},

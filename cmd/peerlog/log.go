@@ -38,13 +38,6 @@ func newLogAppendCommand() *cobra.Command {
 	})
 }
 
-func getOptionalPrefix(arguments []string) client.Range {
-	if len(arguments) == 0 {
-		return client.Prefix("")
-	}
-	return client.Prefix(arguments[0])
-}
-
 func newLogReadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "read [PREFIX]",
@@ -56,8 +49,13 @@ func newLogReadCommand() *cobra.Command {
 	}
 	events, kinds := addEventFlags(command, "the oldest available"), addKindFlag(command)
 	addMembersFlag(command, events, kinds)
+	pattern := addPatternFlag(command)
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		keys := getOptionalPrefix(arguments)
+		keys, match, err := pattern.selectKeys(in, arguments)
+		if err != nil {
+			return err
+		}
+		events.selection = []client.WatchOption{match}
 		currentIndex, err := in.client.GetLogIndex(ctx, getConsistency[client.ConsistencyOption](in)...)
 		if err != nil {
 			return err
@@ -118,7 +116,19 @@ func newLogFollowCommand() *cobra.Command {
 	events, kinds := addEventFlags(command, "the next one"), addKindFlag(command)
 	addProgressFlag(command, events)
 	addMembersFlag(command, events, kinds)
+	pattern := addPatternFlag(command)
+	startsAtOldest := command.Flags().Bool("from-oldest", false, "start at the oldest event that the log retains")
+	command.MarkFlagsMutuallyExclusive("from-oldest", "from-index", "cursor", "since")
 	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
-		return events.follow(ctx, in, getOptionalPrefix(arguments), kinds.getOption())
+		keys, match, err := pattern.selectKeys(in, arguments)
+		if err != nil {
+			return err
+		}
+		events.selection = []client.WatchOption{match}
+		if *startsAtOldest {
+			events.fromIndex = 1
+			return events.follow(ctx, in, keys, kinds.getOption(), client.FromOldest())
+		}
+		return events.follow(ctx, in, keys, kinds.getOption())
 	})
 }

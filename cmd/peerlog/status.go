@@ -30,6 +30,7 @@ func newStatusCommand() *cobra.Command {
 LAG counts log indexes behind the leader. A node has every write older than
 STALENESS. PATH and RTT describe the connection to UPSTREAM. CONTACT is the age of the row.
 LOG FROM is the oldest log index that the node holds, with the age of its oldest event.
+The consumer groups follow. A cursor can expire once RETENTION USED is 50%, and usually lasts until 90%.
 
 Without --node, the exit code is 1 if no reachable node is the leader.`,
 		Example: `  peerlog status
@@ -76,6 +77,7 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, shows
 	}
 	defer keyed.Close()
 	leaderProblem := view.FormatLeaderProblem() // before the filters below change view.Nodes
+	groups := listConsumerGroups(ctx, in, view, isProblemsOnly)
 	switch {
 	case !in.isJSON:
 		printFleetSummary(in, view)
@@ -91,11 +93,12 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, shows
 		if omittedCount := len(nodes) - len(listed); omittedCount > 0 {
 			fmt.Fprintf(in, "\n%d more leaves; --all lists them\n", omittedCount)
 		}
+		printGroupTable(in, groups)
 	case isProblemsOnly:
 		view.Nodes = view.ListProblems()
-		in.printJSON(view)
+		in.printJSON(fleetJSON{View: view, ConsumerGroups: groups})
 	default:
-		in.printJSON(view)
+		in.printJSON(fleetJSON{View: view, ConsumerGroups: groups})
 	}
 	if view.Leader == "" {
 		return fmt.Errorf("no reachable node is the leader; %s", leaderProblem)

@@ -64,6 +64,8 @@ func TestStatusAndPing(t *testing.T) {
 
 func TestMonitoringEndpoints(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	c.run(0, "put", "peerlog-group/billing/config", `{"partitions": 1}`) // a group's metrics exist only with it
+	c.waitForOutput(`billing`, "status")
 	var exported []byte
 	for _, n := range c.cluster.Nodes {
 		for _, path := range []string{"/metrics", "/fleet/metrics"} {

@@ -18,6 +18,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/server/grouplag"
 )
 
 // Status is the document at /status. Scripts depend on its JSON names.
@@ -71,6 +72,9 @@ type Status struct {
 
 	// Retention is set on a voter.
 	Retention *retention.Status `json:"retention,omitempty"`
+
+	// ConsumerGroups is set on the leader, and is up to 2 s old.
+	ConsumerGroups []grouplag.Status `json:"consumer_groups,omitempty"`
 
 	// LimitWarnings has a line for each limit that is nearly or fully used.
 	LimitWarnings []string `json:"limit_warnings,omitempty"`
@@ -127,6 +131,7 @@ func (p *process) getStatus() Status {
 func (i *instance) getStatus() Status {
 	status := i.getReplicaStatus()
 	status.HandshakeCount, status.Peers = i.transport.HandshakeCount(), append(status.Peers, i.transport.GetPeers()...)
+	status.ConsumerGroups = i.groups.ListGroups()
 	if i.feedServer != nil {
 		status.Children = new(i.feedServer.GetStatus())
 	}
@@ -223,6 +228,7 @@ func (i *instance) encodeStatusFor(caller identity.Key) []byte {
 		status.State, status.Problem = "hidden", "this key has no grant to see the state of this leaf"
 	case !fleet.MayViewFleet(members.FindByKey(caller)):
 		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
+		status.ConsumerGroups = nil
 	}
 	document, _ := json.Marshal(status) // Status has no field that can fail
 	return document

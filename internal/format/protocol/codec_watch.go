@@ -10,7 +10,10 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// watch request:  version | fields | key | end | start index | end index | progress interval | [since]
+// watch request:  version | fields | key | end | start index | end index | progress interval | [since] |
+//
+//	[key filter] | [claim prefix]
+//
 // watch response: version | log index | count | event... | [is stale]
 // event:          kind | [time | writer] | [purpose | claim index] | key value | has previous | [key value]
 //
@@ -26,6 +29,8 @@ const (
 	watchMemberChanges
 	watchEndsAtOfflineGap
 	watchIgnoresMarks
+	watchFilter // version 3 from here on
+	watchClaimPrefix
 	watchFieldsEnd
 )
 
@@ -45,6 +50,7 @@ func AppendWatchRequest(buffer []byte, request *WatchRequest) []byte {
 		bitIf(request.IncludeMemberChanges, watchMemberChanges)|
 		bitIf(request.EndsAtOfflineGap, watchEndsAtOfflineGap)|
 		bitIf(request.IgnoresMarks, watchIgnoresMarks)|
+		bitIf(!request.Filter.IsZero(), watchFilter)|bitIf(request.ClaimPrefix != "", watchClaimPrefix)|
 		bitIf(request.AllowsPartial, watchAllowsPartial))
 	buffer = wire.AppendBytes(buffer, request.Key)
 	buffer = wire.AppendBytes(buffer, request.End)
@@ -54,7 +60,10 @@ func AppendWatchRequest(buffer []byte, request *WatchRequest) []byte {
 	if request.SinceUnixMillis != 0 {
 		buffer = wire.AppendInt(buffer, request.SinceUnixMillis)
 	}
-	return buffer
+	if !request.Filter.IsZero() {
+		buffer = AppendKeyFilter(buffer, &request.Filter)
+	}
+	return appendOptionalBytes(buffer, request.ClaimPrefix)
 }
 
 // DecodeWatchRequest decodes the output of AppendWatchRequest. The result aliases encoded.
@@ -79,6 +88,10 @@ func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
 	if fields.has(watchSince) {
 		request.SinceUnixMillis = decoder.ReadInt()
 	}
+	if fields.has(watchFilter) {
+		request.Filter = readKeyFilter(decoder)
+	}
+	request.ClaimPrefix = string(fields.readBytes(watchClaimPrefix))
 	if err := decoder.Finish(); err != nil {
 		return nil, Errorf(CodeInvalidArgument, "decode watch request: %v", err)
 	}

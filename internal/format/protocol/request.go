@@ -221,6 +221,10 @@ type WatchRequest struct {
 	IgnoresMarks bool
 	// ProgressInterval, if positive, sends an empty response when idle for that long.
 	ProgressInterval time.Duration
+	Filter           KeyFilter
+	// ClaimPrefix, of version 3, makes the watch a wait for a job of the queue whose prefix is Key. It delivers no
+	// event, and ends once the caller should try a KindClaim with these prefixes.
+	ClaimPrefix string
 }
 
 // IsForMemberChanges reports whether the watch selects the events with an empty topic, and nothing else.

@@ -180,6 +180,10 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 		return interruption{err}
 	}
 	defer stream.Close()
+	if w.request.NeedsVersion3() && stream.Version() < version.V3 {
+		return interruption{protocol.Errorf(protocol.CodeUnsupported, "node %s has protocol version %d; "+
+			"a pattern, a consumer group and a wait for a job need version 3", node.ShortString(), stream.Version())}
+	}
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	defer context.AfterFunc(w.client.getWatchContext(route, node), func() { stream.Close() })()
 	request := w.request

@@ -129,6 +129,9 @@ func (s *Service) checkWatch(ctx context.Context, caller Caller, request *protoc
 	if err := kv.ValidateRange(request.KeyRange); err != nil && !request.IsForMemberChanges() {
 		return err
 	}
+	if err := request.Filter.Validate(request.KeyRange); err != nil {
+		return err
+	}
 	if err := s.checkReadable(); err != nil {
 		return err
 	}

@@ -125,7 +125,7 @@ func (c *logChunk) selectEvents(request *protocol.WatchRequest, afterIndex uint6
 		}
 		candidate := &c.changes[index]
 		change := candidate.getChange()
-		if change.ModIndex <= afterIndex || !isKindSelected(request, change.Kind) || !request.Contains(change.Key) {
+		if change.ModIndex <= afterIndex || !request.Contains(change.Key) || !isSelected(request, change.Kind, change.Key) {
 			continue
 		}
 		if err := c.createEventLocked(candidate); err != nil {

@@ -60,6 +60,11 @@ func (e *event) loadPrevious(state *store.Store) (*record.KeyValue, error) {
 	return &previous, nil
 }
 
+// isSelected takes a key within the range of request.
+func isSelected(request *protocol.WatchRequest, kind record.Kind, key []byte) bool {
+	return isKindSelected(request, kind) && request.Filter.Matches(key)
+}
+
 func isKindSelected(request *protocol.WatchRequest, kind record.Kind) bool {
 	switch kind {
 	case record.KindPut:

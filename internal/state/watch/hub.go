@@ -193,7 +193,7 @@ func (h *Hub) dispatchEntryLocked(entry wal.Entry) error {
 		}
 		var shared *event
 		h.ranges.visitContaining(change.Key, func(target *subscription) {
-			if err != nil || !isKindSelected(target.request, change.Kind) {
+			if err != nil || !isSelected(target.request, change.Kind, change.Key) {
 				return
 			}
 			if shared == nil {
