@@ -102,7 +102,7 @@ A handover for steal no longer demotes the voter, and neither placement nor mild
 
 In a fault scenario on one machine with steal, the leader also handed over to a voter that had just restarted, whose empty samples read as no steal. A voter now reports its shares only once it has 4.8 s of samples.
 
-**The handover for steal is off by default**, behind `steal_handover`, until a run on separate machines shows its gain. Steal still decides who forwards, and who is not chosen.
+The handover for steal was then put behind a setting, until the run below. Steal still decides who forwards, and who is not chosen.
 
 A leader with 40% of pauses among quiet voters used to count as noise, and a test required it to stay. It now requires one handover.
 
@@ -110,6 +110,19 @@ A leader with 40% of pauses among quiet voters used to count as noise, and a tes
 
 The question: does the corrected handover for steal lower the p99, and does it leave a good leader alone? On one machine all voters share the same steal, so only separate
 machines can answer. Ten suffice: seven voters and three generators, at 30,000 writes/s, with the setting off and on alternately, once for each first leader in site A.
+The commit is a182fab, with 500,000 keys and 50 s for each run. I had allowed too little time for `verify`, so the sixth run, which would have been the best comparison, is missing.
+
+| Setting | The first leader's steal | The best neighbor's | Handovers | p99 from A / B / C, ms |
+|---|---|---|---|---|
+| Off | 3% | 16% | 0 | 34 / 45 / 46 |
+| On | 20%, and about 50% for 8 s | 10% | 1 | 125 / 99 / 122 |
+| Off | 4% | 14% | 0 | 42 / 44 / 40 |
+| On | 4% | 24% | 0 | 39 / 54 / 48 |
+| Off | 38% | 4% | 0 | 96 / 77 / 91 |
+
+The steal differed between the runs, so their p99s do not compare the settings. The seconds within a run say more. With the setting on, the eight seconds before the handover had
+a p99 from A of 46 to 250 ms. Both neighbors had over 20% steal when they began. The median second after it had 36 ms. With the setting off, a leader with 38% steal stayed
+beside a neighbor with 4%, and the median second had 56 ms. No good leader handed over. **The handover is now always on, and the setting is gone.** That rests on one handover and on the replay.
 
 ## Forwarders and announcements
 

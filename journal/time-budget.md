@@ -190,7 +190,7 @@ These hosts were the busiest so far: the median machine had 12% steal, and plain
 
 | Gap | Measurement | Next step |
 |---|---|---|
-| A slow leader's machine | A p99 of 111 against 40 ms with its steal, and of 268 ms at 36% | The [handover for steal](paused-voter.md) is corrected, but off until separate machines show its gain. |
+| A slow leader's machine | A p99 of 111 against 40 ms with its steal, and of 268 ms at 36% | The [handover for steal](paused-voter.md) ends that after some seconds, if a neighbor is quieter. |
 | Confirmations in B and C | 30 ms at p99, with 54% steal on a voter in A | A noisy voter no longer forwards. That has not run on separate machines. |
 | The leader's uplink | 972 Mbit/s at 120,000 writes/s, for five copies of the log | One copy for the leader's own site too |
 | Overload is queued | At that rate the p99 was 1.4 s, and nothing was refused. On a machine with a load average of 130, one `peerlog demo` served 3,907 of 30,000 writes/s, with a p50 of 15 s. | Bound the waiting time from end to end. |

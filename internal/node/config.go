@@ -79,8 +79,6 @@ type Config struct {
 	LeaderSite string `toml:"leader_site,omitempty" type:"site" help:"the site whose voters should lead"`
 	// ForwardAppends is described at consensus.Config.ForwardAppends.
 	ForwardAppends bool `toml:"forward_appends,omitempty" help:"send appends once to each remote site, whose voters pass them on"`
-	// StealHandover is described at consensus.Config.StealHandover.
-	StealHandover bool `toml:"steal_handover,omitempty" help:"hand over the leadership while the machine has CPU steal"`
 	// HoldClusterVersion is off because the fixes of a cluster version apply only once it has risen. Turn it on
 	// for the days in which an upgrade may have to be rolled back. See journal/upgrades.md.
 	HoldClusterVersion bool `toml:"hold_cluster_version,omitempty" help:"keep a rollback of the voters possible"`

@@ -65,13 +65,8 @@ type Config struct {
 	// site; turn it on if links between sites are metered. A leader forwards by itself
 	// while a link is full. See journal/site-forwarding.md and journal/full-uplink.md.
 	ForwardAppends bool
-	// StealHandover makes this voter, while it leads, hand over if a hypervisor withholds 30% of its machine's demand
-	// for CPU. On recorded counters that halved the time with such a leader, for 34 handovers an hour. It is off because
-	// no run has shown the gain in the write p99, and a first version raised it. Turn it on if the voters' hosts
-	// are oversubscribed, and the slow seconds follow the leader's steal. See journal/paused-voter.md.
-	StealHandover bool
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 func (c *Config) applyDefaults() error {
@@ -101,6 +96,6 @@ func (c *Config) buildCoreConfig() *core.Config {
 		Clock: processClock{startTime: time.Now()}, TickInterval: c.getTickInterval(), TailBytes: c.TailBytes,
 		MaxEntryBytes:  transport.StreamRaftAppend.MaxFrameBytes() - 2*core.EntryOverheadBytes,
 		PlacementDelay: c.PlacementDelay, LeaderSite: c.LeaderSite,
-		ConfirmsVoters: c.ConfirmsVoters, ForwardAppends: c.ForwardAppends, StealHandover: c.StealHandover,
+		ConfirmsVoters: c.ConfirmsVoters, ForwardAppends: c.ForwardAppends,
 	}
 }

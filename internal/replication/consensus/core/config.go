@@ -72,7 +72,6 @@ type Config struct {
 	LeaderSite     string
 	ConfirmsVoters bool
 	ForwardAppends bool
-	StealHandover  bool
 }
 
 // readClock returns 0 without a Clock.

@@ -40,7 +40,7 @@ func runWithSeeds(t *testing.T, layout string, test func(t *testing.T, c *timedC
 	for seed := range uint64(4) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			c := startTimedCluster(t, layout, func(_ int, config *core.Config) {
-				config.PlacementDelay, config.StealHandover = 30*time.Second, true
+				config.PlacementDelay = 30 * time.Second
 			})
 			c.random, c.writeInterval = rand.New(rand.NewPCG(seed, 1)), time.Second
 			test(t, c)

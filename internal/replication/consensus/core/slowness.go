@@ -165,7 +165,7 @@ func (m *Machine) finishSample() {
 	finished.slowness[CauseSlowSyncs] = max(0, syncWait-m.self.quorumRoundTrip)
 	finished.slowness[CausePathDelay], finished.slowness[CausePacketLoss] = m.finishPathSamples()
 	state.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
-	if m.config.StealHandover && state.steal.shares.getNewest() >= severeStolenShare {
+	if state.steal.shares.getNewest() >= severeStolenShare {
 		finished.slowness[CausePacketLoss] = 0 // a stalled processor delays some probes and not others, as loss does
 	}
 	copy(state.samples[:], state.samples[1:])

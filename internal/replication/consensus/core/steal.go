@@ -6,7 +6,7 @@ import "time"
 // on time. So each voter also measures the share of its machine's demand for CPU that was stolen. That share does not
 // depend on the load, so a follower's predicts what it would have as the leader. See journal/paused-voter.md.
 
-// severeStolenShare is the lasting share at which a leader with Config.StealHandover hands over.
+// severeStolenShare is the lasting share at which a leader hands over.
 const severeStolenShare = 30 * wholeShare / 100
 
 // A leader that commits fewer than minLoadedEntryCount entries in a sample stays, because few writes would gain.
@@ -44,7 +44,7 @@ func (m *Machine) leaveSteal(canStart bool) (hasStarted bool) {
 	isLoaded := commitIndex >= steal.commitIndex+minLoadedEntryCount
 	steal.commitIndex = commitIndex
 	lastingShare := steal.shares.getLasting()
-	if !m.config.StealHandover || !canStart || !isLoaded || lastingShare < severeStolenShare {
+	if !canStart || !isLoaded || lastingShare < severeStolenShare {
 		return false
 	}
 	return m.startAutomaticHandover(func(p *peer) bool {

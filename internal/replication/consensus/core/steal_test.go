@@ -14,7 +14,7 @@ import (
 var oneHandoverForSteal = []core.HandoverCause{core.CauseSteal}
 
 func startLoadedCluster(t *testing.T, layout string) *timedCluster {
-	c := startTimedCluster(t, layout, func(_ int, config *core.Config) { config.StealHandover = true })
+	c := startTimedCluster(t, layout, nil)
 	c.writeInterval = 2 * tick
 	return c
 }
@@ -55,13 +55,6 @@ func TestLeaderStaysUnlessItsStealIsHighLastingAndItsOwn(t *testing.T) {
 			require.Empty(t, c.causes)
 		})
 	}
-}
-
-func TestLeaderStaysDespiteStealByDefault(t *testing.T) {
-	c := startTimedCluster(t, "3 0", nil)
-	c.writeInterval = tick
-	c.runFaults(20*time.Second, stealByID(60))
-	require.Empty(t, c.causes)
 }
 
 func TestRestartedVoterOfANoisyMachineDoesNotSeemQuiet(t *testing.T) {
