@@ -196,6 +196,9 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.hasDiscovered = true
+	if c.discoverThroughGatewayLocked() {
+		return
+	}
 	for _, key := range c.directory.voters {
 		c.connectStandbyLocked(key)
 	}

@@ -80,6 +80,7 @@ func (c *Client) tickLocked() {
 		c.checkResponsivenessLocked(link)
 	}
 	c.requestMembersLocked()
+	c.tickGatewayLocked(step)
 	c.updatePathsLocked()
 	c.leaveImpairedNodesLocked()
 	if c.isInMinorityLocked() {

@@ -124,6 +124,9 @@ func (c *Client) canOpenTunnelLocked(via *link) bool {
 	if via == c.leader || via == c.local || !via.isResponsive() || !c.directory.isTrusted(via.key) {
 		return false
 	}
+	if c.gateway.current.IsRequired { // the link to via is a tunnel itself
+		return false
+	}
 	followsLeader := via.view.Leader == c.leader.key && via.view.ClusterVersion >= version.V2
 	hasTunnel := slices.ContainsFunc(c.paths.tunnels, func(tunnel *link) bool {
 		return tunnel.tunnel.via == via && c.leadsToLeaderLocked(tunnel)

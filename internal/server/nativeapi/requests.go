@@ -75,6 +75,7 @@ type requestStream struct {
 	disconnect    func()
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
+	grant         gatewayGrant     // the reader's
 	allowsEarly   bool             // the reader's
 	isBehind      bool             // the reader's: minBacklogBytes wait for it
 	reportedEntry protocol.EntryID // the writer's: the last committed entry that it has sent
@@ -95,13 +96,14 @@ type requestStream struct {
 	hasWritten     bool             // since the last heartbeat check
 }
 
-func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, client identity.Key) {
+func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, client identity.Key, grant gatewayGrant) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &requestStream{
 		server: s, stream: stream, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		cancels: map[uint64]context.CancelFunc{}, needsView: true,
 		disconnect: cancel, reservation: s.getMemory().NewStreamReservation(client),
 	}
+	r.grant = grant
 	defer r.releaseMemory()
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
 	r.caller.IsVersion2 = stream.Version() < version.V3
@@ -175,6 +177,9 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 }
 
 func (r *requestStream) submitRequest(ctx context.Context, message []byte) error {
+	if err := r.grant.check(); err != nil {
+		return err
+	}
 	callID, encoded, err := protocol.SplitCallID(message)
 	if err != nil {
 		return err

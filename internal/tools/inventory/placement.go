@@ -7,6 +7,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"strconv"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +66,9 @@ func (i *Inventory) placeMember(host *Host, member membership.Member, number, po
 	p.Config.HTTPAddress = joinAddress(host.getLoopbackIP(), port+httpPortOffset)
 	if i.HasEtcd && role != membership.RoleRelay {
 		p.Config.EtcdAddress = joinAddress(host.getLoopbackIP(), port+etcdPortOffset)
+	}
+	if member.FeedServer && slices.ContainsFunc(i.Hosts, func(host Host) bool { return host.Trucks > 0 }) {
+		p.Member.Write = membership.Prefixes{truckKeyPrefix} // so that it passes on the writes of its trucks
 	}
 	if role == membership.RoleLeaf {
 		p.Member.Read = membership.Prefixes{GetLeafPrefix((number-1)%cmp.Or(i.LeafPrefixCount, number) + 1)}

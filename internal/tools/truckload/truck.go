@@ -83,6 +83,7 @@ func Start(config Config) (*Truck, error) {
 	})
 	t.forwarder = rpc.New(rpc.Config{
 		Transport: t.transport, Seeds: replicaSeeds, GetMembers: t.store.Members, Logger: logger,
+		GetGateway: t.subscriber.GetGateway,
 	})
 	t.reporter = fleet.Start(fleet.Config{
 		Transport: t.transport, GetReport: t.getReport, GetLogIndex: t.getLogIndex, Logger: logger,
