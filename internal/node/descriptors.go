@@ -17,3 +17,8 @@ func computeSocketLimits(descriptorCount, memoryBytes int64) socketLimits {
 	total := min(descriptorCount-reservedCount, memoryBytes/connectionBytes)
 	return socketLimits{peer: total * 10 / 16, etcd: total * 5 / 16, http: min(total/16, 256)}
 }
+
+// omitEtcd gives the part of a listener that the node does not open to its peers.
+func (l socketLimits) omitEtcd() socketLimits {
+	return socketLimits{peer: l.peer + l.etcd, http: l.http}
+}

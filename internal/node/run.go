@@ -140,6 +140,9 @@ func runProcess(ctx context.Context, config Config, options Options) (err error)
 		return fmt.Errorf("read the limit on open files: %w", err)
 	}
 	p.sockets = computeSocketLimits(descriptorCount, config.getMemoryBytes())
+	if config.EtcdAddress == "" {
+		p.sockets = p.sockets.omitEtcd()
+	}
 	if queue := options.LogQueue; queue != nil {
 		p.limits.Add(queue.getUsage().Name, queue.getUsage)
 	}

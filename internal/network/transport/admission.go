@@ -11,12 +11,15 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const (
 	// A handshake costs about 1 ms of CPU, so this rate takes an eighth of each core.
 	handshakesPerCoreSecond = 125
-	handshakeBurst          = 16
+	// A node that is not on the write path admits fleetHandshakeFactor times that rate, and as many more at a time.
+	fleetHandshakeFactor = 2
+	handshakeBurst       = 16
 	// A handshake that would wait longer than maxAdmissionDelay is told when to retry.
 	maxAdmissionDelay = 100 * time.Millisecond
 	maxHandshakes     = 256
@@ -32,7 +35,7 @@ const (
 type admission struct {
 	limiter *rate.Limiter
 	// socketLimit lowers maxWaitingSockets and maxHandshakes on a node with few descriptors.
-	socketLimit int
+	socketLimit, handshakeLimit int
 
 	mutex       sync.Mutex
 	waiting     list.List // of admittedSocket, oldest first
@@ -48,12 +51,16 @@ type admittedSocket struct {
 	startTime time.Time
 }
 
-func newAdmission(socketLimit int) *admission {
-	coreCount := min(max(runtime.GOMAXPROCS(0), 2), 8)
+func newAdmission(socketLimit int, role membership.Role) *admission {
+	coreCount, factor := min(max(runtime.GOMAXPROCS(0), 2), 8), 1
+	if role == membership.RoleFollower || role == membership.RoleRelay {
+		factor = fleetHandshakeFactor
+	}
 	return &admission{
-		limiter:     rate.NewLimiter(rate.Limit(handshakesPerCoreSecond*coreCount), handshakeBurst),
-		socketLimit: socketLimit,
-		voterCounts: map[Token]int{},
+		limiter:        rate.NewLimiter(rate.Limit(factor*handshakesPerCoreSecond*coreCount), handshakeBurst),
+		handshakeLimit: min(factor*maxHandshakes, socketLimit),
+		socketLimit:    socketLimit,
+		voterCounts:    map[Token]int{},
 	}
 }
 
@@ -99,12 +106,11 @@ func (a *admission) reserve(conn net.Conn, ticket Token, isVoter bool) (release 
 		}, 0, nil
 	}
 	now := time.Now()
-	handshakeLimit := min(maxHandshakes, a.socketLimit)
-	isFull := a.handshakes.Len() >= handshakeLimit
+	isFull := a.handshakes.Len() >= a.handshakeLimit
 	if isFull && now.Sub(a.handshakes.Front().Value.(admittedSocket).startTime) > staleHandshakeAge {
 		closeOldest(&a.handshakes)
 	}
-	if a.handshakes.Len() < handshakeLimit {
+	if a.handshakes.Len() < a.handshakeLimit {
 		reservation := a.limiter.ReserveN(now, 1)
 		if delay = reservation.DelayFrom(now); delay <= maxAdmissionDelay {
 			return a.pushLocked(&a.handshakes, conn), delay, nil

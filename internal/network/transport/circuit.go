@@ -105,10 +105,15 @@ func (t *Transport) openCircuit(source peerID, request query) ([]byte, error) {
 	return sourceToken[:], nil
 }
 
-// dialCircuit runs on the source.
-func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key, lane lane) (*link, error) {
+// dialCircuit runs on the source. beforeRequest, unless it is nil, can delay or fail each request to the relay.
+func (t *Transport) dialCircuit(
+	ctx context.Context, relay, target identity.Key, lane lane, beforeRequest func(context.Context) error,
+) (*link, error) {
 	for {
 		control, err := t.getConnection(ctx, relay, laneControl, goalAny)
+		if err == nil && beforeRequest != nil {
+			err = beforeRequest(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -127,9 +132,11 @@ func (t *Transport) dialCircuit(ctx context.Context, relay, target identity.Key,
 
 func (t *Transport) authenticateCircuit(ctx context.Context, raw net.Conn, token Token, relay, target identity.Key) (*link, error) {
 	defer t.watchHandshake(raw)()
+	t.expectCircuitStep(relay, target)
 	link, err := t.authenticate(ctx, raw, preamble{true, token}.encode(), target)
 	if err == nil {
 		link.relay = relay
+		t.expectCircuitStep(relay, target)
 	}
 	return link, err
 }

@@ -42,6 +42,7 @@ type dialRace struct {
 	peer        *peer
 	lane        lane
 	goal        dialGoal
+	startTime   time.Time
 	delay       time.Duration // the stagger
 	results     chan attemptResult
 	progressed  chan struct{} // a direct attempt has connected
@@ -58,7 +59,7 @@ func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal 
 	r := &dialRace{
 		Transport: t, peer: peer, lane: lane, goal: goal, delay: dialStagger + min(2*peer.lastRTT, 250*time.Millisecond),
 		results: make(chan attemptResult), progressed: make(chan struct{}, 1), circuitSlot: make(chan struct{}, 1),
-		started: map[route]bool{}, pendingCounts: map[route]int{},
+		started: map[route]bool{}, pendingCounts: map[route]int{}, startTime: time.Now(),
 	}
 	t.mutex.Unlock()
 	timeout := dialTimeout
@@ -184,6 +185,10 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 	connectTime := time.Now()
 	r.recordDialStep(connectTime.Sub(startTime))
 	syncutil.Notify(r.progressed)
+	if err := r.yieldAfterOutage(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
 	link, err := r.authenticateInTurn(ctx, raw, connectTime.Sub(startTime))
 	if err != nil {
 		r.recordDialStep(0) // no answer follows
@@ -219,6 +224,7 @@ func (r *dialRace) recordDialStep(roundTrip time.Duration) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.peer.lastDialStep = DialStep{EndTime: time.Now(), RoundTrip: roundTrip}
+	r.peer.expectDialStep(roundTrip)
 }
 
 func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*link, error) {
@@ -231,7 +237,7 @@ func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*lin
 		return nil, err
 	}
 	return r.runInCircuitSlot(ctx, dialStagger+4*control.session.GetStats().RTT, func() (*link, error) {
-		return r.dialCircuit(ctx, relay, r.peer.id.key, r.lane)
+		return r.dialCircuit(ctx, relay, r.peer.id.key, r.lane, r.yieldAfterOutage)
 	})
 }
 

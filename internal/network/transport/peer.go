@@ -32,6 +32,7 @@ type peer struct {
 	relayLimitTime  time.Time // when a relay last refused a circuit with ErrRelayLimit
 	lastProofTime   time.Time // when the peer last proved its key to a dial
 	lastDialStep    DialStep
+	nextStepTime    time.Time        // see IsDialAdvancing
 	version         version.Protocol // of the latest connection
 
 	// What the last successful dial found.

@@ -60,7 +60,7 @@ func (t *Transport) ProbeRoutes(ctx context.Context, key identity.Key) ([]RouteR
 func (t *Transport) probeRoute(ctx context.Context, probed route, key identity.Key) (handshakeDuration time.Duration, err error) {
 	var authenticated *link
 	if probed.kind == routeRelayed {
-		authenticated, err = t.dialCircuit(ctx, probed.relay, key, laneData)
+		authenticated, err = t.dialCircuit(ctx, probed.relay, key, laneData, nil)
 	} else if raw, dialErr := t.config.Network.Dial(ctx, probed.address); dialErr != nil {
 		err = dialErr
 	} else {

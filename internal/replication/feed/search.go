@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -78,7 +79,7 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 		}
 		// Dead feed servers all rank first, and must not keep the others from being asked.
 		hasCapacity := s.inFlightCount < maxJoinsInFlight+s.roster.total.serverCount && !now.Before(s.nextJoinTime) &&
-			!s.receiver.isReceivingJoinReply()
+			!s.receiver.isReceivingJoinReply() && !s.isFeedServerAnswering()
 		if next != nil && (hasCapacity || next.isPrevious) {
 			s.startAttempt(ctx, next, now)
 			continue
@@ -104,6 +105,15 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// isFeedServerAnswering reports whether an attempt is likely to succeed. On a long link one takes more than joinStagger,
+// and in a mass redial seconds, so each node would otherwise cost every feed server a handshake.
+func (s *search) isFeedServerAnswering() bool {
+	return slices.ContainsFunc(s.roster.members.FeedServers(), func(server *membership.Member) bool {
+		c := s.byKey[server.Key]
+		return c != nil && c.isInFlight && s.receiver.transport.IsDialAdvancing(c.key)
+	})
 }
 
 // forgetFailures is for a node whose own link may have caused them.

@@ -1,0 +1,73 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+)
+
+// A node of the fleet needs one feed server, and its search dials several. These rules let it complete one handshake
+// instead of one with each. See journal/carrier.md.
+
+const (
+	// stepRoundTrips pass from a step of a dial until the next one, or until the reply on its first stream.
+	stepRoundTrips = 3
+	// spareDialDelay is the time that the previous feed server gets after an outage, before the others are tried.
+	spareDialDelay = time.Second
+)
+
+var errDialUnneeded = errors.New("nothing waits for the connection any more")
+
+// IsDialAdvancing reports whether key, or a relay on the way, has answered a dial, and the next answer is not overdue.
+// A peer that has told the dialer when to retry its handshake has answered too.
+func (t *Transport) IsDialAdvancing(key identity.Key) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	peer := t.peers[peerID{key: key}]
+	return peer != nil && (errors.Is(peer.lastErr, ErrBusy) || time.Now().Before(peer.nextStepTime))
+}
+
+func (p *peer) expectDialStep(roundTrip time.Duration) {
+	p.nextStepTime = time.Now().Add(min(dialStagger+stepRoundTrips*roundTrip, spareDialDelay))
+}
+
+func (t *Transport) expectCircuitStep(relay, target identity.Key) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.getPeerLocked(peerID{key: target}).expectDialStep(t.getPeerLocked(peerID{key: relay}).lastRTT)
+}
+
+// yieldAfterOutage precedes a handshake. If the race has hung, those to all other feed servers have hung too, and
+// continue together. Then the dial to a new server waits, and fails unless it is still needed.
+func (r *dialRace) yieldAfterOutage(ctx context.Context) error {
+	r.mutex.Lock()
+	mustYield := (r.isInOutage || time.Since(r.startTime) >= connectInterval) && r.isSpareServerLocked()
+	r.mutex.Unlock()
+	if !mustYield {
+		return nil
+	}
+	if err := syncutil.Sleep(ctx, spareDialDelay); err != nil {
+		return err
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.peer.waiterCount == 0 {
+		r.peer.lanes[r.lane].dials[r.goal].abandon()
+		return errDialUnneeded
+	}
+	return nil
+}
+
+// isSpareServerLocked reports whether the peer is a feed server that this process has not used, while it has used another.
+func (r *dialRace) isSpareServerLocked() bool {
+	isServer, hasUsedServer := false, false
+	for _, server := range r.members.FeedServers() {
+		peer := r.peers[peerID{key: server.Key}]
+		isServer = isServer || peer == r.peer
+		hasUsedServer = hasUsedServer || peer != nil && !peer.lastContactTime.IsZero()
+	}
+	return isServer && hasUsedServer && r.goal == goalAny && r.peer.lastContactTime.IsZero()
+}
