@@ -26,7 +26,8 @@ func TestGatewayGainsNoGrant(t *testing.T) {
 			Name: "feed", Key: identity.Key{1}, Role: RoleFollower, FeedServer: true, Write: Prefixes{"truck/"},
 		}
 		leaf := Member{
-			Name: "truck", Key: identity.Key{2}, Role: RoleLeaf, Read: Prefixes{"truck/7/"}, Write: Prefixes{"truck/7/"},
+			Name: "truck", Key: identity.Key{2}, Role: RoleLeaf,
+			Read: Prefixes{"truck/7/"}, Write: Prefixes{"truck/7/"},
 		}
 		testCase.edit(&server, &leaf)
 		list, err := NewList([]Member{{Name: "voter", Key: identity.Key{3}, Role: RoleVoter}, server, leaf})

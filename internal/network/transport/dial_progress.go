@@ -61,7 +61,7 @@ func (r *dialRace) yieldAfterOutage(ctx context.Context) error {
 	return nil
 }
 
-// isSpareServerLocked reports whether the peer is a feed server that this process has not used, while it has used another.
+// isSpareServerLocked reports whether the peer is a feed server that this process has not used, unlike another.
 func (r *dialRace) isSpareServerLocked() bool {
 	isServer, hasUsedServer := false, false
 	for _, server := range r.members.FeedServers() {

@@ -54,7 +54,7 @@ func checkReconnectionHandshakes(t *testing.T, c *testCluster, isRelayOnly bool)
 		}
 		handshakeCount := int(countHandshakes() - startCount)
 		t.Logf("%d handshakes after an outage of %v", handshakeCount, outage)
-		maxCount := 4 * len(leaves) // a leaf that looks for a less crowded server has used up to three, and returns to each
+		maxCount := 4 * len(leaves) // a leaf returns to each server that it has asked for a less crowded slot
 		if outage == 0 {
 			maxCount = 2*len(leaves) - 1
 		}

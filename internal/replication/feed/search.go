@@ -107,7 +107,7 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 	}
 }
 
-// isFeedServerAnswering reports whether an attempt is likely to succeed. On a long link one takes more than joinStagger,
+// isFeedServerAnswering reports whether an attempt is likely to succeed. On a long link one outlasts joinStagger,
 // and in a mass redial seconds, so each node would otherwise cost every feed server a handshake.
 func (s *search) isFeedServerAnswering() bool {
 	return slices.ContainsFunc(s.roster.members.FeedServers(), func(server *membership.Member) bool {

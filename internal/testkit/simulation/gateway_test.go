@@ -66,7 +66,7 @@ func TestLeafWritesThroughItsFeedServerAcrossFailures(t *testing.T) {
 		defer s.blockVoters()()
 		s.requireLeafPut()
 		_, err := putThroughEtcd(s.t.Context(), s.connection, "app/8/route")
-		require.Equal(s.t, codes.PermissionDenied, status.Code(err), "the feed server's grant is not the leaf's: %v", err)
+		require.Equal(s.t, codes.PermissionDenied, status.Code(err), "%v", err)
 
 		time.Sleep(time.Minute) // the tunnel ends
 		s.requireLeafPut()
