@@ -38,8 +38,8 @@ var ErrWrongValue = errors.New("wrong value")
 type Config struct {
 	PrivateKey identity.PrivateKey
 	// Cluster supplies the cluster ID and the seeds.
-	Cluster     *client.Config
-	IsRelayOnly bool
+	Cluster                *client.Config
+	IsRelayOnly, IsMetered bool
 	// RoundTrip is the delay of the truck's Link.
 	RoundTrip time.Duration
 }
@@ -79,11 +79,11 @@ func Start(config Config) (*Truck, error) {
 	}
 	t.subscriber = feed.StartSubscriber(feed.SubscriberConfig{
 		Transport: t.transport, Log: t.log, Store: t.store, ClusterID: config.Cluster.ClusterID,
-		Role: membership.RoleLeaf, Seeds: replicaSeeds, Logger: logger,
+		Role: membership.RoleLeaf, Seeds: replicaSeeds, IsMetered: config.IsMetered, Logger: logger,
 	})
 	t.forwarder = rpc.New(rpc.Config{
 		Transport: t.transport, Seeds: replicaSeeds, GetMembers: t.store.Members, Logger: logger,
-		GetGateway: t.subscriber.GetGateway,
+		GetGateway: t.subscriber.GetGateway, IsOnLeaf: true, IsMetered: config.IsMetered,
 	})
 	t.reporter = fleet.Start(fleet.Config{
 		Transport: t.transport, GetReport: t.getReport, GetLogIndex: t.getLogIndex, Logger: logger,
@@ -128,7 +128,9 @@ func (t *Truck) getReport() fleet.Report {
 	return fleet.Report{
 		Key: t.transport.Self(), LogIndex: t.getLogIndex(), IsReady: t.getLogIndex() > 0,
 		Upstream: status.Upstream, IsCatchingUp: status.CatchUp != nil,
-		Staleness: time.Duration(status.StalenessSeconds * float64(time.Second)),
+		Staleness:         time.Duration(status.StalenessSeconds * float64(time.Second)),
+		PollInterval:      time.Duration(status.PollSeconds * float64(time.Second)),
+		SubscriptionCount: status.SubscriptionCount,
 	}
 }
 
