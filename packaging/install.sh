@@ -3,14 +3,25 @@
 # and starts or restarts the node under systemd. Run it as root.
 # It never deletes a key or data. It refuses another key or cluster than the installed one,
 # unless --replace-data moves the old key and data aside for those in DIRECTORY, if any.
+# With --join, it first makes the keys and the directories of NAME on this machine; see peerlog join.
 # Exit code 3 means that everything was installed, but the node did not start.
 set -eu
 
+release=$(dirname "$0")
+if [ "${1-}" = --join ] && [ $# -ge 3 ]; then
+	token=$2 name=$3 parent=${DESTDIR-}/var/lib/peerlog
+	shift 3
+	install -d -m 755 "$parent"
+	# join deletes a token's file, so a repetition that only has to install cannot read it.
+	[ -f "$parent/$name/node.toml" ] && [ ! -e "$token" ] && [ "${token#peerlog-token-}" = "$token" ] && [ "$token" != - ] ||
+		"$release/peerlog" join "$token" --name "$name" --dir "$parent" "$@"
+	set -- "$parent/$name"
+fi
 if [ ! -f "${1-}/node.toml" ] || [ $# -gt 2 ] || [ "${2---replace-data}" != --replace-data ]; then
 	echo "usage: $0 DIRECTORY [--replace-data], where DIRECTORY has a node.toml" >&2
+	echo "       $0 --join TOKEN NAME [FLAG of peerlog join...], with the token of a leaf or a follower" >&2
 	exit 2
 fi
-release=$(dirname "$0")
 directory=$(realpath "$1")
 replaces_data=${2-}
 name=$(basename "$directory")
@@ -73,6 +84,7 @@ key_file=$(get_setting key_file "$settings")
 installed_key_file=$(get_installed_path key_file)
 [ -e "$key_file" ] || key_file=$installed_key_file
 key=$("$release/peerlog" keygen --show "$key_file")
+first_key=$("$release/peerlog" keygen --show-first "$key_file")
 
 conflict=
 if [ -e "$installed_key_file" ] && [ "$("$release/peerlog" keygen --show "$installed_key_file")" != "$key" ]; then
@@ -82,7 +94,7 @@ is_data_current=
 owner_file=$data/owner.json
 [ -e "$owner_file" ] || owner_file=$data/restored/owner.json
 if [ -e "$owner_file" ]; then
-	if grep -q "$(get_setting cluster_id "$settings")" "$owner_file" && grep -q "$key" "$owner_file"; then
+	if grep -q "$(get_setting cluster_id "$settings")" "$owner_file" && grep -q "$first_key" "$owner_file"; then
 		is_data_current=yes
 	else
 		conflict="$data belongs to another cluster or key"

@@ -107,6 +107,14 @@ func (w *workstation) run(script string) string {
 	return string(output)
 }
 
+var truckCommandPattern = regexp.MustCompile(`(?m)^(sudo .*) # on the truck$`)
+
+// moveToTruck makes the marked commands of root run on the host truck, whose image has the release and the token.
+func moveToTruck(script string) string {
+	const copyImage = `[ -d "$$HOSTS/truck" ] || { mkdir "$$HOSTS/truck"; cp peerlog* install.sh token "$$HOSTS/truck"; }`
+	return truckCommandPattern.ReplaceAllString(script, copyImage+"\nssh truck $1")
+}
+
 // sectionTest is what happens around the commands of one section of a page.
 type sectionTest struct{ before, after string }
 
@@ -118,7 +126,7 @@ func (w *workstation) followPage(name string, tests map[string]sectionTest) {
 		title, _, _ := strings.Cut(section, "\n")
 		script := ""
 		for _, block := range shellBlockPattern.FindAllStringSubmatch(section, -1) {
-			script += w.addresses.Replace(block[1])
+			script += w.addresses.Replace(moveToTruck(block[1]))
 		}
 		if script == "" {
 			continue
@@ -147,6 +155,12 @@ func TestDeploymentAndRunbook(t *testing.T) {
 		"2. Create the cluster":                 {after: `test "$(stat -c %a cluster/*/key.pem | sort -u)" = 600`},
 		"3. Start the nodes":                    {after: listVoters("voter-{1..7}")},
 		"4. Add a depot, a truck and a service": {after: truckHasRoute + truckIsOnServer},
+		"5. Enrol trucks with a token": {
+			after: `test "$(peerlog get truck/8/route --node 8)" = Milan
+				ssh truck 'test ! -e token && ./install.sh --join token 8 &&
+					peerlog key rotate --config /var/lib/peerlog/8/node.toml && ./install.sh /var/lib/peerlog/8'
+				peerlog wait 8; ssh truck systemctl stop peerlog@8; peerlog member remove 8 8-app; rm "$HOSTS"/8.*`,
+		},
 	})
 	w.followPage("runbook.md", map[string]sectionTest{
 		"Upgrade the nodes": {
@@ -162,8 +176,11 @@ func TestDeploymentAndRunbook(t *testing.T) {
 				[[ $members != *$(peerlog keygen --show stolen/truck-7-app/key.pem)* ]]`,
 		},
 		"Change a node's key": {
-			before: `cp cluster/truck-7/key.pem old-key.pem`,
-			after:  truckHasRoute + `grep -rF "$(sed -n 2p old-key.pem)" "$HOSTS"/truck-7/var/lib/peerlog/truck-7/old-*`,
+			before: `peerlog keygen --show cluster/truck-7/key.pem > old-key`,
+			after: `[[ $(peerlog member list) != *$(cat old-key)* ]]
+				./deploy.sh truck-7 cluster/truck-7; peerlog wait truck-7
+				grep -f old-key "$HOSTS"/truck-7/var/lib/peerlog/truck-7/data/owner.json
+			` + truckHasRoute,
 		},
 		"Free a full disk": {
 			before: `ssh voter-3 'systemctl stop peerlog@voter-3 && cd /var/lib/peerlog/voter-3 &&

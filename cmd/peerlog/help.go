@@ -13,7 +13,7 @@ var commandGroups = []struct {
 	{"Data commands:", []string{
 		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "import",
 	}},
-	{"Deployment commands:", []string{"init", "keygen", "node", "relay"}},
+	{"Deployment commands:", []string{"init", "keygen", "join", "key", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},
 }

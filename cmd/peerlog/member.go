@@ -34,6 +34,7 @@ func newMemberCommand() *cobra.Command {
 	}
 	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand())
 	command.AddCommand(newMemberConfigCommand(), newMemberUpdateSeedsCommand(), newMoveLeaderCommand())
+	command.AddCommand(newMemberTokenCommand())
 	return command
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func newKeygenCommand() *cobra.Command {
-	var showsExisting bool
+	var showsExisting, showsFirst bool
 	command := &cobra.Command{
 		Use:     "keygen FILE",
 		Short:   "Create a private key file and print its public key",
@@ -20,18 +20,25 @@ func newKeygenCommand() *cobra.Command {
 		Args:    requireArguments("FILE"),
 		RunE: func(command *cobra.Command, arguments []string) (err error) {
 			privateKey := identity.GeneratePrivateKey()
-			if showsExisting {
+			if showsExisting || showsFirst {
 				privateKey, err = identity.LoadPrivateKey(arguments[0])
 			} else {
 				err = privateKey.Save(arguments[0])
 			}
-			if err == nil {
-				_, err = fmt.Fprintln(command.OutOrStdout(), privateKey.Public())
+			if err != nil {
+				return err
 			}
+			key := privateKey.Public()
+			if showsFirst {
+				key = privateKey.GetFirstKey()
+			}
+			_, err = fmt.Fprintln(command.OutOrStdout(), key)
 			return err
 		},
 	}
 	command.Flags().BoolVar(&showsExisting, "show", false, "print the public key of an existing file")
+	command.Flags().BoolVar(&showsFirst, "show-first", false,
+		"print the key of an existing file from before any rotation, which names a node's data")
 	return command
 }
 

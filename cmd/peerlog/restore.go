@@ -299,7 +299,7 @@ func useNodeConfig(configPath string, use func(*node.Config, identity.Key) error
 	if err != nil {
 		return identity.ClusterID{}, err
 	}
-	if err := use(&config, privateKey.Public()); err != nil {
+	if err := use(&config, privateKey.GetFirstKey()); err != nil {
 		return identity.ClusterID{}, fmt.Errorf("read %s: %w", config.DataDirectory, err)
 	}
 	return config.ClusterID, nil

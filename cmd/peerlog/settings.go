@@ -68,13 +68,18 @@ func (f settingFlag) Set(text string) error {
 // addNodeSettings adds a flag for each setting. Once the flags are parsed, the result holds them and the variables.
 func addNodeSettings(command *cobra.Command) configfile.Overrides {
 	overrides := configfile.ReadEnvironment(&node.Config{})
-	for _, setting := range configfile.ListSettings(&node.Config{}) {
+	addSettingFlags(command, overrides, configfile.ListSettings(&node.Config{}))
+	return overrides
+}
+
+// addSettingFlags adds a flag for each of settings, which stores its value in overrides.
+func addSettingFlags(command *cobra.Command, overrides configfile.Overrides, settings []configfile.Setting) {
+	for _, setting := range settings {
 		flag := command.Flags().VarPF(settingFlag{setting, overrides}, setting.FlagName(), "", setting.Help)
 		if setting.IsBoolean {
 			flag.NoOptDefVal = "true"
 		}
 	}
-	return overrides
 }
 
 // warnOfUnknownVariables does not fail, because Kubernetes sets PEERLOG_PORT and others for a service named peerlog.

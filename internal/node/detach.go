@@ -84,7 +84,7 @@ func (i *instance) hasStorageReturned() bool {
 			return false
 		}
 	}
-	return verifyOwner(i.disk, &i.config, i.privateKey.Public()) == nil
+	return verifyOwner(i.disk, &i.config, i.privateKey.GetFirstKey()) == nil
 }
 
 // serveDetached keeps a voter without a data directory outside the Raft group, until that returns or ctx ends.

@@ -26,7 +26,7 @@ func (p *process) lockMarker() (unlock func(), err error) {
 	}
 	if disk.TryLock(file) != nil {
 		stored, _ := marker.Read()
-		if stored.ClusterID != p.config.ClusterID || stored.Key != p.privateKey.Public() {
+		if stored.ClusterID != p.config.ClusterID || stored.Key != p.privateKey.GetFirstKey() {
 			return nil, errors.Join(errMarkerInUse, file.Close())
 		}
 	}

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"net"
@@ -55,6 +56,15 @@ func GetConfigPath(directory string, member *membership.Member) string {
 		return filepath.Join(directory, member.Name, ClientConfigName)
 	}
 	return filepath.Join(directory, member.Name, NodeConfigName)
+}
+
+// IsNodeConfig reports whether the file at path has a role, which that of a client lacks.
+func IsNodeConfig(path string) bool {
+	var settings struct {
+		Role string `toml:"role"`
+	}
+	content, _ := configfile.ReadFile(path) // the loader of either kind reports the error
+	return toml.Unmarshal(bytes.TrimPrefix(content, []byte("\ufeff")), &settings) == nil && settings.Role != ""
 }
 
 // GetListenAddress returns the listen_address of a node that advertises host and port.
@@ -176,12 +186,20 @@ func (e *ConfigEncoder) Encode(member membership.Member) ([]byte, error) {
 // newFileContent returns a Config or a client.Config, with the paths of a member's directory.
 func newFileContent(config Config, member *membership.Member, leaves *membership.LeafFinder) any {
 	if config.Role != membership.RoleClient {
+		return newFileContentWithLeaf(config, nil)
+	}
+	return newFileContentWithLeaf(config, leaves.FindOwnLeaf(member))
+}
+
+// newFileContentWithLeaf is newFileContent for a client whose leaf, which may be nil, is known.
+func newFileContentWithLeaf(config Config, leaf *membership.Member) any {
+	if config.Role != membership.RoleClient {
 		config.KeyFile, config.DataDirectory = KeyFileName, DataDirectoryName
 		return config
 	}
 	config.KeyFile = KeyFileName
 	clientConfig := config.GetClientConfig()
-	if leaf := leaves.FindOwnLeaf(member); leaf != nil {
+	if leaf != nil {
 		clientConfig.Nodes = map[string]client.Seed{client.LocalNodePrefix + leaf.Name: {Key: leaf.Key, Role: leaf.Role}}
 	}
 	return clientConfig
@@ -199,8 +217,7 @@ func (c *Config) GetClientConfig() client.Config {
 func listSeeds(members []membership.Member) []transport.Seed {
 	var seeds []transport.Seed
 	for _, member := range members {
-		isFullVoter := member.Role == membership.RoleVoter && !member.Learner
-		if isFullVoter || member.Role == membership.RoleRelay && len(member.Addresses) > 0 {
+		if member.IsSeed() {
 			seeds = append(seeds, transport.Seed{Key: member.Key, Role: member.Role, Addresses: member.Addresses})
 		}
 	}

@@ -24,6 +24,9 @@ func (i *instance) findLeafRemoval(leaf identity.Key) (membersVersion uint64, er
 
 // handleRemoval returns the error that ends an instance whose transport is refused as removed.
 func (i *instance) handleRemoval(ctx context.Context) error {
+	if isHandled, err := i.followKeyRotation(ctx); isHandled {
+		return err
+	}
 	err := i.transport.CheckRemoval()
 	if i.config.Role != membership.RoleLeaf || !i.transport.ProveLeafRemoval(ctx) {
 		return err
@@ -40,7 +43,7 @@ func (i *instance) handleRemoval(ctx context.Context) error {
 // persistRemoval runs at each stop, after the log and the store have closed and before the marker does.
 func (i *instance) persistRemoval() {
 	isReadOnlyReplica := i.config.Role == membership.RoleFollower || i.config.Role == membership.RoleLeaf
-	if !isReadOnlyReplica || i.transport == nil || i.transport.CheckRemoval() == nil {
+	if !isReadOnlyReplica || i.transport == nil || i.transport.CheckRemoval() == nil || i.isKeyReplaced {
 		return
 	}
 	// The marker would verify the replica after a restart, and trust_disk_offline after a reboot.

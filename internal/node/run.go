@@ -115,7 +115,7 @@ func isStorageError(err error) bool {
 // returns within 10 s of the end of ctx, even if a disk or a peer is stuck.
 func Run(ctx context.Context, config Config, options Options) error {
 	finished := make(chan error, 1)
-	go func() { finished <- runProcess(ctx, config, options) }()
+	go func() { finished <- runWithCurrentKey(ctx, config, options) }()
 	select {
 	case err := <-finished:
 		return err
@@ -217,7 +217,8 @@ func (p *process) loadIdentity() (err error) {
 		} else if err != nil {
 			return fmt.Errorf("create the default directory of marker_file: %w", err)
 		}
-		config.MarkerFile = filepath.Join(directory, fmt.Sprintf("%s-%s.marker", config.ClusterID, p.privateKey.Public()))
+		firstKey := p.privateKey.GetFirstKey()
+		config.MarkerFile = filepath.Join(directory, fmt.Sprintf("%s-%s.marker", config.ClusterID, firstKey))
 	}
 	return nil
 }
@@ -258,13 +259,13 @@ func (p *process) lockDirectory() (err error) {
 		return nil
 	}
 	if p.hasTriedOpening && !p.canCreateDirectory() {
-		if p.directory, err = reopenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err != nil {
+		if p.directory, err = reopenDataDirectory(p.disk, &p.config, p.privateKey.GetFirstKey()); err != nil {
 			return storageError{err}
 		}
 		return nil
 	}
 	p.hasTriedOpening = true
-	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.Public()); err == nil {
+	if p.directory, err = OpenDataDirectory(p.disk, &p.config, p.privateKey.GetFirstKey()); err == nil {
 		p.startLocation = nil
 	}
 	if disk.IsFull(err) || errors.Is(err, syscall.EIO) || errors.Is(err, parts.ErrUnavailable) {
@@ -345,8 +346,16 @@ func (p *process) runInstance(ctx context.Context) error {
 }
 
 func (p *process) getNetwork() transport.Network {
-	if p.options.Network == nil && p.config.DialProxy != "" {
-		return transport.NewSOCKSNetwork(p.config.DialProxy)
+	if p.options.Network == nil {
+		return p.config.getNetwork()
 	}
 	return p.options.Network
+}
+
+// getNetwork returns nil for real TCP.
+func (c *Config) getNetwork() transport.Network {
+	if c.DialProxy == "" {
+		return nil
+	}
+	return transport.NewSOCKSNetwork(c.DialProxy)
 }

@@ -15,10 +15,17 @@ import (
 	"github.com/delvane/peerlog/internal/base/configfile"
 )
 
-const pemBlockType = "PRIVATE KEY"
+const (
+	pemBlockType = "PRIVATE KEY"
+	// formerKeysBlockType follows the private key in the file of a rotated one, and holds public keys.
+	formerKeysBlockType = "PEERLOG FORMER KEYS"
+)
 
 // PrivateKey is an Ed25519 private key. Its file form is PKCS #8 in PEM.
-type PrivateKey struct{ signer ed25519.PrivateKey }
+type PrivateKey struct {
+	signer     ed25519.PrivateKey
+	formerKeys []Key
+}
 
 // NewPrivateKey returns the key with the seed of signer.
 func NewPrivateKey(signer ed25519.PrivateKey) PrivateKey {
@@ -29,7 +36,7 @@ func NewPrivateKey(signer ed25519.PrivateKey) PrivateKey {
 func GeneratePrivateKey() PrivateKey {
 	seed := make([]byte, ed25519.SeedSize)
 	rand.Read(seed)
-	return PrivateKey{ed25519.NewKeyFromSeed(seed)}
+	return PrivateKey{signer: ed25519.NewKeyFromSeed(seed)}
 }
 
 // Public returns the key that names the holder of k.
@@ -38,17 +45,44 @@ func (k PrivateKey) Public() Key { return Key(k.signer.Public().(ed25519.PublicK
 // Sign signs message.
 func (k PrivateKey) Sign(message []byte) []byte { return ed25519.Sign(k.signer, message) }
 
-// Save writes k to a new file that only its owner can read. It never overwrites a file.
-func (k PrivateKey) Save(path string) error {
+func (k PrivateKey) encode() ([]byte, error) {
 	encoded, err := x509.MarshalPKCS8PrivateKey(k.signer)
 	if err != nil {
-		return fmt.Errorf("encode private key: %w", err)
+		return nil, fmt.Errorf("encode private key: %w", err)
+	}
+	content := pem.EncodeToMemory(&pem.Block{Type: pemBlockType, Bytes: encoded})
+	if len(k.formerKeys) == 0 {
+		return content, nil
+	}
+	block := &pem.Block{Type: formerKeysBlockType}
+	for _, key := range k.formerKeys {
+		block.Bytes = append(block.Bytes, key[:]...)
+	}
+	return append(content, pem.EncodeToMemory(block)...), nil
+}
+
+func decodeFormerKeys(content []byte) (keys []Key) {
+	block, _ := pem.Decode(content)
+	if block == nil || block.Type != formerKeysBlockType {
+		return nil
+	}
+	for rest := block.Bytes; len(rest) >= len(Key{}); rest = rest[len(Key{}):] {
+		keys = append(keys, Key(rest))
+	}
+	return keys
+}
+
+// Save writes k to a new file that only its owner can read. It never overwrites a file.
+func (k PrivateKey) Save(path string) error {
+	content, err := k.encode()
+	if err != nil {
+		return err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return fmt.Errorf("create key file: %w", err)
 	}
-	err = pem.Encode(file, &pem.Block{Type: pemBlockType, Bytes: encoded})
+	_, err = file.Write(content)
 	return errors.Join(err, file.Sync(), file.Close(), configfile.SyncDirectory(filepath.Dir(path)))
 }
 
@@ -58,7 +92,7 @@ func LoadPrivateKey(path string) (PrivateKey, error) {
 	if err != nil {
 		return PrivateKey{}, fmt.Errorf("read key file: %w", err)
 	}
-	block, _ := pem.Decode(bytes.TrimPrefix(content, []byte("\ufeff")))
+	block, rest := pem.Decode(bytes.TrimPrefix(content, []byte("\ufeff")))
 	if block == nil || block.Type != pemBlockType {
 		return PrivateKey{}, fmt.Errorf("key file %s has no PEM block of type %q", path, pemBlockType)
 	}
@@ -73,7 +107,7 @@ func LoadPrivateKey(path string) (PrivateKey, error) {
 	if err := checkPermissions(path); err != nil {
 		return PrivateKey{}, err
 	}
-	return PrivateKey{signer}, nil
+	return PrivateKey{signer: signer, formerKeys: decodeFormerKeys(rest)}, nil
 }
 
 // checkPermissions permits group read access, which mounted container secrets need.

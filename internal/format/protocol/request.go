@@ -63,7 +63,8 @@ const KindUploadOutbox RequestKind = 25
 
 // IsUrgent reports whether requests of kind k pass a backlog: leases, new clients and operators depend on them.
 func (k RequestKind) IsUrgent() bool {
-	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers || k == KindSetRetention
+	return k == KindRenewLease || k == KindOpenSession || k == KindChangeMembers || k == KindSetRetention ||
+		k == KindRevokeToken
 }
 
 // Request is any request with a single response.
@@ -110,6 +111,8 @@ func (r *Request) IsWrite() bool {
 	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
 		return true
 	case KindClaim, KindSetRetention, KindRaiseFloor, KindUploadOutbox:
+		return true
+	case KindCreateToken, KindRevokeToken:
 		return true
 	default:
 		return false
@@ -191,6 +194,8 @@ type MemberChange struct {
 	Remove []string            // names
 	// Force removes the last admin or relay, or a voter whose log the others have not copied. It needs version 2.
 	Force bool
+	// Enrolment is not sent, so only the leader itself can set it.
+	Enrolment *EnrolmentTerms
 }
 
 func (r *Request) isForced() bool { return r.MemberChange != nil && r.MemberChange.Force }

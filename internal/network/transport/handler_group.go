@@ -25,16 +25,21 @@ func (t *Transport) NewHandlerGroup() *HandlerGroup {
 // ends. A stream that arrives after Close is closed without a call.
 func (g *HandlerGroup) Handle(streamType StreamType, handler func(context.Context, *Stream)) {
 	g.transport.Handle(streamType, func(stream *Stream) {
-		g.mutex.Lock()
-		if g.ctx.Err() != nil {
-			g.mutex.Unlock()
-			return
+		if g.enter() {
+			defer g.goroutines.Done()
+			handler(g.ctx, stream)
 		}
-		g.goroutines.Add(1)
-		g.mutex.Unlock()
-		defer g.goroutines.Done()
-		handler(g.ctx, stream)
 	})
+}
+
+// enter adds the calling handler to goroutines, unless the group is closed.
+func (g *HandlerGroup) enter() (isOpen bool) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if isOpen = g.ctx.Err() == nil; isOpen {
+		g.goroutines.Add(1)
+	}
+	return isOpen
 }
 
 // Go starts a goroutine that Close waits for. Call it before Close or from a handler.

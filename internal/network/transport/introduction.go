@@ -28,6 +28,7 @@ const (
 	frameSuccessions                                // a succession.Chain; see succession_handshake.go
 	frameSuccessionRequest                          // empty
 	frameProofQuery                                 // nonce (16) | a memberState; see removal_proof.go
+	frameEnrolmentQuery                             // see enrolment.go
 
 	maxLinkFrameBytes = voterchain.MaxSharedLinks*voterchain.MaxLinkBytes + 128<<10
 	// maxHandshakeReplies allows successions, a request, links, a removal notice and the reply itself.

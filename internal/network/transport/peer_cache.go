@@ -171,6 +171,13 @@ func (t *Transport) loadCache() (*cacheContent, error) {
 		return nil, err
 	}
 	content, err := openCacheContent(data, t.self)
+	for _, former := range t.config.PrivateKey.GetFormerKeys() {
+		if inherited, formerErr := openCacheContent(data, former); err != nil && formerErr == nil {
+			// With the version of the former key, a peer that has not seen the rotation would report a removal.
+			content, err = inherited, nil
+			content.listedVersion = 0
+		}
+	}
 	if err != nil || content.clusterID != t.config.ClusterID {
 		return nil, err
 	}

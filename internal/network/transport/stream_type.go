@@ -41,6 +41,7 @@ const (
 	StreamLogSample  // one request of package confirmation
 	StreamOutbox     // one request of a client to a leaf's outbox
 	StreamUpload     // one upload of a leaf's outbox, through its upstream
+	StreamEnrolment  // one request of package enrolapi
 	streamTypeCount
 )
 
@@ -133,6 +134,10 @@ var streamTypes = [streamTypeCount]streamTypeInfo{
 	StreamUpload: {
 		name: "upload", lane: laneData, maxStreams: 4, minVersion: version.V3,
 		maxFrameBytes: maxOutboxFrameBytes, windowBytes: 256 << 10,
+	},
+	StreamEnrolment: {
+		name: "enrolment", lane: laneData, maxStreams: 1024, minVersion: version.V3,
+		maxFrameBytes: maxHandshakeBytes, windowBytes: 64 << 10,
 	},
 	StreamComparison: {
 		name: "comparison", lane: laneData, maxStreams: 8, minVersion: version.V3,

@@ -72,7 +72,7 @@ type Subscriber struct {
 func StartSubscriber(config SubscriberConfig) *Subscriber {
 	local := &replica{
 		log: config.Log, store: config.Store, verifiedIndex: math.MaxUint64,
-		marker:           wal.Marker{ClusterID: config.ClusterID, Key: config.Transport.Self()},
+		marker:           wal.Marker{ClusterID: config.ClusterID, Key: config.Transport.GetFirstKey()},
 		isPipelined:      config.Role == membership.RoleFollower,
 		syncsOnlyChanges: config.Role == membership.RoleLeaf && !config.TrustDiskOffline,
 	}

@@ -1,13 +1,26 @@
 package service
 
 import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 // GetProjections follows the applied member list.
 func (s *Service) GetProjections() *projection.Tracker { return s.config.Store.Projections() }
+
+// listTokens returns the encoded records of the valid enrolment tokens.
+func (s *Service) listTokens() ([]byte, error) {
+	if !s.config.Store.Filter().IncludeSystem {
+		return nil, protocol.Errorf(protocol.CodeNotHeld, "this node holds no tokens; ask a voter or a follower")
+	}
+	tokens, err := kv.ListTokens(s.config.Store, time.Now())
+	return enrolment.EncodeRecords(tokens), err
+}
 
 // listMembers puts the members that caller may learn of into response.
 func (s *Service) listMembers(caller Caller, request *protocol.Request, response *protocol.Response) error {

@@ -101,6 +101,8 @@ func (s *Service) readState(
 		return kv.GetLease(state, request.Lease, request.IncludeKeys, &access)
 	case protocol.KindListLeases:
 		return kv.ListLeases(state, &access)
+	case protocol.KindListTokens:
+		response.Status, err = s.listTokens()
 	case protocol.KindListMembers:
 		err = s.listMembers(caller, request, response)
 	case protocol.KindGetStateHash:

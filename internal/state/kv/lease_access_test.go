@@ -175,7 +175,7 @@ func TestRestoredLeaseIsNeverRenewed(t *testing.T) {
 	f.commit()
 	require.Equal(t, []string{"cache/entry"}, f.listKeys(store.SpaceUser))
 	f.advanceClock(2 * time.Hour)
-	require.Equal(t, []string{"b", "m", "nl"}, f.listKeys(store.SpaceSystem))
+	require.Equal(t, []string{"Xtruck", "b", "m", "nl"}, f.listKeys(store.SpaceSystem))
 }
 
 func BenchmarkRenewalWithNarrowGrant(b *testing.B) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -92,6 +93,12 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 		return err
 	}
 	e.logLeafRemovals(previous, request.MemberChange.Remove)
+	if change := request.MemberChange; change.Enrolment == nil && e.ClusterVersion() >= version.V3 {
+		e.recordRemovedMembers(previous, e.members)
+		if _, err := (tokenTable{evaluator: e}).deleteInvalidTokens(); err != nil {
+			return err
+		}
+	}
 	if request.EndsLeases() {
 		rotations = nil
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -76,6 +77,11 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	if err := e.deleteLeafRemovals(previous, members); err != nil {
 		return nil, err
 	}
+	// The restored state may lack a revocation or a use of any token.
+	if _, err := (tokenTable{evaluator: e}).deleteTokens(func(*enrolment.Record) bool { return true }); err != nil {
+		return nil, err
+	}
+	e.recordRemovedMembers(previous, members)
 	if err := e.deleteVoterLinks(); err != nil {
 		return nil, err
 	}

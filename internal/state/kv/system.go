@@ -46,6 +46,8 @@ import (
 //	'E'                        next lease ID | count | (former key | current key of a member)...
 //	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
 //	'D' leaf key               the version of the member list in which an admin removed that leaf
+//	'i' token key              the record of an enrolment token, as package enrolment encodes it
+//	'X' member name            the read and write prefixes of a member that was removed
 //	'b'                        a time after every lease renewal of the restored history
 //	'H'                        if that restore was a succession, the lease ID of its embargo on locks, or 0
 //	'm'                        the longest TTL of a lease that has taken a lock or a claim
@@ -75,6 +77,8 @@ const (
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'
 	tagLeafRemoval   = 'D'
+	tagToken         = 'i'
+	tagRemovedMember = 'X'
 
 	tagClaim          = 'j'
 	tagFence          = 'g'
@@ -163,7 +167,8 @@ func (e *Evaluator) incrementCount(tag byte, limit uint64, noun string) error {
 		return err
 	}
 	if count >= limit {
-		return protocol.Errorf(protocol.CodeQuotaExceeded, "the cluster holds its limit of %d %s; retry when some have expired", limit, noun)
+		return protocol.Errorf(protocol.CodeQuotaExceeded,
+			"the cluster holds its limit of %d %s; retry when some have expired", limit, noun)
 	}
 	e.putSystemNumber(count+1, tagCount, tag)
 	return nil
@@ -186,7 +191,9 @@ func (e *Evaluator) compact(index uint64) error {
 		return newFutureIndexError(index, e.logIndex)
 	}
 	var compacted uint64
-	found, err := readSystemValue(e.overlay, []byte{tagCompaction}, func(decoder *wire.Decoder) { compacted = decoder.ReadUint() })
+	found, err := readSystemValue(e.overlay, []byte{tagCompaction}, func(decoder *wire.Decoder) {
+		compacted = decoder.ReadUint()
+	})
 	if err != nil {
 		return err
 	}

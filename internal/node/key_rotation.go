@@ -1,0 +1,180 @@
+package node
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/base/configfile"
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/enrolment"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/enrolclient"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// KeyRotator replaces the key of one member on the member's own machine. See journal/enrolment.md.
+type KeyRotator struct {
+	config Config // of a client, only the fields that a node has too
+	// cachePath is the member's peer cache, whose voters may be newer than the seeds.
+	cachePath string
+	network   transport.Network
+}
+
+// NewNodeKeyRotator returns the rotator of a node, which may be running.
+func NewNodeKeyRotator(config Config) *KeyRotator {
+	cachePath := filepath.Join(config.DataDirectory, peerCacheName)
+	return &KeyRotator{config: config, cachePath: cachePath, network: config.getNetwork()}
+}
+
+// NewClientKeyRotator returns the rotator of a client.
+func NewClientKeyRotator(clientConfig client.Config) *KeyRotator {
+	config := Config{Role: membership.RoleClient, KeyFile: clientConfig.KeyFile, DialProxy: clientConfig.DialProxy}
+	for _, seed := range clientConfig.Seeds {
+		config.Seeds = append(config.Seeds, transport.Seed(seed))
+	}
+	cache := transport.NewClientCache(clientConfig.PeerCacheFile, clientConfig.KeyFile, clientConfig.ClusterID)
+	return &KeyRotator{config: config, cachePath: string(cache), network: config.getNetwork()}
+}
+
+// RotateKey starts a rotation, or continues an unfinished one, and returns the new key.
+func (r *KeyRotator) RotateKey(ctx context.Context) (identity.Key, error) {
+	if err := enrolment.CheckRotatable(r.config.Role); err != nil {
+		return identity.Key{}, err
+	}
+	rotation, err := identity.BeginKeyRotation(r.config.KeyFile)
+	if err != nil {
+		return identity.Key{}, err
+	}
+	return rotation.Next.Public(), r.finishRotation(ctx, rotation)
+}
+
+// finishRotation keeps the next key after a refusal, because an earlier request with it may still be applied.
+func (r *KeyRotator) finishRotation(ctx context.Context, rotation *identity.KeyRotation) error {
+	cluster := enrolclient.Client{Network: r.network, Seeds: r.config.listKnownSeeds(r.cachePath, rotation.Current)}
+	if err := cluster.RotateKey(ctx, rotation.Current, rotation.Next); err != nil {
+		return err
+	}
+	if err := rotation.Commit(); err != nil {
+		return fmt.Errorf("the cluster has the new key, but the key file does not; repeat the command: %w", err)
+	}
+	return nil
+}
+
+// listKnownSeeds returns the voters and relays of the peer cache at cachePath, and then the configured seeds.
+// A configured voter that the cache lacks may have been removed, so it is omitted.
+func (c *Config) listKnownSeeds(cachePath string, owner identity.PrivateKey) []transport.Seed {
+	content, _ := os.ReadFile(cachePath) // without a cache, the configured seeds remain
+	for _, signer := range append([]identity.Key{owner.Public()}, owner.GetFormerKeys()...) {
+		if _, cached, err := transport.ReadCachedSeeds(content, signer); err == nil {
+			return append(cached, slices.DeleteFunc(slices.Clone(c.Seeds), func(seed transport.Seed) bool {
+				isCached := slices.ContainsFunc(cached, func(other transport.Seed) bool { return other.Key == seed.Key })
+				return seed.Role == membership.RoleVoter && !isCached
+			})...)
+		}
+	}
+	return c.Seeds
+}
+
+// UpdateApplicationConfigs gives the leaf's key to each client.toml that names one of its former keys and is in a
+// sibling directory of the leaf's key file. It returns the files that it has changed.
+func (r *KeyRotator) UpdateApplicationConfigs() (updatedPaths []string, err error) {
+	if r.config.Role != membership.RoleLeaf {
+		return nil, nil
+	}
+	privateKey, err := identity.LoadPrivateKey(r.config.KeyFile)
+	if err != nil || len(privateKey.GetFormerKeys()) == 0 {
+		return nil, err
+	}
+	parent := filepath.Dir(filepath.Dir(r.config.KeyFile))
+	entries, err := os.ReadDir(parent)
+	for _, entry := range entries {
+		path := filepath.Join(parent, entry.Name(), ClientConfigName)
+		isUpdated, updateErr := replaceFormerKeys(path, privateKey)
+		if err = errors.Join(err, updateErr); isUpdated {
+			updatedPaths = append(updatedPaths, path)
+		}
+	}
+	return updatedPaths, err
+}
+
+// replaceFormerKeys skips a path that is no readable regular file, because it is not known to concern privateKey.
+func replaceFormerKeys(path string, privateKey identity.PrivateKey) (isUpdated bool, err error) {
+	info, err := os.Lstat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		return false, nil
+	}
+	content, _ := configfile.ReadFile(path)
+	updated := content
+	for _, former := range privateKey.GetFormerKeys() {
+		updated = bytes.ReplaceAll(updated, []byte(former.String()), []byte(privateKey.Public().String()))
+	}
+	if bytes.Equal(updated, content) {
+		return false, nil
+	}
+	err = configfile.Replace(path, updated, info.Mode().Perm())
+	return err == nil, err
+}
+
+// checkRotated reports whether the key file holds a successor of current, which the cluster refuses as removed.
+// It first finishes a rotation whose verdict was lost, and tries until it has one or ctx ends.
+func (r *KeyRotator) checkRotated(ctx context.Context, current identity.Key) (isRotated bool, err error) {
+	rotation, err := identity.FindKeyRotation(r.config.KeyFile)
+	if rotation != nil && rotation.Current.Public() == current {
+		err = r.finishRotation(ctx, rotation)
+	}
+	stored, loadErr := identity.LoadPrivateKey(r.config.KeyFile)
+	if loadErr == nil && slices.Contains(stored.GetFormerKeys(), current) {
+		return true, nil
+	}
+	return false, err
+}
+
+// keyRotatedError ends a process that must start again with the new content of its key file.
+type keyRotatedError struct {
+	advertiseAddresses []string // which SIGHUP may have changed
+}
+
+func (keyRotatedError) Error() string { return "the key was rotated" }
+
+// followKeyRotation precedes handleRemoval. isHandled is false if the node really is removed.
+func (i *instance) followKeyRotation(ctx context.Context) (isHandled bool, err error) {
+	rotator := NewNodeKeyRotator(i.config)
+	rotator.network = i.getNetwork()
+	isRotated, err := rotator.checkRotated(ctx, i.privateKey.Public())
+	switch {
+	case isRotated:
+		i.isKeyReplaced = true
+		i.logger.Info("restarting with the rotated key")
+		if _, err := rotator.UpdateApplicationConfigs(); err != nil {
+			i.logger.Warn("an application's config file still has the former key of this leaf", "error", err)
+		}
+		return true, keyRotatedError{advertiseAddresses: i.config.AdvertiseAddresses}
+	case errors.Is(err, enrolclient.ErrNoVerdict): // the node is stopping, and its next start asks again
+		i.isKeyReplaced = true
+		return true, nil
+	case err != nil:
+		i.logger.Warn("cannot finish the rotation of the key", "error", err)
+	}
+	return false, nil
+}
+
+// runWithCurrentKey repeats runProcess after each rotation.
+func runWithCurrentKey(ctx context.Context, config Config, options Options) error {
+	for {
+		err := runProcess(ctx, config, options)
+		rotated, isRotated := errors.AsType[keyRotatedError](err)
+		if !isRotated {
+			return err
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		config.AdvertiseAddresses = rotated.advertiseAddresses
+	}
+}
