@@ -74,8 +74,8 @@ func TestMonitoringEndpoints(t *testing.T) {
 			exported = append(exported, body...)
 		}
 	}
-	for _, path := range []string{"../../monitoring/alerts.yml", "../../docs/monitoring.md"} {
-		text, err := os.ReadFile(path)
+	for _, path := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json", "docs/monitoring.md"} {
+		text, err := os.ReadFile(filepath.Join("../..", path))
 		require.NoError(t, err)
 		names := regexp.MustCompile(`peerlog_\w+`).FindAllString(string(text), -1)
 		require.NotEmpty(t, names)
