@@ -89,7 +89,7 @@ func (c *Client) ChangeMembers(ctx context.Context, change MemberChange, id ...R
 	// A retry must have the same payload after a promotion.
 	clearRaftState := func(members []Member) (cleared []Member) {
 		for _, member := range members {
-			member.RaftID, member.Learner = 0, false
+			member.RaftID, member.Learner, member.Demoted = 0, false, false
 			cleared = append(cleared, member)
 		}
 		return cleared

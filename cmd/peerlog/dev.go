@@ -46,6 +46,7 @@ If DIR already holds a cluster, it resumes on the same ports and the node counts
 	flags.StringVar(&options.Directory, "dir", "", "`directory` for keys, configs, data and logs (required)")
 	flags.IntVar(&options.Voters, "voters", 7, "number of voters, spread over sites A, B and C")
 	flags.IntVar(&options.FeedServers, "feed-servers", 0, "number of feed servers, which feed the followers and leaves")
+	flags.IntVar(&options.StandbyVoters, "standby-voters", 0, "number of the feed servers that may replace a dead voter")
 	flags.IntVar(&options.Followers, "followers", 0, "number of followers")
 	flags.IntVar(&options.Leaves, "leaves", 0, "number of leaves; leaf-n holds the prefix truck/n/")
 	flags.IntVar(&options.Relays, "relays", 2, "number of relays")

@@ -34,7 +34,7 @@ func newMemberCommand() *cobra.Command {
 	}
 	command.AddCommand(newMemberListCommand(), newMemberAddCommand(), newMemberUpdateCommand(), newMemberRemoveCommand())
 	command.AddCommand(newMemberConfigCommand(), newMemberUpdateSeedsCommand(), newMoveLeaderCommand())
-	command.AddCommand(newMemberTokenCommand())
+	command.AddCommand(newMemberTokenCommand(), newMemberHoldCommand())
 	return command
 }
 
@@ -55,7 +55,7 @@ func newMemberListCommand() *cobra.Command {
 		rows := [][]string{{"NAME", "ROLE", "SITE", "KEY", "ADDRESSES", "GRANTS"}}
 		for _, member := range list.Members {
 			rows = append(rows, []string{
-				member.Name, formatRole(member), cmp.Or(member.Site, "-"), member.Key.String(), cmp.Or(strings.Join(member.Addresses, ","), "-"), formatGrants(member),
+				member.Name, member.FormatRole(), cmp.Or(member.Site, "-"), member.Key.String(), cmp.Or(strings.Join(member.Addresses, ","), "-"), formatGrants(member),
 			})
 		}
 		in.printTable(rows)
@@ -64,16 +64,6 @@ func newMemberListCommand() *cobra.Command {
 		}
 		return nil
 	})
-}
-
-func formatRole(member client.Member) string {
-	if member.Learner {
-		return "learner"
-	}
-	if member.FeedServer {
-		return "feed-server"
-	}
-	return member.Role.String()
 }
 
 func formatGrants(member client.Member) string {
@@ -94,7 +84,9 @@ func formatGrants(member client.Member) string {
 }
 
 // memberFieldFlags are the flags that each set one field of a member.
-var memberFieldFlags = []string{"key", "site", "address", "read", "write", "admin", "recover", "feed-server"}
+var memberFieldFlags = []string{
+	"key", "site", "address", "read", "write", "admin", "recover", "feed-server", "standby-voter",
+}
 
 // addMemberFlags returns the member that the flags fill, and the path of --file.
 func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
@@ -108,6 +100,7 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 	flags.BoolVar(&member.Recover, "recover", false,
 		"permit peerlog recover (default: every admin client, while no member has this grant)")
 	flags.BoolVar(&member.FeedServer, "feed-server", false, "let this follower feed the other followers and the leaves")
+	flags.BoolVar(&member.StandbyVoter, "standby-voter", false, "let this feed server replace a dead voter")
 	path := flags.String("file", "", "TOML or JSON `file` of members, instead of NAME")
 	for _, name := range memberFieldFlags {
 		command.MarkFlagsMutuallyExclusive("file", name)
@@ -165,7 +158,7 @@ func newMemberUpdateCommand() *cobra.Command {
 		Long: `Change the key, site, addresses or grants of members.
 
 Each flag replaces its field and leaves the others. An entry of --file replaces the whole member,
-and must state each of read, write, admin, recover and feed_server that the member has.
+and must state each of read, write, admin, recover, feed_server and standby_voter that the member has.
 It prints what changes, and does nothing if the members already are as given.
 A new key takes over the member's leases and request IDs. For a stolen key, add --end-leases,
 which also frees the member's locks and claims.
@@ -236,14 +229,15 @@ func mergeMember(
 	change.Expected = []client.Member{member}
 	hasChange := false
 	for field, replace := range map[string]func(){
-		"key":         func() { member.Key = changes.Key },
-		"site":        func() { member.Site = changes.Site },
-		"address":     func() { member.Addresses = changes.Addresses },
-		"read":        func() { member.Read = changes.Read },
-		"write":       func() { member.Write = changes.Write },
-		"admin":       func() { member.Admin = changes.Admin },
-		"recover":     func() { member.Recover = changes.Recover },
-		"feed-server": func() { member.FeedServer = changes.FeedServer },
+		"key":           func() { member.Key = changes.Key },
+		"site":          func() { member.Site = changes.Site },
+		"address":       func() { member.Addresses = changes.Addresses },
+		"read":          func() { member.Read = changes.Read },
+		"write":         func() { member.Write = changes.Write },
+		"admin":         func() { member.Admin = changes.Admin },
+		"recover":       func() { member.Recover = changes.Recover },
+		"feed-server":   func() { member.FeedServer = changes.FeedServer },
+		"standby-voter": func() { member.StandbyVoter = changes.StandbyVoter },
 	} {
 		if in.hasFlag(field) || slices.Contains(cleared, field) {
 			replace()

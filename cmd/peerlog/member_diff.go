@@ -35,7 +35,7 @@ func listMemberFields(member membership.Member) []memberField {
 		keyText = "" // it is yet to be generated
 	}
 	return []memberField{
-		{name: "role", text: formatRole(member)},
+		{name: "role", text: member.FormatRole()},
 		{name: "key", text: keyText},
 		{name: "site", text: member.Site},
 		{name: "addresses", text: quoteIfNeeded(strings.Join(member.Addresses, ","))},

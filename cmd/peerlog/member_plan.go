@@ -34,7 +34,7 @@ func listMembersBeforeChange(ctx context.Context, in *invocation) (client.Member
 
 // diffMember compares the fields that an admin sets.
 func diffMember(before, after client.Member) (diff membership.Diff, isChanged bool) {
-	after.Learner = before.Learner
+	after = after.AdoptClusterState(&before)
 	isChanged = !slices.Equal(listMemberFields(before), listMemberFields(after))
 	return membership.Diff{Before: &before, After: &after}, isChanged
 }
@@ -161,13 +161,14 @@ func checkGrantsAreStated(path string, content []byte, diffs []membership.Diff) 
 	for _, diff := range diffs {
 		before := diff.Before
 		isGranted := map[string]bool{
-			"read":        len(before.Read) > 0,
-			"write":       len(before.Write) > 0,
-			"admin":       before.Admin,
-			"recover":     before.Recover,
-			"feed_server": before.FeedServer,
+			"read":          len(before.Read) > 0,
+			"write":         len(before.Write) > 0,
+			"admin":         before.Admin,
+			"recover":       before.Recover,
+			"feed_server":   before.FeedServer,
+			"standby_voter": before.StandbyVoter,
 		}
-		for _, field := range []string{"read", "write", "admin", "recover", "feed_server"} {
+		for _, field := range []string{"read", "write", "admin", "recover", "feed_server", "standby_voter"} {
 			if isGranted[field] && stated[before.Name][field] == nil {
 				return newUsageError("%s: the entry of %s omits %s, which would remove that grant; "+
 					"repeat its value, or set it to [] or false", path, before.Name, field)

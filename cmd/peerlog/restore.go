@@ -358,7 +358,7 @@ func useReplica(config *node.Config, key identity.Key, use func(*backup.Replica)
 	if replica.Store.IsRepairing() {
 		return errors.Join(node.ErrRepairing, replica.Close())
 	}
-	if config.Role == membership.RoleVoter {
+	if directory.IsVoter(config.Role) {
 		if err := directory.CheckLatestLog(replica.Log); err != nil {
 			return errors.Join(err, replica.Close())
 		}

@@ -12,7 +12,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
@@ -54,7 +53,7 @@ func loadDamagedSurvivor(
 		}
 		defer survivor.Close()
 		// The record of the commit index also shows a tail that is lost without a trace.
-		if config.Role == membership.RoleVoter && directory.CheckLatestLog(survivor.Log) != nil {
+		if directory.IsVoter(config.Role) && directory.CheckLatestLog(survivor.Log) != nil {
 			damage.MayLackTail = true
 		}
 		if err := checkDamage(options, survivor, damage); err != nil {

@@ -20,7 +20,7 @@ func (i *instance) startBackfill() {
 		return
 	}
 	i.loadJoinIndex()
-	i.store.EnableBackfill(i.config.Role == membership.RoleVoter)
+	i.store.EnableBackfill(i.obeysFloor)
 	config := backfill.Config{
 		Transport: i.transport, Store: i.store, IsCurrent: i.isCurrent, Logger: i.logger, Registerer: i.registry,
 	}
@@ -35,7 +35,7 @@ func (i *instance) startBackfill() {
 	serverConfig := backfill.ServerConfig{
 		Transport: i.transport, Store: i.store, IsServing: i.isVerified, IsLeader: i.isLeader, Registerer: i.registry,
 	}
-	if i.config.Role == membership.RoleVoter {
+	if i.obeysFloor {
 		i.startRetentionMonitor()
 		serverConfig.BuildReport = i.retention.BuildReport
 	}

@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/replacement"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -24,7 +25,7 @@ import (
 // docs/configuration.md describes each setting. A zero value, or a nil pointer, selects the default.
 type Config struct {
 	ClusterID     identity.ClusterID `toml:"cluster_id" type:"ID" help:"the cluster, as printed by init"`
-	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"must match the member list"`
+	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"as in the member list when the node was added"`
 	KeyFile       string             `toml:"key_file" type:"file" help:"the node's private key"`
 	DataDirectory string             `toml:"data_dir" type:"directory" help:"location of the log and the store"`
 	MarkerFile    string             `toml:"marker_file,omitempty" type:"file" help:"proves after a process restart that the data is current (default in /dev/shm on Linux)"`
@@ -79,6 +80,9 @@ type Config struct {
 	LeaderSite string `toml:"leader_site,omitempty" type:"site" help:"the site whose voters should lead"`
 	// ForwardAppends is described at consensus.Config.ForwardAppends.
 	ForwardAppends bool `toml:"forward_appends,omitempty" help:"send appends once to each remote site, whose voters pass them on"`
+	// ReplacementMode and ReplacementDelay apply while this node leads; see package replacement.
+	ReplacementMode  replacement.Mode    `toml:"replacement_mode,omitempty" type:"demote|standby|off" help:"for dead voters"`
+	ReplacementDelay configfile.Duration `toml:"replacement_delay,omitempty" type:"duration" help:"until a voter is dead"`
 	// HoldClusterVersion is off because the fixes of a cluster version apply only once it has risen. Turn it on
 	// for the days in which an upgrade may have to be rolled back. See journal/upgrades.md.
 	HoldClusterVersion bool `toml:"hold_cluster_version,omitempty" help:"keep a rollback of the voters possible"`
@@ -138,6 +142,9 @@ func (c *Config) validate() error {
 		return configfile.Errorf("role", "is relay, which needs listen_address and takes neither relay_only nor etcd_address")
 	case c.ElectionTimeout.Duration != 0 && c.ElectionTimeout.Duration < minElectionTimeout:
 		return configfile.Errorf("election_timeout", "is %s, below the minimum of %s", c.ElectionTimeout, minElectionTimeout)
+	case c.ReplacementDelay.Duration != 0 && c.ReplacementDelay.Duration < replacement.MinDelay:
+		return configfile.Errorf("replacement_delay", "is %s, below the minimum of %s",
+			c.ReplacementDelay, replacement.MinDelay)
 	case c.MaxRequestBytes > protocol.MaxRequestBytesCeiling:
 		return configfile.Errorf("max_request_bytes", "is %d, above the maximum of %d", c.MaxRequestBytes, protocol.MaxRequestBytesCeiling)
 	case c.HistoryChanges > store.MaxHistoryChanges:

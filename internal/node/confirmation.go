@@ -39,7 +39,7 @@ func (i *instance) openStore(ctx context.Context, options store.Options) error {
 	if errors.Is(storeErr, confirmation.ErrForeignState) {
 		storeErr = fmt.Errorf("%w: %w", parts.ErrLost, storeErr)
 	}
-	stage := &confirmationStage{instance: &instance{process: i.process, log: i.log}}
+	stage := &confirmationStage{instance: &instance{process: i.process, roleRecord: i.roleRecord, log: i.log}}
 	if storeErr == nil && i.successions.IsSettled() {
 		stage.store = i.store
 		if stage.rivals, err = i.directory.readRivals(i.store.Members()); err != nil {
@@ -48,7 +48,7 @@ func (i *instance) openStore(ctx context.Context, options store.Options) error {
 	}
 	// This precedes storeErr, because a repair would keep the events of a foreign log.
 	// A follower needs no stage, since its upstream compares its position.
-	if i.config.Role == membership.RoleVoter && (isUnconfirmed || len(stage.rivals) > 0) {
+	if i.role == membership.RoleVoter && (isUnconfirmed || len(stage.rivals) > 0) {
 		if err := stage.run(ctx); err != nil {
 			return err
 		}
@@ -87,7 +87,7 @@ func (s *confirmationStage) startTransport() (err error) {
 		PrivateKey:         s.privateKey,
 		ClusterID:          s.config.ClusterID,
 		BootID:             identity.NewBootID(),
-		Role:               s.config.Role,
+		Role:               s.role,
 		ListenAddress:      s.config.ListenAddress,
 		AdvertiseAddresses: s.config.AdvertiseAddresses,
 		RelayOnly:          s.config.RelayOnly,

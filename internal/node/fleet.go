@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 	"time"
 
@@ -17,6 +18,9 @@ func (i *instance) startFleet() {
 	getLogIndex := func() uint64 { return i.store.Position().LogIndex }
 	config := fleet.Config{Transport: i.transport, GetReport: i.getReport, GetLogIndex: getLogIndex, Logger: i.logger}
 	config.Projections = i.store.Projections()
+	if i.role.IsFullReplica() {
+		config.GetAppliedMembers = i.store.Members
+	}
 	if i.consensus != nil {
 		sampler := fleet.StartWriteSampler(i.isLeader, getLogIndex, i.service.GetCommitHistogram())
 		i.onStop(sampler.Close)
@@ -41,7 +45,11 @@ func (i *instance) getReport() fleet.Report {
 	status := i.getReplicaStatus()
 	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote()}
 	warnings := strings.Join(status.ListWarnings(), "; ")
-	report.Note = cmp.Or(report.Note, warnings, status.BlockedRise, status.FormatHandover())
+	report.Note = cmp.Or(report.Note, warnings, status.BlockedRise)
+	if report.Note == "" {
+		notes := []string{status.Replacement.FormatNote(status.Time), status.FormatHandover()}
+		report.Note = strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
+	}
 	if status.Role != membership.RoleRelay { // its index moves only with the member list
 		report.LogIndex = status.LogIndex
 	}

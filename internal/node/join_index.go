@@ -30,7 +30,7 @@ func (i *instance) loadJoinIndex() {
 
 // recordJoinIndex runs when the node becomes ready. After a failure, the next start tries again.
 func (i *instance) recordJoinIndex() {
-	role := i.config.Role
+	role := i.role
 	if role == membership.RoleVoter || role == membership.RoleRelay || i.directory.exists(joinIndexName) {
 		return
 	}

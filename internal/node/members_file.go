@@ -85,6 +85,7 @@ func decodeMembersJSON(content []byte, validate func([]membership.Member) error)
 	for index := range file.Members { // the cluster sets these fields
 		file.Members[index].RaftID = 0
 		file.Members[index].Learner = false
+		file.Members[index].Demoted = false
 	}
 	return file.Members, validate(file.Members)
 }

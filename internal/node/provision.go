@@ -179,7 +179,7 @@ func NewConfigEncoder(clusterID identity.ClusterID, members []membership.Member)
 // Encode returns the config file of member.
 func (e *ConfigEncoder) Encode(member membership.Member) ([]byte, error) {
 	config := NewMemberSpec(member).Config
-	config.ClusterID, config.Role, config.Seeds = e.clusterID, member.Role, e.seeds
+	config.ClusterID, config.Role, config.Seeds = e.clusterID, member.GetConfiguredRole(), e.seeds
 	return toml.Marshal(newFileContent(config, &member, e.leaves))
 }
 

@@ -57,7 +57,7 @@ func (p *process) checkReady(maxStaleness time.Duration) error {
 
 // hasStaleness reports whether the node serves keys that it receives through the feed.
 func (i *instance) hasStaleness() bool {
-	return i.config.Role == membership.RoleFollower || i.config.Role == membership.RoleLeaf
+	return i.subscriber != nil && i.config.Role != membership.RoleRelay
 }
 
 // checkReady reports why the node cannot serve local reads, has a hung disk or, on a voter, lags or has no leader.

@@ -42,7 +42,7 @@ func (i *instance) handleRemoval(ctx context.Context) error {
 
 // persistRemoval runs at each stop, after the log and the store have closed and before the marker does.
 func (i *instance) persistRemoval() {
-	isReadOnlyReplica := i.config.Role == membership.RoleFollower || i.config.Role == membership.RoleLeaf
+	isReadOnlyReplica := i.role == membership.RoleFollower || i.role == membership.RoleLeaf
 	if !isReadOnlyReplica || i.transport == nil || i.transport.CheckRemoval() == nil || i.isKeyReplaced {
 		return
 	}

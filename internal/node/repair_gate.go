@@ -39,7 +39,7 @@ func (p *process) newRepairGate() repairGate {
 			seeds = addConfiguredSeeds(cached, seeds)
 		}
 	}
-	return repairGate{isVoter: p.config.Role == membership.RoleVoter, config: transport.Config{
+	return repairGate{isVoter: p.roleRecord.role == membership.RoleVoter, config: transport.Config{
 		PrivateKey: p.privateKey,
 		ClusterID:  p.config.ClusterID,
 		BootID:     identity.NewBootID(),

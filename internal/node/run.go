@@ -83,6 +83,7 @@ type process struct {
 
 	// successions is the record with which the current instance has started.
 	successions recovery.Record
+	roleRecord  roleRecord
 
 	instance atomic.Pointer[instance] // nil while storage is being opened
 	problem  atomic.Pointer[error]    // why instance is nil
@@ -131,7 +132,7 @@ func Run(ctx context.Context, config Config, options Options) error {
 
 func runProcess(ctx context.Context, config Config, options Options) (err error) {
 	p := &process{disk: &disk.Monitor{FS: cmp.Or(options.FS, vfs.Default)}, config: config, options: options}
-	p.logger = cmp.Or(options.Logger, slog.Default())
+	p.logger, p.roleRecord = cmp.Or(options.Logger, slog.Default()), newRoleRecord(config.Role)
 	if err := p.loadIdentity(); err != nil {
 		return err
 	}
@@ -286,13 +287,16 @@ func (p *process) closeDirectory() {
 	}
 }
 
-func (p *process) runInstance(ctx context.Context) error {
+func (p *process) runInstance(ctx context.Context) (err error) {
 	p.hasOpenedStorage = false
 	if err := p.openDirectory(); err != nil {
 		return err
 	}
 	if err := p.loadSuccessions(); err != nil {
 		return err
+	}
+	if p.roleRecord, err = p.directory.loadRoleRecord(p.config.Role); err != nil {
+		return storageError{err}
 	}
 	if err := p.checkReplicaPresent(); err != nil {
 		return storageError{err}
@@ -306,9 +310,9 @@ func (p *process) runInstance(ctx context.Context) error {
 	if !p.successions.IsSettled() {
 		return p.runSuccessionStage(ctx)
 	}
-	running := &instance{process: p}
+	running := &instance{process: p, roleRecord: p.roleRecord}
 	var detachment error
-	err := running.start(ctx)
+	err = running.start(ctx)
 	if err == nil {
 		p.hasOpenedStorage = true
 		p.instance.Store(running)
@@ -337,6 +341,12 @@ func (p *process) runInstance(ctx context.Context) error {
 			return nil
 		}
 		return storageError{detachment}
+	}
+	if change, isChanged := errors.AsType[roleChange](err); isChanged {
+		if err := p.changeRole(change.next); err != nil {
+			return storageError{fmt.Errorf("change the role to %s: %w", change.next.role, err)}
+		}
+		return errNextStage
 	}
 	err = p.advanceSuccession(err)
 	if final := convertFinalError(err); final != nil {

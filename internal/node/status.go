@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/replication/replacement"
 	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/server/grouplag"
@@ -70,8 +71,10 @@ type Status struct {
 	// IsSalvagePending means that the damaged log of a node of version 2 may hold entries that its new log lacks.
 	IsSalvagePending bool `json:"salvage_pending,omitempty"`
 
-	// Retention is set on a voter.
+	// Retention is set on a voter, a standby and a demoted voter.
 	Retention *retention.Status `json:"retention,omitempty"`
+	// Replacement is set on the leader.
+	Replacement *replacement.Status `json:"replacement,omitempty"`
 
 	// ConsumerGroups is set on the leader, and is up to 2 s old.
 	ConsumerGroups []grouplag.Status `json:"consumer_groups,omitempty"`
@@ -141,6 +144,7 @@ func (i *instance) getStatus() Status {
 // getReplicaStatus omits the parts whose cost grows with the number of connections.
 func (i *instance) getReplicaStatus() Status {
 	status := i.getIdentityStatus()
+	status.Role = i.role
 	// The staleness is read before the position. A later reading could reflect writes that the position lacks.
 	if i.subscriber != nil {
 		status.Feed = new(i.subscriber.GetStatus())
@@ -171,6 +175,7 @@ func (i *instance) getReplicaStatus() Status {
 	if i.consensus != nil {
 		i.addConsensusStatus(&status)
 		status.BlockedRise = i.describeBlockedRise()
+		status.Replacement = i.replacement.GetStatus()
 	}
 	i.addBackfillStatus(&status)
 	status.Succession = i.getSuccessionStatus()

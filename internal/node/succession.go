@@ -77,7 +77,7 @@ func (p *process) advanceSuccession(cause error) error {
 
 // runSuccessionStage runs in place of an instance while the record is not settled.
 func (p *process) runSuccessionStage(ctx context.Context) error {
-	stage := &instance{process: p, registry: prometheus.NewRegistry()}
+	stage := &instance{process: p, roleRecord: p.roleRecord, registry: prometheus.NewRegistry()}
 	err := stage.runStage(ctx)
 	if closeErr := stage.stop(); ctx.Err() != nil {
 		return closeErr
@@ -106,11 +106,11 @@ func (i *instance) runStage(ctx context.Context) error {
 		if err := node.Found(ctx); err != nil {
 			return storageError{fmt.Errorf("found the successor cluster: %w", err)}
 		}
-		if i.config.Role == membership.RoleVoter && len(record.Adopted.GetLast().HistoryHolders) > 0 {
+		if i.role == membership.RoleVoter && len(record.Adopted.GetLast().HistoryHolders) > 0 {
 			return i.serveStage(ctx, node, func(ctx context.Context) error { return i.runCopy(ctx, node.CopyOlderHistory) })
 		}
 		return i.finishFounding()
-	case i.config.Role == membership.RoleVoter:
+	case i.role == membership.RoleVoter:
 		return i.serveStage(ctx, node, func(ctx context.Context) error { return i.runCopy(ctx, node.CopyFounding) })
 	default:
 		return i.finishFounding()
@@ -122,7 +122,7 @@ func (i *instance) checkReplica(node *recovery.Node) error {
 	record := i.successions
 	last, hasData := record.Adopted.GetLast(), i.store.Members() != nil
 	// A voter with no data may have been added to the successor later.
-	if i.config.Role == membership.RoleVoter && !last.HasVoter(i.privateKey.Public()) && hasData {
+	if i.role == membership.RoleVoter && !last.HasVoter(i.privateKey.Public()) && hasData {
 		return &FinalError{message: fmt.Sprintf("succession %d has replaced this voter's cluster by one without it; "+
 			"its data is unchanged, and may hold writes that the successor lacks", last.Number)}
 	}
@@ -217,7 +217,7 @@ func (i *instance) runCopy(ctx context.Context, copyData func(context.Context, f
 // finishFounding lets the node replicate. A voter with exactly the successor's first state is a founder. One that has
 // copied a later state may have voted before, on a disk that it no longer has, so it counts as lost.
 func (i *instance) finishFounding() error {
-	if i.config.Role == membership.RoleVoter {
+	if i.role == membership.RoleVoter {
 		trust, position := core.TrustLost, i.store.Position()
 		if position.Term == i.successions.Adopted.GetLast().Term && position.RaftIndex == i.store.FoundingIndex() {
 			trust = core.TrustUnverified
@@ -240,7 +240,7 @@ func (i *instance) newRecoveryNode() *recovery.Node {
 		Replica:    &backup.Replica{Log: i.log, Store: i.store},
 		Directory:  i.directory.getRecoveryDirectory(),
 		PrivateKey: i.privateKey,
-		Role:       i.config.Role,
+		Role:       i.role,
 		Record:     i.successions,
 		CheckReady: func() error { return *i.problem.Load() },
 	}

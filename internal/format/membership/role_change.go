@@ -48,6 +48,24 @@ func (m *Member) GetConfiguredRole() Role {
 	}
 }
 
+// FormatRole returns the role as the commands print it, with the member's marks.
+func (m *Member) FormatRole() string {
+	switch {
+	case m.Learner:
+		return "learner"
+	case m.StandbyVoter && m.Role == RoleVoter:
+		return "promoted-standby"
+	case m.StandbyVoter:
+		return "standby"
+	case m.FeedServer:
+		return "feed-server"
+	case m.Demoted && m.Role != RoleVoter:
+		return "demoted-voter"
+	default:
+		return m.Role.String()
+	}
+}
+
 // AdoptClusterState returns m, which describes current as an admin sees it, with the fields that the cluster sets.
 // m may state either the present or the configured role of current.
 func (m Member) AdoptClusterState(current *Member) Member {
@@ -59,8 +77,8 @@ func (m Member) AdoptClusterState(current *Member) Member {
 	return m
 }
 
-// ListVacantSeats returns the name of the first vacant seat, if any, which a promotion fills.
-func (l *List) ListVacantSeats() []string {
+// listFilledSeats returns the name of the first vacant seat, if any, which a promotion fills.
+func (l *List) listFilledSeats() []string {
 	for _, voter := range l.byRole[RoleVoter] {
 		if voter.IsVacantSeat() {
 			return []string{voter.Name}
@@ -83,7 +101,7 @@ func (l *List) ApplyRoleChange(change RoleChange) (*List, error) {
 		next.Role, next.Learner, next.FeedServer = RoleVoter, true, false
 	case change.Kind == Promote && current.Learner:
 		next.Learner, next.Demoted = false, false
-		removedNames = l.ListVacantSeats()
+		removedNames = l.listFilledSeats()
 	case change.Kind == Demote && isDemotable:
 		next.Role, next.Learner, next.RaftID = RoleFollower, false, 0
 		next.FeedServer, next.Demoted = next.StandbyVoter, !next.StandbyVoter

@@ -55,6 +55,8 @@ const (
 	KindSetRetention
 	// KindRaiseFloor, of version 3, expires the log through the log index Index.
 	KindRaiseFloor
+	// KindHoldVoters, of version 3, keeps the leader from replacing voters for Index milliseconds from now.
+	KindHoldVoters
 )
 
 // KindUploadOutbox, of version 3, applies the queued writes in Upload. Response.Status has the result.
@@ -110,7 +112,7 @@ func (r *Request) IsWrite() bool {
 		return r.Txn.HasWrite()
 	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
 		return true
-	case KindClaim, KindSetRetention, KindRaiseFloor, KindUploadOutbox:
+	case KindClaim, KindSetRetention, KindRaiseFloor, KindHoldVoters, KindUploadOutbox:
 		return true
 	case KindCreateToken, KindRevokeToken:
 		return true

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -14,6 +15,10 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 )
+
+// errBecameVoter ends a connection that a promoted follower has opened before this voter learned of its new role.
+// The handshake fixes how a connection is probed and which links it carries.
+var errBecameVoter = errors.New("the peer has become a voter")
 
 // roster says which keys are trusted.
 type roster struct {
@@ -61,6 +66,9 @@ func (t *Transport) updateRosterLocked(list *membership.List) {
 		for conn := range peer.allConnections {
 			if err := t.checkRelayLocked(conn.relay); err != nil {
 				conn.session.Abort(err)
+			}
+			if conn.peerRole == membership.RoleVoter && !conn.isBetweenVoters && t.isVoterPairLocked(id) {
+				conn.session.Abort(errBecameVoter)
 			}
 		}
 	}

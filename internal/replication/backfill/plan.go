@@ -55,7 +55,7 @@ type plan struct {
 // getSurvey returns the question about the gap.
 func (p *plan) getSurvey() survey {
 	request := survey{span: span{afterIndex: p.gap.After.RaftIndex, throughIndex: p.gap.Through.RaftIndex}}
-	if p.gap.IsOldest && p.self.Role != membership.RoleVoter && p.gap.After.LogIndex != 0 {
+	if p.gap.IsOldest && !p.self.ObeysFloor() && p.gap.After.LogIndex != 0 {
 		request.startLogIndex = p.gap.After.LogIndex + 1
 	}
 	return request
@@ -92,7 +92,7 @@ func (p *plan) chooseStep(maxEntryCount uint64) *offer {
 			step.throughIndex = min(step.throughIndex, other.afterIndex)
 		}
 	}
-	if p.isBackward() && p.self.Role == membership.RoleVoter {
+	if p.isBackward() && p.self.ObeysFloor() {
 		step.afterIndex = step.throughIndex - min(maxEntryCount, step.throughIndex-step.afterIndex)
 	}
 	invariants.Assert(!step.isEmpty(), "the backfill step %v is empty", step.span)
@@ -161,7 +161,7 @@ func (p *plan) getVerdict() verdict {
 	switch {
 	case denialCount == voterCount:
 		return verdictPermanent
-	case denialCount > voterCount/2 && hasComplete && p.self.Role != membership.RoleVoter:
+	case denialCount > voterCount/2 && hasComplete && !p.self.ObeysFloor():
 		return verdictUnavailable
 	default:
 		return verdictUnknown

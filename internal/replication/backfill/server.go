@@ -105,8 +105,8 @@ func (s *Server) serveRequest(
 	}
 	switch messageType {
 	case messageReport:
-		if requester.Role != membership.RoleVoter || s.config.BuildReport == nil {
-			return errors.New("only voters exchange reports")
+		if !requester.ObeysFloor() || s.config.BuildReport == nil {
+			return errors.New("only voters and standbys exchange reports")
 		}
 		return s.serveReport(ctx, conn, payload)
 	case messageSurvey:

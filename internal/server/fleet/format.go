@@ -21,13 +21,10 @@ func (h Health) FormatLabel() string { return strings.ReplaceAll(string(h), "_",
 
 // FormatRole tells a learner from a voter, and a feed server from a follower.
 func (n *Node) FormatRole() string {
-	if n.IsLearner {
-		return "learner"
+	member := membership.Member{
+		Role: n.Role, Learner: n.IsLearner, FeedServer: n.FeedLoad != nil, StandbyVoter: n.IsStandby, Demoted: n.IsDemoted,
 	}
-	if n.FeedLoad != nil {
-		return "feed-server"
-	}
-	return n.Role.String()
+	return member.FormatRole()
 }
 
 // FormatState returns what is wrong with the node, or else a voter's Raft state or "live".

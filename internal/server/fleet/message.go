@@ -20,6 +20,7 @@ import (
 //	query:    member list version | includes others reply: members | is permitted | voter | reports, the node's first
 //	ping:     key                                   reply: count | route... | error | relay | RTT | report
 //	[size]:   empty                                 reply: log index | bytes of the requester's keys
+//	role:     empty, from version 3                 reply: member list version | voters | role | obeys floor
 //
 //	reports:  count | report...
 //	report:   key | version | is ready | is catching up | has failed | note | log index | staleness | upstream | relay | RTT | age | hop count | lag
@@ -35,6 +36,7 @@ const (
 	messageReply
 	messageError
 	messageSize
+	messageRole
 )
 
 const (

@@ -38,6 +38,8 @@ type Config struct {
 	GetVoterReport func() VoterReport
 	// EstimateReplicaBytes returns the size of the keys that member holds. It is nil unless the node is a voter.
 	EstimateReplicaBytes func(member *membership.Member) int64
+	// GetAppliedMembers is nil unless the node is a voter or follower.
+	GetAppliedMembers func() *membership.List
 	// GetLogIndex returns the applied log index.
 	GetLogIndex func() uint64
 	Logger      *slog.Logger
@@ -116,6 +118,8 @@ func (s *Server) serveRequest(conn *fragment.Conn, stream *transport.Stream) ([]
 		return s.servePing(decoder, protocolVersion, requester)
 	case messageSize:
 		return s.serveSize(decoder, requester)
+	case messageRole:
+		return s.serveRole(decoder, peer)
 	default:
 		return nil, fmt.Errorf("%w: fleet request has the type %d", wire.ErrMalformed, messageType)
 	}

@@ -61,6 +61,9 @@ type Node struct {
 	Key       identity.Key    `json:"key"`
 	Role      membership.Role `json:"role"`
 	IsLearner bool            `json:"learner,omitempty"`
+	// IsStandby and IsDemoted are the marks of membership.Member.
+	IsStandby bool `json:"standby_voter,omitempty"`
+	IsDemoted bool `json:"demoted,omitempty"`
 	// FeedLoad is nil unless the node is a feed server.
 	FeedLoad  *FeedLoad `json:"feed_server,omitempty"`
 	Site      string    `json:"site,omitempty"`
@@ -193,6 +196,7 @@ func (b *viewBuilder) addReply(sender *membership.Member, reply *queryReply) {
 
 func (b *viewBuilder) buildNode(member *membership.Member) *Node {
 	n := &Node{Name: member.Name, Key: member.Key, Role: member.Role, IsLearner: member.Learner, Site: member.Site, Health: HealthOffline}
+	n.IsStandby, n.IsDemoted = member.StandbyVoter, member.Demoted
 	report, hasReport := b.reports[member.Key]
 	result := b.outcomes[member.Key]
 	if !hasReport {

@@ -9,9 +9,6 @@ import (
 	"github.com/delvane/peerlog/internal/replication/consensus"
 )
 
-// maxLearnerLag is about half a second of batches at the highest batch rate.
-const maxLearnerLag = 500
-
 // voterHealth implements kv.VoterHealth on the leader.
 type voterHealth struct{ config *Config }
 
@@ -40,7 +37,7 @@ func (h voterHealth) GetVersionLimit(key identity.Key) version.Limit {
 func (h voterHealth) IsCaughtUp(key identity.Key) bool {
 	status := h.config.Consensus.GetStatus()
 	return slices.ContainsFunc(status.Peers, func(peer consensus.PeerProgress) bool {
-		return peer.Key == key && peer.IsActive && peer.MatchIndex > 0 && peer.MatchIndex+maxLearnerLag >= status.CommitIndex
+		return peer.Key == key && peer.IsCaughtUp(status.CommitIndex)
 	})
 }
 

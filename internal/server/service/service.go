@@ -93,6 +93,8 @@ type Config struct {
 	QueryNodeVersion func(ctx context.Context, node identity.Key) (version.Protocol, error)
 	// Retention is needed on a voter.
 	Retention RetentionMonitor
+	// ProposeRoleChange, if not nil, passes the next automatic voter change to evaluate; see replacement.Monitor.
+	ProposeRoleChange func(evaluate func(membership.RoleChange, kv.RolePrecondition) error)
 	// GetStatus returns the node's status as JSON, as far as caller may see it.
 	GetStatus func(caller identity.Key) []byte
 

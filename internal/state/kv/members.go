@@ -86,39 +86,6 @@ func (e *Evaluator) SupersedeLostMembers(term uint64) {
 	}
 }
 
-// PromoteLearner adds the promotion of one caught-up learner, if any, to the current batch.
-// It waits while the cluster version rises.
-func (e *Evaluator) PromoteLearner() {
-	if e.hasUnappliedMembers() || e.proposedVersion > e.ClusterVersion() {
-		return
-	}
-	if e.members.CountVoters() < membership.MinChangeableVoterCount {
-		return // a leader of protocol version 2 has added the learner
-	}
-	voters := e.members.FilterByRole(membership.RoleVoter)
-	index := slices.IndexFunc(voters, func(voter *membership.Member) bool {
-		return voter.Learner && e.health.IsCaughtUp(voter.Key) && !e.health.IsStalled(voter.Key)
-	})
-	if index < 0 {
-		return
-	}
-	promoted := *voters[index]
-	promoted.Learner = false
-	next, err := e.members.Edit(listFilledSeats(voters), []membership.Member{promoted}, nil)
-	if err == nil {
-		err = checkVoterChange(e.members, next, e.health)
-	}
-	if err == nil {
-		err = e.health.CheckLogCopies(e.members, next)
-	}
-	if err == nil {
-		err = e.logVoterChange(next)
-	}
-	if err == nil { // otherwise the next call tries again
-		e.members, e.newMembers = next, next
-	}
-}
-
 // OutgrowsVersion2 reports whether change would take current beyond what protocol version 2 accepts.
 func OutgrowsVersion2(current *membership.List, change *protocol.MemberChange) bool {
 	if !current.FitsVersion2() {
@@ -132,8 +99,11 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 	updates, additions := slices.Clone(change.Update), slices.Clone(change.Add)
 	for index := range updates {
 		updated := &updates[index]
-		switch member := current.FindByName(updated.Name); {
-		case member == nil: // Edit reports it
+		member := current.FindByName(updated.Name)
+		if member == nil {
+			continue // Edit reports it
+		}
+		switch *updated = updated.AdoptClusterState(member); {
 		case updated.Role != member.Role:
 			return nil, fmt.Errorf("member %q is a %s and cannot become a %s; remove it and add it again",
 				member.Name, member.Role, updated.Role)
@@ -141,8 +111,8 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 			// Until every voter applied the change, two processes could act as one Raft ID.
 			return nil, fmt.Errorf("voter %q cannot change its key in one step; "+
 				"add a voter with the new key, then remove this one", member.Name)
-		default:
-			updated.RaftID, updated.Learner = member.RaftID, member.Learner
+		case member.Role == membership.RoleVoter && updated.StandbyVoter && !member.StandbyVoter:
+			return nil, fmt.Errorf("voter %q cannot become a standby; only a feed server can", member.Name)
 		}
 	}
 	for index := range additions {
@@ -151,7 +121,10 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 		if existing != nil && (added.Role == membership.RoleVoter || existing.Role == membership.RoleVoter) {
 			return nil, fmt.Errorf("key %s already belongs to %s %q", added.Key, existing.Role, existing.Name)
 		}
-		added.RaftID, added.Learner = 0, added.Role == membership.RoleVoter
+		if added.Role == membership.RoleVoter && added.StandbyVoter {
+			return nil, fmt.Errorf("voter %q cannot be added as a standby; only a feed server can", added.Name)
+		}
+		added.RaftID, added.Learner, added.Demoted = 0, added.Role == membership.RoleVoter, false
 	}
 	return current.Edit(change.Remove, updates, additions)
 }

@@ -47,9 +47,8 @@ func (e *Evaluator) setRetention(byteCount uint64) error {
 		return protocol.Errorf(protocol.CodeInvalidArgument,
 			"the retention is %d bytes, expected %d to %d", byteCount, MinRetentionBytes, int64(store.UnlimitedBytes))
 	}
-	if e.ClusterVersion() < version.V3 {
-		return protocol.Errorf(protocol.CodeUnsupported, "the cluster is at version %d, and its retention needs version %d; "+
-			"upgrade every voter", e.ClusterVersion(), version.V3)
+	if err := e.requireVersion3("its retention"); err != nil {
+		return err
 	}
 	policy, err := e.readRetentionPolicy()
 	if err != nil {

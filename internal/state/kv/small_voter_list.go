@@ -14,7 +14,7 @@ import (
 // The change must have passed checkVoterChange.
 func keepVoterCount(current, next *membership.List, isForced bool) (*membership.List, error) {
 	currentCount := current.CountVoters()
-	isAddition := len(next.FilterByRole(membership.RoleVoter)) > len(current.FilterByRole(membership.RoleVoter))
+	isAddition := next.CountByRole(membership.RoleVoter) > current.CountByRole(membership.RoleVoter)
 	isRemoval := next.CountVoters() < currentCount
 	switch {
 	case currentCount < membership.MinChangeableVoterCount && (isAddition || isRemoval):
@@ -47,14 +47,6 @@ func findRemovedVoter(current, next *membership.List) *membership.Member {
 		successor := next.FindByKey(voter.Key)
 		return !voter.Learner && (successor == nil || successor.Role != membership.RoleVoter)
 	})]
-}
-
-// listFilledSeats returns the name of the first vacant seat among voters, if any, which a promotion fills.
-func listFilledSeats(voters []*membership.Member) []string {
-	if index := slices.IndexFunc(voters, (*membership.Member).IsVacantSeat); index >= 0 {
-		return []string{voters[index].Name}
-	}
-	return nil
 }
 
 // countVacantSeatChanges returns how many vacant seats only one of the lists has.

@@ -54,6 +54,7 @@ import (
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
+//	'A'                        the Unix time in ms until which an admin holds the replacement of voters
 //	'R'                        the retention policy, as package store encodes it
 //	'V'                        the cluster version, as package store encodes it
 const (
@@ -71,8 +72,9 @@ const (
 	tagCompaction  = record.CompactionTag
 	tagVoterLink   = 'k'
 
-	tagSuccession     = 'H'
-	tagLongestLockTTL = 'm'
+	tagSuccession      = 'H'
+	tagLongestLockTTL  = 'm'
+	tagReplacementHold = 'A'
 
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'

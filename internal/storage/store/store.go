@@ -86,7 +86,7 @@ type Options struct {
 	InitialVersion version.Protocol
 	// RetentionBytes is the size above which the oldest log segments are removed.
 	RetentionBytes int64
-	// IsVoter replaces RetentionBytes by the cluster's RetentionPolicy, once that is applied.
+	// IsVoter replaces RetentionBytes by the cluster's RetentionPolicy, once that is applied. A standby sets it too.
 	IsVoter bool
 	// DisablesRetention keeps the whole log, whatever RetentionBytes and the free space are.
 	DisablesRetention bool

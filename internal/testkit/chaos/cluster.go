@@ -29,6 +29,8 @@ type ClusterOptions struct {
 	Voters, Relays, Followers, Leaves int
 	// FeedServers are followers besides those. They have no fleet link.
 	FeedServers int
+	// StandbyVoters marks that many of the feed servers.
+	StandbyVoters int
 	// HasFaultyDisks runs every node on faultfs, which CutPower and SetDiskFaults need.
 	HasFaultyDisks bool
 	// HasFleetLinks gives followers 1 Gbit/s links, and leaves 10 Mbit/s links with an 80 ms round trip.
@@ -54,6 +56,7 @@ func (r *Run) startProcesses(options ClusterOptions) {
 		Executable: cmp.Or(options.Executable, r.options.Executable),
 		Voters:     cmp.Or(options.Voters, 7), Relays: cmp.Or(options.Relays, 2),
 		FeedServers: options.FeedServers, Followers: options.Followers, Leaves: options.Leaves,
+		StandbyVoters: options.StandbyVoters,
 		ConfigureNode: func(member *membership.Member, config *node.Config) {
 			config.ElectionTimeout.Duration = electionTimeout
 			if member.Role.IsFullReplica() {

@@ -42,8 +42,10 @@ func (r *Run) pollTerms(ctx context.Context, voters []*Node) {
 // maxTermJump bounds the elections counted for one poll, in case a restore raises the term by far.
 const maxTermJump = 1000
 
+func (r *Run) getPossibleVoters() []*Node { return devcluster.SelectPossibleVoters(r.GetReplicas()) }
+
 func (r *Run) startTermMonitor() {
-	voters := r.GetVoters() // Cluster.AddNode may change the list later
+	voters := r.getPossibleVoters() // Cluster.AddNode may change the list later
 	r.Go(func(ctx context.Context) {
 		for sleepUntilDone(ctx, termPollInterval) {
 			r.pollTerms(ctx, voters)
@@ -53,8 +55,8 @@ func (r *Run) startTermMonitor() {
 
 // excuseHandover forgets the change to the current term if its leader took over from a slow one.
 func (r *Run) excuseHandover() {
-	r.pollTerms(r.Context, r.GetVoters())
-	for _, voter := range r.GetVoters() {
+	r.pollTerms(r.Context, r.getPossibleVoters())
+	for _, voter := range r.getPossibleVoters() {
 		status, err := fetchStatus(r.Context, voter)
 		if err == nil && status.HandoverCause != "" && status.HandoverCause != "placement" {
 			r.Logf("%s %s", voter.Name, status.FormatHandover())
@@ -67,7 +69,7 @@ func (r *Run) excuseHandover() {
 
 // countElections assigns the term changes since its last call to the phase that is ending.
 func (r *Run) countElections(isPlanned bool) {
-	r.pollTerms(r.Context, r.GetVoters())
+	r.pollTerms(r.Context, r.getPossibleVoters())
 	r.mutex.Lock()
 	newTerms := r.newTerms
 	r.newTerms = nil

@@ -86,6 +86,10 @@ type settings struct {
 	ForwardAppends              bool
 	// KeepsWholeLog is described at getRetentionBytes.
 	KeepsWholeLog bool
+	// ReplacementDelay is 0 for the default, which no seed lasts for.
+	ReplacementDelay time.Duration
+	// StandbySites has one letter for each standby.
+	StandbySites string
 }
 
 func drawSettings(random *rand.Rand) settings {
@@ -120,7 +124,11 @@ func newCluster(t *testing.T, random *rand.Rand, directory string, output io.Wri
 
 // startCluster starts the cluster of a seed, with a node of every role and a client in every site.
 func startCluster(t *testing.T, random *rand.Rand, directory string, output io.Writer) *cluster {
-	c := newCluster(t, random, directory, output, drawSettings(random))
+	return startClusterWith(t, random, directory, output, drawSettings(random))
+}
+
+func startClusterWith(t *testing.T, random *rand.Rand, directory string, output io.Writer, chosen settings) *cluster {
+	c := newCluster(t, random, directory, output, chosen)
 	c.startMembers(c.describeMembers())
 	for _, site := range voterSites[:3] {
 		c.clients = append(c.clients, c.openClient("client-"+site, site, c.clientConfig))
@@ -182,7 +190,7 @@ func (c *cluster) describeMembers() (specs []node.MemberSpec) {
 		follower.Member.Write = membership.AllPrefixes // for its etcd listener
 		specs = append(specs, follower)
 	}
-	return specs
+	return append(specs, describeStandbys(c.settings.StandbySites)...)
 }
 
 func (c *cluster) openClient(name, site string, config client.Config) *siteClient {

@@ -60,7 +60,7 @@ func (c *cluster) addMachine(member membership.Member, config node.Config) *mach
 	config.DataDirectory, config.MarkerFile = diskRoot+"/data", markerPath
 	config.RetentionBytes = c.settings.getRetentionBytes(member.Name)
 	config.ForwardAppends, config.BatchCompression = c.settings.ForwardAppends, c.settings.Compression
-	config.HistoryChanges = c.settings.HistoryChanges
+	config.HistoryChanges, config.ReplacementDelay.Duration = c.settings.HistoryChanges, c.settings.ReplacementDelay
 	if c.settings.MaxChildren != 0 {
 		config.MaxChildren = new(c.settings.MaxChildren)
 	}

@@ -29,7 +29,7 @@ var (
 	countedMessages = map[string]string{
 		"installed a snapshot": "snapshot installs", "elected by a recovery quorum": "recovery elections",
 		"caught up": "voter catch-ups", "trimming the unsynced tail": "torn log tails", "storage failed": "storage failures",
-		"data is damaged": "repairs",
+		"data is damaged": "repairs", "changing the voters automatically": "automatic voter changes",
 	}
 )
 

@@ -45,7 +45,9 @@ type Options struct {
 	Voters, Followers, Leaves, Relays int
 	// FeedServers are followers besides those, named feed-server-1 and so on.
 	FeedServers int
-	SiteRTT     SiteRTT
+	// StandbyVoters marks that many of the feed servers, from the first.
+	StandbyVoters int
+	SiteRTT       SiteRTT
 	// UseProxy routes every connection through Cluster.Network even with no SiteRTT.
 	UseProxy bool
 	// Executable is run as `EXECUTABLE node --config FILE`. The default is this program.
@@ -71,6 +73,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("followers, leaves and relays are %d, %d and %d, expected none to be negative", o.Followers, o.Leaves, o.Relays)
 	case o.FeedServers < 0 || o.FeedServers > maxNodes:
 		return fmt.Errorf("feed servers is %d, expected 0 to %d", o.FeedServers, maxNodes)
+	case o.StandbyVoters < 0 || o.StandbyVoters > o.FeedServers:
+		return fmt.Errorf("standby voters is %d, expected 0 to the %d feed servers", o.StandbyVoters, o.FeedServers)
 	case max(o.Followers, o.Leaves, o.Relays) > maxNodes ||
 		o.Voters+o.FeedServers+o.Followers+o.Leaves+o.Relays > maxNodes:
 		return fmt.Errorf("followers, leaves and relays are %d, %d and %d, expected at most %d nodes in all", o.Followers, o.Leaves, o.Relays, maxNodes)

@@ -95,6 +95,7 @@ func (c *Cluster) listInitialMembers() []membership.Member {
 	addMembers := func(member membership.Member, count int) {
 		for index := range count {
 			member.Name, member.Site = fmt.Sprintf("%s-%d", inventory.GetKind(&member), index+1), Sites[index%len(Sites)]
+			member.StandbyVoter = member.FeedServer && index < c.options.StandbyVoters
 			switch member.Role {
 			case membership.RoleLeaf:
 				member.Read = membership.Prefixes{inventory.GetLeafPrefix(index + 1)}

@@ -32,6 +32,7 @@ type ManifestNode struct {
 	Log           string          `json:"log"`
 	IsRelayOnly   bool            `json:"relay_only"`
 	IsFeedServer  bool            `json:"feed_server"`
+	IsStandby     bool            `json:"standby_voter"`
 }
 
 // GetManifestPath returns the path of cluster.json.
@@ -47,7 +48,7 @@ func (c *Cluster) WriteManifest() error {
 		manifest.Nodes = append(manifest.Nodes, ManifestNode{
 			Name: n.Name, Role: n.Role, Site: n.Site, Key: n.Key, PID: n.PID(), Config: n.ConfigPath, DataDirectory: n.DataDirectory,
 			EtcdAddress: n.EtcdAddress, HTTPAddress: n.HTTPAddress, Log: n.LogPath, IsRelayOnly: n.IsRelayOnly,
-			IsFeedServer: n.FeedServer,
+			IsFeedServer: n.FeedServer, IsStandby: n.StandbyVoter,
 		})
 	}
 	return writeJSON(c.GetManifestPath(), manifest)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -84,12 +85,17 @@ func GetStatuses(ctx context.Context, nodes ...*Node) map[*Node]Status {
 	return statuses
 }
 
+// SelectPossibleVoters returns the voters and the standbys among nodes.
+func SelectPossibleVoters(nodes []*Node) []*Node {
+	return slices.DeleteFunc(slices.Clone(nodes), func(n *Node) bool { return !n.ObeysFloor() })
+}
+
 // WaitForLeader returns the voter that leads in the highest term that any voter reports.
 func (c *Cluster) WaitForLeader(ctx context.Context) (*Node, error) {
 	for {
 		var leader *Node
 		var leaderTerm, highestTerm uint64
-		for voter, status := range GetStatuses(ctx, c.FilterByRole(membership.RoleVoter)...) {
+		for voter, status := range GetStatuses(ctx, SelectPossibleVoters(c.Nodes)...) {
 			highestTerm = max(highestTerm, status.Term)
 			if status.IsLeader && status.Term >= leaderTerm {
 				leader, leaderTerm = voter, status.Term

@@ -46,6 +46,8 @@ type Host struct {
 	Followers   int    `toml:"followers,omitempty"`
 	Leaves      int    `toml:"leaves,omitempty"`
 	Clients     int    `toml:"clients,omitempty"`
+	// StandbyVoters marks that many of the host's feed servers, from the first.
+	StandbyVoters int `toml:"standby_voters,omitempty"`
 	// Trucks counts further leaves, which a benchmark adds and runs within its own process.
 	Trucks int `toml:"trucks,omitempty"`
 }
@@ -144,6 +146,9 @@ func (h *Host) validate() error {
 	}
 	if !hostNamePattern.MatchString(h.Name) {
 		return fmt.Errorf("name is %q, expected a letter or digit followed by letters, digits, '.', '_' or '-'", h.Name)
+	}
+	if h.StandbyVoters < 0 || h.StandbyVoters > max(h.FeedServers, 0) {
+		return fmt.Errorf("standby_voters is %d, expected 0 to the %d feed servers", h.StandbyVoters, h.FeedServers)
 	}
 	for _, entry := range h.listRoleCounts() {
 		if entry.count < 0 || entry.count > membership.MaxMembers {

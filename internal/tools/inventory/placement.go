@@ -42,8 +42,9 @@ func (i *Inventory) ListPlacements() []Placement {
 		host := &i.Hosts[index]
 		port := host.FirstPort
 		for _, entry := range host.listRoleCounts() {
-			for range entry.count {
+			for ordinal := range entry.count {
 				member := membership.Member{Role: entry.role, FeedServer: entry.isFeedServer, Site: host.Site}
+				member.StandbyVoter = entry.isFeedServer && ordinal < host.StandbyVoters
 				kind := GetKind(&member)
 				numbers[kind]++
 				placements = append(placements, i.placeMember(host, member, numbers[kind], port))

@@ -13,6 +13,14 @@ import (
 // refusalTicks is for how long a majority must refuse a voter's key before it concludes that it was removed.
 const refusalTicks = 10 * ElectionTicks
 
+// maxLearnerLag is about half a second of batches at the highest batch rate.
+const maxLearnerLag = 500
+
+// IsCaughtUp reports whether the voter is active, and near enough to commitIndex for a promotion.
+func (p PeerProgress) IsCaughtUp(commitIndex uint64) bool {
+	return p.IsActive && p.MatchIndex > 0 && p.MatchIndex+maxLearnerLag >= commitIndex
+}
+
 // voterChange tracks the completion of the last applied voter change (R10), and this voter's removal.
 type voterChange struct {
 	// pendingVersion is a member list version that a majority of the applied list may not have applied, or 0.

@@ -1,0 +1,99 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/consensus/core"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/wal"
+)
+
+// roleRecordName holds a roleRecord, once that differs from the configured role. It is outside the replica, so that
+// it outlives a repair. A node that loses it starts in the configured role, and learns its role again.
+//
+//	role (1) | obeys floor | member list version (varint) | checksum
+const roleRecordName = "role"
+
+// roleRecord is the role in which a node runs. That of a voter or follower comes from the member list.
+type roleRecord struct {
+	role membership.Role
+	// obeysFloor is set for a voter, a standby and a demoted voter.
+	obeysFloor bool
+	// membersVersion is that of the list which has caused the last change, or 0. The replica may be older.
+	membersVersion uint64
+}
+
+func newRoleRecord(configured membership.Role) roleRecord {
+	return roleRecord{role: configured, obeysFloor: configured == membership.RoleVoter}
+}
+
+// roleChange ends an instance, which the next one continues in another role.
+type roleChange struct{ next roleRecord }
+
+func (c roleChange) Error() string { return fmt.Sprint("the node is restarting as a ", c.next.role) }
+
+// loadRoleRecord takes a damaged record for a missing one.
+func (d *DataDirectory) loadRoleRecord(configured membership.Role) (roleRecord, error) {
+	initial := newRoleRecord(configured)
+	if !configured.IsFullReplica() {
+		return initial, nil
+	}
+	data, err := disk.ReadFile(d.fs, d.join(roleRecordName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return initial, fmt.Errorf("read %s, which may be deleted: %w", d.join(roleRecordName), err)
+	}
+	content, isIntact := wire.StripChecksum(data)
+	if !isIntact {
+		return initial, nil
+	}
+	return wire.Decode(content, func(decoder *wire.Decoder) roleRecord {
+		return roleRecord{
+			role: membership.Role(decoder.ReadUint8()), obeysFloor: decoder.ReadBool(), membersVersion: decoder.ReadUint(),
+		}
+	})
+}
+
+// IsVoter reports whether the stopped node with the role configured has last run as a voter.
+func (d *DataDirectory) IsVoter(configured membership.Role) bool {
+	record, _ := d.loadRoleRecord(configured) // which is the configured role after an error
+	return record.role == membership.RoleVoter
+}
+
+// changeRole runs while the storage is closed. A crash before its last step only repeats the others.
+func (p *process) changeRole(next roleRecord) error {
+	p.logger.Info("restarting in the role that the member list gives this node",
+		"role", next.role, "obeys_floor", next.obeysFloor, "members_version", next.membersVersion)
+	if next.role != p.roleRecord.role {
+		if err := p.revokeVerification(); err != nil {
+			return err
+		}
+	}
+	content := wire.AppendUint(wire.AppendBool([]byte{byte(next.role)}, next.obeysFloor), next.membersVersion)
+	return disk.ReplaceFile(p.directory.fs, p.directory.join(roleRecordName), wire.AppendChecksum(content, 0))
+}
+
+// revokeVerification makes the replica prove itself again, in either role. The marker of one role means nothing in the
+// other. A disk that starts as a follower's may also be an old copy of a current voter's, which has forgotten its
+// acknowledgements and would pass for an intact one. So it is lost until its start commits (R2 and R4).
+func (p *process) revokeVerification() error {
+	d := p.directory
+	if err := d.RaiseFormatVersion(version.V3); err != nil { // version 2 would run the configured role
+		return err
+	}
+	if err := d.getTrustRecord().WriteTrustRecord(core.TrustLost); err != nil {
+		return err
+	}
+	if err := d.getUnverifiedFlag().Set(); err != nil {
+		return err
+	}
+	marker, err := wal.OpenMarker(p.options.MarkerFS, p.config.MarkerFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Clear(), marker.Close())
+}
