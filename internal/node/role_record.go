@@ -8,7 +8,6 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
-	"github.com/delvane/peerlog/internal/replication/consensus/core"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
@@ -77,23 +76,25 @@ func (p *process) changeRole(next roleRecord) error {
 	return disk.ReplaceFile(p.directory.fs, p.directory.join(roleRecordName), wire.AppendChecksum(content, 0))
 }
 
-// revokeVerification makes the replica prove itself again, in either role. The marker of one role means nothing in the
-// other. A disk that starts as a follower's may also be an old copy of a current voter's, which has forgotten its
-// acknowledgements and would pass for an intact one. So it is lost until its start commits (R2 and R4).
+// revokeVerification makes the replica prove itself again, as after a reboot. A follower's marker has no term, vote
+// or start, so it would verify an old disk of a voter. A voter's marker that a follower has found stays, because it
+// shows that the disk is old.
+//
+// The disk is not recorded as lost. A recovery under an earlier voter list could then omit it, although it is intact
+// and may hold the only newer entries that those voters can reach.
 func (p *process) revokeVerification() error {
-	d := p.directory
-	if err := d.RaiseFormatVersion(version.V3); err != nil { // version 2 would run the configured role
+	if err := p.directory.RaiseFormatVersion(version.V3); err != nil { // version 2 would run the configured role
 		return err
 	}
-	if err := d.getTrustRecord().WriteTrustRecord(core.TrustLost); err != nil {
+	if err := p.directory.getUnverifiedFlag().Set(); err != nil {
 		return err
 	}
-	if err := d.getUnverifiedFlag().Set(); err != nil {
-		return err
-	}
-	marker, err := wal.OpenMarker(p.options.MarkerFS, p.config.MarkerFile)
+	file, err := wal.OpenMarker(p.options.MarkerFS, p.config.MarkerFile)
 	if err != nil {
 		return err
 	}
-	return errors.Join(marker.Clear(), marker.Close())
+	if marker, _ := file.Read(); p.roleRecord.role == membership.RoleVoter || marker.StartID == 0 {
+		err = file.Clear()
+	}
+	return errors.Join(err, file.Close())
 }

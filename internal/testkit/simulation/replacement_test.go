@@ -197,37 +197,53 @@ func TestHoldSurvivesLeaderAndKeepsDemotedVoterAsFollower(t *testing.T) {
 	})
 }
 
-// The image is a follower's, and lacks a write that only this voter and one other hold. As a follower it has a marker
-// again within moments, so it would count as verified if a change of the role kept that.
-func TestPromotedStandbyWithFollowerDiskCountsAsLost(t *testing.T) {
-	for _, isErased := range []bool{false, true} {
-		t.Run(fmt.Sprint("erased=", isErased), func(t *testing.T) {
+// The image is from the voter's time as a follower, and lacks a write that only it and one other voter hold.
+func TestRestoredVoterWithFollowerDiskCompletesNoQuorum(t *testing.T) {
+	for expectedDisk, hasOldMarker := range map[string]bool{"unverified": true, "lost": false} {
+		t.Run(expectedDisk, func(t *testing.T) {
 			runReplacementScript(t, 3, "B", func(t *testing.T, c *cluster) {
-				standby := c.findMachine("standby-1")
-				standby.kill()
-				image, marker := standby.copyDisk(), standby.copyMarker()
-				if isErased {
-					image = vfs.NewMem()
-				}
-				standby.restart()
-				c.findMachine("voter-2").kill()
+				holder, restored, lagging := c.findMachine("voter-1"), c.findMachine("voter-2"), c.findMachine("voter-3")
+				restored.kill()
 				c.requireVoters("13s")
-				holder, lagging := c.findMachine("voter-1"), c.findMachine("voter-3")
-				c.requireRole(membership.RoleVoter, holder, lagging, standby)
+				require.NoError(t, c.admin.HoldVoters(t.Context(), time.Hour))
+				restored.restart()
+				c.requireRole(membership.RoleFollower, restored)
+				restored.kill()
+				image, marker := restored.copyDisk(), restored.copyMarker()
+				if !hasOldMarker {
+					marker = nil
+				}
+				restored.restart()
+				require.NoError(t, c.admin.HoldVoters(t.Context(), 0))
+				c.requireVoters("123")
+				c.requireRole(membership.RoleVoter, holder, restored, lagging)
 				lagging.kill()
 				c.requirePut("acknowledged")
 
-				killMachines(holder, standby)
-				standby.loseDisk(image, marker)
-				restartMachines(lagging, standby)
-				c.waitForStatus(standby, "lost disk", func(status node.Status) bool { return status.Disk == "lost" })
-				_, err := c.putKey(c.admin, "without the holder", 5*time.Second)
+				killMachines(holder, restored, c.findMachine("standby-1"))
+				restored.loseDisk(image, marker)
+				restartMachines(lagging, restored)
+				_, err := c.putKey(c.admin, "without the holder", 10*time.Second)
 				require.Error(t, err)
+				c.waitForStatus(restored, "distrust", func(status node.Status) bool { return status.Disk == expectedDisk })
 				holder.restart()
-				c.requireKeyOn("acknowledged", holder, lagging, standby)
+				c.requireKeyOn("acknowledged", holder, restored, lagging)
 			})
 		})
 	}
+}
+
+func TestPromotedStandbyWithEmptyDiskBecomesVoterAgain(t *testing.T) {
+	runReplacementScript(t, 3, "B", func(t *testing.T, c *cluster) {
+		standby := c.findMachine("standby-1")
+		c.findMachine("voter-2").kill()
+		c.requireVoters("13s")
+		require.NoError(t, c.admin.HoldVoters(t.Context(), time.Hour))
+		standby.kill()
+		standby.loseDisk(vfs.NewMem(), vfs.NewMem())
+		standby.restart()
+		c.requireRole(membership.RoleVoter, standby)
+	})
 }
 
 func (m *machine) copyMarker() vfs.FS {

@@ -159,7 +159,9 @@ func (c *Cluster) stepDisk(v *Voter) (hasWork bool) {
 func (c *Cluster) findSource(v *Voter) *Voter {
 	for _, source := range c.Voters {
 		isAhead := source.GetApplied().Index > v.GetApplied().Index
-		if isAhead && c.isConnected(v, source) && !source.IsDiskHung && source.GetApplied().Members.FindByKey(v.Key) != nil {
+		member := source.GetApplied().Members.FindByKey(v.Key)
+		isListed := member != nil && member.Role == membership.RoleVoter
+		if isAhead && isListed && c.isConnected(v, source) && !source.IsDiskHung {
 			return source
 		}
 	}

@@ -29,6 +29,9 @@ type Image struct {
 	Record          core.Trust
 	// Initial is the state at index 0. It has members if the image came from a permit or a copy.
 	Initial core.Applied
+	// IsFollower and RoleVersion are the role record of package node.
+	IsFollower  bool
+	RoleVersion uint64
 }
 
 // NewEmptyImage returns a new data directory.

@@ -65,6 +65,11 @@ func (v *Voter) Start() {
 	if v.IsVacant {
 		return
 	}
+	if v.IsFollower {
+		v.Recover()
+		v.stop(nil)
+		return
+	}
 	v.startCount++
 	config := &core.Config{
 		Key: v.Key, Random: rand.New(rand.NewPCG(v.cluster.random.Uint64(), 0)), Logger: slog.New(slog.DiscardHandler),

@@ -12,6 +12,7 @@
 //	tolerance_test.go    which faults docs/consensus.md promises to tolerate
 //	liveness_test.go     when writes must resume
 //	walk_test.go         the random walks
+//	replacement_test.go  the replacement of dead voters
 //	search_test.go       the exhaustive search
 //	trace_test.go        shrinking and replaying a failure
 package explorer

@@ -76,6 +76,8 @@ const (
 	// actionVacate replaces the voter by a vacant seat, which the next promotion takes.
 	actionVacate   action = "vacate"
 	actionHandOver action = "hand-over"
+	// actionAddStandby adds a spare as a follower that actionReplace may promote.
+	actionAddStandby action = "add-standby"
 )
 
 // These actions apply to the cluster.
@@ -106,6 +108,8 @@ const (
 	actionRun action = "run"
 	// actionDeclare tells every other running voter that step.voters are lost, whether or not they are.
 	actionDeclare action = "declare"
+	// actionReplace lets every leader take one step of the replacement of step.voters, which it takes for dead.
+	actionReplace action = "replace"
 	// actionCheckProgress repairs step.voters and the links among them, and runs the liveness oracle.
 	actionCheckProgress action = "check-progress"
 	// actionCheckConvergence repairs everything, and requires that every member catches up.

@@ -269,6 +269,9 @@ func runWalks(t *testing.T, runSeed func(seed uint64) *world) map[string]int {
 			vacatedCount, filledCount := w.countVacantSeats()
 			counts["vacant seats"] += vacatedCount
 			counts["filled seats"] += filledCount
+			demotionCount, promotionCount := w.countRoleChanges()
+			counts["demotions"] += demotionCount
+			counts["promotions"] += promotionCount
 			counts["declarations"] += w.declarationCount
 			counts["several old disks"] += min(w.severalOldDiskCount, 1)
 			switch {

@@ -39,6 +39,8 @@ type world struct {
 	declarationCount int
 	// severalOldDiskCount counts the old disks that were installed beside another, within the tolerance.
 	severalOldDiskCount int
+	// hasReplacements is set once a member list may have a follower.
+	hasReplacements bool
 	// messageLog, if set, receives every delivered message.
 	messageLog io.Writer
 
@@ -169,6 +171,10 @@ func (w *world) performClusterStep(s step) {
 		w.run(s.voters, s.number)
 	case actionDeclare:
 		w.declareLost(s.voters, w.getEveryVoter())
+	case actionReplace:
+		for _, leader := range w.Voters {
+			w.planReplacement(leader, s.voters)
+		}
 	case actionCheckProgress:
 		w.checkProgress(s.voters)
 	case actionCheckConvergence:
@@ -237,7 +243,7 @@ func (w *world) performVoterStep(s step, v *coretest.Voter) {
 		if v.IsAccepting() {
 			v.Propose(coretest.UpgradeKey, nil, func(error) {})
 		}
-	case actionAdvance, actionRemove, actionVacate, actionHandOver:
+	case actionAdvance, actionRemove, actionVacate, actionHandOver, actionAddStandby:
 		for _, leader := range w.Voters {
 			w.askLeader(leader, s.action, v)
 		}
@@ -271,12 +277,10 @@ func (w *world) askLeader(leader *coretest.Voter, request action, target *corete
 		leader.Machine.Flush()
 		return
 	}
-	// The evaluator allows one voter change at a time.
-	lists := coretest.ListMemberLists(leader.Entries)
-	current := leader.GetApplied().Members
-	if slices.ContainsFunc(lists, func(list *membership.List) bool { return list.Version() > current.Version() }) {
+	if !canChangeMembers(leader) {
 		return
 	}
+	current := leader.GetApplied().Members
 	members := slices.Clone(current.Members())
 	index := slices.IndexFunc(members, func(member membership.Member) bool { return member.Key == target.Key })
 	switch {
@@ -287,6 +291,10 @@ func (w *world) askLeader(leader *coretest.Voter, request action, target *corete
 		members = slices.DeleteFunc(members, isVacantSeat)
 	case request == actionVacate && index >= 0 && !members[index].Learner && w.canVacate(leader, members):
 		members[index] = w.AddVacantSeat().DescribeMember()
+	case request == actionAddStandby && index < 0:
+		standby := target.DescribeMember()
+		standby.Role, standby.FeedServer, standby.StandbyVoter = membership.RoleFollower, true, true
+		members, w.hasReplacements = append(members, standby), true
 	case request == actionAdvance && index < 0:
 		learner := target.DescribeMember()
 		learner.Learner = true
@@ -298,6 +306,12 @@ func (w *world) askLeader(leader *coretest.Voter, request action, target *corete
 	if err == nil && len(listVoting(next)) > 0 {
 		leader.Propose("", next, func(error) {})
 	}
+}
+
+// canChangeMembers is the evaluator's rule of one change at a time.
+func canChangeMembers(leader *coretest.Voter) bool {
+	isUnapplied := func(list *membership.List) bool { return list.Version() > leader.GetApplied().Members.Version() }
+	return leader.IsAccepting() && !slices.ContainsFunc(coretest.ListMemberLists(leader.Entries), isUnapplied)
 }
 
 func isVacantSeat(member membership.Member) bool { return member.IsVacantSeat() }
@@ -322,6 +336,7 @@ func (w *world) tickUntil(set voterSet, tickCount int, isDone func() bool) bool 
 				p.Machine.Flush()
 			}
 		}
+		w.stepRoles(voters)
 		w.delayed = slices.DeleteFunc(w.delayed, func(delayed delayedEnvelope) bool {
 			hasArrived := delayed.arrivalTick <= w.now
 			if hasArrived {
@@ -394,7 +409,7 @@ func listVoting(list *membership.List) (ids []int) {
 		return nil
 	}
 	for _, member := range list.Members() {
-		if !member.Learner {
+		if member.IsVoting() {
 			ids = append(ids, int(member.Key[0]))
 		}
 	}
