@@ -28,6 +28,15 @@ groups:
         for: 1h
         labels: {severity: critical}
         annotations: {summary: "A voter has been down for an hour, so writes would not resume by themselves after a power loss."}
+      - alert: PeerlogVoterDemoted
+        expr: max by (job) (peerlog_replacement_demoted_voters) > 0
+        labels: {severity: warning}
+        annotations: {summary: "The leader has demoted {{ $value }} dead voters; peerlog status names them and their standbys."}
+      - alert: PeerlogStandbyNotReady
+        expr: max by (job) (peerlog_replacement_unready_standbys) > 0
+        for: 2h
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} standbys are down, behind or incomplete, and could not replace a voter."}
       - alert: PeerlogFrequentElections
         expr: max by (job) (increase(peerlog_raft_leader_changes_total[15m])) > 3
         for: 15m

@@ -59,6 +59,20 @@ tests:
       - expr: count(ALERTS{alertname="PeerlogNoRetentionFloor", alertstate="firing"})
         eval_time: 25h
         exp_samples: [{value: 1}]
+  - name: a voter is demoted, and a standby stays incomplete
+    interval: 5m
+    input_series:
+      - {series: 'peerlog_replacement_demoted_voters{instance="leader"}', values: 0+0x12 1+0x30}
+      - {series: 'peerlog_replacement_demoted_voters{instance="other"}', values: 0+0x43}
+      - {series: peerlog_replacement_unready_standbys, values: 0+0x12 1+0x30}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname=~"Peerlog(VoterDemoted|StandbyNotReady)"}', eval_time: 1h, exp_samples: []}
+      - expr: count(ALERTS{alertname=~"Peerlog(VoterDemoted|StandbyNotReady)", alertstate="firing"})
+        eval_time: 65m
+        exp_samples: [{value: 1}]
+      - expr: count(ALERTS{alertname=~"Peerlog(VoterDemoted|StandbyNotReady)", alertstate="firing"})
+        eval_time: 200m
+        exp_samples: [{value: 2}]
   - name: replicas differ without a majority
     interval: 5m
     input_series:
