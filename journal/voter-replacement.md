@@ -1,0 +1,28 @@
+# The leader replaces dead voters
+
+## The problem
+
+After the loss of site A the cluster ran on four of seven voters, and one more failure or reboot stopped writes until an operator removed members.
+[Unanimous recovery](unanimous-recovery.md) raised the cost of even one dead voter, because a power loss then waits for it.
+
+## Design
+
+A pure planner maps the member list and a health for each member to one change: add a learner, promote, or demote. The evaluator checks that like an admin's change.
+The only durable state is two marks in the member list, `standby_voter` and `demoted`, and the deadline of a hold. So a new leader continues any exchange, and a list of 3/2/2 is restored without being stored.
+
+| Question | Options | Choice |
+|---|---|---|
+| What is a standby? | A permanent learner is promoted in one step, but the leader would send it every entry, on the uplink that limits writes. A feed server already has the data. | A feed server. It reopens its storage as a voter, and its children move to another one. |
+| Order | Promoting first passes through eight, which no model covers. Demoting first takes five voters through four. | The learner comes first in both cases, so no voter leaves before its successor could vote. Then six or more demote first, and the others promote first. |
+| Which standby gives up its seat? | Storing whom each one replaces needs chains when a standby dies, and repair when an admin removes a member. | Counting. The configured size is the number of voters that are no standbys, with the demoted ones. |
+| What is dead? | Continuous silence never ends for a voter that is up for one second in every five minutes. A timer that only steady health resets kills a voter with a short stall every 30 s. | Downtime that grows while the voter is down, and shrinks as fast while it is up. Every voter counts it, so a handover does not restart the delay. |
+| A hold | A setting is lost with the leader, and a flag without an end is forgotten. | A logged deadline. |
+| How does a node learn its role? | From the log: but Raft stops sending to a demoted voter, and the feed refuses a follower that has become a learner. From the voter links: but a learner has none. | While it follows nobody, it asks the voters. A demoted voter waits for a majority of the new list, as R10 requires. |
+
+## Wrong guesses
+
+- **"A disk that changes its role should count as lost."** That looked conservative, and the first version did it. But a recovery quorum omits lost voters. With five voters, two that were demoted long ago
+  and two old disks are four voters with data under the old list. Only the fifth has the newer entries, and as a learner again it would have reported a loss. So an intact disk would have counted as a third bad one.
+  This was found by reading. The disk now becomes unverified, as after a reboot, and the explorer fails on any intact disk that is recorded as lost.
+- **"A surplus standby should leave."** An admin who removes the demoted voters of a lost site would have lost the standbys too. Only an even list now gives one up, so each stays until a new voter is added.
+- **The first standby needed 4.5 s to notice its promotion,** because it waited for 3 s of staleness and then for the dead voters' answers. It now asks once it has no upstream, and acts on the first answer.
