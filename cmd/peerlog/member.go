@@ -55,7 +55,8 @@ func newMemberListCommand() *cobra.Command {
 		rows := [][]string{{"NAME", "ROLE", "SITE", "KEY", "ADDRESSES", "GRANTS"}}
 		for _, member := range list.Members {
 			rows = append(rows, []string{
-				member.Name, member.FormatRole(), cmp.Or(member.Site, "-"), member.Key.String(), cmp.Or(strings.Join(member.Addresses, ","), "-"), formatGrants(member),
+				member.Name, member.FormatRole(), cmp.Or(member.Site, "-"), member.Key.String(),
+				cmp.Or(strings.Join(member.Addresses, ","), "-"), formatGrants(member),
 			})
 		}
 		in.printTable(rows)

@@ -30,7 +30,7 @@ With --dir, it writes a directory for each, as init does, and generates a key fo
 An entry of --file that is a member already is skipped, so the command can be repeated.`,
 		Example: `  peerlog member add truck-7 --role leaf --read truck/7/ --dir cluster
   peerlog member add voter-8 --role voter --site B --address 10.0.2.8:7100 --dir cluster
-  peerlog member add feed-1 --role follower --feed-server --standby-voter --site A --address 10.0.1.11:7100 --dir cluster
+  peerlog member add feed-1 --role follower --feed-server --standby-voter --address 10.0.1.11:7100 --dir cluster
   peerlog member add dispatch --role client --key $KEY --read '' --write ''
   peerlog member add --file trucks.toml --dir cluster`,
 		Args: requireArguments("[NAME]"),

@@ -25,7 +25,7 @@ import (
 // docs/configuration.md describes each setting. A zero value, or a nil pointer, selects the default.
 type Config struct {
 	ClusterID     identity.ClusterID `toml:"cluster_id" type:"ID" help:"the cluster, as printed by init"`
-	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"as in the member list when the node was added"`
+	Role          membership.Role    `toml:"role" type:"voter|follower|leaf|relay" help:"as the member was added"`
 	KeyFile       string             `toml:"key_file" type:"file" help:"the node's private key"`
 	DataDirectory string             `toml:"data_dir" type:"directory" help:"location of the log and the store"`
 	MarkerFile    string             `toml:"marker_file,omitempty" type:"file" help:"proves after a process restart that the data is current (default in /dev/shm on Linux)"`
@@ -80,8 +80,9 @@ type Config struct {
 	LeaderSite string `toml:"leader_site,omitempty" type:"site" help:"the site whose voters should lead"`
 	// ForwardAppends is described at consensus.Config.ForwardAppends.
 	ForwardAppends bool `toml:"forward_appends,omitempty" help:"send appends once to each remote site, whose voters pass them on"`
-	// ReplacementMode and ReplacementDelay apply while this node leads; see package replacement.
-	ReplacementMode  replacement.Mode    `toml:"replacement_mode,omitempty" type:"demote|standby|off" help:"for dead voters"`
+	// ReplacementMode applies while this node leads; see package replacement.
+	ReplacementMode replacement.Mode `toml:"replacement_mode,omitempty" type:"demote|standby|off" help:"if a voter dies"`
+	// ReplacementDelay is described at replacement.Config.Delay.
 	ReplacementDelay configfile.Duration `toml:"replacement_delay,omitempty" type:"duration" help:"until a voter is dead"`
 	// HoldClusterVersion is off because the fixes of a cluster version apply only once it has risen. Turn it on
 	// for the days in which an upgrade may have to be rolled back. See journal/upgrades.md.

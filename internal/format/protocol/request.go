@@ -110,9 +110,9 @@ func (r *Request) IsWrite() bool {
 	switch r.Kind {
 	case KindTxn:
 		return r.Txn.HasWrite()
-	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease, KindCompact, KindChangeMembers:
+	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease:
 		return true
-	case KindClaim, KindSetRetention, KindRaiseFloor, KindHoldVoters, KindUploadOutbox:
+	case KindClaim, KindCompact, KindChangeMembers, KindSetRetention, KindRaiseFloor, KindHoldVoters, KindUploadOutbox:
 		return true
 	case KindCreateToken, KindRevokeToken:
 		return true

@@ -84,7 +84,9 @@ func (c *cluster) requireVoters(expected string) {
 	})
 }
 
-func (c *cluster) waitForStatus(m *machine, description string, isExpected func(node.Status) bool) (status node.Status) {
+func (c *cluster) waitForStatus(
+	m *machine, description string, isExpected func(node.Status) bool,
+) (status node.Status) {
 	c.t.Helper()
 	c.requireWithin(progressTimeout, description, func(ctx context.Context) error {
 		reply, err := c.admin.GetStatus(ctx, m.member.Key)
