@@ -8,10 +8,6 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-// maxEntryCacheBytes covers 100 ms at 80 MB/s, the most by which the appends to two
-// voters of one site should differ. It is part of the wire format.
-const maxEntryCacheBytes = 8 << 20
-
 // entryCache holds the data of the last entries that crossed one append stream in
 // messages with core.FlagCached. Both ends make the same changes to it in the same order,
 // so the sender omits exactly the data that the receiver has. The zero value is empty.
@@ -30,7 +26,7 @@ func (c *entryCache) findOrAdd(entry wal.Entry) (data []byte, isFound bool) {
 	if c.data == nil {
 		c.data = map[core.EntryID][]byte{}
 	}
-	for c.byteCount > maxEntryCacheBytes {
+	for c.byteCount > core.EntryCacheBytes {
 		c.byteCount -= len(c.data[c.order[0]]) + core.EntryOverheadBytes
 		delete(c.data, c.order[0])
 		c.order = c.order[1:]

@@ -127,7 +127,7 @@ func TestEntryCacheOmitsOnlyWhatTheReceiverHas(t *testing.T) {
 	require.True(t, isOmitted(first))
 	require.ErrorContains(t, new(entryCache).restoreData(sender.omitData(first)), "0 are cached")
 	require.False(t, isOmitted(newAppend(2, 2, []byte("same index, later term"))))
-	require.False(t, isOmitted(newAppend(2, 3, make([]byte, maxEntryCacheBytes))))
+	require.False(t, isOmitted(newAppend(2, 3, make([]byte, core.EntryCacheBytes))))
 	require.False(t, isOmitted(newAppend(2, 4, []byte("evicts the others"))))
 	require.False(t, isOmitted(first))
 

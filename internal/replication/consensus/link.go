@@ -90,7 +90,8 @@ func (k *link) QueueData(m *core.Message) bool {
 		return false
 	}
 	k.queued, k.queuedBytes = append(k.queued, m), k.queuedBytes+size
-	if m.IsCatchUp() && k.backlogTime.IsZero() {
+	// A forwarded backlog has no data on the leader's link, so it must not pace the forwarder's own appends.
+	if m.IsCatchUp() && !m.Flags.Has(core.FlagForwarded) && k.backlogTime.IsZero() {
 		k.backlogTime = time.Now()
 		k.updatePacingLocked()
 	}

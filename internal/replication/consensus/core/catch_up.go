@@ -1,7 +1,5 @@
 package core
 
-import "go.etcd.io/raft/v3/tracker"
-
 // A voter that lacks more than 1/copyThresholdDivisor of Config.TailBytes copies, if the others are a quorum.
 const copyThresholdDivisor = 8
 
@@ -20,7 +18,7 @@ func (m *Machine) hasQuorumWithout(excluded *peer) bool {
 func (m *Machine) redirectProbe(recipient *peer, probe *Message) *Message {
 	r := m.replica
 	hasOtherSource := recipient.route.canYield && len(m.voters) > 1
-	if !hasOtherSource || r.raft.getProgress(recipient.id).State != tracker.StateProbe {
+	if !hasOtherSource {
 		return nil
 	}
 	// A copy ends at the resume index. The margin before it lets the leader advance until the next probe.

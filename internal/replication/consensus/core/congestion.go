@@ -1,5 +1,7 @@
 package core
 
+import "slices"
+
 // The leader decides here which sites count as congested, and for how long. See journal/false-congestion.md.
 const (
 	// settleTicks is the time for a queue to form, or to drain, after a change of route.
@@ -23,6 +25,8 @@ type congestionEpisode struct {
 	isActive           bool
 	startTick, endTick int64
 	lastCongestionTick int64
+	// isUplinkFull is as of the last tick, and hasFullUplink is set if that was so at any time in the episode.
+	isUplinkFull, hasFullUplink bool
 
 	windowStartTick   int64
 	windowStartOffset int // the tail's end offset at windowStartTick
@@ -34,13 +38,17 @@ func (m *Machine) updateCongestion() {
 	// The pings of a process without CPU are late on every link. A hold would outlast that, and leave
 	// voters behind forwarders that may be slow themselves.
 	if m.monitor.samples[sampleCount-1].starvedTime >= m.getSamplePeriod()*minStarvedPercent/100 {
-		m.endEpisode()
+		// An older episode has another cause, and the backlog of the pause needs its forwarders.
+		if m.congestion.lastCongestionTick-m.congestion.startTick < settleTicks {
+			m.endEpisode()
+		}
 		return
 	}
 	if m.congestion.isActive {
 		m.updateEpisode()
 	}
 	isUplinkFull := m.isUplinkFull()
+	isLastResort := isUplinkFull && !m.congestion.isUplinkFull && m.hasOnlyLocalCopiesToSave()
 	for position, p := range m.peers {
 		if !isUplinkFull && !p.route.link.IsCongested {
 			p.route.congestedTicks = 0
@@ -49,12 +57,22 @@ func (m *Machine) updateCongestion() {
 		p.route.congestedTicks++
 		// A brief queue on one connection is usual for TCP, and the quorum hides it. The nearest quorum has
 		// the leader's whole site, so that depends on a forwarder only as a last resort.
-		isUrgent := isUplinkFull && !isSameSite(p, m.self)
+		isUrgent := isLastResort || isUplinkFull && !isSameSite(p, m.self)
 		if isUrgent || p.route.congestedTicks > ElectionTicks {
 			// Holds end one after another, so that an attempt exceeds the link by one copy at most.
 			m.recordCongestion(p, int64(position)*ElectionTicks)
 		}
 	}
+	if episode := &m.congestion; episode.isActive {
+		episode.isUplinkFull, episode.hasFullUplink = isUplinkFull, episode.hasFullUplink || isUplinkFull
+	}
+}
+
+// hasOnlyLocalCopiesToSave reports whether an uplink that was full before already has a hold for every other site.
+func (m *Machine) hasOnlyLocalCopiesToSave() bool {
+	return m.congestion.hasFullUplink && !slices.ContainsFunc(m.peers, func(p *peer) bool {
+		return !isSameSite(p, m.self) && !m.needsForwarder(p)
+	})
 }
 
 func (m *Machine) updateEpisode() {

@@ -1,36 +1,84 @@
 package core
 
-import "slices"
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/tracker"
+)
 
 // The leader can send the appends for one voter over its link to another voter of the same site, the forwarder.
 // An entry cache on that link omits the duplicate data. This only changes the route of a message. Raft still tracks
 // each voter, which acknowledges and receives heartbeats directly, so a forwarder can only delay, reorder, repeat or
 // lose appends. route.go chooses the routes. See journal/site-forwarding.md.
 
+// EntryCacheBytes is how much of the last entries both ends of a link keep. It covers 100 ms at 80 MB/s, the most by
+// which the appends to two voters of one site should differ. It is part of the wire format.
+const EntryCacheBytes = 8 << 20
+
+// cachedRange holds the entries after startIndex and through endIndex, which a link has carried in a row with
+// FlagCached. It only guides the choice of a route: the link itself sends any data that its cache lacks.
+type cachedRange struct{ startIndex, endIndex uint64 }
+
+func (c *cachedRange) addAppend(message *Message) {
+	if len(message.Entries) == 0 {
+		return
+	}
+	if message.Index != c.endIndex {
+		c.startIndex = message.Index
+	}
+	c.endIndex = message.Index + uint64(len(message.Entries))
+}
+
+// hasCachedEntries reports whether the link to p can omit the data of the entries that it has carried after index.
+func (m *Machine) hasCachedEntries(p *peer, index uint64) bool {
+	cached, tail := p.route.cached, m.replica.tail
+	endIndex := min(cached.endIndex, tail.getLast().Index) // the range may be from an earlier term
+	isInRange := max(cached.startIndex, tail.base.Index) <= index && index < endIndex
+	return isInRange && tail.countBytes(index, endIndex) <= EntryCacheBytes
+}
+
 // sendAppend sends message on the route to recipient.
 func (m *Machine) sendAppend(recipient *peer, message *Message) {
 	route := &recipient.route
-	if !route.isReplicating() {
-		if behind := m.redirectProbe(recipient, message); behind != nil {
-			m.sendControl(recipient, behind)
-			return
-		}
+	if !route.isReplicating() && m.replica.raft.getProgress(recipient.id).State == tracker.StateProbe {
+		m.sendProbeAppend(recipient, message)
+		return
 	}
 	message.Flags |= selectFlag(FlagRerouted, route.isRerouted())
-	// A backlog would delay the forwarder's own appends. A forwarder of version 1 would refuse an elector ID.
-	canForward := !message.IsCatchUp() && message.ElectorID == 0
-	if route.forwarder != nil && canForward {
+	if m.canPassThrough(route.forwarder, message) {
 		message.Flags |= FlagForwarded | FlagCached
 		m.sendData(route.forwarder, message)
 		return
 	}
-	if route.duplicator != nil && canForward && len(message.Entries) > 0 {
+	if m.canPassThrough(route.duplicator, message) && !message.IsCatchUp() && len(message.Entries) > 0 {
 		duplicate := *message
 		duplicate.Flags |= FlagForwarded | FlagCached | FlagRerouted | FlagDuplicate
 		m.sendData(route.duplicator, &duplicate)
 	}
-	message.Flags |= selectFlag(FlagCached, m.carriesOtherAppends(recipient))
+	// During congestion any voter may become a forwarder, and then pass on a backlog.
+	if m.congestion.isActive || m.carriesOtherAppends(recipient) {
+		message.Flags |= FlagCached
+		route.cached.addAppend(message)
+	}
 	m.sendData(recipient, message)
+}
+
+// sendProbeAppend sends probe directly and without FlagRerouted, because it needs its rejection.
+func (m *Machine) sendProbeAppend(recipient *peer, probe *Message) {
+	if behind := m.redirectProbe(recipient, probe); behind != nil {
+		m.sendControl(recipient, behind)
+		return
+	}
+	m.sendData(recipient, probe)
+}
+
+// canPassThrough reports whether message may take the link to carrier, which may be nil.
+func (m *Machine) canPassThrough(carrier *peer, message *Message) bool {
+	if carrier == nil || message.ElectorID != 0 { // a voter of version 1 would refuse an elector ID
+		return false
+	}
+	// The data of a backlog would delay the carrier's own appends.
+	return !message.IsCatchUp() || m.hasCachedEntries(carrier, message.Index)
 }
 
 func (m *Machine) carriesOtherAppends(p *peer) bool {

@@ -12,15 +12,6 @@ import (
 //   - While a link to a site is congested, or with Config.ForwardAppends, the site gets one copy through a forwarder.
 //   - While a link loses packets, its appends also take the link to another voter of the site, the duplicator.
 //   - A backlog of committed entries is paced, unless the quorum needs its recipient.
-const (
-	// A route fails once its voter is forwardTicks behind the forwarder, or after maxForwardTicks
-	// without progress. Both are below stallTicks, so it causes no election.
-	forwardTicks    = 10
-	maxForwardTicks = 3 * ElectionTicks / 2
-	// A voter then gets direct appends for forwardBackoffTicks, doubled for each failure in a row.
-	forwardBackoffTicks    = 10 * ElectionTicks
-	maxForwardBackoffShift = 4
-)
 
 // route is the leader's path for the appends to one peer.
 type route struct {
@@ -30,9 +21,8 @@ type route struct {
 	switchIndex uint64
 	// slowForwarderTicks is for how long the link to forwarder has been congested, and the direct one has not.
 	slowForwarderTicks int64
-	// The forwarder had acknowledged targetIndex at targetTick, and the peer had not.
-	targetIndex uint64
-	targetTick  int64
+	delay              routeDelay
+	cached             cachedRange
 
 	// These are as of the last tick.
 	link     LinkState
@@ -44,22 +34,18 @@ type route struct {
 	congestionEndTick int64
 	// congestionReportTick is when the peer last sent FlagCongested.
 	congestionReportTick int64
-	retryTick            int64
-	failureCount         int
+	backoff              routeBackoff
 }
 
 // isRerouted reports whether an append may depend on a forwarder, or overtake one on the previous route.
-func (r *route) isRerouted() bool { return r.forwarder != nil || r.progress.Match < r.switchIndex }
+func (r *route) isRerouted() bool { return r.forwarder != nil || r.isOnPreviousRoute() }
 
 func (r *route) isReplicating() bool { return r.progress.State == tracker.StateReplicate }
 
-func (r *route) compareWithForwarder(now int64) {
-	other := &r.forwarder.route
-	isOnPreviousRoute := r.progress.Match < r.switchIndex
-	if isOnPreviousRoute || r.progress.Match >= r.targetIndex {
-		r.targetIndex, r.targetTick = other.progress.Match, now
-	}
-	if other.link.IsCongested && !r.link.IsCongested {
+func (r *route) isOnPreviousRoute() bool { return r.progress.Match < r.switchIndex }
+
+func (r *route) compareWithForwarder() {
+	if r.forwarder.route.link.IsCongested && !r.link.IsCongested {
 		r.slowForwarderTicks++
 	} else {
 		r.slowForwarderTicks = 0
@@ -128,13 +114,15 @@ func (m *Machine) isResponding(p *peer) bool {
 func (m *Machine) updateForwarder(p *peer) {
 	route := &p.route
 	if route.forwarder != nil {
-		route.compareWithForwarder(m.now)
+		route.compareWithForwarder()
+	}
+	if !route.isReplicating() {
+		route.switchIndex = 0 // the leader sends those entries again
+	}
+	if m.repairRoute(p) {
+		return
 	}
 	switch {
-	case !route.isReplicating():
-		route.forwarder, route.switchIndex = nil, 0 // a probe needs its rejection
-	case route.isRerouted() && m.hasRouteFailed(p):
-		m.abandonRoute(p)
 	case route.forwarder == nil:
 		m.setForwarder(p, m.chooseForwarder(p))
 	case !m.needsForwarder(p) || !isSameSite(p, route.forwarder):
@@ -152,34 +140,8 @@ func (m *Machine) setForwarder(p, forwarder *peer) {
 	route := &p.route
 	if forwarder != route.forwarder {
 		route.forwarder, route.switchIndex = forwarder, route.progress.Next-1
-		route.targetIndex, route.slowForwarderTicks = 0, 0
+		route.delay.lagTicks, route.delay.targetIndex, route.slowForwarderTicks = 0, 0, 0
 	}
-}
-
-func (m *Machine) hasRouteFailed(p *peer) bool {
-	route, forwarder := &p.route, p.route.forwarder
-	switch {
-	case m.now-route.progressTick > maxForwardTicks:
-		return true
-	case forwarder == nil:
-		return false
-	case !m.isResponding(forwarder) || !forwarder.route.isReplicating():
-		return true
-	default:
-		return m.now-route.targetTick > forwardTicks
-	}
-}
-
-func (m *Machine) abandonRoute(p *peer) {
-	route := &p.route
-	if m.now-route.retryTick > forwardBackoffTicks {
-		route.failureCount = 0
-	}
-	route.forwarder, route.switchIndex = nil, 0
-	route.retryTick = m.now + forwardBackoffTicks<<min(route.failureCount, maxForwardBackoffShift)
-	route.failureCount++
-	m.host.CountEvent(EventForwardFailure)
-	m.replica.raft.ReportUnreachable(p.id) // resends what the forwarder may not have delivered
 }
 
 // needsForwarder reports whether p's site should get fewer copies than it has voters.
@@ -193,23 +155,26 @@ func (m *Machine) needsForwarder(p *peer) bool {
 	})
 }
 
-// canShareAppends reports whether the two are in one site, and both get the same entries directly.
-func (m *Machine) canShareAppends(p, other *peer) bool {
-	isDirect := func(p *peer) bool {
-		route := &p.route
-		isAdvancing := route.isReplicating() && m.now-route.progressTick <= forwardTicks
-		return route.forwarder == nil && isAdvancing && m.isResponding(p)
-	}
-	return isSameSite(p, other) && other.route.progress.Next == p.route.progress.Next && isDirect(p) && isDirect(other)
+// isFollowing reports whether p accepts a stream of appends.
+func (m *Machine) isFollowing(p *peer) bool { return p.route.isReplicating() && m.isResponding(p) }
+
+func (m *Machine) isAdvancingDirectly(p *peer) bool {
+	return p.route.forwarder == nil && m.isFollowing(p) && m.now-p.route.progressTick <= forwardTicks
+}
+
+// canCarryAppends reports whether carrier is in the site of recipient, and gets the entries for it directly.
+func (m *Machine) canCarryAppends(carrier, recipient *peer) bool {
+	hasEntries := carrier.route.progress.Next >= recipient.route.progress.Next
+	return isSameSite(carrier, recipient) && hasEntries && m.isAdvancingDirectly(carrier)
 }
 
 // chooseForwarder returns another voter of p's site, or nil. A route never has two forwarders.
 func (m *Machine) chooseForwarder(p *peer) (chosen *peer) {
-	if m.now < p.route.retryTick || !m.needsForwarder(p) || m.isForwarder(p) {
+	if m.now < p.route.backoff.endTick || !m.needsForwarder(p) || m.isForwarder(p) {
 		return nil
 	}
 	for _, other := range m.peers {
-		if m.canShareAppends(p, other) && m.canForward(other, p) && (chosen == nil || m.isForwarder(other)) {
+		if m.canCarryAppends(other, p) && m.canForward(other, p) && (chosen == nil || m.isForwarder(other)) {
 			chosen = other
 		}
 	}
@@ -220,10 +185,12 @@ func (m *Machine) chooseForwarder(p *peer) (chosen *peer) {
 func (m *Machine) canForward(forwarder, recipient *peer) bool {
 	own, other := &forwarder.route, &recipient.route
 	switch {
-	case m.now < own.retryTick:
+	case m.now < own.backoff.endTick || !m.isFollowing(forwarder):
 		return false
 	case m.isForwarder(forwarder) && isSameSite(forwarder, m.self):
 		return false // the leader's site may be the only one, and more recipients would only move the full uplink
+	case !m.isFollowing(recipient) || recipient.isUnhealthy && !forwarder.isUnhealthy:
+		return true // a paused voter would otherwise get its own copy, and its backlog after that
 	case forwarder.condition.isNoisierThan(&recipient.condition):
 		return false // its stalls make its neighbor's link to it seem congested, so the cases below would choose it
 	case recipient.condition.isNoisierThan(&forwarder.condition):
@@ -248,11 +215,11 @@ func (m *Machine) isForwarder(p *peer) bool {
 // chooseDuplicator returns another voter of p's site, or nil. Its link carries the same entries anyway, and
 // loses other packets. A voter of version 1 would reject a duplicate that overtakes its predecessor.
 func (m *Machine) chooseDuplicator(p *peer) *peer {
-	if !p.route.link.HasStalls || !m.replica.hasEarlyCommits() {
+	if !p.route.link.HasStalls || !m.replica.hasEarlyCommits() || !m.isAdvancingDirectly(p) {
 		return nil
 	}
 	for _, other := range m.peers {
-		if m.canShareAppends(p, other) {
+		if m.canCarryAppends(other, p) && other.route.progress.Next == p.route.progress.Next {
 			return other
 		}
 	}
