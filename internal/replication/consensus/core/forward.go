@@ -94,7 +94,8 @@ func (m *Machine) carriesOtherAppends(p *peer) bool {
 // adapts its rate to a slow quorum, and the voter behind this one then keeps up.
 func (m *Machine) hasCongestedSiteLink() bool {
 	return slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return isSameSite(p, m.self) && p.link.GetState().IsCongested
+		// The leader's pongs wait in the queue of its own uplink.
+		return isSameSite(p, m.self) && p.key != m.status.Leader && p.link.GetState().IsCongested
 	})
 }
 
