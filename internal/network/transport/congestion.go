@@ -45,8 +45,7 @@ func (c *connection) needsQueuePings(now time.Duration) bool {
 	return now < c.sendingEndTime || now < c.queueEndTime
 }
 
-// isDeliveringThroughQueue reports whether the connection's own data explains a late ping on its path. Another
-// path would start on the same uplink, and a move would send everything in flight again.
-func (c *connection) isDeliveringThroughQueue(now time.Duration) bool {
-	return now < c.queueEndTime && now-c.pongTime <= stallTimeout+2*c.stats.RTT
+// isDelivering reports whether pings behind the data of the connection are still answered, however late.
+func (c *connection) isDelivering(now time.Duration) bool {
+	return now-c.pongTime <= stallTimeout+2*c.stats.RTT
 }

@@ -62,6 +62,8 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 	peers := walk.selectPeers(t.clock.now, t.peers, t.voters, t.relays)
 	// A leaf has one slow link, which all of its connections share.
 	var linkBulkTime time.Duration
+	// A voter's connections share its uplink.
+	hasUplinkQueue := false
 	for peer := range peers {
 		peer.lanes[laneControl].isMaintained, peer.lanes[laneData].isMaintained = false, false
 		for conn := range peer.allConnections {
@@ -74,6 +76,7 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 			t.metrics.sentBytes.Add(float64(conn.stats.SentBytes - conn.countedSentBytes))
 			conn.countedSentBytes = conn.stats.SentBytes
 			conn.pollTCPState(t.clock.now)
+			hasUplinkQueue = hasUplinkQueue || t.clock.now < conn.queueEndTime
 			if conn.hasReceived {
 				peer.lastContactTime = t.clock.lastTime
 			}
@@ -95,7 +98,7 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 
 	delay := tickInterval
 	for peer := range peers {
-		t.checkHealthLocked(peer, linkBulkTime)
+		t.checkHealthLocked(peer, linkBulkTime, hasUplinkQueue)
 		t.spreadLinksLocked(peer)
 		for lane := range laneCount {
 			if laneDelay := t.sendPingsLocked(peer, lane); laneDelay < tickInterval {
@@ -121,7 +124,7 @@ func drainDuplicates(confirmed *connection) {
 	}
 }
 
-func (t *Transport) checkHealthLocked(peer *peer, linkBulkTime time.Duration) {
+func (t *Transport) checkHealthLocked(peer *peer, linkBulkTime time.Duration, hasUplinkQueue bool) {
 	now := t.clock.now
 	for conn := range peer.allConnections {
 		isCongested, isOvertaken := conn.isBehindBulkData(now, linkBulkTime), false
@@ -145,7 +148,10 @@ func (t *Transport) checkHealthLocked(peer *peer, linkBulkTime time.Duration) {
 		conn.updateLag(now, isOvertaken)
 		// The control connection, which comes first, speaks for its whole path.
 		control := peer.lanes[laneControl].findPath(conn.relay)
-		if control != nil && conn.isBetweenVoters && control.health > conn.health && !conn.isDeliveringThroughQueue(now) {
+		// Unless a queue explains its late ping. Another path would start on the same uplink, and a move would send
+		// everything in flight again.
+		isBehindQueue := hasUplinkQueue && conn.isDelivering(now)
+		if control != nil && conn.isBetweenVoters && control.health > conn.health && !isBehindQueue {
 			conn.health, conn.holdDownEndTime = control.health, control.holdDownEndTime
 		}
 		if conn.health == healthLagging && previous == healthGood && conn.lane == laneData && len(peer.lanes[laneData].connections) > 1 {
