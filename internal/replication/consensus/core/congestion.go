@@ -120,10 +120,13 @@ func (m *Machine) recordCongestion(p *peer, staggerTicks int64) {
 	episode.endTick = max(episode.endTick, p.route.congestionEndTick+episodeEndTicks)
 }
 
-// isUplinkFull reports whether every link that carries appends within the leader's site is congested. These show it
-// soonest. A link without appends is pinged too rarely.
+// isUplinkFull reports whether every link within the leader's site is congested. These show it soonest.
 func (m *Machine) isUplinkFull() bool {
-	isLocal := func(p *peer) bool { return isSameSite(p, m.self) && p.route.forwarder == nil && m.isResponding(p) }
+	isLocal := func(p *peer) bool {
+		// A link without appends is pinged too rarely. The other links suffice once all have shown the queue.
+		isIdle := p.route.forwarder != nil && m.congestion.hasFullUplink
+		return isSameSite(p, m.self) && m.isResponding(p) && !isIdle
+	}
 	congestedCount := m.countOtherVoters(func(p *peer) bool { return isLocal(p) && p.route.link.IsCongested })
 	return congestedCount > 0 && congestedCount == m.countOtherVoters(isLocal)
 }
