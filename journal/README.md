@@ -25,6 +25,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [site-forwarding](site-forwarding.md) | One copy of a batch for each voter, or for each site | The default on a full link, by [full-uplink](full-uplink.md) |
 | [full-uplink](full-uplink.md) | Detecting a full link, and keeping a backlog off it | The duration of forwarding, by [false-congestion](false-congestion.md) |
 | [false-congestion](false-congestion.md) | Telling a full link and loss from noise, on separate machines | |
+| [one-copy-per-site](one-copy-per-site.md) | Keeping one copy for each site when voters pause or lag | |
 | [two-routes](two-routes.md) | A second route for appends on a lossy link | |
 | [voter-links](voter-links.md) | How a process that missed voter changes trusts the new voters | |
 | [upgrades](upgrades.md) | Protocol versions and the cluster version | Peers of version 1, by [upgrade-to-version-3](upgrade-to-version-3.md) |
