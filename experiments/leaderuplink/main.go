@@ -34,7 +34,7 @@ var (
 	queueDepth     = flag.Duration("queue", 50*time.Millisecond, "depth of the uplink's queue")
 	warmUp         = flag.Duration("warm-up", 3*time.Second, "time under load before the measurement")
 	duration       = flag.Duration("duration", 12*time.Second, "length of the measurement")
-	pauseInterval  = flag.Duration("pause-interval", 0, "mean time between two pauses of a random voter that does not lead")
+	pauseInterval  = flag.Duration("pause-interval", 0, "mean time between pauses of a voter that does not lead")
 	maxPause       = flag.Duration("max-pause", 200*time.Millisecond, "upper bound of a pause's uniform length")
 	showsLog       = flag.Bool("log", false, "print the leader's log")
 )

@@ -24,8 +24,10 @@ func newFullUplinkScript(t *testing.T) *routeScript {
 }
 
 // runWithheld commits a write in each 20 ms of stepCount, and returns the messages that isWithheld selects.
-func (s *routeScript) runWithheld(stepCount int, isWithheld func(coretest.Envelope) bool) (withheld []coretest.Envelope) {
-	s.runFiltered(strings.TrimSpace(strings.Repeat("write a\nwait 20ms\n", stepCount)), func(envelope coretest.Envelope) bool {
+func (s *routeScript) runWithheld(stepCount int, isWithheld func(coretest.Envelope) bool) []coretest.Envelope {
+	var withheld []coretest.Envelope
+	commands := strings.TrimSpace(strings.Repeat("write a\nwait 20ms\n", stepCount))
+	s.runFiltered(commands, func(envelope coretest.Envelope) bool {
 		if isWithheld(envelope) {
 			withheld = append(withheld, envelope)
 			return false
