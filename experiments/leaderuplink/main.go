@@ -61,7 +61,7 @@ func measureCluster(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer cluster.Stop()
+	defer func() { _ = cluster.Stop() }() // the result is printed by then
 	leader := cluster.Nodes[0]
 	move := exec.Command(*executable, "member", "move-leader", leader.Name, "--config", cluster.GetClientConfigPath("A"))
 	if output, err := move.CombinedOutput(); err != nil {
