@@ -37,6 +37,7 @@ func (c *Client) updateLeaderLocked() {
 	c.leader, c.ranking.dueAt = leader, 0
 	c.paths.detour, c.paths.holdDownEnd, c.loss.paths = nil, 0, nil
 	c.forgetCommitsLocked()
+	c.backlog.restartGrowth()
 	if leader == nil {
 		return // the calls in flight may still get their results
 	}

@@ -11,6 +11,7 @@ import (
 func (c *Client) startLocalLink() {
 	c.local = c.addLinkLocked(c.config.Transport.Self())
 	c.local.state, c.local.version = linkLive, version.Current
+	c.local.writes.minBaseDelay = minLocalBaseDelay
 	c.goroutines.Go(func() {
 		var attempts []attempt
 		var awaitedEntry protocol.EntryID

@@ -104,7 +104,7 @@ func (c *Client) shouldSpreadLocked() bool {
 		return false
 	}
 	c.loss.checkQueue(c.leader.probe.roundTrip, c.clock.now)
-	return c.clock.now >= c.loss.suspendedUntil && !c.overload.isActive
+	return c.clock.now >= c.loss.suspendedUntil && !c.window.isCongested
 }
 
 // isSpreadVoterLocked reports whether a tunnel through via is as short as the direct link. The voters of the client's

@@ -56,7 +56,6 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 			call.session.openingTime = 0
 		}
 		if call.effect == effectOnce {
-			c.overload.recordSuccess(c.clock.now)
 			c.writeSucceededAt = c.clock.now
 		}
 		call.node = link.key
@@ -74,8 +73,8 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		if call.isWrite() && refusal.Code == protocol.CodeUnknownOutcome {
 			call.retry.isUnknown = true
 		}
-		if call.isWrite() && refusal.Code == protocol.CodeOverloaded {
-			c.overload.recordRefusal(call, c.clock.now)
+		if call.isWrite() && refusal.Code == protocol.CodeOverloaded && c.writeSucceededAt > call.retry.failingSince {
+			call.retry.isFailing = false // the leader serves this client, and the write only waits for its turn
 		}
 		if call.effect == effectOnce {
 			c.fence.adopt(refusal.GetFenceEpoch())
@@ -124,8 +123,8 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	switch {
 	case call.purpose == purposeProbe:
 		c.finishLocked(call, nil, cause)
-	case cause.Code == protocol.CodeOverloaded && c.shouldShedLocked(call):
-		c.shedLocked(call)
+	case cause.Code == protocol.CodeOverloaded && c.hasWaitedTooLongLocked(call):
+		c.refuseForOverloadLocked(call)
 	case retry.hasFailedFor(c.config.RetryTimeout, now):
 		c.expireLocked(call, c.config.RetryTimeout)
 	default:

@@ -7,73 +7,143 @@ import (
 )
 
 const (
-	// overloadCheckInterval spaces the samples of the backlog.
-	overloadCheckInterval = 200 * time.Millisecond
-	// sheddingGrowthCount is the number of samples in a row with a larger backlog that starts the shedding.
-	sheddingGrowthCount = 2
-	// overloadEndDelay without a refusal ends an overload. It exceeds the time in which a window doubles.
+	// backlogSampleInterval spaces the samples of the backlog.
+	backlogSampleInterval = 200 * time.Millisecond
+	// overloadGrowthCount is the number of samples in a row, each with a new peak, that make a backlog an overload.
+	overloadGrowthCount = 4
+	// overloadEndDelay without a refusal ends an overload.
 	overloadEndDelay = 500 * time.Millisecond
-	// While it sheds, a client lets a write wait for its timeout over timeoutsPerWait, and at least minShedWait.
+	// In an overload, a write may wait in the client for its timeout over timeoutsPerWait, and at least minAllowedWait.
 	timeoutsPerWait = 25
-	minShedWait     = 50 * time.Millisecond
+	minAllowedWait  = 50 * time.Millisecond
+	// Below slowBytesPerSecond, the limit is probably the client's own link, and its backlog harms no other client.
+	// Unless the leader refuses writes too, they may then wait for their whole timeout.
+	slowBytesPerSecond = 256 << 10
 )
 
-// overloadState tells a backlog that will drain, as after a failover, a burst or with many blocking callers, from one
-// that grows although the leader works at its capacity. Only the second makes writes fail early. See
-// journal/write-queue.md.
-type overloadState struct {
-	isActive    bool
-	refusedAt   time.Duration // when the leader or this client last refused a write
-	succeededAt time.Duration
-	checkAt     time.Duration
-	// hasProgress means that a write succeeded since the last sample.
-	hasProgress  bool
-	pendingCount int // at the last sample
-	growthCount  int
+var errOverload = protocol.Errorf(protocol.CodeOverloaded,
+	"writes arrive faster than the leader, or the link to it, accepts them")
+
+// writeBacklog counts the writes that use the write window. It tells a backlog that will drain, as after a failover,
+// a burst or with many blocking callers, from one that grows while writes succeed. Only the second is an overload,
+// in which writes fail early. See journal/write-window.md. Its times are on the client's clock.
+type writeBacklog struct {
+	pendingBytes int64
+	// unsentBytes is the part of pendingBytes with no attempt in flight.
+	unsentBytes int64
+
+	sampledAt time.Duration
+	// peakBytes is the highest sample of pendingBytes since writes began to wait.
+	peakBytes   int64
+	growthCount int
+	// overloadedAt is the start of the overload or its last refusal, whichever is later.
+	overloadedAt time.Duration
+	// hasLeaderRefused is set if the leader has refused a write as overloaded since writes began to wait.
+	hasLeaderRefused bool
 }
 
-func (o *overloadState) recordSuccess(now time.Duration) { o.hasProgress, o.succeededAt = true, now }
+func (b *writeBacklog) isOverloaded() bool { return b.growthCount >= overloadGrowthCount }
 
-func (o *overloadState) recordRefusal(refused *call, now time.Duration) {
-	o.isActive, o.refusedAt = true, now
-	if o.succeededAt > refused.retry.failingSince {
-		refused.retry.isFailing = false // the leader serves this client, and the write only waits for its turn
-	}
-}
-
-func (o *overloadState) isShedding() bool { return o.isActive && o.growthCount >= sheddingGrowthCount }
-
-func (o *overloadState) sampleBacklog(pendingCount int, now time.Duration) {
+// recordTransition must see each change of the state of a write, before it happens.
+func (b *writeBacklog) recordTransition(write *call, next callState) {
 	switch {
-	case !o.isActive || now < o.checkAt:
+	case write.state == callNew:
+		b.pendingBytes += write.chargedBytes
+	case next == callFinished:
+		b.pendingBytes -= write.chargedBytes
+	}
+	if write.state.isUnsent() {
+		b.unsentBytes -= write.chargedBytes
+	}
+	if next.isUnsent() {
+		b.unsentBytes += write.chargedBytes
+	}
+}
+
+// sampleGrowth runs on each tick. succeededAt is the time of the last successful write, and isWaiting says whether
+// the unsent writes take longer than minAllowedWait.
+func (b *writeBacklog) sampleGrowth(succeededAt time.Duration, isWaiting bool, now time.Duration) {
+	if now-b.sampledAt < backlogSampleInterval {
 		return
-	case now-o.refusedAt >= overloadEndDelay:
-		*o = overloadState{}
-		return
-	case o.isShedding():
-	case o.hasProgress && o.pendingCount > 0 && pendingCount > o.pendingCount:
-		o.growthCount++
+	}
+	switch {
+	case b.isOverloaded() && now-b.overloadedAt < overloadEndDelay:
+	case b.isOverloaded() || !isWaiting:
+		b.peakBytes, b.growthCount, b.hasLeaderRefused = 0, 0, false
+	case succeededAt > b.sampledAt && b.pendingBytes > b.peakBytes:
+		b.growthCount, b.overloadedAt = b.growthCount+1, now
 	default:
-		o.growthCount = 0
+		b.growthCount = 0
 	}
-	o.checkAt, o.pendingCount, o.hasProgress = now+overloadCheckInterval, pendingCount, false
+	if isWaiting {
+		b.peakBytes = max(b.peakBytes, b.pendingBytes)
+	}
+	b.sampledAt = now
 }
 
-var errShed = protocol.Errorf(protocol.CodeOverloaded,
-	"the leader is overloaded, and writes arrive faster than it accepts them")
-
-// shouldShedLocked reports whether call has waited too long for an overloaded leader. It has no attempt in flight.
-func (c *Client) shouldShedLocked(call *call) bool {
-	isCandidate := call.effect == effectOnce && call.kind != protocol.KindChangeMembers && call.timeout > 0
-	if !c.overload.isShedding() || !isCandidate || call.retry.isUnknown {
-		return false
+// restartGrowth keeps the ramp of a new leader from counting as the growth that began with the outage before it.
+func (b *writeBacklog) restartGrowth() {
+	if !b.isOverloaded() {
+		b.growthCount = 0
 	}
-	return c.clock.now-call.startedAt >= max(call.timeout/timeoutsPerWait, minShedWait)
 }
 
-func (c *Client) shedLocked(call *call) {
-	c.overload.refusedAt = c.clock.now
-	c.finishLocked(call, nil, errShed)
+// getAllowedWaitLocked returns how long write may wait before it is sent. isLimited is false if it must not fail early.
+func (c *Client) getAllowedWaitLocked(write *call) (wait time.Duration, isLimited bool) {
+	isCandidate := write.backlog != nil && write.effect == effectOnce && write.timeout > 0 && !write.retry.isUnknown
+	switch {
+	case !isCandidate || !c.backlog.isOverloaded():
+		return 0, false
+	case c.window.getRate() < slowBytesPerSecond && !c.backlog.hasLeaderRefused:
+		return write.timeout, true
+	default:
+		return max(write.timeout/timeoutsPerWait, minAllowedWait), true
+	}
+}
+
+// wouldWaitTooLongLocked reports whether the backlog ahead of started takes over half of its allowed wait.
+// The other half covers the errors of the rate.
+func (c *Client) wouldWaitTooLongLocked(started *call) bool {
+	wait, isLimited := c.getAllowedWaitLocked(started)
+	aheadBytes := c.backlog.unsentBytes - started.chargedBytes
+	return isLimited && float64(aheadBytes) > c.window.getRate()*wait.Seconds()/2
+}
+
+// hasWaitedTooLongLocked is for a call that has no attempt in flight.
+func (c *Client) hasWaitedTooLongLocked(waiting *call) bool {
+	wait, isLimited := c.getAllowedWaitLocked(waiting)
+	return isLimited && c.clock.now-waiting.startedAt >= wait
+}
+
+func (c *Client) refuseForOverloadLocked(write *call) {
+	c.backlog.overloadedAt = c.clock.now
+	c.finishLocked(write, nil, errOverload)
+}
+
+// recordAnswerLocked passes the first result of the attempt of answered, which may be nil, to the write window.
+func (c *Client) recordAnswerLocked(answered *call, answer result, now time.Time) {
+	if answered == nil || answered.flight.path == nil {
+		return
+	}
+	flight := answered.flight
+	answered.endFlight()
+	switch {
+	case answer.refusal == nil || answer.entry != protocol.EntryID{}:
+		c.window.recordOutcome(flight, now)
+	case answer.refusal.Code == protocol.CodeOverloaded:
+		c.window.recordRefusal(flight, now)
+		c.backlog.hasLeaderRefused = true
+	default: // other refusals do not pass the leader's queue, so they say nothing about it
+	}
+}
+
+// observeBacklogLocked runs on each tick.
+func (c *Client) observeBacklogLocked() {
+	if c.backlog.unsentBytes == 0 {
+		c.window.endCongestionIfIdle(time.Now())
+	}
+	isWaiting := float64(c.backlog.unsentBytes) > c.window.getRate()*minAllowedWait.Seconds()
+	c.backlog.sampleGrowth(c.writeSucceededAt, isWaiting, c.clock.now)
 }
 
 // getRemainingTime returns the MaxWait of an attempt of a write, or 0 if its caller has no deadline. The call waits

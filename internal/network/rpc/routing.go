@@ -86,6 +86,7 @@ func (c *Client) recallLocked(link *link, cause *protocol.Error, matches func(*c
 		recall(call)
 	}
 	link.priorityQueue = slices.DeleteFunc(link.priorityQueue, recall)
+	link.writeQueue = slices.DeleteFunc(link.writeQueue, recall)
 	link.queue = slices.DeleteFunc(link.queue, recall)
 }
 

@@ -115,7 +115,7 @@ func (c *Client) HasBacklog() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	for link := range c.allLinksLocked {
-		hasManyCalls := len(link.sent)+len(link.queue) >= backlogCallCount && !link.isStalled()
+		hasManyCalls := len(link.sent)+len(link.writeQueue)+len(link.queue) >= backlogCallCount && !link.isStalled()
 		if hasManyCalls || link.getTransferAge() < silenceTimeout || link.stream != nil && link.stream.HasLatePings() {
 			return true
 		}

@@ -74,7 +74,7 @@ func (c *Client) tickLocked() {
 	c.hasDiscovered = false
 	c.pollLocalNodeLocked()
 	for link := range c.allLinksLocked {
-		link.growWindow()
+		link.growReadWindow()
 		c.observeTransferLocked(link)
 		c.checkSilenceLocked(link)
 		c.checkResponsivenessLocked(link)
@@ -88,10 +88,10 @@ func (c *Client) tickLocked() {
 	} else {
 		c.minorityDuration = 0
 	}
+	c.observeBacklogLocked()
 	if c.clock.now >= c.clock.sweepAt {
 		c.releaseCircuitsLocked()
 		visitedCount := c.sweepCallsLocked()
-		c.overload.sampleBacklog(visitedCount, c.clock.now)
 		c.clock.sweepAt = c.clock.now + max(sweepInterval, time.Duration(visitedCount)*sweepIntervalPerCall)
 	}
 	c.dispatchWaitingLocked(false)
@@ -106,6 +106,7 @@ func (c *Client) startTickingLocked() {
 	for link := range c.allLinksLocked {
 		link.heardAt = c.clock.now
 	}
+	c.window.endCongestionIfIdle(time.Now())
 	syncutil.Notify(c.wakeTicker)
 	c.pollLocalNodeLocked()
 }
@@ -140,8 +141,8 @@ func (c *Client) sweepCallsLocked() (visitedCount int) {
 		switch err := call.ctx.Err(); {
 		case err != nil:
 			c.abandonLocked(call, err)
-		case call.state != callSent && c.shouldShedLocked(call):
-			c.shedLocked(call)
+		case call.state != callSent && c.hasWaitedTooLongLocked(call):
+			c.refuseForOverloadLocked(call)
 		case c.isOverdueLocked(call):
 			c.expireLocked(call, c.config.RetryTimeout)
 		case hasPassedMinorityTimeout && (isNeverAdmitted || c.isCutOffFromQuorumLocked(call)):

@@ -53,9 +53,14 @@ func (c *cluster) newOpenLoop(name, site string) *openLoop {
 	return &openLoop{cluster: c, sender: sender, values: rand.NewChaCha8([32]byte{name[len(name)-1]})}
 }
 
-func (l *openLoop) submit(valueBytes int, timeout time.Duration) {
+func (l *openLoop) newValue(valueBytes int) []byte {
 	value := make([]byte, valueBytes)
 	_, _ = l.values.Read(value)
+	return value
+}
+
+func (l *openLoop) submit(valueBytes int, timeout time.Duration) {
+	value := l.newValue(valueBytes)
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	start := l.cluster.recorder.Now()
 	l.pending.Add(1)

@@ -1,0 +1,213 @@
+package rpc
+
+import (
+	"math"
+	"time"
+)
+
+// The write window bounds the writes that are sent and have no outcome yet, wherever they wait: on a link, in the
+// leader's buffers or in its queue. So a backlog stays in the client, which alone can refuse it at no cost. The
+// leader sends an outcome before the commit, so its delay is a round trip and those waits. The window is
+//
+//	the highest recent rate x (base delay + target delay)
+//
+// See journal/write-window.md.
+const (
+	// initialWindowBytes is the least window without congestion. It carries 90,000 writes/s of 1 KB over 30 ms.
+	initialWindowBytes = 4 << 20
+	// The least window under congestion has minWindowBytes, and minWindowCount writes of any size.
+	minWindowBytes = 16 << 10
+	minWindowCount = 2
+
+	// The target delay is referenceTargetDelay at referenceBytesPerSecond, and falls with a root of the rate. Clients
+	// that share a queue see the same delay, so the slower ones grow and the faster ones shrink until their rates match.
+	referenceTargetDelay    = 70 * time.Millisecond
+	referenceBytesPerSecond = 1 << 20
+	targetDelayRoot         = 6
+	minTargetDelay          = 30 * time.Millisecond
+	maxTargetDelay          = 200 * time.Millisecond
+
+	// minCongestionDuration is how long every outcome must be late.
+	minCongestionDuration = 50 * time.Millisecond
+	// congestionMemory without a write that waits for the window ends the congestion.
+	congestionMemory = time.Second
+	// baseRiseInterval spaces the rises of the base delay.
+	baseRiseInterval = 2 * time.Second
+	// minLocalBaseDelay allows for the commit, which the outcomes of the client's own node include.
+	minLocalBaseDelay = 100 * time.Millisecond
+)
+
+// writeFlight is the attempt of a write from its sending to its first outcome.
+type writeFlight struct {
+	path      *writePath // nil if there is no such attempt
+	sendTime  time.Time
+	byteCount int64
+}
+
+// writePath is the part of the window's state that belongs to one stream.
+type writePath struct {
+	inFlightBytes int64
+	inFlightCount int
+	// baseDelay is the delay of an outcome with no queue, or 0 before the first. It is at least minBaseDelay.
+	baseDelay, minBaseDelay time.Duration
+	lastDelay               time.Duration
+	// riseTime, unless it is zero, is when baseDelay rose from previousBaseDelay.
+	riseTime          time.Time
+	previousBaseDelay time.Duration
+	// lateSince, unless it is zero, is the time from which every outcome has exceeded the target delay.
+	lateSince time.Time
+	standing  standingDelay
+}
+
+// standingDelay describes an unbroken series of outcomes that exceed the target delay by a quarter. It may be zero.
+type standingDelay struct {
+	startTime    time.Time
+	lowest       time.Duration
+	previousRate float64
+}
+
+// restart forgets the delays of an earlier stream.
+func (p *writePath) restart(roundTrip time.Duration) {
+	*p = writePath{
+		inFlightBytes: p.inFlightBytes, inFlightCount: p.inFlightCount, baseDelay: roundTrip, lastDelay: roundTrip,
+	}
+}
+
+func (p *writePath) startFlight(write *call, now time.Time) {
+	p.inFlightBytes += write.chargedBytes
+	p.inFlightCount++
+	write.flight = writeFlight{path: p, sendTime: now, byteCount: write.chargedBytes}
+}
+
+// endFlight does nothing unless write is in flight.
+func (call *call) endFlight() {
+	if path := call.flight.path; path != nil {
+		path.inFlightBytes -= call.chargedBytes
+		path.inFlightCount--
+		call.flight.path = nil
+	}
+}
+
+// followStep raises the base delay by a step between two outcomes. A queue grows with each write, and a longer route
+// or a stall adds its delay at once.
+func (p *writePath) followStep(delay, targetDelay time.Duration, now time.Time) {
+	if step := delay - p.lastDelay; step >= targetDelay/2 && now.Sub(p.riseTime) >= baseRiseInterval {
+		p.raiseBaseDelay(p.baseDelay+step, now)
+	}
+}
+
+func (p *writePath) raiseBaseDelay(raised time.Duration, now time.Time) {
+	p.previousBaseDelay, p.baseDelay, p.riseTime = p.baseDelay, raised, now
+}
+
+// lowerBaseDelay takes the delay of each outcome. One that refutes half of the last rise undoes all of it: the rest
+// would be a part of the queue, and give this client a larger share than the others.
+func (p *writePath) lowerBaseDelay(delay time.Duration) {
+	if !p.riseTime.IsZero() && delay < (p.previousBaseDelay+p.baseDelay)/2 {
+		p.baseDelay, p.riseTime = p.previousBaseDelay, time.Time{}
+	}
+	p.baseDelay, p.lastDelay = max(min(p.baseDelay, delay), p.minBaseDelay), delay
+}
+
+// hasStandingQueue takes the delay of each outcome.
+func (p *writePath) hasStandingQueue(delay, targetDelay time.Duration, now time.Time) bool {
+	switch {
+	case delay <= p.baseDelay+targetDelay:
+		p.lateSince = time.Time{}
+		return false
+	case p.lateSince.IsZero():
+		p.lateSince = now
+	}
+	return now.Sub(p.lateSince) >= minCongestionDuration
+}
+
+// writeWindow outlives a change of the leader or of the path, so that a backlog does not flood the next one.
+// It has no clock and no lock.
+type writeWindow struct {
+	// rates has the mean rates, in bytes per second, of the last intervals. Outcomes arrive in bursts, so the rate
+	// of a single write can be several times the capacity.
+	rates         [2]float64
+	intervalStart time.Time
+	intervalBytes int64
+	targetDelay   time.Duration
+	isCongested   bool
+	// limitedTime is when a write last waited for the window, or the leader refused one.
+	limitedTime time.Time
+}
+
+func newWriteWindow() writeWindow { return writeWindow{targetDelay: referenceTargetDelay} }
+
+// getRate returns the bytes per second that get an outcome.
+func (w *writeWindow) getRate() float64 { return max(w.rates[0], w.rates[1]) }
+
+// admitWrite reports whether another write may be sent on path.
+func (w *writeWindow) admitWrite(path *writePath, now time.Time) bool {
+	windowBytes := int64(initialWindowBytes)
+	if w.isCongested {
+		windowBytes = minWindowBytes
+	}
+	windowBytes = max(windowBytes, int64(w.getRate()*(path.baseDelay+w.targetDelay).Seconds()))
+	if path.inFlightBytes < windowBytes || path.inFlightCount < minWindowCount {
+		return true
+	}
+	w.limitedTime = now
+	return false
+}
+
+// endCongestionIfIdle is for a client that has no unsent write.
+func (w *writeWindow) endCongestionIfIdle(now time.Time) {
+	w.isCongested = w.isCongested && now.Sub(w.limitedTime) < congestionMemory
+}
+
+// recordOutcome adapts the window to the outcome of flight.
+func (w *writeWindow) recordOutcome(flight writeFlight, now time.Time) {
+	path, delay := flight.path, max(now.Sub(flight.sendTime), time.Microsecond)
+	switch {
+	case path.baseDelay == 0:
+		path.baseDelay = delay
+	case !w.isCongested:
+		path.followStep(delay, w.targetDelay, now)
+	}
+	path.lowerBaseDelay(delay)
+	w.followStandingDelay(flight, delay, now)
+	if path.hasStandingQueue(delay, w.targetDelay, now) {
+		w.isCongested = true
+	}
+
+	w.intervalBytes += flight.byteCount
+	if elapsed := now.Sub(w.intervalStart); elapsed >= path.baseDelay+w.targetDelay {
+		w.rates = [2]float64{float64(w.intervalBytes) / elapsed.Seconds(), w.rates[0]}
+		w.intervalStart, w.intervalBytes = now, 0
+		w.targetDelay = getTargetDelay(w.getRate())
+	}
+}
+
+// followStandingDelay raises the base to a delay that a shrinking window has not lowered for baseRiseInterval, and
+// restores the rate. That delay is not this client's queue, and would keep the window at its minimum.
+func (w *writeWindow) followStandingDelay(flight writeFlight, delay time.Duration, now time.Time) {
+	path, standing := flight.path, &flight.path.standing
+	switch {
+	case delay <= path.baseDelay+w.targetDelay*5/4:
+		*standing = standingDelay{}
+	case standing.startTime.IsZero():
+		*standing = standingDelay{startTime: now, lowest: delay, previousRate: w.getRate()}
+	case flight.sendTime.Sub(standing.startTime) < baseRiseInterval:
+		standing.lowest = min(standing.lowest, delay)
+	default:
+		path.raiseBaseDelay(min(standing.lowest, delay), now)
+		w.rates[0] = max(w.rates[0], standing.previousRate)
+		*standing = standingDelay{}
+	}
+}
+
+// recordRefusal follows each refusal of flight as overloaded, so the window ends at about what the leader accepted.
+func (w *writeWindow) recordRefusal(flight writeFlight, now time.Time) {
+	w.isCongested, w.limitedTime = true, now
+	acceptedRate := float64(flight.path.inFlightBytes) / (flight.path.baseDelay + w.targetDelay).Seconds()
+	w.rates = [2]float64{min(w.rates[0], acceptedRate), min(w.rates[1], acceptedRate)}
+}
+
+func getTargetDelay(bytesPerSecond float64) time.Duration {
+	scale := math.Pow(referenceBytesPerSecond/max(bytesPerSecond, 1), 1.0/targetDelayRoot)
+	return min(max(time.Duration(scale*float64(referenceTargetDelay)), minTargetDelay), maxTargetDelay)
+}
