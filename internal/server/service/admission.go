@@ -11,7 +11,7 @@ import (
 const (
 	// maxQueueDelay is the longest expected wait with which a write is admitted. Beyond it the backlog belongs in
 	// the client, which knows whether its caller still waits.
-	maxQueueDelay = 100 * time.Millisecond
+	maxQueueDelay = 250 * time.Millisecond
 	// minBacklogAge is the wait from which a flow counts as backlogged, and its rate can be measured.
 	minBacklogAge = 25 * time.Millisecond
 
