@@ -9,7 +9,7 @@ import (
 // leader's buffers or in its queue. So a backlog stays in the client, which alone can refuse it at no cost. The
 // leader sends an outcome before the commit, so its delay is a round trip and those waits. The window is
 //
-//	the highest recent rate x (base delay + target delay)
+//	the recent rate x (base delay + target delay)
 //
 // See journal/write-window.md.
 const (
@@ -21,7 +21,7 @@ const (
 
 	// The target delay is referenceTargetDelay at referenceBytesPerSecond, and falls with a root of the rate. Clients
 	// that share a queue see the same delay, so the slower ones grow and the faster ones shrink until their rates match.
-	referenceTargetDelay    = 70 * time.Millisecond
+	referenceTargetDelay    = 60 * time.Millisecond
 	referenceBytesPerSecond = 1 << 20
 	targetDelayRoot         = 6
 	minTargetDelay          = 30 * time.Millisecond
@@ -138,7 +138,7 @@ type writeWindow struct {
 func newWriteWindow() writeWindow { return writeWindow{targetDelay: referenceTargetDelay} }
 
 // getRate returns the bytes per second that get an outcome.
-func (w *writeWindow) getRate() float64 { return max(w.rates[0], w.rates[1]) }
+func (w *writeWindow) getRate() float64 { return (w.rates[0] + w.rates[1]) / 2 }
 
 // admitWrite reports whether another write may be sent on path.
 func (w *writeWindow) admitWrite(path *writePath, now time.Time) bool {

@@ -10,7 +10,8 @@ import (
 
 const (
 	// maxQueueDelay is the longest expected wait with which a write is admitted. Beyond it the backlog belongs in
-	// the client, which knows whether its caller still waits.
+	// the client, which knows whether its caller still waits. A client's write window keeps the wait far lower, and
+	// a refusal wastes the write's transfer, so this only stops clients that have no window or the least one.
 	maxQueueDelay = 250 * time.Millisecond
 	// minBacklogAge is the wait from which a flow counts as backlogged, and its rate can be measured.
 	minBacklogAge = 25 * time.Millisecond

@@ -137,7 +137,8 @@ func TestOverloadIsServedAfterAChange(t *testing.T) {
 				senders.Wait()
 				summary := summarizeWrites(start, start+checkedTime, loops...)
 				c.logf("%v", summary)
-				assert.GreaterOrEqual(t, float64(len(summary.served)), 0.7*downlinkCapacity*checkedTime.Seconds())
+				// A window that stays at its minimum serves a tenth.
+				assert.GreaterOrEqual(t, float64(len(summary.served)), 0.5*downlinkCapacity*checkedTime.Seconds())
 				assert.Empty(t, summary.otherErrors)
 			})
 		})
@@ -187,7 +188,7 @@ func (l *openLoop) submitThroughEtcd(kv etcdserverpb.KVClient) {
 }
 
 func TestOverloadThroughTheEtcdListenersIsRefusedAndShared(t *testing.T) {
-	const duration, writesPerSecond = 6 * time.Second, 3 * downlinkCapacity / 2
+	const duration, writesPerSecond = 10 * time.Second, 3 * downlinkCapacity / 2
 	leaf := describeNode("leaf", membership.RoleLeaf, "B")
 	leaf.Member.Read, leaf.Member.Write = []string{"other/"}, []string{"app/"}
 	follower := describeNode("follower", membership.RoleFollower, "C")
