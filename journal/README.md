@@ -103,6 +103,8 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [leaf-router](leaf-router.md) | Routing each entry once to its leaves, and the messages of an idle leaf | |
 | [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
 | [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
+| [idle-leaves](idle-leaves.md) | Polls in place of pings, waking a leaf, and `metered` | |
+| [depot-links](depot-links.md) | Finding a depot on the LAN, and a second uplink | |
 | [leaf-erasure](leaf-erasure.md) | What a removed leaf does with its replica | |
 | [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
 | [snapshot-image](snapshot-image.md) | One image for many new followers, and large pages of a range | |

@@ -15,7 +15,7 @@ An application's client added pings to every voter. 50 MB a month are 480 bytes 
 | A dead path | A long timeout in the transport, or none | None. A quiet connection has no timeout. A poll that is 2 s late, or a read, ends the quiet state, and the usual timeouts start then. |
 | Reaching the leaf | Keep the registrations with slow pings, give up, or wake it | The relay wakes it through its upstream. Two registrations at 25 s would take the whole budget, and `ping`, `wait` and `--node` must keep working. Leaves of feed servers use this while active too, which spares the relays two connections for each truck. |
 | Status reports | Rare reports, or the upstream renews them | The upstream renews the last report from each poll. A report is a stream of its own, and rare ones would hide an offline truck for many minutes. |
-| The log index | With each poll, or rarely | Every twelfth poll, because each is a write to the device. Also after 512 MiB of log, or a quarter of it, so that a leaf which reconnects has a short replay. |
+| The log index | With each poll, or rarely | Every twelfth poll, because each is a write to the device. Also after 512 MiB of log, or half of it, so that a leaf which reconnects has a short replay. |
 | Stale marks of watches | Allow for the poll interval, or poll on demand | On demand. The promise of about 3 s stays, and only a caller that asks for progress pays for it. A client always asks its node for progress, so a flag says when the caller has not. |
 | The default interval | 2, 5 or 25 s | 5 s. At 2 s every bound of 3 s would hold unchanged, but with no margin, and at about 0.6 MB an hour by calculation. |
 

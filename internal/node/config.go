@@ -73,6 +73,8 @@ type Config struct {
 	// journal/idle-leaves.md.
 	Metered bool `toml:"metered,omitempty" help:"on a leaf, save traffic and find a dead link later"`
 
+	NoLANDiscovery bool `toml:"no_lan_discovery,omitempty" help:"send and answer no broadcast to find a depot"`
+
 	// MaxChildren is a pointer because 0 means none.
 	MaxChildren *int `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
 

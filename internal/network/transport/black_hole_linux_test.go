@@ -22,6 +22,10 @@ func DropLargePackets(t *testing.T, target *Transport) {
 		{Code: unix.BPF_RET | unix.BPF_K, K: 0},
 		{Code: unix.BPF_RET | unix.BPF_K, K: maxBytes},
 	}
+	attachListenerFilter(t, target, filter)
+}
+
+func attachListenerFilter(t *testing.T, target *Transport, filter []unix.SockFilter) {
 	raw, err := target.listener.(*net.TCPListener).SyscallConn()
 	require.NoError(t, err)
 	require.NoError(t, raw.Control(func(descriptor uintptr) {
@@ -30,16 +34,20 @@ func DropLargePackets(t *testing.T, target *Transport) {
 	}))
 }
 
+func startTCPTransport(t *testing.T, config Config) *Transport {
+	started, err := New(config)
+	require.NoError(t, err)
+	require.NoError(t, started.Start())
+	t.Cleanup(func() { started.Close() })
+	return started
+}
+
 func TestDialPassesAnMTUBlackHole(t *testing.T) {
 	t.Parallel()
 	clientKey, voterKey, clusterID := identity.GeneratePrivateKey(), identity.GeneratePrivateKey(), identity.NewClusterID()
 	start := func(config Config) *Transport {
 		config.ClusterID = clusterID
-		started, err := New(config)
-		require.NoError(t, err)
-		require.NoError(t, started.Start())
-		t.Cleanup(func() { started.Close() })
-		return started
+		return startTCPTransport(t, config)
 	}
 	voter := start(Config{
 		PrivateKey: voterKey, Role: membership.RoleVoter, ListenAddress: "127.0.0.1:0",

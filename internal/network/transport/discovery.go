@@ -211,6 +211,16 @@ func (t *Transport) isNewerRecordLocked(record *addressRecord) bool {
 	return t.getRoleLocked(record.key) != 0 && record.sequence > t.records[record.key].getSequence()
 }
 
+// SetLANAddress adds a dial hint for key, which lasts while that peer is in use.
+func (t *Transport) SetLANAddress(key identity.Key, address string) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if peer := t.getPeerLocked(peerID{key: key}); peer.lanAddress != address {
+		peer.lanAddress, peer.wasRelayed = address, false
+		peer.resetBackoff()
+	}
+}
+
 // listAddressesLocked returns where peer may be listening, most likely first.
 func (t *Transport) listAddressesLocked(peer *peer) []string {
 	candidates := t.getHintsLocked(peer.id.key)
@@ -219,6 +229,9 @@ func (t *Transport) listAddressesLocked(peer *peer) []string {
 		candidates = slices.Concat(record.addresses, candidates, known)
 	} else {
 		candidates = slices.Concat(known, candidates)
+	}
+	if peer.lanAddress != "" {
+		candidates = slices.Concat([]string{peer.lanAddress}, candidates)
 	}
 	var addresses []string
 	if slices.Contains(candidates, peer.lastAddress) {

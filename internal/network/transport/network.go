@@ -29,18 +29,18 @@ type interfaceLister interface {
 type tcpNetwork struct {
 	resolver   *hostResolver
 	blackHoles *blackHoleSet
+	uplinks    *uplinkTable
 }
 
 func newTCPNetwork() tcpNetwork {
-	return tcpNetwork{resolver: &hostResolver{lookUpHost: net.DefaultResolver.LookupHost}, blackHoles: &blackHoleSet{}}
+	return tcpNetwork{
+		resolver:   &hostResolver{lookUpHost: net.DefaultResolver.LookupHost},
+		blackHoles: &blackHoleSet{}, uplinks: newUplinkTable(),
+	}
 }
 
 func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	return n.resolver.dialHost(ctx, address, n.dialTCP)
-}
-
-func (n tcpNetwork) dialTCP(ctx context.Context, address string) (net.Conn, error) {
-	return n.newDialer(address).DialContext(ctx, "tcp", address)
 }
 
 func (n tcpNetwork) newDialer(address string) *net.Dialer {

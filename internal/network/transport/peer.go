@@ -40,6 +40,8 @@ type peer struct {
 	lastRTT     time.Duration
 	wasRelayed  bool // or the peer had to dial back
 
+	lanAddress string // see SetLANAddress
+
 	exit exitEvidence
 
 	// On a relay: notices to repeat if the peer registers again, since it may have moved before they arrived.

@@ -153,16 +153,28 @@ func alternateFamilies(ips []string) []string {
 }
 
 // raceAddresses returns the first connection to one of ips, or else the error of the preferred one, ips[0].
-func raceAddresses(ctx context.Context, ips []string, port string, dial dialFunc) (winner net.Conn, err error) {
+func raceAddresses(ctx context.Context, ips []string, port string, dial dialFunc) (net.Conn, error) {
+	if len(ips) == 0 {
+		return nil, errors.New("the host has no IP address")
+	}
+	return raceDials(ctx, ips, addressStagger, func(ctx context.Context, ip string) (net.Conn, error) {
+		return dial(ctx, net.JoinHostPort(ip, port))
+	})
+}
+
+// raceDials starts each of routes when the one before it has failed, or after stagger.
+// It returns the first connection, or else the error of routes[0].
+func raceDials[Route any](
+	ctx context.Context, routes []Route, stagger time.Duration, dial func(context.Context, Route) (net.Conn, error),
+) (winner net.Conn, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var attempts sync.WaitGroup
-	connections := make(chan net.Conn, len(ips))
-	err = errors.New("the host has no IP address")
-	for index, ip := range ips {
+	connections := make(chan net.Conn, len(routes))
+	for index, route := range routes {
 		failed := make(chan struct{})
 		attempts.Go(func() {
-			conn, dialErr := dial(ctx, net.JoinHostPort(ip, port))
+			conn, dialErr := dial(ctx, route)
 			if dialErr == nil {
 				connections <- conn
 				cancel()
@@ -175,7 +187,7 @@ func raceAddresses(ctx context.Context, ips []string, port string, dial dialFunc
 		})
 		select {
 		case <-failed:
-		case <-time.After(addressStagger):
+		case <-time.After(stagger):
 		case <-ctx.Done():
 		}
 		if ctx.Err() != nil {

@@ -28,6 +28,7 @@ type candidate struct {
 	isInFlight          bool
 	// isSuspect means that the next candidate should not wait for this one.
 	isSuspect bool
+	isOnLAN   bool
 	err       error // of the latest attempt
 }
 

@@ -16,10 +16,9 @@ const (
 	// that the router has passed, long before that drops its matches.
 	idleCheckInterval = time.Second
 	// A log index without changes costs the leaf a write to its device. It is sent with every pollsPerIndex-th
-	// heartbeat, or once the leaf would have to replay maxIdleBacklogBytes, or 1/idleBacklogShare of the log.
+	// heartbeat, or once the leaf would have to replay maxIdleBacklogBytes after a reconnection.
 	pollsPerIndex       = 12
 	maxIdleBacklogBytes = DefaultLongReplayBytes / 2
-	idleBacklogShare    = 4
 )
 
 // Poll is what an idle leaf says about itself.
@@ -89,10 +88,26 @@ func (c *child) skipsHeartbeat(sentCost int) bool {
 
 // isIdleIndexDue reports whether the reply to a poll should move the leaf's log index.
 func (s *logSender) isIdleIndexDue() bool {
-	baseIndex, _ := s.log.Base()
-	backlogLimit := min(maxIdleBacklogBytes, s.log.EstimateBytesAfter(baseIndex)/idleBacklogShare)
 	return time.Since(s.sendTime) >= pollsPerIndex*s.polls.getInterval() ||
-		s.log.EstimateBytesAfter(s.sentIndex.Load()) >= backlogLimit
+		s.log.EstimateBytesAfter(s.sentIndex.Load()) >= maxIdleBacklogBytes
+}
+
+// isIndexExpiring reports whether the index of an idle leaf is in the older half of the log. Such a leaf holds back no
+// log, so it gets the index without a poll, or it would need a snapshot after a reconnection.
+func (s *logSender) isIndexExpiring() bool {
+	if !s.polls.isIdle() {
+		return false
+	}
+	baseIndex, _ := s.log.Base()
+	return 2*s.log.EstimateBytesAfter(s.sentIndex.Load()) > s.log.EstimateBytesAfter(baseIndex)
+}
+
+// getHoldIndex returns the raft index after which the child needs the log.
+func (s *logSender) getHoldIndex() uint64 {
+	if s.polls.isIdle() && !s.isBehind.Load() {
+		return s.scannedIndex
+	}
+	return min(s.appliedIndex.Load(), s.scannedIndex)
 }
 
 // replyToPoll follows a pass of the sender. The heartbeat flushes the index, so that both share a packet.

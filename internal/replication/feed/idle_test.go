@@ -179,3 +179,20 @@ func TestLeafOfAnUpstreamOfVersion2StaysActive(t *testing.T) {
 		require.Equal(t, 1, truck.subscriber.GetStatus().SubscriptionCount)
 	})
 }
+
+func TestIdleLeafHoldsNoLogAndStaysWithinIt(t *testing.T) {
+	const retentionBytes = 512 << 10
+	runTest(t, func(t *testing.T, c *testCluster) {
+		upstream, truck := c.addNode(voter, ""), c.addNode(leaf, "", "own/")
+		upstream.retentionBytes, truck.isMetered = retentionBytes, true
+		c.start()
+		c.waitUntil(time.Minute, "the leaf is idle", truck.isIdle)
+		defer c.startLoad(100*time.Millisecond, 1, retentionBytes/100)()
+		for range 2 * meteredPollInterval / time.Second {
+			time.Sleep(time.Second)
+			baseIndex, _ := upstream.log.Base()
+			require.Less(t, upstream.log.EstimateBytesAfter(baseIndex), int64(2*retentionBytes))
+			require.GreaterOrEqual(t, truck.store.Position().RaftIndex, baseIndex)
+		}
+	})
+}

@@ -87,8 +87,9 @@ type receiver struct {
 	// pinnedName is the member name of the follower that a leaf prefers, or empty.
 	pinnedName string
 	// See SubscriberConfig.
-	hasFilledDisk bool
-	checkFullDisk func(context.Context) error
+	hasFilledDisk    bool
+	checkFullDisk    func(context.Context) error
+	findLANUpstreams func(context.Context) []identity.Key
 	// spaceRetryDelay is the last backoff of waitForSnapshotSpace.
 	spaceRetryDelay time.Duration
 

@@ -4,8 +4,10 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
@@ -65,8 +67,14 @@ type search struct {
 func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolicy) (*attachment, error) {
 	s := &search{candidateSet: candidates, policy: policy, results: make(chan joinResult)}
 	ctx, cancel := context.WithCancel(ctx)
+	var lanSearch sync.WaitGroup
+	defer lanSearch.Wait()
 	defer s.discardAttempts()
 	defer cancel()
+	foundOnLAN := make(chan []identity.Key)
+	if s.receiver.findLANUpstreams != nil && !policy.isImprovement() {
+		lanSearch.Go(func() { s.receiver.searchLAN(ctx, foundOnLAN) })
+	}
 	s.addListedCandidates()
 	networkChanged := s.receiver.transport.NetworkChanged()
 	for {
@@ -97,6 +105,8 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 			if err := s.handleFailure(result); err != nil {
 				return nil, err
 			}
+		case keys := <-foundOnLAN:
+			s.promoteLANUpstreams(keys)
 		case <-networkChanged:
 			networkChanged = s.receiver.transport.NetworkChanged()
 			s.forgetFailures()

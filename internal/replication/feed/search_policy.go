@@ -76,7 +76,7 @@ func (*attachPolicy) isImprovement() bool { return false }
 
 // isGated reports whether c may only be probed. A node that already was on c returns to it at once.
 func (p *attachPolicy) isGated(c *candidate, now time.Time) bool {
-	return c != p.previous && !p.fallback.isOpen(now) && p.receiver.isFallback(c.key)
+	return c != p.previous && !c.isOnLAN && !p.fallback.isOpen(now) && p.receiver.isFallback(c.key)
 }
 
 func (p *attachPolicy) refresh(now time.Time) {

@@ -42,6 +42,8 @@ type SubscriberConfig struct {
 	PinnedUpstream string
 	// IsMetered keeps a leaf idle whenever it is current, with fewer polls and no standby.
 	IsMetered bool
+	// FindLANUpstreams, if not nil, returns followers on the same LAN as a leaf, which Transport can then dial.
+	FindLANUpstreams func(context.Context) []identity.Key
 	// TrustDiskOffline makes a node readable after a reboot without contact with
 	// a quorum. It is off because reads then go backwards if the disk was replaced
 	// by an old copy. Turn it on for vehicles that must start offline. See
@@ -83,6 +85,9 @@ func StartSubscriber(config SubscriberConfig) *Subscriber {
 	s.receiver.pinnedName = config.PinnedUpstream
 	s.receiver.idle.isMetered, local.onChange = config.IsMetered, s.receiver.idle.recordActivity
 	s.receiver.hasFilledDisk, s.receiver.checkFullDisk = config.HasFilledDisk, config.CheckFullDisk
+	if config.Role == membership.RoleLeaf {
+		s.receiver.findLANUpstreams = config.FindLANUpstreams
+	}
 	registerReceiverMetrics(config.Registerer, s.receiver)
 	var ctx context.Context
 	ctx, s.cancel = context.WithCancel(context.Background())
