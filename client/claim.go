@@ -2,13 +2,43 @@ package client
 
 import (
 	"context"
-	"fmt"
-	"strings"
+	"errors"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/jobqueue"
 )
+
+// ClaimOption is a [RequestID], or the result of [Wait], [MaxWait] or [MaxAttempts].
+type ClaimOption interface {
+	applyToClaim(*jobqueue.ClaimRequest)
+}
+
+func (id RequestID) applyToClaim(request *jobqueue.ClaimRequest) { request.RequestID = string(id) }
+
+type claimOption func(*jobqueue.ClaimRequest)
+
+func (o claimOption) applyToClaim(request *jobqueue.ClaimRequest) { o(request) }
+
+// Wait makes a claim wait for a job, also through an outage. A waiting claim sends no request, and each node wakes
+// one of its waiters for each job. A [RequestID] is then used up only by a claim that gets a job.
+func Wait() ClaimOption { return MaxWait(jobqueue.Forever) }
+
+// MaxWait is [Wait] for at most timeout, after which the error is [ErrKeyNotFound]. Unlike the deadline of a context,
+// it never interrupts the write that claims a job.
+func MaxWait(timeout time.Duration) ClaimOption {
+	return claimOption(func(request *jobqueue.ClaimRequest) { request.MaxWait = timeout })
+}
+
+// MaxAttempts moves each job that has been claimed attemptCount times to deadLetterPrefix, instead of claiming it
+// again. The key "jobs/7" becomes "dead/7", or gets a dot and a number if that exists. The caller needs read and
+// write grants for that prefix too.
+func MaxAttempts(attemptCount uint64, deadLetterPrefix string) ClaimOption {
+	return claimOption(func(request *jobqueue.ClaimRequest) {
+		request.MaxAttempts, request.DeadLetterPrefix = attemptCount, deadLetterPrefix
+	})
+}
 
 // Claim is a job that was moved from its queue to a key of a lease. If the lease ends while it has that key, the job
 // returns to the queue with the value that it had there. So a job may run twice, and its writes need [Claim.Guard].
@@ -17,6 +47,8 @@ type Claim struct {
 	KeyValue
 	// JobKey is the key that the job had in the queue.
 	JobKey string
+	// Attempt counts the claims of the job, from 1. A put of the job's key starts a new job.
+	Attempt uint64
 	// IsReplay is like [TxnResult.IsReplay]. The claim may have ended since.
 	IsReplay bool
 
@@ -31,20 +63,19 @@ type Claim struct {
 // If the queue is empty, the error is [ErrKeyNotFound], and there is no lease. After [ErrUnknownOutcome], a job that
 // was claimed returns to the queue after ttl. The caller needs read and write grants for both prefixes.
 func (c *Client) Claim(
-	ctx context.Context, queuePrefix, claimPrefix string, ttl time.Duration, id ...RequestID,
+	ctx context.Context, queuePrefix, claimPrefix string, ttl time.Duration, options ...ClaimOption,
 ) (*Claim, error) {
 	if err := checkTTL(ttl); err != nil {
 		return nil, err
 	}
-	sentAt := suspend.Now()
-	claim, granted, err := c.executeClaim(ctx, queuePrefix, claimPrefix, &protocol.Request{TTL: ttl, ID: getRequestID(id)})
+	request := jobqueue.ClaimRequest{QueuePrefix: queuePrefix, ClaimPrefix: claimPrefix, TTL: ttl}
+	job, err := c.claimJob(ctx, request, options)
 	if err != nil {
 		return nil, err
 	}
-	if granted == nil {
-		return nil, convertError(errIncompleteResponse, true)
-	}
-	claim.lease, claim.ownsLease = c.newLease(LeaseID(granted.ID), granted.TTL), true
+	granted, sentAt := job.Granted, job.SentAt
+	claim := newClaim(job, c.newLease(LeaseID(granted.ID), granted.TTL))
+	claim.ownsLease = true
 	if claim.IsReplay || isGrantStale(sentAt, granted.TTL) {
 		sentAt = suspend.Now()
 		if _, err := c.RenewLease(ctx, claim.lease.id); err != nil {
@@ -58,35 +89,38 @@ func (c *Client) Claim(
 
 // Claim is like [Client.Claim] on a shared lease. After [ErrUnknownOutcome], the lease may hold a job until it ends.
 // Repeat the call with the same [RequestID] to learn which one.
-func (l *Lease) Claim(ctx context.Context, queuePrefix, claimPrefix string, id ...RequestID) (*Claim, error) {
-	request := &protocol.Request{Lease: int64(l.id), ID: getRequestID(id)}
-	claim, _, err := l.client.executeClaim(ctx, queuePrefix, claimPrefix, request)
+// A wait ends with the lease.
+func (l *Lease) Claim(ctx context.Context, queuePrefix, claimPrefix string, options ...ClaimOption) (*Claim, error) {
+	request := jobqueue.ClaimRequest{QueuePrefix: queuePrefix, ClaimPrefix: claimPrefix, Lease: int64(l.id)}
+	request.Interrupt = l.holderCtx
+	job, err := l.client.claimJob(ctx, request, options)
 	if err != nil {
 		return nil, err
 	}
-	claim.lease = l
-	return claim, nil
+	return newClaim(job, l), nil
 }
 
-func (c *Client) executeClaim(
-	ctx context.Context, queuePrefix, claimPrefix string, request *protocol.Request,
-) (*Claim, *protocol.Lease, error) {
-	request.Kind, request.Prefixes = protocol.KindClaim, []string{queuePrefix, claimPrefix}
-	response, err := c.execute(ctx, request)
-	if err != nil {
-		return nil, nil, err
+func (c *Client) claimJob(
+	ctx context.Context, request jobqueue.ClaimRequest, options []ClaimOption,
+) (*jobqueue.Job, error) {
+	for _, option := range options {
+		option.applyToClaim(&request)
 	}
-	if response.Txn == nil {
-		return nil, nil, convertError(errIncompleteResponse, true)
+	if request.Interrupt == nil {
+		request.Interrupt = c.ctx
 	}
-	results := response.Txn.Results
-	if len(results) == 0 || len(results[0].KeyValues) == 0 {
-		detail := fmt.Errorf("%w: the queue %q has no job to claim", ErrKeyNotFound, queuePrefix)
-		return nil, nil, &Error{outcome: ErrNotApplied, detail: detail}
+	job, err := jobqueue.Claim(ctx, c.rpc, request)
+	return job, convertError(err, true)
+}
+
+func newClaim(job *jobqueue.Job, lease *Lease) *Claim {
+	return &Claim{
+		KeyValue: convertKeyValue(&job.KeyValue),
+		JobKey:   job.JobKey,
+		Attempt:  job.Attempt,
+		IsReplay: job.IsReplay,
+		lease:    lease,
 	}
-	claimed := convertKeyValue(&results[0].KeyValues[0])
-	jobKey := queuePrefix + strings.TrimPrefix(claimed.Key, claimPrefix)
-	return &Claim{KeyValue: claimed, JobKey: jobKey, IsReplay: response.IsReplay}, response.Lease, nil
 }
 
 // GetLease returns the lease of the claim. [Lease.Done] tells when the job may go to another worker, and
@@ -112,4 +146,49 @@ func (c *Claim) Complete(ctx context.Context, operations ...Op) error {
 		return errCompareFailed
 	}
 	return nil
+}
+
+// Retry returns the job to its queue after delay, or at once if that is 0. It keeps its count of attempts. Meanwhile
+// the claimed key has a lease of its own. If the claim has already ended, the error is [ErrCompareFailed].
+func (c *Claim) Retry(ctx context.Context, delay time.Duration) error {
+	_, err := c.lease.client.RetryClaim(ctx, c.Key, c.CreateIndex, delay)
+	if c.ownsLease && (err == nil || errors.Is(err, ErrCompareFailed)) {
+		c.lease.discard()
+	}
+	return err
+}
+
+// RetryClaim is [Claim.Retry] for a caller that has only the claimed key and its create index.
+func (c *Client) RetryClaim(
+	ctx context.Context, claimedKey string, createIndex uint64, delay time.Duration, id ...RequestID,
+) (DelayResult, error) {
+	return convertDelayResult(jobqueue.Retry(ctx, c.rpc, claimedKey, createIndex, delay, getRequestID(id).Name))
+}
+
+// PutDelayed puts the job key after delay, which is at least 1 s. Until then the job is in the key
+// "peerlog-delayed/"+key, under a lease of its own, and a delete of that key cancels it. If either key exists, the
+// error is [ErrCompareFailed]. A put of key during the delay replaces the job.
+// The caller needs read and write grants for both keys.
+func (c *Client) PutDelayed(
+	ctx context.Context, key string, value []byte, delay time.Duration, id ...RequestID,
+) (DelayResult, error) {
+	return convertDelayResult(jobqueue.PutDelayed(ctx, c.rpc, key, value, delay, getRequestID(id).Name))
+}
+
+// DelayResult is the result of a write that delays a job.
+type DelayResult struct {
+	LogIndex uint64
+	// IsReplay is like [TxnResult.IsReplay].
+	IsReplay bool
+}
+
+func convertDelayResult(response *protocol.Response, err error) (DelayResult, error) {
+	if err != nil {
+		return DelayResult{}, convertError(err, true)
+	}
+	result := DelayResult{LogIndex: response.LogIndex, IsReplay: response.IsReplay}
+	if !response.Txn.Succeeded {
+		return result, errCompareFailed
+	}
+	return result, nil
 }

@@ -11,7 +11,7 @@ var commandGroups = []struct {
 	names []string
 }{
 	{"Data commands:", []string{
-		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "import",
+		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "schedule", "retry", "import",
 	}},
 	{"Deployment commands:", []string{"init", "keygen", "join", "key", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},

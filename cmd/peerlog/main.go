@@ -88,7 +88,8 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 	// Client commands.
 	root.AddCommand(newPutCommand(), newGetCommand(), newDelCommand(), newTxnCommand(), newWatchCommand(), newLogCommand())
 	root.AddCommand(newLockCommand(), newLeaseCommand(), newMemberCommand(), newStatusCommand(), newPingCommand(), newVerifyCommand())
-	root.AddCommand(newClaimCommand(), newConsumeCommand(), newUndoCommand(), newImportCommand())
+	root.AddCommand(newClaimCommand(), newScheduleCommand(), newRetryCommand(), newConsumeCommand())
+	root.AddCommand(newUndoCommand(), newImportCommand())
 	root.AddCommand(&cobra.Command{
 		Use: "version", Short: "Print the version", Example: "  peerlog version", Args: cobra.NoArgs,
 		Run: func(command *cobra.Command, _ []string) {

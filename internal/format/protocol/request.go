@@ -47,7 +47,8 @@ const (
 	KindGetStatus                             // -> Status, or CodeCompacted if the log lacks a nonzero Index
 	KindGetStateHash                          // Index, Prefixes -> StateHash
 	// KindClaim, of version 2, moves the first key of Prefixes[0] to Prefixes[1], under Lease. Txn has one result
-	// with the new key, or no result if the queue is empty.
+	// with the new key and the attempt as its Count, or no result if the queue is empty. From version 3 on, if that job
+	// has had a nonzero Index of attempts, the result has no key, and asks for a KindMoveDeadJobs.
 	KindClaim
 	// KindDeclareLost, of version 3, tells one voter that the voters in Name, separated by commas, are lost.
 	KindDeclareLost
@@ -88,7 +89,7 @@ type Request struct {
 	Prefixes     membership.Prefixes
 	MemberChange *MemberChange
 	// IsConditional, of version 2, is for a Txn with no Else. ID.Name then covers only Then, and is used up only if
-	// Then runs.
+	// Then runs. From version 3 on it is also for a KindClaim, whose ID.Name is used up only if it gets a job.
 	IsConditional bool
 	Upload        []byte
 }
@@ -113,6 +114,8 @@ func (r *Request) IsWrite() bool {
 	case KindOpenSession, KindCloseSession, KindGrantLease, KindRenewLease, KindRevokeLease:
 		return true
 	case KindClaim, KindCompact, KindChangeMembers, KindSetRetention, KindRaiseFloor, KindHoldVoters, KindUploadOutbox:
+		return true
+	case KindDelayJob, KindMoveDeadJobs:
 		return true
 	case KindCreateToken, KindRevokeToken:
 		return true

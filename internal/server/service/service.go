@@ -25,6 +25,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/replication/consensus"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/server/jobwait"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/state/lock"
 	"github.com/delvane/peerlog/internal/state/watch"
@@ -118,6 +119,7 @@ type Service struct {
 	fence     fenceTracker
 	config    Config
 	hub       *watch.Hub
+	jobs      *jobwait.Dispatcher
 	proposer  *proposer // nil unless the node is a voter
 	freshness freshness
 	watches   sync.Map // for each watch, a *func() error that rechecks its grant, and its context.CancelCauseFunc
@@ -153,6 +155,7 @@ func New(config Config) *Service {
 			MemoryBytes: config.MemoryBytes / 16, Limits: config.Limits,
 		}),
 	}
+	s.jobs = jobwait.NewDispatcher(config.Store, s.hub.Watch)
 	s.limits.memory.events = s.hub.GetMemory()
 	s.linearizableReads, s.localReads = newReadBatcher(s, protocol.ReadOptions{}), newReadBatcher(s, protocol.ReadOptions{Local: true})
 	s.shortWaitReads = newReadBatcher(s, protocol.ReadOptions{MaxWait: protocol.FallbackWait})

@@ -32,8 +32,12 @@ func (s *Service) Watch(
 	if request.EndsAtOfflineGap {
 		ctx = watch.WithLeaderCheck(ctx, s.HasLeader)
 	}
+	serve := s.watchLog
+	if request.ClaimPrefix != "" {
+		serve = s.watchForJob
+	}
 	needsMarks := true
-	return s.watchLog(ctx, caller, request, func(response *protocol.WatchResponse) error {
+	return serve(ctx, caller, request, func(response *protocol.WatchResponse) error {
 		if len(response.Events) == 0 {
 			isOffline := !s.HasLeader() || needsMarks && s.isUnconfirmedLeaf(ctx)
 			needsMarks = !request.IgnoresMarks

@@ -125,8 +125,10 @@ func (a *Access) Authorize(request *protocol.Request) error {
 	switch request.Kind {
 	case protocol.KindTxn:
 		return VisitRanges(request.Txn, a.CheckRead, a.checkWrite)
-	case protocol.KindClaim:
+	case protocol.KindClaim, protocol.KindMoveDeadJobs:
 		return a.authorizeClaim(request)
+	case protocol.KindDelayJob:
+		return a.authorizeDelay(request)
 	case protocol.KindGetStateHash:
 		for _, prefix := range request.Prefixes {
 			if err := a.CheckRead(protocol.NewPrefixRange([]byte(prefix))); err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -31,18 +32,31 @@ func getReturnBytes(key, value []byte) uint64 {
 	return uint64(len(value) + len(key) + len(jobKey) + 2*taggedKeyBytes + 3*keyValueOverhead)
 }
 
+// validateClaim takes a KindClaim or a KindMoveDeadJobs.
 func validateClaim(request *protocol.Request) error {
-	if len(request.Prefixes) != 2 || (request.Lease == 0 && request.TTL <= 0) {
+	prefixes, isClaim := request.Prefixes, request.Kind == protocol.KindClaim
+	hasDeadLetters := len(prefixes) == 3 && prefixes[2] != ""
+	switch {
+	case len(prefixes) < 2 || len(prefixes) > 3 || (isClaim && request.Lease == 0 && request.TTL <= 0):
 		return protocol.Errorf(protocol.CodeInvalidArgument, "a claim needs two prefixes, and a lease or a positive TTL")
+	case hasDeadLetters != (request.Index > 0) || (!isClaim && !hasDeadLetters):
+		return protocol.Errorf(protocol.CodeInvalidArgument, "a limit on attempts and a dead-letter prefix need each other")
+	case hasDeadLetters && len(prefixes[2]) > maxDeadKeyBytes:
+		return protocol.Errorf(protocol.CodeTooLarge,
+			"the dead-letter prefix has %d bytes, above the limit of %d", len(prefixes[2]), maxDeadKeyBytes)
 	}
-	queue, claims := request.Prefixes[0], request.Prefixes[1]
-	if strings.HasPrefix(queue, claims) || strings.HasPrefix(claims, queue) {
-		return protocol.Errorf(protocol.CodeInvalidArgument,
-			"the queue prefix %q and the claim prefix %q overlap", queue, claims)
+	names := [...]string{"queue", "claim", "dead-letter"}
+	for index, prefix := range prefixes {
+		for earlierIndex, earlier := range prefixes[:index] {
+			if strings.HasPrefix(earlier, prefix) || strings.HasPrefix(prefix, earlier) {
+				return protocol.Errorf(protocol.CodeInvalidArgument,
+					"the %s prefix %q and the %s prefix %q overlap", names[earlierIndex], earlier, names[index], prefix)
+			}
+		}
 	}
 	return cmp.Or(
-		ValidateRange(protocol.KeyRange{Key: []byte(queue)}),
-		ValidateRange(protocol.KeyRange{Key: []byte(claims)}))
+		ValidateRange(protocol.KeyRange{Key: []byte(prefixes[0])}),
+		ValidateRange(protocol.KeyRange{Key: []byte(prefixes[1])}))
 }
 
 func (a *Access) authorizeClaim(request *protocol.Request) error {
@@ -60,12 +74,24 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	if _, err := loadLease(t.source, id, t.access); err != nil {
 		return nil, err
 	}
+	if request.Index > 0 {
+		if err := t.evaluator.checkJobVersion(); err != nil {
+			return nil, err
+		}
+	}
 	job, claimedKey, err := t.findFirstJob([]byte(request.Prefixes[0]), []byte(request.Prefixes[1]))
 	if err != nil {
 		return nil, err
 	}
 	if claimedKey == nil {
-		return t.run(&protocol.Txn{})
+		return &protocol.Response{Txn: &protocol.TxnResult{Succeeded: !request.IsConditional}}, nil
+	}
+	attemptCount, err := t.evaluator.countAttempts(&job)
+	if err != nil {
+		return nil, err
+	}
+	if request.Index > 0 && attemptCount >= request.Index {
+		return &protocol.Response{Txn: &protocol.TxnResult{Results: []protocol.OperationResult{{}}}}, nil
 	}
 	if err := t.evaluator.checkLocksPermitted(id); err != nil {
 		return nil, err
@@ -83,9 +109,10 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 		return nil, err
 	}
 	response.Txn.Results = response.Txn.Results[2:]
+	response.Txn.Results[0].Count = attemptCount + 1
 	t.evaluator.attributor.annotate(job.Key, record.Annotation{Purpose: record.PurposeDequeue})
 	t.evaluator.attributor.annotate(claimedKey, record.Annotation{Purpose: record.PurposeClaim})
-	return response, t.evaluator.recordClaim(id, claimedKey, job)
+	return response, t.evaluator.recordClaim(id, claimedKey, job, latestClaim{attemptCount: attemptCount + 1})
 }
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
@@ -139,7 +166,8 @@ func hasClaim(source view, id int64, key []byte) (bool, error) {
 	return exists, err
 }
 
-func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue) error {
+// recordClaim makes claimedKey the latest claim of job, with the other fields of latest.
+func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue, latest latestClaim) error {
 	value := append(wire.AppendBytes(nil, job.Key), job.Value...)
 	holder, err := loadLease(e.overlay, id, nil)
 	if err != nil {
@@ -149,9 +177,9 @@ func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue
 		return err
 	}
 	e.putLease(holder)
-	e.putSystem(makeClaimKey(id, claimedKey), value)
-	e.putSystem(makeLatestClaimKey(job.Key), makeClaimKey(id, claimedKey))
-	e.mayHaveClaims = new(true)
+	latest.recordKey = makeClaimKey(id, claimedKey)
+	e.putSystem(latest.recordKey, value)
+	e.putLatestClaim(job.Key, latest)
 	return nil
 }
 
@@ -187,15 +215,14 @@ func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	}
 	holder.attachedBytes -= getReturnBytes(key, stored.Value)
 	job, latest, err := e.deleteClaim(stored)
+	if latest.isDelayed {
+		e.expireEmptyDelay(holder)
+	}
 	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err
 	}
-	if err := e.recordClaim(targetID, key, job); err != nil || latest.supersededIndex == 0 {
-		return err
-	}
-	superseded := makeSystemKey(supersededTag, latest.supersededIndex, makeClaimKey(targetID, key))
-	e.putSystem(makeLatestClaimKey(job.Key), superseded)
-	return nil
+	latest.isDelayed = false
+	return e.recordClaim(targetID, key, job, latest)
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
@@ -224,6 +251,9 @@ func (e *Evaluator) returnJobs(id int64) error {
 		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
 		if isCurrent && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
 			e.addChange(record.KindPut, job)
+			if claim.attemptCount > 0 && e.ClusterVersion() >= version.V3 {
+				e.putLatestClaim(job.Key, latestClaim{attemptCount: claim.attemptCount})
+			}
 		}
 		e.attributor.hasReturnedJob = true
 	}

@@ -32,6 +32,13 @@ func (f *fixture) getValue(key string) string {
 	return string(keyValue.Value)
 }
 
+// requireNoRecordOutlastsTheJobs empties the queue, because a returned job has a count of attempts.
+func (f *fixture) requireNoRecordOutlastsTheJobs() {
+	f.mustEvaluate(makeTxn(makeDelete(protocol.NewPrefixRange([]byte("job/")))))
+	f.commit()
+	require.Equal(f.t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
+}
+
 func TestClaimedJobReturnsUnlessItIsCompleted(t *testing.T) {
 	f := newFixture(t)
 	f.mustEvaluate(makeTxn(makePut("job/1", "a"), makePut("job/2", "b"), makePut("job/3", "c")))
@@ -50,7 +57,7 @@ func TestClaimedJobReturnsUnlessItIsCompleted(t *testing.T) {
 	require.Equal(t, []string{"job/2", "job/3"}, f.listKeys(store.SpaceUser))
 	require.Equal(t, "b", f.getValue("job/2"))
 	require.Equal(t, "newer", f.getValue("job/3"))
-	require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
+	f.requireNoRecordOutlastsTheJobs()
 }
 
 func TestClaimSkipsAJobWhoseNameIsClaimed(t *testing.T) {
@@ -148,7 +155,7 @@ func TestSupersededJobDoesNotReturn(t *testing.T) {
 		}
 		f.commit()
 		require.Equal(t, expectedValue, f.getValue("job/1"))
-		require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
+		f.requireNoRecordOutlastsTheJobs()
 	}
 }
 
@@ -193,7 +200,7 @@ func TestJobDoesNotReturnAfterItsSuccessorIsGone(t *testing.T) {
 			} else {
 				require.Empty(t, f.listKeys(store.SpaceUser), ending)
 			}
-			require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
+			f.requireNoRecordOutlastsTheJobs()
 		}
 	}
 }
@@ -217,7 +224,7 @@ func TestClaimMovesWithItsKeyToAnotherLease(t *testing.T) {
 		f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: 8})
 		f.commit()
 		require.Equal(t, expectedValue, f.getValue("job/1"))
-		require.Equal(t, []string{"m", "nl"}, f.listKeys(store.SpaceSystem))
+		f.requireNoRecordOutlastsTheJobs()
 	}
 }
 

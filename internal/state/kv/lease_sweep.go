@@ -124,6 +124,9 @@ func (e *Evaluator) sweepLeases() error {
 		if e.members.FindByKey(visited.owner) != nil || !slices.Contains(sweep.owners, visited.owner) {
 			return nil
 		}
+		if isDelay, err := e.isDelayLease(visited.id); isDelay || err != nil {
+			return err
+		}
 		return e.revokeLease(visited.id, nil)
 	})
 	switch {

@@ -4,8 +4,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// runRequest executes a KindTxn or KindClaim. With a TTL it first grants the lease of request, and keeps that lease
-// only if a key has changed, so a failed attempt leaves nothing behind.
+// runRequest executes a KindTxn or a request for jobs. With a TTL it first grants the lease of request, and keeps that
+// lease only if a key has changed, so a failed attempt leaves nothing behind.
 func (t *txnExecution) runRequest(request *protocol.Request) (*protocol.Response, error) {
 	if request.TTL == 0 {
 		return t.runWithLease(request, request.Lease)
@@ -28,8 +28,14 @@ func (t *txnExecution) runRequest(request *protocol.Request) (*protocol.Response
 }
 
 func (t *txnExecution) runWithLease(request *protocol.Request, id int64) (*protocol.Response, error) {
-	if request.Kind == protocol.KindClaim {
+	switch request.Kind {
+	case protocol.KindClaim:
 		return t.claim(request, id)
+	case protocol.KindDelayJob:
+		return t.delayJob(request, id)
+	case protocol.KindMoveDeadJobs:
+		return t.moveDeadJobs(request)
+	default:
+		return t.run(request.Txn)
 	}
-	return t.run(request.Txn)
 }

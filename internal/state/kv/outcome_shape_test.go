@@ -3,8 +3,9 @@ package kv
 import (
 	"testing"
 
-	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // Version 1 stored a digest so short that another payload could get the outcome.

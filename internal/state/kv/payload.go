@@ -26,7 +26,7 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 		}
 		request = &unconditional
 	}
-	if request.IsConditional {
+	if request.IsConditional && request.Txn != nil {
 		unconditional := *request
 		unconditional.Txn = &protocol.Txn{Then: request.Txn.Then}
 		request = &unconditional

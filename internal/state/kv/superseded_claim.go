@@ -11,48 +11,14 @@ import (
 // A put of a claimed job's key supersedes the job, which then does not return, even if that key is gone again.
 // A delete of the key under the claim's guard reverts that, and so does a write of undo that reverts that very put.
 
-// supersededTag and the log index of the put precede the value of a makeLatestClaimKey whose job is superseded.
-// No system key starts with it.
-const supersededTag = 0
-
-// latestClaim is the newest claim of a job's key.
-type latestClaim struct {
-	recordKey []byte // nil if there is none
-	// supersededIndex is the log index of the put that superseded the job, or 0.
-	supersededIndex uint64
-}
-
-func (e *Evaluator) loadLatestClaim(jobKey []byte) (latest latestClaim, err error) {
-	if e.mayHaveClaims == nil {
-		// The overlay may have the deletes of a request that is rolled back later. recordClaim covers its puts.
-		hasClaims := false
-		err := scanSystemPrefix(e.state, []byte{tagClaim}, systemKeysQuery, func(record.KeyValue) bool {
-			hasClaims = true
-			return false
-		})
-		if err != nil {
-			return latest, err
-		}
-		e.mayHaveClaims = new(hasClaims)
-	}
-	if !*e.mayHaveClaims {
-		return latest, nil
-	}
-	stored, _, err := e.overlay.Get(makeLatestClaimKey(jobKey), systemQuery)
-	latest.recordKey = stored.Value
-	if len(stored.Value) > taggedKeyBytes && stored.Value[0] == supersededTag {
-		latest.recordKey, latest.supersededIndex = stored.Value[taggedKeyBytes:], getKeyNumber(stored.Value)
-	}
-	return latest, err
-}
-
 // supersedeClaim precedes the creation of key at logIndex. The key may be that of a claimed job.
 func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
 	latest, err := e.loadLatestClaim(key)
 	if latest.recordKey == nil || latest.supersededIndex != 0 {
 		return err
 	}
-	e.putSystem(makeLatestClaimKey(key), makeSystemKey(supersededTag, logIndex, latest.recordKey))
+	latest.supersededIndex = logIndex
+	e.putLatestClaim(key, latest)
 	claimed, _, err := e.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
 	e.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
 	return err
@@ -71,7 +37,8 @@ func (e *Evaluator) reinstateClaims(txn *protocol.Txn) error {
 			return err
 		}
 		if latest.supersededIndex != 0 && latest.isReinstatedBy(txn) {
-			e.putSystem(makeLatestClaimKey(operation.Key), latest.recordKey)
+			latest.supersededIndex = 0
+			e.putLatestClaim(operation.Key, latest)
 		}
 	}
 	return nil

@@ -269,6 +269,8 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 		if err := t.evaluator.supersedeClaim(operation.Key, next.CreateIndex); err != nil {
 			return err
 		}
+	} else if err := t.evaluator.forgetAttempts(&previous); err != nil {
+		return err
 	}
 	t.addChange(record.KindPut, next)
 	if exists && operation.PreviousValue {
@@ -302,6 +304,9 @@ func (t *txnExecution) executeDelete(operation *protocol.Operation, result *prot
 	}
 	for _, keyValue := range deleted {
 		if err := t.evaluator.moveAttachment(keyValue.Key, keyValue.Lease, 0, t.access); err != nil {
+			return err
+		}
+		if err := t.evaluator.forgetAttempts(&keyValue); err != nil {
 			return err
 		}
 		t.addChange(record.KindDelete, record.KeyValue{Key: keyValue.Key})

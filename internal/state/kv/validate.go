@@ -21,7 +21,8 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "request ID has both a name and a session")
 	case id.FirstPending > id.Sequence:
 		return protocol.Errorf(protocol.CodeInvalidArgument, "first pending sequence %d is above the request's sequence %d", id.FirstPending, id.Sequence)
-	case request.IsConditional && (request.Kind != protocol.KindTxn || request.Txn == nil || len(request.Txn.Else) > 0):
+	case request.IsConditional && request.Kind != protocol.KindClaim &&
+		(request.Kind != protocol.KindTxn || request.Txn == nil || len(request.Txn.Else) > 0):
 		return protocol.Errorf(protocol.CodeInvalidArgument, "a conditional request must be a transaction with no Else")
 	case request.TTL > MaxLeaseTTL:
 		return protocol.Errorf(protocol.CodeLeaseTTLTooLarge, "lease TTL %s is above the limit of %s", request.TTL, MaxLeaseTTL)
@@ -33,8 +34,12 @@ func Validate(request *protocol.Request, maxRequestBytes int) error {
 			return protocol.Errorf(protocol.CodeMembershipRefused, "%v", err)
 		}
 		return nil
-	case request.Kind == protocol.KindClaim:
+	case request.Kind == protocol.KindClaim || request.Kind == protocol.KindMoveDeadJobs:
 		return validateClaim(request)
+	case request.Kind == protocol.KindDelayJob:
+		if err := validateDelay(request); err != nil {
+			return err
+		}
 	case request.Kind != protocol.KindTxn:
 		return nil
 	}

@@ -1,0 +1,189 @@
+// Package jobwait holds the workers that wait for a job on one node, and wakes one of them for each job.
+//
+// It keeps no promise about a job: a woken worker claims on the leader like any other. It decides from the keys that
+// the queue has, not from events, so it cannot miss a job. If a job is still there after offerTimeout, as when its
+// worker has died, it wakes the next one.
+package jobwait
+
+import (
+	"container/list"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store"
+)
+
+const (
+	offerTimeout = time.Second
+	// scanPause lets one scan cover the changes of several batches.
+	scanPause = 2 * time.Millisecond
+	// maxSkippedKeys is the number of claimed keys after which a claim fails too.
+	maxSkippedKeys = 1024
+)
+
+// State is the node's applied state.
+type State interface {
+	Position() store.Position
+	Get(key []byte, query store.Query) (record.KeyValue, bool, error)
+	Scan(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error
+}
+
+// WatchFunc follows the log of State.
+type WatchFunc func(context.Context, *protocol.WatchRequest, func(*protocol.WatchResponse) error) error
+
+// Prefixes identify a queue.
+type Prefixes struct{ Queue, Claims string }
+
+// Dispatcher is safe for concurrent use. It has goroutines only while a call of Wait runs.
+type Dispatcher struct {
+	state State
+	watch WatchFunc
+
+	mutex  sync.Mutex // guards queues, and the waiters and callCount of each
+	queues map[Prefixes]*queue
+}
+
+// NewDispatcher returns a dispatcher with no waiter.
+func NewDispatcher(state State, watch WatchFunc) *Dispatcher {
+	return &Dispatcher{state: state, watch: watch, queues: map[Prefixes]*queue{}}
+}
+
+type queue struct {
+	*Dispatcher
+	Prefixes
+	// waiters has a chan struct{} for each worker that has not been woken, oldest first.
+	waiters   list.List
+	callCount int
+	changed   chan struct{}
+	cancel    context.CancelFunc
+	running   sync.WaitGroup
+}
+
+// Wait returns nil once the caller should claim a job of prefixes, and otherwise the cause of ctx.
+func (d *Dispatcher) Wait(ctx context.Context, prefixes Prefixes) error {
+	woken := make(chan struct{})
+	d.mutex.Lock()
+	if d.queues[prefixes] == nil {
+		d.queues[prefixes] = d.startQueue(prefixes)
+	}
+	q := d.queues[prefixes]
+	element := q.waiters.PushBack(woken)
+	q.callCount++
+	d.mutex.Unlock()
+	defer q.removeWaiter(element)
+	syncutil.Notify(q.changed)
+	select {
+	case <-woken:
+		return nil
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+}
+
+func (d *Dispatcher) startQueue(prefixes Prefixes) *queue {
+	ctx, cancel := context.WithCancel(context.Background())
+	q := &queue{Dispatcher: d, Prefixes: prefixes, changed: make(chan struct{}, 1), cancel: cancel}
+	// A job becomes available by its put, or by the delete of an earlier claim of its key.
+	puts := protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(prefixes.Queue)), OmitDeletes: true}
+	deletes := protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(prefixes.Claims)), OmitPuts: true}
+	q.running.Go(func() { q.reportChanges(ctx, puts) })
+	q.running.Go(func() { q.reportChanges(ctx, deletes) })
+	q.running.Go(func() { q.offerJobs(ctx) })
+	return q
+}
+
+func (q *queue) removeWaiter(element *list.Element) {
+	q.mutex.Lock()
+	q.waiters.Remove(element) // it has no effect on a woken one
+	q.callCount--
+	isLast := q.callCount == 0
+	if isLast {
+		delete(q.queues, q.Prefixes)
+	}
+	q.mutex.Unlock()
+	if isLast {
+		q.cancel()
+		q.running.Wait()
+	}
+}
+
+// reportChanges also reports the first, empty response of each watch, so a scan covers what precedes that watch.
+func (q *queue) reportChanges(ctx context.Context, request protocol.WatchRequest) {
+	request.AllowsPartial = true
+	for isStopped := false; !isStopped; isStopped = syncutil.Sleep(ctx, offerTimeout) != nil {
+		_ = q.watch(ctx, &request, func(*protocol.WatchResponse) error { // it fails, for example, at a snapshot
+			syncutil.Notify(q.changed)
+			return nil
+		})
+	}
+}
+
+// jobID distinguishes the jobs that have had one key.
+type jobID struct {
+	key         string
+	createIndex uint64
+}
+
+func (q *queue) offerJobs(ctx context.Context) {
+	offerTimes := map[jobID]time.Time{}
+	var recheck <-chan time.Time
+	for {
+		select {
+		case <-q.changed:
+		case <-recheck:
+		case <-ctx.Done():
+			return
+		}
+		maps.DeleteFunc(offerTimes, func(_ jobID, offeredAt time.Time) bool { return time.Since(offeredAt) >= offerTimeout })
+		err := q.offerAvailableJobs(offerTimes)
+		if recheck = nil; len(offerTimes) > 0 || err != nil {
+			recheck = time.After(offerTimeout / 4)
+		}
+		_ = syncutil.Sleep(ctx, scanPause) // the select checks ctx
+	}
+}
+
+// offerAvailableJobs wakes a waiter for each job that is not in offerTimes, and adds that job.
+func (q *queue) offerAvailableJobs(offerTimes map[jobID]time.Time) error {
+	query := store.Query{AtIndex: q.state.Position().LogIndex, KeysOnly: true}
+	start, skippedCount := []byte(q.Queue), 0
+	var visitErr error
+	err := q.state.Scan(start, membership.GetPrefixEnd(start), query, func(job record.KeyValue) bool {
+		id := jobID{key: string(job.Key), createIndex: job.CreateIndex}
+		if _, isOffered := offerTimes[id]; isOffered {
+			return true
+		}
+		var isClaimed bool
+		_, isClaimed, visitErr = q.state.Get(slices.Concat([]byte(q.Claims), job.Key[len(start):]), query)
+		if isClaimed || visitErr != nil {
+			skippedCount++
+			return visitErr == nil && skippedCount < maxSkippedKeys
+		}
+		if !q.wakeOldestWaiter() {
+			return false
+		}
+		offerTimes[id] = time.Now()
+		return true
+	})
+	if err != nil {
+		return err
+	}
+	return visitErr
+}
+
+func (q *queue) wakeOldestWaiter() (hasWoken bool) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	oldest := q.waiters.Front()
+	if oldest != nil {
+		close(q.waiters.Remove(oldest).(chan struct{}))
+	}
+	return oldest != nil
+}

@@ -1,0 +1,126 @@
+package kv
+
+import (
+	"cmp"
+
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/record"
+)
+
+// A delayed job is a claim whose lease nobody renews. So it enters its queue as a claimed job returns, and quotas,
+// backups and undo need no further rule.
+
+func validateDelay(request *protocol.Request) error {
+	txn := request.Txn
+	if txn == nil || len(txn.Compares) > 0 || len(txn.Then) != 1 || len(txn.Else) > 0 || request.Lease != 0 {
+		return protocol.Errorf(protocol.CodeInvalidArgument, "a delay needs a transaction of one put, and no lease")
+	}
+	put := &txn.Then[0]
+	isNewJob := request.Name != "" && string(put.Key) == protocol.DelayedJobPrefix+request.Name && !put.KeepValue
+	isRetry := request.Name == "" && put.KeepValue
+	switch {
+	case request.TTL <= 0:
+		return protocol.Errorf(protocol.CodeInvalidArgument, "the delay is %v, expected a positive duration", request.TTL)
+	case put.Kind != protocol.OperationPut || put.KeepLease || !isNewJob && !isRetry:
+		return protocol.Errorf(protocol.CodeInvalidArgument, "a delay needs the key of a new job or of a claim")
+	}
+	return nil
+}
+
+func (a *Access) authorizeDelay(request *protocol.Request) error {
+	for _, key := range [...][]byte{[]byte(request.Name), request.Txn.Then[0].Key} {
+		if keys := (protocol.KeyRange{Key: key}); len(key) > 0 {
+			if err := cmp.Or(a.checkWrite(keys), a.CheckRead(keys)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (e *Evaluator) checkJobVersion() error {
+	if e.ClusterVersion() >= version.V3 {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeUnsupported, "the cluster is at version %d, and delays and dead letters "+
+		"need version %d; upgrade every voter", e.ClusterVersion(), version.V3)
+}
+
+// delayJob executes KindDelayJob with the new lease id.
+func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.Response, error) {
+	if err := t.evaluator.checkJobVersion(); err != nil {
+		return nil, err
+	}
+	put := request.Txn.Then[0]
+	put.Lease = id
+	isPermitted, err := t.canDelay(request, put.Key)
+	if err != nil || !isPermitted {
+		return &protocol.Response{Txn: &protocol.TxnResult{}}, err
+	}
+	response, err := t.run(&protocol.Txn{Then: []protocol.Operation{put}})
+	if err != nil {
+		return nil, err
+	}
+	if request.Name != "" {
+		t.evaluator.attributor.annotate(put.Key, record.Annotation{Purpose: record.PurposeClaim})
+		job := record.KeyValue{Key: []byte(request.Name), Value: put.Value}
+		return response, t.evaluator.recordClaim(id, put.Key, job, latestClaim{isDelayed: true})
+	}
+	// The put has moved the claim to the lease id, unless its job has a newer claim.
+	jobKey, latest, err := t.evaluator.findClaimedJob(id, put.Key)
+	if jobKey != nil {
+		latest.isDelayed = true
+		t.evaluator.putLatestClaim(jobKey, latest)
+	}
+	return response, err
+}
+
+// canDelay reports whether key is the claim that request names, or whether its new job would replace no other.
+func (t *txnExecution) canDelay(request *protocol.Request, key []byte) (bool, error) {
+	stored, exists, err := t.source.Get(key, userKeysQuery)
+	switch {
+	case err != nil:
+		return false, err
+	case request.Name != "":
+		isQueued, err := keyExists(t.source, []byte(request.Name))
+		return !exists && !isQueued, err
+	case stored.Lease == 0 || stored.CreateIndex != request.Index:
+		return false, nil
+	default:
+		return hasClaim(t.source, stored.Lease, key)
+	}
+}
+
+// findClaimedJob returns a nil jobKey unless claimedKey is on the lease id, and is the latest claim of a job.
+func (e *Evaluator) findClaimedJob(id int64, claimedKey []byte) (jobKey []byte, latest latestClaim, err error) {
+	stored, isFound, err := e.overlay.Get(makeClaimKey(id, claimedKey), systemQuery)
+	if !isFound {
+		return nil, latest, err
+	}
+	jobKey = wire.NewDecoder(stored.Value).ReadBytes()
+	if latest, err = e.loadLatestClaim(jobKey); string(latest.recordKey) != string(stored.Key) {
+		return nil, latestClaim{}, err
+	}
+	return jobKey, latest, err
+}
+
+// isDelayLease reports whether the lease id has nothing but a delayed job, which its end would release early.
+func (e *Evaluator) isDelayLease(id int64) (bool, error) {
+	keys, err := listAttachedKeys(e.overlay, id)
+	if len(keys) != 1 || err != nil {
+		return false, err
+	}
+	_, latest, err := e.findClaimedJob(id, keys[0])
+	return latest.isDelayed, err
+}
+
+// expireEmptyDelay frees the quota of a cancelled delay, which may have years left. The caller stores holder.
+func (e *Evaluator) expireEmptyDelay(holder *lease) {
+	if holder.attachedBytes == 0 {
+		e.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
+		holder.deadline = min(holder.deadline, max(e.now, 1))
+		e.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
+	}
+}

@@ -1,0 +1,99 @@
+package simulation
+
+import (
+	"context"
+	"encoding/json"
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/client"
+)
+
+// startWaiter makes worker wait for one job, and complete it.
+func (c *cluster) startWaiter(worker *siteClient, claimed chan<- string) {
+	ctx, cancel := context.WithCancel(c.t.Context())
+	var running sync.WaitGroup
+	c.t.Cleanup(func() {
+		cancel()
+		running.Wait()
+	})
+	running.Go(func() {
+		claim, err := worker.Claim(ctx, "jobs/", "running/", time.Minute, client.Wait())
+		if ctx.Err() == nil && assert.NoError(c.t, err) {
+			assert.NoError(c.t, claim.Complete(ctx))
+			claimed <- claim.JobKey
+		}
+	})
+}
+
+func (c *cluster) getRaftIndex() uint64 {
+	status, err := c.admin.GetStatus(c.t.Context(), c.getLeader().member.Key)
+	require.NoError(c.t, err)
+	var position struct {
+		RaftIndex uint64 `json:"raft_index"`
+	}
+	require.NoError(c.t, json.Unmarshal(status.Document, &position))
+	return position.RaftIndex
+}
+
+func TestWaitingWorkersWriteNothingAndOutlastAnOutage(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		const waiterCount = 30
+		worker, claimed := c.openClient("worker", "B", c.clientConfig), make(chan string, waiterCount)
+		for range waiterCount {
+			c.startWaiter(worker, claimed)
+		}
+		time.Sleep(3 * time.Second)
+		idleIndex := c.getRaftIndex()
+		time.Sleep(10 * time.Second)
+		require.Equal(t, idleIndex, c.getRaftIndex())
+
+		c.requirePut("jobs/first")
+		time.Sleep(500 * time.Millisecond)
+		require.Len(t, claimed, 1)
+
+		killMachines(c.listVoters()...)
+		time.Sleep(10 * time.Second)
+		restartMachines(c.listVoters()...)
+		for number := range waiterCount - 1 {
+			c.requirePut(fmt.Sprint("jobs/", number))
+		}
+		time.Sleep(5 * time.Second)
+		require.Len(t, claimed, waiterCount)
+	})
+}
+
+func TestJobPassesOverAWaiterThatIsCutOff(t *testing.T) {
+	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+		isolated, claimed := c.openClient("isolated", "B", c.clientConfig), make(chan string, 2)
+		c.startWaiter(isolated, claimed)
+		time.Sleep(time.Second)
+		c.startWaiter(c.admin, claimed)
+		time.Sleep(time.Second)
+		defer c.network.isolate(isolated.host)()
+		c.requirePut("jobs/1")
+		time.Sleep(1500 * time.Millisecond)
+		require.Len(t, claimed, 1)
+	})
+}
+
+func TestWaiterGetsAJobOnceTheEarlierClaimOfItsKeyHasEnded(t *testing.T) {
+	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+		c.requirePut("jobs/1")
+		earlier, err := c.admin.Claim(t.Context(), "jobs/", "running/", time.Minute)
+		require.NoError(t, err)
+		c.requirePut("jobs/1")
+		claimed := make(chan string, 1)
+		c.startWaiter(c.admin, claimed)
+		time.Sleep(3 * time.Second)
+		require.Empty(t, claimed)
+		require.NoError(t, earlier.Complete(t.Context()))
+		time.Sleep(200 * time.Millisecond)
+		require.Len(t, claimed, 1)
+	})
+}
