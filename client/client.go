@@ -79,8 +79,8 @@ func New(config Config) (*Client, error) {
 	}
 	if config.Dial != nil {
 		transportConfig.Network = dialNetwork(config.Dial)
-	} else if config.DialProxy != "" {
-		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
+	} else {
+		transportConfig.Network = transport.NewProxyNetwork(config.DialProxy)
 	}
 	rpcConfig := rpc.Config{NodeOnly: config.NodeOnly, RetryTimeout: config.RetryTimeout.Duration, Logger: config.Logger}
 	rpcConfig.LossRemedy, rpcConfig.IsMetered = config.LossRemedy, config.Metered

@@ -14,6 +14,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/configfile"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/proxydial"
 	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
@@ -55,7 +56,7 @@ const (
 type Seed struct {
 	Key  PublicKey `toml:"key"`
 	Role Role      `toml:"role"`
-	// Addresses are host:port dial hints. A seed without any is reached through a relay.
+	// Addresses are dial hints, as host:port or wss://host/path. A seed without any is reached through a relay.
 	Addresses []string `toml:"addresses"`
 }
 
@@ -74,7 +75,8 @@ type Config struct {
 	// run needs none of the seeds. The default is a file beside KeyFile. Set it if that directory is read-only,
 	// or with PrivateKey.
 	PeerCacheFile string `toml:"peer_cache_file,omitempty" type:"file"`
-	// DialProxy is the host:port of an optional SOCKS5 proxy for every connection.
+	// DialProxy is an optional proxy for every connection: an http, https or socks5 URL, or the host:port of a SOCKS5
+	// proxy. Without it, the proxy of HTTPS_PROXY serves the addresses that a direct dial does not reach.
 	DialProxy string `toml:"dial_proxy,omitempty"`
 	// Node is the name or public key of the node that serves reads and watches.
 	// Other nodes serve them while it is unreachable or behind, except that a leaf keeps
@@ -166,7 +168,7 @@ func (c *Config) Validate() error {
 	case c.NodeOnly && c.Node == "":
 		return configfile.Errorf("node_only", "is set, but node is missing")
 	}
-	if err := membership.ValidateAddress(c.DialProxy); err != nil && c.DialProxy != "" {
+	if _, err := proxydial.Parse(c.DialProxy); err != nil && c.DialProxy != "" {
 		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
 	}
 	if err := c.LossRemedy.Validate(); err != nil {
@@ -205,7 +207,7 @@ func (s Seed) Validate() error {
 		return errors.New("role must be voter, follower, leaf or relay")
 	}
 	for _, address := range s.Addresses {
-		if err := membership.ValidateAddress(address); err != nil {
+		if err := membership.ValidateDialAddress(address); err != nil {
 			return fmt.Errorf("addresses: %w", err)
 		}
 	}

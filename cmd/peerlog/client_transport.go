@@ -48,9 +48,7 @@ func newClientTransportConfig(config client.Config, cache transport.PeerCache) (
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient}
 	transportConfig.PeerCache = cache
-	if config.DialProxy != "" {
-		transportConfig.Network = transport.NewSOCKSNetwork(config.DialProxy)
-	}
+	transportConfig.Network = transport.NewProxyNetwork(config.DialProxy)
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
 	}

@@ -94,7 +94,7 @@ func addMemberFlags(command *cobra.Command) (*client.Member, *string) {
 	member, flags := &client.Member{}, command.Flags()
 	flags.Func("key", "public `key`", func(text string) error { return member.Key.UnmarshalText([]byte(text)) })
 	flags.StringVar(&member.Site, "site", "", "`name` of the site")
-	flags.StringArrayVar(&member.Addresses, "address", nil, "dial hint, as `host:port`; repeatable")
+	flags.StringArrayVar(&member.Addresses, "address", nil, "dial hint, as `host:port` or a wss:// URL; repeatable")
 	flags.StringArrayVar((*[]string)(&member.Read), "read", nil, "`prefix` that a client may read or a leaf holds, '' for all keys; repeatable")
 	flags.StringArrayVar((*[]string)(&member.Write), "write", nil, "`prefix` that the member may write, '' for all keys; repeatable")
 	flags.BoolVar(&member.Admin, "admin", false, "permit member changes and backups")

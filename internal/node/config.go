@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/network/proxydial"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/replacement"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -36,7 +37,7 @@ type Config struct {
 	ListenAddress      string   `toml:"listen_address,omitempty" type:"host:port" help:"listener for peers and clients (default none: the node only dials)"`
 	AdvertiseAddresses []string `toml:"advertise_addresses,omitempty" type:"host:port,..." help:"what peers are told to dial (default the listener's addresses)"`
 	RelayOnly          bool     `toml:"relay_only,omitempty" help:"reach every peer through relays"`
-	DialProxy          string   `toml:"dial_proxy,omitempty" type:"host:port" help:"SOCKS5 proxy for every outbound connection"`
+	DialProxy          string   `toml:"dial_proxy,omitempty" type:"URL" help:"HTTP or SOCKS5 proxy for every dial"`
 	HTTPAddress        string   `toml:"http_address,omitempty" type:"host:port" help:"listener for health, status and metrics, or off (default 127.0.0.1:7180)"`
 	EtcdAddress        string   `toml:"etcd_address,omitempty" type:"host:port" help:"listener for the etcd v3 API"`
 	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty" type:"file" help:"TLS certificate of the etcd listener"`
@@ -178,7 +179,7 @@ func (c *Config) validate() error {
 
 func (c *Config) validateAddresses() error {
 	settings := map[string][]string{
-		"listen_address": {c.ListenAddress}, "advertise_addresses": c.AdvertiseAddresses, "dial_proxy": {c.DialProxy}, "etcd_address": {c.EtcdAddress},
+		"listen_address": {c.ListenAddress}, "etcd_address": {c.EtcdAddress},
 	}
 	if c.HTTPAddress != disabledHTTPAddress {
 		settings["http_address"] = []string{c.HTTPAddress}
@@ -189,6 +190,14 @@ func (c *Config) validateAddresses() error {
 				return configfile.Errorf(name, "is invalid: %w", err)
 			}
 		}
+	}
+	for _, address := range c.AdvertiseAddresses {
+		if err := membership.ValidateDialAddress(address); address != "" && err != nil {
+			return configfile.Errorf("advertise_addresses", "is invalid: %w", err)
+		}
+	}
+	if _, err := proxydial.Parse(c.DialProxy); c.DialProxy != "" && err != nil {
+		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
 	}
 	for index, seed := range c.Seeds {
 		if err := client.Seed(seed).Validate(); err != nil {

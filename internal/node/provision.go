@@ -38,13 +38,20 @@ type MemberSpec struct {
 	Config Config
 }
 
-// NewMemberSpec returns the spec of a member that listens on the port of its first address.
+// webSocketBackendAddress is the listener of a member that has only the wss:// addresses of a load balancer.
+const webSocketBackendAddress = ":7100"
+
+// NewMemberSpec returns the spec of a member that listens on the port of its first host:port address.
 func NewMemberSpec(member membership.Member) MemberSpec {
 	spec := MemberSpec{Member: member}
-	if len(member.Addresses) > 0 {
-		host, port, _ := net.SplitHostPort(member.Addresses[0]) // the member list validates it
-		spec.Config.ListenAddress, spec.Config.AdvertiseAddresses = GetListenAddress(host, port), member.Addresses
-	} else if member.Role.IsFullReplica() {
+	spec.Config.AdvertiseAddresses = member.Addresses
+	switch tcpAddresses := slices.DeleteFunc(slices.Clone(member.Addresses), membership.IsWebSocketAddress); {
+	case len(tcpAddresses) > 0:
+		host, port, _ := net.SplitHostPort(tcpAddresses[0]) // the member list validates it
+		spec.Config.ListenAddress = GetListenAddress(host, port)
+	case len(member.Addresses) > 0:
+		spec.Config.ListenAddress = webSocketBackendAddress
+	case member.Role.IsFullReplica():
 		spec.Config.ListenAddress = ":0" // discovery publishes the port
 	}
 	return spec

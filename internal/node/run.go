@@ -362,10 +362,4 @@ func (p *process) getNetwork() transport.Network {
 	return p.options.Network
 }
 
-// getNetwork returns nil for real TCP.
-func (c *Config) getNetwork() transport.Network {
-	if c.DialProxy == "" {
-		return nil
-	}
-	return transport.NewSOCKSNetwork(c.DialProxy)
-}
+func (c *Config) getNetwork() transport.Network { return transport.NewProxyNetwork(c.DialProxy) }

@@ -18,7 +18,7 @@ const TokenPrefix = "peerlog-token-1."
 
 // Token is all that a device needs in order to join. Its text is TokenPrefix and, in base64url:
 //
-//	secret (32) | cluster ID (16) | role (1) | seeds, as members with a key, a role and addresses | CRC-32C
+//	secret (32) | cluster ID (16) | role (1) | seeds, as members with no name and no grants | CRC-32C
 type Token struct {
 	Secret    [ed25519.SeedSize]byte
 	ClusterID identity.ClusterID
@@ -36,7 +36,9 @@ func (t *Token) GetPrivateKey() identity.PrivateKey {
 func (t *Token) Encode() string {
 	var seeds []membership.Member
 	for _, seed := range t.Seeds {
-		seeds = append(seeds, membership.Member{Key: seed.Key, Role: seed.Role, Addresses: seed.Addresses})
+		seeds = append(seeds, membership.Member{
+			Key: seed.Key, Role: seed.Role, Addresses: seed.Addresses, FeedServer: seed.FeedServer,
+		})
 	}
 	encoded := membership.AppendMembers(slices.Concat(t.Secret[:], t.ClusterID[:], []byte{byte(t.Role)}), seeds)
 	return TokenPrefix + base64.RawURLEncoding.EncodeToString(wire.AppendChecksum(encoded, 0))

@@ -32,11 +32,11 @@ func ValidateAddress(address string) error {
 	return err
 }
 
-// ValidateMemberAddresses applies ValidateAddress to members that are about to be added or updated.
+// ValidateMemberAddresses applies ValidateDialAddress to members that are about to be added or updated.
 func ValidateMemberAddresses(members []Member) error {
 	for index := range members {
 		for _, address := range members[index].Addresses {
-			if err := ValidateAddress(address); err != nil {
+			if err := ValidateDialAddress(address); err != nil {
 				return &MemberError{Index: index, Field: "addresses", error: fmt.Errorf("member %q: %w", members[index].Name, err)}
 			}
 		}

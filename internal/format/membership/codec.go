@@ -84,7 +84,7 @@ func (m *Member) Append(buffer []byte) []byte {
 	buffer = append(buffer, m.Key[:]...)
 	buffer = append(buffer, byte(m.Role))
 	buffer = wire.AppendBytes(buffer, m.Site)
-	buffer = wire.AppendStrings(buffer, m.Addresses)
+	buffer = wire.AppendStrings(buffer, EncodeAddresses(m.Addresses))
 	buffer = wire.AppendStrings(buffer, m.Read)
 	write := m.Write
 	if m.StandbyVoter {
@@ -114,7 +114,7 @@ func ReadMembers(decoder *wire.Decoder) []Member {
 		decoder.ReadFixed(member.Key[:])
 		member.Role = Role(decoder.ReadUint8())
 		member.Site = decoder.ReadString()
-		member.Addresses = decoder.ReadStrings()
+		member.Addresses = DecodeAddresses(decoder.ReadStrings())
 		member.Read = decoder.ReadStrings()
 		member.Write = decoder.ReadStrings()
 		member.Write, member.Recover = cutMarker(member.Write, recoverMarker)

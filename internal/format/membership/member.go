@@ -55,7 +55,7 @@ type Member struct {
 	Key  identity.Key `json:"key" toml:"key"`
 	Role Role         `json:"role" toml:"role"`
 	Site string       `json:"site,omitempty" toml:"site,omitempty"`
-	// Addresses are optional dial hints, as host:port.
+	// Addresses are optional dial hints, as host:port or wss://host/path.
 	Addresses []string `json:"addresses,omitempty" toml:"addresses,omitempty"`
 	// Read lists the prefixes that a client may read or that a leaf holds.
 	Read Prefixes `json:"read,omitempty" toml:"read,omitempty"`

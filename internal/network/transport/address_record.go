@@ -7,6 +7,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const addressRecordVersion = 1
@@ -29,7 +30,8 @@ func getSignedBytes(clusterID identity.ClusterID, body []byte) []byte {
 
 func signAddressRecord(privateKey identity.PrivateKey, clusterID identity.ClusterID, sequence uint64, addresses []string) *addressRecord {
 	key := privateKey.Public()
-	body := wire.AppendStrings(wire.AppendUint(append([]byte{addressRecordVersion}, key[:]...), sequence), addresses)
+	body := wire.AppendUint(append([]byte{addressRecordVersion}, key[:]...), sequence)
+	body = wire.AppendStrings(body, membership.EncodeAddresses(addresses))
 	return &addressRecord{key, sequence, addresses, append(body, privateKey.Sign(getSignedBytes(clusterID, body))...)}
 }
 
@@ -42,7 +44,7 @@ func decodeAddressRecord(data []byte) (*addressRecord, error) {
 	}
 	decoder.ReadFixed(record.key[:])
 	record.sequence = decoder.ReadUint()
-	record.addresses = decoder.ReadStrings()
+	record.addresses = membership.DecodeAddresses(decoder.ReadStrings())
 	decoder.ReadRaw(ed25519.SignatureSize)
 	if err := validateAddresses(record.addresses); err != nil {
 		decoder.Failf("%v", err)

@@ -61,7 +61,7 @@ type Config struct {
 	// MaxUnreadBytes bounds, in the same way, what has arrived on those streams and is not yet read.
 	MaxUnreadBytes int64
 	Limits         *share.Registry
-	// Network is real TCP if nil.
+	// Network is real TCP if nil, with the proxy of HTTPS_PROXY as a second route.
 	Network    Network
 	Logger     *slog.Logger
 	Registerer prometheus.Registerer
@@ -98,7 +98,7 @@ func validateAddresses(addresses []string) error {
 	if len(addresses) > MaxAddresses {
 		return fmt.Errorf("%d addresses exceed the limit of %d", len(addresses), MaxAddresses)
 	}
-	for _, address := range addresses {
+	for _, address := range membership.EncodeAddresses(addresses) {
 		if len(address) > maxAddressBytes {
 			return fmt.Errorf("address has %d bytes, above the limit of %d", len(address), maxAddressBytes)
 		}

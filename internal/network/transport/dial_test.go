@@ -98,7 +98,7 @@ func TestBadPreambleIsAnswered(t *testing.T) {
 		c.start("voter1")
 		for opening, expected := range map[string]string{
 			"PLOG\x02\x00":     "protocol version mismatch: received version 2, expected 1",
-			"GET / HTTP/1.1\n": `starts with "GET "`,
+			"PUT / HTTP/1.1\n": `starts with "PUT "`,
 			"PLOG\x01\x01":     "is not a relay",
 		} {
 			conn, err := c.network.Host("other").Dial(t.Context(), "voter1:1")

@@ -70,7 +70,7 @@ func QueryEnrolment(
 func (t *Transport) queryEnrolment(
 	ctx context.Context, key identity.Key, address string, query []byte,
 ) ([]byte, error) {
-	raw, err := t.config.Network.Dial(ctx, address)
+	raw, err := t.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}

@@ -83,10 +83,10 @@ func TestSOCKSProxyPassesOnOnlyRefusalOfDestination(t *testing.T) {
 	require.NoError(t, err)
 	acceptor, err := network.AddHost(netproxy.HostConfig{Name: "acceptor", ListenAddress: refusingAddress})
 	require.NoError(t, err)
-	_, err = transport.NewSOCKSNetwork(dialer.ProxyAddress()).Dial(t.Context(), acceptor.Address())
+	_, err = transport.NewProxyNetwork(dialer.ProxyAddress()).Dial(t.Context(), acceptor.Address())
 	require.ErrorIs(t, err, syscall.ECONNREFUSED)
 
-	_, err = transport.NewSOCKSNetwork(refusingAddress).Dial(t.Context(), acceptor.Address())
+	_, err = transport.NewProxyNetwork(refusingAddress).Dial(t.Context(), acceptor.Address())
 	require.ErrorContains(t, err, "refuses connections")
 	require.NotErrorIs(t, err, syscall.ECONNREFUSED)
 }

@@ -205,7 +205,7 @@ func (t *Transport) serveLinkQuery(link *link, payload []byte) error {
 func (t *Transport) queryLinks(key identity.Key, address string) error {
 	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
 	defer cancel()
-	raw, err := t.config.Network.Dial(ctx, address)
+	raw, err := t.dialAddress(ctx, address)
 	if err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ func (t *Transport) listenLocallyLocked() {
 	t.tasks.Go(func() { t.runListener(listener) })
 }
 
-// hasLocalRouteLocked is false with a proxy or another Network, which must carry every connection.
+// hasLocalRouteLocked is false with a SOCKS5 proxy or another Network, which must carry every connection.
 func (t *Transport) hasLocalRouteLocked(key identity.Key) bool {
 	_, isTCP := t.config.Network.(tcpNetwork)
 	return hasLocalSockets && isTCP && key == t.config.OfflineNode && t.getRoleLocked(key) == membership.RoleLeaf

@@ -7,10 +7,10 @@ import (
 	"net"
 	"net/netip"
 	"slices"
-	"strings"
 	"syscall"
 
-	"golang.org/x/net/proxy"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/proxydial"
 )
 
 // Network carries reliable byte streams between addresses.
@@ -30,6 +30,8 @@ type tcpNetwork struct {
 	resolver   *hostResolver
 	blackHoles *blackHoleSet
 	uplinks    *uplinkTable
+	// dialThrough, if not nil, uses a proxy.
+	dialThrough func(ctx context.Context, address string, dial proxydial.DialFunc) (net.Conn, error)
 }
 
 func newTCPNetwork() tcpNetwork {
@@ -40,6 +42,13 @@ func newTCPNetwork() tcpNetwork {
 }
 
 func (n tcpNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	if n.dialThrough != nil {
+		return n.dialThrough(ctx, address, n.dialDirectly)
+	}
+	return n.dialDirectly(ctx, address)
+}
+
+func (n tcpNetwork) dialDirectly(ctx context.Context, address string) (net.Conn, error) {
 	return n.resolver.dialHost(ctx, address, n.dialTCP)
 }
 
@@ -73,44 +82,34 @@ func (tcpNetwork) ListLocalIPs() ([]netip.Addr, error) {
 	return ips, err
 }
 
-// socksRefusalText ends the library's error for reply code 5, which has no type.
-const socksRefusalText = "unknown error connection refused"
+// socksNetwork is no tcpNetwork, so a client with it uses no local socket: a simulated host must not bypass its proxy.
+type socksNetwork struct{ tcpNetwork }
 
-type socksNetwork struct {
-	tcpNetwork
-	proxyAddress string
+// NewProxyNetwork returns a Network that listens on real TCP and dials through dialProxy; see proxydial.Parse.
+// It returns nil, the default of Config.Network, for an empty dialProxy. With an invalid one, every dial fails.
+func NewProxyNetwork(dialProxy string) Network {
+	if dialProxy == "" {
+		return nil
+	}
+	network := newTCPNetwork()
+	selected, err := proxydial.Parse(dialProxy)
+	network.dialThrough = func(ctx context.Context, address string, dial proxydial.DialFunc) (net.Conn, error) {
+		if err != nil {
+			return nil, fmt.Errorf("dial_proxy is invalid: %w", err)
+		}
+		return selected.Dial(ctx, address, dial)
+	}
+	if selected.IsSOCKS() {
+		return socksNetwork{tcpNetwork: network}
+	}
+	return network
 }
 
-// NewSOCKSNetwork returns a Network that dials through the SOCKS5 proxy at
-// proxyAddress and listens on real TCP.
-func NewSOCKSNetwork(proxyAddress string) Network {
-	return socksNetwork{tcpNetwork: newTCPNetwork(), proxyAddress: proxyAddress}
-}
-
-// socksHandshaker is the library's dialer. Its DialContext would wrap the socket, and hide it from direct writes.
-type socksHandshaker interface {
-	DialWithConn(ctx context.Context, conn net.Conn, network, address string) (net.Addr, error)
-}
-
-func (n socksNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
-	dialer, err := proxy.SOCKS5("tcp", n.proxyAddress, nil, nil)
-	if err != nil {
-		return nil, fmt.Errorf("SOCKS5 proxy %s: %w", n.proxyAddress, err)
+// newDefaultNetwork follows HTTPS_PROXY, except on a voter, whose elections depend on the outcome of direct dials.
+func newDefaultNetwork(role membership.Role) tcpNetwork {
+	network := newTCPNetwork()
+	if environment := proxydial.LoadEnvironment(); environment != nil && role != membership.RoleVoter {
+		network.dialThrough = environment.Dial
 	}
-	conn, err := n.tcpNetwork.Dial(ctx, n.proxyAddress)
-	if errors.Is(err, syscall.ECONNREFUSED) {
-		// The proxy's own refusal says nothing about address.
-		return nil, fmt.Errorf("SOCKS5 proxy %s refuses connections", n.proxyAddress)
-	} else if err != nil {
-		return nil, fmt.Errorf("SOCKS5 proxy %s: %w", n.proxyAddress, err)
-	}
-	_, err = dialer.(socksHandshaker).DialWithConn(ctx, conn, "tcp", address)
-	if err == nil {
-		return conn, nil
-	}
-	conn.Close()
-	if strings.HasSuffix(err.Error(), socksRefusalText) {
-		err = syscall.ECONNREFUSED
-	}
-	return nil, fmt.Errorf("dial %s through SOCKS5 proxy %s: %w", address, n.proxyAddress, err)
+	return network
 }

@@ -132,7 +132,7 @@ func (t *Transport) connect(ctx context.Context, address string) (net.Conn, erro
 
 // runConnectAttempt reports nothing once ctx has ended.
 func (t *Transport) runConnectAttempt(ctx context.Context, address string, results chan<- connectResult) {
-	conn, err := t.config.Network.Dial(ctx, address)
+	conn, err := t.dialAddress(ctx, address)
 	if err != nil && ctx.Err() != nil {
 		return
 	}

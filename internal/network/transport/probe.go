@@ -61,7 +61,7 @@ func (t *Transport) probeRoute(ctx context.Context, probed route, key identity.K
 	var authenticated *link
 	if probed.kind == routeRelayed {
 		authenticated, err = t.dialCircuit(ctx, probed.relay, key, laneData, nil)
-	} else if raw, dialErr := t.config.Network.Dial(ctx, probed.address); dialErr != nil {
+	} else if raw, dialErr := t.dialAddress(ctx, probed.address); dialErr != nil {
 		err = dialErr
 	} else {
 		authenticated, err = t.authenticate(ctx, raw, nil, key)

@@ -211,7 +211,7 @@ func (p removalProver) requestStatements(
 	ctx context.Context, source proofSource, nonce removalNonce,
 ) ([]string, error) {
 	t := p.transport
-	raw, err := t.config.Network.Dial(ctx, source.address)
+	raw, err := t.dialAddress(ctx, source.address)
 	if err != nil {
 		return nil, err
 	}

@@ -111,7 +111,7 @@ func (s *successionTracker) isMemberSource(key identity.Key) bool {
 
 // ProbeAddress returns nil if the holder of key listens at address. That node need not admit this process.
 func (t *Transport) ProbeAddress(ctx context.Context, key identity.Key, address string) error {
-	raw, err := t.config.Network.Dial(ctx, address)
+	raw, err := t.dialAddress(ctx, address)
 	if err != nil {
 		return err
 	}

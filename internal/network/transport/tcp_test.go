@@ -125,7 +125,7 @@ func routeThroughProxy(t testing.TB, voter *node, config *transport.Config, rtt 
 	clientHost, err := network.AddHost(netproxy.HostConfig{Name: "client"})
 	require.NoError(t, err)
 	network.AddRules(netproxy.Rule{From: netproxy.AnyHost, To: netproxy.AnyHost, Delay: rtt / 2})
-	config.Network = transport.NewSOCKSNetwork(clientHost.ProxyAddress())
+	config.Network = transport.NewProxyNetwork(clientHost.ProxyAddress())
 	config.Seeds = []transport.Seed{{Key: voter.key, Role: membership.RoleVoter, Addresses: []string{voterHost.Address()}}}
 }
 

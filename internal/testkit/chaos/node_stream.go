@@ -43,8 +43,9 @@ func (r *Run) OpenNodeStream(n *Node) *NodeStream {
 	r.Must(err)
 	s := &NodeStream{Node: n, Host: host, recorder: r.Recorder, readerDone: make(chan struct{}), pending: map[uint64]func(*protocol.Response, error){}}
 	s.transport, err = transport.New(transport.Config{
-		PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Network: transport.NewSOCKSNetwork(config.DialProxy),
-		Seeds: []transport.Seed{{Key: n.Key, Role: n.Role, Addresses: []string{n.Host.Address()}}},
+		PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient,
+		Network: transport.NewProxyNetwork(config.DialProxy),
+		Seeds:   []transport.Seed{{Key: n.Key, Role: n.Role, Addresses: []string{n.Host.Address()}}},
 	})
 	r.Must(err)
 	r.CloseAtEnd(func() { _ = s.transport.Close() })

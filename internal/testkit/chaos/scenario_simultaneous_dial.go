@@ -119,7 +119,7 @@ func newDialPair(r *Run, network *netproxy.Network, index int) *dialPair {
 		r.CloseAtEnd(func() { _ = end.listener.Close() })
 		end.host, err = network.AddHost(netproxy.HostConfig{Name: fmt.Sprintf("pair-%d-%d", index, side), ListenAddress: end.listener.Addr().String()})
 		r.Must(err)
-		end.Network, end.other = transport.NewSOCKSNetwork(end.host.ProxyAddress()), pair.ends[1-side]
+		end.Network, end.other = transport.NewProxyNetwork(end.host.ProxyAddress()), pair.ends[1-side]
 		end.config = transport.Config{
 			PrivateKey: identity.GeneratePrivateKey(), ClusterID: clusterID, Role: []membership.Role{membership.RoleVoter, membership.RoleFollower}[index%2],
 			ListenAddress: end.listener.Addr().String(), AdvertiseAddresses: []string{end.host.Address()}, Network: end,

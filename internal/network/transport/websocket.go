@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/wsconn"
+)
+
+// A wss:// address carries the conversation of a TCP socket, from the preamble on, inside a WebSocket. Every listener
+// accepts both, and tells them apart by their first bytes.
+
+// dialAddress opens the socket of every outbound connection but a local one.
+func (t *Transport) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+	tcpAddress, err := membership.GetTCPAddress(address)
+	if err != nil {
+		return nil, err
+	}
+	socket, err := t.config.Network.Dial(ctx, tcpAddress)
+	switch {
+	case !membership.IsWebSocketAddress(address):
+		return socket, err
+	case errors.Is(err, syscall.ECONNREFUSED): // a load balancer's refusal does not show that the node has exited
+		return nil, errors.New(err.Error())
+	case err != nil:
+		return nil, err
+	}
+	defer t.watchHandshake(socket)()
+	return wsconn.Open(ctx, socket, address)
+}
+
+func isWebSocketOpening(opening []byte) bool { return wsconn.IsHTTP(opening) || wsconn.IsTLS(opening) }
+
+// acceptWebSocket returns the stream inside raw, whose deadline the caller has set.
+func (t *Transport) acceptWebSocket(raw net.Conn, opening []byte) (net.Conn, error) {
+	if wsconn.IsTLS(opening) { // it costs as much as the inner handshake
+		release, err := t.admission.admit(t.ctx, raw, Token{}, false)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	} else {
+		defer t.admission.addWaiting(raw)()
+	}
+	return wsconn.Accept(raw, opening, t.certificate)
+}
+
+// readOpening returns the first preambleBytes of the connection, and the stream from which they were read.
+func (t *Transport) readOpening(raw net.Conn, acceptsWebSocket bool) (stream net.Conn, opening []byte, err error) {
+	opening = make([]byte, preambleBytes)
+	stopWaiting := t.admission.addWaiting(raw)
+	_, err = io.ReadFull(raw, opening)
+	stopWaiting()
+	if err != nil || !acceptsWebSocket || !isWebSocketOpening(opening) {
+		return raw, opening, err
+	}
+	if stream, err = t.acceptWebSocket(raw, opening); err != nil {
+		return nil, nil, err
+	}
+	return t.readOpening(stream, false)
+}
