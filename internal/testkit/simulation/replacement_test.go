@@ -295,6 +295,9 @@ func TestReplacementUnderFaults(t *testing.T) {
 				chosen := drawSettings(random)
 				chosen.ReplacementDelay, chosen.StaticBytes = 2*time.Second, 0
 				chosen.StandbySites = drawItem(random, "ABC", "BBC", "BC", "ABC", "")
+				if chosen.StandbySites == "" {
+					chosen.VoterCount = 7 // fewer would never change
+				}
 				c := startClusterWith(t, random, directory, t.Output(), chosen)
 				require.True(t, c.verifyConvergence())
 				w := startWorkload(c, forkRandom(random))

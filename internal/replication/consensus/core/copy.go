@@ -88,7 +88,8 @@ func (m *Machine) hasSource(index uint64) bool {
 // tickSource starts a copy if no leader reaches this voter and another voter has applied more.
 // It may lack a voter change without which no election can succeed.
 func (m *Machine) tickSource() {
-	if m.mode != modeRaft || m.self.id == 0 || m.hasLiveLeader() || m.isVerifying() || m.now < m.source.retryTick {
+	isDeparted := m.self.id == 0 && !m.isListedAgain()
+	if m.mode != modeRaft || isDeparted || m.hasLiveLeader() || m.isVerifying() || m.now < m.source.retryTick {
 		return
 	}
 	// An ordinary election comes first, because a voter does not vote while it copies.

@@ -90,11 +90,11 @@ func (m *Machine) tickVoterChange() {
 	}
 }
 
-// isListedAgain reports whether a copy has reached a removal that a later list reverses.
+// isListedAgain reports whether a later list reverses the removal or demotion that this voter has applied.
 // A voter reports only to the keys in its list.
 func (m *Machine) isListedAgain() bool {
 	hasNewerList := func(p *peer) bool { return p.report.membersVersion > m.getMembersVersion() }
-	return m.mode == modeCopy && slices.ContainsFunc(m.peers, hasNewerList)
+	return slices.ContainsFunc(m.peers, hasNewerList)
 }
 
 // buildGroup returns the Raft configuration that members describes.

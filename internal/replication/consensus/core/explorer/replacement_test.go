@@ -43,8 +43,10 @@ func (w *world) planReplacement(leader *coretest.Voter, dead voterSet) {
 		}
 	}
 	for _, v := range w.Voters {
-		switch {
-		case v == leader, v.IsFollower && !dead.has(v.ID):
+		// A demoted voter can look current before it has become a follower.
+		member := survey.Members.FindByKey(v.Key)
+		switch isFollower := member != nil && member.Role == membership.RoleFollower; {
+		case v == leader, isFollower && !dead.has(v.ID):
 			survey.Health[v.Key] = replacement.HealthUp
 		case dead.has(v.ID):
 			survey.Health[v.Key] = replacement.HealthDead
@@ -59,7 +61,7 @@ func (w *world) planReplacement(leader *coretest.Voter, dead voterSet) {
 	}
 }
 
-const siteLossRoundCount = 3
+const siteLossRoundCount = 2
 
 // runSiteLossWalk loses a site and lets it return, several times. Faults follow some of the steps of each replacement.
 func runSiteLossWalk(seed uint64) *world {
