@@ -17,7 +17,7 @@ An earlier entry of this journal called that unfixable. It was right that no rul
 | **Every voter that is not known to be lost, for both** | Chosen. |
 
 The model is exhaustive and safe for 3 voters with 1 bad disk, 5 with 2 (all kinds of fault, reads and liveness; up to 34 million states), 7 with 3 (reverted, erased or declared;
-6.5 million), and for growth from 3 to 5 with 1. Changes between 5 and 6 voters passed only random walks, because their exhaustive searches did not finish. Eight voters were not modelled.
+6.5 million), and for growth from 3 to 5 with 1. Changes between 5, 6 and 7 voters were [searched later](voter-replacement.md#checks). Eight voters were not modelled.
 The checks are named `unanimous-*` and `large-unanimous-*`.
 
 ## The cost

@@ -26,3 +26,26 @@ The only durable state is two marks in the member list, `standby_voter` and `dem
   This was found by reading. The disk now becomes unverified, as after a reboot, and the explorer fails on any intact disk that is recorded as lost.
 - **"A surplus standby should leave."** An admin who removes the demoted voters of a lost site would have lost the standbys too. Only an even list now gives one up, so each stays until a new voter is added.
 - **The first standby needed 4.5 s to notice its promotion,** because it waited for 3 s of staleness and then for the dead voters' answers. It now asks once it has no upstream, and acts on the first answer.
+- **A demoted voter could be a learner again before it had become a follower,** and then never caught up, because a voter without a Raft ID did not copy. One of 40 simulated seeds showed it, as a learner
+  that timed out. The explorer had missed it, because its planner took only real followers for ready. `demoted_voter_is_learner_again.trace` has it now.
+
+## Checks
+
+Shrinking is on by default, because the exhaustive searches for changes between five and six voters now end. They use `revert`, a rollback to the initial state, which needs no step that saves an image.
+Each has one election besides the first leader. `models/check.sh -run large-replacement` repeats them in about 25 minutes on six cores; the quick checks are unchanged.
+
+| Change | Entries | Bad disks | States | Result |
+|---|---|---|---|---|
+| 6 to 5; 5 to 6 | 2 | 2 reverted, erased, moved or declared; with reads and liveness | 73; 75 million | Safe and live |
+| 6 to 5 | 3 | 2 reverted, erased or declared | 219 million | Safe |
+| 5 to 6 | 3 | 2 reverted | 80 million | Safe |
+| 6 to 5, with early commits | 2 | 2 reverted | 19 million | Safe |
+| 7 to 6 | 2 | 3 reverted, erased or declared | 157 million | Safe |
+| 6 to 7 | 2 | 2 reverted | 4 million | Safe |
+| Any two changes from 7, so 7 to 6 to 5 and back to 7 | 3 | 1 reverted; none with liveness | 80; 3 million | Safe and live |
+| 6 to 5 under the recovery rule of version 2 | 3 | 2 reverted | 5 million | Loses a write, so the search can find one |
+
+Images from later than the start, and longer sequences, have only random walks. A search of 6 to 5 with three bad disks, which is beyond the promise, was stopped after 47 million states.
+
+The planner has its own exhaustive test: every health of every member, in every list that it can reach. The explorer runs it on the real state machine, in `TestWalksWithLostSites`.
+`TestReplacementUnderFaults` does so with whole nodes under the recorded workload, while sites fail for about the delay and nodes return with disks from another role.
