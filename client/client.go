@@ -38,6 +38,7 @@ type Client struct {
 	transport  *transport.Transport
 	rpc        *rpc.Client
 	spare      *rpc.Spare
+	outbox     *outboxLink
 	fenceFiles *fenceFiles // nil without Config.SharesWriteFence
 
 	ctx    context.Context // ends in Close
@@ -110,6 +111,7 @@ func New(config Config) (*Client, error) {
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
 	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFiles: fences}
 	c.spare = rpc.NewSpare(c.rpc)
+	c.outbox = newOutboxLink(c, &config, privateKey)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
 	return c, nil
 }

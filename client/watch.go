@@ -47,6 +47,8 @@ type Event struct {
 	// clock, in milliseconds, and can step back. Both are zero if protocol version 1 wrote or copied the event.
 	Writer string
 	Time   time.Time
+	// QueuedAt is the writer's wall time at which it queued the change in an [Outbox], and otherwise zero.
+	QueuedAt time.Time
 	// Purpose says whether the change belongs to a claim or is a consumer's cursor.
 	Purpose Purpose
 	// ClaimIndex is the create index of the claimed key for [PurposeSupersede], and otherwise 0.
@@ -291,6 +293,7 @@ func convertBatch(response cursor.Page, needsPrevious bool) Batch {
 		batch.Events[index].Cursor = response.Cursors[index]
 		batch.Events[index].Purpose = source.Annotation.Purpose
 		batch.Events[index].ClaimIndex = source.Annotation.ClaimIndex
+		batch.Events[index].QueuedAt = record.Stamp{UnixMillis: source.Annotation.QueuedUnixMillis}.GetTime()
 		if source.Previous != nil {
 			batch.Events[index].Previous = new(convertKeyValue(source.Previous))
 		} else {

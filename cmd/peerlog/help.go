@@ -12,6 +12,7 @@ var commandGroups = []struct {
 }{
 	{"Data commands:", []string{
 		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "schedule", "retry", "import",
+		"outbox",
 	}},
 	{"Deployment commands:", []string{"init", "keygen", "join", "key", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},

@@ -29,6 +29,7 @@ func newKeyRotateCommand() *cobra.Command {
 
 The member keeps its data, its leases and its request IDs. A running node changes to the new key within
 seconds. Restart the programs that use a client's key, and those that read a leaf on its local socket.
+A client first waits for the writes that it has queued on its leaf, because the old key has signed them.
 If the link breaks, repeat the command. A node also finishes the rotation by itself.`,
 		Example: "  peerlog key rotate --config truck-7/node.toml\n  peerlog key rotate --config truck-7-app/client.toml",
 		Args:    requireArguments(),
@@ -42,6 +43,9 @@ If the link breaks, repeat the command. A node also finishes the rotation by its
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), *timeout)
 		defer cancel()
+		if err := flushBeforeRotation(ctx, *configFlag, command.ErrOrStderr()); err != nil {
+			return err
+		}
 		key, err := rotator.RotateKey(ctx)
 		if err != nil {
 			return convertEnrolmentError(err)

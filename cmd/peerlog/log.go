@@ -30,8 +30,13 @@ func newLogAppendCommand() *cobra.Command {
 		Example: `  peerlog log append truck/7/delivered '{"job": 42}'`,
 		Args:    requireArguments("TOPIC", "[VALUE]"),
 	}
-	conditions := addGuardFlag(command)
+	conditions, isQueued := addGuardFlag(command), addQueueFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+		if *isQueued {
+			return in.queueValueWrite(ctx, "TOPIC", conditions, arguments, func(value []byte) client.Op {
+				return client.OpAppend(arguments[0], value)
+			})
+		}
 		return runValueWrite(in, "TOPIC", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
 			return in.client.Append(ctx, arguments[0], value, condition, id, client.ReportReplay(in.isReplay))
 		})

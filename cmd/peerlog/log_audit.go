@@ -29,13 +29,19 @@ func addMembersFlag(command *cobra.Command, events *eventFlags, kinds *kindFlag)
 type stampJSON struct {
 	Time   *string `json:"time"`
 	Writer *string `json:"writer"`
+	// QueuedAt is omitted unless the write has come through an outbox.
+	QueuedAt string `json:"queued_at,omitempty"`
 }
 
 func newStampJSON(event client.Event) stampJSON {
 	if event.Time.IsZero() {
 		return stampJSON{}
 	}
-	return stampJSON{Time: new(event.Time.Format(timeLayout)), Writer: &event.Writer}
+	stamp := stampJSON{Time: new(event.Time.Format(timeLayout)), Writer: &event.Writer}
+	if !event.QueuedAt.IsZero() {
+		stamp.QueuedAt = event.QueuedAt.Format(timeLayout)
+	}
+	return stamp
 }
 
 func appendStamp(line []byte, event client.Event) []byte {
@@ -45,7 +51,11 @@ func appendStamp(line []byte, event client.Event) []byte {
 	} else {
 		line = event.Time.AppendFormat(line, timeLayout)
 	}
-	return appendQuotedIfNeeded(append(line, '\t'), []byte(cmp.Or(event.Writer, unknown)))
+	line = appendQuotedIfNeeded(append(line, '\t'), []byte(cmp.Or(event.Writer, unknown)))
+	if !event.QueuedAt.IsZero() {
+		line = event.QueuedAt.AppendFormat(append(line, "\tqueued at "...), timeLayout)
+	}
+	return line
 }
 
 type memberChangeJSON struct {

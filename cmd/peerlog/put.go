@@ -71,12 +71,21 @@ func newPutCommand() *cobra.Command {
 	command.Flags().BoolVar(&conditions.isMissing, "if-missing", false, "only if KEY does not exist")
 	command.Flags().Func("lease", "delete the key when the lease with this `ID` ends", func(text string) error { return lease.UnmarshalText([]byte(text)) })
 	keepsLease := command.Flags().Bool("keep-lease", false, "leave KEY attached to its lease; KEY must exist")
+	isQueued := addQueueFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		leaseOption := client.WithLease(lease)
 		if *keepsLease && in.hasFlag("lease") {
 			return newUsageError("--keep-lease and --lease exclude each other")
 		} else if *keepsLease {
 			leaseOption = client.KeepLease()
+		}
+		if *isQueued {
+			return in.queueValueWrite(ctx, "KEY", conditions, arguments, func(value []byte) client.Op {
+				if *keepsLease {
+					return client.OpPut(arguments[0], value).KeepLease()
+				}
+				return client.OpPut(arguments[0], value).WithLease(lease)
+			})
 		}
 		return runValueWrite(in, "KEY", conditions, arguments, func(value []byte, condition client.WriteOption, id client.RequestID) (uint64, error) {
 			return in.client.Put(ctx, arguments[0], value, condition, leaseOption, id,
@@ -85,16 +94,25 @@ func newPutCommand() *cobra.Command {
 	})
 }
 
-// runValueWrite runs a put or an append, whose arguments are a key and an optional value.
-func runValueWrite(in *invocation, keyName string, conditions *conditionFlags, arguments []string, write func([]byte, client.WriteOption, client.RequestID) (uint64, error)) error {
+// readValueWrite returns the compares and the value of a put or an append.
+func readValueWrite(
+	in *invocation, keyName string, conditions *conditionFlags, arguments []string,
+) (compares []client.Compare, value []byte, err error) {
 	if arguments[0] == "" {
-		return newUsageError("%s is empty", keyName)
+		return nil, nil, newUsageError("%s is empty", keyName)
 	}
-	compares, err := conditions.listCompares(in, arguments[0])
-	if err != nil {
-		return err
+	if compares, err = conditions.listCompares(in, arguments[0]); err == nil {
+		value, err = in.readValue(arguments[1:])
 	}
-	value, err := in.readValue(arguments[1:])
+	return compares, value, err
+}
+
+// runValueWrite runs a put or an append, whose arguments are a key and an optional value.
+func runValueWrite(
+	in *invocation, keyName string, conditions *conditionFlags, arguments []string,
+	write func([]byte, client.WriteOption, client.RequestID) (uint64, error),
+) error {
+	compares, value, err := readValueWrite(in, keyName, conditions, arguments)
 	if err != nil {
 		return err
 	}
@@ -122,6 +140,7 @@ With --request-id it is refused instead.`,
 	}
 	selection, conditions := addRangeFlags(command), addConditionFlags(command)
 	allowsAll := command.Flags().Bool("all", false, "allow an empty KEY with --prefix or --end")
+	isQueued := addQueueFlag(command)
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		keys, err := selection.getRange(arguments[0])
 		switch {
@@ -135,6 +154,9 @@ With --request-id it is refused instead.`,
 		compares, err := conditions.listCompares(in, arguments[0])
 		if err != nil {
 			return err
+		}
+		if *isQueued {
+			return in.queueTxn(ctx, client.Txn{If: compares, Then: []client.Op{client.OpDeleteRange(keys)}})
 		}
 		allowsSteps := !selection.isSingleKey() && in.requestID == ""
 		return in.runWrite(func(id client.RequestID) error {

@@ -198,6 +198,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 	if result.ClusterID, members, err = node.WriteClusterWithID(clusterDirectory, specs, baseID); err != nil {
 		return result, err
 	}
+	source.OriginClusterID = oldClusterID
 	if err := source.Rebase(members, result.LogIndex); err != nil {
 		return result, err
 	}

@@ -52,6 +52,7 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
   END`,
 		Args: requireArguments("[FILE]"),
 	}
+	isQueued := addQueueFlag(command)
 	return bindClient(command, readFlags|writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		source, name := in.command.InOrStdin(), "standard input"
 		if len(arguments) > 0 && arguments[0] != "-" {
@@ -69,6 +70,9 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
 		txn, err := parseTxn(document)
 		if err != nil {
 			return newUsageError("%s: %w", name, err)
+		}
+		if *isQueued {
+			return in.queueTxn(ctx, txn)
 		}
 		return in.runWrite(func(id client.RequestID) error {
 			options := append(getConsistency[client.TxnOption](in), id, client.ReportReplay(in.isReplay))

@@ -76,6 +76,8 @@ type Config struct {
 
 	NoLANDiscovery bool `toml:"no_lan_discovery,omitempty" help:"send and answer no broadcast to find a depot"`
 
+	OutboxBytes int64 `toml:"outbox_bytes,omitempty" type:"N" help:"limit on a leaf's queued writes (default 1 GiB)"`
+
 	// MaxChildren is a pointer because 0 means none.
 	MaxChildren *int `toml:"max_children,omitempty" type:"N" help:"limit on the followers that this node feeds"`
 
@@ -165,7 +167,7 @@ func (c *Config) validate() error {
 		return configfile.Errorf("log_format", "is %q, expected text or json", c.LogFormat)
 	}
 	for name, value := range map[string]int64{
-		"max_changed_keys":  int64(c.MaxChangedKeys),
+		"max_changed_keys": int64(c.MaxChangedKeys), "outbox_bytes": c.OutboxBytes,
 		"max_request_bytes": int64(c.MaxRequestBytes), "max_named_requests": int64(c.MaxNamedRequests),
 		"retention_bytes": c.RetentionBytes, "history_changes": int64(c.HistoryChanges),
 		"relay_max_circuits_per_key": int64(c.RelayMaxCircuitsPerKey), "relay_max_bytes_per_second_per_key": int64(c.RelayMaxBytesPerSecondPerKey),

@@ -30,6 +30,7 @@ import (
 //	replica.json  the ID and the commit index of the log that the node has last used; see package parts
 //	mounted-*   a record that replica/, or its log/ or state/, is a volume
 //	replica/    log/, state/ and a voter's trust record; moved or deleted as a whole
+//	outbox/     a leaf's queued writes, which no repair, succession or removal deletes; see package outbox
 //	founding/   a replica that is being made from a permit
 //	incoming/   a founding or restored replica that is being copied to the mounts of replica/
 //	repair      a request to empty the replica for a repair; see repair.go

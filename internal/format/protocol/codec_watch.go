@@ -15,7 +15,9 @@ import (
 //	[key filter] | [claim prefix]
 //
 // watch response: version | log index | count | event... | [is stale]
-// event:          kind | [time | writer] | [purpose | claim index] | key value | has previous | [key value]
+// event:          kind | [time | writer] | [purpose | claim index | queue time] | key value | has previous |
+//
+//	[key value]
 //
 // eventHasStamp is set in kind if the stamp differs from the previous event's.
 // From protocol version 3, so is eventHasAnnotation if the annotation does.
@@ -126,6 +128,7 @@ func AppendWatchResponse(buffer []byte, readerVersion version.Protocol, response
 			annotation = event.Annotation
 			buffer[kindOffset] |= eventHasAnnotation
 			buffer = wire.AppendUint(append(buffer, byte(annotation.Purpose)), annotation.ClaimIndex)
+			buffer = wire.AppendInt(buffer, annotation.QueuedUnixMillis)
 		}
 		buffer = appendKeyValue(buffer, &event.KeyValue)
 		buffer = wire.AppendBool(buffer, event.Previous != nil)
@@ -174,6 +177,7 @@ func DecodeWatchResponse(encoded []byte) (*WatchResponse, error) {
 		}
 		if kind&eventHasAnnotation != 0 {
 			annotation = record.Annotation{Purpose: record.Purpose(decoder.ReadUint8()), ClaimIndex: decoder.ReadUint()}
+			annotation.QueuedUnixMillis = decoder.ReadInt()
 		}
 		event.Kind = record.Kind(kind &^ (eventHasStamp | eventHasAnnotation))
 		event.Stamp = stamp

@@ -29,11 +29,16 @@ const (
 	PurposePossibleCursor
 )
 
+// purposeQueueTime marks the KeyAnnotation that covers a whole log index, and whose ClaimIndex is a time.
+const purposeQueueTime Purpose = 15
+
 // Annotation is the purpose of one change.
 type Annotation struct {
 	Purpose Purpose
 	// ClaimIndex is the create index of the claimed key for PurposeSupersede, and otherwise 0.
 	ClaimIndex uint64
+	// QueuedUnixMillis is the writer's wall time at which it queued the write in an outbox, or 0.
+	QueuedUnixMillis int64
 }
 
 // KeyAnnotation annotates the change of one key within a log index, which changes each key at most once.
@@ -47,21 +52,31 @@ func NewKeyAnnotation(key []byte, annotation Annotation) KeyAnnotation {
 	return KeyAnnotation{Annotation: annotation, keyHash: xxhash.Sum64(key)}
 }
 
+// NewQueueTimeAnnotation returns the annotation that sets QueuedUnixMillis for every change of a log index.
+func NewQueueTimeAnnotation(unixMillis int64) KeyAnnotation {
+	return KeyAnnotation{Annotation: Annotation{Purpose: purposeQueueTime, ClaimIndex: uint64(unixMillis)}}
+}
+
 func (a KeyAnnotation) matches(change *Change) bool {
-	return change.Kind != KindEvent && a.keyHash == xxhash.Sum64(change.Key)
+	return a.Purpose == purposeQueueTime || change.Kind != KindEvent && a.keyHash == xxhash.Sum64(change.Key)
 }
 
 // GetAnnotation returns the annotation of change, whose log index is within s.
 func (s *Span) GetAnnotation(change *Change) Annotation {
-	for _, annotation := range slices.Backward(s.Annotations) { // a claim's own annotations are the last
-		if annotation.matches(change) {
-			return annotation.Annotation
+	found := Annotation{Purpose: PurposeUnknown}
+	if s.IsAnnotated {
+		found.Purpose = PurposePlain
+	}
+	var queuedUnixMillis int64
+	for _, annotation := range s.Annotations { // a claim's own annotations are the last
+		if annotation.Purpose == purposeQueueTime {
+			queuedUnixMillis = int64(annotation.ClaimIndex)
+		} else if annotation.matches(change) {
+			found = annotation.Annotation
 		}
 	}
-	if s.IsAnnotated {
-		return Annotation{Purpose: PurposePlain}
-	}
-	return Annotation{Purpose: PurposeUnknown}
+	found.QueuedUnixMillis = queuedUnixMillis
+	return found
 }
 
 // filterAnnotations returns the annotations of changes, so that a leaf learns nothing about the other keys.

@@ -12,6 +12,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -33,6 +34,9 @@ var ErrNoData = errors.New("the source holds no data")
 
 // Replica is the storage of one stopped voter or follower.
 type Replica struct {
+	// OriginClusterID, if set before Rebase, lets the new cluster accept the writes that were queued for that one.
+	OriginClusterID identity.ClusterID
+
 	Log   *wal.Log
 	Store *store.Store
 
@@ -255,6 +259,9 @@ func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 		if releases, err = kv.ListRestoreChanges(r.Store, members, logIndex); err != nil {
 			return err
 		}
+	}
+	if r.OriginClusterID != (identity.ClusterID{}) {
+		releases = append(releases, kv.NewOriginChange(r.OriginClusterID))
 	}
 	term := r.Store.Position().Term + 1
 	step := rebaseStep{members: members, logIndex: logIndex, term: term, unixMillis: time.Now().UnixMilli()}

@@ -59,7 +59,7 @@ func (p *proposer) close() {
 }
 
 func (p *proposer) enqueue(write queuedWrite) {
-	write.size, write.arrival = write.Request.Txn.GetSize()+queuedWriteOverhead, time.Now()
+	write.size, write.arrival = write.Request.Txn.GetSize()+len(write.Request.Upload)+queuedWriteOverhead, time.Now()
 	write.isOrdinary = !write.Request.Kind.IsUrgent() && !write.Request.ID.IsOrdered
 	limit := maxQueuedBytes
 	if write.isUrgent() {

@@ -14,6 +14,7 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
@@ -68,6 +69,7 @@ type Forwarder interface {
 // Config holds the parts of a node that the service uses.
 type Config struct {
 	Self      identity.Key
+	ClusterID identity.ClusterID // as configured, which a succession keeps
 	Store     *store.Store
 	Log       *wal.Log
 	Replica   Replica
@@ -134,6 +136,8 @@ type Service struct {
 	forwardedReadIndex atomic.Uint64
 
 	limits limits
+	// verifierSlots bounds the uploads whose signatures are being verified.
+	verifierSlots *semaphore.Weighted
 	// ctx ends when intake stops; it cancels the blocking requests.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -156,6 +160,7 @@ func New(config Config) *Service {
 		}),
 	}
 	s.jobs = jobwait.NewDispatcher(config.Store, s.hub.Watch)
+	s.verifierSlots = newVerifierSlots()
 	s.limits.memory.events = s.hub.GetMemory()
 	s.linearizableReads, s.localReads = newReadBatcher(s, protocol.ReadOptions{}), newReadBatcher(s, protocol.ReadOptions{Local: true})
 	s.shortWaitReads = newReadBatcher(s, protocol.ReadOptions{MaxWait: protocol.FallbackWait})

@@ -129,6 +129,11 @@ func (a *Access) Authorize(request *protocol.Request) error {
 		return a.authorizeClaim(request)
 	case protocol.KindDelayJob:
 		return a.authorizeDelay(request)
+	case protocol.KindUploadOutbox: // each write has the grants of its signer; an upstream limits its leaves
+		if !a.Sender.Role.IsFullReplica() {
+			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q may not pass an upload on",
+				a.Sender.Role, a.Sender.Name)
+		}
 	case protocol.KindGetStateHash:
 		for _, prefix := range request.Prefixes {
 			if err := a.CheckRead(protocol.NewPrefixRange([]byte(prefix))); err != nil {

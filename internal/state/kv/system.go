@@ -52,6 +52,9 @@ import (
 //	'H'                        if that restore was a succession, the lease ID of its embargo on locks, or 0
 //	'm'                        the longest TTL of a lease that has taken a lock or a claim
 //	'k' member list version    the link of the voter change that made it, as package voterchain encodes it
+//	'y' leaf name              the high-water mark of that leaf's outbox; see outboxState
+//	'Y' leaf name              the marks of its former epochs, least recently used first
+//	'Z' cluster ID             (empty): a backup of that cluster has founded this one
 //	'S' Raft ID                the voter's last start, which only package consensus reads and writes
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
 //	'A'                        the Unix time in ms until which an admin holds the replacement of voters
@@ -81,6 +84,10 @@ const (
 	tagLeafRemoval   = 'D'
 	tagToken         = 'i'
 	tagRemovedMember = 'X'
+
+	tagOutbox      = 'y'
+	tagFormerMarks = 'Y'
+	tagOrigin      = 'Z'
 
 	tagClaim          = 'j'
 	tagFence          = 'g'

@@ -1,6 +1,7 @@
 package truckload
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -22,6 +23,7 @@ const (
 // Unlike package netproxy, it needs only one descriptor for each connection.
 type Link struct {
 	roundTrip time.Duration
+	addresses map[string]string // see Config.Addresses
 
 	mutex       sync.Mutex
 	connections map[*connection]struct{}
@@ -62,7 +64,7 @@ func (l *Link) Dial(ctx context.Context, address string) (net.Conn, error) {
 	if err := syncutil.Sleep(ctx, l.roundTrip); err != nil {
 		return nil, err
 	}
-	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", address)
+	socket, err := (&net.Dialer{KeepAlive: -1}).DialContext(ctx, "tcp", cmp.Or(l.addresses[address], address))
 	if err != nil {
 		return nil, err
 	}

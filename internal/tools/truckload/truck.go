@@ -42,6 +42,8 @@ type Config struct {
 	IsRelayOnly, IsMetered bool
 	// RoundTrip is the delay of the truck's Link.
 	RoundTrip time.Duration
+	// Addresses maps a node's address to the one that the truck dials instead, as for a node behind a delay proxy.
+	Addresses map[string]string
 }
 
 // Truck is one leaf. It is safe for concurrent use.
@@ -59,6 +61,7 @@ type Truck struct {
 // Start returns a truck with an empty store, which has begun to look for an upstream.
 func Start(config Config) (*Truck, error) {
 	t, logger := &Truck{Link: newLink(config.RoundTrip)}, slog.New(slog.DiscardHandler)
+	t.Link.addresses = config.Addresses
 	transportConfig := transport.Config{
 		PrivateKey: config.PrivateKey, ClusterID: config.Cluster.ClusterID, Role: membership.RoleLeaf,
 		RelayOnly: config.IsRelayOnly, Network: t.Link, Logger: logger,

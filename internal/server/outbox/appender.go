@@ -1,0 +1,197 @@
+package outbox
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
+	"github.com/delvane/peerlog/internal/storage/disk"
+)
+
+const (
+	// defaultSegmentBytes bounds what an upload reads, and the space that resolved writes still take.
+	defaultSegmentBytes = 256 << 10
+	// freeSpaceReserveBytes is left to the replica, and to the rejections, without which no upload proceeds.
+	freeSpaceReserveBytes = 16 << 20
+)
+
+// Addition is a request to append writes.
+type Addition struct {
+	ClusterID identity.ClusterID
+	// Outbox and Writer are the member names of the leaf and the caller.
+	Outbox, Writer string
+	// LogIndex is that of the leaf's replica. A new epoch's number is at least that, so a new or an old disk that has
+	// been online starts above the epochs of the disk that it replaces.
+	LogIndex uint64
+	Writes   []queued.Write
+	// Sign gets the writes with their positions. No other addition proceeds meanwhile.
+	Sign func(*queued.Batch) error
+}
+
+// appender assigns positions and writes the active segment.
+type appender struct {
+	store *Store
+	// turn has a token while one call uses the fields below.
+	turn chan struct{}
+
+	// epoch has the number 0 before the first write, and after a failed one.
+	epoch        queued.Epoch
+	nextSequence uint64
+	file         vfs.File // of Store.active, or nil
+	offset       int64
+}
+
+// Append syncs the writes of addition, all or none, and returns the position of the first. The error has
+// protocol.CodeUnknownOutcome if they may be queued nevertheless.
+func (s *Store) Append(ctx context.Context, addition Addition) (queued.Position, error) {
+	a := &s.appender
+	select {
+	case a.turn <- struct{}{}:
+		defer func() { <-a.turn }()
+	case <-ctx.Done():
+		return queued.Position{}, ctx.Err()
+	}
+	entry := queued.Entry{Writer: addition.Writer, Batch: queued.Batch{Writes: addition.Writes}}
+	if err := a.checkSpace(int64(entry.GetSize())); err != nil {
+		return queued.Position{}, err
+	}
+	if err := a.prepareSegment(&addition); err != nil {
+		a.endEpoch()
+		return queued.Position{}, protocol.Errorf(protocol.CodeStorageFailure, "prepare the outbox: %v", err)
+	}
+	entry.Epoch, entry.FirstSequence = a.epoch, a.nextSequence
+	if err := addition.Sign(&entry.Batch); err != nil {
+		return queued.Position{}, err
+	}
+	if err := a.writeRecord(&entry); err != nil {
+		a.endEpoch() // the record may be on the disk, so its positions are used up
+		return queued.Position{}, protocol.Errorf(protocol.CodeUnknownOutcome, "write to the outbox: %v", err)
+	}
+	return entry.GetPosition(0), nil
+}
+
+func (a *appender) checkSpace(addedBytes int64) error {
+	status, _ := a.store.GetStatus()
+	isDrained := status.PendingCount == 0 && a.file != nil
+	if isDrained && status.UsedBytes+addedBytes > status.LimitBytes {
+		a.closeSegment() // it has only resolved writes
+		if err := a.store.Resolve(nil, 0); err != nil {
+			return protocol.Errorf(protocol.CodeStorageFailure, "%v", err)
+		}
+		status, _ = a.store.GetStatus()
+	}
+	if status.UsedBytes+addedBytes > status.LimitBytes {
+		return protocol.Errorf(protocol.CodeQuotaExceeded,
+			"the outbox is full: %d pending and %d rejected writes take %d of %d bytes (outbox_bytes), and %d more "+
+				"do not fit", status.PendingCount, status.RejectedCount, status.UsedBytes, status.LimitBytes, addedBytes)
+	}
+	fileSystem := a.store.options.FS
+	usage, err := fileSystem.GetDiskUsage(fileSystem.PathDir(a.store.options.Directory))
+	if err == nil && usage.AvailBytes < uint64(addedBytes+freeSpaceReserveBytes) {
+		return protocol.Errorf(protocol.CodeQuotaExceeded,
+			"the outbox is full: its disk has %d free bytes, and it leaves %d", usage.AvailBytes, freeSpaceReserveBytes)
+	}
+	return nil // a file system that reports no usage fails the write if it is full
+}
+
+// prepareSegment makes sure that there is an epoch, and a durable segment with room.
+func (a *appender) prepareSegment(addition *Addition) error {
+	if a.file != nil && a.offset < a.store.options.SegmentBytes && a.isEpochCurrent(addition.Outbox) {
+		return nil
+	}
+	a.closeSegment()
+	if !a.isEpochCurrent(addition.Outbox) {
+		a.startEpoch(addition)
+	}
+	return a.createSegment()
+}
+
+// isEpochCurrent is false once the cluster has reported a higher number, which shows that the disk is an old copy.
+func (a *appender) isEpochCurrent(outbox string) bool {
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
+	return a.epoch.Number == a.store.progress.highestEpochNumber && a.epoch.Outbox == outbox
+}
+
+func (a *appender) startEpoch(addition *Addition) {
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
+	number := max(a.store.progress.highestEpochNumber+1, min(addition.LogIndex, maxEpochNumber))
+	a.store.progress.highestEpochNumber = number
+	a.epoch = queued.Epoch{ClusterID: addition.ClusterID, Outbox: addition.Outbox, Number: number, Nonce: generateNonce()}
+	a.nextSequence = 1
+}
+
+func generateNonce() uint64 {
+	var nonce [8]byte
+	rand.Read(nonce[:])
+	return binary.BigEndian.Uint64(nonce[:])
+}
+
+func (a *appender) createSegment() (err error) {
+	s := a.store
+	if a.nextSequence == 1 {
+		if err := disk.CreateDirectory(s.options.FS, s.options.Directory); err != nil {
+			return err
+		}
+	}
+	first := queued.Position{EpochNumber: a.epoch.Number, Sequence: a.nextSequence}
+	a.file, err = s.options.FS.Create(s.getPath(makeFileName(first, segmentSuffix)), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		a.file = nil
+		return err
+	}
+	a.offset = 0
+	s.mutex.Lock()
+	s.active = &segment{first: first, lastSequence: first.Sequence - 1}
+	s.segments = append(s.segments, s.active)
+	s.mutex.Unlock()
+	return disk.SyncDirectory(s.options.FS, s.options.Directory)
+}
+
+func (a *appender) writeRecord(entry *queued.Entry) error {
+	record := encodeRecord(entry, a.offset)
+	_, err := a.file.WriteAt(record, a.offset)
+	if err = cmp.Or(err, a.file.SyncData()); err != nil {
+		return err
+	}
+	writeCount := uint64(len(entry.Writes))
+	a.offset += int64(len(record))
+	a.nextSequence += writeCount
+
+	s := a.store
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.active.lastSequence, s.active.sizeBytes = a.nextSequence-1, a.offset
+	s.pendingCount += writeCount
+	s.usedBytes += int64(len(record))
+	s.notifyLocked()
+	return nil
+}
+
+func (a *appender) endEpoch() {
+	a.closeSegment()
+	a.epoch = queued.Epoch{}
+}
+
+// closeSegment lets the store delete the active segment once its writes are resolved. A segment without a write must
+// end its epoch, because the next one would have the same name.
+func (a *appender) closeSegment() {
+	if a.file == nil {
+		return
+	}
+	_ = a.file.Close() // each record that counts is synced
+	if a.offset == 0 {
+		a.epoch = queued.Epoch{}
+	}
+	a.file = nil
+	a.store.mutex.Lock()
+	defer a.store.mutex.Unlock()
+	a.store.active = nil
+}

@@ -1,0 +1,158 @@
+package outbox
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
+	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/state/kv"
+)
+
+// progressReportInterval is how often a flush reports, so that its caller can tell a waiting leaf from a dead one.
+const progressReportInterval = time.Second
+
+// Config holds the parts of a leaf that its outbox uses.
+type Config struct {
+	Store     *Store
+	Transport *transport.Transport
+	ClusterID identity.ClusterID
+	LeafKey   identity.PrivateKey
+	// GetLogIndex returns the log index of the leaf's replica.
+	GetLogIndex func() uint64
+	// GetUpstream returns a zero key while the leaf has no subscription.
+	GetUpstream func() identity.Key
+	Logger      *slog.Logger
+	Registerer  prometheus.Registerer // may be nil
+}
+
+// Outbox takes writes from a leaf's callers, and uploads them.
+type Outbox struct {
+	config   Config
+	uploader *Uploader
+	signer   *queued.Signer // with the leaf's own key
+	handlers *transport.HandlerGroup
+}
+
+// Start serves the outbox streams of config.Transport, and uploads until Close.
+func Start(config Config) *Outbox {
+	o := &Outbox{config: config, signer: queued.NewSigner(config.LeafKey), handlers: config.Transport.NewHandlerGroup()}
+	o.uploader = NewUploader(UploaderConfig{
+		Store: config.Store, LeafKey: config.LeafKey, GetName: o.getName, Logger: config.Logger,
+		IsOnline: func() bool { return !config.GetUpstream().IsZero() },
+		Upload:   newUploadFunc(config.Transport, config.GetUpstream),
+	})
+	o.registerMetrics()
+	o.handlers.Go(o.uploader.Run)
+	o.handlers.Handle(transport.StreamOutbox, o.serveStream)
+	return o
+}
+
+// Close returns once nothing but a call of Queue uses the store, which stays open.
+func (o *Outbox) Close() { o.handlers.Close() }
+
+func (o *Outbox) getName() string {
+	if self := o.config.Transport.Members().FindByKey(o.config.Transport.Self()); self != nil {
+		return self.Name
+	}
+	return ""
+}
+
+// GetStatus describes the outbox.
+func (o *Outbox) GetStatus() queued.Status {
+	status, _ := o.config.Store.GetStatus()
+	uploads := o.uploader.GetStatus()
+	status.LogIndex = uploads.LogIndex
+	if status.PendingCount > 0 {
+		status.Delay = uploads.Delay
+	}
+	return status
+}
+
+// Queue queues txn for a caller that has the leaf's own key and grants. requestName may be empty.
+func (o *Outbox) Queue(ctx context.Context, txn *protocol.Txn, requestName string) (queued.Position, error) {
+	writes := []queued.Write{queued.NewWrite(txn, requestName, time.Now().UnixMilli())}
+	return o.appendWrites(ctx, o.signer.GetKey(), writes, func(batch *queued.Batch) error {
+		o.signer.Sign(batch)
+		return nil
+	})
+}
+
+// appendWrites refuses early what the leader would, as far as the leaf's member list tells. The leader decides anew.
+func (o *Outbox) appendWrites(
+	ctx context.Context, caller identity.Key, writes []queued.Write, sign func(*queued.Batch) error,
+) (queued.Position, error) {
+	members, name := o.config.Transport.Members(), o.getName()
+	if name == "" {
+		return queued.Position{}, protocol.Errorf(protocol.CodeUnavailable, "the leaf has not received the member list yet")
+	}
+	access, err := kv.NewAccess(members, caller, protocol.Origin{})
+	if err != nil {
+		return queued.Position{}, err
+	}
+	if err := checkWrites(&access, writes); err != nil {
+		return queued.Position{}, err
+	}
+	return o.config.Store.Append(ctx, Addition{
+		ClusterID: o.config.ClusterID, Outbox: name, Writer: access.Principal.Name,
+		LogIndex: o.config.GetLogIndex(), Writes: writes, Sign: sign,
+	})
+}
+
+func checkWrites(access *kv.Access, writes []queued.Write) error {
+	if err := queued.CheckSize(writes); err != nil {
+		return err
+	}
+	for index := range writes {
+		request, err := writes[index].DecodeRequest()
+		if err != nil {
+			return err
+		}
+		if err := kv.Validate(request, protocol.DefaultMaxRequestBytes); err != nil {
+			return err
+		}
+		if _, err := protocol.ParseRequestName(request.ID.Name); err != nil {
+			return err
+		}
+		if err := access.Authorize(request); err != nil {
+			return protocol.Errorf(protocol.CodePermissionDenied, "%v, as far as the leaf knows", err)
+		}
+	}
+	return nil
+}
+
+// Flush waits until each write that is queued now has applied or is rejected. It passes report the status meanwhile,
+// and returns the first error of that.
+func (o *Outbox) Flush(ctx context.Context, report func(queued.Status) error) error {
+	store := o.config.Store
+	_, last := store.GetPositions()
+	o.uploader.Wake()
+	ticker := time.NewTicker(progressReportInterval)
+	defer ticker.Stop()
+	for {
+		_, changed := store.GetStatus()
+		if resolved, _ := store.GetPositions(); resolved.Compare(last) >= 0 {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-changed:
+		case <-ticker.C:
+			if err := report(o.GetStatus()); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+// canSee reports whether caller may read and dismiss entry. A damaged write has no known writer, and no content.
+func canSee(caller *membership.Member, entry *queued.Entry) bool {
+	return caller.IsAdmin() || entry.Writer == caller.Name || entry.Writer == ""
+}

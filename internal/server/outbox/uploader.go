@@ -1,0 +1,189 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/queued"
+)
+
+const (
+	minBackoff = 100 * time.Millisecond
+	maxBackoff = 10 * time.Second
+	// offlinePollInterval is how often a leaf with pending writes looks for its upstream, which sends nothing.
+	offlinePollInterval = 500 * time.Millisecond
+	// progressInterval bounds the resolved writes that are uploaded again after a crash.
+	progressInterval = 30 * time.Second
+)
+
+var errOffline = errors.New("the leaf is offline")
+
+// UploadFunc takes one upload to the leader, and returns its encoded result.
+type UploadFunc func(ctx context.Context, upload []byte) (result []byte, err error)
+
+// UploaderConfig configures an Uploader.
+type UploaderConfig struct {
+	Store   *Store
+	LeafKey identity.PrivateKey
+	// GetName returns the leaf's member name, or "" while it has no member list.
+	GetName func() string
+	// IsOnline is false while Upload has no peer. The uploader then neither reads nor sends anything.
+	IsOnline func() bool
+	Upload   UploadFunc
+	Logger   *slog.Logger
+}
+
+// UploaderStatus is what an Uploader has seen since its start.
+type UploaderStatus struct {
+	AppliedCount, RefusedCount, FailedUploadCount uint64
+	LogIndex                                      uint64
+	// Delay is the reason why the last upload left a write pending, or empty.
+	Delay string
+}
+
+// Uploader sends one upload at a time. Only the outcome of a single write is final: after any failure of a whole
+// upload, the same writes are sent again.
+type Uploader struct {
+	config UploaderConfig
+	wake   chan struct{}
+
+	mutex  sync.Mutex
+	status UploaderStatus
+}
+
+// NewUploader returns an uploader, which does nothing until Run.
+func NewUploader(config UploaderConfig) *Uploader {
+	return &Uploader{config: config, wake: make(chan struct{}, 1)}
+}
+
+// GetStatus may be called at any time.
+func (u *Uploader) GetStatus() UploaderStatus {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.status
+}
+
+// Wake ends the current backoff.
+func (u *Uploader) Wake() { syncutil.Notify(u.wake) }
+
+// Run uploads until ctx ends.
+func (u *Uploader) Run(ctx context.Context) {
+	var progressDue <-chan time.Time // nil while the progress is saved
+	backoff := minBackoff
+	for ctx.Err() == nil {
+		status, changed := u.config.Store.GetStatus()
+		var retry <-chan time.Time
+		if status.PendingCount > 0 {
+			resolvedCount, err := u.UploadNext(ctx)
+			if resolvedCount > 0 && progressDue == nil {
+				progressDue = time.After(progressInterval)
+			}
+			var delay time.Duration
+			switch {
+			case err == nil:
+				backoff = minBackoff
+			case errors.Is(err, errOffline):
+				delay, backoff = offlinePollInterval, minBackoff
+			default:
+				delay, backoff = backoff/2+rand.N(backoff/2), min(2*backoff, maxBackoff)
+			}
+			retry, changed = time.After(delay), nil
+		}
+		select {
+		case <-ctx.Done():
+		case <-changed:
+		case <-retry:
+		case <-u.wake:
+		case <-progressDue:
+			progressDue = nil
+			if err := u.config.Store.SaveProgress(); err != nil {
+				u.config.Logger.Warn("cannot save the progress of the outbox", "error", err)
+			}
+		}
+	}
+}
+
+// UploadNext is one step of Run. It returns an error if the next write has to wait.
+func (u *Uploader) UploadNext(ctx context.Context) (resolvedCount int, err error) {
+	writes, result, err := u.exchangeUpload(ctx)
+	if err == nil {
+		for _, refused := range result.Refusals {
+			writes[refused.Index].Refusal = refused.Refusal
+		}
+		u.recordResult(&result, writes) // first, so that the status is complete when a flush sees the writes resolved
+		err = u.config.Store.Resolve(writes[:result.ResolvedCount], result.HighestEpochNumber)
+	}
+	if err == nil && result.Delay != "" {
+		err = errors.New(result.Delay)
+	}
+	u.recordDelay(err)
+	return result.ResolvedCount, err
+}
+
+func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _ queued.Result, err error) {
+	name := u.config.GetName()
+	if name == "" || !u.config.IsOnline() {
+		return nil, queued.Result{}, errOffline
+	}
+	if writes, err = u.config.Store.ReadUpload(); len(writes) == 0 {
+		return nil, queued.Result{}, err
+	}
+	batch := queued.Batch{Epoch: writes[0].Epoch, FirstSequence: writes[0].FirstSequence}
+	if batch.Epoch.Outbox != name {
+		return writes, rejectRenamed(batch.Epoch.Outbox, len(writes)), nil
+	}
+	for index := range writes {
+		batch.Writes = append(batch.Writes, writes[index].Writes[0])
+	}
+	encoded, err := u.config.Upload(ctx, queued.EncodeUpload(&batch, u.config.LeafKey))
+	if err != nil {
+		return nil, queued.Result{}, err
+	}
+	result, err := queued.DecodeResult(encoded, len(writes))
+	if err != nil {
+		return nil, queued.Result{}, err
+	}
+	return writes, result, nil
+}
+
+// rejectRenamed resolves the writes of another member's outbox, whose marks this leaf may not move.
+func rejectRenamed(formerName string, writeCount int) queued.Result {
+	refusal := newUnknownOutcome(fmt.Sprintf("the write was queued on a leaf named %q", formerName))
+	result := queued.Result{ResolvedCount: writeCount}
+	for index := range writeCount {
+		result.Refusals = append(result.Refusals, queued.IndexedRefusal{Index: index, Refusal: refusal})
+	}
+	return result
+}
+
+func (u *Uploader) recordResult(result *queued.Result, writes []queued.Entry) {
+	if len(result.Refusals) > 0 {
+		first := &writes[result.Refusals[0].Index]
+		u.config.Logger.Warn("queued writes are rejected; `peerlog outbox list` shows them",
+			"count", len(result.Refusals), "first_id", first.GetPosition(0), "error", first.Refusal.Message)
+	}
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.status.AppliedCount += uint64(result.ResolvedCount - len(result.Refusals))
+	u.status.RefusedCount += uint64(len(result.Refusals))
+	u.status.LogIndex = max(u.status.LogIndex, result.LogIndex)
+}
+
+func (u *Uploader) recordDelay(err error) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.status.Delay = ""
+	if err != nil {
+		u.status.Delay = err.Error()
+	}
+	if err != nil && !errors.Is(err, errOffline) {
+		u.status.FailedUploadCount++
+	}
+}

@@ -1,0 +1,155 @@
+package outbox
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
+	"github.com/delvane/peerlog/internal/network/transport"
+)
+
+// An upload takes the connection that the leaf has for its feed, and its upstream passes it on to the leader. So an
+// outbox adds no connection, and the leader shares its queue between a few upstreams and the other members, whatever
+// the number of leaves.
+
+const (
+	// maxForwardedBytes of uploads are in flight from one upstream. That is about 40,000 writes of 1 KB in a second
+	// at a commit time of 50 ms. The others wait at the upstream, in order of arrival.
+	maxForwardedBytes = 2 << 20
+	// uploadOverheadBytes is charged for each upload besides its size.
+	uploadOverheadBytes = 1 << 10
+	// forwardTimeout bounds that wait and the commit. uploadTimeout adds the transfer of the result.
+	forwardTimeout = 25 * time.Second
+	uploadTimeout  = forwardTimeout + 5*time.Second
+	dialTimeout    = 10 * time.Second
+)
+
+// newUploadFunc returns the UploadFunc of a leaf. getUpstream returns a zero key while it has no subscription.
+func newUploadFunc(keyed *transport.Transport, getUpstream func() identity.Key) UploadFunc {
+	return func(ctx context.Context, upload []byte) ([]byte, error) {
+		upstream := getUpstream()
+		if upstream.IsZero() {
+			return nil, errOffline
+		}
+		result, err := sendUpload(ctx, keyed, upstream, upload, false)
+		if !errors.Is(err, transport.ErrVersion) {
+			return result, err
+		}
+		// An upstream of version 2 passes no upload on.
+		voters := keyed.Members().FilterByRole(membership.RoleVoter)
+		return sendUpload(ctx, keyed, voters[rand.N(len(voters))].Key, upload, true)
+	}
+}
+
+func sendUpload(
+	ctx context.Context, keyed *transport.Transport, peer identity.Key, upload []byte, releasesConnection bool,
+) ([]byte, error) {
+	dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
+	defer cancel()
+	stream, err := keyed.OpenStream(dialCtx, peer, transport.StreamUpload)
+	if err != nil {
+		return nil, err
+	}
+	defer stream.Close()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	result, err := queued.ExchangeFrames(stream, queued.FrameUpload, upload, queued.FrameDone, uploadTimeout)
+	if releasesConnection { // an idle connection would cost the leaf its pings
+		stream.ReleaseConnection()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("upload through %s: %w", peer.ShortString(), err)
+	}
+	return result, nil
+}
+
+// Forwarder passes the uploads of leaves on to the leader. It runs on voters and followers.
+type Forwarder struct {
+	transport *transport.Transport
+	submit    UploadFunc
+	handlers  *transport.HandlerGroup
+	inFlight  *semaphore.Weighted
+
+	mutex sync.Mutex
+	// latest has the one stream that each leaf may keep open, which bounds its memory and its share.
+	latest map[identity.Key]*transport.Stream
+}
+
+// RegisterForwarder serves the upload streams of keyed. submit takes an upload to the leader.
+func RegisterForwarder(keyed *transport.Transport, submit UploadFunc) *Forwarder {
+	f := &Forwarder{
+		transport: keyed, submit: submit, handlers: keyed.NewHandlerGroup(),
+		inFlight: semaphore.NewWeighted(maxForwardedBytes), latest: map[identity.Key]*transport.Stream{},
+	}
+	f.handlers.Handle(transport.StreamUpload, f.serveUpload)
+	return f
+}
+
+// Close ends the uploads in flight, which their leaves repeat.
+func (f *Forwarder) Close() { f.handlers.Close() }
+
+func (f *Forwarder) serveUpload(ctx context.Context, stream *transport.Stream) {
+	if sender := f.transport.Members().FindByKey(stream.Peer()); sender == nil || sender.Role != membership.RoleLeaf {
+		queued.SendOutcome(stream, nil, protocol.Errorf(protocol.CodePermissionDenied, "only a leaf has an outbox"))
+		return
+	}
+	defer f.replaceStream(stream)()
+	defer context.AfterFunc(ctx, func() { stream.Close() })()
+	frameType, upload, err := queued.ReceiveFrame(stream, uploadTimeout)
+	if err != nil || frameType != queued.FrameUpload {
+		return
+	}
+	ctx, cancel := watchStream(ctx, stream)
+	defer cancel()
+	result, err := f.forwardUpload(ctx, upload)
+	queued.SendOutcome(stream, result, err)
+}
+
+// watchStream returns a context that also ends when stream does.
+func watchStream(parent context.Context, stream *transport.Stream) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(parent)
+	go func() {
+		select {
+		case <-stream.Done():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
+	return ctx, cancel
+}
+
+// replaceStream closes the earlier stream of the same leaf, which has given it up.
+func (f *Forwarder) replaceStream(stream *transport.Stream) (remove func()) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	if earlier := f.latest[stream.Peer()]; earlier != nil {
+		earlier.Close()
+	}
+	f.latest[stream.Peer()] = stream
+	return func() {
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
+		if f.latest[stream.Peer()] == stream {
+			delete(f.latest, stream.Peer())
+		}
+	}
+}
+
+func (f *Forwarder) forwardUpload(ctx context.Context, upload []byte) ([]byte, error) {
+	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
+	defer cancel()
+	weight := min(int64(len(upload))+uploadOverheadBytes, maxForwardedBytes)
+	if err := f.inFlight.Acquire(ctx, weight); err != nil {
+		return nil, protocol.Errorf(protocol.CodeOverloaded, "the upstream is busy with the uploads of other leaves")
+	}
+	defer f.inFlight.Release(weight)
+	return f.submit(ctx, upload)
+}

@@ -1,0 +1,157 @@
+package kv
+
+import (
+	"slices"
+
+	"github.com/delvane/peerlog/internal/base/invariants"
+	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
+)
+
+const (
+	// maxFormerMarks is the number of restarts with a write over which an old copy of a leaf's disk gets exact outcomes.
+	maxFormerMarks = 64
+	// maxRefusedRanges bounds the size of a mark.
+	maxRefusedRanges = 32
+)
+
+// refusedRange has consecutive sequences that were refused with one code.
+type refusedRange struct {
+	first, last uint64
+	code        protocol.Code
+}
+
+// epochMark is the high-water mark of one epoch of an outbox.
+//
+//	mark: number | nonce | sequence | latest time | forgotten sequence | count | (first | last | code)...
+type epochMark struct {
+	number, nonce uint64
+	// No write through sequence is evaluated again.
+	sequence uint64
+	// latestUnixMillis is the latest time among the authentic writes through sequence.
+	latestUnixMillis int64
+	// A write after forgottenSequence and through sequence has applied, unless refusals has it.
+	forgottenSequence uint64
+	refusals          []refusedRange
+}
+
+func (m *epochMark) isOf(epoch *queued.Epoch) bool {
+	return m.number == epoch.Number && m.nonce == epoch.Nonce
+}
+
+func (m *epochMark) append(buffer []byte) []byte {
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, m.number), m.nonce), m.sequence)
+	buffer = wire.AppendUint(wire.AppendInt(buffer, m.latestUnixMillis), m.forgottenSequence)
+	buffer = wire.AppendUint(buffer, uint64(len(m.refusals)))
+	for _, refused := range m.refusals {
+		buffer = append(wire.AppendUint(wire.AppendUint(buffer, refused.first), refused.last), byte(refused.code))
+	}
+	return buffer
+}
+
+func readEpochMark(decoder *wire.Decoder) epochMark {
+	const minRangeBytes = 3
+	mark := epochMark{
+		number: decoder.ReadUint(), nonce: decoder.ReadUint(), sequence: decoder.ReadUint(),
+		latestUnixMillis: decoder.ReadInt(), forgottenSequence: decoder.ReadUint(),
+	}
+	for range decoder.ReadCount(minRangeBytes) {
+		mark.refusals = append(mark.refusals, refusedRange{
+			first: decoder.ReadUint(), last: decoder.ReadUint(), code: protocol.Code(decoder.ReadUint8()),
+		})
+	}
+	return mark
+}
+
+// findRefusal returns the code with which sequence, which is not above the mark, was refused, or 0 if it has applied.
+func (m *epochMark) findRefusal(sequence uint64) protocol.Code {
+	if sequence <= m.forgottenSequence {
+		return protocol.CodeUnknownOutcome
+	}
+	for _, refused := range m.refusals {
+		if refused.first <= sequence && sequence <= refused.last {
+			return refused.code
+		}
+	}
+	return 0
+}
+
+// reserveRange makes room for one more range, and reports whether it could. It forgets only a range below
+// firstSequence, the start of the upload: a leaf has stored each refusal before it uploads from a later write on.
+// So a refusal whose reply is lost is repeated exactly, however often that happens.
+func (m *epochMark) reserveRange(firstSequence uint64) bool {
+	if len(m.refusals) < maxRefusedRanges {
+		return true
+	}
+	if m.refusals[0].last >= firstSequence {
+		return false
+	}
+	m.forgottenSequence = m.refusals[0].last
+	m.refusals = slices.Delete(m.refusals, 0, 1)
+	return true
+}
+
+// advance raises the mark to sequence. A code other than 0 refuses the sequences that it passes, after reserveRange.
+func (m *epochMark) advance(sequence uint64, code protocol.Code) {
+	invariants.Assert(sequence > m.sequence, "the mark of an outbox does not rise")
+	lastIndex := len(m.refusals) - 1
+	switch {
+	case code == 0:
+	case lastIndex >= 0 && m.refusals[lastIndex].last == m.sequence && m.refusals[lastIndex].code == code:
+		m.refusals[lastIndex].last = sequence
+	default:
+		m.refusals = append(m.refusals, refusedRange{first: m.sequence + 1, last: sequence, code: code})
+	}
+	m.sequence = sequence
+}
+
+// outboxState is the 'y' key of one outbox. It outlasts the leaf's removal, or its writes could be uploaded again
+// after the name is added again.
+//
+//	state: highest epoch number | forgotten epoch number | forgotten time | mark
+type outboxState struct {
+	highestEpochNumber uint64
+	// These are the maxima over the epochs whose marks are forgotten.
+	forgottenEpochNumber uint64
+	forgottenUnixMillis  int64
+	// current is the mark of the last upload. Its sequence is 0 before the first.
+	current epochMark
+}
+
+func (s *outboxState) encode() []byte {
+	buffer := wire.AppendUint(wire.AppendUint(make([]byte, 0, 64), s.highestEpochNumber), s.forgottenEpochNumber)
+	return s.current.append(wire.AppendInt(buffer, s.forgottenUnixMillis))
+}
+
+func (s *outboxState) decode(decoder *wire.Decoder) {
+	s.highestEpochNumber, s.forgottenEpochNumber = decoder.ReadUint(), decoder.ReadUint()
+	s.forgottenUnixMillis = decoder.ReadInt()
+	s.current = readEpochMark(decoder)
+}
+
+// mayBeForgotten reports whether a write above the current mark could be one that a forgotten mark has covered. The
+// caller has signed both values, so either one proves the opposite, whether or not the leaf and its clock are right.
+// A current disk passes by its epoch number, and an old copy by its time.
+func (s *outboxState) mayBeForgotten(queuedUnixMillis int64) bool {
+	return s.current.number <= s.forgottenEpochNumber && queuedUnixMillis <= s.forgottenUnixMillis
+}
+
+// switchEpoch makes the mark of epoch the current one. It returns the new former marks, least recently used first.
+func (s *outboxState) switchEpoch(epoch *queued.Epoch, former []epochMark) []epochMark {
+	if s.current.sequence > 0 {
+		former = append(former, s.current)
+	}
+	s.current = epochMark{number: epoch.Number, nonce: epoch.Nonce}
+	s.highestEpochNumber = max(s.highestEpochNumber, epoch.Number)
+	if index := slices.IndexFunc(former, func(mark epochMark) bool { return mark.isOf(epoch) }); index >= 0 {
+		s.current = former[index]
+		former = slices.Delete(former, index, index+1)
+	}
+	if len(former) > maxFormerMarks {
+		s.forgottenEpochNumber = max(s.forgottenEpochNumber, former[0].number)
+		s.forgottenUnixMillis = max(s.forgottenUnixMillis, former[0].latestUnixMillis)
+		former = former[1:]
+	}
+	return former
+}

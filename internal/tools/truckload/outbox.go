@@ -1,0 +1,23 @@
+package truckload
+
+import (
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/server/outbox"
+)
+
+// StartOutbox starts an outbox in memory for a truck that was started with config. Close it before the truck.
+func (t *Truck) StartOutbox(config Config) (*outbox.Outbox, error) {
+	logger := slog.New(slog.DiscardHandler)
+	store, err := outbox.OpenStore(outbox.StoreOptions{FS: vfs.NewMem(), Directory: "/outbox", Logger: logger})
+	if err != nil {
+		return nil, err
+	}
+	return outbox.Start(outbox.Config{
+		Store: store, Transport: t.transport, ClusterID: config.Cluster.ClusterID, LeafKey: config.PrivateKey,
+		GetLogIndex: t.getLogIndex, GetUpstream: func() identity.Key { return t.GetFeedStatus().Upstream }, Logger: logger,
+	}), nil
+}
