@@ -370,7 +370,7 @@ func (t *Transport) maintainRegistrationsLocked() {
 	}
 	registeredCount := 0
 	for _, key := range t.relays {
-		if registeredCount == relayRegistrationCount {
+		if registeredCount == t.countRegistrationsLocked() {
 			break
 		}
 		relay := t.getPeerLocked(peerID{key: key})

@@ -144,6 +144,7 @@ func (t *Transport) checkHealthLocked(peer *peer, linkBulkTime time.Duration, ha
 		} else if !wasLongSilent && conn.isLongSilent && hasAccessLink(t.config.Role) {
 			t.pingQuietConnectionsLocked()
 		}
+		t.leaveSlowRelayLocked(conn)
 		previous := conn.health
 		conn.updateLag(now, isOvertaken)
 		// The control connection, which comes first, speaks for its whole path.
@@ -181,6 +182,8 @@ func (t *Transport) sendPingsLocked(peer *peer, lane lane) time.Duration {
 			interval, delay = clientPingInterval, min(delay, clientTickInterval)
 		case conn.isBetweenVoters:
 			interval = voterPingInterval
+		case t.watchesCircuit(conn) && hasTraffic(conn) && now-conn.pingTime >= circuitPingInterval:
+			interval = 0
 		}
 		conn.sendReceiptIfDue(now)
 		conn.pingIfDue(now, interval)

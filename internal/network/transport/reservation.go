@@ -107,7 +107,7 @@ func (t *Transport) prepareRedialLocked(conn *connection) {
 	}
 	peer, lane := conn.peer, conn.lane
 	conn.hasReservations, peer.wasRelayed = true, true
-	relays := t.listRelaysLocked(peer.id.key)
+	relays := t.listCircuitRelaysLocked(peer)
 	peer.lanes[lane].reservations = map[identity.Key]Token{}
 	for _, relay := range relays[:min(len(relays), relayRegistrationCount)] {
 		t.tasks.Go(func() { t.requestReservation(peer, lane, relay) })
@@ -140,9 +140,9 @@ var errNoReservation = errors.New("no reservation at this relay")
 func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Key) (*link, error) {
 	r.mutex.Lock()
 	token, isHeld := r.peer.lanes[r.lane].reservations[relay]
-	relayPeer := r.peers[peerID{key: relay}]
+	relayPeer := r.getPeerLocked(peerID{key: relay})
 	r.mutex.Unlock()
-	if !isHeld || relayPeer == nil {
+	if !isHeld {
 		return nil, errNoReservation
 	}
 	return r.runInCircuitSlot(ctx, r.delay, func() (*link, error) {

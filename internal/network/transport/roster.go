@@ -228,10 +228,7 @@ func sortByRendezvous(servers []identity.Key, subject identity.Key) []identity.K
 func (r *roster) listRelaysLocked(key identity.Key) []identity.Key {
 	relays := sortByRendezvous(r.relays, key)
 	index := slices.IndexFunc(relays, func(relay identity.Key) bool { return r.isSameSiteLocked(relay, key) })
-	if index <= 0 {
-		return relays
-	}
-	return slices.Concat(relays[index:index+1], relays[:index], relays[index+1:])
+	return moveToFront(relays, index)
 }
 
 func (r *roster) isSameSiteLocked(first, second identity.Key) bool {

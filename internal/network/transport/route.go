@@ -47,7 +47,7 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 		return direct
 	}
 	if !isRelay {
-		for _, relay := range t.listRelaysLocked(key) {
+		for _, relay := range t.listCircuitRelaysLocked(peer) {
 			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
 				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
 			}
@@ -58,6 +58,7 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 		if !isOrderFixed && t.isRelayNearerLocked(relayed[1].relay, relayed[0].relay) {
 			relayed[0], relayed[1] = relayed[1], relayed[0]
 		}
+		t.sortSlowRelaysLastLocked(relayed)
 		// A relay that is known to be down would hold up the race for a whole stagger.
 		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
 	}
