@@ -60,7 +60,8 @@ func (p *process) getDiskSpace() (freeBytes, sizeBytes float64) {
 func (i *instance) registerMetrics() {
 	registerGauge(i.registry, "log_index", "The applied log index.", func() float64 { return float64(i.store.Position().LogIndex) })
 	registerGauge(i.registry, "duplicate_keys", "Peers whose key two running processes presented in the last minute.", func() (count float64) {
-		for _, peer := range i.transport.GetPeers() {
+		peers, _ := i.transport.ListPeers(0)
+		for _, peer := range peers {
 			if peer.HasDuplicate {
 				count++
 			}

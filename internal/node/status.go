@@ -91,6 +91,8 @@ type Status struct {
 	Children *feed.ServerStatus     `json:"children,omitempty"`
 	Voters   []VoterStatus          `json:"voters,omitempty"`
 	Peers    []transport.PeerStatus `json:"peers"`
+	// OmittedLeafCount counts the leaves beyond maxListedLeaves, which Peers lacks.
+	OmittedLeafCount int `json:"omitted_leaf_count,omitempty"`
 }
 
 // EntryID identifies an entry of the Raft log.
@@ -131,9 +133,14 @@ func (p *process) getStatus() Status {
 	return status
 }
 
+// maxListedLeaves is what a voter or a depot feeds at most. A feed server has thousands.
+const maxListedLeaves = feed.DefaultMaxLeaves
+
 func (i *instance) getStatus() Status {
 	status := i.getReplicaStatus()
-	status.HandshakeCount, status.Peers = i.transport.HandshakeCount(), append(status.Peers, i.transport.GetPeers()...)
+	peers, omittedCount := i.transport.ListPeers(maxListedLeaves)
+	status.Peers, status.OmittedLeafCount = append(status.Peers, peers...), omittedCount
+	status.HandshakeCount = i.transport.HandshakeCount()
 	status.ConsumerGroups = i.groups.ListGroups()
 	if i.feedServer != nil {
 		status.Children = new(i.feedServer.GetStatus())
@@ -233,6 +240,7 @@ func (i *instance) encodeStatusFor(caller identity.Key) []byte {
 		status.State, status.Problem = "hidden", "this key has no grant to see the state of this leaf"
 	case !fleet.MayViewFleet(members.FindByKey(caller)):
 		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
+		status.OmittedLeafCount = 0
 		status.ConsumerGroups = nil
 	}
 	document, _ := json.Marshal(status) // Status has no field that can fail

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"iter"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/version"
@@ -48,7 +49,7 @@ func (l *accessLink) addConnection(conn *connection) {
 
 // shareLinkStateLocked runs on each tick. A queue on one connection lengthens the timeouts of all that share its
 // link. A standby connection gets the window of the active one, so that writes to a new leader start at full rate.
-func (t *Transport) shareLinkStateLocked() {
+func (t *Transport) shareLinkStateLocked(visitedPeers iter.Seq[*peer]) {
 	own := accessLink{queueAllowance: t.handshakeGate.getQueueAllowance()}
 	hasSlowHandshake := own.queueAllowance > 0
 	if hasAccessLink(t.config.Role) {
@@ -58,7 +59,7 @@ func (t *Transport) shareLinkStateLocked() {
 			}
 		}
 	}
-	for _, peer := range t.peers {
+	for peer := range visitedPeers {
 		shared := own
 		for conn := range peer.allConnections {
 			shared.queueAllowance = max(shared.queueAllowance, conn.stats.Transfer.QueueAllowance)

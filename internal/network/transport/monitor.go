@@ -85,7 +85,7 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 			}
 		}
 	}
-	t.shareLinkStateLocked()
+	t.shareLinkStateLocked(peers)
 	t.detectRemovalLocked()
 	t.searchSeedsLocked()
 	t.maintainRegistrationsLocked()

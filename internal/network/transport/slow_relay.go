@@ -80,7 +80,8 @@ func (t *Transport) isCircuitLateLocked(conn *connection) bool {
 			continue
 		}
 		reference := relay.lanes[laneControl].selectConnection()
-		if reference != nil && reference.stats.AnsweredPing > 0 && referenceFactor*reference.getExcessDelay(now) < delay {
+		isMeasured := reference != nil && reference.stats.AnsweredPing > 0
+		if isMeasured && referenceFactor*reference.getExcessDelay(now) < delay {
 			return true
 		}
 	}

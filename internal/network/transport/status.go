@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // The values of PeerStatus.Path and ConnectionStatus.Path.
@@ -64,13 +66,26 @@ type ConnectionStatus struct {
 
 // GetPeers returns the status of every key that is connected or was used recently, in key order.
 func (t *Transport) GetPeers() []PeerStatus {
+	peers, _ := t.ListPeers(math.MaxInt)
+	return peers
+}
+
+// ListPeers is GetPeers with at most maxLeafCount leaves, and any whose key has a duplicate. The status of thousands
+// would hold up every dial and timeout.
+func (t *Transport) ListPeers(maxLeafCount int) (peers []PeerStatus, omittedCount int) {
 	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	byKey := map[identity.Key]PeerStatus{}
+	byKey, leafCount := map[identity.Key]PeerStatus{}, 0
 	for id, peer := range t.peers {
+		if !id.isClient() && !peer.hasDuplicate() && t.getRoleLocked(id.key) == membership.RoleLeaf {
+			if leafCount++; leafCount > maxLeafCount {
+				continue
+			}
+		}
 		byKey[id.key] = t.addStatusLocked(byKey[id.key], peer)
 	}
-	return slices.SortedFunc(maps.Values(byKey), func(a, b PeerStatus) int { return a.Key.Compare(b.Key) })
+	t.mutex.Unlock()
+	peers = slices.SortedFunc(maps.Values(byKey), func(a, b PeerStatus) int { return a.Key.Compare(b.Key) })
+	return peers, max(0, leafCount-maxLeafCount)
 }
 
 // GetPeer returns the status of the node with key, and whether it is connected.
