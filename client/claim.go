@@ -134,8 +134,8 @@ func (c *Claim) Guard() Compare { return CreateIndex(c.Key).Equal(c.CreateIndex)
 // If the claim has already ended, nothing changes and the error is [ErrCompareFailed]. Once the claim is known to have
 // ended, the client revokes a lease that [Client.Claim] has granted.
 func (c *Claim) Complete(ctx context.Context, operations ...Op) error {
-	txn := Txn{If: []Compare{c.Guard()}, Then: append([]Op{OpDelete(c.Key)}, operations...)}
-	result, err := c.lease.client.Txn(ctx, txn)
+	completion := jobqueue.NewCompletion(c.Guard().compare, appendOps(nil, operations))
+	result, err := c.lease.client.Txn(ctx, wrapTxn(completion))
 	if err != nil {
 		return err
 	}

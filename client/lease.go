@@ -5,11 +5,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/lock"
 )
@@ -28,23 +28,8 @@ var (
 	ErrLeaseRevoked    = errors.New("lease was revoked")
 )
 
-// LeaseID names a lease. Its text form is hexadecimal, as in etcdctl.
-type LeaseID int64
-
-func (id LeaseID) String() string { return strconv.FormatInt(int64(id), 16) }
-
-// MarshalText implements encoding.TextMarshaler.
-func (id LeaseID) MarshalText() ([]byte, error) { return []byte(id.String()), nil }
-
-// UnmarshalText implements encoding.TextUnmarshaler.
-func (id *LeaseID) UnmarshalText(text []byte) error {
-	number, err := strconv.ParseInt(string(text), 16, 64)
-	if err != nil {
-		return fmt.Errorf("lease ID %q is not a hexadecimal number of at most 63 bits", text)
-	}
-	*id = LeaseID(number)
-	return nil
-}
+// LeaseID names a lease. It is an int64 whose text form is hexadecimal, as in etcdctl.
+type LeaseID = jsonform.LeaseID
 
 type keepLeaseOption struct{}
 

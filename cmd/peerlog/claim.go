@@ -13,13 +13,6 @@ import (
 // unlimitedWait is 100 years.
 const unlimitedWait = "876000h"
 
-type claimJSON struct {
-	keyValueJSON
-	guardJSON
-	Attempt  uint64 `json:"attempt"`
-	IsReplay bool   `json:"is_replay,omitempty"`
-}
-
 func newClaimCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "claim QUEUE_PREFIX CLAIM_PREFIX",
@@ -78,9 +71,7 @@ With --json it also prints the attempt, which counts the claims of the job.`,
 			return err
 		}
 		guard := jsonform.FormatGuard(claim.Key, claim.CreateIndex)
-		result := claimJSON{keyValueJSON: newKeyValueJSON(claim.KeyValue, true), IsReplay: claim.IsReplay}
-		result.Attempt = claim.Attempt
-		result.guardJSON = newGuardJSON(guard)
+		result := jsonform.NewClaim(convertToRecord(claim.KeyValue), claim.Attempt, claim.IsReplay)
 		in.printResult(result, "%s\n%s\n%v\n%s",
 			quoteIfNeeded(claim.Key), quoteIfNeeded(guard), claim.Lease, quoteIfNeeded(string(claim.Value)))
 		return nil

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -15,7 +16,7 @@ func TestClaimedJobReturnsUnlessItsKeyIsDeleted(t *testing.T) {
 	cli.run(3, "claim", "jobs/", "running/")
 	cli.run(2, "claim", "jobs/", "running/", "--ttl", "1m", "--lease", "7")
 	cli.run(0, "put", "jobs/7", "dock 3")
-	var first claimJSON
+	var first jsonform.Claim
 	cli.runJSON(0, &first, "claim", "jobs/", "running/", "--ttl", "1h")
 	require.Equal(t, "dock 3", *first.Value)
 	cli.run(0, "lease", "revoke", first.Lease.String())

@@ -12,7 +12,7 @@ import (
 )
 
 func TestParseTxn(t *testing.T) {
-	txn, err := parseTxn([]byte(`{
+	txn, err := client.ParseTxn([]byte(`{
 		"if": [{"key_base64": "/w==", "relation": "!=", "value": ""}, {"key": "k", "relation": "<", "mod_index": 18446744073709551615}],
 		"then": [{"op": "put", "key": "k", "value_base64": "AA==", "lease": "1f", "previous": true}],
 		"else": [{"op": "txn", "txn": {"then": [{"op": "del", "key": "p/", "prefix": true}]}}]}`))
@@ -41,7 +41,7 @@ func TestParseTxn(t *testing.T) {
 		`{"else": [{"op": "del", "key": "k", "value": "v"}]}`:    `else[0]: op "del" takes no "value"`,
 		`{"then": [{"op": "del", "prefix": true}]}`:              `expected exactly one of "key"`,
 	} {
-		_, err := parseTxn([]byte(document))
+		_, err := client.ParseTxn([]byte(document))
 		require.ErrorContains(t, err, expected)
 	}
 }
@@ -51,13 +51,13 @@ func FuzzParseTxn(f *testing.F) {
 		"else": [{"op": "txn", "txn": {"then": [{"op": "del", "key": "p/", "prefix": true}]}}]}`))
 	f.Add([]byte("{\n\"if\": [,"))
 	f.Fuzz(func(t *testing.T, document []byte) {
-		txn, err := parseTxn(slices.Clip(document))
+		txn, err := client.ParseTxn(slices.Clip(document))
 		if err != nil {
 			return
 		}
 		var compacted bytes.Buffer
 		require.NoError(t, json.Compact(&compacted, document), "parseTxn accepted a document that is not one JSON value")
-		again, err := parseTxn(compacted.Bytes())
+		again, err := client.ParseTxn(compacted.Bytes())
 		require.NoError(t, err)
 		require.Equal(t, txn, again)
 	})

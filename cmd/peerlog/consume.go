@@ -130,7 +130,7 @@ func (h lineHandler) handleEvent(event client.Event) ([]client.Op, error) {
 	if err != nil {
 		return nil, err
 	}
-	txn, err := parseTxn(reply)
+	txn, err := client.ParseTxn(reply)
 	switch {
 	case err != nil:
 		return nil, fmt.Errorf("the command's reply to the event at log index %d: %w", event.ModIndex, err)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -14,7 +15,7 @@ func TestJobThatKeepsFailingBecomesADeadLetter(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1})
 	claim := []string{"claim", "q/", "running/", "--ttl", "1s", "--wait", "--max-attempts", "2", "--dead-letter", "dead/"}
 	c.run(0, "put", "q/1", "poison")
-	var claimed claimJSON
+	var claimed jsonform.Claim
 	for _, expectedAttempt := range []uint64{1, 2} {
 		c.runJSON(0, &claimed, claim...) // the second waits for the expiry of the first
 		require.Equal(t, expectedAttempt, claimed.Attempt)
@@ -48,7 +49,7 @@ func TestDelayedJobsAndUndo(t *testing.T) {
 	var delayed keyValueJSON
 	c.runJSON(0, &delayed, "get", "peerlog-delayed/q/1")
 	c.run(0, "lease", "revoke", delayed.Lease.String())
-	var claimed claimJSON
+	var claimed jsonform.Claim
 	c.runJSON(0, &claimed, "claim", "q/", "running/")
 	require.Equal(t, "later", *claimed.Value)
 

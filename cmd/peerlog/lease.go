@@ -13,14 +13,15 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 )
 
 type leaseJSON struct {
-	Lease            client.LeaseID `json:"lease"`
-	TTLSeconds       float64        `json:"ttl_seconds,omitempty"`
-	RemainingSeconds float64        `json:"remaining_seconds,omitempty"`
-	Keys             []keyJSON      `json:"keys,omitempty"`
-	IsReplay         bool           `json:"is_replay,omitempty"`
+	Lease            client.LeaseID      `json:"lease"`
+	TTLSeconds       float64             `json:"ttl_seconds,omitempty"`
+	RemainingSeconds float64             `json:"remaining_seconds,omitempty"`
+	Keys             []jsonform.KeyField `json:"keys,omitempty"`
+	IsReplay         bool                `json:"is_replay,omitempty"`
 	ownerJSON
 }
 
@@ -51,7 +52,7 @@ func newLeaseJSON(info client.LeaseInfo) leaseJSON {
 	converted := leaseJSON{Lease: info.ID, TTLSeconds: info.TTL.Seconds(), RemainingSeconds: info.Remaining.Seconds()}
 	converted.IsReplay = info.IsReplay
 	for _, key := range info.Keys {
-		converted.Keys = append(converted.Keys, newKeyValueJSON(client.KeyValue{Key: key}, false).keyJSON)
+		converted.Keys = append(converted.Keys, newKeyValueJSON(client.KeyValue{Key: key}, false).KeyField)
 	}
 	return converted
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 )
 
 const (
@@ -170,20 +171,10 @@ func describeHolder(ctx context.Context, cluster *client.Client, name string) st
 	return description
 }
 
-// guardJSON holds text if the guard is valid UTF-8, and otherwise base64.
-type guardJSON struct {
-	Guard       *string `json:"guard,omitempty"`
-	GuardBase64 []byte  `json:"guard_base64,omitempty"`
-}
-
-func newGuardJSON(guard string) (converted guardJSON) {
-	converted.Guard, converted.GuardBase64 = splitText(guard)
-	return converted
-}
-
+// jsonform.GuardField holds text if the guard is valid UTF-8, and otherwise base64.
 type lockJSON struct {
-	guardJSON
-	keyJSON
+	jsonform.GuardField
+	jsonform.KeyField
 	Lease client.LeaseID `json:"lease"`
 	Token uint64         `json:"token"`
 }
@@ -194,8 +185,8 @@ func holdLock(ctx context.Context, in *invocation, lock *client.Lock, name strin
 	defer cancel()
 	defer context.AfterFunc(ctx, cancel)()
 	if len(commandLine) == 0 {
-		printed := lockJSON{guardJSON: newGuardJSON(guard), Lease: lock.GetLease().ID(), Token: lock.Token()}
-		printed.Key, printed.KeyBase64 = splitText(lock.Key())
+		printed := lockJSON{GuardField: jsonform.NewGuardField(guard), Lease: lock.GetLease().ID(), Token: lock.Token()}
+		printed.Key, printed.KeyBase64 = jsonform.SplitText(lock.Key())
 		in.printResult(printed, "%s", guard)
 		if err = in.Flush(); err == nil {
 			<-heldCtx.Done()

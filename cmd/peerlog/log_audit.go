@@ -6,11 +6,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
-
-// timeLayout is RFC 3339 with milliseconds, so that the times of a column have one width.
-const timeLayout = "2006-01-02T15:04:05.000Z07:00"
 
 func addMembersFlag(command *cobra.Command, events *eventFlags, kinds *kindFlag) {
 	command.Flags().BoolVar(&events.isForMembers, "members", false,
@@ -25,23 +23,8 @@ func addMembersFlag(command *cobra.Command, events *eventFlags, kinds *kindFlag)
 	}
 }
 
-// stampJSON has null for an unknown time or writer.
-type stampJSON struct {
-	Time   *string `json:"time"`
-	Writer *string `json:"writer"`
-	// QueuedAt is omitted unless the write has come through an outbox.
-	QueuedAt string `json:"queued_at,omitempty"`
-}
-
-func newStampJSON(event client.Event) stampJSON {
-	if event.Time.IsZero() {
-		return stampJSON{}
-	}
-	stamp := stampJSON{Time: new(event.Time.Format(timeLayout)), Writer: &event.Writer}
-	if !event.QueuedAt.IsZero() {
-		stamp.QueuedAt = event.QueuedAt.Format(timeLayout)
-	}
-	return stamp
+func newStampJSON(event client.Event) jsonform.Stamp {
+	return jsonform.NewStamp(event.Time, event.Writer, event.QueuedAt)
 }
 
 func appendStamp(line []byte, event client.Event) []byte {
@@ -49,11 +32,11 @@ func appendStamp(line []byte, event client.Event) []byte {
 	if event.Time.IsZero() {
 		line = append(line, unknown...)
 	} else {
-		line = event.Time.AppendFormat(line, timeLayout)
+		line = event.Time.AppendFormat(line, jsonform.TimeLayout)
 	}
 	line = appendQuotedIfNeeded(append(line, '\t'), []byte(cmp.Or(event.Writer, unknown)))
 	if !event.QueuedAt.IsZero() {
-		line = event.QueuedAt.AppendFormat(append(line, "\tqueued at "...), timeLayout)
+		line = event.QueuedAt.AppendFormat(append(line, "\tqueued at "...), jsonform.TimeLayout)
 	}
 	return line
 }
@@ -65,7 +48,7 @@ type memberChangeJSON struct {
 	Action   string        `json:"action"`
 	Name     string        `json:"name"`
 	*client.MemberDiff
-	stampJSON
+	jsonform.Stamp
 }
 
 func printMemberChange(in *invocation, event client.Event) {
@@ -77,7 +60,7 @@ func printMemberChange(in *invocation, event client.Event) {
 		Action:     action,
 		Name:       name,
 		MemberDiff: event.Member,
-		stampJSON:  newStampJSON(event),
+		Stamp:      newStampJSON(event),
 	}
 	in.printResult(printed, "%d\t%s\t%s\t%s: %s\t%s",
 		event.ModIndex, event.Type, quoteIfNeeded(name), action, escapeUnprintable(details, ""), appendStamp(nil, event))

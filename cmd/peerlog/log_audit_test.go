@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 	"github.com/delvane/peerlog/internal/tools/devcluster/clustertest"
@@ -52,7 +53,7 @@ func TestLogShowsWritersTimesAndMemberChanges(t *testing.T) {
 		require.Len(t, events, 2, name)
 		require.Equal(t, first, events[0], name)
 		require.Equal(t, []string{"client-a", "billing"}, []string{events[0].Writer, events[1].Writer}, name)
-		later := readLoggedEvents(t, admin, "--node", name, "truck/1/", "--since", since.Format(timeLayout))
+		later := readLoggedEvents(t, admin, "--node", name, "truck/1/", "--since", since.Format(jsonform.TimeLayout))
 		require.Equal(t, events[1:], later, name)
 	}
 	require.Empty(t, readLoggedEvents(t, admin, "--since", "2999-01-01T00:00:00Z"))

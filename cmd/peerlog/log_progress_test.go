@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -19,7 +20,7 @@ func TestCursorOfAQuietTopicKeepsUpWithTheLog(t *testing.T) {
 	writeUntilCompacted(t, opened, 3)
 	logIndex, err := opened.GetLogIndex(t.Context())
 	require.NoError(t, err)
-	var last progressJSON
+	var last jsonform.Progress
 	for last.LogIndex < logIndex {
 		require.NoError(t, json.Unmarshal([]byte(readLine()), &last))
 	}

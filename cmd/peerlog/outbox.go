@@ -13,6 +13,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/units"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 )
 
 func addQueueFlag(command *cobra.Command) (isQueued *bool) {
@@ -101,7 +102,7 @@ func formatQueuedWrite(write *client.QueuedWrite) string {
 	}
 	queuedAt := "(unknown)"
 	if !write.QueuedAt.IsZero() {
-		queuedAt = write.QueuedAt.Format(timeLayout)
+		queuedAt = write.QueuedAt.Format(jsonform.TimeLayout)
 	}
 	return strings.Join([]string{
 		write.ID, queuedAt, quoteIfNeeded(cmp.Or(write.Writer, "(unknown)")), strings.Join(changes, ", "), state,

@@ -15,6 +15,8 @@ import (
 	"unicode/utf8"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
+	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // output prints results as text or JSON. Flush returns the first write error.
@@ -134,40 +136,17 @@ func isCharacterDevice(writer io.Writer) bool {
 	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }
 
-// keyJSON and valueJSON hold text if the bytes are valid UTF-8, and otherwise base64.
-type keyJSON struct {
-	Key       *string `json:"key,omitempty"`
-	KeyBase64 []byte  `json:"key_base64,omitempty"`
-}
+type keyValueJSON = jsonform.KeyValue
 
-type valueJSON struct {
-	Value       *string `json:"value,omitempty"`
-	ValueBase64 []byte  `json:"value_base64,omitempty"`
-}
-
-func splitText(content string) (text *string, binary []byte) {
-	if utf8.ValidString(content) {
-		return &content, nil
+func convertToRecord(source client.KeyValue) *record.KeyValue {
+	return &record.KeyValue{
+		Key: []byte(source.Key), Value: source.Value, Lease: int64(source.Lease),
+		CreateIndex: source.CreateIndex, ModIndex: source.ModIndex, Version: source.Version,
 	}
-	return nil, []byte(content)
-}
-
-type keyValueJSON struct {
-	keyJSON
-	valueJSON
-	CreateIndex uint64         `json:"create_index,omitempty"`
-	ModIndex    uint64         `json:"mod_index,omitempty"`
-	Version     uint64         `json:"version,omitempty"`
-	Lease       client.LeaseID `json:"lease,omitempty"`
 }
 
 func newKeyValueJSON(source client.KeyValue, hasValue bool) keyValueJSON {
-	converted := keyValueJSON{CreateIndex: source.CreateIndex, ModIndex: source.ModIndex, Version: source.Version, Lease: source.Lease}
-	converted.Key, converted.KeyBase64 = splitText(source.Key)
-	if hasValue {
-		converted.Value, converted.ValueBase64 = splitText(string(source.Value))
-	}
-	return converted
+	return jsonform.NewKeyValue(convertToRecord(source), hasValue)
 }
 
 func appendKeyValue(line []byte, keyValue client.KeyValue, hasValue bool) []byte {

@@ -4,12 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strconv"
-	"strings"
 
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 )
 
 // conditionFlags are the compares of a single write.
@@ -45,12 +44,11 @@ func (f *conditionFlags) listCompares(in *invocation, key string) ([]client.Comp
 		compares = append(compares, client.Missing(key))
 	}
 	if in.hasFlag("guard") {
-		separator := strings.LastIndexByte(f.guard, '=')
-		token, err := strconv.ParseUint(f.guard[separator+1:], 10, 64)
-		if separator <= 0 || err != nil || token == 0 {
-			return nil, newUsageError("--guard is %q, expected KEY=TOKEN with a positive TOKEN", f.guard)
+		guardKey, token, err := jsonform.ParseGuard(f.guard)
+		if err != nil {
+			return nil, newUsageError("--guard %v", err)
 		}
-		compares = append(compares, client.CreateIndex(f.guard[:separator]).Equal(token))
+		compares = append(compares, client.CreateIndex(guardKey).Equal(token))
 	}
 	return compares, nil
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
@@ -68,8 +69,8 @@ func loadDamagedSurvivor(
 }
 
 type damageJSON struct {
-	Keys         []keyJSON           `json:"keys,omitempty"`
-	ExpiredKeys  []keyJSON           `json:"expired_keys,omitempty"`
+	Keys         []jsonform.KeyField `json:"keys,omitempty"`
+	ExpiredKeys  []jsonform.KeyField `json:"expired_keys,omitempty"`
 	RecordCount  int                 `json:"record_count,omitempty"`
 	Writes       []reconstruct.Range `json:"writes,omitempty"`
 	Events       []reconstruct.Range `json:"events,omitempty"`
@@ -78,10 +79,10 @@ type damageJSON struct {
 }
 
 func newDamageJSON(damage *backup.Damage) *damageJSON {
-	convertKeys := func(keys [][]byte) (converted []keyJSON) {
+	convertKeys := func(keys [][]byte) (converted []jsonform.KeyField) {
 		for _, key := range keys {
-			text, binary := splitText(string(key))
-			converted = append(converted, keyJSON{Key: text, KeyBase64: binary})
+			text, binary := jsonform.SplitText(string(key))
+			converted = append(converted, jsonform.KeyField{Key: text, KeyBase64: binary})
 		}
 		return converted
 	}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
@@ -76,7 +77,7 @@ func TestRestoreFromADamagedSurvivorKeepsEveryIntactWrite(t *testing.T) {
 	c.requireFailure(1, expectedError, listArguments(survivor, restored)...)
 	var result restoreResult
 	c.runJSON(0, &result, listArguments(survivor, restored, "--accept-damage")...)
-	require.Equal(t, []keyJSON{{Key: new("live")}}, result.Damage.Keys)
+	require.Equal(t, []jsonform.KeyField{{Key: new("live")}}, result.Damage.Keys)
 	require.Len(t, result.Damage.Writes, 1)
 	lost := result.Damage.Writes[0]
 	require.Equal(t, lost.First, lost.Last)

@@ -67,7 +67,7 @@ An operation has "op" (get, put, del, append or txn) and, as needed, "key", "val
 		if err != nil {
 			return err
 		}
-		txn, err := parseTxn(document)
+		txn, err := client.ParseTxn(document)
 		if err != nil {
 			return newUsageError("%s: %w", name, err)
 		}

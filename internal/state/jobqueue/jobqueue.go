@@ -148,6 +148,12 @@ func waitForJob(ctx context.Context, backend Backend, request *ClaimRequest, emp
 	return backend.Watch(ctx, wait, func(*protocol.WatchResponse) error { return nil })
 }
 
+// NewCompletion returns the transaction that deletes the claimed key of guard, and runs operations.
+func NewCompletion(guard protocol.Compare, operations []protocol.Operation) *protocol.Txn {
+	deletion := protocol.Operation{Kind: protocol.OperationDelete, KeyRange: guard.KeyRange}
+	return &protocol.Txn{Compares: []protocol.Compare{guard}, Then: append([]protocol.Operation{deletion}, operations...)}
+}
+
 // PutDelayed puts the job key into its queue after delay. The transaction of the response has not succeeded if
 // that job is queued or delayed already.
 func PutDelayed(
