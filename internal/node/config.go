@@ -19,6 +19,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/proxydial"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/replacement"
+	"github.com/delvane/peerlog/internal/server/etcdapi"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -42,6 +43,8 @@ type Config struct {
 	EtcdAddress        string   `toml:"etcd_address,omitempty" type:"host:port" help:"listener for the etcd v3 API"`
 	EtcdCertFile       string   `toml:"etcd_cert_file,omitempty" type:"file" help:"TLS certificate of the etcd listener"`
 	EtcdKeyFile        string   `toml:"etcd_key_file,omitempty" type:"file" help:"TLS private key of the etcd listener"`
+
+	AllowedOrigins []string `toml:"allowed_origins,omitempty" type:"origin,..." help:"web pages that may use the HTTP API"`
 
 	MaxChangedKeys int `toml:"max_changed_keys,omitempty" type:"N" help:"limit on the keys that one request deletes"`
 
@@ -200,6 +203,11 @@ func (c *Config) validateAddresses() error {
 	}
 	if _, err := proxydial.Parse(c.DialProxy); c.DialProxy != "" && err != nil {
 		return configfile.Errorf("dial_proxy", "is invalid: %w", err)
+	}
+	for _, origin := range c.AllowedOrigins {
+		if err := etcdapi.ValidateOrigin(origin); err != nil {
+			return configfile.Errorf("allowed_origins", "is invalid: %w", err)
+		}
 	}
 	for index, seed := range c.Seeds {
 		if err := client.Seed(seed).Validate(); err != nil {

@@ -88,12 +88,21 @@ func TestClientCertificates(t *testing.T) {
 	putURL := "https://" + voter.EtcdAddress + "/v3/kv/put"
 	require.Contains(t, sendJSON(t, web, "POST", putURL, putBody), "200 OK")
 	require.Contains(t, sendJSON(t, web, "POST", putURL, `{"key": "YQ=="}`), "403 Forbidden")
+	api := apiClient{t: t, client: web, baseURL: "https://" + voter.EtcdAddress + "/v1/"}
+	api.requirePost("^200", "append", `{"key": "billing/paid", "value": ""}`)
+	api.requirePost("^403", "append", `{"key": "route/1", "value": ""}`)
+	api.requirePost("^403", "claim", `{"queue_prefix": "route/", "claim_prefix": "billing/"}`)
+	require.Regexp(t, "^403", sendJSON(t, web, "GET", api.baseURL+"events?match=*/1", ""))
+	readMessage := api.openEvents("prefix=billing/&from_oldest=true&events_only=true", "")
+	require.Contains(t, readEvent(readMessage)["data"], `"writer":"billing"`)
 	w := member.openWatch(t, ctx)
 	require.Equal(t, rpctypes.ErrGRPCPermissionDenied.Error(), w.create(&pb.WatchCreateRequest{Key: []byte("route/1")}).CancelReason)
 	require.False(t, w.create(&pb.WatchCreateRequest{Key: []byte("billing/1")}).Canceled)
 
 	_, err = admin.ChangeMembers(ctx, client.MemberChange{Remove: []string{"billing"}})
 	require.NoError(t, err)
+	require.Contains(t, readEvent(readMessage)["data"], "permission_denied")
+	api.requirePost("^403", "append", `{"key": "billing/paid", "value": ""}`)
 	_, err = w.Recv()
 	require.Error(t, err, "removing the key ends its watch")
 	_, err = member.Status(ctx, &pb.StatusRequest{})

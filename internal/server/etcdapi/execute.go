@@ -132,16 +132,16 @@ func (s *Server) getRequestID(ctx context.Context) (string, error) {
 		return "", status.Errorf(codes.InvalidArgument,
 			"peerlog: metadata %q has the values %q, expected one that is not empty", requestIDKey, ids)
 	default:
-		return ids[0], s.checkScope(ids[0])
+		return ids[0], convertError(s.checkScopeOfCaller(ids[0]))
 	}
 }
 
-func (s *Server) checkScope(requestID string) error {
+func (s *Server) checkScopeOfCaller(requestID string) error {
 	self := s.service.Members().FindByKey(s.service.Self())
 	if self == nil || s.usesTLS() { // the ID of a caller with a certificate has that caller's scope
 		return nil
 	}
-	return convertError(kv.CheckScopeOfSender(requestID, self))
+	return kv.CheckScopeOfSender(requestID, self)
 }
 
 func markReplay(ctx context.Context) {

@@ -72,7 +72,7 @@ func newGateway(server *Server, address net.Addr) (*gateway, error) {
 	mux.HandleFunc("GET /version", serveVersion)
 	mux.HandleFunc("GET /health", serveHealth)
 	g.http = &http.Server{
-		Handler:           g.refuseBrowsers(mux),
+		Handler:           g.refuseBrowsers(mux, g.newAPIHandler()),
 		ConnContext:       withGatewayClient,
 		ConnState:         closeAfterUnreadBody,
 		ReadHeaderTimeout: gatewayHeaderTimeout,
@@ -93,9 +93,11 @@ func (g *gateway) accept(stream net.Conn, conn *connection, caller identity.Key)
 }
 
 // refuseBrowsers keeps a web page from using the grants of a loopback listener, directly or by a name that it
-// resolves to a loopback address.
-func (g *gateway) refuseBrowsers(next http.Handler) http.Handler {
-	next = http.NewCrossOriginProtection().Handler(next)
+// resolves to a loopback address. api has its own list of origins.
+func (g *gateway) refuseBrowsers(etcdRoutes, api http.Handler) http.Handler {
+	next := http.NewServeMux()
+	next.Handle("/", http.NewCrossOriginProtection().Handler(etcdRoutes))
+	next.Handle("/v1/", api)
 	return http.HandlerFunc(func(writer http.ResponseWriter, request *http.Request) {
 		host := (&url.URL{Host: request.Host}).Hostname()
 		address, _ := netip.ParseAddr(host)
@@ -122,9 +124,13 @@ func (g *gateway) refuseBody(writer http.ResponseWriter, request *http.Request, 
 	g.writeError(writer, request, err)
 }
 
+func (s *Server) getMaxBodyBytes() int64 {
+	return int64(jsonExpansion * (s.config.MaxAcceptedBytes + messageOverheadBytes))
+}
+
 func (g *gateway) serveCall(writer http.ResponseWriter, request *http.Request) {
 	client := getGatewayClient(request.Context())
-	maxBodyBytes := int64(jsonExpansion * (g.server.config.MaxAcceptedBytes + messageOverheadBytes))
+	maxBodyBytes := g.server.getMaxBodyBytes()
 	bodyBytes := max(request.ContentLength, 0) // a chunked body is reserved as it arrives
 	if bodyBytes > maxBodyBytes {
 		g.refuseBody(writer, request, convertError(protocol.Errorf(protocol.CodeTooLarge,

@@ -32,6 +32,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/server/service"
 	"github.com/delvane/peerlog/internal/state/lock"
 )
@@ -72,6 +73,10 @@ type Config struct {
 	Limits         *share.Registry
 	// SuccessionLogIndex is the first log index of the cluster if that is a successor, and otherwise 0.
 	SuccessionLogIndex uint64
+	// AllowedOrigins lists the web pages that may use the HTTP API. See ValidateOrigin.
+	AllowedOrigins []string
+	// QueueWrite adds a write of the node's own key to its outbox, and returns its ID. It is nil unless that exists.
+	QueueWrite func(ctx context.Context, txn *protocol.Txn, requestID string) (queued.Position, error)
 }
 
 // Service is the part of *service.Service that the front end uses.
@@ -79,6 +84,7 @@ type Service interface {
 	Submit(context.Context, service.Caller, *protocol.Request, func(*protocol.Response, error))
 	Execute(context.Context, service.Caller, *protocol.Request) (*protocol.Response, error)
 	WatchRevisions(context.Context, service.Caller, *protocol.WatchRequest, func(*protocol.WatchResponse) error) error
+	WatchWholeLog(context.Context, service.Caller, *protocol.WatchRequest, func(*protocol.WatchResponse) error) error
 	Bind(service.Caller) lock.Backend
 	GetLeader() (leader identity.Key, term uint64)
 	HasLeader() bool

@@ -32,15 +32,27 @@ func (s *Service) WatchRevisions(
 			return convertError(ctx, err)
 		}
 	}
-	if client, isRemote := s.forwarder.(*rpc.Client); isRemote {
-		ctx = watch.WithGapSource(ctx, client.Watch)
-	}
+	ctx = s.addGapSource(ctx)
 	if !request.PreviousValue {
 		return s.runWatch(ctx, caller, request, send)
 	}
 	return s.runWatch(ctx, caller, request, func(response *protocol.WatchResponse) error {
 		return s.sendWithPreviousValues(ctx, response, send)
 	})
+}
+
+// WatchWholeLog is Watch for a caller that asks no other node, so a range that this one lacks comes from the voters.
+func (s *Service) WatchWholeLog(
+	ctx context.Context, caller Caller, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
+	return s.Watch(s.addGapSource(ctx), caller, request, send)
+}
+
+func (s *Service) addGapSource(ctx context.Context) context.Context {
+	if client, isRemote := s.forwarder.(*rpc.Client); isRemote {
+		return watch.WithGapSource(ctx, client.Watch)
+	}
+	return ctx
 }
 
 // sendWithPreviousValues sends response, or only its revisions before the first that lacks a previous value.

@@ -1,0 +1,146 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+
+	"github.com/delvane/peerlog/internal/format/jsonform"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/server/service"
+)
+
+// The HTTP API under /v1/ has what etcd's lacks: appended events, jobs and the outbox. It shares the connections of
+// the gateway, and so its certificates and limits.
+
+// apiCall is one request of the HTTP API. It is the jobqueue.Backend of its caller.
+type apiCall struct {
+	server  *Server
+	caller  service.Caller
+	client  *gatewayClient
+	writer  http.ResponseWriter
+	request *http.Request
+}
+
+func (g *gateway) newAPIHandler() http.Handler {
+	mux := http.NewServeMux()
+	for pattern, serve := range map[string]func(*apiCall) error{
+		"POST /v1/append":   bindPost((*apiCall).appendEvent),
+		"POST /v1/put":      bindPost((*apiCall).putKey),
+		"POST /v1/enqueue":  bindPost((*apiCall).enqueueTxn),
+		"POST /v1/claim":    bindPost((*apiCall).claimJob),
+		"POST /v1/complete": bindPost((*apiCall).completeJob),
+		"POST /v1/retry":    bindPost((*apiCall).retryJob),
+		"POST /v1/renew":    bindPost((*apiCall).renewLease),
+		"GET /v1/events":    (*apiCall).streamEvents,
+	} {
+		mux.HandleFunc(pattern, func(writer http.ResponseWriter, request *http.Request) {
+			client := getGatewayClient(request.Context())
+			defer client.replaceHold(nil)
+			// The service checks the member list for each request, so a removed key gets nothing.
+			caller := service.Caller{Forward: true, Key: client.caller}
+			call := &apiCall{server: g.server, caller: caller, client: client, writer: writer, request: request}
+			if err := serve(call); err != nil {
+				writeAPIError(writer, err)
+			}
+		})
+	}
+	return admitOrigins(g.server.config.AllowedOrigins, mux)
+}
+
+// requestIDField is in the body of each write.
+type requestIDField struct {
+	RequestID *string `json:"request_id"`
+}
+
+func (f *requestIDField) getRequestIDField() *requestIDField { return f }
+
+// apiResult is a successful response. A nil body is omitted.
+type apiResult struct {
+	statusCode int
+	body       any
+}
+
+// bindPost returns a handler that decodes the body for serve.
+func bindPost[Body any, Pointer interface {
+	*Body
+	getRequestIDField() *requestIDField
+}](serve func(call *apiCall, body Pointer, requestID string) (apiResult, error)) func(*apiCall) error {
+	return func(call *apiCall) error {
+		reservation := call.server.service.GetMemory().GetReceivePool().NewReservation(call.caller.Key)
+		reader := &reservedBody{
+			ReadCloser: call.request.Body, writer: call.writer, reservation: reservation, cancelCall: func(error) {},
+			maxMessageBytes: call.server.getMaxBodyBytes(),
+		}
+		defer reader.releaseReservation()
+		document, err := io.ReadAll(reader)
+		if tooLarge, isTooLarge := errors.AsType[*http.MaxBytesError](err); isTooLarge {
+			return protocol.Errorf(protocol.CodeTooLarge, "request body is above the limit of %d bytes", tooLarge.Limit)
+		} else if err != nil {
+			return protocol.Errorf(protocol.CodeOverloaded, "read the request body: %v", err)
+		}
+		body := Pointer(new(Body))
+		if err := jsonform.DecodeObject(document, body); err != nil {
+			return newArgumentError(err)
+		}
+		requestID, err := call.selectRequestID(body.getRequestIDField().RequestID)
+		if err != nil {
+			return err
+		}
+		result, err := serve(call, body, requestID)
+		switch {
+		case err != nil:
+		case result.body == nil:
+			call.writer.WriteHeader(result.statusCode)
+		default:
+			writeJSON(call.writer, result.statusCode, result.body)
+		}
+		return err
+	}
+}
+
+// selectRequestID also takes the headers, because an ID that is ignored would let a retry apply twice.
+func (c *apiCall) selectRequestID(fromBody *string) (string, error) {
+	headers := c.request.Header
+	ids := append(headers.Values("Request-Id"), headers.Values("Grpc-Metadata-Request-Id")...)
+	if fromBody != nil {
+		ids = append(ids, *fromBody)
+	}
+	switch {
+	case len(ids) == 0:
+		return "", nil
+	case len(ids) > 1 || ids[0] == "":
+		return "", protocol.Errorf(protocol.CodeInvalidArgument,
+			"the request IDs are %q, expected one that is not empty", ids)
+	default:
+		return ids[0], nil
+	}
+}
+
+// Execute runs a write.
+func (c *apiCall) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
+	if request.ID.Name != "" {
+		if err := c.server.checkScopeOfCaller(request.ID.Name); err != nil {
+			return nil, err
+		}
+	}
+	response, err := c.server.service.Execute(ctx, c.caller, request)
+	if err != nil {
+		return nil, err
+	}
+	memory := c.server.service.GetMemory()
+	c.client.replaceHold(memory.HoldResponse(c.caller.Key, response, c.client.conn.disconnect))
+	// A wait for the node's own copy would use up the TTL of a claim or a renewal.
+	if request.Kind == protocol.KindTxn && c.server.makeVisible(ctx, response.LogIndex) != nil {
+		return nil, protocol.Errorf(protocol.CodeUnknownOutcome, "this node has not applied the write in time")
+	}
+	return response, nil
+}
+
+// Watch runs a watch on this node.
+func (c *apiCall) Watch(
+	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
+	return c.server.service.WatchWholeLog(ctx, c.caller, request, send)
+}
