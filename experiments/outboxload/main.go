@@ -41,6 +41,7 @@ var (
 	recordCount     = flag.Int("records", 200, "records in each outbox")
 	valueBytes      = flag.Int("value-bytes", 1024, "size of a record")
 	feedServerCount = flag.Int("feed-servers", 3, "number of feed servers")
+	redials         = flag.Bool("redial", false, "cut the links of the trucks; otherwise only their uploads wait")
 	returnSpread    = flag.Duration("spread", 0, "time over which the trucks return")
 	dispatchRate    = flag.Int("dispatch-rate", 3000, "dispatch writes per second, from all sites")
 	dispatchTime    = flag.Duration("dispatch-time", 20*time.Second, "how long the dispatch service is measured")
@@ -72,7 +73,6 @@ func runExperiment(ctx context.Context) error {
 		SiteRTT: devcluster.ReferenceSiteRTT,
 		ConfigureNode: func(_ *membership.Member, config *node.Config) {
 			addresses[config.AdvertiseAddresses[0]] = config.ListenAddress
-			config.HTTPProfiles = true
 		},
 	})
 	if err != nil {
@@ -91,11 +91,13 @@ func runExperiment(ctx context.Context) error {
 	if err := addTrucks(ctx, admin); err != nil {
 		return err
 	}
+	log.Print("starting the trucks")
 	workers, err := startWorkers(ctx, workerTask{Cluster: config, Addresses: addresses})
 	if err != nil {
 		return err
 	}
-	if err := measureDispatch(ctx, cluster, "with the trucks offline", 5*time.Second); err != nil {
+	log.Print("the outboxes are full")
+	if err := measureDispatch(ctx, cluster, "before the uploads", 5*time.Second); err != nil {
 		return err
 	}
 	return measureUploads(ctx, cluster, admin, workers)

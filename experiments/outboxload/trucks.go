@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -62,9 +63,14 @@ func startOfflineTruck(ctx context.Context, task *workerTask, number int) (offli
 	if err := truck.WaitUntilCurrent(ctx); err != nil {
 		return offlineTruck{}, err
 	}
-	started := offlineTruck{restore: truck.Link.Disconnect()}
-	truck.AnnounceAddress()
-	if started.outbox, err = truck.StartOutbox(config); err != nil {
+	var isReleased atomic.Bool
+	started := offlineTruck{restore: func() { isReleased.Store(true) }}
+	if *redials {
+		isReleased.Store(true)
+		started.restore = truck.Link.Disconnect()
+		truck.AnnounceAddress()
+	}
+	if started.outbox, err = truck.StartHeldOutbox(config, func() bool { return !isReleased.Load() }); err != nil {
 		return started, err
 	}
 	random, topic := rand.New(rand.NewPCG(rand.Uint64(), 0)), []byte(makeTruckPrefix(number)+"scan")
@@ -88,7 +94,7 @@ func runWorker(ctx context.Context) error {
 	}
 	trucks := make([]offlineTruck, task.Count)
 	var group errgroup.Group
-	group.SetLimit(200)
+	group.SetLimit(50)
 	for index := range trucks {
 		group.Go(func() (err error) {
 			trucks[index], err = startOfflineTruck(ctx, &task, task.FirstTruck+index)

@@ -14,7 +14,6 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
@@ -135,9 +134,8 @@ type Service struct {
 	// forwardedReadIndex is the highest log index of a read that another voter has served for this one.
 	forwardedReadIndex atomic.Uint64
 
-	limits limits
-	// verifierSlots bounds the uploads whose signatures are being verified.
-	verifierSlots *semaphore.Weighted
+	limits  limits
+	uploads uploadLimits
 	// ctx ends when intake stops; it cancels the blocking requests.
 	ctx      context.Context
 	cancel   context.CancelFunc
@@ -160,7 +158,7 @@ func New(config Config) *Service {
 		}),
 	}
 	s.jobs = jobwait.NewDispatcher(config.Store, s.hub.Watch)
-	s.verifierSlots = newVerifierSlots()
+	s.uploads = newUploadLimits()
 	s.limits.memory.events = s.hub.GetMemory()
 	s.linearizableReads, s.localReads = newReadBatcher(s, protocol.ReadOptions{}), newReadBatcher(s, protocol.ReadOptions{Local: true})
 	s.shortWaitReads = newReadBatcher(s, protocol.ReadOptions{MaxWait: protocol.FallbackWait})

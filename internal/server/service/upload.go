@@ -10,9 +10,26 @@ import (
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
-// newVerifierSlots leaves three quarters of the cores to the other writes, whatever the uploads cost.
-func newVerifierSlots() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1)))
+const (
+	// uploadWindowBytes of uploads are between their verification and their commit. So their rate falls as the commit
+	// time rises, and a backlog of any size adds a bounded delay to the other writes. See journal/outbox.md.
+	uploadWindowBytes = 3 << 20
+	// minUploadBytes is charged for a smaller upload.
+	minUploadBytes = 1 << 10
+)
+
+// uploadLimits hold back the uploads of outboxes, whose callers do not wait. Both serve in order of arrival.
+type uploadLimits struct {
+	// verifiers leaves three quarters of the cores to the other writes, whatever the signatures cost.
+	verifiers *semaphore.Weighted
+	window    *semaphore.Weighted
+}
+
+func newUploadLimits() uploadLimits {
+	return uploadLimits{
+		verifiers: semaphore.NewWeighted(int64(max(runtime.GOMAXPROCS(0)/4, 1))),
+		window:    semaphore.NewWeighted(uploadWindowBytes),
+	}
 }
 
 // enqueueUpload verifies the signatures of write on a goroutine of its own, and then passes it to the evaluator.
@@ -25,6 +42,16 @@ func (s *Service) enqueueUpload(write queuedWrite) {
 	}
 	go func() {
 		defer finish()
+		weight := int64(min(max(len(write.Request.Upload), minUploadBytes), uploadWindowBytes))
+		if err := s.uploads.window.Acquire(ctx, weight); err != nil {
+			write.done(nil, convertError(ctx, err))
+			return
+		}
+		done := write.done
+		write.done = func(response *protocol.Response, err error) {
+			s.uploads.window.Release(weight)
+			done(response, err)
+		}
 		if write.Upload, err = s.prepareUpload(ctx, write.Request); err != nil {
 			write.done(nil, convertError(ctx, err))
 			return
@@ -34,10 +61,10 @@ func (s *Service) enqueueUpload(write queuedWrite) {
 }
 
 func (s *Service) prepareUpload(ctx context.Context, request *protocol.Request) (*kv.Upload, error) {
-	if err := s.verifierSlots.Acquire(ctx, 1); err != nil {
+	if err := s.uploads.verifiers.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.verifierSlots.Release(1)
+	defer s.uploads.verifiers.Release(1)
 	var state kv.State
 	if !s.config.Store.IsInstalling() { // a lookup would wait for the install
 		state = s.config.Store

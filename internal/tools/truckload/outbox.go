@@ -11,6 +11,17 @@ import (
 
 // StartOutbox starts an outbox in memory for a truck that was started with config. Close it before the truck.
 func (t *Truck) StartOutbox(config Config) (*outbox.Outbox, error) {
+	return t.StartHeldOutbox(config, func() bool { return false })
+}
+
+// StartHeldOutbox is StartOutbox for an outbox that takes the truck for offline while isHeld returns true.
+func (t *Truck) StartHeldOutbox(config Config, isHeld func() bool) (*outbox.Outbox, error) {
+	getUpstream := func() identity.Key {
+		if isHeld() {
+			return identity.Key{}
+		}
+		return t.GetFeedStatus().Upstream
+	}
 	logger := slog.New(slog.DiscardHandler)
 	store, err := outbox.OpenStore(outbox.StoreOptions{FS: vfs.NewMem(), Directory: "/outbox", Logger: logger})
 	if err != nil {
@@ -18,6 +29,6 @@ func (t *Truck) StartOutbox(config Config) (*outbox.Outbox, error) {
 	}
 	return outbox.Start(outbox.Config{
 		Store: store, Transport: t.transport, ClusterID: config.Cluster.ClusterID, LeafKey: config.PrivateKey,
-		GetLogIndex: t.getLogIndex, GetUpstream: func() identity.Key { return t.GetFeedStatus().Upstream }, Logger: logger,
+		GetLogIndex: t.getLogIndex, GetUpstream: getUpstream, Logger: logger,
 	}), nil
 }
