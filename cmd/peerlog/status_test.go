@@ -63,7 +63,7 @@ func TestStatusAndPing(t *testing.T) {
 }
 
 func TestMonitoringEndpoints(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Relays: 1})
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Leaves: 1, Relays: 1})
 	c.run(0, "put", "peerlog-group/billing/config", `{"partitions": 1}`) // a group's metrics exist only with it
 	c.waitForOutput(`billing`, "status")
 	var exported []byte
@@ -99,5 +99,5 @@ func TestMonitoringEndpoints(t *testing.T) {
 	require.NoError(t, err)
 	var view fleet.View
 	require.NoError(t, json.Unmarshal(body, &view))
-	require.Len(t, view.Nodes, 3)
+	require.Len(t, view.Nodes, 4)
 }

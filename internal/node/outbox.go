@@ -1,8 +1,11 @@
 package node
 
 import (
+	"math/rand/v2"
+
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/outbox"
 )
 
@@ -27,7 +30,7 @@ func (i *instance) startOutbox() error {
 	i.outbox = outbox.Start(outbox.Config{
 		Store: store, Transport: i.transport, ClusterID: i.config.ClusterID, LeafKey: i.privateKey,
 		GetLogIndex: i.service.GetLogIndex, Logger: i.logger, Registerer: i.registry,
-		GetUpstream: func() identity.Key { return i.subscriber.GetStatus().Upstream },
+		GetUpstream: i.selectUploadPeer,
 	})
 	i.onStop(func() {
 		i.outbox.Close()
@@ -39,6 +42,26 @@ func (i *instance) startOutbox() error {
 		}
 	})
 	return nil
+}
+
+// selectUploadPeer lets a leaf upload while its feed waits for space, which may be the space of the outbox.
+func (i *instance) selectUploadPeer() identity.Key {
+	status := i.subscriber.GetStatus()
+	if status.State != feed.StateDiskFull {
+		return status.Upstream
+	}
+	voters := i.store.Members().FilterByRole(membership.RoleVoter)
+	if len(voters) == 0 {
+		return identity.Key{}
+	}
+	return voters[rand.N(len(voters))].Key
+}
+
+func (i *instance) addOutboxStatus(status *Status) {
+	if i.outbox != nil {
+		status.Outbox = new(i.outbox.GetStatus())
+		status.LimitWarnings = append(status.LimitWarnings, i.outbox.ListWarnings()...)
+	}
 }
 
 // exportOutbox leaves the outbox as it is, so a leaf that is added again uploads it.

@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/units"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/replication/consensus"
@@ -85,6 +86,8 @@ type Status struct {
 	ConfigWarnings []string `json:"config_warnings,omitempty"`
 
 	Succession *SuccessionStatus `json:"succession,omitempty"`
+	// Outbox is set on a leaf.
+	Outbox *queued.Status `json:"outbox,omitempty"`
 
 	Feed     *feed.Status           `json:"feed,omitempty"`
 	Backfill *backfill.Status       `json:"backfill,omitempty"`
@@ -188,6 +191,7 @@ func (i *instance) getReplicaStatus() Status {
 	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
 	status.ConfigWarnings = i.getConfigWarnings()
+	i.addOutboxStatus(&status)
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)
 	}

@@ -18,7 +18,7 @@ const (
 	// defaultSegmentBytes bounds what an upload reads, and the space that resolved writes still take.
 	defaultSegmentBytes = 256 << 10
 	// freeSpaceReserveBytes is left to the replica, and to the rejections, without which no upload proceeds.
-	freeSpaceReserveBytes = 16 << 20
+	freeSpaceReserveBytes = 64 << 20
 )
 
 // Addition is a request to append writes.
@@ -171,7 +171,7 @@ func (a *appender) writeRecord(entry *queued.Entry) error {
 	s.active.lastSequence, s.active.sizeBytes = a.nextSequence-1, a.offset
 	s.pendingCount += writeCount
 	s.usedBytes += int64(len(record))
-	s.notifyLocked()
+	s.publishStatusLocked()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package outbox
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"time"
 
@@ -73,6 +74,19 @@ func (o *Outbox) GetStatus() queued.Status {
 		status.Delay = uploads.Delay
 	}
 	return status
+}
+
+// ListWarnings describes what needs an operator. No line changes with each write, because each change is reported.
+func (o *Outbox) ListWarnings() (warnings []string) {
+	const warningPercent = 80
+	status := o.GetStatus()
+	if status.UsedBytes >= status.LimitBytes/100*warningPercent {
+		warnings = append(warnings, fmt.Sprintf("the outbox uses over %d%% of outbox_bytes", warningPercent))
+	}
+	if status.RejectedCount > 0 {
+		warnings = append(warnings, "the outbox has rejected writes")
+	}
+	return warnings
 }
 
 // Queue queues txn for a caller that has the leaf's own key and grants. requestName may be empty.

@@ -59,6 +59,7 @@ func (s *Store) Dismiss(position queued.Position) error {
 	}
 	delete(s.rejected, position)
 	s.usedBytes -= fileBytes
+	s.publishStatusLocked()
 	return disk.SyncDirectory(s.options.FS, s.options.Directory)
 }
 

@@ -16,6 +16,7 @@ import (
 	"io/fs"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -72,18 +73,26 @@ type Store struct {
 	savedProgress progress
 	pendingCount  uint64
 	usedBytes     int64
-	changed       chan struct{} // is closed and replaced when a write is added or resolved
+
+	// published is read without the mutex, so that a disk which hangs delays no status.
+	published atomic.Pointer[publishedStatus]
+}
+
+type publishedStatus struct {
+	queued.Status
+	changed chan struct{} // is closed when the next one replaces this one
 }
 
 // OpenStore reads the directory of an outbox, which need not exist.
 func OpenStore(options StoreOptions) (*Store, error) {
 	options.LimitBytes = cmp.Or(options.LimitBytes, DefaultLimitBytes)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
-	s := &Store{options: options, rejected: map[queued.Position]int64{}, changed: make(chan struct{})}
+	s := &Store{options: options, rejected: map[queued.Position]int64{}}
 	s.appender = appender{store: s, turn: make(chan struct{}, 1)}
 	if err := s.load(); err != nil && !errors.Is(err, errNoDirectory) {
 		return nil, fmt.Errorf("open the outbox in %s: %w", options.Directory, err)
 	}
+	s.publishStatusLocked()
 	return s, nil
 }
 
@@ -207,17 +216,18 @@ func (s *Store) Close() error {
 
 // GetStatus sets the fields that describe the disk. The channel is closed when they next change.
 func (s *Store) GetStatus() (_ queued.Status, changed <-chan struct{}) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return queued.Status{
-		PendingCount: s.pendingCount, RejectedCount: uint64(len(s.rejected)),
-		UsedBytes: s.usedBytes, LimitBytes: s.options.LimitBytes,
-	}, s.changed
+	published := s.published.Load()
+	return published.Status, published.changed
 }
 
-func (s *Store) notifyLocked() {
-	close(s.changed)
-	s.changed = make(chan struct{})
+func (s *Store) publishStatusLocked() {
+	status := queued.Status{
+		PendingCount: s.pendingCount, RejectedCount: uint64(len(s.rejected)),
+		UsedBytes: s.usedBytes, LimitBytes: s.options.LimitBytes,
+	}
+	if previous := s.published.Swap(&publishedStatus{Status: status, changed: make(chan struct{})}); previous != nil {
+		close(previous.changed)
+	}
 }
 
 // GetPositions returns the last write that is resolved, and the last that is queued.
@@ -286,20 +296,17 @@ func countUploadWrites(writes []queued.Entry) (count int) {
 // Resolve ends the first writes that ReadUpload has returned. It keeps those to which the caller has added a refusal.
 // highestEpochNumber is that of the cluster, or 0.
 func (s *Store) Resolve(writes []queued.Entry, highestEpochNumber uint64) error {
-	for index := range writes {
-		if err := s.resolveWrite(&writes[index]); err != nil {
-			return err
-		}
+	var err error
+	for index := 0; index < len(writes) && err == nil; index++ {
+		err = s.resolveWrite(&writes[index]) // callers can append between the syncs of two rejections
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	defer s.publishStatusLocked()
 	if highestEpochNumber <= maxEpochNumber {
 		s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, highestEpochNumber)
 	}
-	if len(writes) > 0 {
-		s.notifyLocked()
-	}
-	return s.deleteResolvedSegmentsLocked()
+	return errors.Join(err, s.deleteResolvedSegmentsLocked())
 }
 
 func (s *Store) resolveWrite(write *queued.Entry) error {
@@ -313,6 +320,7 @@ func (s *Store) resolveWrite(write *queued.Entry) error {
 			return fmt.Errorf("keep the rejected write %s: %w", position, err)
 		}
 		s.addRejectedLocked(position, int64(len(record)))
+		defer s.publishStatusLocked() // before a flush can see the write resolved
 	}
 	s.progress.resolved = position
 	s.pendingCount--

@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
@@ -197,7 +198,6 @@ func TestOldCopyOfATruckRepeatsNothingAndLosesNoNewWrite(t *testing.T) {
 
 func TestRepairOfALeafKeepsItsOutbox(t *testing.T) {
 	runTruckScript(t, func(t *testing.T, k *truck) {
-		k.goOffline()()
 		heal := k.goOffline()
 		k.queueScans(3)
 		k.leaf.kill()
@@ -230,6 +230,9 @@ func TestRejectedWritesAreKeptForTheirWriterAndBlockNothing(t *testing.T) {
 		k.leaf.restart()
 		time.Sleep(20 * time.Second)
 
+		status, err := k.fetchStatus(t.Context(), k.leaf)
+		require.NoError(t, err)
+		require.Equal(t, []string{"the outbox has rejected writes"}, status.ListWarnings())
 		require.Empty(t, listQueuedWrites(t, other))
 		require.ErrorIs(t, other.Dismiss(t.Context(), id), client.ErrPermissionDenied)
 		rejected := listQueuedWrites(t, k.outbox)
@@ -243,6 +246,50 @@ func TestRejectedWritesAreKeptForTheirWriterAndBlockNothing(t *testing.T) {
 		require.NoError(t, k.outbox.Dismiss(t.Context(), id))
 		require.ErrorIs(t, k.outbox.Dismiss(t.Context(), id), client.ErrKeyNotFound)
 		k.requireScansApplied()
+	})
+}
+
+func TestWriteWithALostAnswerIsSignedOnceAndRepeatedUnderItsRequestID(t *testing.T) {
+	runTruckScript(t, func(t *testing.T, k *truck) {
+		k.queueScans(1)
+		heal := k.goOffline()
+		k.leaf.stallCount.Add(1)
+		time.AfterFunc(time.Second, func() { // the record is written, and its sync has not returned
+			k.leaf.kill()
+			k.leaf.stallCount.Add(-1)
+			k.leaf.restart()
+		})
+		_, err := k.outbox.Queue(t.Context(), makeScan("once"), client.RequestID("scan-1"))
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		_, err = k.outbox.Queue(t.Context(), makeScan("once"), client.RequestID("scan-1"))
+		require.NoError(t, err)
+		require.Len(t, listQueuedWrites(t, k.outbox), 3)
+		k.expected = append(k.expected, "once")
+		heal()
+		k.requireScansApplied()
+	})
+}
+
+type nearlyFullFS struct{ vfs.FS }
+
+func (nearlyFullFS) GetDiskUsage(string) (vfs.DiskUsage, error) {
+	return vfs.DiskUsage{AvailBytes: 64 << 10, TotalBytes: 1 << 30, UsedBytes: 1<<30 - 64<<10}, nil
+}
+
+func TestLeafWhoseFeedWaitsForSpaceStillUploads(t *testing.T) {
+	runTruckScript(t, func(t *testing.T, k *truck) {
+		heal := k.goOffline()
+		k.queueScans(3)
+		k.leaf.kill()
+		k.leaf.replaceDisk(nearlyFullFS{k.leaf.copyDisk()}, true)
+		k.leaf.restart()
+		_, err := k.outbox.Queue(t.Context(), makeScan("refused"))
+		require.ErrorIs(t, err, client.ErrQuotaExceeded)
+		heal()
+		k.requireScansApplied()
+		status, err := k.fetchStatus(t.Context(), k.leaf)
+		require.NoError(t, err)
+		require.Equal(t, feed.StateDiskFull, status.Feed.State)
 	})
 }
 
