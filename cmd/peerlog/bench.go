@@ -59,6 +59,8 @@ linearizable read per five writes. It uses keys of its own and deletes them afte
 	set.IntVar(&flags.rate, "rate", 30_000, "writes per second; 0 finds the maximum with p99 at most 100 ms")
 	set.DurationVar(&flags.duration, "duration", 10*time.Second, "length of the measured run")
 	set.DurationVar(&flags.warmUp, "warm-up", 0, "time at the same rate before the measured run, without --rate 0")
+	set.DurationVar(&flags.WriteTimeout, "write-timeout", 0,
+		"deadline of each write; without one, an overload queues writes instead of refusing them")
 	set.BoolVar(&flags.isJSON, "json", false, "print the result as one line of JSON")
 	set.StringVar(&flags.Prefix, "prefix", "bench/", "keys start with PREFIX, a number from 1 to 240 and a slash")
 	set.IntVar(&flags.KeyCount, "keys", 1_000_000, "number of keys")

@@ -23,6 +23,7 @@ const (
 	demoRatePerCore  = 1000
 	demoMaxRate      = 30_000
 	demoKeyCount     = 100_000
+	demoWriteTimeout = 30 * time.Second
 )
 
 func newDemoCommand() *cobra.Command {
@@ -64,7 +65,9 @@ func runDemo(ctx context.Context, directory string, output io.Writer) (err error
 		return err
 	}
 	defer writer.Close()
-	generator, err := bench.NewGenerator(ctx, writer, bench.Options{Prefix: "truck/", KeyCount: demoKeyCount, ValueBytes: 1024, Seed: rand.Uint64()})
+	generator, err := bench.NewGenerator(ctx, writer, bench.Options{
+		Prefix: "truck/", KeyCount: demoKeyCount, ValueBytes: 1024, Seed: rand.Uint64(), WriteTimeout: demoWriteTimeout,
+	})
 	if err != nil {
 		return err
 	}
@@ -83,6 +86,11 @@ func runDemo(ctx context.Context, directory string, output io.Writer) (err error
 	}
 	generator.UpdateViolations(&result)
 	printBenchResult(output, &result)
+	if result.RefusedCount > 0 {
+		fmt.Fprintf(output, "This machine is too slow or too busy for that rate, so %d operations were refused.\n",
+			result.RefusedCount)
+		result.ErrorCount -= result.RefusedCount
+	}
 	if err := result.CheckAnswers(); err != nil {
 		return err
 	}

@@ -37,6 +37,9 @@ type Options struct {
 	// Uniform replaces the Zipf distribution of keys.
 	Uniform bool
 	Seed    uint64
+	// WriteTimeout, unless it is 0, gives each put and swap a deadline, so that an overload refuses it instead of
+	// queueing it.
+	WriteTimeout time.Duration
 }
 
 // Result describes one phase at a fixed rate. Scripts depend on the JSON names.
@@ -56,7 +59,9 @@ type Result struct {
 	WriteCount     int64   `json:"writes"`
 	FailedCompares int64   `json:"failed_compares"`
 	ErrorCount     int64   `json:"errors"`
-	FirstError     string  `json:"first_error,omitempty"`
+	// RefusedCount is the part of ErrorCount that was not applied because of an overload. The latencies omit it.
+	RefusedCount int64  `json:"refused"`
+	FirstError   string `json:"first_error,omitempty"`
 	// ViolationCount and Violations cover everything that the Generator has checked so far.
 	ViolationCount int      `json:"violations"`
 	Violations     []string `json:"violation_examples,omitempty"`
@@ -185,6 +190,7 @@ func (g *Generator) runAt(ctx context.Context, start time.Time, rate int, durati
 		ReadP50Millis: r.readLatency.GetMillis(50),
 		ReadP99Millis: r.readLatency.GetMillis(99), FloorMillis: roundMillis(g.floor),
 		WriteCount: r.writeCount, FailedCompares: r.failedSwaps, ErrorCount: r.errorCount, Seed: g.options.Seed,
+		RefusedCount: r.refusedCount,
 	}
 	if r.firstError != nil {
 		result.FirstError = r.firstError.Error()
@@ -264,8 +270,13 @@ func (g *Generator) sendWrite(ctx context.Context, kind operationKind, keyNumber
 		sent.times = &timedWrite{submittedAt: time.Now()}
 		ctx = rpc.WithWriteTimes(ctx, &sent.times.WriteTimes)
 	}
+	cancel := func() {}
+	if g.options.WriteTimeout > 0 && onAnswer == nil { // a preload must write every key
+		ctx, cancel = context.WithTimeout(ctx, g.options.WriteTimeout)
+	}
 	g.pending.Add(1)
 	g.client.TxnAsync(ctx, txn, func(result client.TxnResult, err error) {
+		cancel()
 		if sent.logIndex = result.LogIndex; err == nil && !result.Succeeded {
 			sent.kind = kindFailedSwap
 		}

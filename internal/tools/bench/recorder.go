@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -41,7 +42,7 @@ type recorder struct {
 
 	writeLatency, readLatency Histogram
 	writeCount, failedSwaps   int64
-	errorCount                int64
+	errorCount, refusedCount  int64
 	firstError                error
 	lastAck                   time.Time
 	longestGap                time.Duration
@@ -54,6 +55,7 @@ func (r *recorder) startPhase(start time.Time, trace *Trace) {
 	newHistogram := func() Histogram { return Histogram{hdrhistogram.New(1, time.Hour.Microseconds(), 3)} }
 	r.writeLatency, r.readLatency, r.trace = newHistogram(), newHistogram(), trace
 	r.writeCount, r.failedSwaps, r.errorCount, r.firstError, r.lastAck, r.longestGap = 0, 0, 0, nil, start, 0
+	r.refusedCount = 0
 	r.epochs = []*epoch{{floor: r.highestIndex}}
 }
 
@@ -97,8 +99,15 @@ func (r *recorder) finish(answered *ticket, err error) {
 	r.observations = append(r.observations, answered.observation)
 }
 
-// recordLatencyLocked counts a failure at its own latency, so that it cannot hide a stall.
+// recordLatencyLocked counts a failure at its own latency, so that it cannot hide a stall. A refusal
+// for overload is immediate, and would hide the latency of the other operations.
 func (r *recorder) recordLatencyLocked(isWrite bool, scheduled time.Time, err error) {
+	if errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied) {
+		r.errorCount++
+		r.refusedCount++
+		r.firstError = cmp.Or(r.firstError, err)
+		return
+	}
 	now, histogram := time.Now(), r.readLatency
 	if isWrite {
 		histogram = r.writeLatency
@@ -108,9 +117,10 @@ func (r *recorder) recordLatencyLocked(isWrite bool, scheduled time.Time, err er
 		r.trace.recordWrite(scheduled, now)
 	}
 	if err != nil {
-		if r.errorCount++; r.firstError == nil {
+		if r.errorCount == r.refusedCount { // it says more than a refusal
 			r.firstError = err
 		}
+		r.errorCount++
 	} else if isWrite {
 		r.writeCount++
 		r.recordGapLocked(now)

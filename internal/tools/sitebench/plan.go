@@ -44,6 +44,8 @@ type Plan struct {
 	ValueBytes int                 `toml:"value_bytes"`
 	Preloads   bool                `toml:"preload"`
 	WarmUp     configfile.Duration `toml:"warm_up"`
+	// WriteTimeout is bench.Options.WriteTimeout.
+	WriteTimeout configfile.Duration `toml:"write_timeout"`
 	// SettleTimeout bounds the wait for a host's nodes to catch up before each phase.
 	SettleTimeout configfile.Duration `toml:"settle_timeout"`
 	Leader        string              `toml:"leader"`
@@ -127,7 +129,10 @@ func countGenerators(hosts *inventory.Inventory) (count int) {
 }
 
 func (p *Plan) getGeneratorOptions(generatorCount int) bench.Options {
-	return bench.Options{Prefix: keyPrefix, KeyCount: p.KeyCount / generatorCount, ValueBytes: p.ValueBytes, Incompressible: p.Phases[0].IsIncompressible}
+	return bench.Options{
+		Prefix: keyPrefix, KeyCount: p.KeyCount / generatorCount, ValueBytes: p.ValueBytes,
+		Incompressible: p.Phases[0].IsIncompressible, WriteTimeout: p.WriteTimeout.Duration,
+	}
 }
 
 func (p *Plan) needsProxy() bool {
