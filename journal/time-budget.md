@@ -186,6 +186,16 @@ These hosts were the busiest so far: the median machine had 12% steal, and plain
   while the first had 6%. The write p99 was 268 / 230 / 270 ms, against 123 / 127 / 136 for the echo with four legs. In the next phase, under the first leader, it was 50 / 67 / 65 ms.
 - The feed resumed 0.27 s after a seen address change and 1.0 s after a silent one, at p99. In the last run it took 0.5 and 1.6 s, with leaves on links of 80 ms among the nodes.
 
+## One copy for each site, and overload
+
+The question: with one copy of the log for each site, do 120,000 writes/s stay within 100 ms on a leader with about 1 Gbit/s, and is a rate above the capacity refused instead of queued?
+On one machine the proxy stands in for the uplink, and no tunnel takes the leader's processors. Ten machines run a182fab and the new code alternately.
+
+## 30,000 trucks
+
+The question: do 30,000 trucks stay current through churn, a redial of all and the loss of a site's feed servers, and what do they add to the write p99?
+They need about 40 cores and 33 GB by themselves, and three times the cores for a redial. The smallest cluster has 12 machines of trucks, 9 feed servers and 3 relays beside the voters and generators.
+
 ## What stands in the way
 
 | Gap | Measurement | Next step |
