@@ -79,7 +79,7 @@ func bindClient(command *cobra.Command, extra flagSet, run func(ctx context.Cont
 			}
 		}()
 		in.output = newOutput(command.OutOrStdout(), in.isJSON)
-		err = run(command.Context(), in, arguments)
+		err = in.addOfflineAdvice(run(command.Context(), in, arguments))
 		return errors.Join(err, in.Flush())
 	}
 	return command

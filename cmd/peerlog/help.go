@@ -14,7 +14,7 @@ var commandGroups = []struct {
 		"put", "get", "del", "txn", "watch", "log", "consume", "lease", "lock", "claim", "schedule", "retry", "import",
 		"outbox",
 	}},
-	{"Deployment commands:", []string{"init", "keygen", "join", "key", "node", "relay"}},
+	{"Deployment commands:", []string{"init", "keygen", "join", "key", "netcheck", "node", "relay"}},
 	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},
 }

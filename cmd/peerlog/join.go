@@ -111,7 +111,8 @@ func convertEnrolmentError(err error) error {
 	case errors.As(err, new(*enrolment.RefusalError)):
 		return &exitError{exitNotApplied, err}
 	case errors.Is(err, enrolclient.ErrNoVerdict):
-		return &exitError{exitUnknownOutcome, fmt.Errorf("%w\nRepeat the command, which continues with the same keys", err)}
+		return &exitError{exitUnknownOutcome, fmt.Errorf("%w\nRepeat the command, which continues with the same keys. "+
+			"If only a proxy leads out, set HTTPS_PROXY or dial_proxy", err)}
 	default:
 		return err
 	}

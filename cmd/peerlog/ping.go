@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/tools/netcheck"
 )
 
 // pingJSON is the result of ping. Scripts depend on its names.
@@ -57,7 +59,9 @@ route that a normal dial picks. The exit code is 1 if the node does not answer i
 	bindClient(command, nodeIsFilter, func(ctx context.Context, in *invocation, arguments []string) error {
 		addNamedNode(&in.config, cmp.Or(*sourceName, in.node, arguments[0]))
 		view, keyed, err := collectFleet(ctx, in)
-		if err != nil {
+		if errors.Is(err, fleet.ErrNoNodeReachable) && !in.isJSON {
+			return explainUnknownNames(ctx, in)
+		} else if err != nil {
 			return fmt.Errorf("read the member list: %w", err)
 		}
 		defer keyed.Close()
@@ -80,6 +84,16 @@ route that a normal dial picks. The exit code is 1 if the node does not answer i
 	})
 	command.Flags().Lookup("node").Hidden = true // it means the same as --from
 	return command
+}
+
+// explainUnknownNames tests every known address instead of one node, whose name only the member list has.
+func explainUnknownNames(ctx context.Context, in *invocation) error {
+	report, err := netcheck.NewClient(in.config).Check(ctx)
+	if err != nil {
+		return err
+	}
+	printNetcheck(&in.output, report)
+	return errors.New("read the member list: no node is reachable, so the table has every address that this client knows")
 }
 
 // findNode returns the node with a name, or whose key starts with at least 8 digits.

@@ -28,18 +28,13 @@ type KeyRotator struct {
 
 // NewNodeKeyRotator returns the rotator of a node, which may be running.
 func NewNodeKeyRotator(config Config) *KeyRotator {
-	cachePath := filepath.Join(config.DataDirectory, peerCacheName)
-	return &KeyRotator{config: config, cachePath: cachePath, network: config.getNetwork()}
+	return &KeyRotator{config: config, cachePath: config.GetPeerCachePath(), network: config.getNetwork()}
 }
 
 // NewClientKeyRotator returns the rotator of a client.
 func NewClientKeyRotator(clientConfig client.Config) *KeyRotator {
-	config := Config{Role: membership.RoleClient, KeyFile: clientConfig.KeyFile, DialProxy: clientConfig.DialProxy}
-	for _, seed := range clientConfig.Seeds {
-		config.Seeds = append(config.Seeds, transport.Seed(seed))
-	}
-	cache := transport.NewClientCache(clientConfig.PeerCacheFile, clientConfig.KeyFile, clientConfig.ClusterID)
-	return &KeyRotator{config: config, cachePath: string(cache), network: config.getNetwork()}
+	config, cachePath := ConvertClientConfig(clientConfig)
+	return &KeyRotator{config: config, cachePath: cachePath, network: config.getNetwork()}
 }
 
 // RotateKey starts a rotation, or continues an unfinished one, and returns the new key.
@@ -56,7 +51,7 @@ func (r *KeyRotator) RotateKey(ctx context.Context) (identity.Key, error) {
 
 // finishRotation keeps the next key after a refusal, because an earlier request with it may still be applied.
 func (r *KeyRotator) finishRotation(ctx context.Context, rotation *identity.KeyRotation) error {
-	cluster := enrolclient.Client{Network: r.network, Seeds: r.config.listKnownSeeds(r.cachePath, rotation.Current)}
+	cluster := enrolclient.Client{Network: r.network, Seeds: r.config.ListKnownSeeds(r.cachePath, rotation.Current)}
 	if err := cluster.RotateKey(ctx, rotation.Current, rotation.Next); err != nil {
 		return err
 	}
@@ -64,21 +59,6 @@ func (r *KeyRotator) finishRotation(ctx context.Context, rotation *identity.KeyR
 		return fmt.Errorf("the cluster has the new key, but the key file does not; repeat the command: %w", err)
 	}
 	return nil
-}
-
-// listKnownSeeds returns the voters and relays of the peer cache at cachePath, and then the configured seeds.
-// A configured voter that the cache lacks may have been removed, so it is omitted.
-func (c *Config) listKnownSeeds(cachePath string, owner identity.PrivateKey) []transport.Seed {
-	content, _ := os.ReadFile(cachePath) // without a cache, the configured seeds remain
-	for _, signer := range append([]identity.Key{owner.Public()}, owner.GetFormerKeys()...) {
-		if _, cached, err := transport.ReadCachedSeeds(content, signer); err == nil {
-			return append(cached, slices.DeleteFunc(slices.Clone(c.Seeds), func(seed transport.Seed) bool {
-				isCached := slices.ContainsFunc(cached, func(other transport.Seed) bool { return other.Key == seed.Key })
-				return seed.Role == membership.RoleVoter && !isCached
-			})...)
-		}
-	}
-	return c.Seeds
 }
 
 // UpdateApplicationConfigs gives the leaf's key to each client.toml that names one of its former keys and is in a

@@ -58,6 +58,15 @@ func (c *Client) RotateKey(ctx context.Context, current, next identity.PrivateKe
 	return c.sendRequest(ctx, enrolment.NewRequest(current, "", []identity.PrivateKey{next}, c.listVoters()))
 }
 
+// ProbeQuorum returns nil if the node with key at address reaches a voter that is in contact with a quorum.
+// It asks to rotate a random key, which such a voter refuses after one read round and before any write.
+func (c *Client) ProbeQuorum(ctx context.Context, key identity.Key, address string) error {
+	next := []identity.PrivateKey{identity.GeneratePrivateKey()}
+	request := enrolment.NewRequest(identity.GeneratePrivateKey(), "", next, c.listVoters())
+	_, err := c.queryEndpoint(ctx, &endpoint{seed: transport.Seed{Key: key}, address: address}, request)
+	return err
+}
+
 // listVoters prefers the earlier seeds if there are more than a list can have.
 func (c *Client) listVoters() (voters voterchain.Keys) {
 	for _, seed := range c.Seeds {
@@ -167,7 +176,8 @@ func newNoVerdictError(endpoints []*endpoint) error {
 	var lines []string
 	for _, failed := range endpoints {
 		if failed.err != nil {
-			lines = append(lines, fmt.Sprintf("%s %s: %v", failed.seed.Role, failed.address, failed.err))
+			cause := transport.DescribeCause(failed.err)
+			lines = append(lines, fmt.Sprintf("%s %s: %s", failed.seed.Role, failed.address, cause))
 		}
 	}
 	if count := len(lines); count > maxListedFailures+1 {

@@ -62,7 +62,7 @@ func QueryEnrolment(
 	defer cancel()
 	reply, err := t.queryEnrolment(ctx, key, address, query)
 	if err != nil && ctx.Err() != nil {
-		return nil, errNoReply
+		return nil, ErrNoReply
 	}
 	return reply, err
 }

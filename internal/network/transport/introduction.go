@@ -214,6 +214,16 @@ func (t *Transport) queryLinks(key identity.Key, address string) error {
 		return err
 	}
 	defer link.Close()
+	if err := t.sendLinkQuery(ctx, link); err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.rememberWorkingAddressLocked(key, address)
+	return nil
+}
+
+func (t *Transport) sendLinkQuery(ctx context.Context, link *link) error {
 	defer context.AfterFunc(ctx, func() { link.Close() })()
 	t.mutex.Lock()
 	state := t.getMemberStateLocked()
@@ -221,11 +231,6 @@ func (t *Transport) queryLinks(key identity.Key, address string) error {
 	if err := writeFrame(link, frameLinkQuery, appendMemberState(nil, state)); err != nil {
 		return err
 	}
-	if _, err := t.readHandshakeReply(link); err != nil {
-		return err
-	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rememberWorkingAddressLocked(key, address)
-	return nil
+	_, err := t.readHandshakeReply(link)
+	return err
 }

@@ -41,11 +41,19 @@ func (t *Transport) hasLocalRouteLocked(key identity.Key) bool {
 	return hasLocalSockets && isTCP && key == t.config.OfflineNode && t.getRoleLocked(key) == membership.RoleLeaf
 }
 
-func (r *dialRace) attemptLocal(ctx context.Context) (*link, error) {
+func (t *Transport) dialLocalSocket(ctx context.Context, key identity.Key) (net.Conn, error) {
 	var dialer net.Dialer
-	raw, err := dialer.DialContext(ctx, "unix", r.getLocalSocketName(r.peer.id.key))
+	raw, err := dialer.DialContext(ctx, "unix", t.getLocalSocketName(key))
 	if err != nil {
 		return nil, errNoLocalSocket
+	}
+	return raw, nil
+}
+
+func (r *dialRace) attemptLocal(ctx context.Context) (*link, error) {
+	raw, err := r.dialLocalSocket(ctx, r.peer.id.key)
+	if err != nil {
+		return nil, err
 	}
 	return r.authenticate(ctx, raw, nil, r.peer.id.key)
 }

@@ -48,7 +48,7 @@ func (t *Transport) ProbeRoutes(ctx context.Context, key identity.Key) ([]RouteR
 		probes.Go(func() {
 			duration, err := t.probeRoute(ctx, probed, key)
 			if err != nil && ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) || errors.Is(err, os.ErrDeadlineExceeded) {
-				err = errNoReply
+				err = ErrNoReply
 			}
 			results[index] = RouteResult{probed.address, probed.relay, duration, err}
 		})

@@ -3,9 +3,7 @@ package transport
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -125,28 +123,18 @@ func (e *dialError) record(failed route, err error) {
 		return
 	}
 	if errors.Is(err, context.DeadlineExceeded) {
-		err = errNoReply // a caller must not take it for the end of its own context
+		err = ErrNoReply // a caller must not take it for the end of its own context
 	}
 	index := slices.IndexFunc(e.failures, func(failure attemptResult) bool { return failure.route == failed })
 	if index < 0 {
 		e.failures = append(e.failures, attemptResult{route: failed, err: err})
-	} else if !errors.Is(err, errNoReply) {
+	} else if !errors.Is(err, ErrNoReply) {
 		e.failures[index].err = err
 	}
 }
 
-var errNoReply = errors.New("no reply")
-
-func (e *dialError) Error() string {
-	if len(e.failures) == 0 {
-		return fmt.Sprintf("%v: no address or relay is known", ErrUnreachable)
-	}
-	var texts []string
-	for _, failure := range e.failures {
-		texts = append(texts, fmt.Sprintf("%v: %v", failure.route, failure.err))
-	}
-	return fmt.Sprintf("%v: %s", ErrUnreachable, strings.Join(texts, "; "))
-}
+// ErrNoReply is the timeout of one route.
+var ErrNoReply = errors.New("no reply")
 
 // Unwrap exposes what relays said only if there was no direct route, and their rejection of
 // this process only if it is unanimous. A relay with an old member list or another

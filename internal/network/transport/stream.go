@@ -159,6 +159,8 @@ func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane la
 		if err := t.waitForChangeLocked(ctx, peer, wakeTime); err != nil {
 			if peer.lastErr != nil {
 				err = fmt.Errorf("%w (last error: %s)", err, peer.lastErr.Error())
+			} else if addresses := t.listAddressesLocked(peer); len(addresses) > 0 && isTimeout(err) {
+				err = fmt.Errorf("%w (no reply from %s)", err, addresses[0])
 			}
 			return nil, err
 		}

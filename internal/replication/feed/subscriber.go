@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"math"
 	"sync"
@@ -63,6 +64,9 @@ type Subscriber struct {
 	receiver   *receiver
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+
+	// lacksOnlyTrust means that TrustDiskOffline would have made the store readable. It is set during the start.
+	lacksOnlyTrust bool
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -134,6 +138,7 @@ func (s *Subscriber) recoverReplica(ctx context.Context, trustDisk bool) error {
 		return local.unverifiedFlag.store(true) // the first copy may come from an upstream that is cut off
 	}
 	if isUnverified, err := local.unverifiedFlag.isSet(); err != nil || isUnverified || !trustDisk {
+		s.lacksOnlyTrust = err == nil && !isUnverified
 		return err
 	}
 	return local.lowerVerifiedIndex(raftIndex)
@@ -191,10 +196,11 @@ func (s *Subscriber) CheckReadable() error {
 		return nil
 	}
 	status := s.GetStatus()
-	if status.Error != "" {
-		return protocol.Errorf(protocol.CodeUnavailable, "the node has not caught up since its start: %s", status.Error)
+	cause := cmp.Or(status.Error, fmt.Sprintf("the feed state is %s", status.State))
+	if s.lacksOnlyTrust {
+		cause += "; with trust_disk_offline = true it would serve its data after a reboot"
 	}
-	return protocol.Errorf(protocol.CodeUnavailable, "the node has not caught up since its start: the feed state is %s", status.State)
+	return protocol.Errorf(protocol.CodeUnavailable, "the node has not caught up since its start: %s", cause)
 }
 
 // GetStaleness returns a duration such that the store reflects every write to

@@ -89,7 +89,7 @@ func (s *Server) serveQuery(ctx context.Context, query []byte) ([]byte, error) {
 		return nil, errors.New("this node lists none of the device's voters; make a new token, or update the seeds")
 	}
 	if err != nil {
-		return nil, errors.New("this node has reached no leader of version 3 in time")
+		return nil, errors.New("no leader has answered in time, or a voter needs an upgrade")
 	}
 	return verdict, nil
 }

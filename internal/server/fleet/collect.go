@@ -5,12 +5,19 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
+
+// ErrNoNodeReachable is the failure of Collect.
+var ErrNoNodeReachable = errors.New("no node is reachable")
+
+// maxListedSeeds keeps that failure to a few lines.
+const maxListedSeeds = 3
 
 // lateReplyTimeout is how long the other voters may take after the first reply,
 // besides the duration of that reply once more.
@@ -42,11 +49,13 @@ func Collect(ctx context.Context, t *transport.Transport, seeds []identity.Key) 
 			return buildView(t.Members(), outcomes, nil), nil
 		}
 	}
-	err := errors.New("no node is reachable")
-	for _, seed := range t.ListSeeds(seeds) {
-		if cause := outcomes[seed].err; cause != nil {
-			err = fmt.Errorf("%w\n  seed %s: %w", err, seed.ShortString(), cause)
+	err := ErrNoNodeReachable
+	failed := slices.DeleteFunc(t.ListSeeds(seeds), func(seed identity.Key) bool { return outcomes[seed].err == nil })
+	for index, seed := range failed {
+		if index == maxListedSeeds {
+			return nil, fmt.Errorf("%w\n  and %d more seeds", err, len(failed)-index)
 		}
+		err = fmt.Errorf("%w\n  seed %s: %w", err, seed.ShortString(), outcomes[seed].err)
 	}
 	return nil, err
 }
