@@ -233,7 +233,16 @@ func TestTokenEnds(t *testing.T) {
 		require.NoError(t, err)
 		require.Empty(t, tokens)
 
-		orphaned := e.createToken(e.admin, newTruckPolicy(5))
+		stolen := e.createToken(e.admin, newTruckPolicy(5))
+		thief := *e.listMembers().FindByName("operator")
+		for _, key := range []identity.Key{{1}, thief.Key} {
+			thief.Key = key
+			change := &protocol.MemberChange{Update: []client.Member{thief}}
+			e.mustExecute(e.waitForLeader(e.voters), &protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: change})
+			e.requireRefusal("was revoked", stolen, "2")
+		}
+
+		orphaned := e.createToken(e.openClient("operator", ""), newTruckPolicy(5))
 		operator := *e.listMembers().FindByName("operator")
 		for _, change := range []protocol.MemberChange{{Remove: []string{"operator"}}, {Add: []client.Member{operator}}} {
 			e.mustExecute(e.waitForLeader(e.voters), &protocol.Request{Kind: protocol.KindChangeMembers, MemberChange: &change})

@@ -95,7 +95,7 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 	e.logLeafRemovals(previous, request.MemberChange.Remove)
 	if change := request.MemberChange; change.Enrolment == nil && e.ClusterVersion() >= version.V3 {
 		e.recordRemovedMembers(previous, e.members)
-		if _, err := (tokenTable{evaluator: e}).deleteInvalidTokens(); err != nil {
+		if _, err := (tokenTable{evaluator: e}).deleteInvalidTokens(previous); err != nil {
 			return err
 		}
 	}

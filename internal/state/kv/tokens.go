@@ -10,6 +10,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/enrolment"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 )
@@ -66,7 +67,7 @@ func (t tokenTable) createToken(request *protocol.Request, creator string) ([]by
 		return nil, protocol.Errorf(protocol.CodeUnsupported,
 			"the cluster is at version %d, and tokens need version %d; upgrade every voter", e.ClusterVersion(), version.V3)
 	}
-	remaining, err := t.deleteInvalidTokens()
+	remaining, err := t.deleteInvalidTokens(e.members)
 	switch {
 	case err != nil:
 		return nil, err
@@ -99,12 +100,14 @@ func (t tokenTable) revokeToken(id string) error {
 	return err
 }
 
-// deleteInvalidTokens also follows each removal or update of a member, so that a void token stays void if its
-// creator's name returns.
-func (t tokenTable) deleteInvalidTokens() (remaining []enrolment.Record, err error) {
-	e := t.evaluator
-	now := e.getWallTime()
-	return t.deleteTokens(func(token *enrolment.Record) bool { return token.CheckValid(e.members, now) != nil })
+// deleteInvalidTokens also follows each member change by an admin, which has replaced the list previous. So a void
+// token stays void if its creator's name returns, and replacing a stolen key ends the tokens that the thief has made.
+func (t tokenTable) deleteInvalidTokens(previous *membership.List) (remaining []enrolment.Record, err error) {
+	members, now := t.evaluator.members, t.evaluator.getWallTime()
+	return t.deleteTokens(func(token *enrolment.Record) bool {
+		before := previous.FindByName(token.Creator)
+		return token.CheckValid(members, now) != nil || before == nil || before.Key != members.FindByName(token.Creator).Key
+	})
 }
 
 func (t tokenTable) deleteTokens(isDeleted func(*enrolment.Record) bool) (remaining []enrolment.Record, err error) {
