@@ -50,6 +50,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
 | [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |
 | [key-rotation](key-rotation.md) | What a member keeps when its key changes | |
+| [enrolment](enrolment.md) | Devices add themselves with a token, and replace their own keys | |
 | [intent-not-inferred](intent-not-inferred.md) | Locks in a restore, and other guesses about a caller's intent | |
 | [undo-purposes](undo-purposes.md) | The log records claims and cursors for `undo` | |
 | [attribution](attribution.md) | The writer and time of each event | |
@@ -128,6 +129,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [pacing-rounds](pacing-rounds.md) | A simpler pacer, which was not adopted | |
 | [catch-up-start](catch-up-start.md) | Why a catch-up was slow in its first seconds | |
 | [packet-loss](packet-loss.md) | The transport on a real TCP path | |
+| [restricted-networks](restricted-networks.md) | HTTP proxies, WebSockets, and a check of the paths from a truck | |
 
 ## Operation
 
