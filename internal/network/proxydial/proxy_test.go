@@ -59,9 +59,10 @@ func (n *fakeNetwork) dial(ctx context.Context, address string) (net.Conn, error
 		return nil, n.directErr
 	}
 	near, far := net.Pipe()
+	response := n.response
 	go func() {
-		if _, err := http.ReadRequest(bufio.NewReader(far)); err == nil && n.response != "" {
-			_, _ = io.WriteString(far, n.response)
+		if _, err := http.ReadRequest(bufio.NewReader(far)); err == nil && response != "" {
+			_, _ = io.WriteString(far, response)
 		}
 	}()
 	return near, nil
