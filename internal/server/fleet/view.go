@@ -260,6 +260,8 @@ func (b *viewBuilder) getTableAge() time.Duration {
 // explainMissingReport takes the error of the query to n, which is nil if n was not asked.
 func (b *viewBuilder) explainMissingReport(n *Node, err error) {
 	switch {
+	case n.IsDemoted && !n.IsLearner:
+		n.Note = "demoted because it was down; it votes again once it has returned and caught up"
 	case errors.Is(err, transport.ErrUnreachable):
 		n.Note = "no route works (see peerlog ping)"
 	case err != nil:

@@ -79,7 +79,9 @@ func (m *Machine) tickVoterChange() {
 	}
 	refusalCount := m.countOtherVoters(func(p *peer) bool { return p.link.GetState().IsRefused })
 	otherCount := m.countOtherVoters(func(*peer) bool { return true })
-	if refusalCount == 0 || refusalCount < min(m.getMajority(), otherCount) {
+	// The refusing voters may lack a later addition, which this voter can copy from the one that has it.
+	canCopyNewerList := m.findReport(m.hasNewerList) != nil
+	if refusalCount == 0 || refusalCount < min(m.getMajority(), otherCount) || canCopyNewerList {
 		change.refusedTicks = 0
 		return
 	}
@@ -93,9 +95,10 @@ func (m *Machine) tickVoterChange() {
 // isListedAgain reports whether a later list reverses the removal or demotion that this voter has applied.
 // A voter reports only to the keys in its list.
 func (m *Machine) isListedAgain() bool {
-	hasNewerList := func(p *peer) bool { return p.report.membersVersion > m.getMembersVersion() }
-	return slices.ContainsFunc(m.peers, hasNewerList)
+	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.hasNewerList(p.report) })
 }
+
+func (m *Machine) hasNewerList(r report) bool { return r.membersVersion > m.getMembersVersion() }
 
 // buildGroup returns the Raft configuration that members describes.
 func buildGroup(members *membership.List) *raftpb.ConfState {

@@ -363,7 +363,9 @@ func (w *world) settle() {
 func (w *world) recordRemovals() {
 	members := w.getCommittedList()
 	for _, v := range w.Voters {
-		isRefused := slices.ContainsFunc(w.Voters, func(other *coretest.Voter) bool { return other.Refuses(v) })
+		isRefused := slices.ContainsFunc(w.Voters, func(other *coretest.Voter) bool {
+			return other != v && other.Refuses(v)
+		})
 		if members.FindByKey(v.Key) == nil || isRefused && v.GetApplied().Members.FindByKey(v.Key) == nil {
 			w.mayExit |= newVoterSet(v.ID)
 		}
