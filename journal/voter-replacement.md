@@ -28,11 +28,13 @@ The only durable state is two marks in the member list, `standby_voter` and `dem
 - **The first standby needed 4.5 s to notice its promotion,** because it waited for 3 s of staleness and then for the dead voters' answers. It now asks once it has no upstream, and acts on the first answer.
 - **A demoted voter could be a learner again before it had become a follower,** and then never caught up, because a voter without a Raft ID did not copy. One of 40 simulated seeds showed it, as a learner
   that timed out. The explorer had missed it, because its planner took only real followers for ready. `demoted_voter_is_learner_again.trace` has it now.
+- **The explorer excused every exit of a voter that had applied its own removal,** because it counted that voter as refusing itself. Two such exits were avoidable, since a peer had already shown
+  a newer list: after a removal that was applied in Raft mode, and during a slow copy. 10,000 further random walks found neither, so both are written traces, `added_again_*`.
 
 ## Checks
 
 Shrinking is on by default, because the exhaustive searches for changes between five and six voters now end. They use `revert`, a rollback to the initial state, which needs no step that saves an image.
-Each has one election besides the first leader. `models/check.sh -run large-replacement` repeats them in about 25 minutes on six cores; the quick checks are unchanged.
+Each has one election besides the first leader. `models/check.sh -run large-replacement` repeats them in about half an hour on six cores; the quick checks are unchanged.
 
 | Change | Entries | Bad disks | States | Result |
 |---|---|---|---|---|
@@ -42,6 +44,7 @@ Each has one election besides the first leader. `models/check.sh -run large-repl
 | 6 to 5, with early commits | 2 | 2 reverted | 19 million | Safe |
 | 7 to 6 | 2 | 3 reverted, erased or declared | 157 million | Safe |
 | 6 to 7 | 2 | 2 reverted | 4 million | Safe |
+| Any two changes from 5 with a standby, so 5 to 6 to 5 | 3 | 1 reverted or moved | 126 million | Safe |
 | Any two changes from 7, so 7 to 6 to 5 and back to 7 | 3 | 1 reverted; none with liveness | 80; 3 million | Safe and live |
 | 6 to 5 under the recovery rule of version 2 | 3 | 2 reverted | 5 million | Loses a write, so the search can find one |
 

@@ -59,6 +59,20 @@ func removeMember(name string) func([]membership.Member) []membership.Member {
 	}
 }
 
+func TestConnectionOfPromotedFollowerIsReplacedOnceItsRoleIsKnown(t *testing.T) {
+	runCluster(t, "voter1 follower1", func(t *testing.T, c *cluster) {
+		c.nodes["follower1"].config.Role = membership.RoleVoter
+		voter, promoted := c.start("voter1"), c.start("follower1")
+		stream := promoted.connect(t, voter, transport.StreamRaftAppend)
+		c.changeMembers(func(members []membership.Member) []membership.Member {
+			members[1].Role, members[1].Learner = membership.RoleVoter, true
+			return members
+		})
+		require.Error(t, exchangeFrame(stream))
+		promoted.reconnect(t, voter, transport.StreamRaftAppend)
+	})
+}
+
 // shutDown stops a node, which then misses every change.
 func (n *node) shutDown() {
 	n.stop()

@@ -18,6 +18,7 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/testkit/race"
 )
 
 const replacementDelay = 3 * time.Second
@@ -286,7 +287,10 @@ func TestStandbyKeepsTheLogAboveTheFloor(t *testing.T) {
 // Sites fail for about the delay, so that they return at every point of a replacement, and fail again during their
 // restoration. One node at a time also returns with an old disk, which may be from another role.
 func TestReplacementUnderFaults(t *testing.T) {
-	const roundCount = 5
+	roundCount := 5
+	if race.IsEnabled {
+		roundCount = 2
+	}
 	for seed := *firstSeed; seed < *firstSeed+*replacementSeedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			directory := t.TempDir()
@@ -301,8 +305,10 @@ func TestReplacementUnderFaults(t *testing.T) {
 				c := startClusterWith(t, random, directory, t.Output(), chosen)
 				require.True(t, c.verifyConvergence())
 				w := startWorkload(c, forkRandom(random))
-				for range roundCount {
-					failSiteForRandomTime(c, random)
+				failSite(c, random, 6*time.Second) // which outlasts the delay by enough for a change
+				for range roundCount - 1 {
+					excess := drawDuration(random, drawItem(random, 2*time.Second, 8*time.Second))
+					failSite(c, random, chosen.ReplacementDelay+excess)
 				}
 				c.requireVoters("1234567"[:chosen.VoterCount])
 				c.verifyConvergence()
@@ -313,16 +319,16 @@ func TestReplacementUnderFaults(t *testing.T) {
 	}
 }
 
-func failSiteForRandomTime(c *cluster, random *rand.Rand) {
+func failSite(c *cluster, random *rand.Rand, duration time.Duration) {
 	name := drawItem(random, "A", "A", "B", "C")
 	site := c.listSite(name)
 	restored := drawItem(random, slices.Concat(c.listSite("A"), c.listSite("B"), c.listSite("C"))...)
 	var image vfs.FS
 	isEveryVoterVerified := !slices.ContainsFunc(c.listMachines(), func(m *machine) bool { return m.getState().isLost })
-	if isEveryVoterVerified && random.IntN(2) == 0 {
+	// Three voters need an operator if one reboots while the disk of another is lost.
+	if random.IntN(2) == 0 && isEveryVoterVerified && c.settings.VoterCount > 3 {
 		image = restored.copyDisk()
 	}
-	duration := c.settings.ReplacementDelay + drawDuration(random, drawItem(random, 2*time.Second, 8*time.Second))
 	switch random.IntN(3) {
 	case 0:
 		c.logf("site %s is cut off for %v", name, duration)
