@@ -13,6 +13,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [consensus-library](consensus-library.md) | Why etcd's Raft library, and how it is driven | The driver, by [recovery](recovery.md) |
 | [recovery](recovery.md) | One quorum rule for old, empty and damaged disks | The five-of-seven rule, by [unanimous-recovery](unanimous-recovery.md); forced recovery, by [succession](succession.md). Its last section is an earlier joint recovery. |
 | [unanimous-recovery](unanimous-recovery.md) | A recovery waits for every voter that is not known to be lost | |
+| [voter-replacement](voter-replacement.md) | Standbys and demotion instead of an operator | |
 | [small-voter-lists](small-voter-lists.md) | No forced recovery, and no voter change in a list of one or two | |
 | [succession](succession.md) | A successor cluster after a lost quorum | |
 | [lost-locks](lost-locks.md) | No lock after a succession while a lost holder may act | |
