@@ -19,6 +19,7 @@ An application's client added pings to every voter. 50 MB a month are 480 bytes 
 | Stale marks of watches | Allow for the poll interval, or poll on demand | On demand. The promise of about 3 s stays, and only a caller that asks for progress pays for it. A client always asks its node for progress, so a flag says when the caller has not. |
 | The default interval | 2, 5 or 25 s | 5 s. At 2 s every bound of 3 s would hold unchanged, but with no margin, and at about 0.6 MB an hour by calculation. |
 
-A relay closes a circuit that is silent for 15 to 20 s, also a relay of version 2. So a metered leaf polls every 12 s through one.
+A relay closed a circuit after 15 to 20 s of silence. It now waits 23 to 24 s, because a dead socket must be closed within 30 s. So a metered leaf polls every 21 s through a relay,
+and every 12 s through one of version 2.
 
 ## Results

@@ -15,8 +15,10 @@ const (
 	// An idle direction holds only the small buffer. It borrows a large one while data is flowing.
 	smallBufferBytes = 4 << 10
 	largeBufferBytes = 128 << 10
-	// Both ends ping far more often than this, so a direction that makes no progress is dead.
-	progressTimeout = 20 * time.Second
+	// Even a metered leaf polls more often than this, so a direction that makes no progress is dead.
+	progressTimeout = 24 * time.Second
+	// deadlineInterval separates two extensions of the deadlines, so the timeout may be shorter by that much.
+	deadlineInterval = time.Second
 )
 
 var largeBufferPool = sync.Pool{New: func() any { return new([largeBufferBytes]byte) }}
@@ -31,7 +33,7 @@ func (s *Server) splice(ctx context.Context, destination, source net.Conn, limit
 	for startTime := time.Now(); ; {
 		poller.PollSocket(destination, time.Since(startTime))
 		if now := time.Now(); !now.Before(extendTime) {
-			extendTime = now.Add(progressTimeout / 4)
+			extendTime = now.Add(deadlineInterval)
 			_ = source.SetReadDeadline(now.Add(progressTimeout))
 			_ = destination.SetWriteDeadline(now.Add(progressTimeout))
 		}

@@ -18,8 +18,9 @@ const (
 	idlePollInterval = 5 * time.Second
 	// meteredPollInterval, pollTimeout and a redial fit into 30 s.
 	meteredPollInterval = 25 * time.Second
-	// maxRelayedPollInterval and pollTimeout stay below the 15 s after which a relay may close a silent circuit.
-	maxRelayedPollInterval = 12 * time.Second
+	// A relay may close a circuit that is silent for these intervals plus pollTimeout.
+	maxRelayedPollInterval         = 21 * time.Second
+	maxVersion2RelayedPollInterval = 12 * time.Second
 	// pollTimeout lets a cellular radio leave its sleep state. The leaf is then active until the next heartbeat.
 	pollTimeout = 2 * time.Second
 	// minPollSpacing limits the polls that callers of RefreshStaleness cause.
@@ -69,19 +70,26 @@ func (l *link) isToFeedServer() bool {
 
 // restart makes the node active. l is the stream of a new subscription, or nil at the end of one.
 func (t *idleTracker) restart(l *link) {
+	interval := t.choosePollInterval(l)
 	t.update(func() {
-		t.interval, t.activityTime, t.wakeTime = 0, time.Now(), time.Time{}
+		t.interval, t.activityTime, t.wakeTime = interval, time.Now(), time.Time{}
 		t.isLive, t.isIdle, t.isAwaitingHeartbeat = false, false, false
-		if l == nil || !l.allowsPolls() {
-			return
-		}
-		if t.interval = idlePollInterval; t.isMetered {
-			t.interval = meteredPollInterval
-		}
-		if l.stream.IsRelayed() {
-			t.interval = min(t.interval, maxRelayedPollInterval)
-		}
 	})
+}
+
+func (t *idleTracker) choosePollInterval(l *link) time.Duration {
+	switch {
+	case l == nil || !l.allowsPolls():
+		return 0
+	case !t.isMetered:
+		return idlePollInterval
+	case !l.stream.IsRelayed():
+		return meteredPollInterval
+	case l.receiver.transport.GetPeerVersion(l.stream.Relay()) >= version.V3:
+		return maxRelayedPollInterval
+	default:
+		return maxVersion2RelayedPollInterval
+	}
 }
 
 // recordActivity follows a change to the leaf's keys, or a ReadIndex request.

@@ -210,6 +210,9 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 	var previousDelay, backoff time.Duration
 	for {
 		limit, delay := getImprovementPolicy(int(s.currentCost.Load()))
+		if s.receiver.idle.isMetered && limit < costFallback-1 { // the handshakes of a search cost more than it gains
+			delay = 0
+		}
 		if delay != previousDelay {
 			previousDelay, due, backoff = delay, nil, 1
 		}
