@@ -21,6 +21,7 @@ type clusterNode struct {
 	Name        string `json:"name"`
 	PID         int    `json:"pid"`
 	HTTPAddress string `json:"http_address"`
+	EtcdAddress string `json:"etcd_address"`
 }
 
 // startCluster builds peerlog, runs `peerlog dev` with flags, and returns the nodes by name.
