@@ -60,13 +60,19 @@ With --json it also prints the attempt, which counts the claims of the job.`,
 			return resumed.Claim(ctx, arguments[0], arguments[1], options...)
 		}
 		var claim *client.Claim
-		err := in.runWrite(func(id client.RequestID) (err error) {
+		write := func(id client.RequestID) (err error) {
 			claim, err = claimJob(id)
 			if err == nil {
 				in.isReplay = &claim.IsReplay
 			}
 			return err
-		})
+		}
+		var err error
+		if in.requestID == "" && (*maxWait > 0 || *maxAttempts > 0) {
+			err = write("") // these need a session anyway, and a generated ID could expire during the wait
+		} else {
+			err = in.runWrite(write)
+		}
 		if err != nil {
 			return err
 		}

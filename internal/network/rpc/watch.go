@@ -154,6 +154,9 @@ func (w *watch) run(ctx context.Context) error {
 		case !isInterrupted:
 			return err
 		case !w.isAccepted && time.Since(startedAt) >= c.config.RetryTimeout:
+			if protocol.GetCode(cause.error) == protocol.CodeUnsupported {
+				return cause.error
+			}
 			return protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %v", c.config.RetryTimeout, cause)
 		case !errors.Is(cause.error, errBetterNode) && !errors.Is(cause.error, errDraining):
 			c.avoidNode(node)

@@ -150,7 +150,8 @@ func (s *eventStream) writeMessage(fields string, data any) error {
 	if err != nil {
 		return err
 	}
-	defer s.server.service.GetMemory().HoldEvents(s.caller.Key, 2*len(encoded), s.client.conn.disconnect).Release()
+	memory := s.server.service.GetMemory()
+	defer memory.HoldSingleEvent(s.caller.Key, 2*len(encoded), s.client.conn.disconnect).Release()
 	_, err = fmt.Fprintf(s.writer, "%sdata: %s\n\n", fields, encoded)
 	return err
 }

@@ -22,6 +22,8 @@ import (
 
 const (
 	offerTimeout = time.Second
+	// idleScanInterval bounds the delay of a job if the watches wait for memory, which other watchers can use up.
+	idleScanInterval = 2 * time.Second
 	// scanPause lets one scan cover the changes of several batches.
 	scanPause = 2 * time.Millisecond
 	// maxSkippedKeys is the number of claimed keys after which a claim fails too.
@@ -133,18 +135,21 @@ type jobID struct {
 
 func (q *queue) offerJobs(ctx context.Context) {
 	offerTimes := map[jobID]time.Time{}
-	var recheck <-chan time.Time
+	recheck := time.NewTimer(idleScanInterval)
+	defer recheck.Stop()
 	for {
 		select {
 		case <-q.changed:
-		case <-recheck:
+		case <-recheck.C:
 		case <-ctx.Done():
 			return
 		}
 		maps.DeleteFunc(offerTimes, func(_ jobID, offeredAt time.Time) bool { return time.Since(offeredAt) >= offerTimeout })
 		err := q.offerAvailableJobs(offerTimes)
-		if recheck = nil; len(offerTimes) > 0 || err != nil {
-			recheck = time.After(offerTimeout / 4)
+		if len(offerTimes) > 0 || err != nil {
+			recheck.Reset(offerTimeout / 4)
+		} else {
+			recheck.Reset(idleScanInterval)
 		}
 		_ = syncutil.Sleep(ctx, scanPause) // the select checks ctx
 	}

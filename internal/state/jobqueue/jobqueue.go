@@ -65,7 +65,7 @@ func Claim(ctx context.Context, backend Backend, request ClaimRequest) (*Job, er
 		err = waitForJob(waitCtx, backend, &request, emptyIndex)
 		if waitCtx.Err() != nil {
 			err = nil
-		} else if err == nil || isOutage(err) { // a node of version 2 serves claims, but no wait
+		} else if err == nil || isOutage(err) {
 			job, emptyIndex, err = tryClaim(ctx, backend, &request)
 		}
 		if isOutage(err) && syncutil.Sleep(waitCtx, retryDelay) == nil {

@@ -14,6 +14,9 @@ import (
 // supersedeClaim precedes the creation of key at logIndex. The key may be that of a claimed job.
 func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
 	latest, err := e.loadLatestClaim(key)
+	if latest.isReturned() { // only the restore of a damaged replica leaves a count without its job
+		e.deleteSystem(makeLatestClaimKey(key))
+	}
 	if latest.recordKey == nil || latest.supersededIndex != 0 {
 		return err
 	}

@@ -97,3 +97,39 @@ func TestWaiterGetsAJobOnceTheEarlierClaimOfItsKeyHasEnded(t *testing.T) {
 		require.Len(t, claimed, 1)
 	})
 }
+
+// The first attempt reaches the leader only after another, through a tunnel, has found the queue empty.
+func TestLateAttemptOfAnEmptyClaimTakesNoJob(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		worker := c.openClient("worker", "B", c.clientConfig)
+		claimJob := func(id client.RequestID) error {
+			_, err := worker.Claim(t.Context(), "jobs/", "running/", time.Hour, id, client.MaxAttempts(3, "dead/"))
+			return err
+		}
+		require.ErrorIs(t, claimJob("first"), client.ErrKeyNotFound)
+		time.Sleep(time.Second)
+		heal := c.network.block([]*host{worker.host}, getHosts(c.getLeader()))
+		require.ErrorIs(t, claimJob("second"), client.ErrKeyNotFound)
+		c.requirePut("jobs/1")
+		heal()
+		time.Sleep(3 * time.Second)
+		_, err := c.admin.Get(t.Context(), "jobs/1")
+		require.NoError(t, err)
+		require.NoError(t, claimJob("second"), "the empty claim has not used up its ID")
+	})
+}
+
+func TestWaiterLeavesAVoterThatIsCutOff(t *testing.T) {
+	runScript(t, settings{VoterCount: 3}, nil, func(t *testing.T, c *cluster) {
+		worker, claimed := c.openClient("worker", "B", c.clientConfig), make(chan string, 3)
+		for index, voter := range c.listVoters() {
+			c.startWaiter(worker, claimed)
+			time.Sleep(2 * time.Second)
+			heal := c.network.partition(getHosts(voter), getHosts(exclude(c.listVoters(), voter)...))
+			c.requirePut(fmt.Sprint("jobs/", index))
+			time.Sleep(5 * time.Second)
+			require.Len(t, claimed, index+1)
+			heal()
+		}
+	})
+}
