@@ -19,6 +19,9 @@ The only durable state is two marks in the member list, `standby_voter` and `dem
 | A hold | A setting is lost with the leader, and a flag without an end is forgotten. | A logged deadline. |
 | How does a node learn its role? | From the log: but Raft stops sending to a demoted voter, and the feed refuses a follower that has become a learner. From the voter links: but a learner has none. | While it follows nobody, it asks the voters. A demoted voter waits for a majority of the new list, as R10 requires. |
 
+In the scenario `site-loss`, with a delay of 2 s and a small data set, seven voters ran again 7.2, 7.3, 7.9 and 9.1 s after the loss of site A, on a busy machine. No write failed, and the longest gap
+during the replacement was 11 to 73 ms. Each promotion also takes one reopening of the standby's storage, which was not measured with a large data set.
+
 ## Wrong guesses
 
 - **"A disk that changes its role should count as lost."** That looked conservative, and the first version did it. But a recovery quorum omits lost voters. With five voters, two that were demoted long ago
@@ -39,8 +42,7 @@ Each has one election besides the first leader. `models/check.sh -run large-repl
 | Change | Entries | Bad disks | States | Result |
 |---|---|---|---|---|
 | 6 to 5; 5 to 6 | 2 | 2 reverted, erased, moved or declared; with reads and liveness | 73; 75 million | Safe and live |
-| 6 to 5 | 3 | 2 reverted, erased or declared | 219 million | Safe |
-| 5 to 6 | 3 | 2 reverted | 80 million | Safe |
+| 6 to 5; 5 to 6 | 3 | 2 reverted, erased or declared | 219; 212 million | Safe |
 | 6 to 5, with early commits | 2 | 2 reverted | 19 million | Safe |
 | 7 to 6 | 2 | 3 reverted, erased or declared | 157 million | Safe |
 | 6 to 7 | 2 | 2 reverted | 4 million | Safe |

@@ -28,7 +28,7 @@ type record struct {
 	isVoting bool
 	isUp     bool
 	// downtime grows while the member is down, and shrinks as fast while it is up. So a member that flaps counts
-	// as what it is most of the time. It is between 0 and timeout.
+	// as what it is most of the time. It grows only up to timeout.
 	downtime, timeout time.Duration
 	// confirmedDowntime is the part of the present outage that this voter has seen as the leader.
 	confirmedDowntime time.Duration
@@ -47,12 +47,12 @@ func (t *tracker) addSample(s sample) {
 	for _, member := range listParticipants(s.members) {
 		r := t.records[member.Key]
 		if r == nil || r.raftID != member.RaftID || r.isVoting != member.IsVoting() {
-			r = t.newRecord(member)
+			r = t.newRecord(member, r)
 		}
 		r.isUp = s.isUp(member)
 		if r.isUp {
 			r.downtime = max(r.downtime-s.duration, 0)
-		} else {
+		} else if r.downtime < r.timeout {
 			r.downtime = min(r.downtime+s.duration, r.timeout)
 		}
 		r.confirmedDowntime += s.duration
@@ -64,14 +64,18 @@ func (t *tracker) addSample(s sample) {
 	t.records = records
 }
 
-func (t *tracker) newRecord(member *membership.Member) *record {
+// newRecord follows previous, which is of the member's last role, or nil.
+func (t *tracker) newRecord(member *membership.Member, previous *record) *record {
+	probation := t.delay / delayToProbationRatio
 	switch {
 	case member.IsVoting():
 		return &record{raftID: member.RaftID, isVoting: true, timeout: t.delay}
 	case member.Learner:
 		return &record{raftID: member.RaftID, timeout: learnerTimeout}
+	case previous != nil && !previous.isVoting && previous.downtime == previous.timeout:
+		// Otherwise two standbys that fail only as learners would take turns, and keep the dead voter in the list.
+		return &record{downtime: t.delay, timeout: probation}
 	default:
-		probation := t.delay / delayToProbationRatio
 		return &record{downtime: probation, timeout: probation}
 	}
 }

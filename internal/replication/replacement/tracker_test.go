@@ -56,3 +56,26 @@ func TestHealthOverTime(t *testing.T) {
 		require.Equal(t, test.expected, trackHealth(list, test.name, test.periods...), "case %d", index)
 	}
 }
+
+func TestFailedLearnerWaitsForTheWholeDelay(t *testing.T) {
+	tracked := tracker{delay: DefaultDelay}
+	list := newList(t, "ABC", "B")
+	key := list.FindByName("b1").Key
+	addSample := func(duration time.Duration, isUp bool) Health {
+		tracked.addSample(sample{
+			members: list, duration: duration, isLeader: true, isUp: func(*membership.Member) bool { return isUp },
+		})
+		return tracked.listHealth()[key]
+	}
+	applyChange := func(kind membership.RoleChangeKind) {
+		var err error
+		list, err = list.ApplyRoleChange(membership.RoleChange{Kind: kind, Name: "b1"})
+		require.NoError(t, err)
+	}
+	applyChange(membership.AddLearner)
+	require.Equal(t, HealthDead, addSample(learnerTimeout, false))
+	applyChange(membership.Demote)
+	require.Equal(t, HealthDown, addSample(time.Second, false))
+	require.Equal(t, HealthDown, addSample(DefaultDelay-time.Second, true))
+	require.Equal(t, HealthUp, addSample(time.Second, true))
+}
