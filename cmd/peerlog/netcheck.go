@@ -3,7 +3,6 @@ package main
 import (
 	"errors"
 	"fmt"
-	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -62,10 +61,8 @@ func loadCheckedMember(configFlag string) (netcheck.Member, error) {
 	return netcheck.NewClient(config), err
 }
 
-// printNetcheck omits the advice for a remote path while another one works.
 func printNetcheck(printed *output, report *netcheck.Report) {
 	rows := [][]string{{"ROLE", "KEY", "ADDRESS", "RESULT"}}
-	var advice []string
 	workingCount, remoteCount := 0, 0
 	for _, path := range report.Paths {
 		result := path.Error
@@ -79,9 +76,6 @@ func printNetcheck(printed *output, report *netcheck.Report) {
 		if path.ReachesCluster() {
 			workingCount++
 		}
-		if path.Advice != "" && (path.IsLocal() || !report.IsReachable) && !slices.Contains(advice, path.Advice) {
-			advice = append(advice, path.Advice)
-		}
 	}
 	printed.printTable(rows)
 	if report.IsReachable {
@@ -89,7 +83,7 @@ func printNetcheck(printed *output, report *netcheck.Report) {
 	} else {
 		fmt.Fprintln(printed, "The cluster is not reachable.")
 	}
-	for _, line := range advice {
+	for _, line := range report.ListAdvice() {
 		fmt.Fprintln(printed, line)
 	}
 }

@@ -89,6 +89,8 @@ func TestNetcheckAndOfflineErrorsNameTheRemedy(t *testing.T) {
 	voter.Kill()
 	stdout, _ := c.run(exitFailure, "netcheck", "--config", configPath)
 	require.Regexp(t, relay.Addresses[0]+" +no quorum behind it", stdout)
+	require.Contains(t, stdout, "This machine's network works")
+	require.NotContains(t, stdout, "firewall")
 	relay.Kill()
 	application := c
 	application.configPath = filepath.Join(directory, "7-app", node.ClientConfigName)
@@ -98,6 +100,10 @@ func TestNetcheckAndOfflineErrorsNameTheRemedy(t *testing.T) {
 	require.Contains(t, stderr, "pass --node 7 --local")
 	require.Contains(t, stderr, "peerlog netcheck")
 	require.LessOrEqual(t, strings.Count(stderr, "\n"), 3)
+
+	application.requireFailure(exitNotApplied, "pass --node 7 --queue",
+		"put", "truck/7/a", "b", "--retry-timeout", "500ms")
+	application.run(0, "put", "truck/7/a", "b", "--node", "7", "--queue")
 
 	stopLeaf()
 	startLeaf("marker-after-reboot")

@@ -19,7 +19,7 @@ func (in *invocation) addOfflineAdvice(err error) error {
 	switch leafName := findLocalLeaf(in.config); {
 	case leafName == "":
 	case flags.Lookup("queue") != nil && !in.hasFlag("queue"):
-		err = fmt.Errorf("%w\nTo store the write on this machine's leaf until the link returns, pass --queue", err)
+		err = fmt.Errorf("%w\nTo store the write on this machine's leaf, pass --node %s --queue", err, leafName)
 	case flags.Lookup("local") != nil && (!in.isLocal || in.config.Node != leafName):
 		err = fmt.Errorf("%w\nTo read this machine's leaf while offline, pass --node %s --local", err, leafName)
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net"
 	"net/http"
+	"slices"
 	"syscall"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -17,6 +18,21 @@ const (
 	adviceSeeds    = "If the node has moved or was replaced, update [[seeds]] with `peerlog member update-seeds`."
 	adviceOnly443  = "If only port 443 is open, give a relay a wss:// address and add it to [[seeds]]."
 )
+
+// ListAdvice returns each relevant advice once. While this machine reaches one node of the cluster, the failures of
+// its paths to the others are not the problem.
+func (r *Report) ListAdvice() (advice []string) {
+	reachesNode := slices.ContainsFunc(r.Paths, func(path Path) bool {
+		return path.IsUsable && path.Role != membership.RoleLeaf
+	})
+	for _, path := range r.Paths {
+		isRelevant := path.IsLocal() || !reachesNode || !r.IsReachable && path.IsUsable
+		if isRelevant && path.Advice != "" && !slices.Contains(advice, path.Advice) {
+			advice = append(advice, path.Advice)
+		}
+	}
+	return advice
+}
 
 func describeFailure(check transport.AddressCheck) string {
 	stepNames := map[transport.CheckStep]string{
