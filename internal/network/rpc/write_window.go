@@ -21,18 +21,20 @@ const (
 
 	// The target delay is referenceTargetDelay at referenceBytesPerSecond, and falls with a root of the rate. Clients
 	// that share a queue see the same delay, so the slower ones grow and the faster ones shrink until their rates match.
-	referenceTargetDelay    = 60 * time.Millisecond
+	referenceTargetDelay    = 100 * time.Millisecond
 	referenceBytesPerSecond = 1 << 20
-	targetDelayRoot         = 6
-	minTargetDelay          = 30 * time.Millisecond
+	targetDelayRoot         = 8
+	minTargetDelay          = 50 * time.Millisecond
 	maxTargetDelay          = 200 * time.Millisecond
 
 	// minCongestionDuration is how long every outcome must be late.
 	minCongestionDuration = 50 * time.Millisecond
 	// congestionMemory without a write that waits for the window ends the congestion.
 	congestionMemory = time.Second
-	// baseRiseInterval spaces the rises of the base delay.
-	baseRiseInterval = 2 * time.Second
+	// stepInterval spaces the steps of the base delay. With few writes, a growing queue looks like a series of steps.
+	stepInterval = 2 * time.Second
+	// minStandingDuration is how long the window shrinks before a delay counts as the base.
+	minStandingDuration = time.Second
 	// minLocalBaseDelay allows for the commit, which the outcomes of the client's own node include.
 	minLocalBaseDelay = 100 * time.Millisecond
 )
@@ -51,6 +53,9 @@ type writePath struct {
 	// baseDelay is the delay of an outcome with no queue, or 0 before the first. It is at least minBaseDelay.
 	baseDelay, minBaseDelay time.Duration
 	lastDelay               time.Duration
+	// delaySum and delayCount cover the outcomes of the current interval.
+	delaySum   time.Duration
+	delayCount int
 	// riseTime, unless it is zero, is when baseDelay rose from previousBaseDelay.
 	riseTime          time.Time
 	previousBaseDelay time.Duration
@@ -59,7 +64,7 @@ type writePath struct {
 	standing  standingDelay
 }
 
-// standingDelay describes an unbroken series of outcomes that exceed the target delay by a quarter. It may be zero.
+// standingDelay describes an unbroken series of intervals that exceed the target delay by half. It may be zero.
 type standingDelay struct {
 	startTime    time.Time
 	lowest       time.Duration
@@ -91,8 +96,9 @@ func (call *call) endFlight() {
 // followStep raises the base delay by a step between two outcomes. A queue grows with each write, and a longer route
 // or a stall adds its delay at once.
 func (p *writePath) followStep(delay, targetDelay time.Duration, now time.Time) {
-	if step := delay - p.lastDelay; step >= targetDelay/2 && now.Sub(p.riseTime) >= baseRiseInterval {
+	if step := delay - p.lastDelay; step >= targetDelay/2 && now.Sub(p.riseTime) >= stepInterval {
 		p.raiseBaseDelay(p.baseDelay+step, now)
+		p.delaySum, p.delayCount = 0, 0 // the earlier delays would refute the step
 	}
 }
 
@@ -100,13 +106,14 @@ func (p *writePath) raiseBaseDelay(raised time.Duration, now time.Time) {
 	p.previousBaseDelay, p.baseDelay, p.riseTime = p.baseDelay, raised, now
 }
 
-// lowerBaseDelay takes the delay of each outcome. One that refutes half of the last rise undoes all of it: the rest
-// would be a part of the queue, and give this client a larger share than the others.
-func (p *writePath) lowerBaseDelay(delay time.Duration) {
-	if !p.riseTime.IsZero() && delay < (p.previousBaseDelay+p.baseDelay)/2 {
+// lowerBaseDelay takes the mean delay of an interval, because under jitter the lowest delay says little about the
+// others. A mean that refutes half of the last rise undoes all of it: the rest would be a part of the queue, and give
+// this client a larger share than the others.
+func (p *writePath) lowerBaseDelay(meanDelay time.Duration) {
+	if !p.riseTime.IsZero() && meanDelay < (p.previousBaseDelay+p.baseDelay)/2 {
 		p.baseDelay, p.riseTime = p.previousBaseDelay, time.Time{}
 	}
-	p.baseDelay, p.lastDelay = max(min(p.baseDelay, delay), p.minBaseDelay), delay
+	p.baseDelay = max(min(p.baseDelay, meanDelay), p.minBaseDelay)
 }
 
 // hasStandingQueue takes the delay of each outcome.
@@ -164,40 +171,47 @@ func (w *writeWindow) recordOutcome(flight writeFlight, now time.Time) {
 	path, delay := flight.path, max(now.Sub(flight.sendTime), time.Microsecond)
 	switch {
 	case path.baseDelay == 0:
-		path.baseDelay = delay
+		path.baseDelay = max(delay, path.minBaseDelay)
 	case !w.isCongested:
 		path.followStep(delay, w.targetDelay, now)
 	}
-	path.lowerBaseDelay(delay)
-	w.followStandingDelay(flight, delay, now)
 	if path.hasStandingQueue(delay, w.targetDelay, now) {
 		w.isCongested = true
 	}
-
+	path.lastDelay = delay
+	path.delaySum += delay
+	path.delayCount++
 	w.intervalBytes += flight.byteCount
-	if elapsed := now.Sub(w.intervalStart); elapsed >= path.baseDelay+w.targetDelay {
-		w.rates = [2]float64{float64(w.intervalBytes) / elapsed.Seconds(), w.rates[0]}
-		w.intervalStart, w.intervalBytes = now, 0
-		w.targetDelay = getTargetDelay(w.getRate())
+	if now.Sub(w.intervalStart) >= path.baseDelay+w.targetDelay {
+		w.endInterval(flight, now)
 	}
 }
 
-// followStandingDelay raises the base to a delay that a shrinking window has not lowered for baseRiseInterval, and
-// restores the rate. That delay is not this client's queue, and would keep the window at its minimum.
-func (w *writeWindow) followStandingDelay(flight writeFlight, delay time.Duration, now time.Time) {
-	path, standing := flight.path, &flight.path.standing
-	switch {
-	case delay <= path.baseDelay+w.targetDelay*5/4:
+// endInterval follows the outcome of last.
+func (w *writeWindow) endInterval(last writeFlight, now time.Time) {
+	path := last.path
+	meanDelay := path.delaySum / time.Duration(path.delayCount)
+	path.delaySum, path.delayCount = 0, 0
+	path.lowerBaseDelay(meanDelay)
+
+	previousRate := w.getRate()
+	w.rates = [2]float64{float64(w.intervalBytes) / now.Sub(w.intervalStart).Seconds(), w.rates[0]}
+	w.intervalStart, w.intervalBytes = now, 0
+
+	// A delay that a shrinking window does not lower is not this client's queue. It would keep the window at its minimum.
+	switch standing := &path.standing; {
+	case meanDelay <= path.baseDelay+w.targetDelay*3/2:
 		*standing = standingDelay{}
 	case standing.startTime.IsZero():
-		*standing = standingDelay{startTime: now, lowest: delay, previousRate: w.getRate()}
-	case flight.sendTime.Sub(standing.startTime) < baseRiseInterval:
-		standing.lowest = min(standing.lowest, delay)
+		*standing = standingDelay{startTime: now, lowest: meanDelay, previousRate: previousRate}
+	case last.sendTime.Sub(standing.startTime) < minStandingDuration:
+		standing.lowest = min(standing.lowest, meanDelay)
 	default:
-		path.raiseBaseDelay(min(standing.lowest, delay), now)
-		w.rates[0] = max(w.rates[0], standing.previousRate)
+		path.raiseBaseDelay(min(standing.lowest, meanDelay), now)
+		w.rates = [2]float64{standing.previousRate, standing.previousRate}
 		*standing = standingDelay{}
 	}
+	w.targetDelay = getTargetDelay(w.getRate())
 }
 
 // recordRefusal follows each refusal of flight as overloaded, so the window ends at about what the leader accepted.
