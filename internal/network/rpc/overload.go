@@ -17,7 +17,7 @@ const (
 	timeoutsPerWait = 25
 	minAllowedWait  = 50 * time.Millisecond
 	// Below slowBytesPerSecond, the limit is probably the client's own link, and its backlog harms no other client.
-	// Unless the leader refuses writes too, they may then wait for their whole timeout.
+	// Unless the leader refuses writes too, a write then fails early only if it would not be sent before its deadline.
 	slowBytesPerSecond = 256 << 10
 )
 
@@ -38,8 +38,8 @@ type writeBacklog struct {
 	growthCount int
 	// overloadedAt is the start of the overload or its last refusal, whichever is later.
 	overloadedAt time.Duration
-	// hasLeaderRefused is set if the leader has refused a write as overloaded since writes began to wait.
-	hasLeaderRefused bool
+	// isSharedLimit is set if, since writes began to wait, the leader has refused one or the rate was not slow.
+	isSharedLimit bool
 }
 
 func (b *writeBacklog) isOverloaded() bool { return b.growthCount >= overloadGrowthCount }
@@ -69,7 +69,7 @@ func (b *writeBacklog) sampleGrowth(succeededAt time.Duration, isWaiting bool, n
 	switch {
 	case b.isOverloaded() && now-b.overloadedAt < overloadEndDelay:
 	case b.isOverloaded() || !isWaiting:
-		b.peakBytes, b.growthCount, b.hasLeaderRefused = 0, 0, false
+		b.peakBytes, b.growthCount, b.isSharedLimit = 0, 0, false
 	case succeededAt > b.sampledAt && b.pendingBytes > b.peakBytes:
 		b.growthCount, b.overloadedAt = b.growthCount+1, now
 	default:
@@ -94,8 +94,8 @@ func (c *Client) getAllowedWaitLocked(write *call) (wait time.Duration, isLimite
 	switch {
 	case !isCandidate || !c.backlog.isOverloaded():
 		return 0, false
-	case c.window.getRate() < slowBytesPerSecond && !c.backlog.hasLeaderRefused:
-		return write.timeout, true
+	case !c.backlog.isSharedLimit:
+		return 2 * write.timeout, true
 	default:
 		return max(write.timeout/timeoutsPerWait, minAllowedWait), true
 	}
@@ -132,7 +132,7 @@ func (c *Client) recordAnswerLocked(answered *call, answer result, now time.Time
 		c.window.recordOutcome(flight, now)
 	case answer.refusal.Code == protocol.CodeOverloaded:
 		c.window.recordRefusal(flight, now)
-		c.backlog.hasLeaderRefused = true
+		c.backlog.isSharedLimit = true
 	default: // other refusals do not pass the leader's queue, so they say nothing about it
 	}
 }
@@ -143,6 +143,9 @@ func (c *Client) observeBacklogLocked() {
 		c.window.endCongestionIfIdle(time.Now())
 	}
 	isWaiting := float64(c.backlog.unsentBytes) > c.window.getRate()*minAllowedWait.Seconds()
+	if isWaiting && c.window.getRate() >= slowBytesPerSecond {
+		c.backlog.isSharedLimit = true
+	}
 	c.backlog.sampleGrowth(c.writeSucceededAt, isWaiting, c.clock.now)
 }
 

@@ -44,3 +44,30 @@ func TestLocalLeaseReadReflectsARefusalOnTheSpareConnection(t *testing.T) {
 		require.EqualValues(t, revocationIndex, requireSuccess(t, client, read).RaftIndex)
 	})
 }
+
+func TestLateRenewalsAreNotAllRepeated(t *testing.T) {
+	runWithClient(t, rpc.Config{}, func(t *testing.T, cluster *fakeCluster, client *rpc.Client) {
+		const leaseCount, delay = 500, time.Second
+		requireSuccess(t, client, newPut("opens the session"))
+		attemptCount := 0
+		cluster.voters[0].setIntercept(func(_ *protocol.Request, done doneFunc) bool {
+			attemptCount++
+			time.AfterFunc(delay, func() { done(&protocol.Response{}, nil) })
+			return true
+		})
+		spare, results := rpc.NewSpare(client), make(chan error, leaseCount)
+		defer spare.Close()
+		for lease := range int64(leaseCount) {
+			renewal := protocol.Request{Kind: protocol.KindRenewLease, Lease: lease + 1}
+			spare.SubmitRenewal(t.Context(), renewal, func(_ *protocol.Response, err error) { results <- err })
+		}
+		for range leaseCount {
+			require.NoError(t, <-results)
+		}
+		time.Sleep(2 * delay)
+		cluster.update(func() {
+			require.Greater(t, attemptCount, leaseCount)
+			require.Less(t, attemptCount, leaseCount*11/10)
+		})
+	})
+}

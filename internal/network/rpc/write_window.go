@@ -16,12 +16,12 @@ const (
 	// initialWindowBytes is the least window without congestion. It carries 90,000 writes/s of 1 KB over 30 ms.
 	initialWindowBytes = 4 << 20
 	// The least window under congestion has minWindowBytes, and minWindowCount writes of any size.
-	minWindowBytes = 16 << 10
+	minWindowBytes = 64 << 10
 	minWindowCount = 2
 
 	// The target delay is referenceTargetDelay at referenceBytesPerSecond, and falls with a root of the rate. Clients
 	// that share a queue see the same delay, so the slower ones grow and the faster ones shrink until their rates match.
-	referenceTargetDelay    = 100 * time.Millisecond
+	referenceTargetDelay    = 80 * time.Millisecond
 	referenceBytesPerSecond = 1 << 20
 	targetDelayRoot         = 8
 	minTargetDelay          = 50 * time.Millisecond
@@ -208,7 +208,7 @@ func (w *writeWindow) endInterval(last writeFlight, now time.Time) {
 		standing.lowest = min(standing.lowest, meanDelay)
 	default:
 		path.raiseBaseDelay(min(standing.lowest, meanDelay), now)
-		w.rates = [2]float64{standing.previousRate, standing.previousRate}
+		w.rates = [2]float64{max(w.rates[0], standing.previousRate), max(w.rates[1], standing.previousRate)}
 		*standing = standingDelay{}
 	}
 	w.targetDelay = getTargetDelay(w.getRate())

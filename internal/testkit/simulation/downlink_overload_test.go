@@ -24,7 +24,9 @@ const (
 	downlinkCapacity = 400
 	// overloadSettleTime is how long the clients may take to notice the start of an overload, and its end.
 	overloadSettleTime = 2 * time.Second
-	maxRefusalLatency  = 250 * time.Millisecond
+	// maxOverloadedReadLatency lets a read cross the full link twice, and move to another voter.
+	maxOverloadedReadLatency = 750 * time.Millisecond
+	maxRefusalLatency        = 250 * time.Millisecond
 )
 
 // runWithLimitedDownlinks runs script with one voter in each site. The leader is in site A.
@@ -98,7 +100,7 @@ func TestOverloadOfTheDownlinkIsRefusedAndShared(t *testing.T) {
 					})
 					senders.Go(func() {
 						time.Sleep(2 * overloadSettleTime)
-						assert.Less(t, readRegularly(t, loop.sender, duration), 400*time.Millisecond)
+						assert.Less(t, readRegularly(t, loop.sender, duration), maxOverloadedReadLatency)
 					})
 				}
 				senders.Wait()
@@ -163,7 +165,7 @@ func TestWritesWithNoDeadlineWaitInTheClient(t *testing.T) {
 			})
 			senders.Go(func() {
 				time.Sleep(overloadSettleTime)
-				assert.Less(t, readRegularly(t, loop.sender, duration), 400*time.Millisecond)
+				assert.Less(t, readRegularly(t, loop.sender, duration), maxOverloadedReadLatency)
 			})
 		}
 		senders.Wait()
