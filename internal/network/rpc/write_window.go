@@ -64,7 +64,7 @@ type writePath struct {
 	standing  standingDelay
 }
 
-// standingDelay describes an unbroken series of intervals that exceed the target delay by half. It may be zero.
+// standingDelay describes an unbroken series of intervals that exceed the target delay by a quarter. It may be zero.
 type standingDelay struct {
 	startTime    time.Time
 	lowest       time.Duration
@@ -200,10 +200,10 @@ func (w *writeWindow) endInterval(last writeFlight, now time.Time) {
 
 	// A delay that a shrinking window does not lower is not this client's queue. It would keep the window at its minimum.
 	switch standing := &path.standing; {
-	case meanDelay <= path.baseDelay+w.targetDelay*3/2:
+	case meanDelay <= path.baseDelay+w.targetDelay*5/4:
 		*standing = standingDelay{}
-	case standing.startTime.IsZero():
-		*standing = standingDelay{startTime: now, lowest: meanDelay, previousRate: previousRate}
+	case standing.startTime.IsZero(): // this mean may include delays from before a step
+		*standing = standingDelay{startTime: now, lowest: math.MaxInt64, previousRate: previousRate}
 	case last.sendTime.Sub(standing.startTime) < minStandingDuration:
 		standing.lowest = min(standing.lowest, meanDelay)
 	default:
