@@ -127,6 +127,9 @@ func (c *Client) recordAnswerLocked(answered *call, answer result, now time.Time
 	}
 	flight := answered.flight
 	answered.endFlight()
+	if c.backlog.isOverloaded() {
+		flight.path.undoStep()
+	}
 	switch {
 	case answer.refusal == nil || answer.entry != protocol.EntryID{}:
 		c.window.recordOutcome(flight, now)

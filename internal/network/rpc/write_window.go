@@ -59,6 +59,7 @@ type writePath struct {
 	// riseTime, unless it is zero, is when baseDelay rose from previousBaseDelay.
 	riseTime          time.Time
 	previousBaseDelay time.Duration
+	isStep            bool // that rise is from followStep
 	// lateSince, unless it is zero, is the time from which every outcome has exceeded the target delay.
 	lateSince time.Time
 	standing  standingDelay
@@ -98,12 +99,24 @@ func (call *call) endFlight() {
 func (p *writePath) followStep(delay, targetDelay time.Duration, now time.Time) {
 	if step := delay - p.lastDelay; step >= targetDelay/2 && now.Sub(p.riseTime) >= stepInterval {
 		p.raiseBaseDelay(p.baseDelay+step, now)
+		p.isStep = true
 		p.delaySum, p.delayCount = 0, 0 // the earlier delays would refute the step
 	}
 }
 
+// undoStep is for an overload, whose start often looks like a step, and whose queue would never refute it.
+func (p *writePath) undoStep() {
+	if p.isStep {
+		p.undoRise()
+	}
+}
+
+func (p *writePath) undoRise() {
+	p.baseDelay, p.riseTime, p.isStep = min(p.baseDelay, p.previousBaseDelay), time.Time{}, false
+}
+
 func (p *writePath) raiseBaseDelay(raised time.Duration, now time.Time) {
-	p.previousBaseDelay, p.baseDelay, p.riseTime = p.baseDelay, raised, now
+	p.previousBaseDelay, p.baseDelay, p.riseTime, p.isStep = p.baseDelay, raised, now, false
 }
 
 // lowerBaseDelay takes the mean delay of an interval, because under jitter the lowest delay says little about the
@@ -111,7 +124,7 @@ func (p *writePath) raiseBaseDelay(raised time.Duration, now time.Time) {
 // this client a larger share than the others.
 func (p *writePath) lowerBaseDelay(meanDelay time.Duration) {
 	if !p.riseTime.IsZero() && meanDelay < (p.previousBaseDelay+p.baseDelay)/2 {
-		p.baseDelay, p.riseTime = p.previousBaseDelay, time.Time{}
+		p.undoRise()
 	}
 	p.baseDelay = max(min(p.baseDelay, meanDelay), p.minBaseDelay)
 }
