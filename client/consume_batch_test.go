@@ -157,3 +157,19 @@ func TestGroupRefusesAnotherConfigurationAndEndsWhenItIsDeleted(t *testing.T) {
 	err := c.ConsumeGroup(t.Context(), group, client.Prefix(prefix), deleteGroup, start)
 	require.ErrorContains(t, err, "was deleted")
 }
+
+func TestCompareOfAnEffectSeesTheEffectsOfEarlierEvents(t *testing.T) {
+	c, prefix := openClient(t), newPrefix()
+	logIndex := appendNumbers(t, c, prefix+"in", 100)
+	var previousKey string
+	require.NoError(t, consumeIndex(t, c, prefix, logIndex, func(event client.Event) ([]client.Op, error) {
+		chained := client.Txn{If: []client.Compare{client.Exists(previousKey)}}
+		if string(event.Value) == "0" {
+			chained.If = nil
+		}
+		previousKey = prefix + "chain/" + string(event.Value)
+		chained.Then = []client.Op{client.OpPut(previousKey, nil)}
+		return []client.Op{client.OpTxn(chained)}, nil
+	}))
+	require.Len(t, must(c.List(t.Context(), client.Prefix(prefix+"chain/"))).KeyValues, 100)
+}

@@ -162,3 +162,24 @@ func TestGroupAppliesEachEffectOnceThroughFaults(t *testing.T) {
 		c.requirePartitionShares(7)
 	})
 }
+
+// The member receives nothing, so it does not learn that it was replaced, and its commit reaches the leader.
+func TestCommitOfAReplacedMemberChangesNothing(t *testing.T) {
+	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+		replaced := c.startGroupMember("replaced")
+		time.Sleep(time.Second)
+		leases, err := c.admin.ListLeases(t.Context())
+		require.NoError(t, err)
+		replaced.pauseDuration.Store(int64(500 * time.Millisecond))
+		_, err = c.admin.Append(t.Context(), "in/1", []byte("only"))
+		require.NoError(t, err)
+		time.Sleep(100 * time.Millisecond)
+		heal := c.network.block(getHosts(c.getLeader()), []*host{replaced.host})
+		require.NoError(t, c.admin.RevokeLease(t.Context(), leases[0]))
+		successor := c.startGroupMember("successor")
+		time.Sleep(time.Second)
+		heal()
+		c.requireCopiedOnce()
+		require.Equal(t, []int64{1, 1}, []int64{replaced.handledCount.Load(), successor.handledCount.Load()})
+	})
+}
