@@ -179,6 +179,19 @@ func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint
 	return StateHash(*response.StateHash), nil
 }
 
+// GetStateHashSum is [Client.GetStateHash] with another hash, which a large store computes about ten times faster.
+// A node that does not offer it returns the result of GetStateHash, and isSum is false.
+func (c *Client) GetStateHashSum(
+	ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes,
+) (hash StateHash, isSum bool, err error) {
+	request := &protocol.Request{Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes, IncludeKeys: true}
+	response, err := c.executeOn(ctx, node, request)
+	if err != nil {
+		return StateHash{}, false, err
+	}
+	return StateHash(*response.StateHash), response.IsHashSum, nil
+}
+
 // GetLogIndex returns the current log index, by a read with the given consistency.
 func (c *Client) GetLogIndex(ctx context.Context, options ...ConsistencyOption) (uint64, error) {
 	result, err := c.executeTxn(ctx, Txn{}, collectOptions(options))

@@ -6,16 +6,11 @@ import (
 	"fmt"
 	"path"
 	"slices"
-	"sync/atomic"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/client"
 )
-
-// maxConcurrentHashes bounds the requests that verify has in flight.
-const maxConcurrentHashes = 512
 
 // The results of verify, for one node and for the cluster.
 const (
@@ -35,7 +30,12 @@ type hashReport struct {
 
 	hash     *client.StateHash // nil if the node gave none
 	expected *client.StateHash // nil if there is nothing to compare with
+	// hasOtherKind means that a node of version 2 gave a hash which is not comparable with those of the voters.
+	hasOtherKind bool
 }
+
+// hasVote reports whether hash is compared with the majority of such hashes, and not with expected.
+func (r *hashReport) hasVote() bool { return r.Role.IsFullReplica() && !r.hasOtherKind }
 
 func newVerifyCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -43,7 +43,7 @@ func newVerifyCommand() *cobra.Command {
 		Short: "Compare the state hashes of the nodes at one log index",
 		Long: `Compare the state hashes of the nodes at one log index.
 
-Voters and followers are compared with their majority, and each leaf with the leader over the leaf's prefixes.
+Voters and followers are compared with their majority, and each leaf with a voter over the leaf's prefixes.
 With --node, only that node and the voters are compared. The client needs the read grant for every key.
 
 The exit code is 0 if all match, 3 if one differs, and otherwise 5 if one is unknown: it is unreachable,
@@ -82,49 +82,11 @@ has not reached the index, or no longer has it.`,
 	})
 }
 
-// collectHashes asks for every hash at once, because under load logIndex soon leaves the history window.
-func collectHashes(ctx context.Context, cluster *client.Client, members []client.Member, logIndex uint64, progress *progressReporter) []hashReport {
-	reports := make([]hashReport, len(members))
-	referenceErrors := make([]string, len(members))
-	var group errgroup.Group
-	group.SetLimit(maxConcurrentHashes)
-	var pendingCount atomic.Int64
-	addPending := func(count int64) { progress.setStage("waiting for %d state hashes", pendingCount.Add(count)) }
-	fetch := func(node client.PublicKey, prefixes client.Prefixes, target **client.StateHash, detail *string) {
-		addPending(1)
-		group.Go(func() error {
-			defer addPending(-1)
-			if hash, err := cluster.GetStateHash(ctx, node, logIndex, prefixes); err != nil {
-				*detail = err.Error()
-			} else {
-				*target = &hash
-			}
-			return nil
-		})
-	}
-	for index, member := range members {
-		report, prefixes := &reports[index], client.Prefixes{""}
-		report.Name, report.Role = member.Name, member.Role
-		if member.Role == client.RoleLeaf {
-			prefixes = member.Read
-			fetch(client.PublicKey{}, prefixes, &report.expected, &referenceErrors[index])
-		}
-		fetch(member.Key, prefixes, &report.hash, &report.Detail)
-	}
-	_ = group.Wait()
-	for index, message := range referenceErrors {
-		if message != "" && reports[index].Detail == "" {
-			reports[index].Detail = "no hash to compare with: " + message
-		}
-	}
-	return reports
-}
-
 // compareHashes sets the result of each report, and returns that of the cluster.
 func compareHashes(reports []hashReport) string {
 	counts, replicaCount, answerCount := map[client.StateHash]int{}, 0, 0
 	for _, report := range reports {
-		if report.Role.IsFullReplica() {
+		if report.hasVote() {
 			replicaCount++
 			if report.hash != nil {
 				answerCount++
@@ -135,7 +97,7 @@ func compareHashes(reports []hashReport) string {
 	overall := resultMatch
 	for index := range reports {
 		report := &reports[index]
-		isFull := report.Role.IsFullReplica()
+		isFull := report.hasVote()
 		switch {
 		case report.hash == nil || (!isFull && report.expected == nil):
 			report.Result = resultUnknown

@@ -33,6 +33,7 @@ const (
 	responseReplay
 	responseLeaseOwner
 	responsePartialMembers // version 3
+	responseHashSum
 	responseFieldsEnd
 )
 
@@ -64,7 +65,7 @@ func AppendResponse(buffer []byte, response *Response) []byte {
 		bitIf(response.Lock != nil, responseLock)|bitIf(response.Members != nil, responseMembers)|
 		bitIf(len(response.Status) > 0, responseStatus)|bitIf(response.StateHash != nil, responseStateHash)|
 		bitIf(raftIndex != 0, responseRaftIndex)|bitIf(isReplay, responseReplay)|bitIf(hasOwner, responseLeaseOwner)|
-		bitIf(response.HasPartialMembers, responsePartialMembers))
+		bitIf(response.HasPartialMembers, responsePartialMembers)|bitIf(response.IsHashSum, responseHashSum))
 	buffer = wire.AppendUint(buffer, response.LogIndex)
 	buffer = appendOptionalUint(buffer, raftIndex)
 	if response.Txn != nil {
@@ -189,6 +190,7 @@ func DecodeResponse(encoded []byte) (*Response, error) {
 		}
 	}
 	response.HasPartialMembers = fields.has(responsePartialMembers)
+	response.IsHashSum = fields.has(responseHashSum)
 	response.Status = fields.readBytes(responseStatus)
 	if fields.has(responseStateHash) {
 		response.StateHash = &StateHash{}

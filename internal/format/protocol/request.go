@@ -45,7 +45,7 @@ const (
 	KindChangeMembers                         // MemberChange, Index (0 or the expected HashMembers) -> Members
 	KindTransferLeader                        // Name (empty lets the leader choose)
 	KindGetStatus                             // -> Status, or CodeCompacted if the log lacks a nonzero Index
-	KindGetStateHash                          // Index, Prefixes -> StateHash
+	KindGetStateHash                          // Index, Prefixes, IncludeKeys -> StateHash
 	// KindClaim, of version 2, moves the first key of Prefixes[0] to Prefixes[1], under Lease. Txn has one result
 	// with the new key and the attempt as its Count, or no result if the queue is empty. From version 3 on, if that job
 	// has had a nonzero Index of attempts, the result has no key, and asks for a KindMoveDeadJobs.

@@ -18,6 +18,8 @@ type Response struct {
 	IsReplay bool
 	// HasPartialMembers, of version 3, means that Members may omit some.
 	HasPartialMembers bool
+	// IsHashSum, of version 3, means that StateHash is of the kind that Request.AllowsHashSum allows.
+	IsHashSum bool
 
 	Txn       *TxnResult
 	Session   uint64
@@ -57,6 +59,10 @@ type Lock struct {
 	Key   []byte
 	Token uint64
 }
+
+// AllowsHashSum reports whether a KindGetStateHash accepts a hash that does not depend on the order of the keys.
+// A node of version 2 ignores the field.
+func (r *Request) AllowsHashSum() bool { return r.IncludeKeys }
 
 // StateHash summarizes the keys within some prefixes at one log index.
 type StateHash struct {

@@ -1,6 +1,7 @@
 package snapshot
 
 import (
+	"context"
 	"errors"
 	"flag"
 	"fmt"
@@ -14,6 +15,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -96,5 +99,20 @@ func BenchmarkSnapshot(b *testing.B) {
 				}
 			})
 		}
+	}
+}
+
+// BenchmarkStateHash reports the time of both hashes of every key, on a store without writes.
+func BenchmarkStateHash(b *testing.B) {
+	state, log := openBenchmarkStore(b)
+	writeKeys(b, state, log)
+	type hashFunc = func(context.Context, uint64, membership.Prefixes) (protocol.StateHash, error)
+	for name, computeHash := range map[string]hashFunc{"ordered": state.ComputeHash, "sum": state.ComputeHashSum} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				_, err := computeHash(b.Context(), 0, membership.AllPrefixes)
+				require.NoError(b, err)
+			}
+		})
 	}
 }

@@ -16,8 +16,14 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// imageCheckInterval is how soon an image gives way to a store that needs its disk space.
-const imageCheckInterval = time.Second
+const (
+	// imageCheckInterval is how soon an image gives way to a store that needs its disk space.
+	imageCheckInterval = time.Second
+	// Until its spool is complete, an image grows by a chunk in each spoolWaitTimeout, so its readers see progress.
+	spoolWaitTimeout = 250 * time.Millisecond
+	// An image has a spool if the disk has room for spoolHeadroomFactor times its size.
+	spoolHeadroomFactor = 4
+)
 
 // image is a file with the chunks of the user keys in one snapshot of everything. Reading a key from the store costs
 // the decompression of a whole block, so the empty replicas that ask within minutes of each other share that work.
@@ -29,9 +35,10 @@ type image struct {
 	totalBytes int64 // an estimate
 	file       *store.ScratchFile
 
-	// building guards builder and output. A reader that waits for it can be cancelled.
+	// building guards builder, spool and output. A reader that waits for it can be cancelled.
 	building *semaphore.Weighted
-	builder  *queuedExport // holds the log after the last chunk
+	builder  *queuedExport     // holds the log after the last chunk
+	spool    *store.ValueSpool // nil if the builder has none
 	output   *disk.BulkWriter
 
 	mutex  sync.Mutex
@@ -70,6 +77,9 @@ func newImage(exporter *Exporter, totalBytes int64) (*image, error) {
 		exporter: exporter, totalBytes: totalBytes, file: file,
 		building: semaphore.NewWeighted(1), builder: builder, output: disk.NewBulkWriter(file),
 		chunkCounts: map[string]int{}, tailIndex: builder.RaftIndex(), idleSince: time.Now(),
+	}
+	if exporter.config.Store.GetDiskSpace().GetHeadroomBytes() >= spoolHeadroomFactor*totalBytes {
+		m.spool, _ = builder.StartSpool() // the builder is only slower without one
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
@@ -134,6 +144,7 @@ func (m *image) releaseIfUnusedLocked() {
 		return
 	}
 	m.checkTimer.Stop()
+	m.closeSpool()
 	m.builder.Close()  // only a reader builds
 	_ = m.file.Close() // its content is no longer needed
 	m.file, m.chunks, m.chunkCounts = nil, nil, nil
@@ -183,7 +194,16 @@ func (m *image) findChunk(chunkCount int) (chunk imageChunk, isBuilt bool, err e
 // buildChunk needs m.building.
 func (m *image) buildChunk(ctx context.Context) (imageChunk, []byte, error) {
 	chunk := imageChunk{offset: m.output.Offset()}
+	if m.spool != nil {
+		select {
+		case <-m.spool.Done():
+		case <-time.After(spoolWaitTimeout):
+		}
+	}
 	data, err := m.builder.Next(ctx)
+	if m.builder.HasScannedUserKeys() {
+		m.closeSpool()
+	}
 	if err == nil {
 		_, _ = m.output.Write(data) // Flush repeats the error
 		err = m.output.Flush()
@@ -198,6 +218,13 @@ func (m *image) buildChunk(ctx context.Context) (imageChunk, []byte, error) {
 	m.chunkCounts[string(chunk.cursor)] = len(m.chunks)
 	m.tailIndex, m.isComplete = chunk.raftIndex, m.builder.HasScannedUserKeys()
 	return chunk, data, nil
+}
+
+func (m *image) closeSpool() {
+	if m.spool != nil {
+		m.spool.Close()
+		m.spool = nil
+	}
 }
 
 // evict returns io.EOF, because the readers can do without the image.

@@ -206,6 +206,7 @@ func TestImageGivesWayToAFullDisk(t *testing.T) {
 				f := newImageFixtureOnDisk(t, disk)
 				if isImageComplete {
 					f.start(nil).finish()
+					time.Sleep(imageCheckInterval) // the removal of the spool would free space later
 				}
 				receiver := f.start(nil)
 				receiver.receive(2)

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -135,7 +136,13 @@ func (s *Service) computeHash(ctx context.Context, request *protocol.Request, re
 	if request.Index != 0 {
 		response.LogIndex = request.Index
 	}
-	hash, err := s.config.Store.ComputeHash(ctx, response.LogIndex, request.Prefixes)
+	state, compute := s.config.Store, s.config.Store.ComputeHash
+	// Below cluster version 3, another voter may not know this kind. A leaf does not know the cluster version.
+	response.IsHashSum = request.AllowsHashSum() && (state.ClusterVersion() >= version.V3 || !state.Filter().IncludeSystem)
+	if response.IsHashSum {
+		compute = state.ComputeHashSum
+	}
+	hash, err := compute(ctx, response.LogIndex, request.Prefixes)
 	response.StateHash = &hash
 	return err
 }

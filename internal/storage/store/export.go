@@ -54,6 +54,7 @@ type Export struct {
 	maxWorkers        int                     // 0 unless isBackground
 
 	addsTermBoundaries bool
+	spool              *ValueSpool // nil unless StartSpool was called
 
 	// Derived once from filter and receiver, which may have thousands of prefixes.
 	keyRanges        []keyRange
@@ -350,7 +351,11 @@ func (e *Export) addKeys(builder *chunkBuilder) error {
 	if e.hashesOmitted {
 		hashThrough, request.OmitThrough = request.OmitThrough, 0
 	}
-	page, err := Reader{Store: e.store}.readPage(request)
+	readPage := Reader{Store: e.store}.readPage
+	if e.spool.canRead(&request) {
+		readPage = e.spool.readPage
+	}
+	page, err := readPage(request)
 	if err != nil {
 		return err
 	}

@@ -59,10 +59,15 @@ type stateHasher struct {
 }
 
 func (h *stateHasher) add(item *record.KeyValue) {
-	h.buffer = wire.AppendBytes(wire.AppendBytes(h.buffer[:0], item.Key), item.Value)
-	for _, field := range [...]uint64{item.CreateIndex, item.ModIndex, item.Version, uint64(item.Lease)} {
-		h.buffer = wire.AppendUint(h.buffer, field)
-	}
+	h.buffer = appendHashedItem(h.buffer[:0], item)
 	_, _ = h.hasher.Write(h.buffer) // never fails
 	h.keyCount++
+}
+
+func appendHashedItem(buffer []byte, item *record.KeyValue) []byte {
+	buffer = wire.AppendBytes(wire.AppendBytes(buffer, item.Key), item.Value)
+	for _, field := range [...]uint64{item.CreateIndex, item.ModIndex, item.Version, uint64(item.Lease)} {
+		buffer = wire.AppendUint(buffer, field)
+	}
+	return buffer
 }

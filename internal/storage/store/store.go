@@ -134,6 +134,7 @@ type Store struct {
 	install     atomic.Pointer[runningInstall] // nil unless a snapshot is being installed
 
 	clusterVersion atomic.Pointer[clusterVersionRecord]
+	lastRangeSums  atomic.Pointer[rangeSums] // of the last ComputeHashSum for every key
 	creationOrder  creationOrder
 	projections    projection.Tracker
 	leafKey        identity.Key

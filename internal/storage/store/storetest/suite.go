@@ -1,6 +1,7 @@
 package storetest
 
 import (
+	"context"
 	"fmt"
 	"testing"
 
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
@@ -60,9 +62,13 @@ func runStep(t *testing.T, model *Model, replicas []*Replica) {
 		replica.CheckRandomReads(t, model, 20)
 	}
 	subject.CheckState(t, model)
-	expected, err := source.ComputeHash(t.Context(), 0, membership.AllPrefixes)
-	require.NoError(t, err)
-	actual, err := subject.ComputeHash(t.Context(), 0, membership.AllPrefixes)
-	require.NoError(t, err)
-	require.Equal(t, expected, actual)
+	for _, computeHash := range []func(*store.Store, context.Context, uint64, membership.Prefixes) (
+		protocol.StateHash, error,
+	){(*store.Store).ComputeHash, (*store.Store).ComputeHashSum} {
+		expected, err := computeHash(source.Store, t.Context(), 0, membership.AllPrefixes)
+		require.NoError(t, err)
+		actual, err := computeHash(subject.Store, t.Context(), 0, membership.AllPrefixes)
+		require.NoError(t, err)
+		require.Equal(t, expected, actual)
+	}
 }
