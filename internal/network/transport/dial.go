@@ -127,6 +127,9 @@ func (t *Transport) recordDialFailureLocked(peer *peer, lane lane, goal dialGoal
 				t.logger.Warn("cannot connect", "peer", peer.id.key.ShortString(), "error", err)
 			}
 		}
+		if errors.Is(err, ErrBusy) {
+			peer.nextStepTime = dial.nextTime.Add(spareDialDelay)
+		}
 		peer.lastErr = err
 		t.endDetachedLocked(peer, lane, "", err)
 	}

@@ -3,10 +3,12 @@ package transport
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // A node of the fleet needs one feed server, and its search dials several. These rules let it complete one handshake
@@ -16,7 +18,8 @@ const (
 	// stepRoundTrips pass from a step of a dial until the next one, or until the reply on its first stream.
 	stepRoundTrips = 3
 	// spareDialDelay is the time that the previous feed server gets after an outage, before the others are tried.
-	spareDialDelay = time.Second
+	spareDialDelay         = time.Second
+	serverHandshakeStagger = 2 * time.Second
 )
 
 var errDialUnneeded = errors.New("nothing waits for the connection any more")
@@ -26,8 +29,29 @@ var errDialUnneeded = errors.New("nothing waits for the connection any more")
 func (t *Transport) IsDialAdvancing(key identity.Key) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	return t.isDialAdvancingLocked(key)
+}
+
+func (t *Transport) isDialAdvancingLocked(key identity.Key) bool {
 	peer := t.peers[peerID{key: key}]
-	return peer != nil && (errors.Is(peer.lastErr, ErrBusy) || time.Now().Before(peer.nextStepTime))
+	return peer != nil && time.Now().Before(peer.nextStepTime)
+}
+
+// isFeedServerAnsweringLocked reports whether this leaf is about to have an upstream, and so needs no relay.
+func (t *Transport) isFeedServerAnsweringLocked() bool {
+	isAdvancing := func(server *membership.Member) bool { return t.isDialAdvancingLocked(server.Key) }
+	return t.hasRole(membership.RoleLeaf) && slices.ContainsFunc(t.members.FeedServers(), isAdvancing)
+}
+
+// getHandshakeStagger returns how long the next route waits after a direct attempt has connected. A feed server that
+// is slow to answer is probably in a mass redial, which a circuit to it would only add to.
+func (r *dialRace) getHandshakeStagger() time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isFeedServerLocked(r.peer.id.key) {
+		return max(progressFactor*r.delay, serverHandshakeStagger)
+	}
+	return progressFactor * r.delay
 }
 
 func (p *peer) expectDialStep(roundTrip time.Duration) {

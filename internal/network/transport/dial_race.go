@@ -117,7 +117,7 @@ func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, er
 			}
 			stagger = nil
 		case <-r.progressed:
-			stagger = time.After(progressFactor * r.delay)
+			stagger = time.After(r.getHandshakeStagger())
 		case <-stagger:
 			stagger = nil
 		case <-retry.C:

@@ -60,7 +60,8 @@ func (t *Transport) SetWakeable(isWakeable bool) {
 // mayLeaveRelayLocked reports whether this node can be reached through relay without a registration.
 func (t *Transport) mayLeaveRelayLocked(relay *peer) bool {
 	now := t.clock.now
-	return (t.wake.isWakeable || now < t.wake.registrationTime) && now >= t.wake.wakeEndTime && relay.version != version.V2
+	expectsUpstream := t.wake.isWakeable || now < t.wake.registrationTime || t.isFeedServerAnsweringLocked()
+	return expectsUpstream && now >= t.wake.wakeEndTime && relay.version != version.V2
 }
 
 // getIdleTimeoutLocked returns how long a connection without streams stays open.
