@@ -184,7 +184,8 @@ func (c *Client) GetStateHash(ctx context.Context, node PublicKey, logIndex uint
 func (c *Client) GetStateHashSum(
 	ctx context.Context, node PublicKey, logIndex uint64, prefixes Prefixes,
 ) (hash StateHash, isSum bool, err error) {
-	request := &protocol.Request{Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes, IncludeKeys: true}
+	request := &protocol.Request{Kind: protocol.KindGetStateHash, Index: logIndex, Prefixes: prefixes}
+	request.IncludeKeys = true // see protocol.Request.AllowsHashSum
 	response, err := c.executeOn(ctx, node, request)
 	if err != nil {
 		return StateHash{}, false, err

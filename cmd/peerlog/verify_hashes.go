@@ -31,7 +31,7 @@ func collectHashes(
 	ctx context.Context, cluster *client.Client, members []client.Member, logIndex uint64, progress *progressReporter,
 ) []hashReport {
 	c := &hashCollector{cluster: cluster, logIndex: logIndex, progress: progress}
-	_, c.usesSums, _ = cluster.GetStateHashSum(ctx, client.PublicKey{}, logIndex, nil) // the requests below report errors
+	_, c.usesSums, _ = cluster.GetStateHashSum(ctx, client.PublicKey{}, logIndex, nil) // later requests repeat an error
 	c.getFullReference = sync.OnceValues(func() (client.StateHash, error) {
 		return cluster.GetStateHash(ctx, client.PublicKey{}, logIndex, client.Prefixes{""})
 	})

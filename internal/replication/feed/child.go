@@ -23,7 +23,8 @@ const (
 	pingInterval      = 500 * time.Millisecond
 	pingTimeout       = 5 * time.Second
 	// minReportedShare stands for a share of the log that is too small for a sample to find.
-	minReportedShare = 1e-4
+	minReportedShare   = 1e-4
+	shareEstimateDelay = 2 * heartbeatInterval
 	// maxQueuedRequests exceeds the pauses and starts of a child during pingTimeout.
 	maxQueuedRequests = 64
 )
@@ -228,7 +229,8 @@ func (c *child) raiseDemand(raftIndex uint64) {
 
 func (c *child) sendHeartbeats(ctx context.Context) error {
 	s := c.server
-	share := 0.0 // constant during one catch-up, so that only the log changes the backlog
+	share := 0.0              // constant during one catch-up, so that only the log changes the backlog
+	currentTime := time.Now() // when the child last was not behind
 	loggedBytes, previous := 0.0, s.config.Store.Position()
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
@@ -249,9 +251,10 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 			logIndex: position.LogIndex, leader: s.getAvoidedLeader(),
 		}
 		if beat.isBehind = c.isBehind.Load(); !beat.isBehind {
-			share = 0
+			share, currentTime = 0, time.Now()
 		} else {
-			if share == 0 {
+			// An estimate takes milliseconds, which thousands of small snapshots at once are not worth.
+			if share == 0 && (c.filter.IncludeSystem || time.Since(currentTime) >= shareEstimateDelay) {
 				share = snapshot.EstimateShare(s.config.Log, c.appliedIndex.Load(), position.RaftIndex, c.filter)
 				share = max(share, minReportedShare)
 			}

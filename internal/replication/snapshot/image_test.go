@@ -206,14 +206,15 @@ func TestImageGivesWayToAFullDisk(t *testing.T) {
 				f := newImageFixtureOnDisk(t, disk)
 				if isImageComplete {
 					f.start(nil).finish()
-					time.Sleep(imageCheckInterval) // the removal of the spool would free space later
 				}
 				receiver := f.start(nil)
 				receiver.receive(2)
 				require.True(t, receiver.usesImage())
 				disk.FillUp()
 				if isImageComplete {
-					time.Sleep(2 * imageCheckInterval)
+					time.Sleep(imageCheckInterval * 7 / 8)
+					disk.FillUp() // the store has removed the spool meanwhile
+					time.Sleep(imageCheckInterval * 9 / 8)
 				}
 				receiver.receive(1)
 				require.False(t, receiver.usesImage())

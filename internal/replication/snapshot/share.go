@@ -46,6 +46,9 @@ func EstimateShare(log *wal.Log, afterIndex, lastIndex uint64, filter store.Filt
 
 // measureEntry returns the size of the keys and values within prefixes, and that of all.
 func measureEntry(entry wal.Entry, prefixes membership.PrefixIndex) (selectedBytes, totalBytes int) {
+	if header, _ := record.DecodeHeader(entry.Data); header.HasMembers { // the list can take 20 ms to decode
+		return 0, 0
+	}
 	batch, locations, err := record.DecodeMetadata(entry.Data)
 	if err != nil { // the entry has no batch, or a replay will report the damage
 		return 0, 0

@@ -138,9 +138,9 @@ func (s *Service) computeHash(ctx context.Context, request *protocol.Request, re
 	}
 	state, compute := s.config.Store, s.config.Store.ComputeHash
 	// Below cluster version 3, another voter may not know this kind. A leaf does not know the cluster version.
-	response.IsHashSum = request.AllowsHashSum() && (state.ClusterVersion() >= version.V3 || !state.Filter().IncludeSystem)
-	if response.IsHashSum {
-		compute = state.ComputeHashSum
+	offersSum := state.ClusterVersion() >= version.V3 || !state.Filter().IncludeSystem
+	if offersSum && request.AllowsHashSum() {
+		compute, response.IsHashSum = state.ComputeHashSum, true
 	}
 	hash, err := compute(ctx, response.LogIndex, request.Prefixes)
 	response.StateHash = &hash

@@ -58,6 +58,7 @@ type Plan struct {
 	// Each truck writes once in TruckWriteInterval, and its host writes to its prefix once in DispatchInterval.
 	TruckWriteInterval configfile.Duration `toml:"truck_write_interval"`
 	DispatchInterval   configfile.Duration `toml:"dispatch_interval"`
+	QueuesTruckWrites  bool                `toml:"truck_outbox"`
 
 	// divisor applies to the links. The rates of Phases are divided already.
 	divisor int

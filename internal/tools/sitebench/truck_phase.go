@@ -158,7 +158,9 @@ func (t *truckPhase) writeFromTruck(
 		t.appendInterval(&record.FailedWrites, scheduled)
 		return
 	}
-	t.appendInterval(&record.Writes, scheduled)
+	if t.appendInterval(&record.Writes, scheduled); logIndex == 0 {
+		return
+	}
 	if err := truck.WaitForValue(t.drainCtx, key, value, logIndex); errors.Is(err, truckload.ErrWrongValue) {
 		t.recordProblem(record.Name, err)
 	}

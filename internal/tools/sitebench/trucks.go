@@ -111,7 +111,7 @@ func (f *truckFleet) prepare(ctx context.Context, stopsFleet bool) error {
 		truck, err := truckload.Start(truckload.Config{
 			PrivateKey: f.deriveKey(listed.Member.Name), Cluster: &f.cluster,
 			IsRelayOnly: listed.IsRelayOnly, RoundTrip: h.Plan.LeafLink.RoundTrip.Duration,
-			IsMetered: h.Inventory.Settings["leaf"].Metered,
+			IsMetered: h.Inventory.Settings["leaf"].Metered, QueuesWrites: h.Plan.QueuesTruckWrites,
 		})
 		if err != nil {
 			return fmt.Errorf("start %s: %w", listed.Member.Name, err)

@@ -16,19 +16,23 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/fleet"
+	"github.com/delvane/peerlog/internal/server/outbox"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 const (
-	segmentBytes   = 16 << 10
-	historyChanges = 16
+	segmentBytes      = 16 << 10
+	historyChanges    = 16
+	statePollInterval = 250 * time.Millisecond
 )
 
 // ErrWrongValue is in the chain of an error that reports a replica which differs from an acknowledged write.
@@ -40,6 +44,8 @@ type Config struct {
 	// Cluster supplies the cluster ID and the seeds.
 	Cluster                *client.Config
 	IsRelayOnly, IsMetered bool
+	// QueuesWrites makes Put use an outbox.
+	QueuesWrites bool
 	// RoundTrip is the delay of the truck's Link.
 	RoundTrip time.Duration
 	// Addresses maps a node's address to the one that the truck dials instead, as for a node behind a delay proxy.
@@ -56,6 +62,7 @@ type Truck struct {
 	subscriber *feed.Subscriber
 	reporter   *fleet.Server
 	forwarder  *rpc.Client
+	outbox     *outbox.Outbox // nil without Config.QueuesWrites
 }
 
 // Start returns a truck with an empty store, which has begun to look for an upstream.
@@ -91,7 +98,10 @@ func Start(config Config) (*Truck, error) {
 	t.reporter = fleet.Start(fleet.Config{
 		Transport: t.transport, GetReport: t.getReport, GetLogIndex: t.getLogIndex, Logger: logger,
 	})
-	if err := t.transport.Start(); err != nil {
+	if config.QueuesWrites {
+		t.outbox, err = t.StartOutbox(config)
+	}
+	if err := errors.Join(err, t.transport.Start()); err != nil {
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
@@ -117,6 +127,9 @@ func (t *Truck) openStorage(logger *slog.Logger) (err error) {
 
 // Close stops the truck. The error includes a failure of its feed.
 func (t *Truck) Close() error {
+	if t.outbox != nil {
+		t.outbox.Close()
+	}
 	t.reporter.Close()
 	t.forwarder.Close()
 	t.subscriber.Close()
@@ -149,6 +162,12 @@ func (t *Truck) AnnounceAddress() { t.transport.NotifyNetworkChange(nil) }
 // WaitUntilCurrent returns once the store has every write that was acknowledged before the call, or ctx's error.
 func (t *Truck) WaitUntilCurrent(ctx context.Context) error {
 	for {
+		// ReadIndex retries so often that thousands of detached trucks would take the CPU that their dials need.
+		for t.GetFeedStatus().State != feed.StateLive {
+			if err := syncutil.Sleep(ctx, statePollInterval); err != nil {
+				return err
+			}
+		}
 		raftIndex, err := t.subscriber.ReadIndex(ctx)
 		if err == nil {
 			err = t.store.WaitForRaftIndex(ctx, raftIndex)
@@ -159,10 +178,16 @@ func (t *Truck) WaitUntilCurrent(ctx context.Context) error {
 	}
 }
 
-// Put writes with the truck's own key, as the etcd listener of a leaf does.
+// Put writes with the truck's own key, as the etcd listener of a leaf does. After a queued write, logIndex is 0.
 func (t *Truck) Put(ctx context.Context, key string, value []byte) (logIndex uint64, err error) {
 	put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: []byte(key)}, Value: value}
 	request := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{put}}}
+	if t.outbox != nil {
+		if _, err := t.outbox.Queue(ctx, request.Txn, ""); err != nil {
+			return 0, err
+		}
+		return 0, t.outbox.Flush(ctx, func(queued.Status) error { return nil })
+	}
 	response, err := t.forwarder.Execute(ctx, request)
 	if err != nil {
 		return 0, err
