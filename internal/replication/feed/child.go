@@ -196,7 +196,8 @@ func (c *child) handleReadRequest(ctx context.Context, payload []byte) error {
 	}
 	// The child may get a reply and send a request before readCount falls.
 	if count := c.readCount.Add(1); count > 4*maxReadsInFlight {
-		return fmt.Errorf("%w: %d ReadIndex requests in flight, above the limit of %d", wire.ErrMalformed, count, maxReadsInFlight)
+		return fmt.Errorf("%w: %d ReadIndex requests in flight, above the limit of %d",
+			wire.ErrMalformed, count, maxReadsInFlight)
 	}
 	c.goroutines.Go(func() {
 		defer c.readCount.Add(-1)

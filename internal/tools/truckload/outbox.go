@@ -1,11 +1,15 @@
 package truckload
 
 import (
+	"context"
+	"fmt"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/server/outbox"
 )
 
@@ -31,4 +35,17 @@ func (t *Truck) StartHeldOutbox(config Config, isHeld func() bool) (*outbox.Outb
 		Store: store, Transport: t.transport, ClusterID: config.Cluster.ClusterID, LeafKey: config.PrivateKey,
 		GetLogIndex: t.getLogIndex, GetUpstream: getUpstream, Logger: logger,
 	}), nil
+}
+
+func (t *Truck) queueAndFlush(ctx context.Context, txn *protocol.Txn) error {
+	if _, err := t.outbox.Queue(ctx, txn, ""); err != nil {
+		return err
+	}
+	if err := t.outbox.Flush(ctx, func(queued.Status) error { return nil }); err != nil {
+		return err
+	}
+	if rejectedCount := t.outbox.GetStatus().RejectedCount; rejectedCount > 0 {
+		return fmt.Errorf("the cluster has rejected %d queued writes", rejectedCount)
+	}
+	return nil
 }

@@ -19,7 +19,6 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/feed"
@@ -183,10 +182,7 @@ func (t *Truck) Put(ctx context.Context, key string, value []byte) (logIndex uin
 	put := protocol.Operation{Kind: protocol.OperationPut, KeyRange: protocol.KeyRange{Key: []byte(key)}, Value: value}
 	request := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{put}}}
 	if t.outbox != nil {
-		if _, err := t.outbox.Queue(ctx, request.Txn, ""); err != nil {
-			return 0, err
-		}
-		return 0, t.outbox.Flush(ctx, func(queued.Status) error { return nil })
+		return 0, t.queueAndFlush(ctx, request.Txn)
 	}
 	response, err := t.forwarder.Execute(ctx, request)
 	if err != nil {
