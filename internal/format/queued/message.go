@@ -17,7 +17,7 @@ import (
 //	  FrameFlush                  -> FrameProgress (Status)..., FrameDone (Status)
 //	  FrameDismiss (ID)           -> FrameDone
 //	leaf to upstream, on a StreamUpload:
-//	  FrameUpload (upload)        -> FrameDone (Result)
+//	  FrameUpload (upload)        -> FrameProgress..., FrameDone (Result)
 //
 // The leaf refuses a write, if at all, before FramePosition. The caller has then signed nothing, so that refusal
 // holds even if the leaf is not honest.
@@ -74,6 +74,7 @@ func ReceiveFrame(stream Stream, timeout time.Duration) (frameType uint8, payloa
 }
 
 // ExchangeFrames sends one frame, and returns the payload of the reply, which must have replyType.
+// Each FrameProgress restarts the timeout.
 func ExchangeFrames(
 	stream Stream, frameType uint8, payload []byte, replyType uint8, timeout time.Duration,
 ) ([]byte, error) {
@@ -81,6 +82,9 @@ func ExchangeFrames(
 		return nil, err
 	}
 	receivedType, reply, err := ReceiveFrame(stream, timeout)
+	for err == nil && receivedType == FrameProgress {
+		receivedType, reply, err = ReceiveFrame(stream, timeout)
+	}
 	if err == nil && receivedType != replyType {
 		err = fmt.Errorf("%w: the reply has frame type %d, expected %d", wire.ErrMalformed, receivedType, replyType)
 	}

@@ -27,10 +27,13 @@ const (
 	maxForwardedBytes = 2 << 20
 	// uploadOverheadBytes is charged for each upload besides its size.
 	uploadOverheadBytes = 1 << 10
-	// forwardTimeout bounds that wait and the commit. uploadTimeout adds the transfer of the result.
-	forwardTimeout = 25 * time.Second
-	uploadTimeout  = forwardTimeout + 5*time.Second
-	dialTimeout    = 10 * time.Second
+	// That wait has no limit. With one, a long queue would serve only the uploads that are about to reach it, and the
+	// others would cross their links again. So the upstream reports each waitReportInterval that an upload still waits.
+	waitReportInterval = 10 * time.Second
+	// commitTimeout starts after the wait. uploadTimeout bounds the silence of an upstream.
+	commitTimeout = 15 * time.Second
+	uploadTimeout = waitReportInterval + commitTimeout + 5*time.Second
+	dialTimeout   = 10 * time.Second
 )
 
 // newUploadFunc returns the UploadFunc of a leaf. getUpstream returns a zero key while it has no subscription.
@@ -109,7 +112,7 @@ func (f *Forwarder) serveUpload(ctx context.Context, stream *transport.Stream) {
 	}
 	ctx, cancel := watchStream(ctx, stream)
 	defer cancel()
-	result, err := f.forwardUpload(ctx, upload)
+	result, err := f.forwardUpload(ctx, stream, upload)
 	queued.SendOutcome(stream, result, err)
 }
 
@@ -143,13 +146,27 @@ func (f *Forwarder) replaceStream(stream *transport.Stream) (remove func()) {
 	}
 }
 
-func (f *Forwarder) forwardUpload(ctx context.Context, upload []byte) ([]byte, error) {
-	ctx, cancel := context.WithTimeout(ctx, forwardTimeout)
-	defer cancel()
+func (f *Forwarder) forwardUpload(ctx context.Context, stream queued.Stream, upload []byte) ([]byte, error) {
 	weight := min(int64(len(upload))+uploadOverheadBytes, maxForwardedBytes)
-	if err := f.inFlight.Acquire(ctx, weight); err != nil {
-		return nil, protocol.Errorf(protocol.CodeOverloaded, "the upstream is busy with the uploads of other leaves")
+	if err := f.waitForTurn(ctx, stream, weight); err != nil {
+		return nil, err
 	}
 	defer f.inFlight.Release(weight)
+	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
+	defer cancel()
 	return f.submit(ctx, upload)
+}
+
+// waitForTurn acquires weight of inFlight. A report that fails needs no handling, because its stream ends ctx.
+func (f *Forwarder) waitForTurn(ctx context.Context, stream queued.Stream, weight int64) error {
+	acquired := make(chan error, 1)
+	go func() { acquired <- f.inFlight.Acquire(ctx, weight) }()
+	for {
+		select {
+		case err := <-acquired:
+			return err
+		case <-time.After(waitReportInterval):
+			_ = queued.SendFrame(stream, queued.FrameProgress, nil)
+		}
+	}
 }
