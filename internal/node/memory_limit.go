@@ -111,3 +111,11 @@ func (c *Config) getMaxUnreadBytes() int64 {
 	}
 	return max(c.getMemoryBytes()/10, minBytes)
 }
+
+// getLargeWriteBytes is 0 except on a leaf, which holds several copies of each write that it forwards and then applies.
+func (c *Config) getLargeWriteBytes() int64 {
+	if c.Role != membership.RoleLeaf {
+		return 0
+	}
+	return c.getMemoryBytes() / 32
+}

@@ -29,6 +29,7 @@ func TestGatewayCallEndsSynchronouslyWithItsHTTPRequest(t *testing.T) {
 		cancelRequest()
 		return nil, ctx.Err()
 	}
-	_, err = meterHandler(handler)(nil, peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()}), nil, nil)
+	callCtx := peer.NewContext(t.Context(), &peer.Peer{LocalAddr: conn.LocalAddr()})
+	_, err = meterHandler(handler, nil)(nil, callCtx, nil, nil)
 	require.ErrorIs(t, err, context.Canceled)
 }

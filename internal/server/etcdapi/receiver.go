@@ -34,6 +34,7 @@ type requestReceiver struct {
 	reservation   *share.Reservation
 	activeCount   int
 	streamCount   int64
+	gatedCount    int64        // of the calls that wait at a largeWriteGate
 	waiters       []chan error // oldest first
 	receivedBytes int64
 	// abandonedBytes bounds what gRPC discards of the unary calls that have ended without a decoded request.
@@ -82,6 +83,13 @@ func (r *requestReceiver) changeStreamCount(delta int64) {
 	defer r.mutex.Unlock()
 	r.streamCount += delta
 	r.subtractLocked(0)
+}
+
+// changeGatedCount adds delta to gatedCount. The call then begins, so its bytes stay in the count.
+func (r *requestReceiver) changeGatedCount(delta int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.gatedCount += delta
 }
 
 // subtract removes decodedBytes and their framing from the count.
@@ -135,6 +143,7 @@ func (r *requestReceiver) updateNeededLocked() int64 {
 	if !r.isFromGateway {
 		messageCount += int64(r.activeCount)
 	}
-	r.receivedBytes = min(r.receivedBytes, messageCount*r.maxMessageBytes+windowCount*streamWindowBytes)
-	return max(r.receivedBytes+waitingCount*callBytes-unreservedBytes, 0)
+	maxBytes := messageCount*r.maxMessageBytes + windowCount*streamWindowBytes + r.gatedCount*gatedWindowBytes
+	r.receivedBytes = min(r.receivedBytes, maxBytes)
+	return max(r.receivedBytes+(waitingCount+r.gatedCount)*callBytes-unreservedBytes, 0)
 }

@@ -20,6 +20,7 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"golang.org/x/sync/semaphore"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/encoding"
@@ -71,6 +72,8 @@ type Config struct {
 	// MaxConnections is the capacity of which each member has a share. Limits reports it, and may be nil.
 	MaxConnections int64
 	Limits         *share.Registry
+	// LargeWriteBytes, unless it is 0, is the budget of a largeWriteGate.
+	LargeWriteBytes int64
 	// SuccessionLogIndex is the first log index of the cluster if that is a successor, and otherwise 0.
 	SuccessionLogIndex uint64
 	// AllowedOrigins lists the web pages that may use the HTTP API. See ValidateOrigin.
@@ -154,12 +157,20 @@ func Start(config Config, backend Service) (*Server, error) {
 	pipes.Listener = s.gateway.pipes
 	s.streams = config.Limits.NewPool(share.Limit{Name: "etcd_streams", Capacity: connectionCount * streamsPerConnection})
 	s.codec.CodecV2 = encoding.GetCodecV2(protocodec.Name)
+	var gate *largeWriteGate
+	windowBytes := int32(streamWindowBytes)
+	if config.LargeWriteBytes > 0 {
+		windowBytes, gate = gatedWindowBytes, &largeWriteGate{
+			budget: semaphore.NewWeighted(config.LargeWriteBytes), budgetBytes: config.LargeWriteBytes,
+			maxMessageBytes: int64(maxMessageBytes), codec: &s.codec,
+		}
+	}
 	s.grpc = grpc.NewServer(
 		grpc.ForceServerCodecV2(&s.codec),
 		grpc.Creds(handshaker{TransportCredentials: insecure.NewCredentials(), server: s, tlsConfig: tlsConfig}),
 		grpc.ConnectionTimeout(5*time.Second),
 		grpc.MaxRecvMsgSize(maxMessageBytes),
-		grpc.StaticStreamWindowSize(streamWindowBytes),
+		grpc.StaticStreamWindowSize(windowBytes),
 		grpc.StaticConnWindowSize(connectionWindowBytes),
 		grpc.ReadBufferSize(socketBufferBytes),
 		grpc.WriteBufferSize(socketBufferBytes),
@@ -168,7 +179,7 @@ func Start(config Config, backend Service) (*Server, error) {
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: time.Minute, Timeout: keepaliveTimeout}),
 	)
-	registrar := meteredRegistrar{server: s.grpc}
+	registrar := meteredRegistrar{server: s.grpc, gate: gate}
 	pb.RegisterKVServer(registrar, kvServer{Server: s})
 	pb.RegisterWatchServer(registrar, watchServer{Server: s})
 	pb.RegisterLeaseServer(registrar, leaseServer{Server: s})

@@ -9,13 +9,16 @@ import (
 )
 
 // meteredRegistrar registers services whose calls count against the memory of their connection.
-type meteredRegistrar struct{ server *grpc.Server }
+type meteredRegistrar struct {
+	server *grpc.Server
+	gate   *largeWriteGate // may be nil
+}
 
 func (r meteredRegistrar) RegisterService(description *grpc.ServiceDesc, implementation any) {
 	metered := *description
 	metered.Methods = slices.Clone(description.Methods)
 	for index, method := range metered.Methods {
-		metered.Methods[index].Handler = meterHandler(method.Handler)
+		metered.Methods[index].Handler = meterHandler(method.Handler, r.gate)
 	}
 	metered.Streams = slices.Clone(description.Streams)
 	for index, stream := range metered.Streams {
@@ -34,7 +37,7 @@ type meteredMessage struct {
 }
 
 // meterHandler is no interceptor, because gRPC calls those only once it has received the request.
-func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
+func meterHandler(handler grpc.MethodHandler, gate *largeWriteGate) grpc.MethodHandler {
 	return func(server any, ctx context.Context, receive func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 		conn := getConnection(ctx)
 		isReceived := false
@@ -56,7 +59,17 @@ func meterHandler(handler grpc.MethodHandler) grpc.MethodHandler {
 			defer cancel()
 		}
 		metered := &meteredMessage{queue: &conn.responses}
+		releaseGate := func() {}
+		defer func() { releaseGate() }()
 		receiveMetered := func(request any) error {
+			if source := gate.findSource(ctx, request); source != nil {
+				length, release, err := gate.admitMessage(ctx, source)
+				if err != nil {
+					return err
+				}
+				releaseGate = release
+				receive = func(message any) error { return gate.readMessage(ctx, source, length, message) }
+			}
 			if err := conn.requests.begin(); err != nil {
 				return err
 			}
