@@ -163,19 +163,22 @@ func TestGroupAppliesEachEffectOnceThroughFaults(t *testing.T) {
 	})
 }
 
-// The member receives nothing, so it does not learn that it was replaced, and its commit reaches the leader.
+// The member receives nothing, so it does not learn that its lease has ended, and its commit reaches the leader.
 func TestCommitOfAReplacedMemberChangesNothing(t *testing.T) {
 	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
 		replaced := c.startGroupMember("replaced")
 		time.Sleep(time.Second)
 		leases, err := c.admin.ListLeases(t.Context())
 		require.NoError(t, err)
-		replaced.pauseDuration.Store(int64(500 * time.Millisecond))
+		replaced.pauseDuration.Store(int64(150 * time.Millisecond))
 		_, err = c.admin.Append(t.Context(), "in/1", []byte("only"))
 		require.NoError(t, err)
 		time.Sleep(100 * time.Millisecond)
 		heal := c.network.block(getHosts(c.getLeader()), []*host{replaced.host})
 		require.NoError(t, c.admin.RevokeLease(t.Context(), leases[0]))
+		time.Sleep(time.Second)
+		_, copiedCount := c.readValuesByKey("out/")
+		require.Zero(t, copiedCount)
 		successor := c.startGroupMember("successor")
 		time.Sleep(time.Second)
 		heal()
