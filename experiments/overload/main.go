@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -38,7 +39,7 @@ var (
 	executable   = flag.String("peerlog", "peerlog", "the executable of the nodes")
 	uplinkMbit   = flag.Int64("uplink", 0, "each voter's uplink in Mbit/s, or 0")
 	downlinkMbit = flag.Int64("downlink", 0, "each voter's downlink in Mbit/s, or 0")
-	voterCPUs    = flag.String("voter-cpus", "", "the CPUs that all voters share, as a list for taskset")
+	voterCPUs    = flag.String("voter-cpus", "", "colon-separated CPU lists, which the voters take in turn")
 	overloadRate = flag.Int("rate", 30_000, "writes per second during the overload")
 	normalRate   = flag.Int("normal-rate", 3000, "writes per second before and after it")
 	duration     = flag.Duration("duration", 10*time.Second, "length of the overload")
@@ -160,7 +161,9 @@ func limitVoter(ctx context.Context, cluster *devcluster.Cluster, voter *devclus
 	if *voterCPUs == "" {
 		return nil
 	}
-	return exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", *voterCPUs, strconv.Itoa(voter.PID())).Run()
+	lists := strings.Split(*voterCPUs, ":")
+	cpus := lists[slices.Index(cluster.Nodes, voter)%len(lists)]
+	return exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", cpus, strconv.Itoa(voter.PID())).Run()
 }
 
 func connectSite(
