@@ -76,6 +76,7 @@ func (t *Transport) tickLocked(walk *peerWalk) time.Duration {
 			t.metrics.sentBytes.Add(float64(conn.stats.SentBytes - conn.countedSentBytes))
 			conn.countedSentBytes = conn.stats.SentBytes
 			conn.pollTCPState(t.clock.now)
+			conn.pollLatencyStep(t.clock.now, t.config.Role)
 			hasUplinkQueue = hasUplinkQueue || t.clock.now < conn.queueEndTime
 			if conn.hasReceived {
 				peer.lastContactTime = t.clock.lastTime

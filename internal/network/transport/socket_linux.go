@@ -73,7 +73,8 @@ func getTCPState(conn net.Conn) (state tcpState) {
 		if info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO); err == nil {
 			state = tcpState{
 				rtt: time.Duration(info.Rtt) * time.Microsecond, minRTT: time.Duration(info.Min_rtt) * time.Microsecond,
-				outOfOrderCount: info.Rcv_ooopack,
+				outOfOrderCount: info.Rcv_ooopack, retransmitCount: info.Total_retrans,
+				hasUnsentData: info.Notsent_bytes > 0,
 			}
 		}
 	})
@@ -89,12 +90,37 @@ func isMissingPackets(conn net.Conn) (isMissing bool) {
 	return isMissing
 }
 
+// replaceBBR selects Reno if the socket uses BBR, and reports whether it has.
+func replaceBBR(descriptor int) bool {
+	name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+	return name == "bbr" && unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno") == nil
+}
+
 // restartBBR selects Reno for an instant, because selecting the current algorithm has no effect.
 func restartBBR(conn net.Conn) {
 	controlSocket(conn, func(descriptor int) {
-		if name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION); name == "bbr" {
-			_ = unix.SetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "reno")
+		if replaceBBR(descriptor) {
 			_ = enableBBR(descriptor)
 		}
 	})
+}
+
+// startReno replaces BBR, whose restart clears the slow-start threshold. So the window doubles in each round trip.
+func startReno(conn net.Conn) {
+	restartBBR(conn)
+	controlSocket(conn, func(descriptor int) { replaceBBR(descriptor) })
+}
+
+func resumeBBR(conn net.Conn) {
+	controlSocket(conn, func(descriptor int) { _ = enableBBR(descriptor) })
+}
+
+// getBBRMinRTT returns the round trip by which BBR sizes the window of conn, or 0.
+func getBBRMinRTT(conn net.Conn) (minRTT time.Duration) {
+	controlSocket(conn, func(descriptor int) {
+		if info, err := unix.GetsockoptTCPCCBBRInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_CC_INFO); err == nil {
+			minRTT = time.Duration(info.Min_rtt) * time.Microsecond
+		}
+	})
+	return minRTT
 }

@@ -59,6 +59,28 @@ func TestRestartBBRResetsItsModel(t *testing.T) {
 	require.False(t, hasBandwidthEstimate())
 }
 
+func TestRenoReplacesBBRInSlowStart(t *testing.T) {
+	if err := checkBBR(); err != nil {
+		t.Skip("BBR is unavailable:", err)
+	}
+	dialed, _ := connectSockets(t)
+	requireAlgorithm := func(expected string) {
+		controlSocket(dialed, func(descriptor int) {
+			name, _ := unix.GetsockoptString(descriptor, unix.IPPROTO_TCP, unix.TCP_CONGESTION)
+			require.Equal(t, expected, name)
+			info, err := unix.GetsockoptTCPInfo(descriptor, unix.IPPROTO_TCP, unix.TCP_INFO)
+			require.NoError(t, err)
+			require.Greater(t, info.Snd_ssthresh, info.Snd_cwnd)
+		})
+	}
+	startReno(dialed)
+	requireAlgorithm("reno")
+	require.Zero(t, getBBRMinRTT(dialed))
+	resumeBBR(dialed)
+	requireAlgorithm("bbr")
+	require.Positive(t, getBBRMinRTT(dialed))
+}
+
 func TestGrownReceiveBufferStillDeliversOneByte(t *testing.T) {
 	receiver, sender := connectSockets(t)
 	var err error

@@ -23,6 +23,8 @@ type tcpState struct {
 	// outOfOrderCount counts the packets received after a missing one. The sender's count
 	// of retransmissions includes spurious ones, and misses the far side of a relay.
 	outOfOrderCount uint32
+	retransmitCount uint32
+	hasUnsentData   bool
 }
 
 // lossReporter is a connection that is not a socket but models packet loss, as in a simulated network.

@@ -9,6 +9,10 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport/mux"
 )
 
+func newTCPState(rtt, minRTT time.Duration, outOfOrderCount uint32) tcpState {
+	return tcpState{rtt: rtt, minRTT: minRTT, outOfOrderCount: outOfOrderCount}
+}
+
 func TestTCPPollerDecisions(t *testing.T) {
 	const rtt = 20 * time.Millisecond
 	var poller TCPPoller
@@ -18,11 +22,11 @@ func TestTCPPollerDecisions(t *testing.T) {
 		state                       tcpState
 		needsBBRRestart, hasNewLoss bool
 	}{
-		{"loss", time.Second, tcpState{rtt, rtt, 5}, false, true},
-		{"a queue or a longer route needs BBR's probe", 7 * time.Second, tcpState{2 * rtt, rtt, 5}, false, false},
-		{"before BBR's probe", 8 * time.Second, tcpState{rtt, rtt, 5}, true, false},
-		{"reordering on a local network", 9 * time.Second, tcpState{rtt / 100, rtt / 100, 9}, false, false},
-		{"scheduling delay on a local network", 15 * time.Second, tcpState{3 * time.Millisecond, time.Millisecond, 9}, true, false},
+		{"loss", time.Second, newTCPState(rtt, rtt, 5), false, true},
+		{"a queue or a longer route needs BBR's probe", 7 * time.Second, newTCPState(2 * rtt, rtt, 5), false, false},
+		{"before BBR's probe", 8 * time.Second, newTCPState(rtt, rtt, 5), true, false},
+		{"reordering on a local network", 9 * time.Second, newTCPState(rtt / 100, rtt / 100, 9), false, false},
+		{"scheduling delay on a local network", 15 * time.Second, newTCPState(3 * time.Millisecond, time.Millisecond, 9), true, false},
 		{"not a socket", time.Minute, tcpState{}, false, false},
 	} {
 		needsBBRRestart, hasNewLoss := poller.recordState(step.now, step.state)
