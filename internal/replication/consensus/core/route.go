@@ -19,6 +19,8 @@ type route struct {
 	duplicator *peer // nil unless the path is direct
 	// The entries through switchIndex were sent before forwarder last changed.
 	switchIndex uint64
+	// The entries through backlogIndex were in the log when the peer was last probed.
+	backlogIndex uint64
 	// slowForwarderTicks is for how long the link to forwarder has been congested, and the direct one has not.
 	slowForwarderTicks int64
 	delay              routeDelay
@@ -43,6 +45,8 @@ func (r *route) isRerouted() bool { return r.forwarder != nil || r.isOnPreviousR
 func (r *route) isReplicating() bool { return r.progress.State == tracker.StateReplicate }
 
 func (r *route) isOnPreviousRoute() bool { return r.progress.Match < r.switchIndex }
+
+func (r *route) hasBacklog() bool { return r.progress.Match < r.backlogIndex }
 
 func (r *route) compareWithForwarder() {
 	if r.forwarder.route.link.IsCongested && !r.link.IsCongested {
@@ -118,6 +122,7 @@ func (m *Machine) updateForwarder(p *peer) {
 	}
 	if !route.isReplicating() {
 		route.switchIndex = 0 // the leader sends those entries again
+		route.backlogIndex = m.replica.tail.getLast().Index
 	}
 	if m.repairRoute(p) {
 		return
@@ -191,6 +196,8 @@ func (m *Machine) canForward(forwarder, recipient *peer) bool {
 		return false // the leader's site may be the only one, and more recipients would only move the full uplink
 	case !m.isFollowing(recipient) || recipient.isUnhealthy && !forwarder.isUnhealthy:
 		return true // a paused voter would otherwise get its own copy, and its backlog after that
+	case own.hasBacklog() != other.hasBacklog():
+		return other.hasBacklog() // the appends would wait behind it
 	case forwarder.condition.isNoisierThan(&recipient.condition):
 		return false // its stalls make its neighbor's link to it seem congested, so the cases below would choose it
 	case recipient.condition.isNoisierThan(&forwarder.condition):

@@ -85,6 +85,17 @@ func TestBacklogTakesTheForwarderIfItsLinkHasCarriedIt(t *testing.T) {
 	require.Positive(t, forwardedCount)
 }
 
+func TestReturningVoterDoesNotForwardBeforeItHasItsBacklog(t *testing.T) {
+	s := newFullUplinkScript(t)
+	s.setCongestedLinks([2]int{5, 2}) // as while 2 copies from 5
+	s.run(t, "kill 2\n"+strings.Repeat("write a\n", 10)+"wait 200ms")
+	s.runFiltered("start 2\nwait 100ms\nwrite a\nwait 60ms\nwrite a", func(envelope coretest.Envelope) bool {
+		require.False(t, envelope.To.ID == 2 && envelope.Message.To == 5 && envelope.From.ID == 1, "2 is the forwarder")
+		isProbe := !envelope.Message.Flags.Has(core.FlagRerouted) && len(envelope.Message.Entries) == 0
+		return envelope.To.ID != 2 || envelope.Message.Kind != core.KindAppend || isProbe
+	})
+}
+
 func TestLaggingVoterGetsNoCopyFromAFullUplinkUnlessTheQuorumNeedsIt(t *testing.T) {
 	for name, isNeeded := range map[string]bool{"needed": true, "not needed": false} {
 		t.Run(name, func(t *testing.T) {
