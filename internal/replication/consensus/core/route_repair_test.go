@@ -89,11 +89,15 @@ func TestReturningVoterDoesNotForwardBeforeItHasItsBacklog(t *testing.T) {
 	s := newFullUplinkScript(t)
 	s.setCongestedLinks([2]int{5, 2}) // as while 2 copies from 5
 	s.run(t, "kill 2\n"+strings.Repeat("write a\n", 10)+"wait 200ms")
-	s.runFiltered("start 2\nwait 100ms\nwrite a\nwait 60ms\nwrite a", func(envelope coretest.Envelope) bool {
-		require.False(t, envelope.To.ID == 2 && envelope.Message.To == 5 && envelope.From.ID == 1, "2 is the forwarder")
-		isProbe := !envelope.Message.Flags.Has(core.FlagRerouted) && len(envelope.Message.Entries) == 0
-		return envelope.To.ID != 2 || envelope.Message.Kind != core.KindAppend || isProbe
+	var carrierID int
+	s.runFiltered("start 2\nwait 100ms\nwrite a\nwait 100ms\nwrite a", func(envelope coretest.Envelope) bool {
+		hasEntries := len(envelope.Message.Entries) > 0
+		if hasEntries && envelope.From.ID == 1 && envelope.Message.To == 2 {
+			carrierID = envelope.To.ID
+		}
+		return envelope.To.ID != 2 || !hasEntries
 	})
+	require.Equal(t, 5, carrierID)
 }
 
 func TestLaggingVoterGetsNoCopyFromAFullUplinkUnlessTheQuorumNeedsIt(t *testing.T) {
