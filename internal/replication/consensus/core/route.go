@@ -19,7 +19,7 @@ type route struct {
 	duplicator *peer // nil unless the path is direct
 	// The entries through switchIndex were sent before forwarder last changed.
 	switchIndex uint64
-	// The entries through backlogIndex were in the log when the peer was last probed.
+	// The entries through backlogIndex were in the log when the peer was last silent or probed.
 	backlogIndex uint64
 	// slowForwarderTicks is for how long the link to forwarder has been congested, and the direct one has not.
 	slowForwarderTicks int64
@@ -122,6 +122,8 @@ func (m *Machine) updateForwarder(p *peer) {
 	}
 	if !route.isReplicating() {
 		route.switchIndex = 0 // the leader sends those entries again
+	}
+	if !m.isFollowing(p) {
 		route.backlogIndex = m.replica.tail.getLast().Index
 	}
 	if m.repairRoute(p) {
