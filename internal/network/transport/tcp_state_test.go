@@ -23,10 +23,10 @@ func TestTCPPollerDecisions(t *testing.T) {
 		needsBBRRestart, hasNewLoss bool
 	}{
 		{"loss", time.Second, newTCPState(rtt, rtt, 5), false, true},
-		{"a queue or a longer route needs BBR's probe", 7 * time.Second, newTCPState(2 * rtt, rtt, 5), false, false},
+		{"a queue or a longer route needs a probe", 7 * time.Second, newTCPState(2*rtt, rtt, 5), false, false},
 		{"before BBR's probe", 8 * time.Second, newTCPState(rtt, rtt, 5), true, false},
-		{"reordering on a local network", 9 * time.Second, newTCPState(rtt / 100, rtt / 100, 9), false, false},
-		{"scheduling delay on a local network", 15 * time.Second, newTCPState(3 * time.Millisecond, time.Millisecond, 9), true, false},
+		{"reordering on a local network", 9 * time.Second, newTCPState(rtt/100, rtt/100, 9), false, false},
+		{"local scheduling delay", 15 * time.Second, newTCPState(3*time.Millisecond, time.Millisecond, 9), true, false},
 		{"not a socket", time.Minute, tcpState{}, false, false},
 	} {
 		needsBBRRestart, hasNewLoss := poller.recordState(step.now, step.state)
