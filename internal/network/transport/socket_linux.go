@@ -28,7 +28,8 @@ func configureSocket(_, _ string, socket syscall.RawConn) error {
 	return socket.Control(func(descriptor uintptr) {
 		_ = enableBBR(int(descriptor))
 		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes)
-		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(unacknowledgedTimeout.Milliseconds()))
+		timeoutMillis := int(unacknowledgedTimeout.Milliseconds())
+		_ = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMillis)
 	})
 }
 
