@@ -50,6 +50,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [bulk-operations](bulk-operations.md) | Imports that resume, concurrent scans, and one export for a restore | |
 | [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
+| [quotas-of-many-members](quotas-of-many-members.md) | Quotas with 30,000 owners | |
 | [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |
 | [key-rotation](key-rotation.md) | What a member keeps when its key changes | |
 | [enrolment](enrolment.md) | Devices add themselves with a token, and replace their own keys | |

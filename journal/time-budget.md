@@ -190,11 +190,43 @@ These hosts were the busiest so far: the median machine had 12% steal, and plain
 
 The question: with one copy of the log for each site, do 120,000 writes/s stay within 100 ms on a leader with about 1 Gbit/s, and is a rate above the capacity refused instead of queued?
 On one machine the proxy stands in for the uplink, and no tunnel takes the leader's processors. Ten machines run a182fab and the new code alternately.
+The new commit is b61314e. Each run has 500,000 keys, and the generators checked every answer. `verify` was skipped. The generator in C had 0 to 34% steal, and mostly over 15%.
+
+| p99 from A / B / C, ms | a182fab | b61314e | Limit: the echo with four legs, in the new runs |
+|---|---|---|---|
+| 30,000/s for 15 s | 35 / 45 / 45, 36 / 33 / 50, 37 / 37 / 46 | 36 / 36 / 59, 34 / 40 / 46, 35 / 31 / 49 | 30 / 33 / 55, 29 / 36 / 40, 27 / 26 / 43 |
+| 120,000/s for 35 s | 67 / 70 / 88, 76 / 51 / 73, 68 / 84 / 66 | 77 / 69 / 101, 56 / 53 / 112, 49 / 55 / 70 | 38 / 38 / 57, 32 / 33 / 52, 33 / 34 / 45 |
+| 240,000/s offered for 8 s: thousands served each second | 144, 132, 157 | **203, 203, 204** | |
+| The p99 then, from A and B | 6.8 to 12.8 s | 132 to 461 ms | 38 to 47 ms |
+| From C | 7.1 to 13.3 s | **4.7 to 6.9 s** | 55 to 63 ms |
+
+| Machines, in the second new run at 120,000/s | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The leader | 38 | 30 | 2 | 30 | 35 | 2 | 51 | 368 | 1,145 |
+| 6 other voters | 8 | 18 | 4 | 69 | 10 | 2 | 51 | 182 | 32 |
+| 3 generators | 21 | 26 | 2 (0-19) | 50 | 25 | 0 | 0 | 87 | 126 |
+
+- **These machines did not answer the first half.** Their leader carried over 1.1 Gbit/s, so its uplink was barely full at 120,000/s, and the old code coped too.
+- At twice that rate the new code serves 40% more, and A and B stay fast. The generator in C could not keep up: its writes waited 2 s before the call and 4 s in the client's
+  send queue, and only the limit on pending bytes refused them.
 
 ## 30,000 trucks
 
 The question: do 30,000 trucks stay current through churn, a redial of all and the loss of a site's feed servers, and what do they add to the write p99?
 They need about 40 cores and 33 GB by themselves, and three times the cores for a redial. The smallest cluster has 12 machines of trucks, 9 feed servers and 3 relays beside the voters and generators.
+
+**The first two runs, of b61314e, collapsed with no fault.** The trucks were current 32 to 37 s after their start. Two seconds after they began to write, the leader lost its term.
+There were three and four elections, no write for 12 and 17 s, and in the first run 20,139 trucks ended with no upstream. No generator saw a wrong answer.
+
+| Machines, during the first collapse | User % | Kernel % | Steal % | Idle % | Waits for CPU % | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|
+| 7 voters | 21 | 23 | 4 | 49 | 18 | 44 | 88 |
+| 9 feed servers | 16 | 28 | 7 | 45 | 22 | 61 | 53 |
+| 3 relays | 21 | 48 | 5 | 26 | 50 | 59 | 55 |
+
+- Each truck's requests had a stream of their own, through its feed server to the voters. The leader had 59,000 goroutines, and told each stream about each change of the view.
+  After 300 ms without a leader every truck opened a stream to all seven voters.
+- The evaluator stopped for 200 to 500 ms each second, to [list the owners of a quota](quotas-of-many-members.md).
 
 ## What stands in the way
 

@@ -134,8 +134,7 @@ func TestKeyRotationKeepsTheShareOfRequestIDs(t *testing.T) {
 	f.rotateKey("truck", secondKey)
 	_, err := f.evaluateAs(secondKey, makeNamedPut(truckKey, "d"))
 	require.Equal(t, protocol.CodeQuotaExceeded, protocol.GetCode(err))
-	usage, err := readUsage(f.replica.Store, f.evaluator.quotas.strings)
-	require.NoError(t, err)
+	usage := (&usageReporter{state: f.replica.Store, limit: f.evaluator.quotas.strings}).getUsage()
 	require.Equal(t, secondKey, usage.LargestOwner)
 	require.EqualValues(t, 3, usage.Used)
 }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -131,12 +130,11 @@ func (e *Evaluator) shrinkProducerIfFull(p *producer, addedKey []byte) error {
 	if p.outcomeCount <= minProducerOutcomes {
 		return nil
 	}
-	held, used, _, err := e.getShare(tagSequenced, p.owner)
+	held, used, _, err := e.getShare(e.quotas.sequenced, p.owner)
 	if err != nil {
 		return err
 	}
-	isNearShare := held >= share.GetShare(e.quotas.sequenced.Capacity, used-held)*3/4
-	if !isNearShare && p.outcomeCount < maxProducerOutcomes {
+	if !e.quotas.sequenced.isNearShare(held, used) && p.outcomeCount < maxProducerOutcomes {
 		return nil
 	}
 	return e.evictSequenced(p, minProducerOutcomes, addedKey)

@@ -1,30 +1,28 @@
 package kv
 
 import (
-	"cmp"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
-	"github.com/delvane/peerlog/internal/base/wire"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // Each limited kind of system key has a total count, and from cluster version 2 on a count for each owner.
 // See journal/request-ids-and-quotas.md.
-const (
-	// capacityPerReserve is the capacity divided by what an admin may hold whatever its share.
-	capacityPerReserve = 100
-	// holdingsLifetime is the cluster time for which a list of owners is reused, as reading it visits every owner.
-	holdingsLifetime = time.Second
-)
+
+// capacityPerReserve is the capacity divided by what an admin may hold whatever its share.
+const capacityPerReserve = 100
 
 // quota limits the system keys with one tag.
 type quota struct {
 	share.Limit
 	tag byte
+}
+
+// isNearShare reports whether an owner with held of the used keys has 3/4 of its share.
+func (q quota) isNearShare(held, used int64) bool {
+	return held >= share.GetShare(q.Capacity, used-held)*3/4
 }
 
 var (
@@ -72,21 +70,6 @@ func newQuotaState(maxNamedRequests int) quotaState {
 	}
 }
 
-type holding struct {
-	owner identity.Key
-	count int64
-	// isRemoved means that owner is neither a key of a member nor the zero key of the loopback etcd callers.
-	isRemoved bool
-}
-
-// holdings is a recent list of the owners of one tag.
-type holdings struct {
-	owners         []holding
-	removedCount   int64 // what the owners that are not members hold
-	readAt         time.Duration
-	membersVersion uint64
-}
-
 func makeHeldKey(tag byte, owner identity.Key) []byte {
 	return append([]byte{tagHeld, tag}, owner[:]...)
 }
@@ -96,54 +79,24 @@ func readCount(source view, key ...byte) (int64, error) {
 	return int64(count), err
 }
 
-// readHoldings lists the owners of the keys with tag.
-func readHoldings(source view, tag byte, members *membership.List, keys *firstKeys) (*holdings, error) {
-	listed := &holdings{}
-	var decodeErr error
-	err := scanSystemPrefix(source, []byte{tagHeld, tag}, systemQuery, func(keyValue record.KeyValue) bool {
-		var held holding
-		copy(held.owner[:], keyValue.Key[2:])
-		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) { held.count = int64(decoder.ReadUint()) })
-		held.isRemoved = !held.owner.IsZero() && members.FindByKey(keys.getMemberKey(held.owner)) == nil
-		listed.owners = append(listed.owners, held)
-		if held.isRemoved {
-			listed.removedCount += held.count
-		}
-		return decodeErr == nil
-	})
-	return listed, cmp.Or(err, decodeErr)
-}
-
-func (e *Evaluator) getHoldings(tag byte) (*holdings, error) {
-	cached := e.quotas.holdings[tag]
-	if cached != nil && cached.membersVersion == e.members.Version() && e.now < cached.readAt+holdingsLifetime {
-		return cached, nil
-	}
-	keys, err := e.loadFirstKeys()
-	if err != nil {
-		return nil, err
-	}
-	listed, err := readHoldings(e.overlay, tag, e.members, keys)
-	if err != nil {
-		return nil, err
-	}
-	listed.readAt, listed.membersVersion = e.now, e.members.Version()
-	e.quotas.holdings[tag] = listed
-	return listed, nil
-}
-
 // getShare returns what owner holds, and what all members hold. The keys of a removed member stay until
 // they expire, because it may be added again and retry, but they count against nobody's share.
-func (e *Evaluator) getShare(tag byte, owner identity.Key) (held, used, total int64, err error) {
-	total, err = readCount(e.overlay, tagCount, tag)
+// used includes them if owner is not near its share even so, because finding them visits every owner.
+func (e *Evaluator) getShare(limit quota, owner identity.Key) (held, used, total int64, err error) {
+	total, err = readCount(e.overlay, tagCount, limit.tag)
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	held, err = readCount(e.overlay, makeHeldKey(tag, owner)...)
+	held, err = readCount(e.overlay, makeHeldKey(limit.tag, owner)...)
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	listed, err := e.getHoldings(tag)
+	if !limit.isNearShare(held, total) {
+		return held, total, total, nil
+	}
+	listed, err := e.getHoldings(limit.tag, func(cached *holdings) time.Duration {
+		return limit.getHoldingsLifetime(len(cached.owners), total-cached.total)
+	})
 	if err != nil {
 		return 0, 0, 0, err
 	}
@@ -152,7 +105,7 @@ func (e *Evaluator) getShare(tag byte, owner identity.Key) (held, used, total in
 
 // checkShare refuses one more key for owner unless it is within its share, or within the reserve of an admin.
 func (e *Evaluator) checkShare(limit quota, owner identity.Key, access *Access) error {
-	held, used, total, err := e.getShare(limit.tag, owner)
+	held, used, total, err := e.getShare(limit, owner)
 	if err != nil {
 		return err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // Refusals counts, by tag, what the quotas have refused in all leaderships of a node.
@@ -53,51 +54,65 @@ func ReportQuotas(registry *share.Registry, state State, maxNamedRequests int, r
 	}
 }
 
-// usageReporter reads the use of one quota at most once in holdingsLifetime.
+// usageReporter reports the use of one quota. Its total is current, and its owners are as of the last list.
 type usageReporter struct {
 	state State
 	limit quota
 
-	mutex  sync.Mutex // guards the fields below
-	usage  share.Usage
-	readAt time.Time
+	mutex        sync.Mutex // guards the fields below
+	usage        share.Usage
+	readAt       time.Time
+	ownerCount   int
+	listedTotal  int64
+	removedCount int64
 }
 
 func (r *usageReporter) getUsage() share.Usage {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if time.Since(r.readAt) >= holdingsLifetime {
-		usage, err := readUsage(r.state, r.limit)
-		if err == nil { // the store reports its own failure, and the last figures stay
-			r.usage, r.readAt = usage, time.Now()
-		}
-	}
+	_ = r.updateUsage() // the store reports its own failure, and the last figures stay
 	return r.usage
 }
 
-func readUsage(state State, limit quota) (share.Usage, error) {
-	usage := share.Usage{Limit: limit.Limit}
-	members := state.Members()
+func (r *usageReporter) updateUsage() error {
+	members := r.state.Members()
 	if members == nil {
-		return usage, nil
+		return nil
 	}
-	keys, err := readFirstKeys(state, members)
+	total, err := readCount(r.state, tagCount, r.limit.tag)
 	if err != nil {
-		return usage, err
+		return err
 	}
-	total, err := readCount(state, tagCount, limit.tag)
-	if err != nil {
-		return usage, err
+	lifetime := r.limit.getHoldingsLifetime(r.ownerCount, total-r.listedTotal)
+	// A removal must end a warning at once, and other member changes must cost nothing.
+	isLargestRemoved := !r.usage.LargestOwner.IsZero() && members.FindByKey(r.usage.LargestOwner) == nil
+	if isLargestRemoved {
+		lifetime = minHoldingsLifetime
 	}
-	listed, err := readHoldings(state, limit.tag, members, keys)
-	if err != nil {
-		return usage, err
-	}
-	usage.Used = max(total-listed.removedCount, 0)
-	for _, held := range listed.owners {
-		if held.count > usage.LargestHeld && !held.isRemoved {
-			usage.LargestOwner, usage.LargestHeld = keys.getMemberKey(held.owner), held.count
+	if time.Since(r.readAt) >= lifetime {
+		if err := r.readOwners(members, total); err != nil {
+			return err
 		}
 	}
-	return usage, nil
+	r.usage.Used = max(total-r.removedCount, r.usage.LargestHeld)
+	return nil
+}
+
+func (r *usageReporter) readOwners(members *membership.List, total int64) error {
+	keys, err := readFirstKeys(r.state, members)
+	if err != nil {
+		return err
+	}
+	listed, err := readHoldings(r.state, r.limit.tag, members, keys)
+	if err != nil {
+		return err
+	}
+	r.readAt, r.ownerCount, r.listedTotal, r.removedCount = time.Now(), len(listed.owners), total, listed.removedCount
+	r.usage = share.Usage{Limit: r.limit.Limit}
+	for _, held := range listed.owners {
+		if held.count > r.usage.LargestHeld && !held.isRemoved {
+			r.usage.LargestOwner, r.usage.LargestHeld = keys.getMemberKey(held.owner), held.count
+		}
+	}
+	return nil
 }
