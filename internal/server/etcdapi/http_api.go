@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"time"
 
 	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -13,6 +14,8 @@ import (
 
 // The HTTP API under /v1/ has what etcd's lacks: appended events, jobs and the outbox. It shares the connections of
 // the gateway, and so its certificates and limits.
+
+const staleWaitInterval = 2 * time.Second
 
 // apiCall is one request of the HTTP API. It is the jobqueue.Backend of its caller.
 type apiCall struct {
@@ -138,8 +141,25 @@ func (c *apiCall) Execute(ctx context.Context, request *protocol.Request) (*prot
 	return response, nil
 }
 
-// Watch runs a watch on this node.
+var errStaleNode = protocol.Errorf(protocol.CodeUnavailable, "this node lags or is offline, so it may not see a job")
+
+// Watch runs a wait for a job. The caller cannot move to another node, so on a stale one the wait fails after each
+// staleWaitInterval, and the claim asks the leader instead.
 func (c *apiCall) Watch(
+	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
+	request.ProgressInterval = staleWaitInterval
+	isFirst := true
+	return c.watchLog(ctx, request, func(response *protocol.WatchResponse) error {
+		if response.IsStale && !isFirst {
+			return errStaleNode
+		}
+		isFirst = false
+		return send(response)
+	})
+}
+
+func (c *apiCall) watchLog(
 	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
 ) error {
 	return c.server.service.WatchWholeLog(ctx, c.caller, request, send)

@@ -75,7 +75,7 @@ func (c *apiCall) streamEvents() error {
 	}
 	ctx, cancel := c.server.newWaitContext(c.request.Context())
 	defer cancel(nil)
-	watch := c.Watch
+	watch := c.watchLog
 	if query.startsAtOldest {
 		watch = cursor.StartAtOldest(watch)
 	}

@@ -61,24 +61,35 @@ func Claim(ctx context.Context, backend Backend, request ClaimRequest) (*Job, er
 	defer cancel()
 	defer context.AfterFunc(request.Interrupt, cancel)()
 	job, emptyIndex, err := tryClaim(ctx, backend, &request)
-	for job == nil && err == nil && waitCtx.Err() == nil {
-		err = waitForJob(waitCtx, backend, &request, emptyIndex)
+	if err != nil {
+		return nil, err
+	}
+	// If the wait ends during an outage, err stays set, because the queue is not known to be empty.
+	for job == nil && waitCtx.Err() == nil {
+		waitErr := waitForJob(waitCtx, backend, &request, emptyIndex)
 		if waitCtx.Err() != nil {
-			err = nil
-		} else if err == nil || isOutage(err) {
-			job, emptyIndex, err = tryClaim(ctx, backend, &request)
+			break
 		}
-		if isOutage(err) && syncutil.Sleep(waitCtx, retryDelay) == nil {
-			err = nil
+		if waitErr != nil && !isOutage(waitErr) {
+			return nil, waitErr
+		}
+		job, emptyIndex, err = tryClaim(ctx, backend, &request)
+		if err != nil && !isOutage(err) {
+			return nil, err
+		}
+		if job == nil && (err != nil || waitErr != nil) {
+			_ = syncutil.Sleep(waitCtx, retryDelay) // the loop condition checks waitCtx
 		}
 	}
 	switch {
-	case job != nil || err != nil:
-		return job, err
+	case job != nil:
+		return job, nil
 	case request.MaxWait > 0 && ctx.Err() != nil:
 		return nil, ctx.Err()
 	case request.MaxWait > 0 && request.Interrupt.Err() != nil:
 		return nil, context.Cause(request.Interrupt)
+	case err != nil:
+		return nil, err
 	default:
 		return nil, protocol.Errorf(protocol.CodeKeyNotFound,
 			"key not found: the queue %q has no job to claim", request.QueuePrefix)

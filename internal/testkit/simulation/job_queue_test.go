@@ -4,6 +4,9 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"net"
+	"net/http"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -131,5 +134,20 @@ func TestWaiterLeavesAVoterThatIsCutOff(t *testing.T) {
 			require.Len(t, claimed, index+1)
 			heal()
 		}
+	})
+}
+
+func TestHTTPWaitOnAnOfflineNodeReportsNoEmptyQueue(t *testing.T) {
+	runWithEtcdWriters(t, func(t *testing.T, c *cluster, follower, _ *machine) {
+		dial := func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return follower.simulated.Dial(ctx, c.network.getAddress(follower.host)+etcdPort)
+		}
+		web := &http.Client{Transport: &http.Transport{DialContext: dial, DisableKeepAlives: true}}
+		time.AfterFunc(time.Second, func() { c.network.isolate(follower.host) })
+		const body = `{"queue_prefix": "app/jobs/", "claim_prefix": "app/running/", "wait": "30s"}`
+		response, err := web.Post("http://localhost/v1/claim", "application/json", strings.NewReader(body))
+		require.NoError(t, err)
+		defer response.Body.Close()
+		require.Contains(t, []int{http.StatusServiceUnavailable, http.StatusGatewayTimeout}, response.StatusCode)
 	})
 }
