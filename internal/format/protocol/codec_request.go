@@ -16,7 +16,7 @@ const FormatVersion = 1
 //	request: header | body
 //	header:  version | fields | [session | sequence | first pending] | [name] | [origin key] |
 //	         [min index] | [max staleness] | [call] | [predecessor] | [min Raft index] | [max wait] |
-//	         [session time] | [fence ID | fence epoch]
+//	         [session time] | [fence ID | fence epoch] | [leaf key]
 //	body:    kind | fields | [txn] | [lease] | [TTL] | [name] | [index] | [prefixes] | [member change] | [upload]
 //	member change: added members | updated members | removed names
 //
@@ -35,6 +35,7 @@ const (
 	headerMaxWait
 	headerSessionTime
 	headerFence
+	headerLeaf // version 3
 	headerFieldsEnd
 )
 
@@ -125,7 +126,7 @@ func AppendRequestHeader(buffer []byte, id RequestID, origin Origin, read ReadOp
 		bitIf(read.Local, headerLocal)|bitIf(read.MinIndex != 0, headerMinIndex)|
 		bitIf(read.MaxStaleness != 0, headerMaxStaleness)|
 		bitIf(id.SessionTime != 0, headerSessionTime)|bitIf(id.Fence.ID != 0, headerFence)|
-		bitIf(id.Call != 0, headerCall)|bitIf(id.IsOrdered, headerOrdered)|
+		bitIf(id.Call != 0, headerCall)|bitIf(id.IsOrdered, headerOrdered)|bitIf(!origin.Leaf.IsZero(), headerLeaf)|
 		bitIf(read.MinRaftIndex != 0, headerMinRaftIndex)|bitIf(read.MaxWait != 0, headerMaxWait))
 	if hasSession {
 		buffer = wire.AppendUint(buffer, id.Session)
@@ -147,6 +148,9 @@ func AppendRequestHeader(buffer []byte, id RequestID, origin Origin, read ReadOp
 	buffer = appendOptionalUint(buffer, id.SessionTime)
 	if id.Fence.ID != 0 {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, id.Fence.ID), id.Fence.Epoch)
+	}
+	if !origin.Leaf.IsZero() {
+		buffer = append(buffer, origin.Leaf[:]...)
 	}
 	return buffer
 }
@@ -207,6 +211,9 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	id.SessionTime = header.readUint(headerSessionTime)
 	if fence := (Fence{ID: header.readUint(headerFence), Epoch: header.readUint(headerFence)}); fence.ID != 0 {
 		id.Fence = fence
+	}
+	if header.has(headerLeaf) {
+		decoder.ReadFixed(origin.Leaf[:])
 	}
 	return readRequestBody(decoder, id, origin, read)
 }

@@ -165,6 +165,8 @@ type Origin struct {
 	Forwarded bool
 	// Key is the caller's certificate key, or zero for a loopback caller.
 	Key identity.Key
+	// Leaf, of version 3, is the sender of a request that its gateway passes on. The receiver's front end clears it.
+	Leaf identity.Key
 }
 
 // ReadOptions selects the consistency of a read. The zero value is linearizable.

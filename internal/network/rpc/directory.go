@@ -196,7 +196,7 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.hasDiscovered = true
-	if c.discoverThroughGatewayLocked() {
+	if c.discoverGatewayLocked() {
 		return
 	}
 	for _, key := range c.directory.voters {

@@ -12,7 +12,7 @@ import (
 func (c *Client) findLeaderLocked() (leader *link, term uint64) {
 	var newest protocol.View
 	for _, link := range c.links {
-		isCredible := c.directory.isTrusted(link.key) && !c.isOutdatedLocked(link)
+		isCredible := c.directory.isTrusted(link.key) && !c.isOutdatedLocked(link) && c.gateway.mayNameLeader(link.key)
 		if isCredible && !link.view.Leader.IsZero() && link.view.Term >= newest.Term {
 			newest = link.view
 		}

@@ -123,6 +123,8 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	switch {
 	case call.purpose == purposeProbe:
 		c.finishLocked(call, nil, cause)
+	case call.purpose == purposePassOn:
+		c.returnAttemptLocked(call, cause)
 	case cause.Code == protocol.CodeOverloaded && c.hasWaitedTooLongLocked(call):
 		c.refuseForOverloadLocked(call)
 	case retry.hasFailedFor(c.config.RetryTimeout, now):

@@ -163,6 +163,9 @@ func (c *Client) connectPreferredLocked(key identity.Key) *link {
 // whose last refusal is the oldest.
 func (c *Client) selectFallbackLocked(call *call, preferred *link) *link {
 	c.discoverLocked()
+	if call.route.isOnVoter && c.gateway.current.IsRequired {
+		return c.selectVoterBesideGatewayLocked(call)
+	}
 	if nearest := c.selectNearestLocked(call); nearest != nil {
 		return nearest
 	}

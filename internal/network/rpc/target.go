@@ -38,12 +38,15 @@ func (t Target) WithOrder(order *Order) Target {
 
 // Submit is like Client.Submit.
 func (t Target) Submit(ctx context.Context, request *protocol.Request, done func(*protocol.Response, error)) {
-	c := t.client
 	call, err := t.newCall(ctx, request)
 	if err != nil {
 		done(nil, err)
 		return
 	}
+	t.client.submitCall(call, done)
+}
+
+func (c *Client) submitCall(call *call, done func(*protocol.Response, error)) {
 	if call.chargedBytes > 0 && !c.pendingBytes.TryAcquire(call.chargedBytes) {
 		done(nil, c.errOverloaded)
 		return

@@ -80,7 +80,7 @@ func (c *Client) tickLocked() {
 		c.checkResponsivenessLocked(link)
 	}
 	c.requestMembersLocked()
-	c.tickGatewayLocked(step)
+	c.refreshGatewayLocked()
 	c.updatePathsLocked()
 	c.leaveImpairedNodesLocked()
 	if c.isInMinorityLocked() {
@@ -143,6 +143,8 @@ func (c *Client) sweepCallsLocked() (visitedCount int) {
 			c.abandonLocked(call, err)
 		case call.state != callSent && c.hasWaitedTooLongLocked(call):
 			c.refuseForOverloadLocked(call)
+		case call.isOverduePassOn(c.clock.now):
+			c.expireLocked(call, maxPassOnWait)
 		case c.isOverdueLocked(call):
 			c.expireLocked(call, c.config.RetryTimeout)
 		case hasPassedMinorityTimeout && (isNeverAdmitted || c.isCutOffFromQuorumLocked(call)):

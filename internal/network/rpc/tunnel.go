@@ -124,7 +124,7 @@ func (c *Client) canOpenTunnelLocked(via *link) bool {
 	if via == c.leader || via == c.local || !via.isResponsive() || !c.directory.isTrusted(via.key) {
 		return false
 	}
-	if c.gateway.current.IsRequired { // the link to via is a tunnel itself
+	if c.gateway.current.IsRequired { // the gateway finds the path to the leader
 		return false
 	}
 	followsLeader := via.view.Leader == c.leader.key && via.view.ClusterVersion >= version.V2

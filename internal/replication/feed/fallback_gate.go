@@ -25,25 +25,32 @@ const (
 //
 // The gate opens fallbackDelay after the node has heard from a relay, or got a refusal from any node. Until then, the
 // search only probes the other upstreams: it asks one of them, rarely, with a cost limit that makes it refuse.
+// For most leaves of a large fleet it never opens.
 type fallbackGate struct {
-	startTime  time.Time
-	openTime   time.Time // zero until some node has answered
-	probeTime  time.Time // of the last probe, or startTime
-	probeCount int
-	busyTime   time.Time // when a feed server was first busy, or zero
-	hasRelays  bool
+	share         *fleetShare
+	rareProbeTime time.Time // of the next probe, if the gate never opens
+	startTime     time.Time
+	openTime      time.Time // zero until some node has answered
+	probeTime     time.Time // of the last probe, or startTime
+	probeCount    int
+	busyTime      time.Time // when a feed server was first busy, or zero
+	hasRelays     bool
 }
 
 func (g *fallbackGate) restart(now time.Time) {
 	g.startTime, g.openTime = now, time.Time{}
 	g.probeTime, g.probeCount = now, 0
+	g.rareProbeTime = now.Add(g.share.drawProbeDelay())
 }
 
 func (g *fallbackGate) isOpen(now time.Time) bool {
-	return !g.openTime.IsZero() && !now.Before(g.openTime)
+	return !g.openTime.IsZero() && !now.Before(g.openTime) && g.share.mayFallBack()
 }
 
 func (g *fallbackGate) isProbeDue(now time.Time) bool {
+	if !g.share.mayFallBack() {
+		return !now.Before(g.rareProbeTime)
+	}
 	delay := min(minProbeDelay<<min(g.probeCount, 8), maxProbeDelay)
 	if g.hasRelays {
 		delay = relayedProbeDelay
@@ -54,6 +61,7 @@ func (g *fallbackGate) isProbeDue(now time.Time) bool {
 func (g *fallbackGate) recordProbe(now time.Time) {
 	g.probeTime = now
 	g.probeCount++
+	g.rareProbeTime = now.Add(g.share.drawProbeDelay())
 }
 
 func (g *fallbackGate) recordAnswer(now time.Time) {

@@ -13,7 +13,7 @@ import (
 func (s *Subscriber) GetGateway() rpc.Gateway {
 	r := s.receiver
 	r.mutex.Lock()
-	upstream, leader, isDiskFull := r.status.LastUpstream, r.leader, r.status.State == StateDiskFull
+	upstream, isDiskFull := r.status.LastUpstream, r.status.State == StateDiskFull
 	r.mutex.Unlock()
 	members := r.getMembers()
 	mayBeGateway := func(key identity.Key) bool { return members.MayBeGateway(key, r.transport.Self()) }
@@ -26,7 +26,7 @@ func (s *Subscriber) GetGateway() rpc.Gateway {
 		})
 		return rpc.Gateway{IsRequired: isRequired}
 	case mayBeGateway(upstream):
-		return rpc.Gateway{IsRequired: true, Key: upstream, Leader: leader}
+		return rpc.Gateway{IsRequired: true, Key: upstream}
 	default:
 		return rpc.Gateway{}
 	}

@@ -154,14 +154,24 @@ type acceptance struct {
 	cost, depth     int
 	raftIndex, term uint64
 	members         *membership.List
+	// leafCount, for a leaf of version 3, is that of the whole list. It is not encoded if it is 0.
+	leafCount uint64
 }
 
 func (m acceptance) encode() []byte {
-	return membership.AppendOptionalList(appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term), m.members)
+	encoded := appendNumbers(nil, uint64(m.cost), uint64(m.depth), m.raftIndex, m.term)
+	if encoded = membership.AppendOptionalList(encoded, m.members); m.leafCount > 0 {
+		encoded = wire.AppendUint(encoded, m.leafCount)
+	}
+	return encoded
 }
 
 func readAcceptance(d *wire.Decoder) acceptance {
-	return acceptance{readNumber(d), readNumber(d), d.ReadUint(), d.ReadUint(), membership.ReadOptionalList(d)}
+	m := acceptance{cost: readNumber(d), depth: readNumber(d), raftIndex: d.ReadUint(), term: d.ReadUint()}
+	if m.members = membership.ReadOptionalList(d); d.Len() > 0 {
+		m.leafCount = min(d.ReadUint(), membership.MaxMembers)
+	}
+	return m
 }
 
 // vacancy names a follower that can take another follower. The zero value names none.

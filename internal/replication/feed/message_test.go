@@ -31,7 +31,7 @@ func FuzzMessages(f *testing.F) {
 	f.Add(joinRequest{role: leaf, raftIndex: 3, maxCost: 5, clock: 6}.encode())
 	f.Add(joinRequest{role: leaf, resumeIndex: 4, pinnedName: "depot"}.encode())
 	f.Add(announcement{raftIndex: 1, clusterTime: 2, load: 3, isAvailable: true}.encode())
-	f.Add(acceptance{1, 2, 3, 4, members}.encode())
+	f.Add(acceptance{1, 2, 3, 4, members, 30_000}.encode())
 	f.Add((&refusal{refusedFull, 2, "full", []vacancy{{identity.Key{3}, 4}}, identity.Key{5}, members}).encode())
 	f.Add(startRequest{store.Position{RaftIndex: 1, Term: 2, LogIndex: 3, ClusterTime: 4}, 5, store.Filter{Prefixes: []string{"a"}}}.encode())
 	f.Add(ping{1, 2, 5, vacancy{identity.Key{3}, 4}}.encode())

@@ -74,6 +74,7 @@ type Status struct {
 type receiver struct {
 	conflicts    snapshotConflicts
 	slowUpstream slowUpstream
+	fleetShare   *fleetShare
 
 	transport *transport.Transport
 	role      membership.Role
@@ -118,7 +119,7 @@ func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.
 	return &receiver{
 		transport: t, role: role, seeds: seeds, logger: logger, replica: replica,
 		freshness: newFreshness(), reads: newReadQueue(), sources: newSourceSelector(role), idle: newIdleTracker(),
-		status: Status{State: StateSearching}, detachTime: time.Now(),
+		status: Status{State: StateSearching}, detachTime: time.Now(), fleetShare: newFleetShare(),
 	}
 }
 

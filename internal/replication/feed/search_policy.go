@@ -45,6 +45,7 @@ type previousUpstream struct {
 func (r *receiver) findUpstream(ctx context.Context, previous *previousUpstream) (*attachment, error) {
 	candidates, now := newCandidateSet(r, identity.Key{}), time.Now()
 	policy := &attachPolicy{candidateSet: candidates, startTime: now, lastResortTime: now.Add(lastResortDelay)}
+	policy.fallback.share = r.fleetShare
 	policy.fallback.restart(now)
 	if previous != nil {
 		first := &candidate{key: previous.key, cost: previous.cost, isPrevious: true, isSuspect: previous.isSilent}
@@ -215,6 +216,10 @@ func (p improvementPolicy) getResumeIndex() uint64 {
 // catch-up, and unreachable or equally lagging voters must not use up the attempts.
 // For the same reason a node with a stale upstream asks every voter: its whole site may be cut off.
 func (p improvementPolicy) isEligible(c *candidate, joinCount int) bool {
+	if !p.receiver.fleetShare.mayFallBack() && len(p.receiver.getMembers().FeedServers()) > 0 {
+		isAllowed := joinCount < maxFleetImprovementJoins && (c.isOnLAN || !p.receiver.isFallback(c.key))
+		return isAllowed && c.round == 0 && c.cost <= p.limit
+	}
 	hasAttemptsLeft := joinCount < maxImprovementJoins || p.receiver.role == membership.RoleVoter
 	if p.limit >= costStale-1 && !hasAttemptsLeft {
 		member := p.receiver.getMembers().FindByKey(c.key)

@@ -80,6 +80,7 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 		status.isRelayed = false
 	})
 	r.learnMembers(s.members)
+	r.fleetShare.leafCount.Store(int64(s.leafCount))
 	r.isRejected.Store(false)
 	s.endJoin()
 	r.recordUpstream(s.cost < costStale)
@@ -217,7 +218,7 @@ func (s *subscription) findSuccessor(ctx context.Context) *attachment {
 			previousDelay, due, backoff = delay, nil, 1
 		}
 		if due == nil && delay > 0 {
-			due = time.After(addJitter(delay * backoff))
+			due = time.After(addJitter((delay + s.receiver.fleetShare.getSearchDelay()) * backoff))
 		}
 		select {
 		case <-due:

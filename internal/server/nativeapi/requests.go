@@ -75,7 +75,6 @@ type requestStream struct {
 	disconnect    func()
 	wakeWriter    chan struct{}
 	wakeReader    chan struct{}
-	grant         gatewayGrant     // the reader's
 	allowsEarly   bool             // the reader's
 	isBehind      bool             // the reader's: minBacklogBytes wait for it
 	reportedEntry protocol.EntryID // the writer's: the last committed entry that it has sent
@@ -96,14 +95,13 @@ type requestStream struct {
 	hasWritten     bool             // since the last heartbeat check
 }
 
-func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, client identity.Key, grant gatewayGrant) {
+func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, client identity.Key) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &requestStream{
 		server: s, stream: stream, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
 		cancels: map[uint64]context.CancelFunc{}, needsView: true,
 		disconnect: cancel, reservation: s.getMemory().NewStreamReservation(client),
 	}
-	r.grant = grant
 	defer r.releaseMemory()
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
 	r.caller.IsVersion2 = stream.Version() < version.V3
@@ -177,9 +175,6 @@ func (r *requestStream) readRequests(ctx context.Context) error {
 }
 
 func (r *requestStream) submitRequest(ctx context.Context, message []byte) error {
-	if err := r.grant.check(); err != nil {
-		return err
-	}
 	callID, encoded, err := protocol.SplitCallID(message)
 	if err != nil {
 		return err
@@ -189,6 +184,10 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 		return err
 	}
 	request, err := protocol.DecodeRequest(encoded)
+	var caller service.Caller
+	if err == nil {
+		caller, err = r.resolveCaller(request)
+	}
 	if err != nil {
 		r.addReply(reply{callID: callID}, requestBytes, false, nil, err)
 		return nil
@@ -198,7 +197,6 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 	}
 	if r.allowsEarly && request.IsWrite() {
 		write := &earlyWrite{stream: r, callID: callID, requestBytes: requestBytes}
-		caller := r.caller
 		caller.Early, caller.IsBehind = write, r.isBehind
 		r.server.backend.Submit(ctx, caller, request, write.finish)
 		return nil
@@ -210,7 +208,7 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 	if request.Kind.IsBlocking() {
 		ctx, done = r.makeCancellable(ctx, callID, done)
 	}
-	r.server.backend.Submit(ctx, r.caller, request, done)
+	r.server.backend.Submit(ctx, caller, request, done)
 	return nil
 }
 

@@ -41,6 +41,7 @@ type Server struct {
 	transport        *transport.Transport
 	handlers         *transport.HandlerGroup
 	lastStreamNumber atomic.Uint64
+	gateway          *Server // serves the leaves; nil without EnableGateway
 
 	mutex     sync.Mutex // guards the fields below
 	streams   map[*requestStream]struct{}
@@ -51,7 +52,7 @@ type Server struct {
 func Register(t *transport.Transport, backend Backend) *Server {
 	s := &Server{backend: backend, transport: t, handlers: t.NewHandlerGroup(), streams: map[*requestStream]struct{}{}}
 	s.handlers.Handle(transport.StreamRequest, func(ctx context.Context, stream *transport.Stream) {
-		s.serveRequests(ctx, stream, stream.Peer(), gatewayGrant{})
+		s.serveRequests(ctx, stream, stream.Peer())
 	})
 	s.handlers.Handle(transport.StreamTunnel, s.serveTunnel)
 	s.handlers.Handle(transport.StreamTunnelExit, s.serveTunnelExit)
