@@ -59,7 +59,7 @@ func (s *Server) EnableGateway(forwarder Forwarder) {
 func (s *Server) serveLeaf(ctx context.Context, stream *transport.Stream) {
 	isAllowed := s.backend.Members().MayBeGateway(s.transport.Self(), stream.Peer())
 	if s.gateway == nil || !isAllowed || s.backend.GetView().ClusterVersion < version.V3 {
-		_ = errors.Join(stream.WriteFrame(protocol.FrameTunnel, nil), stream.Flush()) // the leaf retries after a failure
+		_ = errors.Join(stream.WriteFrame(protocol.FrameTunnel, nil), stream.Flush()) // the leaf retries anyway
 		return
 	}
 	s.gateway.serveRequests(ctx, stream, stream.Peer())

@@ -3,10 +3,13 @@ package simulation
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -120,5 +123,63 @@ func TestLeafWithAGatewayInAMinorityRefusesWithinASecond(t *testing.T) {
 		_, err := putThroughEtcd(s.t.Context(), s.connection, "app/7/route")
 		require.Equal(s.t, codes.Unavailable, status.Code(err), "%v", err)
 		require.Less(s.t, time.Since(startTime), time.Second)
+	})
+}
+
+func TestEachWriteThroughAGatewayAppliesOnceWhileResponsesAreLost(t *testing.T) {
+	runWithGateways(t, func(s *gatewayScript) {
+		const writerCount, putCount = 4, 60
+		var writers sync.WaitGroup
+		for writer := range writerCount {
+			writers.Go(func() {
+				for range putCount {
+					_, err := putThroughEtcd(s.t.Context(), s.connection, fmt.Sprint("app/7/writer-", writer))
+					assert.NoError(s.t, err)
+				}
+			})
+		}
+		for _, getSender := range []func() *machine{s.getLeader, func() *machine { return s.servers[0] }, s.getLeader} {
+			time.Sleep(300 * time.Millisecond)
+			sender := getSender()
+			heal := s.network.block(getHosts(sender), getHosts(slices.Concat(s.servers, []*machine{s.leaf})...))
+			time.Sleep(100 * time.Millisecond)
+			sender.kill()
+			heal()
+			time.Sleep(time.Second)
+			sender.restart()
+			time.Sleep(time.Second)
+		}
+		writers.Wait()
+		for writer := range writerCount {
+			stored, err := s.admin.Get(s.t.Context(), fmt.Sprint("app/7/writer-", writer))
+			require.NoError(s.t, err)
+			require.EqualValues(s.t, putCount, stored.Version)
+		}
+	})
+}
+
+func TestLeaseAndLockOfALeafPassItsGateway(t *testing.T) {
+	runWithGateways(t, func(s *gatewayScript) {
+		defer s.blockVoters()()
+		ctx, leases := s.t.Context(), pb.NewLeaseClient(s.connection)
+		var leaseIDs [2]client.LeaseID
+		for index := range leaseIDs {
+			granted, err := leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: int64(5 + 60*index)})
+			require.NoError(s.t, err)
+			leaseIDs[index] = client.LeaseID(granted.ID)
+		}
+		require.NoError(s.t, <-startEtcdLock(ctx, s.connection, etcdLockMethod, "app/7/dock", leaseIDs[0]))
+		second := startEtcdLock(ctx, s.connection, etcdLockMethod, "app/7/dock", leaseIDs[1])
+		renewals, err := leases.LeaseKeepAlive(ctx)
+		require.NoError(s.t, err)
+		for range 10 {
+			time.Sleep(time.Second)
+			require.NoError(s.t, renewals.Send(&pb.LeaseKeepAliveRequest{ID: int64(leaseIDs[0])}))
+			renewed, err := renewals.Recv()
+			require.NoError(s.t, err)
+			require.Positive(s.t, renewed.TTL)
+		}
+		require.Empty(s.t, second)
+		require.NoError(s.t, <-second)
 	})
 }

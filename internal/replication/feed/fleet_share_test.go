@@ -1,0 +1,68 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/format/membership"
+)
+
+// runInLargeFleet runs test with two leaves that take the fleet for 30,000. Only the first may fall back.
+func runInLargeFleet(t *testing.T, test func(s *serverCluster)) {
+	skipUnderRace(t)
+	runTest(t, func(t *testing.T, c *testCluster) {
+		s := &serverCluster{testCluster: c, voters: c.addNodes(3, voter, testSites...), servers: c.addFeedServers(3)}
+		c.addNodes(1, membership.RoleRelay, testSites...)
+		s.leaves = c.addNodes(2, leaf, testSites...)
+		s.fleet = s.leaves
+		c.start()
+		c.waitUntil(time.Minute, "the leaves are on the feed servers", s.isFleetOnServers)
+		time.Sleep(time.Minute)
+		for index, node := range s.leaves {
+			share := node.subscriber.receiver.fleetShare
+			require.EqualValues(t, len(s.leaves), share.leafCount.Load())
+			share.leafCount.Store(30_000)
+			share.rank = float64(index) / 2
+		}
+		test(s)
+	})
+}
+
+func (s *serverCluster) requireNoContactWithVoters(node *testNode) {
+	for _, other := range s.voters {
+		peer, isConnected := node.transport.GetPeer(other.Key)
+		require.False(s.t, isConnected || !peer.LastContact.IsZero(), "%s has dialed %s", node.Name, other.Name)
+	}
+}
+
+func TestFewLeavesOfALargeFleetFallBack(t *testing.T) {
+	runInLargeFleet(t, func(s *serverCluster) {
+		for _, server := range s.servers {
+			server.stop()
+		}
+		time.Sleep(relayedProbeDelay - time.Second)
+		require.NotNil(s.t, s.leaves[0].findUpstream())
+		require.Nil(s.t, s.leaves[1].findUpstream())
+		s.requireNoContactWithVoters(s.leaves[1])
+
+		for _, server := range s.servers {
+			server.FeedServer = false
+		}
+		s.commitMembers(s.listMembers())
+		for deadline := time.Now().Add(11 * time.Minute); s.leaves[1].findUpstream() == nil; time.Sleep(time.Second) {
+			require.True(s.t, time.Now().Before(deadline), "no probe has shown that the list has no feed server")
+		}
+	})
+}
+
+func TestLeavesOfALargeFleetStayAwayFromVotersWithoutAQuorum(t *testing.T) {
+	runInLargeFleet(t, func(s *serverCluster) {
+		for _, node := range s.voters {
+			node.isCutOff.Store(true)
+		}
+		time.Sleep(30 * time.Second)
+		s.requireNoContactWithVoters(s.leaves[1])
+	})
+}
