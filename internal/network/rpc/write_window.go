@@ -21,10 +21,10 @@ const (
 
 	// The target delay is referenceTargetDelay at referenceBytesPerSecond, and falls with a root of the rate. Clients
 	// that share a queue see the same delay, so the slower ones grow and the faster ones shrink until their rates match.
-	referenceTargetDelay    = 80 * time.Millisecond
+	referenceTargetDelay    = 90 * time.Millisecond
 	referenceBytesPerSecond = 1 << 20
-	targetDelayRoot         = 8
-	minTargetDelay          = 50 * time.Millisecond
+	targetDelayRoot         = 7
+	minTargetDelay          = 40 * time.Millisecond
 	maxTargetDelay          = 200 * time.Millisecond
 
 	// minCongestionDuration is how long every outcome must be late.
@@ -33,8 +33,11 @@ const (
 	congestionMemory = time.Second
 	// stepInterval spaces the steps of the base delay. With few writes, a growing queue looks like a series of steps.
 	stepInterval = 2 * time.Second
-	// minStandingDuration is how long the window shrinks before a delay counts as the base.
-	minStandingDuration = time.Second
+	// A delay of twice the target becomes the base after highDelayDuration. A lower one that exceeds the target does
+	// after lowDelayDuration, if it has cut the rate by collapseDivisor.
+	highDelayDuration = time.Second
+	lowDelayDuration  = 5 * time.Second
+	collapseDivisor   = 3
 	// minLocalBaseDelay allows for the commit, which the outcomes of the client's own node include.
 	minLocalBaseDelay = 100 * time.Millisecond
 )
@@ -62,14 +65,31 @@ type writePath struct {
 	isStep            bool // that rise is from followStep
 	// lateSince, unless it is zero, is the time from which every outcome has exceeded the target delay.
 	lateSince time.Time
-	standing  standingDelay
+	// highDelay exceeds twice the target delay, and lowDelay once.
+	highDelay, lowDelay standingDelay
 }
 
-// standingDelay describes an unbroken series of intervals that exceed the target delay by a quarter. It may be zero.
+// standingDelay describes an unbroken series of intervals whose mean delay exceeds a threshold. It may be zero.
 type standingDelay struct {
 	startTime    time.Time
 	lowest       time.Duration
 	previousRate float64
+}
+
+func (s *standingDelay) recordInterval(meanDelay, threshold time.Duration, previousRate float64, now time.Time) {
+	switch {
+	case meanDelay <= threshold:
+		*s = standingDelay{}
+	case s.startTime.IsZero(): // this mean may include delays from before a step
+		*s = standingDelay{startTime: now, lowest: math.MaxInt64, previousRate: previousRate}
+	default:
+		s.lowest = min(s.lowest, meanDelay)
+	}
+}
+
+// hasLasted takes the sendTime of the last write, because a backlog that was sent before the series proves nothing.
+func (s *standingDelay) hasLasted(duration time.Duration, sendTime time.Time) bool {
+	return !s.startTime.IsZero() && sendTime.Sub(s.startTime) >= duration
 }
 
 // restart forgets the delays of an earlier stream.
@@ -151,6 +171,8 @@ type writeWindow struct {
 	intervalBytes int64
 	targetDelay   time.Duration
 	isCongested   bool
+	// restoreTime is when the rates were last restored. The writes from before it would lower them again.
+	restoreTime time.Time
 	// limitedTime is when a write last waited for the window, or the leader refused one.
 	limitedTime time.Time
 }
@@ -160,13 +182,17 @@ func newWriteWindow() writeWindow { return writeWindow{targetDelay: referenceTar
 // getRate returns the bytes per second that get an outcome.
 func (w *writeWindow) getRate() float64 { return (w.rates[0] + w.rates[1]) / 2 }
 
+func (w *writeWindow) getMeasuredBytes(path *writePath) int64 {
+	return int64(w.getRate() * (path.baseDelay + w.targetDelay).Seconds())
+}
+
 // admitWrite reports whether another write may be sent on path.
 func (w *writeWindow) admitWrite(path *writePath, now time.Time) bool {
 	windowBytes := int64(initialWindowBytes)
 	if w.isCongested {
 		windowBytes = minWindowBytes
 	}
-	windowBytes = max(windowBytes, int64(w.getRate()*(path.baseDelay+w.targetDelay).Seconds()))
+	windowBytes = max(windowBytes, w.getMeasuredBytes(path))
 	if path.inFlightBytes < windowBytes || path.inFlightCount < minWindowCount {
 		return true
 	}
@@ -185,7 +211,7 @@ func (w *writeWindow) recordOutcome(flight writeFlight, now time.Time) {
 	switch {
 	case path.baseDelay == 0:
 		path.baseDelay = max(delay, path.minBaseDelay)
-	case !w.isCongested:
+	case !w.isCongested && flight.sendTime.Sub(w.intervalStart) < stepInterval: // after a pause, any queue is a step
 		path.followStep(delay, w.targetDelay, now)
 	}
 	if path.hasStandingQueue(delay, w.targetDelay, now) {
@@ -194,6 +220,10 @@ func (w *writeWindow) recordOutcome(flight writeFlight, now time.Time) {
 	path.lastDelay = delay
 	path.delaySum += delay
 	path.delayCount++
+	if flight.sendTime.Before(w.restoreTime) {
+		w.intervalStart = now
+		return
+	}
 	w.intervalBytes += flight.byteCount
 	if now.Sub(w.intervalStart) >= path.baseDelay+w.targetDelay {
 		w.endInterval(flight, now)
@@ -207,24 +237,30 @@ func (w *writeWindow) endInterval(last writeFlight, now time.Time) {
 	path.delaySum, path.delayCount = 0, 0
 	path.lowerBaseDelay(meanDelay)
 
-	previousRate := w.getRate()
+	previousRate := max(w.rates[0], w.rates[1])
 	w.rates = [2]float64{float64(w.intervalBytes) / now.Sub(w.intervalStart).Seconds(), w.rates[0]}
 	w.intervalStart, w.intervalBytes = now, 0
 
-	// A delay that a shrinking window does not lower is not this client's queue. It would keep the window at its minimum.
-	switch standing := &path.standing; {
-	case meanDelay <= path.baseDelay+w.targetDelay*5/4:
-		*standing = standingDelay{}
-	case standing.startTime.IsZero(): // this mean may include delays from before a step
-		*standing = standingDelay{startTime: now, lowest: math.MaxInt64, previousRate: previousRate}
-	case last.sendTime.Sub(standing.startTime) < minStandingDuration:
-		standing.lowest = min(standing.lowest, meanDelay)
-	default:
-		path.raiseBaseDelay(min(standing.lowest, meanDelay), now)
-		w.rates = [2]float64{max(w.rates[0], standing.previousRate), max(w.rates[1], standing.previousRate)}
-		*standing = standingDelay{}
+	// A delay that no window controls would keep this one at its minimum. The conditions are cautious, because two
+	// clients that take each other's queue as their base lengthen it in turn.
+	high, low := &path.highDelay, &path.lowDelay
+	high.recordInterval(meanDelay, path.baseDelay+2*w.targetDelay, previousRate, now)
+	low.recordInterval(meanDelay, path.baseDelay+w.targetDelay, previousRate, now)
+	switch {
+	case high.hasLasted(highDelayDuration, last.sendTime):
+		w.followStandingDelay(path, *high, now)
+	case low.hasLasted(lowDelayDuration, last.sendTime) && w.getRate() < low.previousRate/collapseDivisor:
+		w.followStandingDelay(path, *low, now)
 	}
 	w.targetDelay = getTargetDelay(w.getRate())
+}
+
+// followStandingDelay takes standing as the base delay, and restores the rate from before it.
+func (w *writeWindow) followStandingDelay(path *writePath, standing standingDelay, now time.Time) {
+	path.raiseBaseDelay(standing.lowest, now)
+	path.highDelay, path.lowDelay = standingDelay{}, standingDelay{}
+	w.rates = [2]float64{max(w.rates[0], standing.previousRate), max(w.rates[1], standing.previousRate)}
+	w.restoreTime = now
 }
 
 // recordRefusal follows each refusal of flight as overloaded, so the window ends at about what the leader accepted.
