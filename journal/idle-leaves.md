@@ -15,11 +15,41 @@ An application's client added pings to every voter. 50 MB a month are 480 bytes 
 | A dead path | A long timeout in the transport, or none | None. A quiet connection has no timeout. A poll that is 2 s late, or a read, ends the quiet state, and the usual timeouts start then. |
 | Reaching the leaf | Keep the registrations with slow pings, give up, or wake it | The relay wakes it through its upstream. Two registrations at 25 s would take the whole budget, and `ping`, `wait` and `--node` must keep working. Leaves of feed servers use this while active too, which spares the relays two connections for each truck. |
 | Status reports | Rare reports, or the upstream renews them | The upstream renews the last report from each poll. A report is a stream of its own, and rare ones would hide an offline truck for many minutes. |
-| The log index | With each poll, or rarely | Every twelfth poll, because each is a write to the device. Also after 512 MiB of log, or half of it, so that a leaf which reconnects has a short replay. |
+| The log index | With each poll, or rarely | Every twelfth poll, because each is a write to the device. Also after 45 s and 512 MiB of log, or after half of the log, so that a leaf which reconnects has a short replay. |
 | Stale marks of watches | Allow for the poll interval, or poll on demand | On demand. The promise of about 3 s stays, and only a caller that asks for progress pays for it. A client always asks its node for progress, so a flag says when the caller has not. |
 | The default interval | 2, 5 or 25 s | 5 s. At 2 s every bound of 3 s would hold unchanged, but with no margin, and at about 0.6 MB an hour by calculation. |
 
 A relay closed a circuit after 15 to 20 s of silence. It now waits 23 to 24 s, because a dead socket must be closed within 30 s. So a metered leaf polls every 21 s through a relay,
 and every 12 s through one of version 2.
 
+## What failed
+
+- **The `retention` scenario found a voter with 76 MB where 55 are allowed.** An idle leaf held its upstream's log back to the index of its last poll. It now holds nothing,
+  and gets its index without a poll once that is in the older half of the log.
+- **A relay-only leaf used 19 MB an hour.** The leaf was quiet, but it has no local socket, so its application's watch crossed the link twice. That remains, and the manual says so.
+  The benchmark now forces the relay with a firewall.
+- **A metered leaf behind a relay used 218 MB a month** in its first quarter of an hour, at 12 s between polls. The excess was probably its searches for a less crowded upstream.
+  A metered leaf no longer makes those, and with 21 s the figure was 42.
+- **Closing a client's unused connections cost more than it saved.** The end of the first one made the client dial the leader again: 100 MB a month in a window of five minutes that held that
+  one handshake. By calculation, a client that writes every minute would also have repeated six handshakes every four minutes. A metered client now dials only the last leader.
+
 ## Results
+
+Three voters and two relays at 100 writes/s to other keys, on a busy machine. Each truck is a network namespace with a leaf and an application that watches, with no added delay.
+The bytes are IPv4 packets in both directions, and the device is ext4 on a loop device. The builds did not alternate, because the counts hardly depend on the machine.
+
+```sh
+sudo scripts/bench-idle-leaf.sh peerlog 100 300 600
+```
+
+| Build, and window | Default: link; device | With `trust_disk_offline`: device | Metered: link; device |
+|---|---|---|---|
+| Before, 120 s | 20.9 MB/h; 432 MB a day | 4,277 MB a day | |
+| First version, 125 s | 0.21 MB/h; 35 MB a day | 42 MB a day | 35 MB a month; 35 MB a day |
+| First version, 600 s | 0.22 MB/h; 29 MB a day | 32 MB a day | 33 MB a month; 16 MB a day |
+| With the first and third fix, 300 s that include the client's close | 0.31 MB/h; 17 MB a day | 23 MB a day | 100 MB a month; 12 MB a day |
+
+A change to a truck's key reached its watch 31 to 135 ms after the start of the command that put it. The short windows have a young log, whose half is reached often.
+I did not measure the parts one by one. IPv6 adds 20 bytes to each of a poll's three or four packets, or about 8 MB a month.
+
+A leaf that gets a change every 5 s is never idle unless it is metered, because a resumption within 1.5 s needs a ping every 500 ms.

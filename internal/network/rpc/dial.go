@@ -64,7 +64,7 @@ func (c *Client) connectStandbyLocked(key identity.Key) *link {
 		}
 		target = c.addLinkLocked(key)
 	}
-	if target.state != linkDown || c.clock.now < target.dial.dueAt || c.isClosed {
+	if target.state != linkDown || c.clock.now < target.dial.dueAt || c.isClosed || c.defersDialsLocked() {
 		return target
 	}
 	c.startDialLocked(target, delay)

@@ -196,7 +196,7 @@ func (c *Client) discoverLocked() {
 		return
 	}
 	c.hasDiscovered = true
-	if c.discoverGatewayLocked() {
+	if c.discoverGatewayLocked() || c.discoverLeaderAloneLocked() {
 		return
 	}
 	for _, key := range c.directory.voters {

@@ -52,7 +52,7 @@ func TestClientOfATruckSendsNothingBetweenItsRequests(t *testing.T) {
 				requireSuccess(t, client, newPut(2))
 				require.Less(t, time.Since(startTime), 1500*time.Millisecond)
 
-				time.Sleep(9 * time.Minute) // if the leader's connection ends first, it is dialed once more
+				time.Sleep(6 * time.Minute)
 				connectionCount, _ = c.measureVoterConnections()
 				require.Zero(t, connectionCount)
 				requireSuccess(t, client, newPut(3))
@@ -70,5 +70,28 @@ func TestVotersCloseTheQuietConnectionsOfAClientThatHasVanished(t *testing.T) {
 		time.Sleep(6 * time.Minute)
 		connectionCount, _ := c.measureVoterConnections()
 		require.Zero(t, connectionCount)
+	})
+}
+
+func TestMeteredClientDialsOnlyTheLeaderUntilThatFails(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := startFakeCluster(t)
+		client, host := c.newClient(rpc.Config{IsMetered: true}), c.network.Host("client")
+		requireSuccess(t, client, newPut(0))
+		time.Sleep(time.Second)
+		startCount := host.GetDialCount()
+		for number := range 6 {
+			time.Sleep(time.Minute)
+			requireSuccess(t, client, newPut(number))
+		}
+		require.Equal(t, startCount, host.GetDialCount())
+
+		time.Sleep(5 * time.Minute)
+		requireSuccess(t, client, newPut(7))
+		require.Equal(t, startCount+1, host.GetDialCount())
+
+		c.network.Isolate(c.voters[0].name)
+		c.elect(c.voters[2], c.voters[1:]...)
+		requireSuccess(t, client, newPut(8))
 	})
 }

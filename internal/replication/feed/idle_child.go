@@ -16,9 +16,10 @@ const (
 	// that the router has passed, long before that drops its matches.
 	idleCheckInterval = time.Second
 	// A log index without changes costs the leaf a write to its device. It is sent with every pollsPerIndex-th
-	// heartbeat, or once the leaf would have to replay maxIdleBacklogBytes after a reconnection.
-	pollsPerIndex       = 12
-	maxIdleBacklogBytes = DefaultLongReplayBytes / 2
+	// heartbeat, or after minIdleIndexInterval if the leaf would have to replay maxIdleBacklogBytes on a reconnection.
+	pollsPerIndex        = 12
+	minIdleIndexInterval = 45 * time.Second
+	maxIdleBacklogBytes  = DefaultLongReplayBytes / 2
 )
 
 // Poll is what an idle leaf says about itself.
@@ -88,8 +89,9 @@ func (c *child) skipsHeartbeat(sentCost int) bool {
 
 // isIdleIndexDue reports whether the reply to a poll should move the leaf's log index.
 func (s *logSender) isIdleIndexDue() bool {
-	return time.Since(s.sendTime) >= pollsPerIndex*s.polls.getInterval() ||
-		s.log.EstimateBytesAfter(s.sentIndex.Load()) >= maxIdleBacklogBytes
+	age := time.Since(s.sendTime)
+	return age >= pollsPerIndex*s.polls.getInterval() ||
+		age >= minIdleIndexInterval && s.log.EstimateBytesAfter(s.sentIndex.Load()) >= maxIdleBacklogBytes
 }
 
 // isIndexExpiring reports whether the index of an idle leaf is in the older half of the log. Such a leaf holds back no

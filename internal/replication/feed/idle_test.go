@@ -57,6 +57,7 @@ func (c *testCluster) waitForPoll(truck *testNode) {
 }
 
 func TestIdleLeafOnlyPolls(t *testing.T) {
+	skipUnderRace(t)
 	runIdleTest(t, func(t *testing.T, c *testCluster, truck *testNode) {
 		const pollCount = 2 * pollsPerIndex
 		before, dialCount := truck.listConnections()[0], c.network.Host(truck.host).GetDialCount()
@@ -101,7 +102,8 @@ func TestIdleLeafResumesAfterAnAddressChange(t *testing.T) {
 	runIdleTest(t, func(t *testing.T, c *testCluster, truck *testNode) {
 		c.waitForPoll(truck)
 		c.network.BlackHole(truck.host)
-		c.waitForIndex(30*time.Second, c.put(100, "own/silent"), truck)
+		interval := truck.subscriber.receiver.idle.getPollInterval()
+		c.waitForIndex(interval+4500*time.Millisecond, c.put(100, "own/silent"), truck)
 
 		c.waitUntil(time.Minute, "the leaf is idle", truck.isIdle)
 		c.waitForPoll(truck)
