@@ -40,10 +40,26 @@ the key of a later rotation. A node that is refused as removed first looks for s
 
 **Expiry is by the leader's wall clock.** The cluster clock is not logged while no lease exists, so each leader change would have extended a token by the idle time before it.
 
+## Figures
+
+`experiments/enrolment/measure.sh` starts 500 processes at once, on the machine of seven voters that take 10,000 puts/s. Each adds one truck and its application. `add` is one `member add` for each, as an
+enrolment service without batches would send. The modes ran alternately. No process and no write failed in any run.
+
+| Machine | Mode | Time for all, s | List versions | Write p99 before, ms | Write p99 meanwhile, ms |
+|---|---|---|---|---|---|
+| 4 shared cores | `add` | 9.7, 8.9, 12.9 | 500 | 6, 6, 10 | 55, 56, 153 |
+| | `join` | 4.5, 4.4, 4.8 | 36, 38, 38 | 7, 5, 9 | 20, 44, 42 |
+| 32 cores, with heavy steal | `add` | 7.9, 4.0, 6.6 | 500 | 52, 6, 5 | 157, 25, 79 |
+| | `join` | 1.8, 0.8, 1.1 | 12, 7, 9 | 7, 5, 315 | 132, 14, 34 |
+| | `join`, among 18,000 members | 1.6, 4.7, 1.4 | 3, 7, 3 | 467, 694, 206 | 55, 845, 32 |
+
+The second machine's host withheld 57 to 372 CPU seconds in each run, so its latencies show nothing about the joins.
+
 ## Open
 
 - A rotated node is refused for about 3 s before it restarts, and receives nothing meanwhile. A program with a rotated client key must be restarted.
 - The limit on rotations is in the leader's memory, so a leader change resets it.
 - Names that were removed below cluster version 3 are not recorded. The records of later removals are never deleted.
+- A follower that has rotated and later becomes a voter refuses the data that `restore` writes for it, which names its current key. It starts with an empty directory instead. That has no test.
 - A refused join leaves its unused keys in `DIR/NAME`.
 - A `recover` or `restore` to a state from before a rotation has the former key, which the device no longer has. An admin then runs `member update --key`.

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
-# Usage: measure.sh PEERLOG join|add [MEMBER_COUNT]
+# Usage: measure.sh PEERLOG join|add|none [MEMBER_COUNT]
 #
 # Starts seven voters, two relays, two followers and ten leaves, with about MEMBER_COUNT offline members. Then starts
 # 500 processes at once, each of which adds one truck and its application: by `join`, or by an admin's `member add`.
+# With none they only print the version, which shows the cost of starting them on the voters' machine.
 # Prints their time, and the write latency at 10,000 puts/s without and with them. See journal/enrolment.md.
 set -euo pipefail
 peerlog=$(realpath "$1") mode=$2 member_count=${3:-0} device_count=500
@@ -27,6 +28,8 @@ print_latency() {
 add_device() { # TRUCK; the devices share this machine, so they yield to the cluster
 	if [ "$mode" = join ]; then
 		GOMAXPROCS=1 nice -n 19 "$peerlog" join "$token" --name "t$1" --dir "$device_directory"
+	elif [ "$mode" = none ]; then
+		GOMAXPROCS=1 nice -n 19 "$peerlog" version
 	else
 		GOMAXPROCS=1 nice -n 19 "$peerlog" member add --file "$device_directory/$1.json" --retry-timeout 1m
 	fi
@@ -42,7 +45,7 @@ trap 'kill $cluster_process_id; wait; rm -rf "$directory" "$device_directory"' E
 trucks=$(seq 100001 $((100000 + device_count)))
 if [ "$mode" = join ]; then
 	token=$("$peerlog" member token --role leaf --read 't/{name}/' --write 't/{name}/' --uses $device_count 2>/dev/null)
-else
+elif [ "$mode" = add ]; then
 	for truck in $trucks; do create_members "$truck" 1 >"$device_directory/$truck.json"; done
 fi
 print_latency control

@@ -60,7 +60,7 @@ func (e *Environment) Dial(ctx context.Context, address string, dial DialFunc) (
 		go func() { results <- runAttempt(ctx, started, proxyURL, address, dial) }()
 	}
 	first, second := routeDirect, routeProxy
-	remembered := e.swapRoute(address, routeUnknown)
+	remembered := e.getRoute(address)
 	if remembered == routeProxy {
 		first, second = second, first
 	}
@@ -68,9 +68,13 @@ func (e *Environment) Dial(ctx context.Context, address string, dial DialFunc) (
 	var finished []attempt
 	select {
 	case result := <-results:
-		// A node that was reached directly has exited, and its clients must learn that at once.
-		if result.err == nil || remembered == routeDirect && errors.Is(result.err, syscall.ECONNREFUSED) {
+		if result.err == nil {
 			return e.acceptAttempt(address, result)
+		}
+		if remembered == routeDirect && errors.Is(result.err, syscall.ECONNREFUSED) {
+			// The node has exited, which its clients must learn at once. If a firewall refuses, the next dial finds out.
+			e.setRoute(address, routeUnknown)
+			return nil, result.err
 		}
 		finished = append(finished, result)
 	case <-time.After(routeStagger):
@@ -123,19 +127,22 @@ func selectAttempt(earlier, later attempt) attempt {
 
 func (e *Environment) acceptAttempt(address string, result attempt) (net.Conn, error) {
 	if result.err == nil {
-		e.swapRoute(address, result.route)
+		e.setRoute(address, result.route)
 	}
 	return result.conn, result.err
 }
 
-// swapRoute returns the route that next replaces.
-func (e *Environment) swapRoute(address string, next route) route {
+func (e *Environment) getRoute(address string) route {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	previous := e.routes[address]
+	return e.routes[address]
+}
+
+func (e *Environment) setRoute(address string, next route) {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
 	if len(e.routes) >= maxRememberedAddresses {
 		clear(e.routes)
 	}
 	e.routes[address] = next
-	return previous
 }

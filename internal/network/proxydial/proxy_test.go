@@ -103,6 +103,8 @@ func TestEnvironmentRacesTheDirectRouteAndTheProxy(t *testing.T) {
 		require.EqualError(t, err,
 			"connection refused, and dial voter:7100 through HTTP proxy proxy:3128: HTTP 407 Proxy Authentication Required")
 		require.NotErrorIs(t, err, syscall.ECONNREFUSED)
+		network.response = "HTTP/1.1 200 OK\r\n\r\n"
+		require.NoError(t, dial("voter:7100", "proxy:3128"), "a failed dial keeps the order of the routes")
 	})
 }
 
