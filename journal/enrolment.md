@@ -60,6 +60,5 @@ The second machine's host withheld 57 to 372 CPU seconds in each run, so its lat
 - A rotated node is refused for about 3 s before it restarts, and receives nothing meanwhile. A program with a rotated client key must be restarted.
 - The limit on rotations is in the leader's memory, so a leader change resets it.
 - Names that were removed below cluster version 3 are not recorded. The records of later removals are never deleted.
-- A follower that has rotated and later becomes a voter refuses the data that `restore` writes for it, which names its current key. It starts with an empty directory instead. That has no test.
 - A refused join leaves its unused keys in `DIR/NAME`.
 - A `recover` or `restore` to a state from before a rotation has the former key, which the device no longer has. An admin then runs `member update --key`.

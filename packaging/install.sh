@@ -94,7 +94,7 @@ is_data_current=
 owner_file=$data/owner.json
 [ -e "$owner_file" ] || owner_file=$data/restored/owner.json
 if [ -e "$owner_file" ]; then
-	if grep -q "$(get_setting cluster_id "$settings")" "$owner_file" && grep -q "$first_key" "$owner_file"; then
+	if grep -q "$(get_setting cluster_id "$settings")" "$owner_file" && grep -q -e "$key" -e "$first_key" "$owner_file"; then
 		is_data_current=yes
 	else
 		conflict="$data belongs to another cluster or key"

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"os"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -397,4 +398,29 @@ func TestClientRotationKeepsLeasesAndRequestIDsAndIsLimited(t *testing.T) {
 		_, err = e.rotateKey(rotator, false)
 		require.ErrorContains(t, err, "3 times in a row")
 	})
+}
+
+func TestVoterThatRotatedAsAFollowerAdoptsARestore(t *testing.T) {
+	directory := t.TempDir()
+	config := Config{
+		ClusterID: identity.NewClusterID(), Role: membership.RoleVoter,
+		KeyFile: filepath.Join(directory, KeyFileName), DataDirectory: filepath.Join(directory, DataDirectoryName),
+	}
+	require.NoError(t, identity.GeneratePrivateKey().Save(config.KeyFile))
+	rotation, err := identity.BeginKeyRotation(config.KeyFile)
+	require.NoError(t, err)
+	require.NoError(t, rotation.Commit())
+
+	restoredConfig := config
+	restoredConfig.DataDirectory = filepath.Join(config.DataDirectory, RestoredName)
+	restored, err := OpenDataDirectory(vfs.Default, &restoredConfig, rotation.Next.Public())
+	require.NoError(t, err)
+	require.NoError(t, os.MkdirAll(restored.GetLogPath(), 0o700))
+	require.NoError(t, restored.Close())
+
+	opened, err := OpenDataDirectory(vfs.Default, &config, rotation.Next.GetFirstKey())
+	require.NoError(t, err)
+	defer opened.Close()
+	require.NoError(t, opened.AdoptRestoredReplica(config))
+	require.DirExists(t, opened.GetLogPath())
 }

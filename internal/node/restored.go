@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"path/filepath"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -26,7 +27,12 @@ func (d *DataDirectory) AdoptRestoredReplica(config Config) error {
 			d.path, RestoredName)
 	}
 	config.DataDirectory = d.join(RestoredName)
-	restored, err := OpenDataDirectory(d.fs, &config, d.owner.Key)
+	// A restore names the key of the member list, and the directory that from before any rotation.
+	memberKey := d.owner.Key
+	if privateKey, err := identity.LoadPrivateKey(config.KeyFile); err == nil && privateKey.GetFirstKey() == d.owner.Key {
+		memberKey = privateKey.Public()
+	}
+	restored, err := OpenDataDirectory(d.fs, &config, memberKey)
 	if err != nil {
 		return err
 	}
