@@ -53,7 +53,9 @@ enrolment service without batches would send. The modes ran alternately. No proc
 | | `join` | 1.8, 0.8, 1.1 | 12, 7, 9 | 7, 5, 315 | 132, 14, 34 |
 | | `join`, among 18,000 members | 1.6, 4.7, 1.4 | 3, 7, 3 | 467, 694, 206 | 55, 845, 32 |
 
-The second machine's host withheld 57 to 372 CPU seconds in each run, so its latencies show nothing about the joins.
+The second machine's host withheld 57 to 372 CPU seconds in each run, so its latencies show nothing about the joins. On the first, the devices' processes share the voters' cores: in one further pair of runs,
+500 processes that only print the version raised the p99 from 7 to 19 ms, and the joins from 8 to 48 ms. So the joins delay writes less than single changes do, and it is not shown that they cause no delay.
+That needs the devices on another machine.
 
 ## Open
 
