@@ -228,6 +228,10 @@ There were three and four elections, no write for 12 and 17 s, and in the first 
   After 300 ms without a leader every truck opened a stream to all seven voters.
 - The evaluator stopped for 200 to 500 ms each second, to [list the owners of a quota](quotas-of-many-members.md).
 
+## The main job with the write window and the handover for steal
+
+The question: what are the p99 and the lag of the `fleet` mix with 15 million keys now, and how long do the first snapshot and `verify` take? It runs on the machines of the trucks' third run.
+
 ## What stands in the way
 
 | Gap | Measurement | Next step |
