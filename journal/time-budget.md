@@ -228,9 +228,56 @@ There were three and four elections, no write for 12 and 17 s, and in the first 
   After 300 ms without a leader every truck opened a stream to all seven voters.
 - The evaluator stopped for 200 to 500 ms each second, to [list the owners of a quota](quotas-of-many-members.md).
 
+The third run, of e7cdcb0d with the fix of the quotas, passes the requests of a feed server's trucks through one client. It has 1,500 trucks on each of 20 machines of six cores,
+18,000 writes/s from the generators, and 6,000 from and to the trucks each. **The voters now stay up, and the trucks still collapse after a fault.** No generator had an error.
+
+| Phase | Trucks within 250 ms | The median truck's lag p99 | Failed writes of trucks | With no upstream at the end | Write p99 from A / B / C; the echo with four legs |
+|---|---|---|---|---|---|
+| Steady | 24,247 of 30,000 | 113 ms | 0 | 2 | 128 / 98 / 95; 43 / 48 / 59 |
+| All redial | 6,715 of 26,936 | 4.8 s | 55% | 21,992 | 61 / 53 / 62; 39 / 41 / 50 |
+| Churn | 14,829 of 29,999 | 254 ms | 17% | 6,942 | 59 / 57 / 69; 38 / 41 / 53 |
+| Site C's feed servers are killed | 18,215 of 28,683 | 139 ms | 33% | 11,064 | 145 / 196 / 137; 60 / 72 / 68 |
+
+The feed servers used two or three of their eight cores meanwhile. One counted 45,220 failed handshakes beside 7,819 completed ones.
+
 ## The main job with the write window and the handover for steal
 
 The question: what are the p99 and the lag of the `fleet` mix with 15 million keys now, and how long do the first snapshot and `verify` take? It runs on the machines of the trucks' third run.
+The commit is the same too. There was no error or violation, and two handovers for steal. Plain TCP carried a median of 516 Mbit/s.
+
+| Phase | Limit | Half | 90% | Last |
+|---|---|---|---|---|
+| Load 15 million keys on all nodes | 54 s | 119 s | 122 s | 152 s |
+| A feed server's lag p99 | 15 ms | 60 ms | | 102 ms |
+| A follower's lag p99 while online | 15 ms | 86 ms | | 631 ms |
+| A leaf's lag p99 while online | 55 ms | 134 ms | | 258 ms |
+| An erased follower's snapshot | 26 s | | | not finished after 87 s under load; the rest took 64 s with no load |
+| `verify` | | 2 s, for leaves | | no full copy had finished after 44 s |
+
+**39 of 40 followers and 199 of 200 leaves were within 250 ms.** The feed resumed 0.48 s after a seen address change and 1.5 s after a silent one, at p99.
+
+| A write, ms, from A / B / C | Limit: the echo with four legs and a sync | Measured |
+|---|---|---|
+| 30,000/s under churn: typical | 24 / 25 / 37 | 28 / 28 / 40 |
+| Slowest 1% | 41 / 44 / 54 | **71 / 64 / 69** |
+| The slowest 1% of the median second | | 38 / 35 / 50 |
+| With the fleet stopped, under a leader with 14% steal: slowest 1% | 40 / 39 / 53 | 60 / 57 / 63 |
+
+| Machines, under churn | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The last leader | 14 | 23 | 9 | 54 | 17 | 3 | 21 | 83 | 181 |
+| 6 other voters | 12 | 21 | 8 (2-30) | 57 | 15 | 3 | 35 | 57 | 79 |
+| 9 feed servers | 8 | 11 | 4 (2-18) | 77 | 4 | 1 | 22 | 50 | 231 |
+| 3 relays | 5 | 24 | 3 | 69 | 15 | 0 | 0 | 147 | 146 |
+| 20 of the fleet | 14 | 16 | 2 (0-35) | 67 | 16 | 4 | 48 | 97 | 1 |
+
+- The p99 is worse than in the last run, and so is the echo. Each of the three voters in A had over 30% steal at some time.
+- **The five seconds with a p99 above 100 ms from A all came while the leader had over 20% steal.** Three were next to a handover, and two at the end of the phase, when none followed.
+- Seven other seconds had 45 to 88 ms, about every 5 s from the 23rd to the 60th, under a leader with no steal. They do not follow the cleaning, whose period was 11.5 s. I have not traced them.
+
+## 240 full copies, with the circuits spread over the relays
+
+The question: are the 48 relayed copies current now that a node leaves a slow relay? The cluster is that of the first such run, because the fault was the relays' share of the whole load.
 
 ## What stands in the way
 
