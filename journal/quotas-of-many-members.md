@@ -11,7 +11,8 @@ Each count is a value in a compressed block of its own. I first suspected the ex
 | Keep a replicated sum of what removed members hold | Exact and cheap, but each removal, addition and key rotation would have to move counts, and stored data would need a migration. |
 | Read only the counts whose index has changed | A change of a system key takes no log index of its own. |
 | **The evaluator first counts the removed members' keys against the caller.** | Chosen. That can only lower a share, so the answer is the same unless the caller has 3/4 of it. Only then are the owners read. |
-| **A list is reused for 10 ms for each owner, or until the total has moved by 5% of the capacity.** | Chosen. That is 5 minutes for 30,000 owners, and 1 s for up to 100. The reported total is always current. |
+| **A list is reused for 10 ms for each owner, or for 1 ms once the total has moved by 5% of the capacity.** | Chosen. That is 5 minutes for 30,000 owners, and 1 s for up to 100. At first such a move meant 1 s, and a reviewer saw that one member could then bring the stops back. |
 
-While a member is near its share among that many owners, the evaluator still stops once for each member change, and once in 5 minutes.
+While a member is near its share among that many owners, the evaluator still stops once for each member change, and once in 30 s to 5 minutes.
+What removed members hold is as old as the list, so a share and the reported total can be off by that much meanwhile.
 The eviction of timed request IDs still reads the owners once a second while that quota is full.

@@ -278,14 +278,40 @@ The commit is the same too. There was no error or violation, and two handovers f
 ## 240 full copies, with the circuits spread over the relays
 
 The question: are the 48 relayed copies current now that a node leaves a slow relay? The cluster is that of the first such run, because the fault was the relays' share of the whole load.
+The commit is e7cdcb0d again, with 3 million keys. There was no error, election or violation, and `verify` was skipped. The median machine had 12% steal, as in the first run.
+
+| Phase | Limit | Half | 90% | Last |
+|---|---|---|---|---|
+| A feed server's lag p99 under churn | 15 ms | 79 ms | | 237 ms |
+| A follower's lag p99 under churn | 15 ms | 111 ms | 432 ms | 36 s |
+| The same, while the servers of site C are killed | 15 ms | 134 ms | | 1.2 s |
+| An erased follower's snapshot, under load | 12 s | | | 33 s, from 81 |
+
+| Followers within 250 ms | Under churn | In the first run | Without site C's servers | In the first run |
+|---|---|---|---|---|
+| All | **208 of 240** | 188 | 213 of 240 | 176 |
+| Direct, on machines with under 10% steal | 78 of 79 | 82 of 84 | 55 of 56 | 101 of 126 |
+| Direct, on the others | 93 of 113 | 86 of 108 | 117 of 136 | 54 of 66 |
+| Only through a relay | **37 of 48** | 20 of 48 | 41 of 48 | 21 of 48 |
+
+| Machines, under churn | User % | Kernel % | Steal % | Idle % | Waits for CPU % | Waits for disk % | Disk MB/s | In Mbit/s | Out Mbit/s |
+|---|---|---|---|---|---|---|---|---|---|
+| The leader | 22 | 29 | 2 | 48 | 22 | 3 | 22 | 111 | 310 |
+| 6 other voters | 8 | 19 | 15 (6-59) | 58 | 12 | 4 | 20 | 57 | 164 |
+| 27 feed servers | 9 | 16 | 10 (0-50) | 64 | 14 | 1 | 9 | 49 | 481 (107-623) |
+| 9 relays | 4 | 23 | 13 (4-23) | 62 | 15 | 0 | 0 | 265 | 259 (167-323) |
+| 60 of the fleet | 12 | 17 | 13 (0-65) | 56 | 23 | 5 | 38 | 188 | 1 |
+
+- The six latest followers were on machines with 16 to 65% steal.
+- Under a leader with 2% steal, the write p99 was **43 / 35 / 58 ms**, against 34 / 31 / 53 for the echo with four legs. One voter in C had 59% steal.
 
 ## What stands in the way
 
 | Gap | Measurement | Next step |
 |---|---|---|
-| A slow leader's machine | A p99 of 111 against 40 ms with its steal, and of 268 ms at 36% | The [handover for steal](paused-voter.md) ends that after some seconds, if a neighbor is quieter. |
-| Confirmations in B and C | 30 ms at p99, with 54% steal on a voter in A | A noisy voter no longer forwards. That has not run on separate machines. |
-| The leader's uplink | 972 Mbit/s at 120,000 writes/s, for five copies of the log | One copy for the leader's own site too |
-| Overload is queued | At that rate the p99 was 1.4 s, and nothing was refused. On a machine with a load average of 130, one `peerlog demo` served 3,907 of 30,000 writes/s, with a p50 of 15 s. | Bound the waiting time from end to end. |
-| Slow relays | 20 of 48 relayed copies were current, and the relays carried 137 to 406 Mbit/s. | Spread the circuits, and resume through another relay when the queueing delay stays high. |
-| The first snapshot image, and `verify` | 81 s and over 75 s for 3 million keys | Read values in the order of their blocks. |
+| A slow leader's machine | Seconds with a p99 of 115 to 200 ms, while the leader had over 20% steal | The [handover for steal](paused-voter.md) needs about 3 s and a quieter neighbor. It cannot hide a shorter burst. |
+| Single slow seconds with 15 million keys | 45 to 88 ms about every 5 s, for 40 s, with no steal | Trace them. The log of slow writes starts at 100 ms above the fastest, which is too high for that. |
+| 30,000 trucks after a fault | 21,992 had no upstream 18 s after a redial, while the feed servers were mostly idle. | Fewer dials for each truck that waits, and no failed handshakes |
+| A client that is short of CPU | At 240,000 writes/s, its writes waited 4 s in its own queue. They had no deadline, so none was refused. | Repeat the run with `write_timeout`. |
+| Relayed copies | 37 of 48 were current, against 171 of 192 direct ones. | None planned. A relay is one more machine whose steal counts. |
+| The first snapshot image, and `verify` | Over 87 s and over 44 s for 15 million keys, on a feed server that was 59% idle | Find what they wait for. |

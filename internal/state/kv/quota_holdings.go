@@ -15,6 +15,8 @@ import (
 const (
 	minHoldingsLifetime      = time.Second
 	holdingsLifetimePerOwner = 10 * time.Millisecond
+	// outdatedHoldingsLifetimePerOwner bounds the reads that one member can cause by changing the total.
+	outdatedHoldingsLifetimePerOwner = time.Millisecond
 	// capacityPerHoldingsChange is the capacity divided by the change of the total that outdates a list.
 	capacityPerHoldingsChange = 20
 )
@@ -22,10 +24,11 @@ const (
 // getHoldingsLifetime returns the time for which a list of ownerCount owners is reused, if the total has changed by
 // totalChange since it was read. A member that nears its share changes the total.
 func (q quota) getHoldingsLifetime(ownerCount int, totalChange int64) time.Duration {
+	lifetimePerOwner := holdingsLifetimePerOwner
 	if max(totalChange, -totalChange) >= q.Capacity/capacityPerHoldingsChange {
-		return minHoldingsLifetime
+		lifetimePerOwner = outdatedHoldingsLifetimePerOwner
 	}
-	return max(minHoldingsLifetime, time.Duration(ownerCount)*holdingsLifetimePerOwner)
+	return max(minHoldingsLifetime, time.Duration(ownerCount)*lifetimePerOwner)
 }
 
 type holding struct {

@@ -47,6 +47,10 @@ func TestMembersFarFromTheirSharesNeedNoListOfOwners(t *testing.T) {
 	require.Nil(t, f.evaluator.quotas.holdings[tagSession])
 }
 
+func TestChangedTotalDoesNotCauseAReadOfManyOwnersEachSecond(t *testing.T) {
+	require.Equal(t, 30*time.Second, sessionQuota.getHoldingsLifetime(30_000, maxSessions/2))
+}
+
 func TestReportOfManyOwnersIsReusedUntilTheTotalChangesMuch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithManyOwners(t)
