@@ -48,7 +48,8 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
 | [write-rate](write-rate.md) | The maximum write rate, and the bytes through the leader | |
 | [bulk-operations](bulk-operations.md) | Imports that resume, concurrent scans, and one export for a restore | |
-| [write-queue](write-queue.md) | Fairness and overload in the leader's queue | |
+| [write-queue](write-queue.md) | Fairness and overload in the leader's queue | The client's part, by [write-window](write-window.md) |
+| [write-window](write-window.md) | An overload waits in the client, and is refused there | |
 | [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
 | [quotas-of-many-members](quotas-of-many-members.md) | Quotas with 30,000 owners | |
 | [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |

@@ -15,6 +15,7 @@ with no kill. The clients counted their attempts in one such run:
 four times. In other runs, elections then followed each other, and no write succeeded for over 4 s. A client ends its lease after 4.5 s.
 
 **Fix.** A client has at most 16 repetitions in flight. In two runs they were then about a third of the first attempts.
+One that the first attempt has overtaken counts for 200 ms more. The others wait for their turn, so that many leases behind a slow upload are all renewed.
 
 **Left.** Those two runs still lost about 2,600 leases, at a load average of 130, during gaps of 4.7 s. The machine was too noisy to show whether the fix saves leases.
 A client that suspects its path also opens six tunnels and closes them at the next pong, about once a second on such a machine. That load has no limit.
