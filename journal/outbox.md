@@ -42,7 +42,7 @@ Both bounds on forgotten marks are safe whatever the clock says, because the cal
 forgotten epoch, which gives that epoch a mark again, and then replay the sequences from 2 on. So each write is compared.
 
 **Limits.** A stolen leaf can reorder writes, since it assigns the positions. A snapshot of a running machine's memory continues an epoch, so its new writes look like duplicates.
-A follower can report a false result to the leaves that it feeds. Damage to the last record of an epoch cannot be told from a torn write without a second sync for each write.
+A follower can report a false result to the leaves that it feeds. A stop or the next start seals each epoch with an empty segment. Between a crash and that start, damage to the last record cannot be told from a torn write.
 A leaf with an empty replica has no member list, and admits no caller until it has been online.
 
 **Tests.** `TestEachConfirmedWriteAppliesOnceInOrderOrIsKept` runs the store and the evaluator with seeded power losses, failed syncs, old disks, lost replies and replays.

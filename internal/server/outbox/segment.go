@@ -12,7 +12,7 @@ import (
 
 // The directory of an outbox holds these files, whose names begin with a position as queued.Position prints it:
 //
-//	EPOCH.SEQUENCE.queue     a segment: the records of one epoch, from that sequence on
+//	EPOCH.SEQUENCE.queue     a segment: the records of one epoch, from that sequence on; an empty one seals the epoch
 //	EPOCH.SEQUENCE.rejected  one record, whose entry has one write and its refusal
 //	EPOCH.SEQUENCE.damaged   a segment that has lost a write; only an operator deletes it
 //	progress                 epoch number | sequence of the last resolved write | highest epoch number | CRC32C

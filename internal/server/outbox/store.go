@@ -100,6 +100,10 @@ var errNoDirectory = errors.New("the outbox has no directory")
 
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
 
+func (s *Store) getSegmentPath(named *segment) string {
+	return s.getPath(makeFileName(named.first, segmentSuffix))
+}
+
 func (s *Store) load() error {
 	names, err := s.options.FS.List(s.options.Directory)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -123,6 +127,7 @@ func (s *Store) load() error {
 		s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, loaded.first.EpochNumber)
 	}
 	s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, s.progress.resolved.EpochNumber)
+	s.sealEpochsLocked()
 	return s.deleteResolvedSegmentsLocked()
 }
 
@@ -149,14 +154,13 @@ func (s *Store) loadFile(name string) error {
 	return nil
 }
 
-// loadLastSequence reads only the last segment of each epoch, so that a long backlog does not delay the start.
+// loadLastSequence reads only the last segment of an epoch that is not sealed, so that a long backlog does not delay the start.
 func (s *Store) loadLastSequence(loaded *segment, later []*segment) error {
 	if len(later) > 0 && later[0].first.EpochNumber == loaded.first.EpochNumber {
 		loaded.lastSequence = later[0].first.Sequence - 1
 		return nil
 	}
-	name := makeFileName(loaded.first, segmentSuffix)
-	content, err := disk.ReadFile(s.options.FS, s.getPath(name))
+	content, err := disk.ReadFile(s.options.FS, s.getSegmentPath(loaded))
 	entries, trailingBytes := decodeRecords(content)
 	loaded.lastSequence = loaded.first.Sequence - 1
 	for _, entry := range entries {
@@ -164,9 +168,43 @@ func (s *Store) loadLastSequence(loaded *segment, later []*segment) error {
 	}
 	if trailingBytes > 0 {
 		s.options.Logger.Warn("a segment of the outbox ends with an incomplete record, as after a power loss",
-			"file", name, "bytes", trailingBytes)
+			"file", s.getSegmentPath(loaded), "bytes", trailingBytes)
 	}
 	return err
+}
+
+// sealEpochsLocked ends each epoch that has pending writes with an empty segment. Its name records the last sequence,
+// so later damage to the last record is not taken for a torn write. No segment may be active.
+func (s *Store) sealEpochsLocked() {
+	for index := 0; index < len(s.segments); index++ {
+		last := s.segments[index]
+		hasSuccessor := index+1 < len(s.segments) && s.segments[index+1].first.EpochNumber == last.first.EpochNumber
+		if hasSuccessor || last.countWritesAfter(s.progress.resolved) == 0 {
+			continue
+		}
+		seal := &segment{first: last.getLastPosition(), lastSequence: last.lastSequence}
+		seal.first.Sequence++
+		if err := s.writeSeal(last, seal); err != nil { // as on a full disk, which must not keep the uploads from freeing it
+			s.options.Logger.Warn("cannot seal an epoch of the outbox", "error", err)
+			return
+		}
+		s.segments = slices.Insert(s.segments, index+1, seal)
+	}
+}
+
+// writeSeal syncs last first, because a killed process may have left a record that is not durable.
+func (s *Store) writeSeal(last, seal *segment) error {
+	file, err := s.options.FS.OpenReadWrite(s.getSegmentPath(last), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+		return err
+	}
+	if file, err = s.options.FS.Create(s.getSegmentPath(seal), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	return errors.Join(file.Close(), disk.SyncDirectory(s.options.FS, s.options.Directory))
 }
 
 func (s *Store) loadProgress() error {
@@ -211,6 +249,7 @@ func (s *Store) Close() error {
 	s.appender.closeSegment()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.sealEpochsLocked()
 	return errors.Join(s.deleteResolvedSegmentsLocked(), s.saveProgressLocked())
 }
 
@@ -253,7 +292,7 @@ func (s *Store) readPending(position queued.Position) ([]queued.Entry, error) {
 		if source.countWritesAfter(position) == 0 {
 			continue
 		}
-		content, err := disk.ReadFile(s.options.FS, s.getPath(makeFileName(source.first, segmentSuffix)))
+		content, err := disk.ReadFile(s.options.FS, s.getSegmentPath(source))
 		if err != nil {
 			return nil, fmt.Errorf("read the outbox: %w", err)
 		}
@@ -332,7 +371,7 @@ func (s *Store) resolveWrite(write *queued.Entry) error {
 func (s *Store) deleteResolvedSegmentsLocked() error {
 	for len(s.segments) > 0 && s.segments[0] != s.active && s.segments[0].countWritesAfter(s.progress.resolved) == 0 {
 		oldest := s.segments[0]
-		path := s.getPath(makeFileName(oldest.first, segmentSuffix))
+		path := s.getSegmentPath(oldest)
 		var err error
 		if oldest.isDamaged {
 			err = s.options.FS.Rename(path, s.getPath(makeFileName(oldest.first, damagedSuffix)))

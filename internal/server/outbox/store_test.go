@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -108,20 +109,35 @@ func TestManyOfflineRebootsWithAResetClockLoseNothing(t *testing.T) {
 }
 
 func TestDamagedWriteIsReportedAndBlocksNothing(t *testing.T) {
-	f := newFixture(t)
-	f.mustQueue("before", "victim", "after")
-	first := f.listEntries()[0].GetPosition(0)
-	path := outboxDirectory + "/" + makeFileName(first, segmentSuffix)
-	content, err := disk.ReadFile(f.content, path)
-	require.NoError(t, err)
-	require.NoError(t, disk.ReplaceFile(f.disk, path, bytes.Replace(content, []byte("victim"), []byte("vicTim"), 1)))
+	for name, test := range map[string]struct {
+		values []string
+		stop   func(*fixture)
+	}{
+		"between others":         {values: []string{"before", "victim", "after"}, stop: func(*fixture) {}},
+		"last before a reboot":   {values: []string{"before", "victim"}, stop: (*fixture).reboot},
+		"last before a shutdown": {values: []string{"victim"}, stop: func(f *fixture) { _ = f.store.Close() }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.mustQueue(test.values...)
+			first := f.listEntries()[0].GetPosition(0)
+			test.stop(f)
+			path := outboxDirectory + "/" + makeFileName(first, segmentSuffix)
+			content, err := disk.ReadFile(f.content, path)
+			require.NoError(t, err)
+			damaged := bytes.Replace(content, []byte("victim"), []byte("vicTim"), 1)
+			require.NoError(t, disk.ReplaceFile(f.disk, path, damaged))
 
-	f.reboot()
-	f.drain()
-	require.Equal(t, []string{"before", "after"}, f.applied)
-	require.Equal(t, map[string]protocol.Code{"": protocol.CodeUnknownOutcome}, f.listRefusals())
-	_, err = f.content.Stat(outboxDirectory + "/" + makeFileName(first, damagedSuffix))
-	require.NoError(t, err, "the segment is kept")
+			f.reboot()
+			f.mustQueue("next epoch")
+			f.drain()
+			intact := slices.DeleteFunc(test.values, func(value string) bool { return value == "victim" })
+			require.Equal(t, append(intact, "next epoch"), f.applied)
+			require.Equal(t, map[string]protocol.Code{"": protocol.CodeUnknownOutcome}, f.listRefusals())
+			_, err = f.content.Stat(outboxDirectory + "/" + makeFileName(first, damagedSuffix))
+			require.NoError(t, err, "the segment is kept")
+		})
+	}
 }
 
 func TestEmptyOutboxCreatesNoFile(t *testing.T) {
