@@ -8,8 +8,11 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"log"
 	"math/rand/v2"
 	"os"
+	"regexp"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +50,25 @@ func makeRecord(random *rand.Rand, index int) []byte {
 	return value[:*valueBytes]
 }
 
+// delayTally counts the seconds that trucks have spent with each cause of delay.
+type delayTally struct {
+	mutex  sync.Mutex
+	counts map[string]int
+}
+
+var numberPattern = regexp.MustCompile(`[0-9a-f]{8}|[0-9]+`)
+
+func (t *delayTally) add(status queued.Status) error {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if status.Delay != "" {
+		t.counts[fmt.Sprintf("%.110s", numberPattern.ReplaceAllString(status.Delay, "N"))]++
+	}
+	return nil
+}
+
 type offlineTruck struct {
+	*truckload.Truck
 	outbox  *outbox.Outbox
 	restore func()
 }
@@ -64,7 +85,7 @@ func startOfflineTruck(ctx context.Context, task *workerTask, number int) (offli
 		return offlineTruck{}, err
 	}
 	var isReleased atomic.Bool
-	started := offlineTruck{restore: func() { isReleased.Store(true) }}
+	started := offlineTruck{Truck: truck, restore: func() { isReleased.Store(true) }}
 	if *redials {
 		isReleased.Store(true)
 		started.restore = truck.Link.Disconnect()
@@ -83,6 +104,13 @@ func startOfflineTruck(ctx context.Context, task *workerTask, number int) (offli
 		}
 	}
 	return started, nil
+}
+
+func countSubscriptions(trucks []offlineTruck) (count int) {
+	for _, truck := range trucks {
+		count += truck.GetFeedStatus().SubscriptionCount
+	}
+	return count
 }
 
 func runWorker(ctx context.Context) error {
@@ -109,15 +137,20 @@ func runWorker(ctx context.Context) error {
 		return err
 	}
 	group.SetLimit(-1)
+	delays, startCount := delayTally{counts: map[string]int{}}, countSubscriptions(trucks)
 	for index, truck := range trucks {
 		group.Go(func() error {
 			time.Sleep(*returnSpread * time.Duration(index) / time.Duration(len(trucks)))
 			truck.restore()
-			return truck.outbox.Flush(ctx, func(queued.Status) error { return nil })
+			return truck.outbox.Flush(ctx, delays.add)
 		})
 	}
 	if err := group.Wait(); err != nil {
 		return err
+	}
+	if task.FirstTruck == 0 {
+		log.Printf("the first %d trucks have subscribed %d times; their seconds of delay: %v",
+			len(trucks), countSubscriptions(trucks)-startCount, delays.counts)
 	}
 	fmt.Println("flushed")
 	_, _ = input.ReadBytes('\n') // the trucks keep their feeds until the run ends
