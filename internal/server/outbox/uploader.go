@@ -132,6 +132,9 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 	if name == "" || !u.config.IsOnline() {
 		return nil, queued.Result{}, errOffline
 	}
+	if u.GetStatus().Delay == errOffline.Error() { // this upload may wait for long at the upstream
+		u.recordDelay(nil)
+	}
 	if writes, err = u.config.Store.ReadUpload(); len(writes) == 0 {
 		return nil, queued.Result{}, err
 	}
