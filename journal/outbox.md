@@ -41,8 +41,42 @@ Both bounds on forgotten marks are safe whatever the clock says, because the cal
 **Wrong guess.** It seemed enough to compare a write with the forgotten marks when its epoch is first seen. But the leaf chooses the positions. It can have one new write signed at sequence 1 of a
 forgotten epoch, which gives that epoch a mark again, and then replay the sequences from 2 on. So each write is compared.
 
+**Signatures.** `BenchmarkVerifyUpload` has 56 writes of 1 KB. Verifying them takes 76 µs for each write if separate processes have signed them, as CLI calls do, and 4.3 µs if one
+process has (one run on a busy machine). At 60,000 writes/s that is 4.6 cores or 0.26. The chain also shortens a write from 1,178 to 1,052 bytes. The leader verifies on at most a quarter of its cores.
+
+**The leader's window.** At first only each upstream limited its uploads, to 2 MiB, so more feed servers meant more load. Now the leader has at most 3 MiB between verification and commit.
+`go -C experiments run ./outboxload -trucks 2000 -records 400 -dispatch-time 10s -feed-servers 6` ran on one machine with 32 cores: seven voters with the reference delays, and a dispatch service
+with 3,000 writes/s. The trucks have the real transport, feed and outbox, in memory. They stay connected, and all start to upload at once. The runs alternate.
+
+| Window | Steal | Records/s | Dispatch p99 in ms, A / B / C | The same before the uploads |
+|---|---|---|---|---|
+| None | 21% | Not finished within the run's 80 s | 324 / 307 / 309 | 136 / 141 / 138 |
+| 3 MiB | 14% | 64,000 | 134 / 140 / 148 | 31 / 32 / 43 |
+| None | 12% | 50,300 | 194 / 177 / 191 | 50 / 49 / 61 |
+| 3 MiB | 0.2% | 76,900 | 56 / 53 / 64 | 28 / 28 / 38 |
+| None | 0.3% | 85,400 | 104 / 107 / 113 | 29 / 29 / 39 |
+| 3 MiB | 0.8% | 74,600 | 59 / 57 / 67 | 28 / 28 / 38 |
+
+With 1,000 trucks, one run each, 2 MiB gave 58,800 records/s at a worst p99 of 63 ms, 3 MiB gave 79,500 at 69 ms, and no window 73,400 at 148 ms. With 4,000 trucks it was 64,300 at 113 ms.
+
+**10,000 trucks do not fit on that machine.** They take 11 to 13 of its cores, and their feed servers 9. Each run that finished had every record once and in order, and no run had a failed dispatch write.
+
+| 10,000 trucks with 120 records | Steal | Records/s | Worst dispatch p99 |
+|---|---|---|---|
+| All at once | 0.1% | 55,000 | 132 ms |
+| The same, twice | 12% and 21% | Not finished about a minute after the start | 1,183 and 214 ms |
+| Their leaves do not hold the topic | 3% | 24,400, with almost none for 10 s | 421 ms |
+| They start within 8 s | 8% | 46,000 | 207 ms |
+
+The cause of that pause is not known. In the runs with 2,000 trucks, the first burst made the trucks lose 178 to 774 subscriptions, in part because a peer seemed silent, and the trucks share their cores with the cluster.
+With dispatch at 30,000 writes/s, and 3,000 trucks that also redialed, an early run without the window saturated the machine: 37,600 records/s and a p99 of 1.7 s. Separate machines have not been tried.
+
+**Wrong guess.** An upload first had 25 s for its wait at the upstream and its commit together. But 10,000 uploads of 64 KB are a queue of 10 s at the target rate, and of 30 s at a third of it.
+Then each upload reaches the front just before its deadline, and the others cross a cellular link again. The wait now has no limit, and the upstream holds one upload for each of its leaves.
+
 **Limits.** A stolen leaf can reorder writes, since it assigns the positions. A snapshot of a running machine's memory continues an epoch, so its new writes look like duplicates.
 A follower can report a false result to the leaves that it feeds. A stop or the next start seals each epoch with an empty segment. Between a crash and that start, damage to the last record cannot be told from a torn write.
+A caller that stalls before its signature delays the others on its leaf by 3 s. A stolen leaf can make each upload rewrite its 64 marks, which is up to 40 KB.
 A leaf with an empty replica has no member list, and admits no caller until it has been online.
 
 **Tests.** `TestEachConfirmedWriteAppliesOnceInOrderOrIsKept` runs the store and the evaluator with seeded power losses, failed syncs, old disks, lost replies and replays.
