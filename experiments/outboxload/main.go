@@ -42,7 +42,7 @@ var (
 	valueBytes      = flag.Int("value-bytes", 1024, "size of a record")
 	feedServerCount = flag.Int("feed-servers", 3, "number of feed servers")
 	redials         = flag.Bool("redial", false, "cut the links of the trucks; otherwise only their uploads wait")
-	readsBack       = flag.Bool("read-back", true, "let each leaf hold the topic of its records, so that its feed returns them")
+	readsBack       = flag.Bool("read-back", true, "let each leaf hold the topic of its records")
 	returnSpread    = flag.Duration("spread", 0, "time over which the trucks return")
 	dispatchRate    = flag.Int("dispatch-rate", 3000, "dispatch writes per second, from all sites")
 	dispatchTime    = flag.Duration("dispatch-time", 20*time.Second, "how long the dispatch service is measured")

@@ -154,7 +154,7 @@ func (s *Store) loadFile(name string) error {
 	return nil
 }
 
-// loadLastSequence reads only the last segment of an epoch that is not sealed, so that a long backlog does not delay the start.
+// loadLastSequence reads only the end of an epoch with no seal, so that a long backlog does not delay the start.
 func (s *Store) loadLastSequence(loaded *segment, later []*segment) error {
 	if len(later) > 0 && later[0].first.EpochNumber == loaded.first.EpochNumber {
 		loaded.lastSequence = later[0].first.Sequence - 1

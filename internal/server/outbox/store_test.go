@@ -3,7 +3,9 @@ package outbox
 import (
 	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/storage/disk"
@@ -183,4 +186,30 @@ func TestDrainedOutboxSendsNothingAndTouchesNoFile(t *testing.T) {
 		require.False(t, f.isFailing)
 		require.Len(t, f.uploads, 1)
 	})
+}
+
+func TestLeafSignsItsOwnWritesAgainAfterItsKeyRotation(t *testing.T) {
+	f, keyFile := newFixture(t), filepath.Join(t.TempDir(), "key.pem")
+	require.NoError(t, leafKey.Save(keyFile))
+	rotation, err := identity.BeginKeyRotation(keyFile)
+	require.NoError(t, err)
+	require.NoError(t, rotation.Commit())
+	rotated, err := identity.LoadPrivateKey(keyFile)
+	require.NoError(t, err)
+	f.mustQueue("of the caller")
+	f.signer = queued.NewSigner(leafKey)
+	f.mustQueue("of the leaf")
+
+	var uploaded queued.Batch
+	f.uploader.config.LeafKey = rotated
+	f.uploader.config.Upload = func(_ context.Context, upload []byte) (_ []byte, err error) {
+		_, uploaded, err = queued.DecodeUpload(upload)
+		return nil, errors.Join(err, errInjected)
+	}
+	_, err = f.uploader.UploadNext(t.Context())
+	require.ErrorIs(t, err, errInjected)
+	require.Equal(t, f.listEntries()[1].GetPosition(0), uploaded.GetPosition(1))
+	require.Equal(t, []bool{true, true}, uploaded.Verify())
+	require.Equal(t, callerKey.Public(), uploaded.Writes[0].Signer)
+	require.Equal(t, rotated.Public(), uploaded.Writes[1].Signer)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -145,6 +146,7 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 	for index := range writes {
 		batch.Writes = append(batch.Writes, writes[index].Writes[0])
 	}
+	u.replaceFormerSignatures(&batch)
 	encoded, err := u.config.Upload(ctx, queued.EncodeUpload(&batch, u.config.LeafKey))
 	if err != nil {
 		return nil, queued.Result{}, err
@@ -154,6 +156,17 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 		return nil, queued.Result{}, err
 	}
 	return writes, result, nil
+}
+
+// replaceFormerSignatures signs again what the leaf itself has signed before a rotation of its key. The positions
+// stay, so each still applies once.
+func (u *Uploader) replaceFormerSignatures(batch *queued.Batch) {
+	signer, formerKeys := queued.NewSigner(u.config.LeafKey), u.config.LeafKey.GetFormerKeys()
+	for index := range batch.Writes {
+		if slices.Contains(formerKeys, batch.Writes[index].Signer) {
+			signer.Sign(new(batch.Slice(index, index+1)))
+		}
+	}
 }
 
 // rejectRenamed resolves the writes of another member's outbox, whose marks this leaf may not move.
