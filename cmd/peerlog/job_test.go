@@ -42,13 +42,10 @@ func TestDelayedJobsAndUndo(t *testing.T) {
 	c.requireFailure(exitNoMatch, "delayed already", "schedule", "q/1", "again", "--delay", "1s")
 	c.requireFailure(exitNotApplied, "may be a lock or a claim", "undo", "--prefix", "", "--from-index", "1")
 
-	// A put replaces the delayed job, and its undo lets that job enter the queue again.
+	// A put replaces the delayed job, and its undo puts that job into the queue.
 	c.runJSON(0, &written, "put", "q/1", "mistake")
+	c.waitForOutput(`^q/1\n$`, "get", "--prefix", "", "--keys-only")
 	c.run(0, "undo", "q/1", "--index", fmt.Sprint(written.LogIndex))
-	c.run(exitNoMatch, "claim", "q/", "running/")
-	var delayed keyValueJSON
-	c.runJSON(0, &delayed, "get", "peerlog-delayed/q/1")
-	c.run(0, "lease", "revoke", delayed.Lease.String())
 	var claimed jsonform.Claim
 	c.runJSON(0, &claimed, "claim", "q/", "running/")
 	require.Equal(t, "later", *claimed.Value)

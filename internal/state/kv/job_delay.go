@@ -70,11 +70,15 @@ func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.
 	}
 	// The put has moved the claim to the lease id, unless its job has a newer claim.
 	jobKey, latest, err := t.evaluator.findClaimedJob(id, put.Key)
-	if jobKey != nil {
-		latest.isDelayed = true
-		t.evaluator.putLatestClaim(jobKey, latest)
+	switch {
+	case err != nil:
+		return nil, err
+	case jobKey == nil || latest.supersededIndex != 0: // the job cannot return, and its key would block the newer one
+		return response, t.evaluator.expireDelay(id)
 	}
-	return response, err
+	latest.isDelayed = true
+	t.evaluator.putLatestClaim(jobKey, latest)
+	return response, nil
 }
 
 // canDelay reports whether key is the claim that request names, or whether its new job would replace no other.
@@ -84,13 +88,38 @@ func (t *txnExecution) canDelay(request *protocol.Request, key []byte) (bool, er
 	case err != nil:
 		return false, err
 	case request.Name != "":
-		isQueued, err := keyExists(t.source, []byte(request.Name))
-		return !exists && !isQueued, err
+		return t.canAddDelayedJob([]byte(request.Name), &stored, exists)
 	case stored.Lease == 0 || stored.CreateIndex != request.Index:
 		return false, nil
 	default:
 		return hasClaim(t.source, stored.Lease, key)
 	}
+}
+
+// canAddDelayedJob reports false only if jobKey is queued, or will be. holder is the key that would hold it.
+func (t *txnExecution) canAddDelayedJob(jobKey []byte, holder *record.KeyValue, hasHolder bool) (bool, error) {
+	isQueued, err := keyExists(t.source, jobKey)
+	if isQueued || err != nil {
+		return false, err
+	}
+	latest, err := t.evaluator.loadLatestClaim(jobKey)
+	if err != nil || (latest.isDelayed && latest.supersededIndex == 0) {
+		return false, err
+	}
+	if !hasHolder {
+		return true, nil
+	}
+	if holder.Lease != 0 {
+		former, err := loadLease(t.source, holder.Lease, nil)
+		if err != nil {
+			return false, err
+		}
+		if former.deadline <= max(t.evaluator.now, 1) {
+			return false, protocol.Errorf(protocol.CodeOverloaded, "the former delay of the job %q is about to end", jobKey)
+		}
+	}
+	return false, protocol.Errorf(protocol.CodeInvalidArgument,
+		"the key %q exists and holds no delayed job; delete it first", protocol.DelayedJobPrefix+string(jobKey))
 }
 
 // findClaimedJob returns a nil jobKey unless claimedKey is on the lease id, and is the latest claim of a job.
@@ -116,11 +145,32 @@ func (e *Evaluator) isDelayLease(id int64) (bool, error) {
 	return latest.isDelayed, err
 }
 
-// expireEmptyDelay frees the quota of a cancelled delay, which may have years left. The caller stores holder.
-func (e *Evaluator) expireEmptyDelay(holder *lease) {
-	if holder.attachedBytes == 0 {
-		e.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
-		holder.deadline = min(holder.deadline, max(e.now, 1))
-		e.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
+// endSupersededDelay follows the put that supersedes the job of latest. Its key would otherwise block the job's
+// successors for the rest of the delay.
+func (e *Evaluator) endSupersededDelay(latest latestClaim) error {
+	if !latest.isDelayed {
+		return nil
 	}
+	id := int64(getKeyNumber(latest.recordKey))
+	if isDelay, err := e.isDelayLease(id); !isDelay {
+		return err
+	}
+	return e.expireDelay(id)
+}
+
+// expireDelay makes the next call of Expire end the lease id.
+func (e *Evaluator) expireDelay(id int64) error {
+	holder, err := loadLease(e.overlay, id, nil)
+	if err == nil {
+		e.moveDeadlineToNow(holder)
+		e.putLease(holder)
+	}
+	return err
+}
+
+// moveDeadlineToNow leaves it to the caller to store holder.
+func (e *Evaluator) moveDeadlineToNow(holder *lease) {
+	e.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
+	holder.deadline = min(holder.deadline, max(e.now, 1))
+	e.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
 }

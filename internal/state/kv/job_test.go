@@ -120,6 +120,41 @@ func TestDelayedJobEntersItsQueueOnTime(t *testing.T) {
 	require.EqualValues(t, 2, f.failJob())
 }
 
+func TestSupersededDelayBlocksNoLaterJob(t *testing.T) {
+	retryJob := func(f *fixture) {
+		f.commit()
+		require.True(t, f.mustEvaluate(makeRetry("run/1", f.getKeyValue("run/1").CreateIndex, time.Hour)).Txn.Succeeded)
+	}
+	putJob := func(f *fixture) { f.mustEvaluate(makeTxn(makePut("job/1", "newer"))) }
+	claimJob := func(f *fixture) {
+		f.mustEvaluate(makeTxn(makePut("job/1", "older")))
+		f.claimJob(0, time.Hour)
+	}
+	delayJob := func(f *fixture) { f.mustEvaluate(makeDelay("job/1", "older", time.Hour)) }
+	refuseDelay := func(f *fixture) { require.False(t, f.mustEvaluate(makeDelay("job/1", "", time.Hour)).Txn.Succeeded) }
+	for name, steps := range map[string][]func(*fixture){
+		"a put follows a delay": {delayJob, putJob},
+		"a put follows a retry": {claimJob, retryJob, refuseDelay, putJob},
+		"a retry follows a put": {claimJob, putJob, retryJob},
+	} {
+		f := newFixture(t)
+		for _, step := range steps {
+			step(f)
+		}
+		f.advanceClock(time.Millisecond)
+		require.Equal(t, []string{"job/1"}, f.listKeys(store.SpaceUser), name)
+		require.Equal(t, "newer", f.getValue("job/1"), name)
+		f.mustEvaluate(makeTxn(makeDelete(makeKey(f.claimJob(0, time.Hour)))))
+		require.True(t, f.mustEvaluate(makeDelay("job/1", "next", time.Hour)).Txn.Succeeded, name)
+	}
+
+	f := newFixture(t)
+	delayJob(f)
+	putJob(f)
+	f.mustEvaluate(makeTxn(makeDelete(makeKey("job/1"))))
+	f.requireRefusal(protocol.CodeOverloaded, makeDelay("job/1", "before the expiry", time.Hour))
+}
+
 func TestJobsOfAClusterAtVersion2KeepTheirFormat(t *testing.T) {
 	f := newFixtureAtVersion(t, version.V2)
 	f.mustEvaluate(makeTxn(makePut("job/1", "")))

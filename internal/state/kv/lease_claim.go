@@ -215,8 +215,8 @@ func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
 	}
 	holder.attachedBytes -= getReturnBytes(key, stored.Value)
 	job, latest, err := e.deleteClaim(stored)
-	if latest.isDelayed {
-		e.expireEmptyDelay(holder)
+	if latest.isDelayed && holder.attachedBytes == 0 { // a cancelled delay would use its quota, possibly for years
+		e.moveDeadlineToNow(holder)
 	}
 	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err

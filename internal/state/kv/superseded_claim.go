@@ -22,6 +22,9 @@ func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
 	}
 	latest.supersededIndex = logIndex
 	e.putLatestClaim(key, latest)
+	if err := e.endSupersededDelay(latest); err != nil {
+		return err
+	}
 	claimed, _, err := e.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
 	e.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
 	return err
