@@ -64,6 +64,9 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | Entry | Subject | Replaced |
 |---|---|---|
 | [outbox](outbox.md) | Writes that are queued offline on a leaf that is not trusted | |
+| [consumer-groups](consumer-groups.md) | Pipelined commits of a consumer, and groups that share partitions | |
+| [job-queue](job-queue.md) | Waits, attempts, dead letters and delays | |
+| [http-api](http-api.md) | Appends, jobs and server-sent events over HTTP | |
 | [retries](retries.md) | Retries, and finding the leader | Overload, by [write-queue](write-queue.md); named IDs, by [request-ids-and-quotas](request-ids-and-quotas.md); the first write, by [fewer-round-trips](fewer-round-trips.md) |
 | [client-paths](client-paths.md) | Tunnels to the leader through other voters | |
 | [client-loss](client-loss.md) | Copies of writes under packet loss | |
