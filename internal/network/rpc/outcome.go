@@ -64,7 +64,7 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		c.finishLocked(call, nil, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)
-	case !refusal.Code.IsRetryable():
+	case !refusal.Code.IsRetryable() && !c.isRefusedByFallbackLocked(call, refusal):
 		if refusal.Code.ReportsAbsence() {
 			c.observeResultLocked(call, position{logIndex: refusal.LogIndex, raftIndex: refusal.RaftIndex})
 		}
@@ -90,6 +90,16 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		}
 		c.retryLocked(call, refusal)
 	}
+}
+
+// isRefusedByFallbackLocked reports whether a leaf that the caller has not chosen lacks the data of a read.
+// A leaf that is a seed gets reads while no voter is usable, but a voter can still answer them.
+func (c *Client) isRefusedByFallbackLocked(call *call, refusal *protocol.Error) bool {
+	if refusal.Code != protocol.CodeNotHeld || call.route.isLeader {
+		return false
+	}
+	preferred, _ := c.getPreferredNodeLocked(call.route)
+	return call.link.key != preferred
 }
 
 // getOutageStartLocked returns call.retry.failingSince, or for a write the client's last success if that is later.
