@@ -42,6 +42,8 @@ type machine struct {
 	// isChanging is set while a voter list without this voter may be in effect on some node.
 	isChanging atomic.Bool
 	trigger    atomic.Pointer[trigger]
+	// Each of roleTriggers becomes trigger when the node next begins to change to the role at its index.
+	roleTriggers [membership.RoleFollower + 1]atomic.Pointer[trigger]
 
 	mutex       sync.Mutex // guards the fields below
 	random      *rand.Rand

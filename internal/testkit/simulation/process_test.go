@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/testkit/faultfs"
 	"github.com/delvane/peerlog/internal/testkit/simnet"
@@ -149,6 +150,11 @@ func (p *process) Write(data []byte) (int, error) {
 	// Without a leader, a damaged voter starts no repair, and counts toward no quorum.
 	if m.isDamaged.Load() && strings.Contains(line, `msg="the data is damaged or incomplete`) {
 		m.recordLoss(nil)
+	}
+	for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
+		if strings.Contains(line, `gives this node" role=`+role.String()) && m.roleTriggers[role].Load() != nil {
+			m.trigger.Store(m.roleTriggers[role].Swap(nil))
+		}
 	}
 	if match := electionPattern.FindStringSubmatch(line); match != nil {
 		term, _ := strconv.ParseUint(match[1], 10, 64) // the pattern admits only digits
