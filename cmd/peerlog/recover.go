@@ -63,7 +63,7 @@ offline. An old voter that returns stops and keeps its data. See docs/succession
 	flags.StringVar(&options.configPath, "config", "",
 		"client configuration `file` of a member with the recover grant (default $PEERLOG_CONFIG)")
 	flags.StringSliceVar(&options.StoppedNames, "stopped", nil,
-		"`names` of the absent voters, which you know to be stopped")
+		"`names` of the absent voters and standbys, which you know to be stopped")
 	flags.StringVar(&options.backupPath, "from", "", "backup `FILE` to continue, instead of the newest log")
 	flags.BoolVar(&options.IgnoresNewerData, "ignore-other-survivors", false,
 		"continue without the newer writes of a reachable node")
@@ -220,9 +220,12 @@ func takeSurvey(
 		options.Backup = &summary
 	}
 	if options.KeepsBackupMembers {
-		// Voters with empty disks name no follower, and a follower may have newer writes than the backup.
-		for _, follower := range options.Backup.GetMembers().FilterByRole(membership.RoleFollower) {
-			seed := transport.Seed{Key: follower.Key, Role: follower.Role, Addresses: follower.Addresses}
+		// Voters with empty disks name no follower or promoted standby, which may have newer writes than the backup.
+		members := options.Backup.GetMembers()
+		voters, followers := members.FilterByRole(membership.RoleVoter), members.FilterByRole(membership.RoleFollower)
+		for _, replica := range slices.Concat(voters, followers) {
+			// In the role of a voter, the seed would count as a member of the current voter list.
+			seed := transport.Seed{Key: replica.Key, Role: membership.RoleFollower, Addresses: replica.Addresses}
 			if !slices.ContainsFunc(config.Seeds, func(other transport.Seed) bool { return other.Key == seed.Key }) {
 				config.Seeds = append(slices.Clip(config.Seeds), seed)
 			}

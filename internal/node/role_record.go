@@ -63,8 +63,16 @@ func (d *DataDirectory) IsVoter(configured membership.Role) bool {
 	return record.role == membership.RoleVoter
 }
 
-// changeRole runs while the storage is closed. A crash before its last step only repeats the others.
+// changeRole runs while the storage is closed, and returns errNextStage or a storageError.
 func (p *process) changeRole(next roleRecord) error {
+	if err := p.saveRoleRecord(next); err != nil {
+		return storageError{fmt.Errorf("change the role to %s: %w", next.role, err)}
+	}
+	return errNextStage
+}
+
+// saveRoleRecord is idempotent, so a crash before its last step only repeats the others.
+func (p *process) saveRoleRecord(next roleRecord) error {
 	p.logger.Info("restarting in the role that the member list gives this node",
 		"role", next.role, "obeys_floor", next.obeysFloor, "members_version", next.membersVersion)
 	if next.role != p.roleRecord.role {

@@ -343,10 +343,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		return storageError{detachment}
 	}
 	if change, isChanged := errors.AsType[roleChange](err); isChanged {
-		if err := p.changeRole(change.next); err != nil {
-			return storageError{fmt.Errorf("change the role to %s: %w", change.next.role, err)}
-		}
-		return errNextStage
+		return p.changeRole(change.next)
 	}
 	err = p.advanceSuccession(err)
 	if final := convertFinalError(err); final != nil {

@@ -77,6 +77,9 @@ func (p *process) advanceSuccession(cause error) error {
 
 // runSuccessionStage runs in place of an instance while the record is not settled.
 func (p *process) runSuccessionStage(ctx context.Context) error {
+	if next, isDue := p.findSuccessorRole(); isDue {
+		return p.changeRole(next)
+	}
 	stage := &instance{process: p, roleRecord: p.roleRecord, registry: prometheus.NewRegistry()}
 	err := stage.runStage(ctx)
 	if closeErr := stage.stop(); ctx.Err() != nil {
@@ -86,6 +89,21 @@ func (p *process) runSuccessionStage(ctx context.Context) error {
 		return final
 	}
 	return p.advanceSuccession(err)
+}
+
+// findSuccessorRole returns the role in the first list of a successor that the node has just adopted. It may differ
+// from the last role in the parent, whose lists must not change it afterwards.
+func (p *process) findSuccessorRole() (next roleRecord, isDue bool) {
+	last, self := p.successions.Adopted.GetLast(), p.privateKey.Public()
+	if len(p.successions.UncheckedBases) == 0 || !p.config.Role.IsFullReplica() {
+		return next, false
+	}
+	next = roleRecord{role: membership.RoleFollower, obeysFloor: true, membersVersion: last.Term}
+	if last.HasVoter(self) {
+		next.role = membership.RoleVoter
+	}
+	isListed := last.HasVoter(self) || last.Candidates.Contains(self)
+	return next, isListed && p.roleRecord.membersVersion < next.membersVersion
 }
 
 func (i *instance) runStage(ctx context.Context) error {

@@ -53,11 +53,13 @@ type Plan struct {
 	// Nonce separates two plans that are otherwise equal.
 	Nonce uint64
 
-	// MembersDigest identifies the successor's first member list, from which SetMembers derives the next two fields.
+	// MembersDigest identifies the successor's first member list, from which SetMembers derives the next three fields.
 	MembersDigest [sha256.Size]byte
 	// Nodes are the voters and relays.
 	Nodes      []membership.Member
 	Recoverers voterchain.Keys
+	// Candidates are the standbys and the demoted voters. One that last ran as a voter continues as a follower.
+	Candidates voterchain.Keys
 
 	// RetiredVoters are the parent's voters that the successor lacks. They may read the succession, so that they stop.
 	RetiredVoters voterchain.Keys
@@ -83,6 +85,8 @@ type Plan struct {
 func (p *Plan) SetMembers(members *membership.List) {
 	p.MembersDigest = sha256.Sum256(members.Append(nil))
 	p.Recoverers = ListRecoverers(members)
+	isOrdinary := func(follower *membership.Member) bool { return !follower.IsCandidate() }
+	p.Candidates = voterchain.ListKeys(slices.DeleteFunc(members.FilterByRole(membership.RoleFollower), isOrdinary))
 	p.Nodes = nil
 	for _, member := range members.Members() {
 		if member.Role == membership.RoleVoter || member.Role == membership.RoleRelay {

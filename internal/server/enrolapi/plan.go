@@ -74,7 +74,11 @@ func findRotatingMember(
 	if member == nil {
 		return nil, enrolment.Refusef("key %s is not a member", request.Authority.ShortString())
 	}
-	if member.Demoted || member.StandbyVoter { // it may become a voter before its node has changed to the new key
+	if member.StandbyVoter && member.Role == membership.RoleFollower {
+		return nil, enrolment.Refusef("%s is a standby, and could become a voter before it has changed to the new key; "+
+			"run `peerlog member update %[1]s --standby-voter=false` first", member.Name)
+	}
+	if member.Demoted {
 		return nil, enrolment.CheckRotatable(membership.RoleVoter)
 	}
 	return member, enrolment.CheckRotatable(member.Role)

@@ -52,7 +52,7 @@ func ProposeDeclaration(survey *Survey) *Declaration {
 		switch report, failure := survey.Reports[voter.Key], survey.Failures[voter.Key]; {
 		case errors.Is(failure, transport.ErrVersion): // it takes part without a declaration
 			withDataCount++
-		case slices.Contains(awaited, voter.Name), report == nil && !errors.Is(failure, transport.ErrNotMember):
+		case slices.Contains(awaited, voter.Name), !survey.isRunning(voter.Key):
 			declaration.LostVoters = append(declaration.LostVoters, voter.Name)
 		case report != nil && report.HasData:
 			withDataCount++

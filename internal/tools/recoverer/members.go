@@ -40,7 +40,7 @@ func (s *Survey) findNewestList() (list *membership.List, node identity.Key) {
 func (p *proposer) chooseMembers() error {
 	survey, options := p.survey, p.options
 	newest, holder := survey.findNewestList()
-	p.parentMembers, p.MembersOrigin = newest, survey.getName(holder)
+	p.newestMembers, p.parentMembers, p.MembersOrigin = newest, newest, survey.getName(holder)
 	switch {
 	case options.KeepsBackupMembers:
 		p.parentMembers, p.MembersOrigin = options.Backup.GetMembers(), "the backup"
@@ -76,6 +76,22 @@ func (p *proposer) chooseMembers() error {
 		p.voterLists = append(p.voterLists, newest.FilterByRole(membership.RoleVoter))
 	}
 	return nil
+}
+
+// listOtherMembers returns the successor's members that are no voters. The leader may have exchanged a voter and a
+// standby between parentMembers and the voterLists, which decide.
+func (p *proposer) listOtherMembers() (members []membership.Member) {
+	for _, member := range p.parentMembers.Members() {
+		newest := p.newestMembers.FindByKey(member.Key)
+		if member.Role == membership.RoleVoter && newest != nil && newest.IsCandidate() {
+			member.Role, member.Learner, member.RaftID = membership.RoleFollower, false, 0
+			member.FeedServer, member.StandbyVoter, member.Demoted = newest.StandbyVoter, newest.StandbyVoter, newest.Demoted
+		}
+		if member.Role != membership.RoleVoter && !p.isListedAsVoter(member.Key) {
+			members = append(members, member)
+		}
+	}
+	return members
 }
 
 func (p *proposer) checkNoNewerList() error {

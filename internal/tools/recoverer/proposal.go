@@ -33,7 +33,7 @@ type Options struct {
 	Signer identity.PrivateKey
 	// Backup, if not nil, describes the file whose history the successor continues.
 	Backup *backup.Summary
-	// StoppedNames are voters that the operator knows to be stopped.
+	// StoppedNames are voters and candidates that the operator knows to be stopped.
 	StoppedNames []string
 	// NewVoters are running, with no data.
 	NewVoters  []membership.Member
@@ -89,6 +89,8 @@ type proposer struct {
 	voterLists [][]*membership.Member
 	// survivors are the parent's voters that run. absent are the others.
 	survivors, absent []membership.Member
+	// newestMembers is the list of the newest log, or nil.
+	newestMembers *membership.List
 }
 
 // Propose applies every check that precedes a succession. It has no side effect.
@@ -239,16 +241,11 @@ func (p *proposer) chooseIndexes() error {
 func (p *proposer) createPlan() error {
 	var members []membership.Member
 	for _, voter := range slices.Concat(p.survivors, p.options.NewVoters) {
-		voter.Learner, voter.RaftID = false, 0
+		voter.Learner, voter.Demoted, voter.RaftID = false, false, 0
 		members = append(members, voter)
 		p.Voters = append(p.Voters, voter.Name)
 	}
-	for _, member := range p.parentMembers.Members() {
-		if member.Role != membership.RoleVoter {
-			members = append(members, member)
-		}
-	}
-	list, err := p.parentMembers.Replace(members)
+	list, err := p.parentMembers.Replace(append(members, p.listOtherMembers()...))
 	if err != nil {
 		return fmt.Errorf("the successor's members are invalid: %w", err)
 	}

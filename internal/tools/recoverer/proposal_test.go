@@ -15,7 +15,7 @@ import (
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
-var depotKey = identity.Key{100}
+var depotKey, standbyKey = identity.Key{100}, identity.Key{101}
 
 // newSurvey describes seven voters and a depot, of which the first runningCount voters have answered.
 func newSurvey(t *testing.T, runningCount int) (*Survey, *Options) {
@@ -101,6 +101,61 @@ func TestWorkingClusterIsSucceededOnlyWithAllOfItsVoters(t *testing.T) {
 	options.Superseded = []identity.ClusterID{{1}}
 	_, err := Propose(survey, options)
 	require.ErrorContains(t, err, "every voter must take part")
+}
+
+// addStandby returns the list of survey with a standby, and the later one in which it has replaced voter-7.
+func addStandby(t *testing.T, survey *Survey) (before, after *membership.List) {
+	standby := membership.Member{
+		Name: "standby", Key: standbyKey, Role: membership.RoleFollower, FeedServer: true, StandbyVoter: true,
+	}
+	before, err := survey.Lists[identity.Key{1}].Edit(nil, nil, []membership.Member{standby})
+	require.NoError(t, err)
+	after = before
+	for _, change := range []membership.RoleChange{
+		{Kind: membership.AddLearner, Name: "standby"},
+		{Kind: membership.Demote, Name: "voter-7"},
+		{Kind: membership.Promote, Name: "standby"},
+	} {
+		after, err = after.ApplyRoleChange(change)
+		require.NoError(t, err)
+	}
+	return before, after
+}
+
+func TestAbsentStandbyMustBeStoppedBecauseItMayHaveBeenPromoted(t *testing.T) {
+	survey, options := newSurvey(t, 3)
+	survey.Lists[identity.Key{1}], _ = addStandby(t, survey)
+	survey.Failures[standbyKey] = transport.ErrUnreachable
+	_, err := Propose(survey, options)
+	require.ErrorContains(t, err, "--stopped voter-4,voter-5,voter-6,voter-7,standby")
+
+	options.StoppedNames = append(options.StoppedNames, "standby")
+	proposal, err := Propose(survey, options)
+	require.NoError(t, err)
+	require.NotContains(t, proposal.RemovedVoters, "standby")
+	require.True(t, proposal.plan.Candidates.Contains(standbyKey))
+}
+
+func TestProposalCombinesListsFromBeforeAndAfterAReplacement(t *testing.T) {
+	for _, isStandbyRunning := range []bool{false, true} {
+		survey, options := newSurvey(t, 3)
+		survey.Lists[depotKey], survey.Lists[identity.Key{1}] = addStandby(t, survey)
+		survey.Reports[depotKey] = &recovery.Report{Role: membership.RoleFollower, MembersVersion: 2}
+		options.MembersFrom = "depot"
+		expectedVoters := []string{"voter-1", "voter-2", "voter-3"}
+		if isStandbyRunning {
+			survey.Reports[standbyKey] = survey.Reports[identity.Key{1}]
+			expectedVoters = append(expectedVoters, "standby")
+		} else {
+			options.StoppedNames = append(options.StoppedNames, "standby")
+		}
+		proposal, err := Propose(survey, options)
+		require.NoError(t, err)
+		require.Equal(t, expectedVoters, proposal.Voters)
+		for _, name := range proposal.RemovedVoters {
+			require.Nil(t, proposal.members.FindByName(name), name)
+		}
+	}
 }
 
 func TestProposalRefusesASourceWithoutSpace(t *testing.T) {

@@ -231,6 +231,11 @@ func (s *Survey) findSupplier(suppliers []identity.Key, node identity.Key) ident
 	return identity.Key{}
 }
 
+// isRunning includes a node with an empty disk or an outdated list, which refuses this process's key.
+func (s *Survey) isRunning(node identity.Key) bool {
+	return s.Reports[node] != nil || errors.Is(s.Failures[node], transport.ErrNotMember)
+}
+
 // getList returns the member list of a node that has answered, or nil.
 func (s *Survey) getList(node identity.Key) *membership.List {
 	return s.Lists[s.findSupplier(slices.Collect(maps.Keys(s.Lists)), node)]

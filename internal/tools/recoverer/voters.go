@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/transport"
 )
@@ -25,8 +26,7 @@ func (p *proposer) classifyVoters() error {
 		switch failure := p.survey.Failures[voter.Key]; {
 		case errors.Is(failure, transport.ErrVersion):
 			return fmt.Errorf("%s runs a release that cannot retire its cluster; upgrade it or stop it", voter.Name)
-		// A voter with an empty disk or an outdated list refuses this key. The other voters will tell it.
-		case p.survey.Reports[voter.Key] != nil, errors.Is(failure, transport.ErrNotMember):
+		case p.survey.isRunning(voter.Key): // the other voters will tell one that has refused this key
 			p.survivors = append(p.survivors, *voter)
 		default:
 			p.absent = append(p.absent, *voter)
@@ -42,6 +42,28 @@ func (p *proposer) classifyVoters() error {
 		return errors.New("no voter has answered; start one, and if it has lost its data, pass --as-voter")
 	}
 	return nil
+}
+
+func (p *proposer) isListedAsVoter(key identity.Key) bool {
+	return slices.ContainsFunc(slices.Concat(p.survivors, p.absent), func(voter membership.Member) bool {
+		return voter.Key == key
+	})
+}
+
+// listAbsentCandidates returns the standbys and the demoted voters that do not answer, and so may have been promoted.
+func (p *proposer) listAbsentCandidates() (candidates []membership.Member) {
+	isSeen := map[identity.Key]bool{}
+	for _, list := range []*membership.List{p.newestMembers, p.parentMembers} {
+		for _, follower := range list.FilterByRole(membership.RoleFollower) {
+			key := follower.Key
+			// A node of version 2 is never promoted.
+			isAbsent := !p.survey.isRunning(key) && !errors.Is(p.survey.Failures[key], transport.ErrVersion)
+			if follower.IsCandidate() && isAbsent && !p.isListedAsVoter(key) && !isSeen[key] {
+				candidates, isSeen[key] = append(candidates, *follower), true
+			}
+		}
+	}
+	return candidates
 }
 
 // countOutsiders returns the most voters of one list that take no part, and the size of that list.
@@ -84,25 +106,28 @@ func (p *proposer) checkNoLeader() error {
 }
 
 // checkAbsentVoters counts half of a list as a quorum, because the last voter change may not have committed.
+// Such a quorum may also have promoted any candidate, in changes that no reachable node has seen.
 func (p *proposer) checkAbsentVoters() error {
+	var absentNames []string
+	var details strings.Builder
+	for _, member := range slices.Concat(p.absent, p.listAbsentCandidates()) {
+		absentNames = append(absentNames, member.Name)
+		fmt.Fprintf(&details, "\n  %s (%s): %v", member.Name, member.FormatRole(), p.survey.Failures[member.Key])
+	}
 	for _, name := range p.options.StoppedNames {
-		if !slices.Contains(p.RemovedVoters, name) {
-			return fmt.Errorf("--stopped names %q, which is running or is no voter; the absent voters are: %s",
-				name, cmp.Or(strings.Join(p.RemovedVoters, ","), "none"))
+		if !slices.Contains(absentNames, name) {
+			return fmt.Errorf("--stopped names %q, which is running or is no voter or standby; the absent ones are: %s",
+				name, cmp.Or(strings.Join(absentNames, ","), "none"))
 		}
 	}
 	outsiderCount, voterCount := p.countOutsiders()
-	unnamed := slices.DeleteFunc(slices.Clone(p.RemovedVoters), func(name string) bool {
+	unnamed := slices.DeleteFunc(slices.Clone(absentNames), func(name string) bool {
 		return slices.Contains(p.options.StoppedNames, name)
 	})
 	if 2*outsiderCount < voterCount || len(unnamed) == 0 {
 		return nil
 	}
-	var details strings.Builder
-	for _, voter := range p.absent {
-		fmt.Fprintf(&details, "\n  %s: %v", voter.Name, p.survey.Failures[voter.Key])
-	}
 	return fmt.Errorf("%d of %d voters cannot take part, so they may be a working cluster behind a partition. "+
-		"Make sure that each is stopped, and pass --stopped %s%s",
-		outsiderCount, voterCount, strings.Join(p.RemovedVoters, ","), details.String())
+		"Make sure that each node below is stopped, and pass --stopped %s%s",
+		outsiderCount, voterCount, strings.Join(absentNames, ","), details.String())
 }
