@@ -5,6 +5,7 @@ import (
 	"net"
 	"net/netip"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/testkit/simnet"
 )
 
 // dropSource makes the listener of target drop the packets from one IPv4 address.
@@ -26,47 +28,67 @@ func dropSource(t *testing.T, target *Transport, source uint32) {
 	attachListenerFilter(t, target, filter)
 }
 
-func TestDialUsesTheSecondUplinkUntilTheFirstReturns(t *testing.T) {
-	t.Parallel()
+func TestDialUsesTheSecondUplinkWhileTheFirstDropsPackets(t *testing.T) {
 	first, second := netip.MustParseAddr("127.0.0.1"), netip.MustParseAddr("127.0.0.2")
 	network := newTCPNetwork()
 	network.uplinks.listUplinks = func() []uplink { return []uplink{{first}, {second}} }
-	clientKey, voterKey := identity.GeneratePrivateKey(), identity.GeneratePrivateKey()
-	clusterID := identity.NewClusterID()
 	voter := startTCPTransport(t, Config{
-		PrivateKey: voterKey, ClusterID: clusterID, Role: membership.RoleVoter, ListenAddress: "127.0.0.1:0",
-		Seeds: []Seed{{Key: clientKey.Public(), Role: membership.RoleClient}},
+		PrivateKey: identity.GeneratePrivateKey(), Role: membership.RoleVoter, ListenAddress: "127.0.0.1:0",
 	})
-	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Minute)
-	defer cancel()
-	voter.Handle(StreamRequest, func(stream *Stream) { _, _, _ = stream.ReadFrame() })
-	client := startTCPTransport(t, Config{
-		PrivateKey: clientKey, ClusterID: clusterID, Role: membership.RoleClient, Network: network,
-		Seeds: []Seed{{Key: voterKey.Public(), Role: membership.RoleVoter, Addresses: []string{voter.ListenAddress()}}},
-	})
-	openStream := func() (stream *Stream, source netip.Addr) {
-		for {
-			stream, err := client.OpenStream(ctx, voterKey.Public(), StreamRequest)
-			if err == nil {
-				return stream, stream.conn.sharedPath.Load().socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr()
-			}
-			require.NoError(t, ctx.Err(), "last error: %v", err)
-		}
-	}
-
 	dropSource(t, voter, 0x7f000001)
-	stream, source := openStream()
-	require.Equal(t, second, source)
+	socket, err := network.Dial(t.Context(), voter.ListenAddress())
+	require.NoError(t, err)
+	defer socket.Close()
+	require.Equal(t, second, socket.LocalAddr().(*net.TCPAddr).AddrPort().Addr())
+	require.True(t, network.isOnBackupUplink(socket))
+	require.Error(t, network.probePreferredUplink(t.Context(), voter.ListenAddress()))
+
 	dropSource(t, voter, 0)
-	for source != first {
-		select {
-		case <-stream.Draining():
-		case <-ctx.Done():
-			t.Fatal("the connection stayed on the second uplink")
-		}
-		stream.Close()
-		stream, source = openStream()
+	isPreferredBack := func() bool { return network.probePreferredUplink(t.Context(), voter.ListenAddress()) == nil }
+	require.Eventually(t, isPreferredBack, time.Minute, 10*time.Millisecond)
+}
+
+// backupNetwork has every socket on a backup uplink, and takes the result of each probe from probeResults.
+type backupNetwork struct {
+	Network
+	probeResults chan error
+}
+
+func (backupNetwork) isOnBackupUplink(net.Conn) bool { return true }
+
+func (n backupNetwork) probePreferredUplink(ctx context.Context, _ string) error {
+	select {
+	case err := <-n.probeResults:
+		return err
+	case <-ctx.Done():
+		return ctx.Err()
 	}
+}
+
+func TestConnectionLeavesTheBackupUplinkAfterTwoProbesInARow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		simulated, clusterID := simnet.New(), identity.NewClusterID()
+		network := backupNetwork{Network: simulated.Host("client"), probeResults: make(chan error)}
+		clientKey, voterKey := identity.GeneratePrivateKey(), identity.GeneratePrivateKey()
+		voter := startTCPTransport(t, Config{
+			PrivateKey: voterKey, ClusterID: clusterID, Role: membership.RoleVoter, ListenAddress: "voter:1",
+			Network: simulated.Host("voter"), Seeds: []Seed{{Key: clientKey.Public(), Role: membership.RoleClient}},
+		})
+		voter.Handle(StreamRequest, func(stream *Stream) { _, _, _ = stream.ReadFrame() })
+		client := startTCPTransport(t, Config{
+			PrivateKey: clientKey, ClusterID: clusterID, Role: membership.RoleClient, Network: network,
+			Seeds: []Seed{{Key: voterKey.Public(), Role: membership.RoleVoter, Addresses: []string{"voter:1"}}},
+		})
+		stream, err := client.OpenStream(t.Context(), voterKey.Public(), StreamRequest)
+		require.NoError(t, err)
+		defer stream.Close()
+		for _, result := range []error{nil, context.DeadlineExceeded, nil, nil} {
+			require.False(t, stream.conn.session.GetStats().IsDraining)
+			network.probeResults <- result
+			synctest.Wait()
+		}
+		require.True(t, stream.conn.session.GetStats().IsDraining)
+	})
 }
 
 func TestBackupSourcesAreOtherUplinksOfTheSameFamily(t *testing.T) {
