@@ -32,6 +32,8 @@ and every 12 s through one of version 2.
   A metered leaf no longer makes those, and with 21 s the figure was 42.
 - **Closing a client's unused connections cost more than it saved.** The end of the first one made the client dial the leader again: 100 MB a month in a window of five minutes that held that
   one handshake. By calculation, a client that writes every minute would also have repeated six handshakes every four minutes. A metered client now dials only the last leader.
+- **A truck could be locked out of its own keys.** An independent model tester saw that a write outside the leaf's prefixes raises the client's read floor, which the leaf then reached only
+  minutes later. If the truck went offline before that, its local reads failed. The client now takes its leaf to the floor in the background.
 
 ## Results
 

@@ -49,7 +49,7 @@ func (i *instance) isListCurrent() bool {
 		return false
 	}
 	if i.consensus == nil {
-		return i.subscriber.RefreshStaleness(context.Background(), maxListStaleness, 0) <= maxListStaleness
+		return i.subscriber.RefreshStaleness(context.Background(), maxListStaleness, time.Second) <= maxListStaleness
 	}
 	return i.isCurrent() && !i.consensus.GetStatus().Leader.IsZero()
 }

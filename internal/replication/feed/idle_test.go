@@ -20,6 +20,9 @@ func runIdleTest(t *testing.T, test func(t *testing.T, c *testCluster, truck *te
 	for _, isMetered := range []bool{false, true} {
 		for _, isRelayed := range []bool{false, true} {
 			t.Run(fmt.Sprintf("metered=%v,relayed=%v", isMetered, isRelayed), func(t *testing.T) {
+				if isMetered != isRelayed {
+					skipUnderRace(t)
+				}
 				runTest(t, func(t *testing.T, c *testCluster) {
 					c.addNodes(3, voter)
 					c.addNodes(2, membership.RoleRelay)

@@ -108,3 +108,20 @@ func TestLeaseOfAMeteredClientSurvivesRoamingAndEndsBeforeItExpires(t *testing.T
 		require.Error(t, lease.Err())
 	})
 }
+
+func TestOfflineMeteredLeafServesAClientThatHasWrittenOutsideItsPrefix(t *testing.T) {
+	runWithMeteredTruck(t, func(t *testing.T, c *cluster, _ *machine, truck *siteClient) {
+		for range 100 { // so that one more write does not leave the leaf's index in the older half of the log
+			c.requirePut(registerKeys[0])
+		}
+		time.Sleep(5 * time.Second)
+		_, err := truck.Put(t.Context(), "elsewhere/position", []byte("1"))
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		for _, voter := range c.listVoters() {
+			defer c.network.isolate(voter.host)()
+		}
+		_, err = truck.Get(t.Context(), registerKeys[0], client.Local())
+		require.NoError(t, err)
+	})
+}

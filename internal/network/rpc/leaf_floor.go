@@ -1,0 +1,32 @@
+package rpc
+
+import (
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// leafFloorDelay lets the feed deliver a write to the leaf's own keys, so that the leaf need not ask the cluster.
+const leafFloorDelay = 500 * time.Millisecond
+
+// scheduleLeafFloorLocked follows a rise of the floor. An idle leaf moves its log index only every few minutes, and if
+// it went offline before that, every local read would fail with CodeBehind. So a read in the background takes the
+// configured leaf to the floor.
+func (c *Client) scheduleLeafFloorLocked() {
+	if c.config.Node.IsZero() && c.config.NodeName == "" || c.isLeafFloorScheduled {
+		return
+	}
+	c.isLeafFloorScheduled = true
+	time.AfterFunc(leafFloorDelay, func() {
+		c.mutex.Lock()
+		defer c.unlockAndDeliver()
+		c.isLeafFloorScheduled = false
+		if leaf, isLeaf := c.getConfiguredNodeLocked(); isLeaf && !c.isClosed {
+			options := protocol.ReadOptions{Local: true, MinIndex: c.floor.logIndex}
+			probe := newInternalRead(c.ctx, purposeProbe, route{node: leaf}, options)
+			probe.scope = scopeNone // so a refusal does not mark the leaf as lagging
+			probe.done = func(*protocol.Response, error) {}
+			c.startLocked(probe)
+		}
+	})
+}
