@@ -17,7 +17,15 @@ Each event of 1 KB causes a put of 1 KB, and the benchmark checks that every key
 | The same in a group of three members in three sites | 88,000, 93,900, 92,200 |
 | That group beside a producer of 30,000/s, from its first event to the last invoice | 29,550, 29,590, 29,580 |
 
-Batches and the pipeline were not timed separately.
+Each part by itself, alternately, with 40,000 events on 8 cores of a shared machine:
+
+| Design | Events/s, three runs |
+|---|---|
+| Batches of up to 256 KiB, with one in flight | 7,500, 7,400, 7,600 |
+| The pipeline, with one transaction for each event | 60,200, 59,200, 55,000 |
+| Both | 65,400, 66,500, 65,800 |
+
+Batches alone would have missed the target of 30,000/s. They add a tenth to the pipeline, and save a put of the cursor for each event.
 
 A transaction cannot name its predecessor's log index before that has committed. So it requires the predecessor's cursor as the *value* of the key, and all use one `Order`.
 After a failure, the later ones then change nothing. The pipeline also serves effects that all write one key, which cannot share a transaction.
