@@ -44,6 +44,9 @@ No new run had an error other than a refusal, or lost a lease. The old build los
 Twice the target delay served 92, 85 and 109 thousand with a core for each voter, and 2.9, 12.4 and 2.1 on one core. It was not taken, because on a full downlink that delay is
 a queue in front of Raft's messages. On a full downlink, reads in B and C had a p99 of 134 to 591 ms, against 50 to 99 ms with the old build, which left a third of the link unused.
 
+One run of 30 s on the downlink served 9,008 writes/s in equal parts, with a refusal p99 of 33 ms. The write p99 was 62 to 74 ms before it and 86 to 92 ms 2 s after it, on a busy machine.
+One leader's kill at 30,000 writes/s refused nothing.
+
 With 300,000 puts/s offered for 3 s and no deadline, the old build served 261, 297 and 212 thousand, and the new one 269, 193 and 297. The noise exceeds any difference.
 
 `go test ./internal/testkit/simulation -run OverloadOfTheDownlink -v` has simulated time, three voters, an unbounded queue, and three times the downlink's capacity.
@@ -82,7 +85,7 @@ The percentages are of the simulated downlink's capacity, each change added to t
 - With all voters on one core, the rate varies tenfold between runs, the leader's site gets up to 63% of it, and the leader changed once in each run. Earlier builds of the window served 8 to 20 thousand there on another host.
   The cause is not traced. The capacity under a short CPU is not known well enough to claim 80% of it.
 - Many clients that each send little have no growing backlog, so their writes wait, and only the leader's queue refuses them.
-- No run lasted 30 s on real processes, and none had a failover at 30,000 writes/s with deadlines on a quiet machine.
+- Only the downlink was overloaded for 30 s on real processes.
 - A path that becomes longer by one to two targets during an overload can cost up to two thirds of the rate until the overload ends.
 - A new client's first 4 MiB take 2 s of a shared link of 2 MB/s. In the model the base then still crept to 630 ms.
 - After a step of 300 ms, the [send window](send-window.md) carried only 75% of a steady load, because its base rises only behind little data. That backlog now counts as an overload.
