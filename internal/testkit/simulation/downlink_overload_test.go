@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/testkit/race"
 )
 
 const (
@@ -31,6 +32,9 @@ const (
 
 // runWithLimitedDownlinks runs script with one voter in each site. The leader is in site A.
 func runWithLimitedDownlinks(t *testing.T, extraMembers []node.MemberSpec, script func(*testing.T, *cluster)) {
+	if race.IsEnabled {
+		t.Skip("takes minutes with the race detector, which TestOverloadIsRefusedAndTheCapacityServed runs on the same code")
+	}
 	members := []node.MemberSpec{
 		describeNode("voter-2", membership.RoleVoter, "B"), describeNode("voter-3", membership.RoleVoter, "C"),
 	}
