@@ -110,6 +110,7 @@ func (m *Machine) selectRecipients() {
 	for _, p := range m.peers {
 		p.isDistant = m.isLocated(p) && 2*m.getDelay(m.self, p) > readDelay+delayTolerance
 		p.skipsAnnouncements = leader != nil && !m.canHastenCommit(leader, p) && !m.isFallback(leader, p)
+		p.getsSpareAcks = p == leader && m.hasSpareAcks(leader)
 	}
 }
 

@@ -139,13 +139,18 @@ func TestVoterWithStealDoesNotForwardForItsNeighbor(t *testing.T) {
 	require.Equal(t, map[[2]int]bool{{1, 7}: true, {7, 4}: true}, routes)
 }
 
-func TestSecondSiteAnnouncesToTheThirdWhileANeighborOfTheLeaderIsNoisy(t *testing.T) {
-	c := startTimedCluster(t, "7 0", nil)
+// placeInReferenceSites makes the voters report round trips of 20, 30 and 45 ms.
+func (c *timedCluster) placeInReferenceSites() {
 	const siteC, siteA, siteB = 0, 1, 2 // a voter's ID modulo 3
 	millis := [3][3]time.Duration{siteA: {siteB: 20, siteC: 30}, siteB: {siteC: 45}}
 	c.GetRoundTrip = func(from, to *coretest.Voter) time.Duration {
 		return time.Millisecond*(millis[from.ID%3][to.ID%3]+millis[to.ID%3][from.ID%3]) + 100*time.Microsecond
 	}
+}
+
+func TestSecondSiteAnnouncesToTheThirdWhileANeighborOfTheLeaderIsNoisy(t *testing.T) {
+	c := startTimedCluster(t, "7 0", nil)
+	c.placeInReferenceSites()
 	listRoutes := func(getFaults func(*timedMachine, time.Duration) faults) map[[2]int]bool {
 		c.runFaults(5*time.Second, getFaults)
 		routes := c.recordRoutes(func(message *core.Message) bool { return message.Kind == core.KindAnnouncement })
