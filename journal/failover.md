@@ -77,3 +77,16 @@ false evidence (`fake-exits`), also on a faulty voter during a check of progress
 - A p90 limit of 300 ms for crashes in `leader-failure` was dropped. At a load average of 100, the evidence came up to 155 ms after the signal, and one gap was 275 ms.
   The simulation checks that bound instead.
 - A leader that can send but not receive keeps its followers until it resigns after 360 ms, so that failure takes up to 40 ms longer than silence. The scenario reports it apart.
+
+## The time to free a killed process's memory
+
+Linux frees a process's memory before it closes its sockets. A program that only touched memory and held a socket, killed once for each size on a busy machine, closed it after
+2 ms with 10 MB, 89 ms with 1 GB and 398 ms with 3 GB. With 2 GB in huge pages it took 10 ms. So the index costs almost nothing, and the Go heap about 0.1 s for each GB.
+With 15 million keys the evidence therefore arrives little before the timeout. None of the remedies was built:
+
+| Option | Why not |
+|---|---|
+| Ask for huge pages for the heap | The runtime maps the heap piece by piece, so it would need a reserved range. A fault on such a page can wait for compaction, which would move a cost from a rare crash into the p99. A host with `transparent_hugepage=always` does it already. |
+| A second process that shares the address space, and so frees it later | It removes the delay at any size. It needs `clone` in assembly for each architecture, and every monitor would count the memory twice. |
+
+With few keys, kernel TCP and 12,000 writes/s, one run had a gap of 184 ms for a crash, and of 386 and 384 ms for a pause and a cut. The slowest write took 254, 532 and 434 ms, and in the next second 37, 68 and 46.

@@ -12,7 +12,13 @@ go build ./cmd/peerlog && go build -C experiments -o .. ./leaderuplink
 ./leaderuplink -peerlog ./peerlog -megabits 800 -pause-interval 1s
 ```
 
-A JSON-like write leaves the leader as about 190 bytes for each copy, and 100 for the reply, the pings and the heartbeats. The leader sends no feed. So only the copies matter.
+The counters of the leader's sockets, in one run at 30,000 mixed writes/s, divide the 1,251 bytes that it sends for a JSON-like write. It receives 402.
+
+| Six copies of the log | Reads and lock watches of the clients in its own site | Outcomes and commit notices | Heartbeats, announcements and pings | Feed |
+|---|---|---|---|---|
+| 1,098 | 119 | 21 | 13 | 0 |
+
+With three copies the total is about 1,100, which is the target. With six it cannot be met.
 
 ## The causes
 
@@ -21,7 +27,7 @@ A build that printed the routes on each tick showed four. Each is a remedy that 
 | Cause | Rule now |
 |---|---|
 | A voter that was 100 ms behind its forwarder got direct appends for 3 to 48 s, even if it was only paused. The extra copy filled the uplink, and so failed the next route. | A paused voter keeps its forwarder. A paused forwarder exchanges roles, with no backoff. On a full uplink, a voter that still advances gets no copy of its own unless the quorum needs it. |
-| A backlog always went directly, and a voter needed the same next index as its neighbor to get a forwarder. So a voter that had fallen behind stayed direct. | Any voter can get a forwarder. A backlog takes it if the entry cache of that link holds the data, which costs the leader only headers. |
+| A backlog always went directly, and a voter needed the same next index as its neighbor to get a forwarder. So a voter that had fallen behind stayed direct. | Any voter can get a forwarder, and one with a backlog does not become one. A backlog takes it if the entry cache of that link holds the data, which costs the leader only headers. |
 | With a forwarder in the leader's site, one local link was idle and never showed the queue. An attempt at direct appends then lasted 600 ms instead of 70. The leader's queue also made its neighbors report congestion, and exchange roles many times a second. | Once the uplink has been full, only links with appends count. A voter does not report its link to the leader. |
 | A drop-tail queue lost a ping on a control connection. The transport moved the appends to a relay, over the same uplink, and Raft sent everything in flight again. A new path had no record of the queue, so that repeated. | While any connection of a voter has a queue, a data connection that still delivers stays. |
 
@@ -29,6 +35,7 @@ A build that printed the routes on each tick showed four. Each is a remedy that 
 
 - **Always one copy for each site.** A paused forwarder then stalls its whole site, whose floor rises [from 20 to 50 ms](paused-voter.md#the-floor). That would put one machine into the p99 at 30,000 writes/s.
 - **Alternate the entries between a site's voters**, which exchange them. It halves each forwarder's load, but each voter then depends on both.
+- **Reads from the leader's site on another voter.** That saves two thirds of a copy. But such a client has no commit reports by which to avoid a paused voter, so a second machine would enter the reads' p99.
 - **A fourth detector that measures the uplink's rate.** The one for queues was right in the traces. The reactions to it were wrong.
 
 ## Results
@@ -58,4 +65,6 @@ The four rules were timed together. With only the first two, single runs on a bu
 - If the link within a site is slow while the uplink is full, the voter behind it lags until it copies, or until the quorum needs it.
 - While a voter has a queue, it leaves a dead direct path after 150 ms and two round trips, instead of about 60 ms.
 - Two of the 15 runs were slow in the second period, which contains an attempt at direct appends.
+- With a slow forwarder, an exchange of roles stalls its site until the old forwarder's queue has drained, for 300 to 500 ms at half the needed rate. One late pong can exchange them back.
+  While a host withheld a third of the CPU, that phase of `rate-limits` had a p99 of 41 to 390 ms from A, against 59 to 486 before; the rounds differed more than the builds. It passed 12 of 12 runs on a quiet one.
 - A first version took a queue on the one busy local link for a full uplink at any time. `TestVoterWithStealDoesNotForwardForItsNeighbor` showed that one noisy neighbor then gave every site a forwarder.

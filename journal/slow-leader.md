@@ -96,3 +96,6 @@ My first guess, the new rules for pauses, was wrong. So was a bisection with `--
 
 The timeout for a stall now also allows twice the leader's last write, if that ended within 0.9 s. A disk that hangs after prompt writes is left as quickly as before.
 Returning to S2 would only have moved the rotation again. Four of four concurrent runs then handed over, where seven of eight had resigned.
+
+A review found one cost. The allowance holds until the next write of entries, whatever causes the stall. So a disk that hangs after a write of 0.8 s is left after 2.5 s instead of 0.9.
+Limiting it to a write in progress would make a leader resign in the tick between a slow write and its apply.
