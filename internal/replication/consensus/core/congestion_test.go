@@ -33,3 +33,18 @@ func TestStarvedLeaderDoesNotTakeItsLinksForFull(t *testing.T) {
 		})
 	}
 }
+
+func TestLeaderKeepsItsForwardersThroughAPause(t *testing.T) {
+	c := startTimedCluster(t, "7 0", nil)
+	c.writeInterval = tick
+	noFaults := func(*timedMachine, time.Duration) faults { return faults{} }
+	c.GetLinkConditions = func(from, _ *coretest.Voter) (bool, bool) { return from.ID == 1, false }
+	c.runFaults(3*time.Second, noFaults)
+	c.GetLinkConditions = nil
+	c.runFaults(700*time.Millisecond, onVoters(repeatFaults(faults{isStopped: true}, 90, 100), 1, 2, 3, 4, 5, 6, 7))
+	c.runFaults(200*time.Millisecond, noFaults)
+
+	routes := c.recordRoutes(isForwarded)
+	c.runFaults(200*time.Millisecond, noFaults)
+	require.Len(t, routes, 6, "each site has a link to its forwarder, and one from it")
+}
