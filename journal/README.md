@@ -22,6 +22,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |
 | [leader-placement](leader-placement.md) | Which voter should lead, and the choice of a successor | The placement rule, by [round-trip](round-trip.md) |
 | [latency-step](latency-step.md) | Reno instead of BBR after a step in latency | |
+| [leader-cpu](leader-cpu.md) | Where the leader's CPU time goes, and fewer acknowledgements | |
 | [slow-leader](slow-leader.md) | When a slow leader hands over, and when it must not | The threshold for starvation, by [paused-voter](paused-voter.md) |
 | [failover](failover.md) | Evidence of a crash, and campaigns in turns | |
 | [site-forwarding](site-forwarding.md) | One copy of a batch for each voter, or for each site | The default on a full link, by [full-uplink](full-uplink.md) |
