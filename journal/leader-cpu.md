@@ -2,7 +2,7 @@
 
 ## The problem
 
-At 30,000 mixed writes/s the leader uses 80 to 90 µs for a write, against a target of 55. One profile, with two relays on 16 busy cores, divides it as follows.
+At 30,000 mixed writes/s the leader uses 80 to 90 µs for a write, against a target of 55. One profile, with two relays on 16 busy cores, divides it as follows. The shares overlap a little.
 
 | Scheduler, looking for work and waking threads | Reading connections, with Raft's steps for their messages | zstd | Decoding and admitting requests | Socket writes | Evaluation | Log and store | Reads |
 |---|---|---|---|---|---|---|---|
@@ -31,5 +31,5 @@ because it wakes a thread, which wakes another to look for more work. About 5,00
 | p99 from A, ms | 43, 30; 30, 28; 28, 27 | 29, 27; 28, 26; 28, 27 |
 | The same while both voters of B are paused for 10% of the time, so that C completes the quorum | 34, 33, 31 | 30, 28, 28 |
 
-That is about 6%, and **the target is missed**. The work on the data alone, without the scheduler and the sockets, is about 45 µs. So 55 needs far fewer wake-ups, which means
+That is about 6%, and **the target is missed**. The work on the data alone, without the scheduler and the sockets, is about 45 µs by that profile. So 55 needs far fewer wake-ups, which means
 [larger batches](batching.md) and a higher p50, or a poller outside the Go runtime. The lower p99 in the last row is unexplained; I had expected up to 4 ms more.
