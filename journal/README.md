@@ -111,6 +111,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [feed-neighbors](feed-neighbors.md) | Leaves on voters, and pulls from neighbors | |
 | [feed-servers](feed-servers.md) | Feed servers in place of a tree of depots, and the fallback to that tree | |
 | [leaf-router](leaf-router.md) | Routing each entry once to its leaves, and the messages of an idle leaf | |
+| [large-fleet](large-fleet.md) | 30,000 trucks: their benchmark, writes through feed servers, and bounds on their dials | |
 | [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
 | [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
 | [idle-leaves](idle-leaves.md) | Polls in place of pings, waking a leaf, and `metered` | |
@@ -119,6 +120,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
 | [snapshot-image](snapshot-image.md) | One image for many new followers, and large pages of a range | |
 | [member-lists-at-scale](member-lists-at-scale.md) | Partial member lists, deltas, and 100,000 members | |
+| [block-order](block-order.md) | Reading values in the order of their blocks, for `verify` and the first image | |
 | [backfill](backfill.md) | Copying the log entries that a snapshot skipped | |
 
 ## The transport
@@ -130,6 +132,7 @@ The README lists the [bugs that are still open](../README.md#known-issues).
 | [liveness](liveness.md) | The timeouts that detect a dead path | |
 | [roaming](roaming.md) | Resuming after an address change or an outage | |
 | [admission](admission.md) | Handshakes during a mass redial | |
+| [slow-relays](slow-relays.md) | Spreading circuits over the relays, and leaving a slow one | |
 | [send-window](send-window.md) | A window that keeps a slow link's queue short, and one signal of progress | |
 | [session-resumption](session-resumption.md) | A connection continues on a new socket | |
 | [pacing](pacing.md) | Pacing bulk streams by delay | The pause and the treatment of jitter, by [pacing-noise](pacing-noise.md) |

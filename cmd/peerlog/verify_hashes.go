@@ -86,6 +86,7 @@ func (c *hashCollector) fetchHash(ctx context.Context, member *client.Member) ha
 	case member.Role == client.RoleLeaf:
 		report.setExpected(c.cluster.GetStateHash(ctx, client.PublicKey{}, c.logIndex, prefixes))
 	default:
+		report.Detail = "this node gave the hash of version 2"
 		report.setExpected(c.getFullReference())
 	}
 	return report

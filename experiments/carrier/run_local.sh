@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs trucks against three voters, three relays and three feed servers on this machine. See journal/carrier.md.
+# Runs trucks against three voters, three relays and three feed servers on this machine. See journal/large-fleet.md.
 # Usage: run_local.sh PEERLOG_BINARY PLAN_FILE TRUCK_HOST_COUNT TRUCKS_PER_HOST [LEAF_SETTING]
 # It prints the times of the status views during the first phase, and then the report. Linux only.
 set -euo pipefail

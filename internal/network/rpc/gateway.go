@@ -11,7 +11,7 @@ import (
 )
 
 // A gateway names itself as the leader in its views, and passes each attempt on with Client.PassOn. So its client
-// has one link, and sees no election. See journal/carrier.md.
+// has one link, and sees no election. See journal/large-fleet.md.
 
 const (
 	// A stream of a client with a gateway ends after one to two gatewayIdleInterval without an attempt.

@@ -12,7 +12,7 @@ import (
 )
 
 // A node of the fleet needs one feed server, and its search dials several. These rules let it complete one handshake
-// instead of one with each. See journal/carrier.md.
+// instead of one with each. See journal/large-fleet.md.
 
 const (
 	// stepRoundTrips pass from a step of a dial until the next one, or until the reply on its first stream.

@@ -7,7 +7,7 @@ import (
 )
 
 // Thousands of leaves lose their feed servers together, or see them go stale together during an election. What they
-// then do must have a bound that does not grow with their number. See journal/carrier.md.
+// then do must have a bound that does not grow with their number. See journal/large-fleet.md.
 const (
 	// fallbackLeafCount is about what the voters feed. The other leaves wait for a feed server.
 	fallbackLeafCount = 1000

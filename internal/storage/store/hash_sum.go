@@ -16,6 +16,9 @@ import (
 	"github.com/delvane/peerlog/internal/storage/store/datafile"
 )
 
+// maxConcurrentHashSums bounds the memory of their passes, which grows with the number of keys.
+const maxConcurrentHashSums = 2
+
 // hashSum is the sum, modulo 2^128, of the hashes of some keys. It does not depend on their order.
 type hashSum struct {
 	sum      xxh3.Uint128
@@ -118,6 +121,10 @@ type sumHasher struct {
 
 func (s *Store) computeRangeSums(ctx context.Context, ranges []keyRange, target *rangeSums) error {
 	defer s.pins.add(target.atIndex)()
+	if err := s.hashSumSlots.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer s.hashSumSlots.Release(1)
 	target.sums = make([]hashSum, len(target.boundaries)+1)
 	h, getUrgency := &sumHasher{rangeSums: target}, s.newScanSchedule()
 	h.scan = blockScan{store: s, ranges: ranges, atIndex: target.atIndex}

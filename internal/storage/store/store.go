@@ -27,6 +27,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
@@ -135,6 +136,7 @@ type Store struct {
 
 	clusterVersion atomic.Pointer[clusterVersionRecord]
 	lastRangeSums  atomic.Pointer[rangeSums] // of the last ComputeHashSum for every key
+	hashSumSlots   *semaphore.Weighted
 	creationOrder  creationOrder
 	projections    projection.Tracker
 	leafKey        identity.Key
@@ -180,6 +182,7 @@ func Open(options Options) (*Store, error) {
 		failed:          make(chan struct{}),
 	}
 	s.floor.isVoter = options.IsVoter
+	s.hashSumSlots = semaphore.NewWeighted(maxConcurrentHashSums)
 	s.maintenance.hasAdoptedLog = make(chan struct{}, 1)
 	s.budget = background.NewBudget(s.isIdle)
 	var err error
