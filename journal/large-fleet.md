@@ -52,6 +52,27 @@ which tells them if the feed servers were replaced or unmarked. Their searches f
 
 A leaf that restarts does not know the number until it has subscribed, and a leaf of version 2 never does.
 
+## A bound on the dials
+
+The third run had the gateway, on 42 machines, with a fifth of the trucks relay-only. The voters were no longer affected by the trucks' failures, but the trucks did not recover:
+
+| Phase | Trucks | Write p99 in ms |
+|---|---|---|
+| No fleet | | 48 / 90 / 61 |
+| Steady | 24,247 with a lag p99 within 250 ms, and no failed write | 128 / 98 / 95 |
+| Redial | 17,019 not current after 24 s | 61 / 53 / 62 |
+| Loss of a site's feed servers | 10,471 not current after 23 s, some of them since the redial; one election | 145 / 196 / 137 |
+
+A truck without an upstream took about three times the CPU of one with, so the hosts saturated and stayed so. There were three sources of load:
+
+| Source | Evidence | Change |
+|---|---|---|
+| The dial to a new server held its socket for the 1 s that it yields. A server keeps 1,024 such sockets, so above that rate it closed each one before the second was over. | 184,000 failed handshakes on one server against 15,000 completed, and 900 to 1,100 idle descriptors | The dial closes the socket, and connects again. |
+| A leaf that takes slow replies for an outage dialed all servers and relays, and repeated each SYN every 500 ms. | On 11 or more of 20 hosts, the relay-only trucks stayed without an upstream for minutes. That their traffic congested the relays' tunnels is an inference from byte counts. | A leaf that may not fall back asks a new server every 1.5 s, and repeats one SYN besides that to its previous server. |
+| Each dial to a dead server went through every relay. | By reading | For 6 s after a direct subscription, such a leaf uses no relay. |
+
+The cost is that such a leaf takes 6 s longer if it moves to a network from which it can reach only the relays.
+
 ## Open
 
 - A Go client still connects to every voter.

@@ -64,15 +64,23 @@ func (t *Transport) expectCircuitStep(relay, target identity.Key) {
 	t.getPeerLocked(peerID{key: target}).expectDialStep(t.getPeerLocked(peerID{key: relay}).lastRTT)
 }
 
-// yieldAfterOutage precedes a handshake. If the race has hung, those to all other feed servers have hung too, and
-// continue together. Then the dial to a new server waits, and fails unless it is still needed.
-func (r *dialRace) yieldAfterOutage(ctx context.Context) error {
+// mustYield is called before a handshake. If the race has hung, those to all other feed servers have hung too, and
+// continue together. Then the dial to a new server waits.
+func (r *dialRace) mustYield() bool {
 	r.mutex.Lock()
-	mustYield := (r.isInOutage || time.Since(r.startTime) >= connectInterval) && r.isSpareServerLocked()
-	r.mutex.Unlock()
-	if !mustYield {
+	defer r.mutex.Unlock()
+	return (r.isInOutage || time.Since(r.startTime) >= connectInterval) && r.isSpareServerLocked()
+}
+
+func (r *dialRace) yieldAfterOutage(ctx context.Context) error {
+	if !r.mustYield() {
 		return nil
 	}
+	return r.yieldToPreviousServer(ctx)
+}
+
+// yieldToPreviousServer waits for spareDialDelay, and fails unless the dial is still needed.
+func (r *dialRace) yieldToPreviousServer(ctx context.Context) error {
 	if err := syncutil.Sleep(ctx, spareDialDelay); err != nil {
 		return err
 	}

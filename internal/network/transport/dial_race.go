@@ -176,28 +176,38 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 }
 
 func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, error) {
-	startTime := time.Now()
-	raw, err := r.connect(ctx, address)
-	r.recordConnectResult(r.peer, address, err)
+	raw, roundTrip, err := r.connectDirect(ctx, address)
+	if err == nil && r.mustYield() {
+		raw.Close() // the sockets of a fleet would exceed maxWaitingSockets, and evict each other before the delay ends
+		if err = r.yieldToPreviousServer(ctx); err == nil {
+			raw, roundTrip, err = r.connectDirect(ctx, address)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
-	connectTime := time.Now()
-	r.recordDialStep(connectTime.Sub(startTime))
-	syncutil.Notify(r.progressed)
-	if err := r.yieldAfterOutage(ctx); err != nil {
-		raw.Close()
-		return nil, err
-	}
-	link, err := r.authenticateInTurn(ctx, raw, connectTime.Sub(startTime))
+	link, err := r.authenticateInTurn(ctx, raw, roundTrip)
 	if err != nil {
 		r.recordDialStep(0) // no answer follows
 		r.querySuccessor(ctx, address, err)
 		return nil, err
 	}
-	r.recordDialStep(min(connectTime.Sub(startTime), link.rtt)) // either may include a retransmission
+	r.recordDialStep(min(roundTrip, link.rtt)) // either may include a retransmission
 	link.address = address
 	return link, nil
+}
+
+func (r *dialRace) connectDirect(ctx context.Context, address string) (net.Conn, time.Duration, error) {
+	startTime := time.Now()
+	raw, err := r.connect(ctx, address)
+	r.recordConnectResult(r.peer, address, err)
+	if err != nil {
+		return nil, 0, err
+	}
+	roundTrip := time.Since(startTime)
+	r.recordDialStep(roundTrip)
+	syncutil.Notify(r.progressed)
+	return raw, roundTrip, nil
 }
 
 // authenticateInTurn passes the handshakeGate of a client first, unless a transfer is waiting for the connection.

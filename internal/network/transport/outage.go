@@ -25,6 +25,7 @@ type outageState struct {
 	isInOutage     bool
 	networkChanged chan struct{} // closed and replaced at each change
 	lastChangeTime time.Time
+	lastRepeatTime time.Time // see tryRepeatConnect
 }
 
 // NetworkChanged returns a channel that is closed at the next sign that dials which failed
@@ -121,7 +122,7 @@ func (t *Transport) connect(ctx context.Context, address string) (net.Conn, erro
 		case <-ticker.C:
 			duration := time.Since(startTime)
 			isInOutage := t.recordHungConnect(duration)
-			if isInOutage || needsRepeat && duration >= minOutageDuration {
+			if (isInOutage || needsRepeat && duration >= minOutageDuration) && t.tryRepeatConnect(address) {
 				needsRepeat = false
 				cancelRepeat()
 				cancelRepeat = startAttempt()

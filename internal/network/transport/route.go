@@ -41,7 +41,7 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 			direct = append(direct, route{kind: routeDirect, address: address})
 		}
 	}
-	if goal == goalDirect {
+	if goal == goalDirect || len(direct) > 0 && t.avoidsRelaysLocked(key) {
 		return direct
 	}
 	if !isRelay {

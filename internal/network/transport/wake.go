@@ -52,7 +52,7 @@ func (t *Transport) SetWakeable(isWakeable bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.wake.isWakeable && !isWakeable {
-		t.wake.registrationTime = t.clock.now + registrationDelay
+		t.wake.registrationTime = t.clock.now + t.redialLimits.getRegistrationDelay()
 	}
 	t.wake.isWakeable = isWakeable
 }

@@ -15,8 +15,11 @@ const (
 	leafProbeSpacing = 10 * time.Millisecond
 	// The leaves of stale or lagging feed servers look for another at leafSearchSpacing in all.
 	leafSearchSpacing = 150 * time.Microsecond
-	// maxFleetImprovementJoins replaces maxImprovementJoins for a leaf that may not fall back.
+	// These replace maxImprovementJoins, joinStagger, joinDelayStep and maxJoinDelay for a leaf that may not fall back.
 	maxFleetImprovementJoins = 2
+	fleetJoinStagger         = 1500 * time.Millisecond
+	fleetJoinDelayStep       = 200 * time.Millisecond
+	maxFleetJoinDelay        = 2 * time.Second
 )
 
 // fleetShare is one leaf's part in those bounds. It has no effect on another role, or in a small fleet.
@@ -34,6 +37,10 @@ func (s *fleetShare) isLarge() bool { return s.leafCount.Load() > fallbackLeafCo
 // mayFallBack reports whether the node may use voters and depots while the list has feed servers.
 func (s *fleetShare) mayFallBack() bool {
 	return s.rank*float64(s.leafCount.Load()) < fallbackLeafCount
+}
+
+func (r *receiver) isLimitedToFeedServers() bool {
+	return !r.fleetShare.mayFallBack() && len(r.getMembers().FeedServers()) > 0
 }
 
 // drawProbeDelay returns the time until the next probe of a node that may not fall back.

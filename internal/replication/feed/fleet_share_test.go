@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 )
 
 // runInLargeFleet runs test with two leaves that take the fleet for 30,000. Only the first may fall back.
@@ -25,6 +26,8 @@ func runInLargeFleet(t *testing.T, test func(s *serverCluster)) {
 			require.EqualValues(t, len(s.leaves), share.leafCount.Load())
 			share.leafCount.Store(30_000)
 			share.rank = float64(index) / 2
+			limits := transport.RedialLimits{IsEnabled: !share.mayFallBack(), IsUpstreamDirect: true}
+			node.transport.SetRedialLimits(limits)
 		}
 		test(s)
 	})
@@ -64,5 +67,42 @@ func TestLeavesOfALargeFleetStayAwayFromVotersWithoutAQuorum(t *testing.T) {
 		}
 		time.Sleep(30 * time.Second)
 		s.requireNoContactWithVoters(s.leaves[1])
+	})
+}
+
+func TestLeafOfALargeFleetDialsLessInAnOutage(t *testing.T) {
+	runInLargeFleet(t, func(s *serverCluster) {
+		for _, node := range s.leaves {
+			s.network.Isolate(node.host)
+		}
+		time.Sleep(5 * time.Minute) // an idle leaf notices at its next poll
+		var dialCounts [2]int
+		for index, node := range s.leaves {
+			dialCounts[index] = -s.network.Host(node.host).GetDialCount()
+		}
+		time.Sleep(time.Minute)
+		for index, node := range s.leaves {
+			dialCounts[index] += s.network.Host(node.host).GetDialCount()
+		}
+		s.t.Logf("dials in a minute: %d without limits, %d with", dialCounts[0], dialCounts[1])
+		require.Less(s.t, dialCounts[1], 6*60)
+		require.Less(s.t, dialCounts[1], dialCounts[0])
+
+		s.network.Heal()
+		time.Sleep(2 * time.Second)
+		require.NotNil(s.t, s.leaves[1].findUpstream())
+	})
+}
+
+func TestLeafOfALargeFleetReplacesItsFeedServerWithOneHandshake(t *testing.T) {
+	runInLargeFleet(t, func(s *serverCluster) {
+		node := s.leaves[1]
+		startCount := node.transport.HandshakeCount()
+		lost := node.findUpstream()
+		lost.stop()
+		time.Sleep(2 * time.Second)
+		require.NotNil(s.t, node.findUpstream())
+		require.NotEqual(s.t, lost.Key, node.findUpstream().Key)
+		require.EqualValues(s.t, 1, node.transport.HandshakeCount()-startCount)
 	})
 }

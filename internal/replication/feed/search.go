@@ -156,7 +156,7 @@ func (s *search) startAttempt(ctx context.Context, c *candidate, now time.Time) 
 	s.inFlightCount++
 	if !c.isSuspect {
 		s.joinCount++
-		s.nextJoinTime = now.Add(joinStagger)
+		s.nextJoinTime = now.Add(s.receiver.drawJoinStagger())
 	}
 	s.policy.handleAttempt(c, now)
 	join := joinRequest{
@@ -190,10 +190,23 @@ func (s *search) handleFailure(result joinResult) error {
 		s.learnFromRefusal(refused)
 	}
 	if !result.wasSuspect {
-		slowJoinCount := max(0, s.joinCount-fastJoinCount)
-		s.nextJoinTime = now.Add(addJitter(min(time.Duration(slowJoinCount)*joinDelayStep, maxJoinDelay)))
+		s.nextJoinTime = now.Add(s.receiver.drawDelayAfterFailure(s.joinCount))
 	}
 	return s.policy.handleFailure(c)
+}
+
+func (r *receiver) drawJoinStagger() time.Duration {
+	if r.isLimitedToFeedServers() {
+		return addJitter(fleetJoinStagger)
+	}
+	return joinStagger
+}
+
+func (r *receiver) drawDelayAfterFailure(joinCount int) time.Duration {
+	if r.isLimitedToFeedServers() {
+		return addJitter(min(time.Duration(joinCount)*fleetJoinDelayStep, maxFleetJoinDelay))
+	}
+	return addJitter(min(time.Duration(max(0, joinCount-fastJoinCount))*joinDelayStep, maxJoinDelay))
 }
 
 func (s *search) learnFromRefusal(refused *refusal) {

@@ -216,7 +216,7 @@ func (p improvementPolicy) getResumeIndex() uint64 {
 // catch-up, and unreachable or equally lagging voters must not use up the attempts.
 // For the same reason a node with a stale upstream asks every voter: its whole site may be cut off.
 func (p improvementPolicy) isEligible(c *candidate, joinCount int) bool {
-	if !p.receiver.fleetShare.mayFallBack() && len(p.receiver.getMembers().FeedServers()) > 0 {
+	if p.receiver.isLimitedToFeedServers() {
 		isAllowed := joinCount < maxFleetImprovementJoins && (c.isOnLAN || !p.receiver.isFallback(c.key))
 		return isAllowed && c.round == 0 && c.cost <= p.limit
 	}

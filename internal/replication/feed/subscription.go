@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
@@ -91,6 +92,9 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 	defer r.sources.removeSource(s.source)
 	r.idle.restart(s.link)
 	defer r.idle.restart(nil)
+	r.transport.SetRedialLimits(transport.RedialLimits{
+		IsEnabled: r.isLimitedToFeedServers(), IsUpstreamDirect: s.stream.Relay().IsZero(),
+	})
 	r.transport.SetWakeable(s.allowsPolls() && s.isToFeedServer())
 	defer r.transport.SetWakeable(false)
 
