@@ -49,4 +49,7 @@ One run on a busy machine, with 500,000 keys in memory and no writes:
 | The first image, with its spool | 37 MB/s | 53 MB/s |
 
 **The first receiver misses 90% of 1 Gbit/s.** I expected 2.5 times, but each value is compressed twice, and the index is walked five times on one core.
-Neither has run with 15 million keys or under load.
+
+With 15 million keys on separate machines, in one run, **neither is solved.** An erased follower had no snapshot after 87 s at 30,000 writes/s, and then installed one in 64 s without writes.
+`verify` had no hash of a full copy when it was stopped after 44 s; the figure above extrapolates to 36 s. There is no profile of that run. The sender was 59% idle, so the next step is to
+walk the index in parallel ranges, or to send the stored blocks.
