@@ -1,11 +1,9 @@
 package transport
 
 import (
-	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 // One leaf cannot tell its own outage from a path that is congested by the dials of thousands. So a leaf of a large
@@ -44,15 +42,11 @@ func (t *Transport) avoidsRelaysLocked(key identity.Key) bool {
 }
 
 // tryRepeatConnect reports whether a hung connect to address may be repeated now. With RedialLimits, all addresses
-// share one repeat in each connectInterval, except those of the feed servers that the node has used.
+// share one repeat in each connectInterval, except that of the previous feed server.
 func (t *Transport) tryRepeatConnect(address string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	hasAddress := func(server *membership.Member) bool {
-		peer := t.peers[peerID{key: server.Key}]
-		return peer != nil && peer.lastAddress == address
-	}
-	if !t.redialLimits.IsEnabled || slices.ContainsFunc(t.members.FeedServers(), hasAddress) {
+	if !t.redialLimits.IsEnabled || address == t.getPreviousServerAddressLocked() {
 		return true
 	}
 	if time.Since(t.lastRepeatTime) < connectInterval*9/10 {
@@ -60,4 +54,15 @@ func (t *Transport) tryRepeatConnect(address string) bool {
 	}
 	t.lastRepeatTime = time.Now()
 	return true
+}
+
+// getPreviousServerAddressLocked returns the address of the feed server that has answered last, or "".
+func (t *Transport) getPreviousServerAddressLocked() (address string) {
+	var contactTime time.Time
+	for _, server := range t.members.FeedServers() {
+		if peer := t.peers[peerID{key: server.Key}]; peer != nil && peer.lastContactTime.After(contactTime) {
+			address, contactTime = peer.lastAddress, peer.lastContactTime
+		}
+	}
+	return address
 }

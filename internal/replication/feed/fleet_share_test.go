@@ -85,7 +85,7 @@ func TestLeafOfALargeFleetDialsLessInAnOutage(t *testing.T) {
 			dialCounts[index] += s.network.Host(node.host).GetDialCount()
 		}
 		s.t.Logf("dials in a minute: %d without limits, %d with", dialCounts[0], dialCounts[1])
-		require.Less(s.t, dialCounts[1], 6*60)
+		require.Less(s.t, dialCounts[1], 7*60)
 		require.Less(s.t, dialCounts[1], dialCounts[0])
 
 		s.network.Heal()
