@@ -50,8 +50,9 @@ sudo scripts/bench-idle-leaf.sh peerlog 100 300 600
 | First version, 125 s | 0.21 MB/h; 35 MB a day | 42 MB a day | 35 MB a month; 35 MB a day |
 | First version, 600 s | 0.22 MB/h; 29 MB a day | 32 MB a day | 33 MB a month; 16 MB a day |
 | With the first and third fix, 300 s that include the client's close | 0.31 MB/h; 17 MB a day | 23 MB a day | 100 MB a month; 12 MB a day |
+| With every fix, 250 s that include that close | 0.24 MB/h; 21 MB a day | | 54 MB a month; 17 MB a day |
 
 A change to a truck's key reached its watch 31 to 135 ms after the start of the command that put it. The short windows have a young log, whose half is reached often.
-I did not measure the parts one by one. IPv6 adds 20 bytes to each of a poll's three or four packets, or about 8 MB a month.
+The last two rows extrapolate the closing of three connections, which happens once. I did not repeat the long window, run a high write rate, or measure the parts one by one. IPv6 adds 20 bytes to each of a poll's three or four packets, or about 8 MB a month.
 
 A leaf that gets a change every 5 s is never idle unless it is metered, because a resumption within 1.5 s needs a ping every 500 ms.
