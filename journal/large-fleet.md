@@ -72,6 +72,7 @@ A truck without an upstream took about three times the CPU of one with, so the h
 | Each dial to a dead server went through every relay. | By reading | For 6 s after a direct subscription, such a leaf uses no relay. |
 
 In simulation with three servers, a leaf in an outage makes 340 dials a minute instead of 870. The cost is that such a leaf takes 6 s longer if it moves to a network from which it can reach only the relays.
+[The next run on separate machines](time-budget.md#30000-trucks) did not collapse, and still missed the 10 s.
 
 ## Open
 

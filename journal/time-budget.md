@@ -240,6 +240,19 @@ The third run, of e7cdcb0d with the fix of the quotas, passes the requests of a 
 
 The feed servers used two or three of their eight cores meanwhile. One counted 45,220 failed handshakes beside 7,819 completed ones.
 
+The fourth run has the [bound on the dials](large-fleet.md#a-bound-on-the-dials). It also has six relays, eight cores for 1,500 trucks, one million keys and another order of phases, so it does not show that change's gain by itself.
+Two of the three generators had 17 to 47% steal in each phase. There was no error of a generator, and no violation. **The trucks no longer collapse, but the targets are missed.**
+
+| Phase | Trucks within 250 ms | Current again: half; 99%; not by the end | Failed writes of trucks | Write p99 from A / B / C; the echo with four legs |
+|---|---|---|---|---|
+| Steady | 25,830 of 30,000 | | 0 | 86 / 68 / 100; 48 / 45 / 65 |
+| Site C's feed servers are killed | 10,550 | 0.8 s; 22 s; 1,052 | 4% | 164 / 61 / 84; 50 / 39 / 62 |
+| All redial | 17,008 | 2.2 s; 21 s; 838 | 3% | 279 / 106 / 504; 56 / 59 / 67 |
+| Churn, with one leader change | 25,856 | | 0 of 312,595 | 73 / 88 / 103; 48 / 69 / 60 |
+
+Four of the nine feed servers were themselves late in the steady phase, on under three of their eight cores. A truck makes three to four handshakes for each subscription.
+During the redial, the slow writes from A and C waited in their client's send queue, for 183 and 422 ms at p99. That suggests a write window that had shrunk, which I have not checked.
+
 ## The main job with the write window and the handover for steal
 
 The question: what are the p99 and the lag of the `fleet` mix with 15 million keys now, and how long do the first snapshot and `verify` take? It runs on the machines of the trucks' third run.
@@ -311,7 +324,7 @@ The commit is e7cdcb0d again, with 3 million keys. There was no error, election 
 |---|---|---|
 | A slow leader's machine | Seconds with a p99 of 115 to 200 ms, while the leader had over 20% steal | The [handover for steal](paused-voter.md) needs about 3 s and a quieter neighbor. It cannot hide a shorter burst. |
 | Single slow seconds with 15 million keys | 45 to 88 ms about every 5 s, for 40 s, with no steal | Trace them. The log of slow writes starts at 100 ms above the fastest, which is too high for that. |
-| 30,000 trucks after a fault | 21,992 had no upstream 18 s after a redial, while the feed servers were mostly idle. | Fewer dials for each truck that waits, and no failed handshakes |
+| 30,000 trucks after a fault | About 3% were not current after 18 s, and feed servers lagged for up to 5 s while mostly idle. | Fewer handshakes for each subscription; find what a feed server waits for. |
 | A client that is short of CPU | At 240,000 writes/s, its writes waited 4 s in its own queue. They had no deadline, so none was refused. | Repeat the run with `write_timeout`. |
 | Relayed copies | 37 of 48 were current, against 171 of 192 direct ones. | None planned. A relay is one more machine whose steal counts. |
 | The first snapshot image, and `verify` | Over 87 s and over 44 s for 15 million keys, on a feed server that was 59% idle | Find what they wait for. |
