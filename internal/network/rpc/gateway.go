@@ -68,6 +68,15 @@ func (c *Client) refreshGatewayLocked() {
 	}
 }
 
+// excludeHeldAttemptLocked precedes each attempt of write. A paused gateway may still hold an earlier attempt, and pass
+// it on after the cluster has forgotten the request ID. So the retry takes a higher epoch, which excludes that attempt.
+func (c *Client) excludeHeldAttemptLocked(write *call) {
+	mayBeHeld := c.config.GetGateway != nil && write.retry.isUnknown
+	if mayBeHeld && write.id.Name != "" && write.id.Fence == c.fence.current {
+		c.fence.raise()
+	}
+}
+
 // discoverGatewayLocked reports whether the client needs no other node than its gateway.
 func (c *Client) discoverGatewayLocked() (isDone bool) {
 	c.refreshGatewayLocked()
