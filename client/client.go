@@ -1,20 +1,3 @@
-// Package client is the Go client of peerlog, a replicated log and key-value
-// store whose nodes are addressed by public key.
-//
-// A Client finds the leader, follows it through elections, and reconnects when
-// either side changes its address. Callers see none of that. It promises:
-//
-//   - A write applies at most once, however often the client retries it.
-//   - The error of a write matches exactly one of [ErrNotApplied] and [ErrUnknownOutcome].
-//   - A write with an unknown outcome applies before the Client's later writes, or never.
-//   - A request that no node can serve fails after [Config.RetryTimeout].
-//   - Reads are linearizable unless given [Local]. A local read may lag, but
-//     never reflects less than an earlier result or watch event of the same Client.
-//     A Client of a leaf keeps its local reads and watches there. [AllowOlder] reads a leaf that is behind.
-//   - A watch delivers every event once and in order, or ends with an error.
-//
-// The log index numbers the writes of a cluster. Every result reports the index
-// that it reflects, and every key the index of its last change.
 package client
 
 import (

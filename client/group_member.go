@@ -38,7 +38,11 @@ type groupMember struct {
 
 // run always returns an error.
 func (m *groupMember) run(parent context.Context) (err error) {
-	if m.lease, err = m.client.NewLease(parent, m.group.TTL); err != nil {
+	m.lease, err = m.client.NewLease(parent, m.group.TTL)
+	if errors.Is(err, ErrLeaseNotFound) { // it expired before the result of the grant arrived
+		return errMembershipLost
+	}
+	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(parent)

@@ -103,6 +103,11 @@ func (c *Client) readRange(ctx context.Context, keys protocol.KeyRange, options 
 // Put sets key to value, and returns the log index of the write, which is the key's new ModIndex.
 func (c *Client) Put(ctx context.Context, key string, value []byte, options ...PutOption) (logIndex uint64, err error) {
 	collected := collectOptions(options)
+	if collected.ttl != nil {
+		if err := c.chooseTTLLease(key, &collected); err != nil {
+			return 0, err
+		}
+	}
 	put := OpPut(key, value).WithLease(collected.lease)
 	put.operation.KeepLease = collected.keepsLease
 	_, logIndex, err = c.write(ctx, put, collected)

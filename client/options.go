@@ -15,6 +15,7 @@ type options struct {
 	compares     []Compare
 	keepsLease   bool
 	lease        LeaseID
+	ttl          *time.Duration // of a new lease with the ID lease
 	order        *Order
 	isReplay     *bool
 	prefetches   bool
@@ -54,7 +55,7 @@ type WriteOption interface {
 	isWriteOption()
 }
 
-// PutOption is a [WriteOption] or the result of [WithLease].
+// PutOption is a [WriteOption] or the result of [WithLease] or [WithTTL].
 type PutOption interface {
 	option
 	isPutOption()

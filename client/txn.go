@@ -243,6 +243,10 @@ func newTxnRequest(txn Txn, options options) *protocol.Request {
 	} else {
 		request.Read = options.read
 	}
+	if options.ttl != nil {
+		request.Lease = int64(options.lease)
+		request.TTL = *options.ttl
+	}
 	return request
 }
 

@@ -1,166 +1,621 @@
 # Journal
 
-Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry describes the code of its time, and
-[the manual](../README.md#documentation) describes today's. The last column names the later entries that replaced a part of it.
+Each decision records the problem, the options with their numbers, and what failed. Each bug records who found it,
+how it showed, its cause, the fix and the test. The testers and reviewers are models.
 
-Each file `bug-NAME.md` records one bug: who found it, how it showed, its cause, the fix and the test. The testers and reviewers are models.
-The README lists the [bugs that are still open](../README.md#known-issues).
+An entry describes the code of its time, and names any later entry that has replaced a part of it.
+[The manual](../README.md#documentation) describes today's code, and lists the [open bugs](../docs/known-issues.md).
 
-## Consensus and recovery
+`go test ./docs -update` generates this index from each entry's title, and from its line such as `Area: feed`.
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [consensus-library](consensus-library.md) | Why etcd's Raft library, and how it is driven | The driver, by [recovery](recovery.md) |
-| [recovery](recovery.md) | One quorum rule for old, empty and damaged disks | The five-of-seven rule, by [unanimous-recovery](unanimous-recovery.md); forced recovery, by [succession](succession.md). Its last section is an earlier joint recovery. |
-| [unanimous-recovery](unanimous-recovery.md) | A recovery waits for every voter that is not known to be lost | |
-| [voter-replacement](voter-replacement.md) | Standbys and demotion instead of an operator | |
-| [small-voter-lists](small-voter-lists.md) | No forced recovery, and no voter change in a list of one or two | |
-| [succession](succession.md) | A successor cluster after a lost quorum | |
-| [lost-locks](lost-locks.md) | No lock after a succession while a lost holder may act | |
-| [recovery-checks](recovery-checks.md) | Why the first release's checks missed lost writes, and what checks them now | |
-| [explorer](explorer.md) | A search of the real consensus code under combined faults | |
-| [round-trip](round-trip.md) | Majority reads, commit learning and early outcomes | |
-| [leader-placement](leader-placement.md) | Which voter should lead, and the choice of a successor | The placement rule, by [round-trip](round-trip.md) |
-| [latency-step](latency-step.md) | Reno instead of BBR after a step in latency | |
-| [leader-cpu](leader-cpu.md) | Where the leader's CPU time goes, and fewer acknowledgements | |
-| [slow-leader](slow-leader.md) | When a slow leader hands over, and when it must not | The threshold for starvation, by [paused-voter](paused-voter.md) |
-| [failover](failover.md) | Evidence of a crash, and campaigns in turns | |
-| [site-forwarding](site-forwarding.md) | One copy of a batch for each voter, or for each site | The default on a full link, by [full-uplink](full-uplink.md) |
-| [full-uplink](full-uplink.md) | Detecting a full link, and keeping a backlog off it | The duration of forwarding, by [false-congestion](false-congestion.md) |
-| [false-congestion](false-congestion.md) | Telling a full link and loss from noise, on separate machines | |
-| [one-copy-per-site](one-copy-per-site.md) | Keeping one copy for each site when voters pause or lag | |
-| [two-routes](two-routes.md) | A second route for appends on a lossy link | |
-| [voter-links](voter-links.md) | How a process that missed voter changes trusts the new voters | |
-| [upgrades](upgrades.md) | Protocol versions and the cluster version | Peers of version 1, by [upgrade-to-version-3](upgrade-to-version-3.md) |
-| [upgrade-to-version-3](upgrade-to-version-3.md) | Version 3, and the end of running beside version 1 | |
+## Decisions
 
-## The write path
+### Consensus and recovery
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [logging-effects](logging-effects.md) | The log carries effects, not requests | |
-| [batching](batching.md) | When the leader closes a batch | |
-| [write-path](write-path.md) | The bottlenecks of the write path in order, and what fewer hand-offs gained | |
-| [write-path-review](write-path-review.md) | Defects found by reading the write and read paths | |
-| [time-budget](time-budget.md) | Where the time of the main job goes at full size, and its limits | |
-| [write-stages](write-stages.md) | Timing each stage of a write in the product | |
-| [paused-voter](paused-voter.md) | No dependence on one stalled machine: commit reports, reads, the leader and forwarders | |
-| [receive-window](receive-window.md) | Why a new connection was slow for 2 s, and why BBR was not the cause | |
-| [write-path-budget](write-path-budget.md) | A bound on the work of one write | |
-| [write-rate](write-rate.md) | The maximum write rate, and the bytes through the leader | |
-| [bulk-operations](bulk-operations.md) | Imports that resume, concurrent scans, and one export for a restore | |
-| [write-queue](write-queue.md) | Fairness and overload in the leader's queue | The client's part, by [write-window](write-window.md) |
-| [write-window](write-window.md) | An overload waits in the client, and is refused there | |
-| [request-ids-and-quotas](request-ids-and-quotas.md) | Request IDs at the peak rate, and each member's share of the quotas | |
-| [quotas-of-many-members](quotas-of-many-members.md) | Quotas with 30,000 owners | |
-| [request-scope](request-scope.md) | The scope of a request ID, whatever its route | |
-| [key-rotation](key-rotation.md) | What a member keeps when its key changes | |
-| [enrolment](enrolment.md) | Devices add themselves with a token, and replace their own keys | |
-| [intent-not-inferred](intent-not-inferred.md) | Locks in a restore, and other guesses about a caller's intent | |
-| [undo-purposes](undo-purposes.md) | The log records claims and cursors for `undo` | |
-| [attribution](attribution.md) | The writer and time of each event | |
+- [The consensus library, and how it is driven](consensus-library.md)
+- [Exploring the consensus code](explorer.md)
+- [Failover](failover.md)
+- [Telling a full link and loss from noise](false-congestion.md)
+- [A full uplink, and a site that returns](full-uplink.md)
+- [A step in latency, and BBR](latency-step.md)
+- [The leader's CPU time](leader-cpu.md)
+- [Leader placement](leader-placement.md)
+- [Keeping one copy for each site](one-copy-per-site.md)
+- [Checking recovery and voter changes](recovery-checks.md)
+- [Recovery from old, empty and damaged disks](recovery.md)
+- [One wide-area round trip](round-trip.md)
+- [One copy per voter, or one per site](site-forwarding.md)
+- [A slow leader](slow-leader.md)
+- [No bare unverified majority, and no voter change into or out of a list of one or two](small-voter-lists.md)
+- [Recovery by succession](succession.md)
+- [Two routes for appends on a lossy link](two-routes.md)
+- [A recovery waits for every voter that is not known to be lost](unanimous-recovery.md)
+- [Upgrading to version 3](upgrade-to-version-3.md)
+- [Upgrading from version 1](upgrades.md)
+- [Voter links](voter-links.md)
+- [The leader replaces dead voters](voter-replacement.md)
 
-## Clients, watches and locks
+### The write path
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [outbox](outbox.md) | Writes that are queued offline on a leaf that is not trusted | |
-| [consumer-groups](consumer-groups.md) | Pipelined commits of a consumer, and groups that share partitions | |
-| [job-queue](job-queue.md) | Waits, attempts, dead letters and delays | |
-| [http-api](http-api.md) | Appends, jobs and server-sent events over HTTP | |
-| [retries](retries.md) | Retries, and finding the leader | Overload, by [write-queue](write-queue.md); named IDs, by [request-ids-and-quotas](request-ids-and-quotas.md); the first write, by [fewer-round-trips](fewer-round-trips.md) |
-| [client-paths](client-paths.md) | Tunnels to the leader through other voters | |
-| [client-loss](client-loss.md) | Copies of writes under packet loss | |
-| [lagging-voters](lagging-voters.md) | How a voter and its clients learn that it lags | |
-| [client-order](client-order.md) | The order of what one client observes and writes | |
-| [write-fence](write-fence.md) | A fence that refuses no pending write | |
-| [late-etcd-calls](late-etcd-calls.md) | Why late etcd calls are legal histories | |
-| [etcd-api](etcd-api.md) | The etcd front end | |
-| [watch-hub](watch-hub.md) | The log as the only history of watches | The bounds on memory, by [read-memory](read-memory.md) |
-| [watch-gaps](watch-gaps.md) | Who may conclude that a watch is compacted | |
-| [read-memory](read-memory.md) | Limits on the memory and connections of one member | The light user's figures, by [heavy-use](heavy-use.md) |
-| [heavy-use](heavy-use.md) | Measuring a light user beside heavy ones, and the memory of incomplete requests | |
-| [locks](locks.md) | Locks on etcd's keys, with a safe withdrawal | The scan of the queue, by [fewer-round-trips](fewer-round-trips.md) |
-| [leases](leases.md) | Lease reads, restores and grants | |
-| [fewer-round-trips](fewer-round-trips.md) | One commit for a lock, a claim and a first write | The first write's proxy, by [client-paths](client-paths.md) |
+- [Who wrote an entry, and when](attribution.md)
+- [When the leader closes a batch](batching.md)
+- [Imports, large scans and restores](bulk-operations.md)
+- [The log carries effects, not requests](logging-effects.md)
+- [No single stalled machine in the p99](paused-voter.md)
+- [Quotas with 30,000 owners](quotas-of-many-members.md)
+- [The receive window of a new connection](receive-window.md)
+- [Request IDs at the peak rate, and shares of the replicated quotas](request-ids-and-quotas.md)
+- [The request determines the scope of its ID](request-scope.md)
+- [Where the time of the main job goes](time-budget.md)
+- [A budget for the work of one write](write-path-budget.md)
+- [Defects found by reading the write and read paths](write-path-review.md)
+- [The write path, bottleneck by bottleneck](write-path.md)
+- [The leader's queue: fairness and overload](write-queue.md)
+- [The maximum write rate, and the bytes through the leader](write-rate.md)
+- [Timing the stages of a write](write-stages.md)
+- [Stalls of the write path with 15 million keys](write-stalls.md)
+- [The write window: an overload waits in the client](write-window.md)
 
-## Storage
+### Clients, reads and watches
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [log](log.md) | The log's segments, and telling a torn tail from damage | |
-| [batch-format](batch-format.md) | Plain metadata and small compressed value blocks | |
-| [state-engine](state-engine.md) | A key index in memory instead of Pebble | |
-| [retention](retention.md) | Checkpoints and cleaning | The handling of a full disk, by [disk-space](disk-space.md) |
-| [background-work](background-work.md) | One budget for cleaning, hashes and backups, and the log's page cache | |
-| [disk-space](disk-space.md) | Disks that do not fill | The voters' retention on a full disk, by [retention-floor](retention-floor.md) |
-| [repair-in-place](repair-in-place.md) | A repair is an install that keeps the log where it is | |
-| [retention-floor](retention-floor.md) | One logged floor for the retention of all voters | |
-| [reserve-under-a-floor](reserve-under-a-floor.md) | How a full voter keeps the space that cleaning needs | |
-| [part-identity](part-identity.md) | Which files belong to a node, and which are the latest | |
-| [continuous-comparison](continuous-comparison.md) | Finding wrong data with valid checksums | |
-| [snapshots](snapshots.md) | The format of a resumable snapshot | The reset of the log, by [log-history](log-history.md) |
-| [log-history](log-history.md) | History segments below the live log | |
-| [backup-events](backup-events.md) | What a backup and a restore keep | |
+- [Copies of writes under packet loss](client-loss.md)
+- [The order of what one client observes and writes](client-order.md)
+- [Tunnels to the leader](client-paths.md)
+- [Consumers commit in a pipeline, and a group is one consumer for each partition](consumer-groups.md)
+- [The etcd front end: a translation on grpc-go](etcd-api.md)
+- [Measuring a light user beside heavy ones, and the memory of incomplete requests](heavy-use.md)
+- [An HTTP API beside the etcd gateway](http-api.md)
+- [Voters that lag](lagging-voters.md)
+- [Late etcd calls are legal histories](late-etcd-calls.md)
+- [An outbox whose leaf is not trusted](outbox.md)
+- [Memory and connections that one member can hold](read-memory.md)
+- [Client retries and leader following](retries.md)
+- [Only the log search concludes that a watch is compacted](watch-gaps.md)
+- [Watches: the log is the only history](watch-hub.md)
+- [The write fence must not refuse pending writes](write-fence.md)
 
-## The feed
+### Locks, leases and jobs
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [feed-tree](feed-tree.md) | The tree of read-only nodes, and staleness | The placement of leaves, by [feed-neighbors](feed-neighbors.md) |
-| [feed-neighbors](feed-neighbors.md) | Leaves on voters, and pulls from neighbors | |
-| [feed-servers](feed-servers.md) | Feed servers in place of a tree of depots, and the fallback to that tree | |
-| [leaf-router](leaf-router.md) | Routing each entry once to its leaves, and the messages of an idle leaf | |
-| [large-fleet](large-fleet.md) | 30,000 trucks: their benchmark, writes through feed servers, and bounds on their dials | |
-| [feed-standby](feed-standby.md) | A second voter for busy leaves, the catch-up rate, and 240 followers | The figures of the mass redial, by [leaf-syncs](leaf-syncs.md) |
-| [leaf-syncs](leaf-syncs.md) | Needless syncs on leaves, and the benchmark of a mass redial | |
-| [idle-leaves](idle-leaves.md) | Polls in place of pings, waking a leaf, and `metered` | |
-| [depot-links](depot-links.md) | Finding a depot on the LAN, and a second uplink | |
-| [leaf-erasure](leaf-erasure.md) | What a removed leaf does with its replica | |
-| [snapshot-transfer](snapshot-transfer.md) | Replay or snapshot, resumption, and the log index after a restore | |
-| [snapshot-image](snapshot-image.md) | One image for many new followers, and large pages of a range | |
-| [member-lists-at-scale](member-lists-at-scale.md) | Partial member lists, deltas, and 100,000 members | |
-| [block-order](block-order.md) | Reading values in the order of their blocks, for `verify` and the first image | |
-| [backfill](backfill.md) | Copying the log entries that a snapshot skipped | |
+- [One commit for a lock, a claim and a first write](fewer-round-trips.md)
+- [Waits, attempts, dead letters and delays](job-queue.md)
+- [Leases: reads, restores and grants](leases.md)
+- [Locks: etcd's keys, with a safe withdrawal](locks.md)
+- [No lock is granted after a succession while a lost holder may act](lost-locks.md)
 
-## The transport
+### Storage and retention
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [carrier](carrier.md) | TLS over TCP with two lanes, instead of QUIC | |
-| [simultaneous-dial](simultaneous-dial.md) | Crossed dials, restarts and duplicate keys | |
-| [liveness](liveness.md) | The timeouts that detect a dead path | |
-| [roaming](roaming.md) | Resuming after an address change or an outage | |
-| [admission](admission.md) | Handshakes during a mass redial | |
-| [slow-relays](slow-relays.md) | Spreading circuits over the relays, and leaving a slow one | |
-| [send-window](send-window.md) | A window that keeps a slow link's queue short, and one signal of progress | |
-| [session-resumption](session-resumption.md) | A connection continues on a new socket | |
-| [pacing](pacing.md) | Pacing bulk streams by delay | The pause and the treatment of jitter, by [pacing-noise](pacing-noise.md) |
-| [pacing-noise](pacing-noise.md) | Pacing through jitter, loss and a busy CPU | The first baseline, by [catch-up-start](catch-up-start.md) |
-| [pacing-rounds](pacing-rounds.md) | A simpler pacer, which was not adopted | |
-| [catch-up-start](catch-up-start.md) | Why a catch-up was slow in its first seconds | |
-| [packet-loss](packet-loss.md) | The transport on a real TCP path | |
-| [restricted-networks](restricted-networks.md) | HTTP proxies, WebSockets, and a check of the paths from a truck | |
+- [Background work](background-work.md)
+- [Batch format: plain metadata, small value blocks](batch-format.md)
+- [Compare the replicas continuously](continuous-comparison.md)
+- [Disks that do not fill](disk-space.md)
+- [History below the live log](log-history.md)
+- [The log: fixed-size segments that read as zeros](log.md)
+- [Each part names its owner, and the log proves its own age](part-identity.md)
+- [A repair is an install in place](repair-in-place.md)
+- [The reserve of a voter that waits for a lower retention](reserve-under-a-floor.md)
+- [One logged floor instead of a retention for each voter](retention-floor.md)
+- [Retention, checkpoints and cleaning](retention.md)
+- [Snapshots](snapshots.md)
+- [State engine](state-engine.md)
 
-## Operation
+### Backup, restore and undo
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [operation](operation.md) | Deployment and settings | |
-| [fleet-status](fleet-status.md) | Status reports through the feed tree | |
-| [http-host](http-host.md) | Which names the HTTP listener answers to | |
+- [An archive of committed entries](archive.md)
+- [What a backup and a restore keep](backup-events.md)
+- [The leader does not guess what a key or a transaction is for](intent-not-inferred.md)
+- [The log records the purpose of a change](undo-purposes.md)
 
-## Tests and measurements
+### The feed
 
-| Entry | Subject | Replaced |
-|---|---|---|
-| [simulation](simulation.md) | A whole cluster in simulated time | |
-| [ci-order](ci-order.md) | The order and duration of CI's stages | |
-| [mechanism-removal](mechanism-removal.md) | Scenarios that fail on builds without a mechanism | |
-| [promise-check](promise-check.md) | Planted defects, the recorded fault runs, and an independent check of version 2 | |
-| [baseline](baseline.md) | The commit that the first release was compared with | |
-| [peers](peers.md) | A fair comparison with etcd and Dragonboat | |
-| [deployment](deployment.md) | Benchmarks on separate machines | The rule for lag, by [lag-rule](lag-rule.md) |
-| [lag-rule](lag-rule.md) | When a node's lag counts | |
-| [fleet-runs](fleet-runs.md) | Runs of the fleet on separate machines | |
-| [first-release-figures](first-release-figures.md) | Every measurement of the first release | [docs/performance.md](../docs/performance.md) has the current figures. |
+- [Backfill of the log](backfill.md)
+- [Reading values in the order of their blocks](block-order.md)
+- [A depot without its WAN, and with two uplinks](depot-links.md)
+- [Leaves on voters, and pulls from neighbors](feed-neighbors.md)
+- [What a feed server with thousands of leaves waits for](feed-server-contention.md)
+- [Feed servers](feed-servers.md)
+- [A standby for busy leaves, and the sources of followers](feed-standby.md)
+- [The feed tree](feed-tree.md)
+- [An idle leaf polls](idle-leaves.md)
+- [30,000 trucks](large-fleet.md)
+- [A removed leaf erases its replica](leaf-erasure.md)
+- [Routing entries to leaves](leaf-router.md)
+- [Needless syncs on leaves, and the mass redial's benchmark](leaf-syncs.md)
+- [Member lists for 30,000 trucks](member-lists-at-scale.md)
+- [One image for many new followers](snapshot-image.md)
+- [Snapshot transfer and restore](snapshot-transfer.md)
+
+### The transport
+
+- [Handshake admission](admission.md)
+- [The carrier: TLS over TCP, two lanes, our own multiplexer](carrier.md)
+- [The first seconds of a catch-up](catch-up-start.md)
+- [Liveness: three timeouts and one comparison](liveness.md)
+- [Pacing through jitter, loss and a busy CPU](pacing-noise.md)
+- [A simpler pacer, which was not adopted](pacing-rounds.md)
+- [Pacing bulk streams by delay](pacing.md)
+- [The transport on a real TCP path](packet-loss.md)
+- [Proxies, port 443, and a check from the truck](restricted-networks.md)
+- [Resuming within 1 s of an address change](roaming.md)
+- [One send window, and one signal of progress](send-window.md)
+- [A connection continues on a new socket](session-resumption.md)
+- [Crossed dials, restarts and duplicate keys](simultaneous-dial.md)
+- [Slow relays](slow-relays.md)
+
+### Operation
+
+- [Devices add themselves](enrolment.md)
+- [Fleet status](fleet-status.md)
+- [Which names the HTTP listener answers to](http-host.md)
+- [A new key is the same member](key-rotation.md)
+- [A short manual, ordered by reader](manual.md)
+- [Deployment and settings](operation.md)
+
+### Tests and measurements
+
+- [The baseline](baseline.md)
+- [The order of CI](ci-order.md)
+- [Measuring the deployment on separate machines](deployment.md)
+- [Checking version 3 from outside](final-check.md)
+- [The figures of the release](final-figures.md)
+- [Figures of the first release](first-release-figures.md)
+- [Runs of the fleet on separate machines](fleet-runs.md)
+- [When a node's lag counts](lag-rule.md)
+- [Eight large types are split by the state that they own](large-types.md)
+- [Showing that the scenarios can fail](mechanism-removal.md)
+- [Comparing with etcd and Dragonboat](peers.md)
+- [Checking the checker](promise-check.md)
+- [Checks of version 3 against the earlier cases and releases](release-checks.md)
+- [The figures of the second release](second-release-figures.md)
+- [Whole-cluster simulation](simulation.md)
+
+## Bugs
+
+### Consensus and recovery
+
+- [A restore kept an adopted lock on a small lease](bug-adoption-erases-joined-mark.md)
+- [One empty disk after a voter removal lost acknowledged writes](bug-empty-disk-after-removal.md)
+- [`--force-recovery` ended too late or too early](bug-force-flag-lifetime.md)
+- [Founders of a grown cluster started a second history](bug-founder-starts-second-history.md)
+- [Founders with different member files acknowledged conflicting writes](bug-founders-with-different-members.md)
+- [A full uplink or a returning site stalled all writes](bug-full-uplink.md)
+- [A voter that the quorum needed stayed on a source with a hung disk](bug-hung-copy-source.md)
+- [A leader whose disk hung in a read was never replaced](bug-hung-read-on-leader.md)
+- [An intact disk was taken for an old one](bug-intact-disk-taken-for-stale.md)
+- [A lagging voter was ready for a moment when it began a catch-up](bug-lagging-voter-ready-without-leader.md)
+- [A voter that was 11 s behind reported that it was ready](bug-lagging-voter-ready.md)
+- [A delayed etcd `Lock` took a released lock for nobody](bug-late-join.md)
+- [After a rollback and a second upgrade, the only holder of the older log was removed](bug-late-recheck-after-rollback.md)
+- [Removing the leader could stop the cluster for good](bug-leader-removal.md)
+- [A voter with a lost history made leaders resign in a loop](bug-leaders-resign-in-a-loop.md)
+- [A learner blocked the upgrade](bug-learner-blocks-upgrade.md)
+- [After a forced recovery at cluster version 1, a node with the lost writes rejoined](bug-lost-history-at-version-1.md)
+- [A node with a lost history rejoined and answered](bug-lost-history-undetected.md)
+- [A voter whose lost member list lacked the leader never stopped](bug-lost-list-lacks-leader.md)
+- [A member removal that a forced recovery had lost stopped the healthy member](bug-lost-member-list.md)
+- [A healthy majority elected nobody after a missed voter change](bug-majority-misses-voter-change.md)
+- [`move-leader` moved after "not applied", and moved twice](bug-move-leader-outcome.md)
+- [A voter that returned to its first machine was verified by an outdated marker](bug-outdated-marker.md)
+- [A node with an outdated member list never returned](bug-outdated-member-list.md)
+- [A partly repaired disk counted as data after a reboot](bug-partly-repaired-disk.md)
+- [`peerlog recover` assumed that only an admin changes the voters](bug-recover-after-replacement.md)
+- [Recovery waited for ever for a best log that could not win](bug-recovery-waits-for-best-log.md)
+- [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
+- [A repeated handover was refused while the first one went on](bug-repeated-handover.md)
+- [A returning voter kept losing a healthy leader](bug-replayed-learner-list.md)
+- [A voter that moved in a forced recovery starts a second history when it returns](bug-return-after-forced-move.md)
+- [A voter that had lost its disk could not be rolled back](bug-rollback-after-empty-disk.md)
+- [A lost history won over a second forced recovery](bug-second-forced-recovery.md)
+- [A handover to a paused successor stopped writes for 1.2 s](bug-silent-successor.md)
+- [A majority never resumed if its last voter had to copy over a slow link](bug-slow-copy-never-ends.md)
+- [A forwarder with a full uplink was replaced late](bug-slow-forwarder-replaced-late.md)
+- [A slow leader stayed the leader](bug-slow-leader.md)
+- [Healthy nodes installed a lost history, or exited in place of its holder](bug-snapshot-of-lost-history.md)
+- [Voter changes counted voters with stalled storage](bug-stalled-voter-in-quorum.md)
+- [A starved leader took its links for full](bug-starvation-taken-for-congestion.md)
+- [Two old disks and a partition lose writes](bug-two-old-disks.md)
+- [A voter change was refused just after the voters had started](bug-voter-change-refused-after-start.md)
+- [A majority does not resume if its last voter returns over 128 kbit/s](bug-voter-on-truck-link.md)
+
+### The write path
+
+- [Imports and revocations delayed every other write](bug-bulk-writes-block-others.md)
+- [The commit window grew on a full link, and leases expired](bug-commit-window-grows-in-overload.md)
+- [A request ID conflict matched neither outcome](bug-conflict-without-outcome.md)
+- [A leaf's denied write blocked the same write of a voter's caller](bug-denied-write-blocks-id.md)
+- [A timed-out etcd write applied after the next call of the same connection](bug-fence-handler-race.md)
+- [A timed-out write made other writes of its client fail](bug-fenced-write-gives-up.md)
+- [A follower refused etcd writes within the voters' limit](bug-follower-request-limit.md)
+- [One in 64 hexadecimal request IDs was refused](bug-hex-request-id.md)
+- [A timed-out write overwrote the next write of its client](bug-late-write.md)
+- [An interrupted grant overtook a later revocation](bug-no-op-command-sends-no-fence.md)
+- [An order with a very long backlog stalls](bug-order-backlog-stalls.md)
+- [Ordered writes applied after `Order.Close`](bug-order-close.md)
+- [An overloaded ordered stream drained the leader's queue after each refusal](bug-ordered-stream-drains-queue.md)
+- [Nothing was acknowledged under overload](bug-overload-collapse.md)
+- [Two payloads with one hash crashed every voter](bug-payload-hash-collision.md)
+- [A put could name another member's lease, or probe a key that it may not read](bug-put-bypasses-grants.md)
+- [The garbage of range compares delayed other writes](bug-range-compare-garbage.md)
+- [The removal of a member crashed the leader](bug-removal-panics-leader.md)
+- [A failover reordered one goroutine's writes](bug-reordered-writes.md)
+- [Wall clocks blocked UUIDv7 request IDs](bug-request-id-clock.md)
+- [A reused request ID was "safe to try again"](bug-request-id-conflict.md)
+- [A truck shared its request IDs with every etcd caller](bug-request-id-scope-of-leaves.md)
+- [A request ID applied twice when its retry moved between a leaf and a voter](bug-retry-across-leaf-scope.md)
+- [A second handover failed every write that was pending at the first](bug-retry-timeout-of-a-backlog.md)
+- [A range in a write transaction stopped all writes](bug-scan-in-write.md)
+- [Another process of the same key starves a write](bug-shared-fence-starves-write.md)
+- [One member used up the cluster's request IDs, sessions and leases](bug-shared-quotas.md)
+- [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
+- [An error of `DeleteInSteps` lacked an outcome](bug-stepwise-delete-errors.md)
+- [A delete in steps dropped its guard, and could not be undone by the runbook](bug-stepwise-delete.md)
+- [A command repeated a write that may have applied](bug-unknown-outcome-taken-for-refusal.md)
+- [The client resent a write after the window of its request ID](bug-window-id-resent.md)
+
+### Clients, reads and watches
+
+- [Cancelled etcd puts kept a node's `receive_bytes`](bug-abandoned-request-memory.md)
+- [Blocked watches delay another watch of the same member](bug-blocked-watches.md)
+- [One chunked JSON watch made a leaf refuse other calls](bug-chunked-body-reservation.md)
+- [A JSON stream kept every byte that it had sent reserved](bug-chunked-stream-reservation.md)
+- [One upload cost a Go client its lock](bug-client-spare-opens-late.md)
+- [etcd's `Compact` hid appended events](bug-compact-hides-events.md)
+- [After an etcd Compact, the removal of the only voter with the older log was accepted](bug-compact-hides-only-holder.md)
+- [A cancelled etcd watch named a revision before its start](bug-compact-revision-before-start.md)
+- [An etcd watch returned a compacted `prev_kv`](bug-compacted-previous-value.md)
+- [A sole `ConsumeLog` reported another consumer](bug-consumer-conflicts-with-itself.md)
+- [`ConsumeLog` repeated the events before its start cursor](bug-consumer-forgets-start-cursor.md)
+- [A log consumer skipped the rest of a transaction](bug-consumer-skips-rest-of-transaction.md)
+- [A range delete of long keys was refused below its limit](bug-delete-spends-read-budget.md)
+- [A cancelled etcd read sometimes kept the memory of its response](bug-dropped-response-memory.md)
+- [A lagging voter refused an etcd read as an internal error](bug-etcd-lagging-read-internal.md)
+- [The etcd API replied before its own node had the write](bug-etcd-reply-before-apply.md)
+- [etcd's `Status` reported an error on a healthy leaf](bug-etcd-status-hidden-on-leaf.md)
+- [etcd watches of the npm package and of clientv3 went silent](bug-etcd-watch-clients.md)
+- [A snapshot turned a committed etcd write into a timeout](bug-etcd-write-during-snapshot.md)
+- [A distant client reported a minority while the majority was healthy](bug-false-minority.md)
+- [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
+- [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
+- [A node that lagged called a committed revision a future one](bug-future-revision-on-lagging-node.md)
+- [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
+- [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
+- [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)
+- [A JSON stream ignored a malformed request and all that followed it](bug-json-malformed-later-request.md)
+- [Refused JSON calls got a closed connection instead of their error](bug-json-refusals.md)
+- [A JSON call failed after an error on the same connection](bug-json-unread-body.md)
+- [A lagging voter does not mark the progress of a watch as stale](bug-lagging-voter-not-stale.md)
+- [Concurrent large puts take a leaf beyond its memory limit](bug-large-puts-on-leaf.md)
+- [A timed-out etcd call applies after its client's next call through another node](bug-late-etcd-calls.md)
+- [A leaf served revisions that `Compact` had removed](bug-leaf-ignores-compact.md)
+- [A leaf could not return a value that the voters had accepted](bug-leaf-refuses-largest-value.md)
+- [A leaf among the seeds ended a read that a voter could answer](bug-leaf-seed-ends-read.md)
+- [One client's local reads went backwards](bug-local-read-goes-backwards.md)
+- [Local reads never succeeded on a lagging voter with etcd writers](bug-local-read-starves.md)
+- [`log read` still printed half a transaction on an unstable link](bug-log-read-check-misses-holder.md)
+- [`log read` from a future index exited with 0](bug-log-read-future-start.md)
+- [`log read` exited with 0 although a range was missing after the start of the log](bug-log-read-hides-gap.md)
+- [`log read` omitted events that its own node held](bug-log-read-omits-own-events.md)
+- [`log read` printed appended events without the puts beside them](bug-log-read-omits-puts.md)
+- [`log read` stopped at a gap, and omitted the newer events](bug-log-read-stops-at-gap.md)
+- [`log read` omitted a range that it did not name](bug-log-read-unnamed-gap.md)
+- [A voter of the first release omitted member changes from a log read](bug-member-event-in-upgrade.md)
+- [A native local read missed an etcd write that its voter had answered](bug-native-read-misses-etcd-write.md)
+- [An offline truck's client could not read its own leaf](bug-offline-leaf-refused.md)
+- [An offline `log read --local` hung after a restart](bug-offline-log-read-hangs.md)
+- [A client that lost its path to the leader could not write](bug-one-path-to-leader.md)
+- [A client's local reads went backwards on an online leaf](bug-online-leaf-read-backwards.md)
+- [Paused `Observe` clients of small values blocked the other watches of a leaf](bug-paused-observer-small-values.md)
+- [Paused `Observe` clients blocked the other watches of a leaf](bug-paused-observer.md)
+- [Previous values were omitted in silence](bug-previous-value-omitted.md)
+- [Large reads, slow readers and watchers exhausted a node's memory](bug-read-memory.md)
+- [A read used a whole core after its connection had ended](bug-read-spins-on-ended-connection.md)
+- [Watches from an old index delayed live ones](bug-replays-delay-live-watches.md)
+- [A graceful restart of a voter dropped the replies to committed etcd writes](bug-restart-drops-etcd-replies.md)
+- [A read by time skipped events during a backfill](bug-since-during-backfill.md)
+- [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
+- [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
+- [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
+- [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
+- [A new node refused a watch from its current revision](bug-watch-at-snapshot-index.md)
+- [A watch from a future index reported false progress](bug-watch-from-future-index.md)
+- [A watch missed a write that followed the call](bug-watch-misses-next-write.md)
+- [One watch and one range delete exhausted every voter's memory](bug-watch-of-large-delete.md)
+
+### Locks, leases and jobs
+
+- [A superseded job returned once its successor was gone](bug-cancelled-job-returns.md)
+- [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
+- [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
+- [A holder did not notice the deletion of its lock's key](bug-deleted-lock-key.md)
+- [`Unlock` and `Revoke` freed a lock before they closed `Done`](bug-done-after-release.md)
+- [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
+- [An upload through a leaf cost its etcd callers their leases](bug-forwarded-renewal-behind-upload.md)
+- [A replayed JSON `Lock` looked like a new hold](bug-json-lock-replay-unmarked.md)
+- [A job above 6 MiB blocked its queue](bug-large-job-blocks-queue.md)
+- [A failed or duplicate etcd lock call changed what a later call had established](bug-late-lock-attempt.md)
+- [A timed-out revocation ended a lease after a later confirmed renewal](bug-late-revocation.md)
+- [A timed-out etcd `Unlock` freed the next `Lock` of its lease](bug-late-unlock.md)
+- [A lease could not be renewed through another follower](bug-lease-renewal-on-second-follower.md)
+- [A lease's remaining time stood still while commits stalled](bug-lease-time-stands-still.md)
+- [An etcd Lock with no lease could not be retried after 60 s](bug-leaseless-lock-retry.md)
+- [Leases ignored a lost grant and a removal](bug-leases-outlive-grants.md)
+- [A descendant outlived `peerlog lock` and its supervisor](bug-lock-and-supervisor-killed.md)
+- [`peerlog lock` in a pipeline gave two holders, or hung](bug-lock-and-terminal.md)
+- [The command of `peerlog lock` ran on beside the next holder](bug-lock-command-outlives-lock.md)
+- [A descendant of a `peerlog lock` command ran beside the next holder](bug-lock-descendants-escape.md)
+- [Locks leaked their leases, starved a goroutine, and hid a loss](bug-lock-handles.md)
+- [A lock that was "not applied" stayed in the queue](bug-lock-left-in-queue.md)
+- [A signal to the job reached the command of `peerlog lock` twice](bug-lock-repeats-job-signal.md)
+- [Two `peerlog lock` commands with one request ID ran at once](bug-lock-shared-request-id.md)
+- [Ctrl-C aborted the cleanup of a `peerlog lock` command, and Ctrl-Z hung the terminal](bug-lock-terminal-signals.md)
+- [A timed-out etcd Lock deleted the key of a waiting Election](bug-lock-withdraws-election-key.md)
+- [One long job key blocked its queue](bug-long-job-key-blocks-queue.md)
+- [`Observe` skipped leaders across a snapshot install](bug-observe-skips-leaders.md)
+- [npm `etcd3`'s lock and `peerlog lock` had one holder each](bug-plain-key-lock.md)
+- [A put on a lock's key made the lock permanent](bug-put-drops-lease.md)
+- [Lock waiters took quadratic time](bug-quadratic-lock-queue.md)
+- [`Unlock` and `Revoke` reported a release that did not happen](bug-release-with-ended-context.md)
+- [The removal of a node ended the etcd sessions that renewed through it](bug-removal-ends-etcd-sessions.md)
+- [A client's own watch or upload cost it its locks](bug-renewal-behind-own-traffic.md)
+- [An import on a busy machine cost its client a lock](bug-renewal-waits-for-backlog.md)
+- [Repeated renewals made a shortage of CPU worse, and leases ended](bug-renewals-amplify-overload.md)
+- [A repeated etcd `Unlock` frees its lease's later hold](bug-repeated-unlock.md)
+- [Two processes on one lease held one lock with one token](bug-resumed-lease-shares-lock.md)
+- [SIGTERM sent a node's etcd lock waiters to the back of the queue](bug-shutdown-reorders-lock-waiters.md)
+- [A client's own small writes cost it its lock on a slow link](bug-small-messages-cost-lock.md)
+- [A busy client did not notice that its lease was revoked](bug-spare-renewal-ignores-refusal.md)
+- [An abandoned revocation ended a lease after a later renewal](bug-spare-renewal-lacks-fence.md)
+- [An ended claim returned an old job over its successor](bug-superseded-job-returns.md)
+- [A backward step of the wall clock could hide a suspend](bug-suspend-hidden-by-clock-step.md)
+- [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)
+- [Reads of leases saw half of a transaction](bug-torn-lease-read.md)
+- [A lock waited behind an ordinary leased key in silence](bug-unnamed-lock-blocker.md)
+
+### Storage and retention
+
+- [Raft appends filled the disk of a voter that does not lead](bug-appends-fill-voter-disk.md)
+- [After an etcd Compact, an upgrade took the log of old voters for lost](bug-compact-hides-withheld-log.md)
+- [A node ran on a copy below the mount point of its recorded volume](bug-copied-volume-label.md)
+- [One damaged byte cost a whole history segment](bug-damaged-history-segment.md)
+- [One flipped bit in `owner.json` stopped a node at every start](bug-damaged-owner-file.md)
+- [A dead voter blocked its own removal after a disk replacement and a raised retention](bug-dead-voter-after-new-disk.md)
+- [A dead voter on an equal disk blocks backups once the live data grows](bug-dead-voter-on-equal-disk.md)
+- [Voters acknowledged writes into deleted files](bug-deleted-data-directory.md)
+- [A deleted history manifest dropped the older log beside its intact copy](bug-deleted-history-manifest.md)
+- [Dropped appends sent a voter with a full disk to a snapshot](bug-dropped-appends-need-snapshot.md)
+- [Voters ran on an earlier volume without a warning](bug-earlier-volume.md)
+- [An erased node with a log mount did not start](bug-empty-log-mount.md)
+- [A watch was told that events were gone which reachable voters held](bug-false-compaction.md)
+- [A follower or leaf never copied back a log that it had lost](bug-follower-log-not-copied-back.md)
+- [A briefly full disk ended a salvage](bug-full-disk-during-salvage.md)
+- [`--from-node` reported a full disk as a bad sector](bug-full-disk-reported-as-bad-sector.md)
+- [Full disks could not be freed](bug-full-disks.md)
+- [A leaf with a full disk downloaded snapshots without end](bug-full-leaf-downloads-again.md)
+- [A log mount that another program filled never freed itself](bug-full-log-mount.md)
+- [Deletes did not free a full state disk beside a log mount](bug-full-state-disk.md)
+- [Half-empty segments filled the small disks of a majority](bug-half-empty-segments.md)
+- [A node changed a hard-linked copy of its directory](bug-hard-linked-copy.md)
+- [A failed sync went unreported](bug-ignored-sync-failure.md)
+- [A read during a snapshot's install ignored its deadline](bug-install-blocks-reads.md)
+- [The install of a snapshot deadlocked a node](bug-install-deadlock.md)
+- [A snapshot install on a full log volume stopped the voter](bug-install-on-full-log-volume.md)
+- [A follower that was killed during an install was unreadable offline](bug-killed-during-install.md)
+- [A late mount still made a repair delete an intact volume](bug-late-mount-over-old-files.md)
+- [A start before `replica/log` or `replica/state` was mounted destroyed the replica](bug-late-mount.md)
+- [A large log mount accepted more values than the state's disk could hold](bug-log-mount-outgrows-state-disk.md)
+- [With the log on its own file system, the history window was emptied](bug-log-mount-shrinks-history-window.md)
+- [A voter did not copy back the log that a full disk had cost it](bug-log-not-copied-after-full-disk.md)
+- [With the log on its own mount, retention and the disk guard measured the wrong disk](bug-log-on-own-mount.md)
+- [During an upgrade, a log that only old voters held was taken for lost](bug-log-withheld-in-upgrade.md)
+- [A low state disk stopped all cleaning of a log on its own file system](bug-low-state-disk-stops-cleaning.md)
+- [A misplaced block was served as another key's value](bug-misplaced-block.md)
+- [A mount point stopped a repair and `--replace-data`](bug-mounted-log.md)
+- [A voter waits after its log is moved back to a former volume](bug-move-back-to-volume.md)
+- [A new disk with a dot file or a quota file waited for an operator](bug-new-disk-with-placeholder.md)
+- [Two kinds of new volume did not count as empty](bug-new-volume-not-empty.md)
+- [A watch on a new voter with a full disk ends as compacted](bug-new-voter-full-disk-compacted.md)
+- [A short storage outage deleted intact events](bug-outage-deletes-history.md)
+- [A past full disk blocked backups and the removal of a dead voter](bug-past-full-disk-blocks-removal.md)
+- [Raising the retention blocked the removal of a dead voter](bug-raised-retention-blocks-removal.md)
+- [An outage of reads deleted events, or stopped the cluster for good](bug-read-outage-deletes-history.md)
+- [The only voter with the oldest events could be removed after the other disks were full](bug-removal-after-full-disks.md)
+- [A raised retention lets a dead voter with the longest log be removed](bug-removal-after-raised-retention.md)
+- [The longest log could be removed during its repair](bug-removal-during-repair.md)
+- [Under a leader of the first release, a dead voter with the longest log was removed](bug-removal-of-dead-holder-at-version-1.md)
+- [The removal of the voter with the longest retention lost events](bug-removal-of-longest-retention.md)
+- [The removal of a voter that was catching up lost its older events](bug-removal-of-unready-holder.md)
+- [Retention deleted log for a file that had just been removed](bug-removal-races-free-space.md)
+- [A removal trusted a voter that had space for the older log, but had not copied it](bug-removal-trusts-equal-limit.md)
+- [A leader of the first release accepted the removal of the only voter with the older log](bug-removal-under-released-leader.md)
+- [Storage was reopened by path, unchecked](bug-reopened-storage.md)
+- [In four cases a repair still deleted the whole damaged log](bug-repair-deletes-whole-log.md)
+- [A repair deleted the intact part of a damaged log](bug-repair-loses-intact-log.md)
+- [A leaf's repair deleted the intact entries of its log](bug-repair-of-leaf-log.md)
+- [A repair never ended on a disk that the log had filled](bug-repair-without-space.md)
+- [A replay outran cleaning, and the node never freed its log again](bug-replay-fills-disk.md)
+- [A restart during a salvage lost intact entries](bug-restart-during-salvage.md)
+- [Retention drops the entries that a salvage has just copied](bug-retention-during-salvage.md)
+- [A huge `retention_bytes` disabled log holds](bug-retention-overflow.md)
+- [A rollback deleted appended events for good](bug-rollback-deletes-history.md)
+- [A second damage during a salvage deleted the first damaged log](bug-second-damage-during-salvage.md)
+- [A second repair never began if the log had moved to a volume during the first](bug-second-repair-across-volumes.md)
+- [A voter with a shorter retention hid the only holder of the older log](bug-short-retention-hides-holder.md)
+- [A backup omitted the events that only a stopped voter held](bug-silent-holder-of-the-log.md)
+- [A disk below 640 MiB filled with log for good](bug-small-disk-fills-with-log.md)
+- [A snapshot filled a disk that was mostly old log](bug-snapshot-fills-disk.md)
+- [One start on an empty mount made a repair delete the recorded volume](bug-start-on-empty-mount.md)
+- [`--from-node` omitted the events of a node that stopped during a repair](bug-stop-during-salvage.md)
+- [A disk that was full for a moment stopped a snapshot for 15 minutes](bug-transient-full-disk.md)
+- [An unreadable history counted as absent](bug-unreadable-history-denied.md)
+- [One unreadable sector took a node out for good](bug-unreadable-sector.md)
+- [A node needed to sync the parent of `data_dir`](bug-unsyncable-parent.md)
+- [Replacing the voters erased every appended event](bug-voter-replacement-erases-events.md)
+- [A repair deleted the files of a wrong volume](bug-wrong-volume-deleted.md)
+
+### Backup, restore and undo
+
+- [A backup during the repair of the longest log omitted events](bug-backup-during-repair.md)
+- [A backup during a salvage omitted events](bug-backup-during-salvage.md)
+- [A backup from a follower omitted events during an upgrade](bug-backup-during-upgrade.md)
+- [A backup from a follower omitted events that every voter retained](bug-backup-from-shorter-log.md)
+- [A backup missed acknowledged member changes and leases](bug-backup-misses-leases-and-member-changes.md)
+- [A backup of a killed voter omitted its last acknowledged writes](bug-backup-of-killed-voter.md)
+- [A slow backup replaced a newer one of the same name](bug-backup-replaces-newer-file.md)
+- [A backup took a shorter log if the voter with the longest one refused](bug-backup-skips-longest-log.md)
+- [The summary of an overtaken backup did not show that its newest events were missing](bug-backup-summary-hides-last-gap.md)
+- [An empty voter made every backup fail](bug-backup-waits-for-empty-voter.md)
+- [A survivor with one damaged byte cannot be restored from](bug-damaged-survivor.md)
+- [`--events-from` could not merge two logs that each lacked a part](bug-events-from-cannot-merge.md)
+- [A restore misjudged which events a file adds](bug-events-from-coverage.md)
+- [`restore --events-from` dropped events that the survivor held](bug-events-from-drops-events.md)
+- [A restore accepted a gap in the events that began before the last restore](bug-events-from-gap-before-restore.md)
+- [The import from etcd refused a lease with over 10,000 keys](bug-import-large-lease.md)
+- [An imported value above 20 MiB broke every backup](bug-import-large-value.md)
+- [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)
+- [`backup --local` on a full disk omitted a whole damaged segment](bug-local-backup-omits-segment.md)
+- [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)
+- [A restore took a conditional put for a lock](bug-restore-deletes-conditional-put.md)
+- [A restore deleted an empty key of a small lease](bug-restore-deletes-empty-key.md)
+- [A restore deleted the data of a small lease from cluster version 1](bug-restore-deletes-unmarked-keys.md)
+- [`restore --from-node` dropped every appended event](bug-restore-drops-events.md)
+- [A restore deleted the keys of a lease that held no lock](bug-restore-ends-small-lease.md)
+- [Two flags of `restore` readmitted revoked keys](bug-restore-flags-skip-relay-check.md)
+- [`restore --from-node` advised a survivor that was still copying its log](bug-restore-from-incomplete-log.md)
+- [A restore from a removed node took refusals for silence](bug-restore-from-removed-node.md)
+- [`restore --from` readmitted a key whose revocation a restarted voter held](bug-restore-ignores-restarted-voter.md)
+- [A restore kept an election of the npm package etcd3](bug-restore-keeps-npm-election.md)
+- [`restore --members-from-node` missed an acknowledged revocation](bug-restore-members-ignore-log-tail.md)
+- [`restore --from-node` ignored a survivor that had joined later](bug-restore-misses-added-node.md)
+- [A restore took events and members from entries that the cluster had dropped](bug-restore-mixes-histories.md)
+- [`restore --from-node` failed without the client's key file](bug-restore-needs-unused-key.md)
+- [A removed voter is restored although a node of the first release has later writes](bug-restore-of-removed-voter.md)
+- [The generation of a volume does not follow its files](bug-restore-of-volume-files.md)
+- [A restore that was copied over old data left every voter waiting](bug-restore-over-old-data.md)
+- [`restore --from` readmitted a key whose revocation a running node held](bug-restore-overlooks-newer-members.md)
+- [A restore turned a learner into a voter](bug-restore-promotes-learner.md)
+- [A restore readmitted keys that were revoked after the backup](bug-restore-readmits-revoked-keys.md)
+- [A restore ran retention on the survivor](bug-restore-runs-retention.md)
+- [The documented choice of a survivor lost writes](bug-restore-survivor-choice.md)
+- [Two processes led one election after a restore](bug-restored-lease-two-leaders.md)
+- [`log read` omitted the member changes that a restore had kept](bug-restored-member-changes-omitted.md)
+- [A second restore refused a complete backup](bug-second-restore-refused.md)
+- [A restore from a survivor readmitted a revoked key](bug-survivor-readmits-revoked-key.md)
+- [A restore wrote a log entry that no node could copy](bug-unbounded-restore-entry.md)
+- [`undo` lost a job that its caller had claimed under an earlier grant](bug-undo-after-narrowed-grant.md)
+- [After a restore, `undo` refused the only backup](bug-undo-after-restore.md)
+- [`undo` reported success for a job that could not return](bug-undo-after-second-claim.md)
+- [`undo` could not restore a value near the request limit](bug-undo-at-request-limit.md)
+- [`undo` could not revert many keys under a low request limit](bug-undo-below-request-limit.md)
+- [`undo` lost a job whose claim had left the log](bug-undo-compacted-claim.md)
+- [`undo` or a plain put lost a claimed job](bug-undo-deletes-returned-job.md)
+- [`undo` takes an ordinary transaction for a claim](bug-undo-false-claim.md)
+- [`undo` with `node_only` lost a job](bug-undo-ignores-node-only.md)
+- [`undo` reported success for a wrong job that then returned](bug-undo-keeps-claimed-wrong-job.md)
+- [`undo` lost a claimed job, and reported success](bug-undo-loses-claimed-job.md)
+- [`undo --node LEAF` missed a claim, and lost its job](bug-undo-on-leaf-misses-claim.md)
+- [`undo --node` on a new follower lost a job](bug-undo-on-new-follower.md)
+- [`undo` exited with 5 after a correct revert](bug-undo-recheck-needs-every-key.md)
+- [`undo` recreated locks and claims without their meaning](bug-undo-recreates-locks.md)
+- [`undo` revived a cancelled job](bug-undo-revives-cancelled-job.md)
+- [`undo` lost a job after eight deletes of its key](bug-undo-stops-claim-search.md)
+- [`undo` lost a job whose claim its caller could not read](bug-undo-unreadable-claim.md)
+- [`undo` deleted a returned job if a node of the first release served its reads](bug-undo-without-writers.md)
+- [`undo` wrote the value of another key](bug-undo-writes-foreign-value.md)
+- [A new voter with a higher retention blocked backups while another voter was dead](bug-withheld-voter-blocks-backup.md)
+
+### The feed
+
+- [A leaf that was applying entries reported that it was offline](bug-applying-leaf-reported-offline.md)
+- [A backfill never ended on a small disk](bug-backfill-fills-small-disk.md)
+- [A backfill made no progress on short-lived connections](bug-backfill-on-flapping-link.md)
+- [A follower left a fast source for one that it had measured as slow](bug-backlog-returns-to-slow-source.md)
+- [A dead voter blocked backups and its own removal after a joint restart](bug-denied-gap-after-restart.md)
+- [A backfill never ended on a link below twice the write rate](bug-endless-backfill.md)
+- [The first batch of a watch had events](bug-first-batch-had-events.md)
+- [Each local read on a cut-off follower took 3 s](bug-lagging-follower-delays-reads.md)
+- [A returning leaf ran the voters out of memory](bug-leaf-replay-memory.md)
+- [A bare quorum never resumed after the source of its last voter's snapshot had crashed](bug-lost-snapshot-source.md)
+- [A leaf kept a stale upstream, and followers got none](bug-no-usable-upstream.md)
+- [One outdated node's denial was taken as final](bug-outdated-denial.md)
+- [A paused feed server could pass on an attempt after the request ID was forgotten](bug-paused-gateway.md)
+- [A read never ended if its value was replaced between broken connections](bug-replaced-value-never-arrives.md)
+- [A revocation applied twice between a leaf and a voter](bug-revocation-between-leaf-and-voter.md)
+- [A leaf with megabytes of prefixes could not resume a snapshot](bug-snapshot-cursor-size.md)
+- [A catch-up by snapshot dropped appended events](bug-snapshot-drops-events.md)
+- [A snapshot kept values that a recovery had lost](bug-snapshot-keeps-lost-values.md)
+- [A stopping follower acknowledged an etcd write that it had not applied](bug-stopping-follower-acknowledges.md)
+- [`trust_disk_offline` served a copy that the node had refused to serve](bug-trusted-unverified-copy.md)
+
+### The transport
+
+- [A transfer fails on a slow link that is alive](bug-burst-on-slow-link.md)
+- [Jitter kept a follower from catching up](bug-jitter-starves-catch-up.md)
+- [A leaf's key could track other trucks](bug-leaf-locates-other-leaves.md)
+- [A message never arrived if every connection broke before its end](bug-message-outlasts-connection.md)
+- [A node behind an MTU black hole never connected](bug-mtu-black-hole.md)
+- [An outdated seed told a new client that it was not a member](bug-outdated-seed-denies-client.md)
+- [After a silent address change, a leaf sometimes dialed the farther relay](bug-redial-uses-farther-relay.md)
+- [A reachable relay or voter was never reached](bug-relay-and-voter-addresses.md)
+- [A removed relay kept relaying](bug-removed-relay-keeps-relaying.md)
+- [No long message arrived on connections that carried under 100 KB](bug-short-connections.md)
+- [A silent first nameserver made every dial by name fail](bug-silent-nameserver.md)
+- [A slow link was taken for a dead one](bug-slow-link-taken-for-dead.md)
+- [A catch-up through heavy jitter sometimes starts slowly (open)](bug-slow-start-through-jitter.md)
+- [Lease holders use twice as many relay circuits](bug-spare-uses-circuits.md)
+- [A brief fault of the only holder made a watch report a compaction](bug-voter-search-gives-up.md)
+
+### Operation
+
+- [Ambiguous input was accepted in silence](bug-ambiguous-input.md)
+- [A full log pipe stopped elections and shutdown](bug-blocked-standard-error.md)
+- [Wrong exit codes and misread arguments in the CLI](bug-cli-exit-codes-and-parsing.md)
+- [The Go client removed the only voter with the older log](bug-client-removal-unchecked.md)
+- [A closed listener kept its port](bug-closed-listener-keeps-port.md)
+- [One `member update` undid a concurrent one](bug-concurrent-member-update.md)
+- [A removed or newly added `node` broke a client's reads](bug-configured-node-name.md)
+- [`deploy.sh --replace-data` left a dangling link](bug-deploy-dangling-link.md)
+- [`deploy.sh --replace-data` mishandled two layouts](bug-deploy-data-layouts.md)
+- [The deploy scripts overwrote private keys, and rolled a restored cluster back](bug-deploy-destroys-keys-and-data.md)
+- [`deploy.sh` reported success for a node that exited at once](bug-deploy-hides-failed-start.md)
+- [A first deploy and the runbook mishandled a linked `data_dir`](bug-deploy-link-owner.md)
+- [`peerlog dev` could not resume after a voter's removal](bug-dev-resume-after-removal.md)
+- [SIGHUP ended a node that was starting](bug-early-sighup.md)
+- [The Go client's errors lacked their cause, or matched a wrong one](bug-error-causes.md)
+- [Another local user could prevent a node's start](bug-foreign-marker-directory.md)
+- [With the generated files, a truck's application could not read its leaf offline](bug-generated-truck-offline.md)
+- [The HTTP listener answered to any name](bug-http-host.md)
+- [A repeated deploy left data that root owned](bug-interrupted-deploy-owner.md)
+- [The last admin could remove itself](bug-last-admin-removed.md)
+- [A `localhost` address listened on every interface](bug-localhost-listener.md)
+- [`member update --file` removed the grants that an entry omitted](bug-member-file-drops-grants.md)
+- [`member update --file /dev/stdin` refused a complete entry](bug-member-file-read-twice.md)
+- [A repeated `member update --request-id` restored a revoked grant](bug-member-no-diff-request-id.md)
+- [A repeated `member update` printed a change that it had not made](bug-member-update-replay-count.md)
+- [The documented Prometheus setup failed, and paged for a healthy cluster](bug-prometheus-example.md)
+- [`--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back](bug-replace-data-moves-mount.md)
+- [`member update-seeds` as root made a config file unreadable](bug-replaced-file-changes-owner.md)
+- [Two nodes could share one `marker_file`](bug-shared-marker.md)
+- [`status` showed a leaf as offline just after `wait` had succeeded](bug-status-after-wait.md)
+- [A cut-off leaf's own page showed a lag of 0](bug-status-lag-of-cut-off-node.md)
+- [`status` showed an older report of an offline leaf as its last](bug-status-older-report.md)
+- [The status page showed outdated or misleading states as fact](bug-status-page-outdated-state.md)
+- [On a slow link, a read of the log blames a running voter](bug-status-query-on-slow-link.md)
+- [`/status` understated the staleness](bug-status-staleness-order.md)
+- [Revoking a truck left its application's key valid](bug-truck-application-key.md)
+- [One member or local user could take every descriptor](bug-unbounded-connections.md)
+- [A power loss emptied new configuration files and the installed executable](bug-unsynced-configuration.md)
+- [`verify` caused a series of elections](bug-verify-causes-elections.md)
+- [`verify` and `wait` missed the nodes beyond a relay's circuit limit](bug-verify-exceeds-circuits.md)
+- [`wait` never returned for a follower with a steady lag](bug-wait-for-lagging-follower.md)
+- [`wait` accepted a cut-off follower that lacked a lease](bug-wait-ignores-leases.md)
+- [`wait` returned before a node had a member change](bug-wait-ignores-member-changes.md)
+- [`wait` named a dead follower as ready](bug-wait-names-dead-follower.md)
+- [`wait` named a dead voter as ready](bug-wait-names-dead-voter.md)
+- [`wait --timeout` blamed a ready follower](bug-wait-reports-use-timeout.md)
+
+### Tests and measurements
+
+- [A test expected one voter to win among four equal logs](bug-best-log-test.md)
+- [`random-faults` could not compare the final state hash](bug-final-hash-compacted.md)
+- [The simulated disk delayed the writes that it measured](bug-simulated-disk-delays-writes.md)
+- [The fault tests excused stalls that the product could cause](bug-stalls-excuse-themselves.md)
+- [The fault tests omitted the faults that lost writes](bug-uncombined-faults.md)

@@ -1,4 +1,5 @@
 # Handshake admission
+Area: transport
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Who wrote an entry, and when
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Backfill of the log
+Area: feed
 
 ## Problem
 
@@ -47,3 +48,9 @@ because it still fills 1 Gbit/s, and bounds the share of a one-core voter or a s
 - **The leader could be the source of a whole gap.** The best offer is the one that reaches furthest back. After an outage longer than retention, the
   leader's log may start one segment earlier than the others', and it would then have sent all 400 GB. It now sends only the difference.
 - **The term does not identify an entry after a forced recovery.** Two histories can have the same term at one index, so the log index is compared too.
+
+## A later measurement
+
+On one busy 32-core VM, an erased voter copies a log of 1.6 GB at 117 to 234 MB/s (6 runs). At 5,000 writes/s, the p50 latency is
+2.7 to 4.1 ms during the copy and 2.5 to 3.7 ms after it; the p99 is 8 to 20 ms and 8 to 22 ms. The command is
+`scripts/bench-backfill.sh peerlog 25s 5000 3s`.

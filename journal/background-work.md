@@ -1,4 +1,5 @@
 # Background work
+Area: storage
 
 ## Problem
 

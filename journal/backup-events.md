@@ -1,4 +1,5 @@
 # What a backup and a restore keep
+Area: backup
 
 ## The problems
 

@@ -1,4 +1,5 @@
 # The baseline
+Area: testing
 
 The tag `baseline` is commit `04872b86debf1527cd1c5f79fd6440cebee65731`. It stores its state in Pebble. Later work is compared with it by
 alternating runs on one idle 32-core virtual machine, each commit with its own `peerlog bench`. The baseline has no

@@ -1,4 +1,5 @@
 # Batch format: plain metadata, small value blocks
+Area: storage
 
 ## Problem
 

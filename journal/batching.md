@@ -1,4 +1,5 @@
 # When the leader closes a batch
+Area: writes
 
 Each batch costs a Raft entry, a message to every voter and a share of a sync, whatever its size. Waiting fills batches but adds latency.
 

@@ -1,4 +1,5 @@
 # Reading values in the order of their blocks
+Area: feed
 
 ## Problem
 
@@ -51,5 +52,43 @@ One run on a busy machine, with 500,000 keys in memory and no writes:
 **The first receiver misses 90% of 1 Gbit/s.** I expected 2.5 times, but each value is compressed twice, and the index is walked five times on one core.
 
 With 15 million keys on separate machines, in one run, **neither is solved.** An erased follower had no snapshot after 87 s at 30,000 writes/s, and then installed one in 64 s without writes.
-`verify` had no hash of a full copy when it was stopped after 44 s; the figure above extrapolates to 36 s. There is no profile of that run. The sender was 59% idle, so the next step is to
-walk the index in parallel ranges, or to send the stored blocks.
+`verify` had no hash of a full copy when it was stopped after 44 s; the figure above extrapolates to 36 s. There is no profile of that run. The sender was 59% idle.
+
+## What they wait for
+
+Three voters, a feed server and a follower ran on one machine of 32 cores, with eight for each Go scheduler, one disk and 15 million keys of 1 KB. The follower was erased at 30,000 writes/s.
+Execution traces gave the waits.
+
+| Wait | Evidence | Change |
+|---|---|---|
+| An idle cluster paced its hash. | The hash slept for 1.6 of 3 s with no write. While any lease exists, the leader logs its time in each 250 ms, and each entry counted as a write. | Only an entry that raises the log index counts. |
+| The walks of the index in key order | Half of the hash's CPU time with values of 200 bytes | A pass over every key walks the slots in memory order. Their ranks are as stable at a pinned index. |
+| A copy of each value | Those copies were the largest part of a voter's garbage. | Each worker reuses one buffer. |
+| The spool's workers met after each step of 2 ms. | Its builder used 2.5 of 8 cores. | Each worker sorts and reads whole lists. |
+| The export stopped to load each bucket. | 1 s of its 5.4 s | The next bucket loads meanwhile. |
+| The spool's workers queued for its file, once for each block. | 50 s of waiting against 38 s of work, in the second series below | Each writes the blocks of a batch together. This came after both series. |
+
+These are single runs, in seconds. Cleaning ran during some of them, and the host was busy during the second series, so **they prove no gain for any one change**.
+
+| | Before | Memory order, buffers and workers | Also the rule for idle nodes | Also the next bucket |
+|---|---|---|---|---|
+| The spool is complete, first series | 52 | 38 | | |
+| The snapshot is installed, first series | 105 | 107 | | |
+| The same two, second series | | | | 42, and 115 |
+| `verify` with no writes, first series | 39 | 54 | | |
+| The same, second series | 38 | 32 | 35 and 30 | |
+
+The benchmark under [Results](#results) then ran in turn with a million keys, on eight cores of a busy machine. It has no writes, no leases and no receiver.
+
+| | Before | The first five changes | With the batched writes |
+|---|---|---|---|
+| A hash of every key, s | 2.74 / 2.63 / 2.51 | 1.75 / 1.77 / 1.72 | 1.67 / 1.71 / 1.75 |
+| The first image with its spool, MB/s | 49 / 56 / 56 | 61 / 58 / 70 | 74 / 92 / 84 |
+
+**The snapshot still misses its target**, by a factor of 2.5 in the last run with 15 million keys. Its 4.8 GB would take 43 s at 90% of 1 Gbit/s. The link is nearly idle while the spool is built, and the export then sends
+80 to 120 MB/s, because one goroutine fills a chunk and then waits for its compression. Each value is decompressed twice and compressed twice, and the spool's half took about 4 µs of CPU time.
+Only sending the stored blocks would remove that.
+
+**`verify` misses the target for the p99 too.** In one run at 30,000 writes/s, with no round trip, the p99 was 7.3 ms during it and 4.9 ms before it, and one second had 53 ms, which I did not trace.
+It took 135 s, of which 56 s were under load. That run was before the rule for idle nodes.
+A backup has no spool. One of 15 million keys had not finished after 290 s, of which 56 s were under load.

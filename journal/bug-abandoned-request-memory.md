@@ -1,4 +1,5 @@
 # Cancelled etcd puts kept a node's `receive_bytes`
+Area: clients
 
 **Found by** an independent model tester. Five clients with an idle watch each had large puts time out during a 4 s pause of their leaf.
 Every later put of 1.4 MB by another client then lost its connection, until those five exited.

@@ -1,4 +1,5 @@
 # A restore kept an adopted lock on a small lease
+Area: consensus
 
 **Found by** an independent model tester. The key of a clientv3 `Mutex` on a small chosen lease ID got a value, and still blocked the lock after a restore.
 

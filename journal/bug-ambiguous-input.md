@@ -1,4 +1,5 @@
 # Ambiguous input was accepted in silence
+Area: operation
 
 **Found by** an independent model tester. `role = 1` made a voter, `Admin = true` overrode `admin = false`, and an address forged a row of `member
 list`.

@@ -1,4 +1,5 @@
 # Raft appends filled the disk of a voter that does not lead
+Area: storage
 
 **Found by** an independent model tester. A voter's disk of 300 or 600 MB limited its log, and a third of it held live values at the start of that log.
 Ten keys were then overwritten at 60 MB/s. The voter ended with under 1 MB free and no `RESERVE`, and stayed offline with no load and after a restart,
@@ -25,6 +26,6 @@ Three equal disks that new keys had filled still took a delete, and then puts, w
 **Cost.** A voter measures its disk after each 256 KiB of appends. One that lacks space lags and can report that it is not ready, and the leader repeats an append with each heartbeat.
 If a quorum needs that voter, writes slow down or wait until its cleaning has made room.
 
-**Limits.** The fix caused [another bug](bug-dropped-appends-need-snapshot.md), which is rarer and remains in part. The rule does not apply if the log has its own file system. One entry can still exceed the working space of a small disk (`full_disk_without_reserve`).
+**Limits.** The fix caused [another bug](bug-dropped-appends-need-snapshot.md), which is rarer and remains in part. The rule does not apply if the log has its own file system. One entry can still exceed the working space of a small disk (`TestKnownIssueFullDiskWithoutReserve`).
 
 **Tests.** `TestBurstOfAppendsWaitsForCleaning` and `TestAppendGateDropsForABoundedTime` in `consensus`, and `TestFullDiskDelaysOnlyALargeAmountOfUnwrittenAppends` in `store`.

@@ -1,4 +1,5 @@
 # A leaf that was applying entries reported that it was offline
+Area: feed
 
 **Found by** a model that read the code. It has been shown only in a test of the feed. [An earlier fix](bug-online-leaf-read-backwards.md) caused it, and no release had it.
 

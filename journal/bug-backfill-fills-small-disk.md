@@ -1,4 +1,5 @@
 # A backfill never ended on a small disk
+Area: feed
 
 **Found by** a model developer, in a test of a repair, and reproduced on real processes. A voter with a disk of 24 MiB received 1.4 GB of a 50 MB log in 23 s and kept none of it.
 Its disk filled again and again, its storage failed once, and `peerlog wait` timed out.

@@ -1,4 +1,5 @@
 # A backfill made no progress on short-lived connections
+Area: feed
 
 **Found by** an independent model tester. A leaf on a link of 1 Mbit/s changed its address every 5 s. Its feed was live, but it copied no byte of its gap in 90 s.
 

@@ -1,4 +1,5 @@
 # A follower left a fast source for one that it had measured as slow
+Area: feed
 
 **Found by** `TestBacklogLeavesASourceWithASlowPath`, which missed its limit of 6 s in 12 of 1,280 runs.
 

@@ -1,4 +1,5 @@
 # A backup during the repair of the longest log omitted events
+Area: backup
 
 **Found by** an independent model tester. One voter's disk of 300 MB held a log of 180 MB, and the others retained 100 MiB. While that voter repaired a damaged checkpoint,
 a backup exited with 0 and had 1,802 of the 3,400 retained events.

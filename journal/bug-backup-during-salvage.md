@@ -1,4 +1,5 @@
 # A backup during a salvage omitted events
+Area: backup
 
 **Found by** an independent model tester. The voter with the longest retention was ready again after a repair, and still copying its damaged log.
 A backup then held 4 of 31 events, and exited with 0.

@@ -1,4 +1,5 @@
 # A backup from a follower omitted events during an upgrade
+Area: backup
 
 **Found by** an independent model tester. The first upgraded voter and a follower had both joined late. `backup --node` of that follower exited with 0,
 and held 5 of the 55 events that the voters of the first release had.

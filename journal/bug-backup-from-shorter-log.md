@@ -1,4 +1,5 @@
 # A backup from a follower omitted events that every voter retained
+Area: backup
 
 **Found by** an independent model tester. With a smaller `retention_bytes` on the follower, `backup --node` saved 6 of 40 events.
 

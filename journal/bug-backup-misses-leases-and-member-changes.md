@@ -1,4 +1,5 @@
 # A backup missed acknowledged member changes and leases
+Area: backup
 
 **Found by** an independent model tester. A follower that was cut off gave a backup with a removed key and without a granted lease.
 

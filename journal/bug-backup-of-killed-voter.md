@@ -1,4 +1,5 @@
 # A backup of a killed voter omitted its last acknowledged writes
+Area: backup
 
 **Found by** an independent model tester. All voters were killed 100 ms after a put. `backup --from-node` on each exited with 0 at the log index before it.
 

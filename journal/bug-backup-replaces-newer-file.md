@@ -1,4 +1,5 @@
 # A slow backup replaced a newer one of the same name
+Area: backup
 
 **Found by** an independent model tester. Two overlapping commands both exited with 0, and the file lacked a write that the later one had reported.
 

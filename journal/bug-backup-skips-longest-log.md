@@ -1,4 +1,5 @@
 # A backup took a shorter log if the voter with the longest one refused
+Area: backup
 
 **Found by** the model that fixed [the backup during a salvage](bug-backup-during-salvage.md), from the code. On real processes, the voter with the longest retention
 restarted while it was cut off from the others. `backup` exited with 0, and held no event.

@@ -1,4 +1,5 @@
 # The summary of an overtaken backup did not show that its newest events were missing
+Area: backup
 
 **Found by** an independent model tester, with a retention of 32 MiB and a link of 16 Mbit/s. A backup at log index 2004 exited with 0 and printed "log indexes 2 to 831".
 It lacked 1,170 of 2,000 events. The manual named several ranges as the sign of such a loss.

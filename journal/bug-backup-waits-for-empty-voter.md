@@ -1,4 +1,5 @@
 # An empty voter made every backup fail
+Area: backup
 
 **Found by** an independent model tester, with no fault. While a new voter with a higher retention limit received its snapshot, `backup` said that it might have the oldest events.
 

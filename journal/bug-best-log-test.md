@@ -1,4 +1,5 @@
 # A test expected one voter to win among four equal logs
+Area: testing
 
 **Found by** repeated runs of the tests. `TestRecoveryQuorumElectsTheBestLog` failed about once in 1,000.
 

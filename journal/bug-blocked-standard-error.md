@@ -1,4 +1,5 @@
 # A full log pipe stopped elections and shutdown
+Area: operation
 
 **Found by** an independent model tester. With two voters' standard error unread, there was no leader after 15 s. A closed pipe ended the node.
 

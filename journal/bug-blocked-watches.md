@@ -1,4 +1,5 @@
 # Blocked watches delay another watch of the same member
+Area: clients
 
 **Found by** an independent model tester. With 30 blocked loops on values of 200 KB, another watch of that member on the same leaf was 15 s late.
 Three blocked loops on a leaf, or 100 on a voter, delayed nothing.

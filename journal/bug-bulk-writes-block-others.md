@@ -1,4 +1,5 @@
 # Imports and revocations delayed every other write
+Area: writes
 
 **Found by** an independent model tester. Other clients waited up to 5 s, and lost their locks.
 

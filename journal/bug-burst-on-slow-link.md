@@ -1,4 +1,5 @@
 # A transfer fails on a slow link that is alive
+Area: transport
 
 **Fixed** by the [send window](send-window.md). The tests are in `shared_link_test.go`. The rest describes the earlier code.
 

@@ -1,4 +1,5 @@
 # A superseded job returned once its successor was gone
+Area: locks
 
 **Found by** an independent model tester, with no fault. A job was claimed, put again, and then deleted or expired. When the claim's lease ended,
 the queue had the old value again.

@@ -1,4 +1,5 @@
 # A cancelled etcd lock call joined the queue again after a partition
+Area: locks
 
 **Found by** an independent model tester, on real processes.
 

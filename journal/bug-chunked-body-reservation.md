@@ -1,4 +1,5 @@
 # One chunked JSON watch made a leaf refuse other calls
+Area: clients
 
 **Found by** an independent tester of the clients. Beside one idle watch of 50 bytes, a leaf answered a chunked read with 429.
 

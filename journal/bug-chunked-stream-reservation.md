@@ -1,4 +1,5 @@
 # A JSON stream kept every byte that it had sent reserved
+Area: clients
 
 **Found by** an independent model tester, with no fault. After 87,000 renewals on each of three keep-alive streams, a leaf refused other callers' puts,
 and then ended a stream with "context canceled".

@@ -1,4 +1,5 @@
 # A claimed key on another lease lost its job
+Area: locks
 
 **Found by** an independent tester of the clients, by reading.
 

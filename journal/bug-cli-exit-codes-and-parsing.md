@@ -1,4 +1,5 @@
 # Wrong exit codes and misread arguments in the CLI
+Area: operation
 
 **Found by** an independent model tester. The tests are in `cmd/peerlog`.
 

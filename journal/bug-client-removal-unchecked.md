@@ -1,4 +1,5 @@
 # The Go client removed the only voter with the older log
+Area: operation
 
 **Found by** an independent model tester. `ChangeMembers` promises to refuse a change that would lose older events, but under a leader of the first release it did not.
 

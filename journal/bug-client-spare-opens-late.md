@@ -1,4 +1,5 @@
 # One upload cost a Go client its lock
+Area: clients
 
 **Found by** an independent model tester, with a put of 1 MB at 128 kbit/s and a TTL of 5 s.
 

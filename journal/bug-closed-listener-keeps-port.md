@@ -1,4 +1,5 @@
 # A closed listener kept its port
+Area: operation
 
 **Found by** CI: `TestDevClusterResumesAfterAVoterWasRemoved` failed with "address already in use" on the port that guards the cluster's block.
 

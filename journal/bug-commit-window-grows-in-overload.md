@@ -1,4 +1,5 @@
 # The commit window grew on a full link, and leases expired
+Area: writes
 
 **Found by** a developer who repeated an independent model tester's overload case after [its first fix](write-queue.md): seven voters in three sites,
 uplinks of 200 Mbit/s, and 1,200 writes/s of 8 KB for 30 s. In 4 of 11 runs another client lost a lease of 5 s, and no write was acknowledged for up to 9 s.

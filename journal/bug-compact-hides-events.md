@@ -1,4 +1,5 @@
 # etcd's `Compact` hid appended events
+Area: clients
 
 **Found by** two independent model testers.
 

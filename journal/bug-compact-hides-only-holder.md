@@ -1,4 +1,5 @@
 # After an etcd Compact, the removal of the only voter with the older log was accepted
+Area: clients
 
 **Found by** an independent model tester. All voters ran the first release, this release's `member remove` succeeded, and 0 of 5 events remained.
 

@@ -1,4 +1,5 @@
 # After an etcd Compact, an upgrade took the log of old voters for lost
+Area: storage
 
 **Found by** an independent model tester. `backup` exited 0 with 0 of 20 events. In another run, the removal of their only holder was accepted.
 

@@ -1,4 +1,5 @@
 # A cancelled etcd watch named a revision before its start
+Area: clients
 
 **Found by** an independent model tester's history checker. A watch from revision 21106 on a leaf that lost the prefix was cancelled with the compact revision 20916.
 A client that resumes there gets events twice.

@@ -1,4 +1,5 @@
 # An etcd watch returned a compacted `prev_kv`
+Area: clients
 
 **Found by** an independent model tester. etcd omits that value. The differential test cleared the field before it compared.
 

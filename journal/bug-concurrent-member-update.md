@@ -1,4 +1,5 @@
 # One `member update` undid a concurrent one
+Area: operation
 
 **Found by** a reading of the project's own documents. The later update wrote back a grant that the earlier had revoked.
 

@@ -1,4 +1,5 @@
 # A removed or newly added `node` broke a client's reads
+Area: operation
 
 **Found by** independent model testers.
 

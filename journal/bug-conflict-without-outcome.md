@@ -1,4 +1,5 @@
 # A request ID conflict matched neither outcome
+Area: writes
 
 **Found by** an independent model tester, with a checker of recorded calls. The first release promises that the error of a write matches exactly one of
 `ErrNotApplied` and `ErrUnknownOutcome`. A program that tests only the second still took a conflict for a write that is safe to repeat under a new ID.

@@ -1,4 +1,5 @@
 # A sole `ConsumeLog` reported another consumer
+Area: clients
 
 **Found by** an independent model tester. After a timeout, 74 and 92 of 300 restarts ended with `ErrCompareFailed`.
 

@@ -1,4 +1,5 @@
 # `ConsumeLog` repeated the events before its start cursor
+Area: clients
 
 **Found by** an independent model tester. A new consumer started with `FromCursor` within a transaction, and its handler failed once. The next call applied the earlier events of that transaction again.
 

@@ -1,4 +1,5 @@
 # A log consumer skipped the rest of a transaction
+Area: clients
 
 **Found by** an independent model tester that built a dispatch system on the Go client. A consumer that resumed at `ModIndex + 1` missed 12 of 13,240
 events over 90 kills.

@@ -1,4 +1,5 @@
 # A node ran on a copy below the mount point of its recorded volume
+Area: storage
 
 **Found by** an independent model tester. The data directories were moved with `cp -a` while the volumes were mounted. At a later start the mounts
 were late. The voters returned an old value, and acknowledged a write that was gone once the volumes were mounted.

@@ -1,4 +1,5 @@
 # One damaged byte cost a whole history segment
+Area: storage
 
 **Found by** the author of [the salvage](bug-repair-loses-intact-log.md), as one of its limits. After a restore, each of three voters got one flipped bit, at different offsets of its history.
 All three then had 75 of 100 events, and 36 after a second round.

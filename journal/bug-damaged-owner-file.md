@@ -1,4 +1,5 @@
 # One flipped bit in `owner.json` stopped a node at every start
+Area: storage
 
 **Found by** an independent model tester. The node exited with `has format version 3`, although its replica was intact.
 

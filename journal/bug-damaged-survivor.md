@@ -1,4 +1,5 @@
 # A survivor with one damaged byte cannot be restored from
+Area: backup
 
 **Found by** an independent model tester. The only surviving voter was started, as the manual says, and moved its replica to `damaged/`.
 `restore --from-node` then said that the source holds no data, although ten later writes were intact there.

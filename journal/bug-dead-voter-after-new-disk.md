@@ -1,4 +1,5 @@
 # A dead voter blocked its own removal after a disk replacement and a raised retention
+Area: storage
 
 **Found by** an independent model tester.
 

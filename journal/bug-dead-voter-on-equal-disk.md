@@ -1,4 +1,5 @@
 # A dead voter on an equal disk blocks backups once the live data grows
+Area: storage
 
 **Open.** The case is `dead_voter_on_equal_disk`.
 

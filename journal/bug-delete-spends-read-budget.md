@@ -1,4 +1,5 @@
 # A range delete of long keys was refused below its limit
+Area: clients
 
 **Found by** a reviewer, who reran a model tester's comparison with etcd.
 

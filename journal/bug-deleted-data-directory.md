@@ -1,4 +1,5 @@
 # Voters acknowledged writes into deleted files
+Area: storage
 
 **Found by** an independent model tester.
 

@@ -1,4 +1,5 @@
 # A deleted history manifest dropped the older log beside its intact copy
+Area: storage
 
 **Cause.** The copy replaced a damaged or unreadable manifest, but a missing one meant that the log had no history. Deleting it was also the advice for a bad sector.
 

@@ -1,4 +1,5 @@
 # A holder did not notice the deletion of its lock's key
+Area: locks
 
 **Found by** an independent model tester. `peerlog lock` ran on beside the next holder, and exited with 0.
 

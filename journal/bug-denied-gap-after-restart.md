@@ -1,4 +1,5 @@
 # A dead voter blocked backups and its own removal after a joint restart
+Area: feed
 
 **Found by** an independent model tester. No voter had the start of the log, because the first release had restored the cluster or each voter had been erased.
 After the upgrade one voter stopped, and the other two restarted together. `wait`, `backup` and the removal said that the dead voter might have that part.

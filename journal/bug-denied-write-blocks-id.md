@@ -1,4 +1,5 @@
 # A leaf's denied write blocked the same write of a voter's caller
+Area: writes
 
 **Found by** an independent model tester. A leaf's caller was denied a put on another member's lease. The owner's put with that ID and payload then got `AlreadyExists`.
 

@@ -1,4 +1,5 @@
 # `deploy.sh --replace-data` left a dangling link
+Area: operation
 
 **Found by** an independent model tester. A follower or leaf whose `data_dir` is a symbolic link did not start after the script had replaced
 its data, and repeating the script did not help. No data was lost.

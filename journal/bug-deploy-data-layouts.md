@@ -1,4 +1,5 @@
 # `deploy.sh --replace-data` mishandled two layouts
+Area: operation
 
 **Found by** an independent model tester. With `data_dir = "../disk/NAME"` the script failed. If `data` was a symbolic link, it
 moved the link, and put the new data on another disk.

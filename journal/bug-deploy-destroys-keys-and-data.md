@@ -1,4 +1,5 @@
 # The deploy scripts overwrote private keys, and rolled a restored cluster back
+Area: operation
 
 **Found by** an independent model tester. Deploying another cluster's directory, or a restore with new keys, overwrote each node's
 only key, after which its data did not open. Repeating the restore's loop with `--replace-data` replaced live data with the backup's.

@@ -1,4 +1,5 @@
 # `deploy.sh` reported success for a node that exited at once
+Area: operation
 
 **Found by** an independent model tester. After a truck's key was changed as the help showed, the node exited because its data belonged
 to the old key, and the script printed `started`. Another tester ended a node with a SIGHUP in its first 10 ms, as a network hook's reload can.

@@ -1,4 +1,5 @@
 # A first deploy and the runbook mishandled a linked `data_dir`
+Area: operation
 
 **Found by** an independent model tester, with a real service user. If `data_dir` was a symbolic link to a directory of root, the node could not create `LOCK`.
 The runbook's `rm -r` removed only such a link, and failed on a mount point. Its restore steps moved `cluster/` away after a failed `restore`,

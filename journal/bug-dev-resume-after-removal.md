@@ -1,4 +1,5 @@
 # `peerlog dev` could not resume after a voter's removal
+Area: operation
 
 **Found by** an independent model tester. The second start stopped every node and exited with 1. `cluster.json` also outlived a stop, with old process IDs.
 

@@ -1,4 +1,5 @@
 # `Unlock` and `Revoke` freed a lock before they closed `Done`
+Area: locks
 
 **Found by** an independent model tester. The holder's downlink stalled as it released. The next holder was granted, while the first handle and its context stayed valid for 6.5 s.
 

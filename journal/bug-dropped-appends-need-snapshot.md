@@ -1,4 +1,5 @@
 # Dropped appends sent a voter with a full disk to a snapshot
+Area: storage
 
 **Open in part.** The rest has no test, because it shows too rarely.
 

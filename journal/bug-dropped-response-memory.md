@@ -1,4 +1,5 @@
 # A cancelled etcd read sometimes kept the memory of its response
+Area: clients
 
 **Found by** an independent model tester, with no fault. After 27,571 timed-out `Range` calls, an idle connection still held 29 MB of a follower's response limits.
 

@@ -1,4 +1,5 @@
 # Voters ran on an earlier volume without a warning
+Area: storage
 
 **Found by** an independent model tester. Three voters moved to larger volumes, and a reboot with a stale `fstab` mounted the earlier ones.
 A read returned an overwritten value, and a log index was issued twice.

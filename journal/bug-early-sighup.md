@@ -1,4 +1,5 @@
 # SIGHUP ended a node that was starting
+Area: operation
 
 **Found by** an independent model tester, whose network hook sent a reload in the first 10 ms.
 

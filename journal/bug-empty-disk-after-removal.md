@@ -1,4 +1,5 @@
 # One empty disk after a voter removal lost acknowledged writes
+Area: consensus
 
 **Found by** an independent model tester, on whole nodes in the simulation.
 

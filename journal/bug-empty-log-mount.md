@@ -1,4 +1,5 @@
 # An erased node with a log mount did not start
+Area: storage
 
 **Found by** an independent model tester. A node whose `data_dir` held only an empty mount at `replica/log` exited with "has data but no owner.json".
 

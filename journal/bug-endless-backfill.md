@@ -1,4 +1,5 @@
 # A backfill never ended on a link below twice the write rate
+Area: feed
 
 **Found by** an independent model tester. A leaf with a retention of 16 MiB missed 30 MB, and returned on a link of 1.6 times its write rate.
 After 150 s it had copied 186 MB, and `peerlog wait` had not returned.

@@ -1,4 +1,5 @@
 # The Go client's errors lacked their cause, or matched a wrong one
+Area: operation
 
 **Found by** an independent model tester.
 

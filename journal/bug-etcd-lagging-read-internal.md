@@ -1,4 +1,5 @@
 # A lagging voter refused an etcd read as an internal error
+Area: clients
 
 **Found by** a maintainer, in `TestSlowVoterReflectsItsEtcdWrites`, which failed 17 of 80 runs. No release had the bug.
 

@@ -1,4 +1,5 @@
 # An etcd client lost its leases through a healthy node
+Area: locks
 
 **Found by** independent model testers, with an import over a link of 2 MiB/s, and with a lease of another member.
 

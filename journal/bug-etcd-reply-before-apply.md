@@ -1,4 +1,5 @@
 # The etcd API replied before its own node had the write
+Area: clients
 
 **Found by** independent model testers, on real processes with no fault.
 

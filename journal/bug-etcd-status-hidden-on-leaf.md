@@ -1,4 +1,5 @@
 # etcd's `Status` reported an error on a healthy leaf
+Area: clients
 
 **Found by** an independent model tester. Without TLS, `etcdctl endpoint status` said that the key had no grant to see the leaf. No release had it.
 

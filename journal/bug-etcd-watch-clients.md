@@ -1,4 +1,5 @@
 # etcd watches of the npm package and of clientv3 went silent
+Area: clients
 
 **Found by** an independent model tester, with one `member update` and with one broken connection.
 

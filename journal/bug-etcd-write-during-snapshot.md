@@ -1,4 +1,5 @@
 # A snapshot turned a committed etcd write into a timeout
+Area: clients
 
 **Found by** an independent model tester, on real processes.
 

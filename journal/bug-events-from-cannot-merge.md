@@ -1,4 +1,5 @@
 # `--events-from` could not merge two logs that each lacked a part
+Area: backup
 
 **Found by** an independent model tester. One follower had the log indexes 2 to 5 and 40 to 47, and another 4 to 47. The command that `restore` advised failed in both directions.
 

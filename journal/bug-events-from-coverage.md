@@ -1,4 +1,5 @@
 # A restore misjudged which events a file adds
+Area: backup
 
 **Found by** an independent model tester. `restore --events-from` accepted a file with only the later part of the events that the
 survivor lacked, although a running voter had all of them. In a restored cluster it refused a complete file.

@@ -1,4 +1,5 @@
 # `restore --events-from` dropped events that the survivor held
+Area: backup
 
 **Found by** an independent model tester. The survivor had 20 of 20 events and the backup had a gap. The restore exited 0 with 5.
 

@@ -1,4 +1,5 @@
 # A restore accepted a gap in the events that began before the last restore
+Area: backup
 
 **Found by** the model that fixed [the coverage check](bug-events-from-coverage.md), from the code. A test against a running restored cluster showed it.
 

@@ -1,4 +1,5 @@
 # A watch was told that events were gone which reachable voters held
+Area: storage
 
 **Found by** two independent model testers. The client's node was a follower that had joined after the events. In one case the client had no direct path to the leader, and in the other
 the leader had a shorter retention. `log read` omitted the events and exited 0.

@@ -1,4 +1,5 @@
 # A distant client reported a minority while the majority was healthy
+Area: clients
 
 **Found by** an independent model tester, with one voter cut off and round trips of 200 and 245 ms.
 

@@ -1,4 +1,5 @@
 # A timed-out etcd write applied after the next call of the same connection
+Area: writes
 
 **Found by** an independent model tester, who stalled a follower's and a leaf's link to the leader. A timed-out put overwrote the put that followed it at once,
 and a timed-out `Unlock` of clientv3's `Mutex` freed the session's next hold.

@@ -1,4 +1,5 @@
 # A timed-out write made other writes of its client fail
+Area: writes
 
 **Found by** an independent model tester, in the errors of two fault runs: "gave up after 5s: the attempt has fence epoch ...". The reported outcomes were correct.
 

@@ -1,4 +1,5 @@
 # `random-faults` could not compare the final state hash
+Area: testing
 
 **Found by** that scenario, with seed 701, in 1 of 432 runs. A voter answered that the log index had left its history window.
 

@@ -1,4 +1,5 @@
 # The first batch of a watch had events
+Area: feed
 
 **Found by** an independent model tester's history checker, on a follower that was behind the watch's start.
 

@@ -1,4 +1,5 @@
 # A follower or leaf never copied back a log that it had lost
+Area: storage
 
 **Found by** an independent model tester.
 

@@ -1,4 +1,5 @@
 # A follower refused etcd writes within the voters' limit
+Area: writes
 
 **Found by** an independent model tester, who set `max_request_bytes` on the voters only, as documented.
 

@@ -1,4 +1,5 @@
 # `--force-recovery` ended too late or too early
+Area: consensus
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,4 +1,5 @@
 # Another local user could prevent a node's start
+Area: operation
 
 **Found by** an independent model tester. The node exited after that user had created its marker directory.
 

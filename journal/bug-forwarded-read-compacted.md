@@ -1,4 +1,5 @@
 # A lagging voter reported another voter's compaction
+Area: clients
 
 **Found by** an independent model tester, in a record of requests. A lagging voter answered a serializable etcd read at a recent revision with "compacted", and served it afterwards.
 

@@ -1,4 +1,5 @@
 # A lagging voter served an etcd read at a compacted revision
+Area: clients
 
 **Found by** an independent model tester's history checker, on a voter that was catching up after a power loss. The value was right, but etcd refuses such a read.
 

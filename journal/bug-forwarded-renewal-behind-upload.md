@@ -1,4 +1,5 @@
 # An upload through a leaf cost its etcd callers their leases
+Area: locks
 
 **Found by** an independent model tester. At 256 kbit/s, one put of 1 MB let a lease of 10 s expire, and another client got its lock.
 

@@ -1,4 +1,5 @@
 # Founders of a grown cluster started a second history
+Area: consensus
 
 **Found by** an independent model tester, on whole nodes in the simulation.
 

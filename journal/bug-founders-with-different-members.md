@@ -1,4 +1,5 @@
 # Founders with different member files acknowledged conflicting writes
+Area: consensus
 
 **Found by** an independent model tester, after bug reports of other Raft systems.
 

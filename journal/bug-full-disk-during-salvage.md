@@ -1,4 +1,5 @@
 # A briefly full disk ended a salvage
+Area: storage
 
 **Found by** an independent model tester. Another program filled a repaired voter's disk for under a second, and the voter lost most of its intact entries.
 

@@ -1,4 +1,5 @@
 # `--from-node` reported a full disk as a bad sector
+Area: storage
 
 **Found by** an independent model tester. With one damaged record in a history segment and a full disk, `backup --from-node` advised
 deleting the segment, which would have lost its intact events.

@@ -1,4 +1,5 @@
 # Full disks could not be freed
+Area: storage
 
 **Found by** two independent model testers and a model review. One writer filled every voter at once, and no delete, read or backup worked. By
 reading, a full key index failed a committed entry on every replica.

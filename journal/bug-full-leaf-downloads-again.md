@@ -1,4 +1,5 @@
 # A leaf with a full disk downloaded snapshots without end
+Area: storage
 
 **Found by** an independent model tester. It used at least 430 MB an hour, and its status named no cause.
 

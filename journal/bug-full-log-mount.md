@@ -1,4 +1,5 @@
 # A log mount that another program filled never freed itself
+Area: storage
 
 **Found by** a reading of [an earlier fix](bug-log-on-own-mount.md), and reproduced on a real mount. The voter reopened its storage again and again, and served
 no write, although its log was almost all garbage.

@@ -1,4 +1,5 @@
 # Deletes did not free a full state disk beside a log mount
+Area: storage
 
 **Found by** an independent model tester, and left by [the fix that limits the puts](bug-log-mount-outgrows-state-disk.md). It still showed if another program filled the state's disk,
 or if the first release had accepted more values than fit. Puts stayed refused after every key was deleted, until the disk grew.
@@ -10,6 +11,6 @@ so the passes copied them until the disk was full, and never reached the deletes
 With two file systems, a pass may end within a segment, and no pass that may copy much begins while the state's disk lacks its working space.
 
 **Cost.** Old log indexes become unreadable at the start of a release instead of during it. While the live values do not fit, the log is not released, so it can exceed its retention
-and fill its volume (`full_state_disk`). Releasing it would delete the only copy of those values.
+and fill its volume (`TestKnownIssueFullStateDisk`). Releasing it would delete the only copy of those values.
 
 **Test.** `TestDeletesFreeAStateDiskThatCannotHoldTheValuesOfTheLog`. Both cases were also run on real mounts of 64 and 256 MiB, where puts now resume after the deletes.

@@ -1,4 +1,5 @@
 # A full uplink or a returning site stalled all writes
+Area: consensus
 
 **Found by** an independent model tester. With the leader's uplink 10% short, 37% of the writes failed. A returning site delayed the others by 2.7 s.
 

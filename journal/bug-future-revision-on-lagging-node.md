@@ -1,4 +1,5 @@
 # A node that lagged called a committed revision a future one
+Area: clients
 
 **Found by** an independent model tester. With a follower among its endpoints, clientv3's STM failed with "future revision" in 12 to 26% of its calls.
 STM reads once on any node, and then serializably at that revision on the next. etcd has the same error, in 0.5% of the calls.

@@ -1,4 +1,5 @@
 # With the generated files, a truck's application could not read its leaf offline
+Area: operation
 
 **Found by** an independent model tester who followed the deployment guide.
 
@@ -16,7 +17,7 @@ A local connection does not count as a working one, or it would hide an outage a
 | A socket that is named after the leaf and tells its key | Any local user could take that name and answer reads. |
 | A flag that ties a client to its leaf | The files without it would stay as they are. |
 
-**Left.** Other systems, and files that were generated before the leaf was added, still need [the edits](../docs/deployment.md#read-on-a-truck-that-is-offline).
+**Left.** Other systems, and files that were generated before the leaf was added, still need [the edits](../docs/trucks.md#read-offline-without-the-local-socket).
 After a reboot with no contact the leaf also needs `trust_disk_offline`, which weakens a promise and so cannot be the default.
 
 **Cost.** A leaf without `listen_address` now accepts handshakes from its own machine, unless it has `relay_only`.

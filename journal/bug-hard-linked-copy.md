@@ -1,4 +1,5 @@
 # A node changed a hard-linked copy of its directory
+Area: storage
 
 **Found by** an independent model tester.
 
@@ -13,7 +14,7 @@ copy failed. In another run the follower sealed the shared active segment, whose
 which holds no data, and sizes it for the active segment too. It unlinks a linked spare instead of copying it.
 A log under 2 MiB had no reserve, and now has one for its last two segments, which takes 320 to 640 KiB with small entries.
 
-**Left.** A node without a reserve, because a full disk has used it up or the first release wrote its files, still waits for free space (`hard_links_on_full_disk`).
+**Left.** A node without a reserve, because a full disk has used it up or the first release wrote its files, still waits for free space (`TestKnownIssueHardLinksOnFullDisk`).
 So does one that stopped just after a rotation, before the next maintenance had enlarged its reserve.
 It cannot write without changing the copy, and nothing that it deletes frees space. A log that opens read-only would not help a sole voter, which must store a new term before it serves a read.
 So no fix exists for a sole voter with no free block: the new term needs a block, and every block of its log belongs to the copy too. No data is lost, and the node does not answer wrongly.

@@ -1,4 +1,5 @@
 # One in 64 hexadecimal request IDs was refused
+Area: writes
 
 **Found by** two independent model testers, who used MD5 digests as IDs.
 

@@ -1,4 +1,5 @@
 # A huge `history_changes` passed validation, and the node never started
+Area: clients
 
 **Found by** an independent model tester. With a value of 300,000,000, the node reopened its storage for ever.
 

@@ -1,4 +1,5 @@
 # The HTTP listener answered to any name
+Area: operation
 
 **Found by** an independent model tester. Status and profiles were served for any `Host`, so DNS rebinding could reach them.
 

@@ -1,4 +1,5 @@
 # A voter that the quorum needed stayed on a source with a hung disk
+Area: consensus
 
 **Found by** an independent model tester, with a FUSE file system under real processes. The leader and the returning voter were healthy, and acknowledged no write until the third voter's disk recovered.
 

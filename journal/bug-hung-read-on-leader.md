@@ -1,4 +1,5 @@
 # A leader whose disk hung in a read was never replaced
+Area: consensus
 
 **Found by** an independent model tester, with a FUSE file system under real processes.
 

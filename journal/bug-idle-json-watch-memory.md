@@ -1,4 +1,5 @@
 # An idle JSON watch kept the memory of its last event
+Area: clients
 
 **Found by** an independent model tester, with no fault. Four JSON watches on a leaf had read an event of 1.4 MB. A read of that value then failed after 10 s, and the leaf closed two of the watches.
 

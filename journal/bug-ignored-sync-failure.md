@@ -1,4 +1,5 @@
 # A failed sync went unreported
+Area: storage
 
 **Found by** the scenario `disk-failure` in CI. It fails the next sync of the leader's disk, and the leader reported nothing for 15 s.
 

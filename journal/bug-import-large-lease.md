@@ -1,4 +1,5 @@
 # The import from etcd refused a lease with over 10,000 keys
+Area: backup
 
 **Found by** an independent tester of the operator's tools.
 

@@ -1,4 +1,5 @@
 # An imported value above 20 MiB broke every backup
+Area: backup
 
 **Found by** an independent model tester. `restore --from-etcd` accepted a value of 25 MB, and each later `backup` failed.
 

@@ -1,4 +1,5 @@
 # A read during a snapshot's install ignored its deadline
+Area: storage
 
 **Found by** an independent model review. With 3 million keys a read waited for 1.1 s, and the node stayed ready.
 

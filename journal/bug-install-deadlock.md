@@ -1,4 +1,5 @@
 # The install of a snapshot deadlocked a node
+Area: storage
 
 **Found by** an independent model tester, with no fault. A leaf whose prefixes changed during `log read` reported "installing a snapshot" for good, and refused local reads.
 

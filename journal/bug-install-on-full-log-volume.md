@@ -1,4 +1,5 @@
 # A snapshot install on a full log volume stopped the voter
+Area: storage
 
 An independent tester of small disks found this bug. The keys outgrew one voter's state disk, so its log filled its own volume and used up
 the reserve there. After the keys were deleted, the voter received a snapshot. From then on, each start failed with

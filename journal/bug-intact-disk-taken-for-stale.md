@@ -1,4 +1,5 @@
 # An intact disk was taken for an old one
+Area: consensus
 
 **Found by** the project's own fault runs. An independent model tester then showed, from a constructed disk and marker, that the documented remedy did not work.
 

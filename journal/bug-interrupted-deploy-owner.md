@@ -1,4 +1,5 @@
 # A repeated deploy left data that root owned
+Area: operation
 
 **Found by** an independent model tester. If `deploy.sh --replace-data` was interrupted after it had moved the new data behind a symbolic link,
 repeating it did not help: the node failed with `permission denied`.

@@ -1,4 +1,5 @@
 # Jitter kept a follower from catching up
+Area: transport
 
 **Found by** an independent model tester. With 60 ms of jitter, a catch-up ran at 0.2 MB/s on a link with no limit.
 

@@ -1,4 +1,5 @@
 # Decoding a JSON call took about 45 times the reserved memory
+Area: clients
 
 **Found by** an independent model tester.
 

@@ -1,4 +1,5 @@
 # A replayed JSON `Lock` looked like a new hold
+Area: locks
 
 **Found by** an independent model tester. A repeated `Lock` with a request ID returned its first key with no replay header, while another lease held the lock.
 

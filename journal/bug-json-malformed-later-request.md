@@ -1,4 +1,5 @@
 # A JSON stream ignored a malformed request and all that followed it
+Area: clients
 
 **Found by** an independent model tester. [The first fix](bug-json-refusals.md) covered only a stream's first request.
 

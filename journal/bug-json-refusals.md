@@ -1,4 +1,5 @@
 # Refused JSON calls got a closed connection instead of their error
+Area: clients
 
 **Found by** an independent model tester.
 

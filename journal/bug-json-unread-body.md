@@ -1,4 +1,5 @@
 # A JSON call failed after an error on the same connection
+Area: clients
 
 **Found by** repeated runs of the tests. `TestDifferentialJSON` failed once with "connection reset by peer", in the call that follows one to an unknown path.
 

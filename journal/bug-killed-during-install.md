@@ -1,4 +1,5 @@
 # A follower that was killed during an install was unreadable offline
+Area: storage
 
 **Found by** an independent model reviewer. After the restart the node said `has not caught up since its start` until it reached a quorum.
 

@@ -1,4 +1,5 @@
 # Each local read on a cut-off follower took 3 s
+Area: feed
 
 **Found by** an independent model tester that built a dispatch system on the Go client. A watch there took 6 to 9 s to move.
 

@@ -1,4 +1,5 @@
 # A lagging voter does not mark the progress of a watch as stale
+Area: clients
 
 **Found by** an independent model tester. On a voter whose syncs took 4 s, a watch with `node_only` got progress that was over 4 s old, without `IsStale`, for 17 s.
 A follower with that disk set the mark after 3 s. No event is lost.

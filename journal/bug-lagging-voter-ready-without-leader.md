@@ -1,4 +1,5 @@
 # A lagging voter was ready for a moment when it began a catch-up
+Area: consensus
 
 **Found by** an independent model tester's history checker. `/readyz` returned 200 for about 0.2 s on a voter that was 10 s behind.
 

@@ -1,4 +1,5 @@
 # A voter that was 11 s behind reported that it was ready
+Area: consensus
 
 **Found by** an independent model tester. Reads through it took over 3 s.
 

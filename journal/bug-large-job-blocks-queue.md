@@ -1,4 +1,5 @@
 # A job above 6 MiB blocked its queue
+Area: locks
 
 **Found by** an independent model tester, with `max_request_bytes` at 8 MiB. Every claim failed with an error that named no job.
 

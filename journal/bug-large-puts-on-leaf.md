@@ -1,4 +1,5 @@
 # Concurrent large puts take a leaf beyond its memory limit
+Area: clients
 
 **Found by** an independent model tester. With 16 concurrent etcd puts of 3 MB, a leaf with a `memory_bytes` of 100 MB used about 160 MB. With puts of 8 MB it used 323 MB.
 

@@ -1,4 +1,5 @@
 # The last admin could remove itself
+Area: operation
 
 **Found by** an independent model tester. Every later command failed with "not a member".
 

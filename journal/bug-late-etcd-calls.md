@@ -1,4 +1,5 @@
 # A timed-out etcd call applies after its client's next call through another node
+Area: clients
 
 **Open.** The cases are `late_etcd_put`, `late_json_put`, `late_etcd_unlock` and `late_etcd_lock`.
 

@@ -1,4 +1,5 @@
 # A delayed etcd `Lock` took a released lock for nobody
+Area: consensus
 
 **Found by** an independent model tester. A follower's uplink stalled for 1.5 s, and the follower stopped meanwhile. The client had repeated its `Lock`
 through a voter, and unlocked. The first call's join then arrived, and its key blocked the lock for as long as the lease lived.

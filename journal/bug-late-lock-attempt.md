@@ -1,4 +1,5 @@
 # A failed or duplicate etcd lock call changed what a later call had established
+Area: locks
 
 **Found by** independent model testers, with an uplink that stalled for under a second, and with no fault for the duplicates.
 

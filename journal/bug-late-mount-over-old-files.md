@@ -1,4 +1,5 @@
 # A late mount still made a repair delete an intact volume
+Area: storage
 
 **Found by** an independent model tester, in four forms that got past the [first fix](bug-late-mount.md).
 

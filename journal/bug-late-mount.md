@@ -1,4 +1,5 @@
 # A start before `replica/log` or `replica/state` was mounted destroyed the replica
+Area: storage
 
 **Found by** an independent model tester, in three forms.
 

@@ -1,4 +1,5 @@
 # After a rollback and a second upgrade, the only holder of the older log was removed
+Area: consensus
 
 **Found by** an independent model tester. With every voter upgraded again, `wait` and `member remove` succeeded, and 0 of 5 events remained.
 

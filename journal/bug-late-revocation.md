@@ -1,4 +1,5 @@
 # A timed-out revocation ended a lease after a later confirmed renewal
+Area: locks
 
 **Found by** reading the code. On real processes, with a follower's link to the leader stalled, it showed in 10 of 10 rounds before the fix, and in none after it.
 It breaks P5, and the promise of P9 that a lease lasts for its TTL after a confirmed renewal.

@@ -1,4 +1,5 @@
 # A timed-out etcd `Unlock` freed the next `Lock` of its lease
+Area: locks
 
 **Found by** an independent model tester, whose follower's uplink stalled for 2 s. The client went on through a voter.
 

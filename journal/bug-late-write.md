@@ -1,4 +1,5 @@
 # A timed-out write overwrote the next write of its client
+Area: writes
 
 **Found by** an independent model tester, whose network delayed a put beyond its timeout and beyond the next put.
 

@@ -1,4 +1,5 @@
 # Removing the leader could stop the cluster for good
+Area: consensus
 
 **Found by** three independent model testers, on real processes.
 

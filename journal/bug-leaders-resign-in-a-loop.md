@@ -1,4 +1,5 @@
 # A voter with a lost history made leaders resign in a loop
+Area: consensus
 
 **Found by** an independent model tester, after two forced recoveries and a reboot. One recovery is enough: all three voters reboot before the holder of the lost
 history has returned. The cluster then answered nothing, and no voter said why.

@@ -1,4 +1,5 @@
 # A leaf served revisions that `Compact` had removed
+Area: clients
 
 **Found by** three independent model testers, with no fault.
 

@@ -1,4 +1,5 @@
 # A leaf could not return a value that the voters had accepted
+Area: clients
 
 **Found by** a reviewer, who reran a model tester's case with `max_request_bytes` at 8 MiB.
 

@@ -1,4 +1,5 @@
 # A returning leaf ran the voters out of memory
+Area: feed
 
 **Found by** an independent model tester.
 

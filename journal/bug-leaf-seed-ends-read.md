@@ -1,4 +1,5 @@
 # A leaf among the seeds ended a read that a voter could answer
+Area: clients
 
 **Found by** `TestDataDirectoriesOfEachReleaseOpenWhole`, whose `lease get` failed once on a busy machine with "this node holds no leases". Its client has a leaf as a seed.
 

@@ -1,4 +1,5 @@
 # A learner blocked the upgrade
+Area: consensus
 
 **Found by** an independent model tester. A leader of the first release accepted a new voter during the upgrade. The upgraded leader would neither promote nor
 remove it, so the runbook's `wait` never returned, and said only that it was a learner.

@@ -1,4 +1,5 @@
 # A lease could not be renewed through another follower
+Area: locks
 
 **Found by** an independent model tester. An etcd client without TLS got "permission denied" from a second follower with the same grants.
 

@@ -1,4 +1,5 @@
 # A lease's remaining time stood still while commits stalled
+Area: locks
 
 **Found by** independent model testers, with an expensive transaction and with delayed syncs.
 

@@ -1,4 +1,5 @@
 # An etcd Lock with no lease could not be retried after 60 s
+Area: locks
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,4 +1,5 @@
 # Leases ignored a lost grant and a removal
+Area: locks
 
 **Found by** an independent model tester. A member renewed a lock and deleted keys outside its grant, and its leases outlived it.
 

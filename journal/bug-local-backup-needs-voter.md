@@ -1,4 +1,5 @@
 # `backup --local` from a follower needed a voter
+Area: backup
 
 **Found by** an independent model tester. With every voter down, `get --local --node depot-1` worked, while `backup --local` and `ping` failed.
 

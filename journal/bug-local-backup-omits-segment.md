@@ -1,4 +1,5 @@
 # `backup --local` on a full disk omitted a whole damaged segment
+Area: backup
 
 **Found by** an independent model tester, who saw it once on a full log volume.
 

@@ -1,4 +1,5 @@
 # One client's local reads went backwards
+Area: clients
 
 **Found by** an independent model review and a model tester. A local read on a lagging follower was older than the same client's transaction result,
 read of leases or watch event.

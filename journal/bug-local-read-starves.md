@@ -1,4 +1,5 @@
 # Local reads never succeeded on a lagging voter with etcd writers
+Area: clients
 
 **Found by** an independent model tester, on a voter that lagged by 1 s. [An earlier fix](bug-native-read-misses-etcd-write.md) caused it, and no release had it.
 

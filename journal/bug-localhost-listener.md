@@ -1,4 +1,5 @@
 # A `localhost` address listened on every interface
+Area: operation
 
 **Found by** a reviewer of assumptions. A voter with the address `localhost:7111` listened on `*:7111`.
 

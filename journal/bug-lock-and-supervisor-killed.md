@@ -1,4 +1,5 @@
 # A descendant outlived `peerlog lock` and its supervisor
+Area: locks
 
 **Found by** the model that wrote [the supervisor](bug-lock-descendants-escape.md). After SIGKILL to both processes, a child of the command ran on beside the next holder.
 

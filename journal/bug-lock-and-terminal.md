@@ -1,4 +1,5 @@
 # `peerlog lock` in a pipeline gave two holders, or hung
+Area: locks
 
 **Found by** an independent model tester, in an interactive shell. No release had it.
 

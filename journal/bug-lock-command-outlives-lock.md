@@ -1,4 +1,5 @@
 # The command of `peerlog lock` ran on beside the next holder
+Area: locks
 
 **Found by** two independent model testers. After SIGKILL or a second SIGTERM to `peerlog lock`, the lease expired and the command kept running.
 

@@ -1,4 +1,5 @@
 # A descendant of a `peerlog lock` command ran beside the next holder
+Area: locks
 
 **Found by** independent model testers, on a terminal and with a daemon.
 

@@ -1,4 +1,5 @@
 # Locks leaked their leases, starved a goroutine, and hid a loss
+Area: locks
 
 **Found by** independent model testers.
 

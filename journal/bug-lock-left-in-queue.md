@@ -1,4 +1,5 @@
 # A lock that was "not applied" stayed in the queue
+Area: locks
 
 **Found by** an independent model review of the data path, with a failing test. The key of a failed or cancelled `Lock` reached the front, and held
 the lock for nobody while its lease was renewed.

@@ -1,4 +1,5 @@
 # A signal to the job reached the command of `peerlog lock` twice
+Area: locks
 
 **Found by** an independent model tester. On a terminal, SIGTERM to the job of two nested locks killed the inner one, and its worker had no time to clean up.
 

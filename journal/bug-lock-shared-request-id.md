@@ -1,4 +1,5 @@
 # Two `peerlog lock` commands with one request ID ran at once
+Area: locks
 
 **Found by** an independent model tester. Both commands ran under one token, and the guarded writes of both applied.
 

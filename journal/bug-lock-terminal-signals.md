@@ -1,4 +1,5 @@
 # Ctrl-C aborted the cleanup of a `peerlog lock` command, and Ctrl-Z hung the terminal
+Area: locks
 
 **Found by** an independent model tester of [the previous fix](bug-lock-and-terminal.md), which put the command into the process group of `lock`.
 

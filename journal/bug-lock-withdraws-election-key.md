@@ -1,4 +1,5 @@
 # A timed-out etcd Lock deleted the key of a waiting Election
+Area: locks
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,4 +1,5 @@
 # A large log mount accepted more values than the state's disk could hold
+Area: storage
 
 **Found by** an independent model tester. With a state disk of 64 MiB and a log mount of 256 MiB, the leader accepted 264 MB of live values.
 Cleaning then filled the state's disk, and puts stayed refused after every large key was deleted, and after a restart.

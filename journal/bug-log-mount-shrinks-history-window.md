@@ -1,4 +1,5 @@
 # With the log on its own file system, the history window was emptied
+Area: storage
 
 **Found by** an independent model tester. With 2 MB of live values and a state disk of 100 MB, a read five writes back failed as compacted up to 156 times in 50 s,
 and some puts were refused. A btrfs subvolume for the log also caused those reads to fail.

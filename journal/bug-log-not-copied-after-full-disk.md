@@ -1,4 +1,5 @@
 # A voter did not copy back the log that a full disk had cost it
+Area: storage
 
 **Found by** an independent model tester. Another program filled a voter's disk for 8 s, and the voter freed its log. With the disk free again it reported a
 complete backfill, and served reads and backups without the events. The same on each voter in turn lost them all.

@@ -1,4 +1,5 @@
 # With the log on its own mount, retention and the disk guard measured the wrong disk
+Area: storage
 
 **Found by** an independent model tester. When the state's disk became 92% full, every voter cut its log from 66 to 12 MiB on a mount of 1,000 MiB, which lost events.
 With a log mount below `retention_bytes`, overwrites filled that mount on every voter, and writes stopped.

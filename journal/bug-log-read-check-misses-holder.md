@@ -1,4 +1,5 @@
 # `log read` still printed half a transaction on an unstable link
+Area: clients
 
 **Found by** an independent model tester. The link to the only voter with the older log was down, up for one batch, and down again.
 The command printed an append without the put of its transaction, and exited with 0.

@@ -1,4 +1,5 @@
 # `log read` from a future index exited with 0
+Area: clients
 
 **Found by** an independent model tester. A consumer with a wrong index or cursor got no events and no error.
 

@@ -1,4 +1,5 @@
 # `log read` exited with 0 although a range was missing after the start of the log
+Area: clients
 
 **Found by** an independent model tester, on a leaf that held the log indexes 2 to 13 and those from 575 on. `--events-only` always exited with 0.
 With a prefix that had no event before the gap, the command said that the log starts at index 575, and exited with 0.

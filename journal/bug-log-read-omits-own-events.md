@@ -1,4 +1,5 @@
 # `log read` omitted events that its own node held
+Area: clients
 
 **Found by** an independent model tester. With a follower as the client's node, and a leader whose disk had been erased, it printed 1 of 6 events and exited with 0.
 

@@ -1,4 +1,5 @@
 # `log read` printed appended events without the puts beside them
+Area: clients
 
 **Found by** an independent model tester, twice in a recorded history. It repeated on real processes when the only voter with the older log returned during the command.
 

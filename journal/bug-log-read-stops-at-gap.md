@@ -1,4 +1,5 @@
 # `log read` stopped at a gap, and omitted the newer events
+Area: clients
 
 **Found by** an independent model tester. A leaf was away for longer than the voters' retention. `log read` on it printed the event from before the absence,
 and exited with 1 without the later one that the leaf held.

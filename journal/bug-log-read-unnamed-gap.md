@@ -1,4 +1,5 @@
 # `log read` omitted a range that it did not name
+Area: clients
 
 **Found by** an independent model tester's history checker, with no fault. Retention overtook a slow reader, whose output jumped from log index 2011 to 2842.
 The command failed, but its error named 2351 as the next available index.

@@ -1,4 +1,5 @@
 # During an upgrade, a log that only old voters held was taken for lost
+Area: storage
 
 **Found by** an independent model tester. Voters were upgraded one at a time onto empty disks. Each `peerlog wait` succeeded, the removal of the last old
 voter was accepted, and 0 of 20 events remained. With no lost disk, `backup` exited 0 with 5 of 20 events after an upgraded voter had returned by a snapshot.

@@ -1,4 +1,5 @@
 # One long job key blocked its queue
+Area: locks
 
 **Found by** an independent model tester. The first job had a key of 4,096 bytes, and the claim prefix was longer than the queue's.
 Every claim failed with an error that did not name the job.

@@ -1,4 +1,5 @@
 # After a forced recovery at cluster version 1, a node with the lost writes rejoined
+Area: consensus
 
 **Found by** an independent model tester. Once the new log was compacted, the returning voter answered a linearizable read with the lost value.
 

@@ -1,4 +1,5 @@
 # A node with a lost history rejoined and answered
+Area: consensus
 
 **Found by** independent model testers, on real processes.
 

@@ -1,4 +1,5 @@
 # A voter whose lost member list lacked the leader never stopped
+Area: consensus
 
 **Found by** an independent model tester. A forced recovery lost the removal of a voter, which then led. A voter that had applied the removal returned,
 and stayed unverified. It answered nothing, but neither exited nor named a remedy.

@@ -1,4 +1,5 @@
 # A member removal that a forced recovery had lost stopped the healthy member
+Area: consensus
 
 **Found by** an independent model tester. A voter that had applied the lost removal returned, and the removed voter, now part of the only quorum, exited with status 7.
 

@@ -1,4 +1,5 @@
 # A bare quorum never resumed after the source of its last voter's snapshot had crashed
+Area: feed
 
 **Found by** an independent model tester. The other voters' logs had passed the staged snapshot. The voter kept searching, and the term rose every 1.6 s.
 

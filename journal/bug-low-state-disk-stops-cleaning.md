@@ -1,4 +1,5 @@
 # A low state disk stopped all cleaning of a log on its own file system
+Area: storage
 
 **Found by** an independent model tester, and caused by [the fix for a full state disk](bug-full-state-disk.md). Another file left 5 MiB on one voter's state disk
 while clients overwrote 3 MiB of keys. The voter's log passed its retention and filled its own volume, and the voter went offline. No acknowledged write was lost.

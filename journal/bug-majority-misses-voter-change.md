@@ -1,4 +1,5 @@
 # A healthy majority elected nobody after a missed voter change
+Area: consensus
 
 **Found by** two independent model testers, on real processes and with injected messages.
 

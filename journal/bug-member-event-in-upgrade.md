@@ -1,4 +1,5 @@
 # A voter of the first release omitted member changes from a log read
+Area: clients
 
 **Found by** an independent model tester's history checker, on a cluster of both releases. An admin's `log read` skipped the index of a removal, and exited with 0.
 No key or appended event was missing.

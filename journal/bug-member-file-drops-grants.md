@@ -1,4 +1,5 @@
 # `member update --file` removed the grants that an entry omitted
+Area: operation
 
 **Found by** an independent model tester. An entry that only changed a truck's site removed all of its grants, and printed `updated 1`.
 

@@ -1,4 +1,5 @@
 # `member update --file /dev/stdin` refused a complete entry
+Area: operation
 
 **Found by** an independent model tester. The command said that an entry "omits read" although it stated it.
 

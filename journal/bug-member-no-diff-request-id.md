@@ -1,4 +1,5 @@
 # A repeated `member update --request-id` restored a revoked grant
+Area: operation
 
 **Found by** an independent model tester. An update found no difference, another command cleared the grant, and the repetition of the
 first command with the same ID granted it again.

@@ -1,4 +1,5 @@
 # A repeated `member update` printed a change that it had not made
+Area: operation
 
 **Found by** an independent model tester. An update with a request ID printed `updated 0`. After another command had cleared the grant, its repetition
 printed `updated 1` and granted nothing. An update with no difference also accepted the ID of an earlier `put`.

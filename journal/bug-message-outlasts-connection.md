@@ -1,4 +1,5 @@
 # A message never arrived if every connection broke before its end
+Area: transport
 
 **Found by** independent model testers, on a link of 128 kbit/s that reset every 15 s.
 

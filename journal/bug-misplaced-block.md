@@ -1,4 +1,5 @@
 # A misplaced block was served as another key's value
+Area: storage
 
 **Found by** independent model testers, who copied 64 KiB of one value file to the same offset of another, as a misdirected write does.
 

@@ -1,4 +1,5 @@
 # A mount point stopped a repair and `--replace-data`
+Area: storage
 
 **Found by** independent model testers, with real mounts.
 

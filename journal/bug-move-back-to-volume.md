@@ -1,4 +1,5 @@
 # A voter waits after its log is moved back to a former volume
+Area: storage
 
 **Found by** an independent model tester. A log was moved off its volume and later back, each time with `mv SOURCE/* TARGET`. The voter then took the volume
 for an [earlier copy](bug-earlier-volume.md), and waited. Nothing is lost, and it starts once you delete the file that the error names.

@@ -1,4 +1,5 @@
 # `move-leader` moved after "not applied", and moved twice
+Area: consensus
 
 **Found by** two independent model testers, on real processes.
 

@@ -1,4 +1,5 @@
 # A node behind an MTU black hole never connected
+Area: transport
 
 **Found by** an independent model tester, on a path that dropped packets above 1,324 bytes and sent no ICMP error.
 

@@ -1,4 +1,5 @@
 # A native local read missed an etcd write that its voter had answered
+Area: clients
 
 **Found by** an independent model tester, with no fault. The first release did not have it.
 

@@ -1,4 +1,5 @@
 # A new disk with a dot file or a quota file waited for an operator
+Area: storage
 
 **Found by** an independent model tester. A voter whose recorded volume was replaced did not repair itself if the new one held `.keep` or `aquota.user`.
 

@@ -1,4 +1,5 @@
 # Two kinds of new volume did not count as empty
+Area: storage
 
 **Found by** an independent model tester.
 

@@ -1,4 +1,5 @@
 # A watch on a new voter with a full disk ends as compacted
+Area: storage
 
 **Fixed** by [the rule that only the log search concludes a compaction](watch-gaps.md).
 
@@ -8,7 +9,7 @@
 "the oldest available index is 18732", although that range was within `retention_bytes`. No event was lost, and the watch did not skip any in silence.
 
 **Cause.** Readers wait for the oldest gap only while the node means to copy it, and `listPendingGaps` omits that gap once the log fills its retention limit.
-[That limit follows the free space](../docs/storage.md#retention). On three real voters with a log of 50 MB, the filler lowered it from 175 MB to 147 KB.
+[That limit follows the free space](../docs/operations.md#retention). On three real voters with a log of 50 MB, the filler lowered it from 175 MB to 147 KB.
 The voter then reported a complete backfill, and `watch --node` from index 2 ended as compacted, while the other voters had that index.
 Within about 2 s of the filler's removal, the voter had copied the log and served the same watch. So the refusal sounds final and is not.
 

@@ -1,4 +1,5 @@
 # An interrupted grant overtook a later revocation
+Area: writes
 
 **Found by** an independent model tester. A proxy delayed `member update app --write t/`, which was then interrupted. `member
 update app --clear write` succeeded with "updated 0", and the grant applied after it.

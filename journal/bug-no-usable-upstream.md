@@ -1,4 +1,5 @@
 # A leaf kept a stale upstream, and followers got none
+Area: feed
 
 **Found by** an independent model tester.
 

@@ -1,4 +1,5 @@
 # `Observe` skipped leaders across a snapshot install
+Area: locks
 
 **Found by** an independent model tester, who changed an unrelated prefix of a leaf under load. An open `Observe` stream omitted leaders with no error,
 while every watch had every event.

@@ -1,4 +1,5 @@
 # An offline truck's client could not read its own leaf
+Area: clients
 
 **Found by** an independent model tester that built a dispatch system on the Go client. After one read from a voter, every local read on the offline
 leaf failed after 9 s.

@@ -1,4 +1,5 @@
 # An offline `log read --local` hung after a restart
+Area: clients
 
 **Found by** an independent model tester. A leaf gained a prefix after the voters' retention had passed its start, went offline and restarted.
 The read printed none of the five events that the leaf held.

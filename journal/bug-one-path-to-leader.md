@@ -1,4 +1,5 @@
 # A client that lost its path to the leader could not write
+Area: clients
 
 **Found by** an independent model tester. It stalled for 2.5 s with relays, and until the repair without them.
 

@@ -1,4 +1,5 @@
 # A client's local reads went backwards on an online leaf
+Area: clients
 
 **Found by** an independent model tester's history checker, with no fault. A client of a leaf read at log index 26772, and then locally at 26644.
 

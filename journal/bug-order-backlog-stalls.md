@@ -1,4 +1,5 @@
 # An order with a very long backlog stalls
+Area: writes
 
 **Found by** an independent model tester, with no fault. 450,000 pending writes of one `Order` took 18 to 50 s, and some failed after `retry_timeout`. Without an order they took 3.3 s.
 

@@ -1,4 +1,5 @@
 # Ordered writes applied after `Order.Close`
+Area: writes
 
 **Found by** an independent model tester, with no fault.
 

@@ -1,4 +1,5 @@
 # An overloaded ordered stream drained the leader's queue after each refusal
+Area: writes
 
 **Found by** the project's own tests. `TestOverloadIsRefusedAndTheCapacityServed/ordered` served 80 to 86% of the capacity against a bound of 80%, and so failed now and then.
 

@@ -1,4 +1,5 @@
 # A short storage outage deleted intact events
+Area: storage
 
 **Found by** an independent model tester, whose loop devices failed for 1 s on all voters during a `log read`. No release had the bug.
 

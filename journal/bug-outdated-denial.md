@@ -1,4 +1,5 @@
 # One outdated node's denial was taken as final
+Area: feed
 
 **Found by** independent model testers, in six scripts on real processes.
 

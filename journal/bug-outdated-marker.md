@@ -1,4 +1,5 @@
 # A voter that returned to its first machine was verified by an outdated marker
+Area: consensus
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,4 +1,5 @@
 # A node with an outdated member list never returned
+Area: consensus
 
 **Found by** three independent model testers, on real processes and in the simulation.
 

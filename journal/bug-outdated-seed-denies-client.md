@@ -1,4 +1,5 @@
 # An outdated seed told a new client that it was not a member
+Area: transport
 
 **Found by** an independent model tester. The client's only seed had missed its addition and had no quorum. The client got `ErrPermissionDenied`.
 

@@ -1,4 +1,5 @@
 # Nothing was acknowledged under overload
+Area: writes
 
 **Found by** an independent model tester. At 2.7 times the capacity no write succeeded, until 35 s after the overload. Other clients lost their
 leases.

@@ -1,4 +1,5 @@
 # A partly repaired disk counted as data after a reboot
+Area: consensus
 
 **Found by** an independent model tester, on whole nodes in the simulation.
 

@@ -1,4 +1,5 @@
 # A past full disk blocked backups and the removal of a dead voter
+Area: storage
 
 **Found by** an independent model tester, in the [fix for full disks](bug-removal-after-full-disks.md).
 

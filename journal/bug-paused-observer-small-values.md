@@ -1,4 +1,5 @@
 # Paused `Observe` clients of small values blocked the other watches of a leaf
+Area: clients
 
 **Found by** an independent model tester, who checked the [fix for large values](bug-paused-observer.md). Thirty JSON clients of `Observe` were paused
 while the leader proclaimed 8,000 values of 1,000 bytes. Another watch then got no event of 10 KB until they closed their sockets.

@@ -1,4 +1,5 @@
 # Paused `Observe` clients blocked the other watches of a leaf
+Area: clients
 
 **Found by** an independent model tester. Three JSON clients of `Observe` were paused while the leader proclaimed values of 1 MB. Another watch then got no event until they resumed.
 

@@ -1,4 +1,5 @@
 # Two payloads with one hash crashed every voter
+Area: writes
 
 **Found by** an independent model tester, with a birthday search of 8 minutes.
 

@@ -1,4 +1,5 @@
 # npm `etcd3`'s lock and `peerlog lock` had one holder each
+Area: locks
 
 **Found by** an independent model tester, with no fault. In etcd, the Lock service and `etcd3` do not exclude each other either.
 

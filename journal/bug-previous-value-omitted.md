@@ -1,4 +1,5 @@
 # Previous values were omitted in silence
+Area: clients
 
 **Found by** an independent model tester. `log read --previous` of an older range delete had no old values, and exited with 0.
 

@@ -1,4 +1,5 @@
 # The documented Prometheus setup failed, and paged for a healthy cluster
+Area: operation
 
 **Found by** an independent model tester. Every target refused the connection, and `PeerlogNoLeader` fired when an unlisted voter led.
 

@@ -1,4 +1,5 @@
 # A put could name another member's lease, or probe a key that it may not read
+Area: writes
 
 **Found by** independent model testers, on real processes with no fault.
 

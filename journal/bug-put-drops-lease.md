@@ -1,4 +1,5 @@
 # A put on a lock's key made the lock permanent
+Area: locks
 
 **Found by** an independent model tester that built a dispatch system on the Go client. A holder published its address in its lock's key and crashed,
 and nobody could take the lock again.

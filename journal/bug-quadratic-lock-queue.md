@@ -1,4 +1,5 @@
 # Lock waiters took quadratic time
+Area: locks
 
 **Found by** an independent model tester. 10,000 waiters stopped writes for 8.6 s and caused two elections.
 

@@ -1,4 +1,5 @@
 # Raising the retention blocked the removal of a dead voter
+Area: storage
 
 **Found by** an independent model tester. Three voters had compacted their logs, one died, and the others restarted with a larger `retention_bytes`.
 The removal of the dead voter, every backup with events, and `wait` were then refused.

@@ -1,4 +1,5 @@
 # The garbage of range compares delayed other writes
+Area: writes
 
 **Found by** CI, twice. In `heavy-use`, the light user's p99 beside range compares of 16,666 keys was 84 ms, against limits of 77 and 83 ms.
 

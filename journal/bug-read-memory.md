@@ -1,4 +1,5 @@
 # Large reads, slow readers and watchers exhausted a node's memory
+Area: clients
 
 **Found by** an independent model tester. 64 ranges of 60 MB took the leader past 8 GB. A sorted range that was then refused caused elections.
 

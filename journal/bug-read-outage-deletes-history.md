@@ -1,4 +1,5 @@
 # An outage of reads deleted events, or stopped the cluster for good
+Area: storage
 
 **Found by** an independent model tester, who saw in the code that reads of the history were retried with no delay.
 

@@ -1,4 +1,5 @@
 # A read used a whole core after its connection had ended
+Area: clients
 
 **Found by** a model that traced a stalled test run. `TestMajorityResumesAfterACopyOnATruckLink` never ended in 9 of 24 runs with resets.
 Three earlier runs had stalled there too, and their timeouts were taken for an overloaded machine.

@@ -1,4 +1,5 @@
 # `peerlog recover` assumed that only an admin changes the voters
+Area: consensus
 
 **Found by** a model that read the command after [automatic replacement](voter-replacement.md) had been added, and then ran each case on real processes.
 

@@ -1,4 +1,5 @@
 # Recovery waited for ever for a best log that could not win
+Area: consensus
 
 **Found by** an independent model tester, on whole nodes in the simulation.
 

@@ -1,4 +1,5 @@
 # After a silent address change, a leaf sometimes dialed the farther relay
+Area: transport
 
 **Found by** a model that saw `TestLeavesResume` use 1.96 s of its limit of 2 s, instead of about 1.6 s. Three of 39 runs then had a time above 1.9 s.
 

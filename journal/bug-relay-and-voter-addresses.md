@@ -1,4 +1,5 @@
 # A reachable relay or voter was never reached
+Area: transport
 
 **Found by** an independent model tester.
 

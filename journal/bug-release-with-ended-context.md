@@ -1,4 +1,5 @@
 # `Unlock` and `Revoke` reported a release that did not happen
+Area: locks
 
 **Found by** an independent model tester that built a dispatch system on the Go client. With the handle's own context, or an expired one, the handle
 said that it was released while the key stayed.

@@ -1,4 +1,5 @@
 # The only voter with the oldest events could be removed after the other disks were full
+Area: storage
 
 **Found by** an independent model tester.
 
@@ -13,7 +14,7 @@ a silent voter once it has space again, unless a peer has dropped the entries at
 
 **Cost.** A second empty file. A backup and the removal of a dead voter are refused in that state, until the removal is forced or the log has reached its limit again.
 
-**Limit.** The disk is [part of the retention limit](../docs/storage.md#retention). A voter therefore waits for nothing until that limit has grown by a quarter, or it restarts with space.
+**Limit.** The disk is [part of the retention limit](../docs/operations.md#retention). A voter therefore waits for nothing until that limit has grown by a quarter, or it restarts with space.
 Until then, [the record of the silent voter's log](bug-removal-of-longest-retention.md#a-stopped-voter-was-not-compared) refuses its removal and the backups
 (`TestGuardProtectsAStoppedVoterWhileTheOtherDisksAreFull`).
 

@@ -1,4 +1,5 @@
 # A raised retention lets a dead voter with the longest log be removed
+Area: storage
 
 **Fixed in part.** The case `removal_after_raised_retention` shows what remains.
 

@@ -1,4 +1,5 @@
 # The longest log could be removed during its repair
+Area: storage
 
 **Found by** an independent model tester. The only voter that retained an event restarted with a damaged state. While it repaired itself, `member remove` accepted it
 without `--force`, and the event was lost. If it died during the repair, `backup` and `log read` also omitted the event with no error.

@@ -1,4 +1,5 @@
 # The removal of a node ended the etcd sessions that renewed through it
+Area: locks
 
 **Found by** an independent model tester, with no fault. After `member remove` of a voter or follower, the renewals in flight through it got TTL 0, although
 their leases were alive. clientv3 then closed the session and stopped renewing, so 5 or 6 of 2,000 sessions lost their locks. No lock had two holders.

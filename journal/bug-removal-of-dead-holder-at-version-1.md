@@ -1,4 +1,5 @@
 # Under a leader of the first release, a dead voter with the longest log was removed
+Area: storage
 
 **Found by** a developer, in the output of a tester's script. Only a stopped voter retained an event, and an upgraded voter had recorded that.
 This release's `member remove` was accepted with no `--force`.

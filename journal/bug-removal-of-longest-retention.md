@@ -1,4 +1,5 @@
 # The removal of the voter with the longest retention lost events
+Area: storage
 
 **Found by** an independent model tester. One voter had a `retention_bytes` of 128 MiB, and two had 16 MiB. Its removal succeeded without `--force`,
 and the oldest event was gone. `ChangeMembers` promises to refuse a change that would lose older events.

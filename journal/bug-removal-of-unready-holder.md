@@ -1,4 +1,5 @@
 # The removal of a voter that was catching up lost its older events
+Area: storage
 
 **Found by** an independent model tester. The voter with the longest retention had returned from an outage, and was not ready yet.
 Its removal succeeded without `--force`, and lost the 30 oldest events.

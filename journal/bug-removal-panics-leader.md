@@ -1,4 +1,5 @@
 # The removal of a member crashed the leader
+Area: writes
 
 **Found by** an independent model tester, in a checked run of client calls under faults. On real processes with no fault, the leader panicked at the third or sixth
 `member remove` of a voter whose etcd callers were renewing leases. With the renewals through another voter, 20 removals passed.

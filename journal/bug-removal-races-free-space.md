@@ -1,4 +1,5 @@
 # Retention deleted log for a file that had just been removed
+Area: storage
 
 **Found by** `TestRepairOnANearlyFullDiskKeepsTheWholeLog`, which failed in 9 of 40 runs on a busy machine.
 

@@ -1,4 +1,5 @@
 # A removal trusted a voter that had space for the older log, but had not copied it
+Area: storage
 
 **Found by** an independent model tester, in the [first fix](bug-removal-of-longest-retention.md).
 

@@ -1,4 +1,5 @@
 # A leader of the first release accepted the removal of the only voter with the older log
+Area: storage
 
 **Found by** an independent model tester. The removal succeeded, and 0 of 20 events remained.
 

@@ -1,4 +1,5 @@
 # A removed relay kept relaying
+Area: transport
 
 **Found by** an independent model tester. A truck still received writes through it 39 s after its removal.
 

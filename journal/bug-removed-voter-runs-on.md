@@ -1,4 +1,5 @@
 # A removed voter ran on, and a member exited as removed
+Area: consensus
 
 **Found by** three independent model testers, on real processes.
 

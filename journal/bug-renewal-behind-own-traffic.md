@@ -1,4 +1,5 @@
 # A client's own watch or upload cost it its locks
+Area: locks
 
 **Found by** an independent model tester, on a link of 2 Mbit/s.
 

@@ -1,4 +1,5 @@
 # An import on a busy machine cost its client a lock
+Area: locks
 
 **Found by** a reviewer, who reran a model tester's import with ten busy processes on the two cores of the client and the voters.
 

@@ -1,4 +1,5 @@
 # Repeated renewals made a shortage of CPU worse, and leases ended
+Area: locks
 
 **Found by** an independent model tester. One run with 5,000 leases of 5 s on 30 clients was short of CPU, and lost 4,678 at a leader's kill.
 

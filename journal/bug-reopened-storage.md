@@ -1,4 +1,5 @@
 # Storage was reopened by path, unchecked
+Area: storage
 
 **Found by** independent model testers, with real mounts.
 

@@ -1,4 +1,5 @@
 # A failover reordered one goroutine's writes
+Area: writes
 
 **Found by** an independent model tester that built a dispatch system on the Go client. Each leader kill inverted 6 to 15 of 600 asynchronous appends,
 and a timed-out put overwrote a later one.

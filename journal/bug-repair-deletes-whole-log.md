@@ -1,4 +1,5 @@
 # In four cases a repair still deleted the whole damaged log
+Area: storage
 
 **Found by** independent model testers, and listed as limits of [the salvage](bug-repair-loses-intact-log.md). At cluster version 1, one damaged byte cost the only voter with the older log all of it.
 On a disk of 128 MiB without room for the snapshot, 7 of 80 events remained.

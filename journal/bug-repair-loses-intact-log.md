@@ -1,4 +1,5 @@
 # A repair deleted the intact part of a damaged log
+Area: storage
 
 **Found by** an independent model tester. One of three voters got a new disk, and each of the others had one flipped byte, in different entries.
 The backfill's reads met them in turn. Thousands of log indexes were lost on all voters, although every entry had an intact copy.

@@ -1,4 +1,5 @@
 # A leaf's repair deleted the intact entries of its log
+Area: storage
 
 **Found by** an independent model tester. One damaged byte cost a leaf every event that the voters no longer retained.
 

@@ -1,4 +1,5 @@
 # A repair never ended on a disk that the log had filled
+Area: storage
 
 **Found by** two independent model testers.
 

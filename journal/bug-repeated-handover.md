@@ -1,4 +1,5 @@
 # A repeated handover was refused while the first one went on
+Area: consensus
 
 **Found by** the scenario `shutdown-race` in CI. `MoveLeader` failed as not applied with "another leadership transfer is in progress", and the
 leadership then moved.

@@ -1,4 +1,5 @@
 # A repeated etcd `Unlock` frees its lease's later hold
+Area: locks
 
 **Open.** The case is `repeated_unlock`. etcd behaves the same.
 

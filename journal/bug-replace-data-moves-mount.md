@@ -1,4 +1,5 @@
 # `--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back
+Area: operation
 
 **Found by** an independent model tester, with `replica` or `replica/log` on its own mount. After a restore and a reboot, an acknowledged write was gone,
 or the voters served the old cluster's data under the new cluster ID.

@@ -1,4 +1,5 @@
 # `member update-seeds` as root made a config file unreadable
+Area: operation
 
 **Found by** an independent model tester. The node's next start failed, because its file now belonged to root.
 

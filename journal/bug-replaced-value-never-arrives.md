@@ -1,4 +1,5 @@
 # A read never ended if its value was replaced between broken connections
+Area: feed
 
 **Found by** the model that made [interrupted messages resume](bug-message-outlasts-connection.md), as a limit of that fix.
 

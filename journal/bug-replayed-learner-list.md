@@ -1,4 +1,5 @@
 # A returning voter kept losing a healthy leader
+Area: consensus
 
 **Found by** an independent model tester, on real processes.
 

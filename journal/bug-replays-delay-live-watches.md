@@ -1,4 +1,5 @@
 # Watches from an old index delayed live ones
+Area: clients
 
 **Found by** an independent model tester. Beside 1,000 replays, a live watch took 116 ms instead of 1.6 ms.
 

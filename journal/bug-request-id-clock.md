@@ -1,4 +1,5 @@
 # Wall clocks blocked UUIDv7 request IDs
+Area: writes
 
 **Found by** an independent model review and a model tester. One ID from a clock that was ahead blocked all others until that date. An ID from 26
 hours ago was refused on its first use.

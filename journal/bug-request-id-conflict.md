@@ -1,4 +1,5 @@
 # A reused request ID was "safe to try again"
+Area: writes
 
 **Found by** an independent model tester that built a dispatch system on the Go client. An ID with another payload was reported as not applied
 although its first use had applied. A repeated claim succeeded while another worker owned the job.

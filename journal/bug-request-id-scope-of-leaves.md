@@ -1,4 +1,5 @@
 # A truck shared its request IDs with every etcd caller
+Area: writes
 
 **Found by** an independent model tester, on real processes with no fault.
 

@@ -1,4 +1,5 @@
 # A graceful restart of a voter dropped the replies to committed etcd writes
+Area: clients
 
 **Found by** two independent model testers, who restarted the voters one at a time as the runbook says.
 

@@ -1,4 +1,5 @@
 # A restart during a salvage lost intact entries
+Area: storage
 
 **Found by** an independent model tester. Eleven restarts of a voter that was copying its damaged log left six to eight gaps of one entry.
 

@@ -1,4 +1,5 @@
 # The first release restores a backup that its voters cannot read
+Area: backup
 
 **Found by** an independent model tester. The first release restored a `--no-events` backup of a cluster at version 2. On its voters, the retry of a write
 with a request ID failed with a decode error, and the next rolling upgrade stopped at the first voter. Upgrading all voters repaired it.

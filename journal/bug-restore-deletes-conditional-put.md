@@ -1,4 +1,5 @@
 # A restore took a conditional put for a lock
+Area: backup
 
 **Found by** an independent model tester. At cluster version 2, "if the version is 0, put, else get" wrote `truck/7` on the lease 7. A restore deleted the keys of that lease.
 

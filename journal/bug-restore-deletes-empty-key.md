@@ -1,4 +1,5 @@
 # A restore deleted an empty key of a small lease
+Area: backup
 
 **Found by** an independent model tester. [The second fix](bug-restore-deletes-unmarked-keys.md) left it open.
 

@@ -1,4 +1,5 @@
 # A restore deleted the data of a small lease from cluster version 1
+Area: backup
 
 **Found by** an independent model tester. [The first fix](bug-restore-ends-small-lease.md) left it open.
 

@@ -1,4 +1,5 @@
 # `restore --from-node` dropped every appended event
+Area: backup
 
 **Found by** an independent model tester. After the restore, `log read` printed none of ten events and exited with 0.
 

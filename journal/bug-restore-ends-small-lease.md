@@ -1,4 +1,5 @@
 # A restore deleted the keys of a lease that held no lock
+Area: backup
 
 **Found by** an independent model tester, from the code. On a real node, the lease with the chosen ID 7 had the keys `truck/7` and `route/a`, and a restore deleted both.
 

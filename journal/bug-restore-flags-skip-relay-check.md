@@ -1,4 +1,5 @@
 # Two flags of `restore` readmitted revoked keys
+Area: backup
 
 **Found by** an independent model tester. The followers had missed a revocation that the running relays held. The errors of `restore`
 advised `--ignore-other-survivors` or `--members-from-node`, and with either flag it succeeded with the revoked keys as members.

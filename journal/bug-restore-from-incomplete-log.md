@@ -1,4 +1,5 @@
 # `restore --from-node` advised a survivor that was still copying its log
+Area: backup
 
 **Found by** an independent model tester. The quorum was lost while an erased voter copied the older log. That voter was one entry ahead of a complete survivor,
 so the restore refused the complete one, and then kept 0 of 20 events with exit code 0.

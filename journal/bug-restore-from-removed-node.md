@@ -1,4 +1,5 @@
 # A restore from a removed node took refusals for silence
+Area: backup
 
 **Found by** a model, from the code. On real processes, `restore --from-node` of a removed voter exited with 0 while two voters with later writes were running.
 It listed them as not compared.

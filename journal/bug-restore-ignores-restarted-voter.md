@@ -1,4 +1,5 @@
 # `restore --from` readmitted a key whose revocation a restarted voter held
+Area: backup
 
 **Found by** an independent model tester. The only surviving voter had rebooted. The restore took the older list of a follower, and the revoked key wrote to the new cluster.
 

@@ -1,4 +1,5 @@
 # A restore kept an election of the npm package etcd3
+Area: backup
 
 **Found by** an independent model tester. A led at the backup, and B took over. After the restore, a write with A's token applied, and no new candidate was elected.
 

@@ -1,4 +1,5 @@
 # `restore --members-from-node` missed an acknowledged revocation
+Area: backup
 
 **Found by** an independent model tester, who killed the voters just after `member remove` had returned. The revoked key wrote to the restored cluster.
 

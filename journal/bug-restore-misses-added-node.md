@@ -1,4 +1,5 @@
 # `restore --from-node` ignored a survivor that had joined later
+Area: backup
 
 **Found by** an independent model tester. One follower was offline while another was added. A restore from the first exited 0 with 1 of 21 keys, although the second was running.
 

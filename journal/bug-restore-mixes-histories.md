@@ -1,4 +1,5 @@
 # A restore took events and members from entries that the cluster had dropped
+Area: backup
 
 **Found by** an independent model tester, in two cases. `--events-from` with a backup from before a forced recovery replaced five acknowledged events
 by five lost ones. `--members-from-node` with a former leader's disk readmitted a revoked key, because an uncommitted change had the version of the revocation.

@@ -1,4 +1,5 @@
 # `restore --from-node` failed without the client's key file
+Area: backup
 
 **Found by** an independent model tester. The command exited with 1 if `$PEERLOG_CONFIG` named a configuration whose key file was missing.
 

@@ -1,4 +1,5 @@
 # A removed voter is restored although a node of the first release has later writes
+Area: backup
 
 **Found by** an independent model tester. A stopped voter was removed, a write followed, and the quorum was lost. `restore --from-node` of that voter exited with 0,
 although a voter of the first release still ran. With peers of this release it exits with 1.

@@ -1,4 +1,5 @@
 # The generation of a volume does not follow its files
+Area: backup
 
 **Open.** The cases are `restore_of_volume_files` and `emptied_earlier_volume`.
 

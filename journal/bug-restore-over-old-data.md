@@ -1,4 +1,5 @@
 # A restore that was copied over old data left every voter waiting
+Area: backup
 
 **Found by** an independent model tester, from reports of etcd's users. After `cp -r restored/. cluster/` each voter took the mix of
 old and restored files for damage, moved it aside and waited for peers.

@@ -1,4 +1,5 @@
 # `restore --from` readmitted a key whose revocation a running node held
+Area: backup
 
 **Found by** an independent model tester, in two ways. A depot that was added after the backup had the revocation, and so did the relay, but the restore
 took the list of an older depot that had been offline. In the second, the voters died just after the revocation, and the one that restarted had it only as an unapplied entry.

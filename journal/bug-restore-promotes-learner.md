@@ -1,4 +1,5 @@
 # A restore turned a learner into a voter
+Area: backup
 
 **Found by** an independent model tester. With seven voters and a learner that had never started, the restored cluster needed five
 votes, and stopped when one site was down. A relay without addresses made every backup unrestorable with the old members.

@@ -1,4 +1,5 @@
 # A restore readmitted keys that were revoked after the backup
+Area: backup
 
 **Found by** an independent model tester. A revoked truck was a member of the restored cluster, and read a new secret.
 

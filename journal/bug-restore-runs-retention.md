@@ -1,4 +1,5 @@
 # A restore ran retention on the survivor
+Area: backup
 
 **Found by** an independent model tester, by reading. A unit test confirmed it; it was not tried on real processes.
 

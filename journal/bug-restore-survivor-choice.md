@@ -1,4 +1,5 @@
 # The documented choice of a survivor lost writes
+Area: backup
 
 **Found by** two independent model testers. With five of seven disks lost, the rule "highest `term`, then highest `raft_index`"
 selected a survivor with 1 of 101 acknowledged keys. In another case two survivors tied, and only one held the last transaction.

@@ -1,4 +1,5 @@
 # Two processes led one election after a restore
+Area: backup
 
 **Found by** an independent model tester. The old leader's renewals succeeded although its key was gone.
 

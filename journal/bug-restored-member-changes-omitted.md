@@ -1,4 +1,5 @@
 # `log read` omitted the member changes that a restore had kept
+Area: backup
 
 **Found by** an independent model tester. After a restore, `log read --members` printed two changes from the backup. `log read` printed only the appended events around them.
 

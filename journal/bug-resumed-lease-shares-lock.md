@@ -1,4 +1,5 @@
 # Two processes on one lease held one lock with one token
+Area: locks
 
 **Found by** an independent model tester that built a dispatch system on the Go client. Both guarded writes applied, and the older process's `Unlock`
 freed the newer one's lock.

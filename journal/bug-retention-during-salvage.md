@@ -1,4 +1,5 @@
 # Retention drops the entries that a salvage has just copied
+Area: storage
 
 **Fixed** by the [repair in place](repair-in-place.md), which has no salvage. The test is `TestRepairOnANearlyFullDiskKeepsTheWholeLog`.
 

@@ -1,4 +1,5 @@
 # A huge `retention_bytes` disabled log holds
+Area: storage
 
 **Found by** an independent model tester. With `retention_bytes` near the largest integer, retention removed the log that a snapshot held.
 

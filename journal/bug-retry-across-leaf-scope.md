@@ -1,4 +1,5 @@
 # A request ID applied twice when its retry moved between a leaf and a voter
+Area: writes
 
 **Found by** an independent model tester, on real processes.
 

@@ -1,4 +1,5 @@
 # A second handover failed every write that was pending at the first
+Area: writes
 
 **Found by** an independent model tester, during an import of 60,000 values with two handovers 5.5 s apart.
 

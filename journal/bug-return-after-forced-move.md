@@ -1,4 +1,5 @@
 # A voter that moved in a forced recovery starts a second history when it returns
+Area: consensus
 
 **Open.** The case is `return_after_forced_move`.
 

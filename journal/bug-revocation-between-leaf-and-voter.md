@@ -1,4 +1,5 @@
 # A revocation applied twice between a leaf and a voter
+Area: feed
 
 **Found by** two independent model testers. A `LeaseRevoke` was repeated with its request ID through the other kind of node. It ended a new lease with the same chosen ID, and deleted its keys.
 

@@ -1,4 +1,5 @@
 # A voter that had lost its disk could not be rolled back
+Area: consensus
 
 **Found by** an independent tester of the operator's tools. With `hold_cluster_version`, the first release refused the voter's
 directory as format version 2.

@@ -1,4 +1,5 @@
 # A rollback deleted appended events for good
+Area: storage
 
 **Found by** an independent tester of the operator's tools. Under `hold_cluster_version`, each voter returned once by a snapshot. After the documented rollback,
 and also after a second upgrade, 0 of 20 events remained.

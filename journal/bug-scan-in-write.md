@@ -1,4 +1,5 @@
 # A range in a write transaction stopped all writes
+Area: writes
 
 **Found by** two independent model testers. One request blocked writes for 16 s, and another member lost its lock.
 

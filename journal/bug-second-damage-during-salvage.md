@@ -1,4 +1,5 @@
 # A second damage during a salvage deleted the first damaged log
+Area: storage
 
 **Found by** an independent model tester. The only voter with the older log found damage in its new replica while it was copying its damaged log. It lost 542 of 620 intact entries.
 

@@ -1,4 +1,5 @@
 # A lost history won over a second forced recovery
+Area: consensus
 
 **Found by** an independent model tester.
 

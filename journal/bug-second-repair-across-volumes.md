@@ -1,4 +1,5 @@
 # A second repair never began if the log had moved to a volume during the first
+Area: storage
 
 **Found by** an independent model tester. The voter logged "moving it aside" each second, and never said why that failed.
 

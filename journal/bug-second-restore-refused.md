@@ -1,4 +1,5 @@
 # A second restore refused a complete backup
+Area: backup
 
 **Found by** an independent model tester. A restored cluster lost its quorum, and its surviving voter restarted.
 `restore --from-node --events-from` then said that a complete backup lacked events.

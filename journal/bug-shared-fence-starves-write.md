@@ -1,4 +1,5 @@
 # Another process of the same key starves a write
+Area: writes
 
 **Found by** an independent model tester. A client with the shared fence put one key over a round trip of 300 ms, while another process with the same key
 had an unknown outcome every 130 ms. The put retried until its context ended after 20 s, and then correctly reported that it had not applied.

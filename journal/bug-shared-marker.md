@@ -1,4 +1,5 @@
 # Two nodes could share one `marker_file`
+Area: operation
 
 **Found by** an independent model tester, by reading.
 

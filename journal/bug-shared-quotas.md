@@ -1,4 +1,5 @@
 # One member used up the cluster's request IDs, sessions and leases
+Area: writes
 
 **Found by** three independent model testers. A member with one prefix reached the limit of 2 million IDs in 23 s. With the sessions gone too, the
 admin could not remove it. 24 named writes/s did the first in a day.

@@ -1,4 +1,5 @@
 # No long message arrived on connections that carried under 100 KB
+Area: transport
 
 **Found by** an independent model tester. Behind a proxy that closed each connection after 60 KB, a read or write of 400 KB failed after 5 s.
 

@@ -1,4 +1,5 @@
 # A voter with a shorter retention hid the only holder of the older log
+Area: storage
 
 **Found by** an independent model tester, from the code. On real processes, a new voter joined while the only voter with the whole log was down.
 After that voter had returned, `wait` succeeded, its removal was accepted, and the oldest event was lost.

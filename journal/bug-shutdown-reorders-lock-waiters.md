@@ -1,4 +1,5 @@
 # SIGTERM sent a node's etcd lock waiters to the back of the queue
+Area: locks
 
 **Found by** an independent model review of the data path, with a failing test. After a graceful restart a later waiter got the lock first. After
 SIGKILL the order held.

@@ -1,4 +1,5 @@
 # SIGHUP ended a write without its fence
+Area: writes
 
 **Found by** an independent model tester of [the write fence](bug-late-write.md). A stalled `peerlog put` got SIGHUP, as when an SSH session drops,
 and overwrote the next command's write in 4 of 6 tries.

@@ -1,4 +1,5 @@
 # A backup omitted the events that only a stopped voter held
+Area: storage
 
 **Found by** an independent model tester, from the code. On real processes, two voters had returned by snapshots under the first release, and were upgraded
 while the third was down. `backup` exited 0 with 0 of 20 events, and the removal of the third voter was accepted.

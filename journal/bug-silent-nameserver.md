@@ -1,4 +1,5 @@
 # A silent first nameserver made every dial by name fail
+Area: transport
 
 **Found by** an independent model tester, with two mock nameservers. A client or a leaf never connected, although `curl` resolved the same name in 5 s.
 

@@ -1,4 +1,5 @@
 # A handover to a paused successor stopped writes for 1.2 s
+Area: consensus
 
 **Found by** an independent model tester, on real processes.
 

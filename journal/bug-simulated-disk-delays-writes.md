@@ -1,4 +1,5 @@
 # The simulated disk delayed the writes that it measured
+Area: testing
 
 **Found by** CI. `snapshot-resume` missed its limit for the gap between acknowledgements under a stable leader, with 166 ms against 150.
 

@@ -1,4 +1,5 @@
 # A read by time skipped events during a backfill
+Area: clients
 
 **Found by** an independent model tester. On a follower that had just returned by a snapshot, `log read --since` printed 1 of 11 events and exited 0.
 

@@ -1,4 +1,5 @@
 # A majority never resumed if its last voter had to copy over a slow link
+Area: consensus
 
 **Found by** an independent model tester. A voter returned over 4 Mbit/s while another was down, and lacked values of 1 MiB. The term rose every 2 s, and no write committed.
 

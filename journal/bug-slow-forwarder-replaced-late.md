@@ -1,4 +1,5 @@
 # A forwarder with a full uplink was replaced late
+Area: consensus
 
 **Found by** CI. `TestSlowForwarderIsReplaced` failed once, with a write p99 of 96 ms against a limit of 85. It then passed 48 times in a row.
 

@@ -1,4 +1,5 @@
 # A slow leader stayed the leader
+Area: consensus
 
 **Found by** an independent model tester. With syncs of 200 ms on the leader alone, every write took over 300 ms.
 

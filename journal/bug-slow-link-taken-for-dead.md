@@ -1,4 +1,5 @@
 # A slow link was taken for a dead one
+Area: transport
 
 **Found by** four independent model testers, on links of 96 to 512 kbit/s.
 

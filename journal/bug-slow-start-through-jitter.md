@@ -1,4 +1,5 @@
 # A catch-up through heavy jitter sometimes starts slowly (open)
+Area: transport
 
 **Found by** `TestPacedStreamOutrunsTheWritesThroughJitter`, which failed in about 3% of its runs. With up to 60 ms of jitter each way, a paced stream
 used less than half of a 6 MB/s link during its first 40 s. In the pacer's model that happens with 38 of 1,000 seeds, at worst with 22% of the link.

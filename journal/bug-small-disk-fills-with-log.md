@@ -1,4 +1,5 @@
 # A disk below 640 MiB filled with log for good
+Area: storage
 
 **Found by** an independent model tester, who overwrote one key on a voter with default settings and a disk of 500 MiB.
 

@@ -1,4 +1,5 @@
 # A client's own small writes cost it its lock on a slow link
+Area: locks
 
 **Found by** an independent model tester, with 3,500 puts of 100 bytes at 256 kbit/s. A watch of small events did the same in the simulation.
 

@@ -1,4 +1,5 @@
 # A leaf with megabytes of prefixes could not resume a snapshot
+Area: feed
 
 **Found by** a model tester, by reading. It was reproduced in a test of the feed, and not on real processes.
 

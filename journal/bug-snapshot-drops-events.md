@@ -1,4 +1,5 @@
 # A catch-up by snapshot dropped appended events
+Area: feed
 
 **Found by** two independent model testers.
 

@@ -1,4 +1,5 @@
 # A snapshot kept values that a recovery had lost
+Area: feed
 
 **Found by** independent model testers. A leaf returned after the log was compacted, and answered a linearizable read with a lost value.
 That happened after a forced recovery by the first release, and after the loss by [two old disks](bug-two-old-disks.md).

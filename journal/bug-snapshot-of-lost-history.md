@@ -1,4 +1,5 @@
 # Healthy nodes installed a lost history, or exited in place of its holder
+Area: consensus
 
 **Found by** an independent model tester. After a forced recovery, voters returned with a lost history that was longer and compacted, while the others had no leader.
 With seven voters, the healthy ones installed its snapshot, and a linearizable read missed a write that was acknowledged after the recovery.

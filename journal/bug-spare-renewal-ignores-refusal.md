@@ -1,4 +1,5 @@
 # A busy client did not notice that its lease was revoked
+Area: locks
 
 **Found by** an independent model tester. During an upload, `Lease.Done` closed 10 s after the first refused renewal, and with `ErrLeaseNotRenewed`.
 

@@ -1,4 +1,5 @@
 # An abandoned revocation ended a lease after a later renewal
+Area: locks
 
 **Found by** an independent model tester, at 128 kbit/s behind a put of 100 KB. The lease's key was deleted after two confirmed renewals,
 and `Lease.Err` stayed nil for another 15 s.

@@ -1,4 +1,5 @@
 # A local read could show a lease that the client had seen end
+Area: clients
 
 **Found by** a model that read the code. It has been shown only in a test with fake nodes.
 

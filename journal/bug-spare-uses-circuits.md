@@ -1,4 +1,5 @@
 # Lease holders use twice as many relay circuits
+Area: transport
 
 **Fixed** by the [send window](send-window.md), with which renewals share the connection. The test is `TestRepeatedRenewalsNeedNoFurtherConnection`.
 

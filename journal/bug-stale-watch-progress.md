@@ -1,4 +1,5 @@
 # A watch's progress on a node that was cut off looked normal
+Area: clients
 
 **Found by** an independent model tester, whose offline leaf kept sending progress. A client could not tell it from an idle cluster.
 

@@ -1,4 +1,5 @@
 # Voter changes counted voters with stalled storage
+Area: consensus
 
 **Found by** four independent model testers, on real processes.
 

@@ -1,4 +1,5 @@
 # The fault tests excused stalls that the product could cause
+Area: testing
 
 **Found by** an independent model review. A regression that stalled the nodes' disk would have passed CI.
 

@@ -1,4 +1,5 @@
 # One start on an empty mount made a repair delete the recorded volume
+Area: storage
 
 **Found by** an independent model tester. The log was a bind mount, and the voters started once before the disk was mounted at its source.
 Each took the empty directory for a new disk and began a repair. At the next start, that repair erased the intact volume on every voter.

@@ -1,4 +1,5 @@
 # A starved leader took its links for full
+Area: consensus
 
 **Found by** the scenario `slow-machines` in CI: with three slow voters the write p99 was 142.5 ms, against a limit of 81.1 ms.
 

@@ -1,4 +1,5 @@
 # `status` showed a leaf as offline just after `wait` had succeeded
+Area: operation
 
 **Found by** an independent model tester, with no fault.
 

@@ -1,4 +1,5 @@
 # A cut-off leaf's own page showed a lag of 0
+Area: operation
 
 **Found by** an independent model tester. The page said "lag 0, last contact <1s" while the leaf was 16,294 indexes behind.
 

@@ -1,4 +1,5 @@
 # `status` showed an older report of an offline leaf as its last
+Area: operation
 
 **Found by** an independent model tester. A leaf moved to another follower and went offline. After that follower and its voter
 restarted, the row named the earlier upstream and time as fact.

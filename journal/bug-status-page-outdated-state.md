@@ -1,4 +1,5 @@
 # The status page showed outdated or misleading states as fact
+Area: operation
 
 **Found by** an independent model tester, in Chromium.
 

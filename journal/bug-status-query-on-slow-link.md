@@ -1,4 +1,5 @@
 # On a slow link, a read of the log blames a running voter
+Area: operation
 
 **Fixed** by the [send window](send-window.md) and its limit on handshakes. Six of six reads then succeeded. The rest describes the earlier code.
 

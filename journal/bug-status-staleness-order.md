@@ -1,4 +1,5 @@
 # `/status` understated the staleness
+Area: operation
 
 **Found by** an independent history tester, once under load, by 80 ms or more. That run was not reproduced.
 

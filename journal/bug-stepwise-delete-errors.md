@@ -1,4 +1,5 @@
 # An error of `DeleteInSteps` lacked an outcome
+Area: writes
 
 **Found by** an independent model tester, by reading.
 

@@ -1,4 +1,5 @@
 # `--from-node` omitted the events of a node that stopped during a repair
+Area: storage
 
 **Found by** an independent model tester. The only voter with the older log was killed once it was ready after a repair. `backup --from-node` then held 0 of 60 events, and exited with 0.
 

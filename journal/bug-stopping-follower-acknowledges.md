@@ -1,4 +1,5 @@
 # A stopping follower acknowledged an etcd write that it had not applied
+Area: feed
 
 **Found by** an independent model tester, on real processes.
 

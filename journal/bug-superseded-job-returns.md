@@ -1,4 +1,5 @@
 # An ended claim returned an old job over its successor
+Area: locks
 
 **Found by** an independent model tester. A job was claimed, put again, and claimed under another prefix. Both leases ended. The queue had the old value, and
 the newer job was gone.

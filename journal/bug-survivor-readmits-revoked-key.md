@@ -1,4 +1,5 @@
 # A restore from a survivor readmitted a revoked key
+Area: backup
 
 **Found by** an independent model tester. The surviving follower had missed a removal, which a running relay had seen. The revoked
 key wrote to the restored cluster.

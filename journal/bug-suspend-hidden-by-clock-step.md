@@ -1,4 +1,5 @@
 # A backward step of the wall clock could hide a suspend
+Area: locks
 
 **Found by** a model reviewer, by reading. It was not reproduced on a suspended machine.
 

@@ -1,4 +1,5 @@
 # `timeout` killed `peerlog lock`
+Area: locks
 
 **Found by** an independent model tester. In 6 of 80 runs of `timeout N peerlog lock`, the command got SIGKILL and the lock stayed until its lease ended.
 

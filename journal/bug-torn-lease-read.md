@@ -1,4 +1,5 @@
 # Reads of leases saw half of a transaction
+Area: locks
 
 **Found by** an independent model review of the data path, with a failing test. A linearizable `GetLease` listed a moved job under both of its keys or
 neither.

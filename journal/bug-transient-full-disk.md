@@ -1,4 +1,5 @@
 # A disk that was full for a moment stopped a snapshot for 15 minutes
+Area: storage
 
 **Found by** an independent model tester, on ext4. Another program filled the disk during a download, and deleted its file at once. The node then waited with 341 MB free.
 

@@ -1,4 +1,5 @@
 # Revoking a truck left its application's key valid
+Area: operation
 
 **Found by** an independent model tester, who followed the runbook and then deleted keys with the application's key from the truck.
 

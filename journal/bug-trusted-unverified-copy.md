@@ -1,4 +1,5 @@
 # `trust_disk_offline` served a copy that the node had refused to serve
+Area: feed
 
 **Found by** an independent model tester.
 

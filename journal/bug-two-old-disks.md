@@ -1,4 +1,5 @@
 # Two old disks and a partition lose writes
+Area: consensus
 
 **Found by** an independent model tester, on real processes.
 

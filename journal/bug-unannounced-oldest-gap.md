@@ -1,4 +1,5 @@
 # A little more free space after a restart made backups fail and `log read` hang
+Area: clients
 
 **Found by** an independent model tester. Equal disks limited the logs of three voters. After a rolling restart, another program freed 8% of each disk.
 Every backup then failed with "still copying the log", and `log read` waited without end, while `wait` and `status` reported healthy voters. The end of a repair had the same effect.

@@ -1,4 +1,5 @@
 # A voter that had given up on silent voters counted as complete
+Area: clients
 
 **Found by** an independent model tester. A minority with the older log was down for 30 s while the other voters still copied it, after a growth from 3 to 7
 or two new disks. Once all ran again, `wait` succeeded at once and the old voters' removal was accepted. 9 and 3 of 20 events remained.

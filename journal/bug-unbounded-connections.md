@@ -1,4 +1,5 @@
 # One member or local user could take every descriptor
+Area: operation
 
 **Found by** three independent model testers. The leader stayed the leader, and nobody could reach it. One client also opened 50,000 watches.
 

@@ -1,4 +1,5 @@
 # A restore wrote a log entry that no node could copy
+Area: backup
 
 **Found by** an independent model tester. Six leases each had a lock and 6,000 long keys. After a restore, no follower or replaced
 voter completed its backfill, so the restored events were lost with the founders' disks. With 38 larger leases, `restore` failed.

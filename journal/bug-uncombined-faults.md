@@ -1,4 +1,5 @@
 # The fault tests omitted the faults that lost writes
+Area: testing
 
 **Found by** an independent model review. No episode had both a voter change and a lost disk, and in `reference` no node changed its address during an
 outage.

@@ -1,4 +1,5 @@
 # `undo` lost a job that its caller had claimed under an earlier grant
+Area: backup
 
 **Found by** an independent model tester. A worker claimed a job, lost its read grant for the claims, and undid a wrong put of the job's key. `undo` deleted the key and reported success.
 

@@ -1,4 +1,5 @@
 # After a restore, `undo` refused the only backup
+Area: backup
 
 **Found by** an independent model tester. A restored key was deleted, and its value left the history. `undo` asked for a backup at a log index
 that none had, and refused the restored backup as that of another cluster.

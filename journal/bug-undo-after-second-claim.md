@@ -1,4 +1,5 @@
 # `undo` reported success for a job that could not return
+Area: backup
 
 **Found by** an independent model tester. A wrong put superseded a claimed job, and a second worker claimed and completed it.
 `undo` printed "reverted 1", but the real job did not return when the first claim ended.

@@ -1,4 +1,5 @@
 # `undo` could not restore a value near the request limit
+Area: backup
 
 **Found by** an independent model tester. A key and value of exactly `max_request_bytes` were overwritten. `undo` exited with 4, and so did the command that it advised.
 

@@ -1,4 +1,5 @@
 # `undo` could not revert many keys under a low request limit
+Area: backup
 
 **Found by** an independent model tester. With a `max_request_bytes` of 256 KiB, the `undo` of a delete of 450 keys of 1 KB exited with 4, and so did the command that it advised.
 

@@ -1,4 +1,5 @@
 # `undo` lost a job whose claim had left the log
+Area: backup
 
 **Found by** an independent model tester. [An earlier fix](bug-undo-unreadable-claim.md) left it open.
 

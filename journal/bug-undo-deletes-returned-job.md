@@ -1,4 +1,5 @@
 # `undo` or a plain put lost a claimed job
+Area: backup
 
 **Found by** two independent model testers, with no fault.
 

@@ -1,4 +1,5 @@
 # `undo` takes an ordinary transaction for a claim
+Area: backup
 
 **Found by** an independent model tester. A transaction deleted `offer/7`, and put its value under `active/7` with a lease. After a wrong put of `offer/7` and the end of that lease,
 `undo` gave `offer/7` the old value instead of deleting it.

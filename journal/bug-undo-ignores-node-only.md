@@ -1,4 +1,5 @@
 # `undo` with `node_only` lost a job
+Area: backup
 
 **Found by** an independent model tester. With `node` and `node_only` in the configuration or the environment, `undo` read a follower whose log lacked the claim. It deleted the job's key and reported success.
 

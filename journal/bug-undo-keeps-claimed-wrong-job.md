@@ -1,4 +1,5 @@
 # `undo` reported success for a wrong job that then returned
+Area: backup
 
 **Found by** an independent model tester. A wrong job was put and claimed. `undo --from-index` printed "reverted 0, skipped 0", and the job returned when the lease ended. It also returned after the undo of a second wrong put.
 

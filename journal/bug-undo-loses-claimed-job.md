@@ -1,4 +1,5 @@
 # `undo` lost a claimed job, and reported success
+Area: backup
 
 **Found by** an independent model tester, with no fault. No release had it.
 

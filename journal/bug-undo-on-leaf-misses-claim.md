@@ -1,4 +1,5 @@
 # `undo --node LEAF` missed a claim, and lost its job
+Area: backup
 
 **Found by** an independent model tester. An admin undid a wrong put of a claimed job's key on a leaf. The command reported success, and the job never returned.
 

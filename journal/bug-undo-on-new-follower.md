@@ -1,4 +1,5 @@
 # `undo --node` on a new follower lost a job
+Area: backup
 
 **Found by** an independent model tester. The follower had joined after the claim, which the voters still had in their logs. `undo` deleted the job's key and reported success.
 

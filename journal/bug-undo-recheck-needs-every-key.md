@@ -1,4 +1,5 @@
 # `undo` exited with 5 after a correct revert
+Area: backup
 
 **Found by** an independent model tester. On a compacted log, a member with a prefix grant undid the latest write. The key was deleted, and the command exited with 5.
 A key that the selection had created and deleted also counted as reverted on each repetition.

@@ -1,4 +1,5 @@
 # `undo` recreated locks and claims without their meaning
+Area: backup
 
 **Found by** two independent model testers. After a mistaken range delete, `undo` put a lock's holder and its waiter back in one transaction, so both had one
 token and both got the lock. It put a claimed key back without its claim, so the job never returned to its queue.

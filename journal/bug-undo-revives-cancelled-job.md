@@ -1,4 +1,5 @@
 # `undo` revived a cancelled job
+Area: backup
 
 **Found by** the model that wrote [the marker of `undo`](bug-cancelled-job-returns.md). A put and a delete cancelled a claimed job. After the `undo` of a later put, the job returned.
 

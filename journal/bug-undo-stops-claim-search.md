@@ -1,4 +1,5 @@
 # `undo` lost a job after eight deletes of its key
+Area: backup
 
 **Found by** an independent model tester. With seven deletes of a job's key since its claim, `undo` refused. With eight, it deleted the key and reported success.
 

@@ -1,4 +1,5 @@
 # `undo` lost a job whose claim its caller could not read
+Area: backup
 
 **Found by** an independent model tester. A producer with a grant for only the queue undid its wrong put of a claimed job's key, after the claim had ended.
 The command deleted the key and reported success.

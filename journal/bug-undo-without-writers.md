@@ -1,4 +1,5 @@
 # `undo` deleted a returned job if a node of the first release served its reads
+Area: backup
 
 **Found by** an independent model tester. A job returned from its claim after a wrong put of another key. `undo` of that range through such a follower deleted the job too, and exited with 0.
 

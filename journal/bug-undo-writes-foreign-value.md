@@ -1,4 +1,5 @@
 # `undo` wrote the value of another key
+Area: backup
 
 **Found by** an independent model tester, with no fault. A transaction put `job/42/owner` with a lease and deleted `queue/42`. After that lease had expired,
 the `undo` of a wrong put of `queue/42` gave it the owner's value.

@@ -1,4 +1,5 @@
 # A command repeated a write that may have applied
+Area: writes
 
 **Found by** a review of [the fix of the error causes](bug-error-causes.md), which introduced it. No release had it.
 

@@ -1,4 +1,5 @@
 # A lock waited behind an ordinary leased key in silence
+Area: locks
 
 **Found by** an independent model tester. `peerlog lock truck/9` waited behind `truck/9/online`.
 

@@ -1,4 +1,5 @@
 # An unreadable history counted as absent
+Area: storage
 
 **Found by** an independent model tester. The history files of two voters failed with I/O errors for 15 s while an erased voter asked for them.
 That voter became complete without the log and never asked again. Both holders could then be removed without `--force`, which lost every event.

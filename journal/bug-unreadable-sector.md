@@ -1,4 +1,5 @@
 # One unreadable sector took a node out for good
+Area: storage
 
 **Found by** an independent model tester, with a FUSE file system that fails the reads of one sector.
 

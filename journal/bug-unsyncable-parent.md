@@ -1,4 +1,5 @@
 # A node needed to sync the parent of `data_dir`
+Area: storage
 
 **Found by** an independent model tester. A node did not start on a mount below a read-only root, or below a parent with the mode 0711.
 

@@ -1,4 +1,5 @@
 # A power loss emptied new configuration files and the installed executable
+Area: operation
 
 **Found by** an independent model tester, who cut the power of an ext4 disk 6 s after `init`, `restore`, `member add --dir` and a deploy.
 

@@ -1,4 +1,5 @@
 # `verify` caused a series of elections
+Area: operation
 
 **Found by** the benchmark on 33 machines with shared disks. Five of seven comparisons caused 1 to 11 leader changes.
 

@@ -1,4 +1,5 @@
 # `verify` and `wait` missed the nodes beyond a relay's circuit limit
+Area: operation
 
 **Found by** a run with 1,000 nodes, in which `verify` reported 4 as unknown.
 

@@ -1,4 +1,5 @@
 # A voter change was refused just after the voters had started
+Area: consensus
 
 **Found by** a maintainer, in a script that added a voter to a new cluster of real processes. No release had the bug.
 

@@ -1,4 +1,5 @@
 # A majority does not resume if its last voter returns over 128 kbit/s
+Area: consensus
 
 **Found by** an independent model tester, from the code of [an earlier fix](bug-slow-copy-never-ends.md). It is only partly fixed.
 

@@ -1,4 +1,5 @@
 # Replacing the voters erased every appended event
+Area: storage
 
 **Found by** an independent model tester, who rotated all voter keys by the runbook. `log read` then printed 0 of 288 events and exited with 0.
 

@@ -1,4 +1,5 @@
 # A brief fault of the only holder made a watch report a compaction
+Area: transport
 
 **Found by** an independent model tester, from the code. On real processes, the voter with the longest retention was paused for 3 s.
 `log read --from-index 2` said after 1.1 s that the index was compacted.

@@ -1,4 +1,5 @@
 # `wait` never returned for a follower with a steady lag
+Area: operation
 
 **Found by** an independent model tester. A follower on a slow link lagged by over 5 s under steady writes. `wait` timed out long after it had every earlier write.
 

@@ -1,4 +1,5 @@
 # `wait` accepted a cut-off follower that lacked a lease
+Area: operation
 
 **Found by** an independent model tester. After a grant and a revocation, `wait` succeeded for a follower that had neither.
 

@@ -1,4 +1,5 @@
 # `wait` returned before a node had a member change
+Area: operation
 
 **Found by** four independent model testers. After a leaf was granted a prefix, `wait` exited with 0 while the leaf lacked its keys.
 

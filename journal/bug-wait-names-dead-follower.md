@@ -1,4 +1,5 @@
 # `wait` named a dead follower as ready
+Area: operation
 
 **Found by** an independent model tester. A follower was killed while `wait` waited for a leaf, and the command succeeded 10 s later.
 

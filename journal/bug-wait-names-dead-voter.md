@@ -1,4 +1,5 @@
 # `wait` named a dead voter as ready
+Area: operation
 
 **Found by** an independent model tester. One voter was killed while `wait` waited for another. The command succeeded, so an
 upgrade would have stopped a second voter.

@@ -1,4 +1,5 @@
 # `wait --timeout` blamed a ready follower
+Area: operation
 
 **Found by** an independent model tester. A named leaf was ready and then went offline. The command timed out and named a follower that was ready.
 

@@ -1,4 +1,5 @@
 # A new node refused a watch from its current revision
+Area: clients
 
 **Found by** an independent model tester. `Election.Observe` on a new or restored node failed as compacted, with a revision that did not exist yet.
 

@@ -1,4 +1,5 @@
 # A watch from a future index reported false progress
+Area: clients
 
 **Found by** an independent model tester that built a dispatch system on the Go client. At log index 9, a watch from 1,000,000 reported index 999,999
 and skipped every new event.

@@ -1,4 +1,5 @@
 # A watch missed a write that followed the call
+Area: clients
 
 **Found by** an independent model tester that built a dispatch system on the Go client. `Watch`, `Put` and then the iteration gave 0 of 10 events.
 

@@ -1,4 +1,5 @@
 # One watch and one range delete exhausted every voter's memory
+Area: clients
 
 **Found by** an independent model tester and a model review. With previous values, a delete of 2 GB took all seven voters past 8 GB in 35 s. At 140
 MiB the watch retried for ever with no error.

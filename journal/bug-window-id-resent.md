@@ -1,4 +1,5 @@
 # The client resent a write after the window of its request ID
+Area: writes
 
 **Found by** an independent model tester, who stopped a process for 32 s after the reply to an `Append` with a 30 s window was lost.
 

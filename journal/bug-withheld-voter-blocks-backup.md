@@ -1,4 +1,5 @@
 # A new voter with a higher retention blocked backups while another voter was dead
+Area: backup
 
 **Found by** an independent model tester, in the [fix for the longest log](bug-backup-skips-longest-log.md).
 

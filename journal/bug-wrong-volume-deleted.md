@@ -1,4 +1,5 @@
 # A repair deleted the files of a wrong volume
+Area: storage
 
 **Found by** an independent model tester, and listed as a limit of [the volume records](bug-late-mount-over-old-files.md). At a path with no record, a volume with
 other files did not match the rest of the replica. The node took that for damage, and deleted the files at the end of its repair.

@@ -1,4 +1,5 @@
 # Imports, large scans and restores
+Area: writes
 
 With a million keys of 1 KB, `get --prefix` took 35 s, `log read` 14 s and a restore of seven voters 23 s on 12 busy cores. The targets were 5, 4 and 6 s.
 There was no command that loads keys.

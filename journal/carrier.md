@@ -1,4 +1,5 @@
 # The carrier: TLS over TCP, two lanes, our own multiplexer
+Area: transport
 
 ## Problem
 

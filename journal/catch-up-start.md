@@ -1,4 +1,5 @@
 # The first seconds of a catch-up
+Area: transport
 
 **Problem.** On 33 machines, with incompressible values and the links and rate divided by 3, 33 of 40 followers and 192 of 198 leaves had a lag p99
 within 250 ms. The records of that run show:

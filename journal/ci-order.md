@@ -1,4 +1,5 @@
 # The order of CI
+Area: testing
 
 ## The problem
 

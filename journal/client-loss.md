@@ -1,4 +1,5 @@
 # Copies of writes under packet loss
+Area: clients
 
 ## Problem
 

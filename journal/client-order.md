@@ -1,4 +1,5 @@
 # The order of what one client observes and writes
+Area: clients
 
 ## Problem
 

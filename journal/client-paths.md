@@ -1,4 +1,5 @@
 # Tunnels to the leader
+Area: clients
 
 ## Problem
 

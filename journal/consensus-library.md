@@ -1,4 +1,7 @@
 # The consensus library, and how it is driven
+Area: consensus
+
+Replaced later: the driver, by [recovery](recovery.md).
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Consumers commit in a pipeline, and a group is one consumer for each partition
+Area: clients
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Compare the replicas continuously
+Area: storage
 
 ## Problem
 

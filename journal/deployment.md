@@ -1,4 +1,7 @@
 # Measuring the deployment on separate machines
+Area: testing
+
+Replaced later: the rule for lag, by [lag-rule](lag-rule.md).
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # A depot without its WAN, and with two uplinks
+Area: feed
 
 ## Finding the depot
 

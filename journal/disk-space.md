@@ -1,4 +1,7 @@
 # Disks that do not fill
+Area: storage
+
+Replaced later: the voters' retention on a full disk, by [retention-floor](retention-floor.md).
 
 ## The problem
 
@@ -59,3 +62,16 @@ and 12 of 12 puts succeeded.
 
 Open: a named request that only deletes is refused only if its result exceeds 4 KiB, although every outcome takes space. A quota is learned only by exceeding
 it, which costs one reopening of the storage, again after each hour.
+
+## Why a strict reserve does not end the last four cases
+
+The proposed rule was that growth needs a full `RESERVE`, and that only reclaiming may shrink it. It would keep a node from using up its own reserve, and was not built, because it ends none of these cases.
+
+| Test | Why no rule for writes helps |
+|---|---|
+| `TestKnownIssueHardLinksOnFullDisk` | The start must copy the active segment or begin another, and another program has every free block. |
+| `TestKnownIssueFullDiskWithoutReserve` | A segment can go only after its live values are copied, and the reserve is already gone. |
+| `TestKnownIssueInstallWithNoFreeBlock` | A manifest must be written before any segment is deleted. |
+| `TestKnownIssueFullStateDisk` | The live values exceed the state's disk. |
+
+Each test shows that the store waits, and that it continues with every value once space is added. They replace cases on real processes and mounts, which needed root.

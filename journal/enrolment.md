@@ -1,4 +1,5 @@
 # Devices add themselves
+Area: operation
 
 **Problem.** A model tester registered 500 trucks with `member add --file --dir`. That left 1,013 private keys on the workstation, and each truck needed four commands over ssh,
 which a truck behind NAT does not offer. A new key made a node copy its data again, and a truck that was offline during the change exited with 7 on its return.

@@ -1,4 +1,5 @@
 # The etcd front end: a translation on grpc-go
+Area: clients
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Exploring the consensus code
+Area: consensus
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Failover
+Area: consensus
 
 ## Problem
 
@@ -90,3 +91,13 @@ With 15 million keys the evidence therefore arrives little before the timeout. N
 | A second process that shares the address space, and so frees it later | It removes the delay at any size. It needs `clone` in assembly for each architecture, and every monitor would count the memory twice. |
 
 With few keys, kernel TCP and 12,000 writes/s, one run had a gap of 184 ms for a crash, and of 386 and 384 ms for a pause and a cut. The slowest write took 254, 532 and 434 ms, and in the next second 37, 68 and 46.
+
+## The expected pause for each failure
+
+| Failure | What ends the wait | Writes resume after about |
+|---|---|---|
+| The process crashes or is killed | Every connection to it is closed, and its current address refuses a new one. | 150 ms, plus the time that the kernel takes to free the process's memory |
+| It is paused, cut off or silently readdressed, or its machine fails | 300 ms of silence, the `election_timeout` | 420 ms |
+| It can send but not receive | It resigns after 360 ms. | 460 ms |
+
+The times are for round trips of 20, 30 and 45 ms.

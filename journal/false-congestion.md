@@ -1,4 +1,5 @@
 # Telling a full link and loss from noise
+Area: consensus
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Leaves on voters, and pulls from neighbors
+Area: feed
 
 **Problem.** On 33 machines under the reference churn, the first release kept 14 to 21 of 40 followers and 14 to 28 of 200 leaves within a
 lag p99 of 250 ms. An upstream's outage caused about 90% of the leaves' late samples and over half of the followers'. The inner nodes of

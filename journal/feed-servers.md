@@ -1,4 +1,5 @@
 # Feed servers
+Area: feed
 
 ## Problem
 
@@ -65,3 +66,11 @@ In the scenario `feed-servers`, the worst follower's p99 was 106 and 114 ms in t
 
 Six depots behind NAT with uplinks of 20 Mbit/s, three voters and no feed server, in network namespaces: all six now settle on voters, and were at most 224 ms stale
 after 30 s of 29 Mbit/s (one run).
+
+## The reference churn in simulated time
+
+This command runs the reference churn in simulated time, and prints each late period with the node's sources:
+
+```sh
+go test ./internal/replication/feed -v -run ReferenceChurn -churn-feed-servers 6 -churn-followers 40 -churn-leaves 40 -churn-duration 120s
+```

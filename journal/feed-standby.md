@@ -1,4 +1,7 @@
 # A standby for busy leaves, and the sources of followers
+Area: feed
+
+Replaced later: the figures of the mass redial, by [leaf-syncs](leaf-syncs.md).
 
 **Problem.** On 33 machines the median leaf's lag p99 was 164 ms, against a target of 150. In an earlier run, three stalls of about 0.5 s made five leaves late,
 because a leaf had no second source. Followers were late mostly in their own catch-up. All real-time figures below are from one 32-core VM with a load average

@@ -1,4 +1,7 @@
 # The feed tree
+Area: feed
+
+Replaced later: the placement of leaves, by [feed-neighbors](feed-neighbors.md).
 
 **Problem.** 240 full copies of 30 MB/s are 7.2 GB/s, so read-only nodes must feed each other. A tenth of them are offline,
 a fifth are relay-only, all roam, and nobody wants to configure parents. Figures are from a shared 32-core machine at load

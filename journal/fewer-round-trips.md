@@ -1,4 +1,7 @@
 # One commit for a lock, a claim and a first write
+Area: locks
+
+Replaced later: the first write's proxy, by [client-paths](client-paths.md).
 
 ## Problem
 

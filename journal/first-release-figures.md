@@ -1,4 +1,7 @@
 # Figures of the first release
+Area: testing
+
+[docs/performance.md](../docs/performance.md) has the current figures.
 
 These are the measurements of protocol version 1 (commit `96579a4`), as its manual gave them. They predate [one round trip](round-trip.md),
 [the new feed](feed-neighbors.md) and [the leader's queue](write-queue.md). [docs/performance.md](../docs/performance.md) has the current figures.
@@ -254,7 +257,7 @@ A leaf that held 64 MB and took 3,000 writes/s of incompressible values for 2 mi
 go run ./cmd/chaos --scenario reference --size large --seed N   # 4, 8 and 12
 ```
 
-40 followers and 200 leaves at 2,000 writes/s, with the delays, links and faults of [`reference`](../docs/chaos.md#scenarios).
+40 followers and 200 leaves at 2,000 writes/s, with the delays, links and faults of [`reference`](../internal/testkit/chaos/doc.go).
 
 | Measure | Result | Target |
 |---|---|---|
@@ -279,7 +282,7 @@ Seven voters, placed 3/2/2 with the leader in site A, and one load generator for
 own, with 4 or 8 cores. Round trips were 20 ms (A-B), 30 ms (A-C) and 45 ms (B-C). Followers had 1 Gbit/s links and leaves 10 Mbit/s with
 80 ms, and a fifth of both used only relays. Under churn each of them changes address once a minute and is offline a tenth of the time.
 Values are JSON-like, the rate is 30,000 writes/s and a row is one run, unless it says otherwise.
-[inventory.md](../docs/inventory.md#what-is-measured) defines the figures, apart from the floor and the rule for lag.
+[Package `sitebench`](../internal/tools/sitebench/doc.go) defines the figures, apart from the floor and the rule for lag.
 
 The machines had other tenants, and their traffic crossed userspace tunnels with an MTU of 60,000. **Echo** is a bare UDP packet along
 a write's path during the same run, so it shows what the machines and their network add under that load.
@@ -439,7 +442,7 @@ p99 over each 10 s. A row is one run, and starts up to 20 s after the preload.
 | The same while `peerlog backup` saves 5.6 GB to the same disk | 32 cores, shared | 8 to 13 ms in four intervals, then 36 to 394 ms in four | 2.9 GB |
 
 Take backups from a follower or a voter that does not lead, with `--node`. The preload on the 24 GB disk outran cleaning, and was
-[slowed](../docs/storage.md#retention) for seconds at a time.
+[slowed](../docs/operations.md#retention) for seconds at a time.
 
 ## Components
 

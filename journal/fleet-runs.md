@@ -1,4 +1,5 @@
 # Runs of the fleet on separate machines
+Area: testing
 
 [The manual](../docs/performance.md#three-sites-under-churn) has the method. These runs had no feed servers, and took 33 machines: seven voters, a generator and a relay for each site,
 and 20 with 4 cores for the fleet. They used `scripts/plans/lag.toml`, shortened to 100 s and 500,000 keys, and the echo was one bare round trip to a majority. Times are in ms, for A / B / C.

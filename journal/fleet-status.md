@@ -1,4 +1,5 @@
 # Fleet status
+Area: operation
 
 ## Problem
 
@@ -9,7 +10,7 @@ relay circuit to each relay-only node, and a page that refreshes every 2 s could
 ## Options
 
 Times are from real processes on a 32-core VM at a load average of 110 to 130, with the two commands run alternately against
-the same cluster. docs/monitoring.md has the commands.
+the same cluster. [The manual](../docs/operations.md#see-the-fleet) has the commands.
 
 | Option | 249 nodes under churn | 1,009 nodes, 100 paused | Offline nodes |
 |---|---|---|---|

@@ -1,4 +1,7 @@
 # A full uplink, and a site that returns
+Area: consensus
+
+Replaced later: the duration of forwarding, by [false-congestion](false-congestion.md).
 
 ## The problem
 

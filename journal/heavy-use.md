@@ -1,4 +1,5 @@
 # Measuring a light user beside heavy ones, and the memory of incomplete requests
+Area: clients
 
 All runs were on a shared virtual machine with 32 vCPUs, pinned to 6 to 10 of them, while other jobs kept the load average between 40 and 700.
 The command was `chaos --scenario heavy-use --size medium --seed N`, whose limit is the baseline plus 50 ms, or about 80 ms.

@@ -1,4 +1,5 @@
 # An HTTP API beside the etcd gateway
+Area: clients
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Which names the HTTP listener answers to
+Area: operation
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # An idle leaf polls
+Area: feed
 
 ## Problem
 
@@ -56,3 +57,23 @@ A change to a truck's key reached its watch 31 to 135 ms after the start of the 
 The last two rows extrapolate the closing of three connections, which happens once. I did not repeat the long window, run a high write rate, or measure the parts one by one. IPv6 adds 20 bytes to each of a poll's three or four packets, or about 8 MB a month.
 
 A leaf that gets a change every 5 s is never idle unless it is metered, because a resumption within 1.5 s needs a ping every 500 ms.
+
+## The three modes side by side
+
+| | Active | Idle | Metered |
+|---|---|---|---|
+| Time between polls | | 5 s | 25 s; 21 s through a relay |
+| Traffic with IPv4 headers, while others write | 13 to 21 MB an hour | 0.22 MB an hour | 33 MB a month; 42 through a relay |
+| Writes to its ext4 device, with or without `trust_disk_offline` | 0.4 to 4.3 GB a day | 17 to 32 MB a day | 9 to 17 MB a day |
+| The feed resumes after a silent address change or loss of its upstream | 1.5 s | within 10 s | within 30 s |
+| Staleness, at most | 1 s | 6 s | 26 s |
+| The log index moves without a change | every 100 to 500 ms | every 12 polls, or sooner if the log grows fast | the same |
+
+The figures are from `scripts/bench-idle-leaf.sh peerlog 100 300 600`, and include an application that watches its keys. A leaf that cannot reach a current upstream keeps dialing, which is not included.
+The longer detection time has these costs:
+
+- If the link fails silently between two polls, changes wait for the next one. A local read returns the old value meanwhile, with the log index that it reflects.
+- Until then, the leaf's etcd listener counts as having a leader. `peerlog status` shows the leaf as `offline` one poll interval later than an active one.
+- A client of the leaf brings it up to the client's own results after 0.5 s, so that local reads work offline. A write outside the leaf's prefixes therefore costs one more round trip.
+- Whoever needs a fresher answer makes the leaf ask, which takes a round trip: a linearizable read, `MaxStaleness`, `MinIndex` and `/readyz?max_staleness`.
+  A watch with `WithProgress` keeps its marks within about 3 s, so the leaf then polls about every 2 s.

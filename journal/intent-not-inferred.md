@@ -1,4 +1,5 @@
 # The leader does not guess what a key or a transaction is for
+Area: backup
 
 Three mechanisms inferred a caller's intent from a shape, and each had collected special cases.
 

@@ -1,4 +1,5 @@
 # Waits, attempts, dead letters and delays
+Area: locks
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # A new key is the same member
+Area: operation
 
 **Problem.** A model tester's service held three routes on a lease of 24 hours. After `member update dispatch --key NEW`, none remained, and `undo` refused them as `lease-bound`.
 `restore --members` with a regenerated key did the same. The leader compared the two lists by key, so it saw a removal. Request IDs had the same fault, which nobody had reported:

@@ -1,4 +1,5 @@
 # When a node's lag counts
+Area: testing
 
 ## Problem
 

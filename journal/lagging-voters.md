@@ -1,4 +1,5 @@
 # Voters that lag
+Area: clients
 
 ## Problem
 

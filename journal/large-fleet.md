@@ -1,4 +1,5 @@
 # 30,000 trucks
+Area: feed
 
 ## The benchmark
 

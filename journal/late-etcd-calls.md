@@ -1,4 +1,5 @@
 # Late etcd calls are legal histories
+Area: clients
 
 **Problem.** Five known issues showed an etcd call that took effect after its client had moved on: a put through a stalled follower, a JSON put on a stalled connection,
 an `Unlock` and a `Lock` whose node did not see the client leave, and a repeated `Unlock`.

@@ -1,4 +1,5 @@
 # A step in latency, and BBR
+Area: consensus
 
 ## The problem
 

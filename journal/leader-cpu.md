@@ -1,4 +1,5 @@
 # The leader's CPU time
+Area: consensus
 
 ## The problem
 

@@ -1,4 +1,7 @@
 # Leader placement
+Area: consensus
+
+Replaced later: the placement rule, by [round-trip](round-trip.md).
 
 ## Problem
 

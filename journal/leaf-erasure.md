@@ -1,4 +1,5 @@
 # A removed leaf erases its replica
+Area: feed
 
 **Problem.** A model tester removed a truck and its application. The leaf exited with status 7 about 4 s after it reconnected. Restarted offline, it reported ready and
 answered the removed client again. Its files still had the current values, and deleted ones in a log of up to 256 MiB.

@@ -1,4 +1,5 @@
 # Routing entries to leaves
+Area: feed
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Needless syncs on leaves, and the mass redial's benchmark
+Area: feed
 
 All figures are from one 32-core VM with a load average of 110 to 190, on six or eight cores that had priority. The disk was shared with other jobs.
 

@@ -1,4 +1,5 @@
 # Leases: reads, restores and grants
+Area: locks
 
 ## A read sees one state
 

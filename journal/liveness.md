@@ -1,4 +1,5 @@
 # Liveness: three timeouts and one comparison
+Area: transport
 
 ## Problem
 

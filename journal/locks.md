@@ -1,4 +1,7 @@
 # Locks: etcd's keys, with a safe withdrawal
+Area: locks
+
+Replaced later: the scan of the queue, by [fewer-round-trips](fewer-round-trips.md).
 
 ## Problem
 

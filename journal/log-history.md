@@ -1,4 +1,5 @@
 # History below the live log
+Area: storage
 
 ## Problem
 

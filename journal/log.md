@@ -1,4 +1,5 @@
 # The log: fixed-size segments that read as zeros
+Area: storage
 
 ## Problem
 

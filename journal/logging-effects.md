@@ -1,4 +1,5 @@
 # The log carries effects, not requests
+Area: writes
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # No lock is granted after a succession while a lost holder may act
+Area: locks
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Showing that the scenarios can fail
+Area: testing
 
 ## Problem
 

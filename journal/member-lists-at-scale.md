@@ -1,4 +1,5 @@
 # Member lists for 30,000 trucks
+Area: feed
 
 **Problem.** A truck has two keys, so a list of 20,000 members held 9,870 trucks. Every change sent the whole list to every node and client, and every truck held it.
 With 500 leaves on one voter and 10,000 members, one `member add` stalled writes for 1.8 to 2.9 s and caused up to two elections. Every snapshot chunk repeated the list,

@@ -1,4 +1,5 @@
 # Keeping one copy for each site
+Area: consensus
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Deployment and settings
+Area: operation
 
 ## Problem
 

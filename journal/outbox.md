@@ -1,4 +1,5 @@
 # An outbox whose leaf is not trusted
+Area: clients
 
 **Problem.** A model tester built a dispatch application, and could not write on a truck that was offline: an append failed after 5 s. The application needed its own durable queue
 and counter, could not read its pending writes, and got "outcome unknown" for a new scan after it had lost that counter. Sequence IDs also keep 1,024 outcomes for each producer, which is
@@ -20,7 +21,7 @@ leaf --up to 64 KB, signed by the leaf--> its upstream --> leader: verify; evalu
 | Marks | One key with the current epoch's mark, and one with the 64 before it | A mark for each start for ever is 11 million keys a year at 30,000 trucks. |
 | Forgotten marks | They leave their highest epoch number and their latest signed time. A write must exceed either. | By number alone, an old copy's new writes are refused. By time alone, so are those of a truck whose clock has reset. |
 | Refusals | A mark keeps 32 ranges of refused sequences, and forgets one only below the start of an upload. | After a lost reply, a refused write is below the mark, and the leaf deletes it as applied. |
-| Gaps | A skipped sequence is recorded as unknown. | After a succession the mark is behind the leaf, so gaps must be legal. An old copy would then take a skipped write for applied. |
+| Gaps | A skipped sequence makes every outcome through it unknown. | After a succession the mark is behind the leaf, so gaps must be legal. An old copy would then take a skipped write for applied. |
 | Chain | Each write names the digest of its process's previous one, and an upload has only the last signature of such a run. | See the figures. |
 | The leaf's signature | It covers the upload. | Every follower has the marks, and could move any of them. |
 
@@ -74,11 +75,36 @@ With dispatch at 30,000 writes/s, and 3,000 trucks that also redialed, an early 
 **Wrong guess.** An upload first had 25 s for its wait at the upstream and its commit together. But 10,000 uploads of 64 KB are a queue of 10 s at the target rate, and of 30 s at a third of it.
 Then each upload reaches the front just before its deadline, and the others cross a cellular link again. The wait now has no limit, and the upstream holds one upload for each of its leaves.
 
-**Limits.** A stolen leaf can reorder writes, since it assigns the positions. A snapshot of a running machine's memory continues an epoch, so its new writes look like duplicates.
-A follower can report a false result to the leaves that it feeds. A stop or the next start seals each epoch with an empty segment. Between a crash and that start, damage to the last record cannot be told from a torn write.
+**A resumed snapshot of memory** continues its epoch, so its new writes get used positions. At first the cluster reported them as applied, and the leaf deleted them.
+
+| Rule | Effect |
+|---|---|
+| Each write has the checksum of its epoch's earlier writes, its *lineage*. A mark keeps the last 16, and the leaf compares them before it accepts the outcome of a repetition. | A write that it cannot verify is rejected as unknown, and the leaf starts a new epoch. |
+| A write above the mark with another lineage makes the mark forget its outcomes. | Otherwise the copy would move the mark to its own lineage, and verify its unapplied writes after a lost reply. |
+| A write whose signed time and sequence exceed those of every evaluated write of its epoch is evaluated, also below the mark. | It is provably new. So a copy with a correct clock loses nothing, and a stolen leaf still cannot repeat a write. |
+
+The remaining writes cannot apply. The caller must not sign them again, and only a digest of each past write could tell them from repetitions. For the same reason, a copy of a live disk that is
+more than 15 writes behind the mark of its epoch now has its pending writes rejected as unknown, although they have applied. Trusting an earlier signed time would avoid that, and lose
+the writes of a copy whose clock was resumed with its memory. A mark grows by about 80 bytes.
+
+**A damaged last record** looked like a torn one between a crash and the next start, which seals the epoch with an empty segment. The leaf now syncs the last position in a file of its own,
+after the record and before it answers. That is a second sync for each call. Rejecting every unreadable tail would need none, but it would miss a truncation, could not count the lost writes,
+and would report a rejection after each power loss during a write.
+
+**A failed append** has an unknown outcome, and its record may be on the disk. A model tester found two faults there, whose tests are in `failed_write_test.go`.
+
+| Fault | Rule |
+|---|---|
+| If only the second sync failed, the seal excluded a write that the `confirmed` file named, so the next start reported damage. It showed in 2 of 1,500 seeds of the property test. | A synced record counts, whatever happens to that file. |
+| A drained segment gets no seal. After a lost reply and a restart, its failed record applied after the writes of the next epoch. | Resolved segments are deleted before an epoch starts. |
+
+With both rules those 1,500 seeds pass, with a clock that steps back. So did 1,500 seeds of `live_copies_test.go`, in which two copies of one epoch take turns.
+
+**Limits.** A stolen leaf can reorder writes, since it assigns the positions.
+A follower can report a false result to the leaves that it feeds.
 A caller that stalls before its signature delays the others on its leaf by 3 s. A stolen leaf can make each upload rewrite its 64 marks, which is up to 40 KB.
 A leaf with an empty replica has no member list, and admits no caller until it has been online.
 
 **Tests.** `TestEachConfirmedWriteAppliesOnceInOrderOrIsKept` runs the store and the evaluator with seeded power losses, failed syncs, old disks, lost replies and replays.
-`TestPowerLossAtEveryFileOperationLosesNoConfirmedWrite` is beside it. `outbox_test.go` in `internal/state/kv` has the dishonest leaf, the one in the simulation has whole nodes, and
+`TestPowerLossAtEveryFileOperationLosesNoConfirmedWrite` is beside it, and `lineage_test.go` resumes snapshots. `outbox_test.go` in `internal/state/kv` has the dishonest leaf, the one in the simulation has whole nodes, and
 `outbox_linux_test.go` in `cmd/peerlog` has a succession and a restore. The chaos scenario is `outbox`.

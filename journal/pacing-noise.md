@@ -1,4 +1,7 @@
 # Pacing through jitter, loss and a busy CPU
+Area: transport
+
+Replaced later: the first baseline, by [catch-up-start](catch-up-start.md).
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # A simpler pacer, which was not adopted
+Area: transport
 
 ## Problem
 

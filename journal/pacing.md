@@ -1,4 +1,7 @@
 # Pacing bulk streams by delay
+Area: transport
+
+Replaced later: the pause and the treatment of jitter, by [pacing-noise](pacing-noise.md).
 
 [A later entry](pacing-noise.md) replaces the pause and extends the treatment of jitter.
 

@@ -1,4 +1,5 @@
 # The transport on a real TCP path
+Area: transport
 
 ## Problem
 

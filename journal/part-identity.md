@@ -1,4 +1,5 @@
 # Each part names its owner, and the log proves its own age
+Area: storage
 
 ## The problem
 

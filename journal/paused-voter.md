@@ -1,4 +1,5 @@
 # No single stalled machine in the p99
+Area: writes
 
 ## The problem
 

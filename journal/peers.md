@@ -1,4 +1,5 @@
 # Comparing with etcd and Dragonboat
+Area: testing
 
 ## Problem
 

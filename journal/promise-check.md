@@ -1,4 +1,5 @@
 # Checking the checker
+Area: testing
 
 A fault test that passes says little until it has failed for the right reason. The scenarios for reads, locks, watches, retries and
 grants were written from the promises and the user docs, by a model that wrote no product code. Defects were then planted one at a time.
@@ -122,12 +123,12 @@ Rows marked † ran before the last change to the code, which concerns the choic
 | | 1 to 216 † | all | 6,287 | 13.9 million |
 | The same with `--size medium` (5,000 writes/s, one run per machine) | 717 to 796 | all | 2,402 | 29.3 million |
 | | 217 to 320 † | all | 3,086 | 38.8 million |
-| `--size small` with [clock jumps](../docs/chaos.md#clock-jumps) | 901 to 924 | all | 720 | 1.6 million |
+| `--size small` with [clock jumps](../internal/testkit/chaos/doc.go) | 901 to 924 | all | 720 | 1.6 million |
 | | 401 to 430 † | all | 900 | 1.9 million |
-| `go test ./internal/testkit/simulation -run Seeds -seed-count 6000 -timeout 0` ([simulation](../docs/simulation.md)) | 1 to 6,000 | all | 52,327 | 5.6 million |
+| `go test ./internal/testkit/simulation -run Seeds -seed-count 6000 -timeout 0` ([simulation](../internal/testkit/simulation/doc.go)) | 1 to 6,000 | all | 52,327 | 5.6 million |
 
 Seed 701 could not compare one voter's final state hash: the voter answered that the log index had left its
-[history window](../docs/storage.md#history-window). The scenario's 2 MiB retention makes that possible in any run. The comparison now repeats at a new log index.
+[history window](../docs/application.md#read). The scenario's 2 MiB retention makes that possible in any run. The comparison now repeats at a new log index.
 
 ### On separate machines
 
@@ -136,7 +137,7 @@ and a leaf. Their traffic crossed userspace tunnels, and the client reached ever
 the disks' unsynced data, and faults overlapped at random.
 
 ```sh
-chaos --inventory hosts.toml --cluster-dir cluster --write-rate 30000 --duration 33m   # see docs/chaos.md
+chaos --inventory hosts.toml --cluster-dir cluster --write-rate 30000 --duration 33m   # see internal/testkit/chaos/doc.go
 ```
 
 | | 33 minutes † | 21 minutes |

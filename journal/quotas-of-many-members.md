@@ -1,4 +1,5 @@
 # Quotas with 30,000 owners
+Area: writes
 
 **How it showed.** With [30,000 trucks](time-budget.md#30000-trucks) that each had a session, the leader's evaluator stopped for 200 to 500 ms about once a second,
 and a profile of the leader had 6.5 s of 21 in the decoding of log blocks.

@@ -1,4 +1,7 @@
 # Memory and connections that one member can hold
+Area: clients
+
+Replaced later: the light user's figures, by [heavy-use](heavy-use.md).
 
 ## Problem
 

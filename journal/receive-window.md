@@ -1,4 +1,5 @@
 # The receive window of a new connection
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Checking recovery and voter changes
+Area: consensus
 
 Version 1 lost acknowledged writes in four ways, although its model, 6,000 simulated seeds and hundreds of runs with real processes
 passed. Each check had left out what the defects needed.

@@ -1,4 +1,7 @@
 # Recovery from old, empty and damaged disks
+Area: consensus
+
+Replaced later: the five-of-seven rule, by [unanimous-recovery](unanimous-recovery.md); forced recovery, by [succession](succession.md). Its last section is an earlier joint recovery.
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # A repair is an install in place
+Area: storage
 
 **Problem.** A repair moved the replica to `damaged/`, took a snapshot, and then copied the intact entries back. For that time the disk held the log twice,
 and retention took the old copy for another program's files. That [lost events on a nearly full disk](bug-retention-during-salvage.md).

@@ -1,4 +1,5 @@
 # Request IDs at the peak rate, and shares of the replicated quotas
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The request determines the scope of its ID
+Area: writes
 
 **Problem.** An etcd caller without a certificate has no identity, so its route selected the scope of its `request-id`: the leaf's own, or the one that voters and followers share.
 A retry that changed its route found no outcome. A model tester's clientv3, with a leaf and the voters as endpoints, applied 111 writes twice in 70 s.

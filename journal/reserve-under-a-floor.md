@@ -1,4 +1,5 @@
 # The reserve of a voter that waits for a lower retention
+Area: storage
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Proxies, port 443, and a check from the truck
+Area: transport
 
 **Problem.** A model tester put trucks into network namespaces. `HTTPS_PROXY` was ignored, and `dial_proxy = "http://..."` failed with `too many colons in address`. A load balancer that terminates TLS,
 or only expects a ClientHello, ended each connection with `EOF`, because the plaintext preamble comes first. With no voter reachable, `ping` printed key digits and no address.

@@ -1,4 +1,5 @@
 # One logged floor instead of a retention for each voter
+Area: storage
 
 ## The problem
 

@@ -1,4 +1,7 @@
 # Retention, checkpoints and cleaning
+Area: storage
+
+Replaced later: the handling of a full disk, by [disk-space](disk-space.md).
 
 ## Problem
 

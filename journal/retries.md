@@ -1,4 +1,7 @@
 # Client retries and leader following
+Area: clients
+
+Replaced later: overload, by [write-queue](write-queue.md); named IDs, by [request-ids-and-quotas](request-ids-and-quotas.md); the first write, by [fewer-round-trips](fewer-round-trips.md).
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # Resuming within 1 s of an address change
+Area: transport
 
 ## Problem
 
@@ -86,3 +87,17 @@ So the tail is not in the dial. Reading found two waits that this run is too sma
 
 In `reference`, which has two relays for three sites, the slowest of 15 seen changes took 0.76 and 0.78 s in two runs. By calculation, a circuit through another site has a round trip of up to 155 ms,
 and the figure includes the commit of a new write. The runs that exceeded 1 s were not reproduced.
+
+## The transport of version 3 in simulated time
+
+On the simulated network, in simulated time (`go test -v ./internal/network/transport/...`):
+
+| Measure | Result |
+|---|---|
+| First data after an address change that a leaf sees, 80 ms link, p99 | 0.35 s, direct or through a relay in its upstream's site |
+| The same after a silent change, with or without an outage | 1.7 s direct, 1.9 s relayed |
+| Longest gap when one path between voters goes silent, 30 ms round trip | heartbeats 15 ms (sent every 10), appends 132 ms |
+| Paced stream on links of 10 Mbit/s to 1 Gbit/s, 1 to 80 ms | 99% of the spare rate; appends wait 5 to 21 ms longer at p99 |
+| The same links with up to 60 ms of jitter each way, 1% loss or busy readers; medians in a model of the link | 86% to 99% of the rate; a queue of 14 to 64 ms at p99 |
+| A transfer at 128 kbit/s to 2 Mbit/s | 95% to 99% of the rate; other streams get a reply within 310 ms |
+| Four paced streams on one 50 Mbit/s link | 21% to 31% each |

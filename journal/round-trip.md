@@ -1,4 +1,5 @@
 # One wide-area round trip
+Area: consensus
 
 ## Problem
 
@@ -95,3 +96,15 @@ On real processes, `run.sh read-asks-leader --scenario skewed-sites --size small
   the log before it could learn a wrong commit. In a third the pruning of announcements removed the message under test.
 - I added a local read before each new watch, so that it starts after the client's own write. Removing it failed no test: the Go client already made that read.
 - The recipients of announcements were first chosen only every 0.3 s, so after an election they fitted the previous leader.
+
+## The expected latency for each leader
+
+A write from site X under a leader in L takes the delay from X to L, plus the time until X has heard from a majority that got the entry from L.
+With round trips of 20 (A-B), 30 (A-C) and 45 ms (B-C), that gives these times in milliseconds:
+
+| Leader, and voters that are down | From A | From B | From C |
+|---|---|---|---|
+| A, with any one other voter down or none | 20 | 20 | 30 |
+| A, with two voters of A down | 30 | 47.5 | 47.5 |
+| B | 20 | 20 | 45 |
+| C | 30 | 45 | 30 |

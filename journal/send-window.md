@@ -1,4 +1,5 @@
 # One send window, and one signal of progress
+Area: transport
 
 ## Problem
 

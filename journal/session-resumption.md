@@ -1,4 +1,5 @@
 # A connection continues on a new socket
+Area: transport
 
 ## Problem
 

@@ -1,8 +1,9 @@
 # Whole-cluster simulation
+Area: testing
 
 A `random-faults` run with real processes takes about a minute of a whole machine, and one seed of it caught three of ten planted
 defects ([promise-check.md](promise-check.md)). Rare orderings need thousands of schedules, so the cluster had to run in fake time.
-[docs/simulation.md](../docs/simulation.md) describes the result.
+[Package `simulation`](../internal/testkit/simulation/doc.go) describes the result.
 
 ## Decisions
 

@@ -1,4 +1,5 @@
 # Crossed dials, restarts and duplicate keys
+Area: transport
 
 ## Problem
 

@@ -1,4 +1,7 @@
 # One copy per voter, or one per site
+Area: consensus
+
+Replaced later: the default on a full link, by [full-uplink](full-uplink.md).
 
 ## Problem
 

@@ -1,4 +1,7 @@
 # A slow leader
+Area: consensus
+
+Replaced later: the threshold for starvation, by [paused-voter](paused-voter.md).
 
 ## Problem
 
@@ -21,7 +24,7 @@ its own uplink and processors, and each needless handover costs the clients a pa
 | Answer every caller at the commit, without the leader's sync | Not built. The library lets the leader apply only what it has synced, and these callers expect their write in the next local read. |
 | **Each voter measures itself, and the leader compares a low estimate of its own slowness with the others' means** | Below |
 
-[consensus.md](../docs/consensus.md#a-slow-leader) has the rule. Each part answers one false positive:
+[Package `core`](../internal/replication/consensus/core/doc.go) has the rule. Each part answers one false positive:
 
 | It would look like a fault | What excludes it |
 |---|---|

@@ -1,4 +1,5 @@
 # Slow relays
+Area: transport
 
 ## Problem
 

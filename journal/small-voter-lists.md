@@ -1,4 +1,5 @@
 # No bare unverified majority, and no voter change into or out of a list of one or two
+Area: consensus
 
 ## The problem
 

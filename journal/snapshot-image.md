@@ -1,4 +1,5 @@
 # One image for many new followers
+Area: feed
 
 **Problem.** A snapshot of 15 million keys moved at 40 MB/s on four cores. Neighbors in key order lie in different blocks, so each value costs a read and the decompression of 16 KiB.
 With S2 that was 11 of 17 µs for a key, and the read took 4. An upstream read one chunk at a time, so ten new depots shared that rate, and trucks queued behind them.

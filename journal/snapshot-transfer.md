@@ -1,4 +1,5 @@
 # Snapshot transfer and restore
+Area: feed
 
 **Problem.** A 15 GB snapshot takes minutes, over links that are cut and readdressed, while the log grows by 30 MB/s. The
 known failure is a loop: the log after the snapshot is gone by the time it is installed.

@@ -1,4 +1,7 @@
 # Snapshots
+Area: storage
+
+Replaced later: the reset of the log, by [log-history](log-history.md).
 
 ## Problem
 

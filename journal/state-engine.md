@@ -1,4 +1,5 @@
 # State engine
+Area: storage
 
 ## Problem
 

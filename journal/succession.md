@@ -1,4 +1,5 @@
 # Recovery by succession
+Area: consensus
 
 ## The problem
 

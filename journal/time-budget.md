@@ -1,4 +1,5 @@
 # Where the time of the main job goes
+Area: writes
 
 ## The question for separate machines
 
@@ -286,7 +287,7 @@ The commit is the same too. There was no error or violation, and two handovers f
 
 - The p99 is worse than in the last run, and so is the echo. Each of the three voters in A had over 30% steal at some time.
 - **The five seconds with a p99 above 100 ms from A all came while the leader had over 20% steal.** Three were next to a handover, and two at the end of the phase, when none followed.
-- Seven other seconds had 45 to 88 ms, about every 5 s from the 23rd to the 60th, under a leader with no steal. They do not follow the cleaning, whose period was 11.5 s. I have not traced them.
+- Seven other seconds had 45 to 88 ms, about every 5 s from the 23rd to the 60th, under a leader with no steal. [The network of its machine stalled](write-stalls.md).
 
 ## 240 full copies, with the circuits spread over the relays
 
@@ -320,10 +321,12 @@ The commit is e7cdcb0d again, with 3 million keys. There was no error, election 
 
 ## What stands in the way
 
+[The figures of the release](final-figures.md) have the later runs, with 30,000 trucks and against 5ff527e.
+
 | Gap | Measurement | Next step |
 |---|---|---|
 | A slow leader's machine | Seconds with a p99 of 115 to 200 ms, while the leader had over 20% steal | The [handover for steal](paused-voter.md) needs about 3 s and a quieter neighbor. It cannot hide a shorter burst. |
-| Single slow seconds with 15 million keys | 45 to 88 ms about every 5 s, for 40 s, with no steal | Trace them. The log of slow writes starts at 100 ms above the fastest, which is too high for that. |
+| A leader whose machine delays its packets | 45 to 88 ms about every 5 s, for 40 s, with no steal | None. [The plain echo stalls too](write-stalls.md), for less time than a handover takes. |
 | 30,000 trucks after a fault | About 3% were not current after 18 s, and feed servers lagged for up to 5 s while mostly idle. | Fewer handshakes for each subscription; find what a feed server waits for. |
 | A client that is short of CPU | At 240,000 writes/s, its writes waited 4 s in its own queue. They had no deadline, so none was refused. | Repeat the run with `write_timeout`. |
 | Relayed copies | 37 of 48 were current, against 171 of 192 direct ones. | None planned. A relay is one more machine whose steal counts. |

@@ -1,4 +1,5 @@
 # Two routes for appends on a lossy link
+Area: consensus
 
 ## The problem
 

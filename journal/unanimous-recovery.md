@@ -1,4 +1,5 @@
 # A recovery waits for every voter that is not known to be lost
+Area: consensus
 
 ## The problem
 
@@ -22,7 +23,7 @@ The checks are named `unanimous-*` and `large-unanimous-*`.
 
 ## The cost
 
-Two rows of [the table](../docs/recovery.md#reboots-while-voters-are-down) used to resume by themselves, and now wait: one voter down with 3 to 6 rebooted, and two down with 2 to 5 rebooted.
+Two rows of [the table](../docs/recovery.md#why-a-reboot-matters) used to resume by themselves, and now wait: one voter down with 3 to 6 rebooted, and two down with 2 to 5 rebooted.
 A hung disk counts as down. The write path is unchanged, because a verified majority is tested first.
 
 ## What no rule can fix

@@ -1,4 +1,5 @@
 # The log records the purpose of a change
+Area: backup
 
 ## The problem
 

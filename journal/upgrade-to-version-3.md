@@ -1,4 +1,5 @@
 # Upgrading to version 3
+Area: consensus
 
 ## The problem
 

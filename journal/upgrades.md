@@ -1,4 +1,7 @@
 # Upgrading from version 1
+Area: consensus
+
+Replaced later: peers of version 1, by [upgrade-to-version-3](upgrade-to-version-3.md).
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Voter links
+Area: consensus
 
 ## Problem
 

@@ -1,4 +1,5 @@
 # The leader replaces dead voters
+Area: consensus
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Only the log search concludes that a watch is compacted
+Area: clients
 
 **Problem.** A node answered "compacted" for any range that its own log lacked. A consumer takes that for a fact about the cluster, and skips the range.
 A model tester filled the disk of an erased voter before it had copied the older log. A watch that was bound to that voter reported the log as compacted,

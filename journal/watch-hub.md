@@ -1,4 +1,7 @@
 # Watches: the log is the only history
+Area: clients
+
+Replaced later: the bounds on memory, by [read-memory](read-memory.md).
 
 ## Problem
 

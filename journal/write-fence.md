@@ -1,4 +1,5 @@
 # The write fence must not refuse pending writes
+Area: clients
 
 **Problem.** The [fence](bug-late-write.md) makes the leader refuse each attempt below the highest epoch that it has seen. It cannot tell an abandoned attempt from a pending one.
 That starved healthy writes in two ways.
@@ -33,8 +34,9 @@ The client counts its single-path attempts below the current epoch, and sends no
 **Commands of version 2.** They read one file, and can raise only the fence that they share. So a newer command's abandoned write could apply after theirs. Writing that file is not enough,
 because the leader checks only the fence of the attempt. A command's own fence is now *linked*, which the top bits of its ID say: the leader takes the shared epoch for its minimum.
 The command writes its epoch to the old file too, with a mark that keeps newer commands from raising the shared fence, so only an old command can make a live one send its write again.
-A leader of version 2 knows no link. The only attempt that it lets an old command exclude is one with the shared fence, which is the starvation above, in every script, whether or not an old command exists.
-That choice is a trade-off and no proof, so the case is a known issue, and the upgrade steps say not to run an old command after a new one until the voters are upgraded.
+A leader of version 2 knows no link. The only attempt that it lets an old command exclude is one with the shared fence. So a command whose first write finds a cluster version below 3
+sends the shared fence for its whole life, and records it under an *alias*, with which its successor raises the same fence after any upgrade. Such commands can starve each other as those of version 2 do.
+At first they kept their own fences to avoid that delay, and an old command's write could be overwritten.
 
 At first the newer command replaced the old file by a rename, one fsync after it had read it. That dropped the fence of an old command that exited with 5 at the same time, in 1 of 48 such pairs on real processes.
 Version 2 takes no lock, so the newer command now changes the file through the descriptor that it has read, and a concurrent rename wins. No fence was dropped in 192 pairs.

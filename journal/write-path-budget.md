@@ -1,4 +1,5 @@
 # A budget for the work of one write
+Area: writes
 
 ## The problem
 

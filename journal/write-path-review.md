@@ -1,4 +1,5 @@
 # Defects found by reading the write and read paths
+Area: writes
 
 All but one now have a regression test in `kv`, `service` or `node`.
 

@@ -1,4 +1,5 @@
 # The write path, bottleneck by bottleneck
+Area: writes
 
 The start was `ddc53b8`: 182,000-192,000 puts/s from one client to seven voters. Unless stated, figures are three alternating runs
 on an idle 32-core virtual machine, with 1 KB JSON-like values. [first-release-figures.md](first-release-figures.md#roofline) has the roofline.

@@ -1,4 +1,7 @@
 # The leader's queue: fairness and overload
+Area: writes
+
+Replaced later: the client's part, by [write-window](write-window.md).
 
 ## The problem
 

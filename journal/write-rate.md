@@ -1,4 +1,5 @@
 # The maximum write rate, and the bytes through the leader
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # Timing the stages of a write
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,5 @@
 # The write window: an overload waits in the client
+Area: writes
 
 ## The problem
 

@@ -1,4 +1,4 @@
-# Example Prometheus alert rules, for the scrape jobs in docs/monitoring.md. Adjust the thresholds to your network.
+# Example Prometheus alert rules, for the scrape jobs in docs/operations.md. Adjust the thresholds to your network.
 groups:
   - name: peerlog-cluster
     rules:
@@ -58,6 +58,11 @@ groups:
         for: 5m
         labels: {severity: critical}
         annotations: {summary: "The consumer group {{ $labels.group }} is {{ $value | humanizePercentage }} of the retention behind; its cursor can expire from 50% on."}
+      - alert: PeerlogArchiveLagging
+        expr: max by (job, archive) (peerlog_archive_retention_used_ratio) > 0.3
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "The archive {{ $labels.archive }} is {{ $value | humanizePercentage }} of the retention behind; it gets a gap once a voter's disk has no room for the log."}
   - name: peerlog-node
     rules:
       - alert: PeerlogNodeNotReady

@@ -96,6 +96,16 @@ tests:
       - expr: count by (group) (ALERTS{alertname="PeerlogConsumerGroupLagging", alertstate="firing"})
         eval_time: 40m
         exp_samples: [{labels: '{group="billing"}', value: 1}]
+  - name: an archive falls behind
+    interval: 1m
+    input_series:
+      - {series: 'peerlog_archive_retention_used_ratio{archive="records"}', values: 0+0.01x70}
+      - {series: 'peerlog_archive_retention_used_ratio{archive="invoices"}', values: 0.01+0x70}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PeerlogArchiveLagging"}', eval_time: 25m, exp_samples: []}
+      - expr: count by (archive) (ALERTS{alertname="PeerlogArchiveLagging", alertstate="firing", severity="critical"})
+        eval_time: 40m
+        exp_samples: [{labels: '{archive="records"}', value: 1}]
   - name: every voter is down
     interval: 15s
     input_series:

@@ -32,7 +32,7 @@ for platform in linux/amd64 linux/arm64 darwin/amd64 darwin/arm64 windows/amd64;
 	name=peerlog-$version-$GOOS-$GOARCH
 	echo "building $name" >&2
 	go build -trimpath -buildvcs=false -ldflags "-s -w -X $(go list -m)/internal/base/version.release=$version" -o "$staging/$name/" ./cmd/peerlog
-	cp -r LICENSE README.md CHANGELOG.md docs monitoring "$staging/$name"
+	scripts/copy_manual.sh "$staging/$name"
 	[ "$GOOS" != linux ] || cp packaging/* "$staging/$name"
 	copy_licenses "$staging/$name/licenses"
 	# Fixed times, modes, owners and order give equal checksums for equal sources.

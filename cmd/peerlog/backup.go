@@ -10,21 +10,24 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 type backupOptions struct {
 	configPath, nodeName          string
-	nodeConfigPath                string
+	nodeConfigPath, archiveURL    string
 	isLocal, isVerifyOnly, isJSON bool
 	omitsEvents                   bool
 	acceptsUncompared             bool
@@ -38,15 +41,40 @@ func newBackupCommand() *cobra.Command {
 		Long: `Save the whole store to a new file, and verify it.
 
 The backup includes every write that was acknowledged before the command began,
-and every appended event that the log retains. The client needs the admin grant.`,
-		Example: "  peerlog backup monday.backup\n  peerlog backup --verify monday.backup",
-		Args:    requireArguments("FILE"),
+and every appended event that the log retains. The client needs the admin grant,
+or a registered archive and a read grant for every key.
+
+The command prints which log indexes the events cover. A range that it names as missing is the gap of an
+earlier restore, or with --local one that the node lacks. FILE gets its name only once it is complete, and
+never replaces a file. An interrupted copy starts again on the next voter. A node sends at most two backups at
+once.
+
+Run --from-node on the node's machine, as its user. The file then also has the entries that the node has not
+recorded as committed. restore and recover apply those, and --events-from and undo ignore them. An earlier
+copy of a voter's replica is refused until you accept its loss by deleting replica.json.`,
+		Example: `  peerlog backup monday.backup
+  peerlog backup --verify monday.backup
+  peerlog backup --archive s3://records/fleet --no-events`,
+		Args: func(command *cobra.Command, arguments []string) error {
+			if command.Flags().Changed("archive") {
+				return requireArguments()(command, arguments)
+			}
+			return requireArguments("FILE")(command, arguments)
+		},
 		RunE: func(command *cobra.Command, arguments []string) error {
-			if arguments[0] == "" || arguments[0] == "-" {
+			if len(arguments) > 0 && (arguments[0] == "" || arguments[0] == "-") {
 				return newUsageError("FILE is %q, expected a path; a backup cannot use standard input or output", arguments[0])
 			}
-			path, progress := arguments[0], startProgress(command.ErrOrStderr())
-			summary, err := runBackup(command.Context(), &options, path, progress)
+			progress := startProgress(command.ErrOrStderr())
+			var path string
+			var summary backup.Summary
+			var err error
+			if len(arguments) == 0 {
+				path, summary, err = runBackupToArchive(command.Context(), &options, progress)
+			} else {
+				path = arguments[0]
+				summary, err = runBackup(command.Context(), &options, path, progress)
+			}
 			progress.stop()
 			if err != nil {
 				return err
@@ -72,6 +100,10 @@ and every appended event that the log retains. The client needs the admin grant.
 	}
 	addUncomparedFlag(command, &options.acceptsUncompared)
 	flags.BoolVar(&options.isVerifyOnly, "verify", false, "only verify an existing FILE")
+	flags.StringVar(&options.archiveURL, "archive", "", "add the backup to the archive at this `URL`, instead of FILE")
+	for _, other := range []string{"verify", "from-node"} {
+		command.MarkFlagsMutuallyExclusive("archive", other)
+	}
 	flags.BoolVar(&options.isJSON, "json", false, "print JSON")
 	return command
 }
@@ -113,6 +145,28 @@ func runBackup(ctx context.Context, options *backupOptions, path string, progres
 	return summary, err
 }
 
+// runBackupToArchive returns the URL of the new object.
+func runBackupToArchive(
+	ctx context.Context, options *backupOptions, progress *progressReporter,
+) (string, backup.Summary, error) {
+	destination, err := openArchive(options.archiveURL)
+	if err != nil {
+		return "", backup.Summary{}, err
+	}
+	config, err := loadClientConfig(options.configPath)
+	if err != nil {
+		return "", backup.Summary{}, err
+	}
+	name, summary, err := destination.AddBackup(ctx, config.ClusterID, func(upload backupWriter) error {
+		defer progress.setStage("verifying")
+		return downloadBackup(ctx, options, config, upload, progress)
+	})
+	return strings.TrimSuffix(options.archiveURL, "/") + "/" + name, summary, err
+}
+
+// backupWriter keeps the output of write only if that succeeds.
+type backupWriter = func(write func(io.Writer) error) error
+
 func saveBackup(ctx context.Context, options *backupOptions, path string, progress *progressReporter) error {
 	if _, err := os.Lstat(path); !errors.Is(err, os.ErrNotExist) {
 		return cmp.Or(err, fmt.Errorf("%s already exists", path))
@@ -120,13 +174,14 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if _, err := os.Stat(filepath.Dir(path)); err != nil {
 		return fmt.Errorf("directory of %s: %w", path, err)
 	}
+	writeFile := func(write func(io.Writer) error) error { return disk.WriteNewFile(path, write) }
 	if options.nodeConfigPath != "" {
 		progress.setStage("copying from %s", options.nodeConfigPath)
 		_, err := useStoppedNode(options.nodeConfigPath, func(replica *backup.Replica, config *node.Config) error {
 			if err := checkCompared(replica, config, options.acceptsUncompared); err != nil {
 				return err
 			}
-			return writeBackupFile(path, func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
+			return writeFile(func(file io.Writer) error { return replica.Save(ctx, config.ClusterID, file) })
 		})
 		return err
 	}
@@ -134,6 +189,12 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 	if err != nil {
 		return err
 	}
+	return downloadBackup(ctx, options, config, writeFile, progress)
+}
+
+func downloadBackup(
+	ctx context.Context, options *backupOptions, config client.Config, writeFile backupWriter, progress *progressReporter,
+) error {
 	if options.isLocal {
 		addNamedNode(&config, options.nodeName)
 	}
@@ -170,7 +231,7 @@ func saveBackup(ctx context.Context, options *backupOptions, path string, progre
 				return fmt.Errorf("%w\nTry again later, or pass --no-events", err)
 			}
 		}
-		err = writeBackupFile(path, func(file io.Writer) error {
+		err = writeFile(func(file io.Writer) error {
 			_, err := backup.Download(ctx, keyed, request, file)
 			return err
 		})

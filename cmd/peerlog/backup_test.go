@@ -10,6 +10,7 @@ import (
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -24,7 +25,7 @@ func TestBackupKeepsAFileThatAppearsDuringTheDownload(t *testing.T) {
 	request := backup.Request{ClusterID: config.ClusterID, Node: seeds[0]}
 	request.OnProgress = func(int64, int64) { require.NoError(t, os.WriteFile(path, []byte("newer"), 0o600)) }
 
-	require.ErrorIs(t, writeBackupFile(path, func(file io.Writer) error {
+	require.ErrorIs(t, disk.WriteNewFile(path, func(file io.Writer) error {
 		_, err := backup.Download(t.Context(), keyed, request, file)
 		return err
 	}), os.ErrExist)

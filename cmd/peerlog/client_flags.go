@@ -104,16 +104,23 @@ func (in *invocation) open(extra flagSet) error {
 	if err != nil {
 		return err
 	}
-	if extra&nodeIsFilter != 0 {
+	switch {
+	case extra&nodeIsFilter != 0:
 		config.Node, config.NodeOnly = "", false
-	} else if in.node != "" {
+	case in.node != "":
 		config.Node, config.NodeOnly = in.node, true
+	case config.Node == "" && in.usesOutbox():
+		config.Node = findLocalLeaf(config)
 	}
 	config.RetryTimeout.Duration = cmp.Or(in.retryTimeout, config.RetryTimeout.Duration)
 	in.config = config
 	config.SharesWriteFence = true
 	in.client, err = client.New(config)
 	return err
+}
+
+func (in *invocation) usesOutbox() bool {
+	return in.hasFlag("queue") || in.command.Parent().Name() == "outbox"
 }
 
 func (in *invocation) hasFlag(name string) bool { return in.command.Flags().Changed(name) }

@@ -155,8 +155,14 @@ func TestDeploymentAndRunbook(t *testing.T) {
 		"2. Create the cluster":                 {after: `test "$(stat -c %a cluster/*/key.pem | sort -u)" = 600`},
 		"3. Start the nodes":                    {after: listVoters("voter-{1..7}")},
 		"4. Add a depot, a truck and a service": {after: truckHasRoute + truckIsOnServer},
-		"5. Enrol trucks with a token": {
-			after: `test "$(peerlog get truck/8/route --node 8)" = Milan
+	})
+	w.followPage("trucks.md", map[string]sectionTest{
+		"1. Make a token":                       {after: `test -s token`},
+		"2. Install the truck":                  {after: `ssh truck test ! -e token`},
+		"3. Read the route":                     {after: `test "$(peerlog get truck/8/route --node 8)" = Milan`},
+		"Read offline without the local socket": {after: truckHasRoute},
+		"Write while offline": {
+			after: `test "$(peerlog log read truck/8/done/ | grep -c delivered)" = 1
 				ssh truck 'test ! -e token && ./install.sh --join token 8 &&
 					peerlog key rotate --config /var/lib/peerlog/8/node.toml && ./install.sh /var/lib/peerlog/8'
 				peerlog wait 8; ssh truck systemctl stop peerlog@8; peerlog member remove 8 8-app; rm "$HOSTS"/8.*`,

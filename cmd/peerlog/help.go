@@ -15,7 +15,9 @@ var commandGroups = []struct {
 		"outbox",
 	}},
 	{"Deployment commands:", []string{"init", "keygen", "join", "key", "netcheck", "node", "relay"}},
-	{"Administration commands:", []string{"status", "ping", "wait", "member", "retention", "verify", "backup", "restore"}},
+	{"Administration commands:", []string{
+		"status", "ping", "wait", "member", "retention", "verify", "backup", "archive", "restore",
+	}},
 	{"Development commands:", []string{"demo", "dev", "bench"}},
 }
 

@@ -16,10 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+var flagPattern = regexp.MustCompile(` --([a-z-]+)`)
+
 func TestEveryCommandHasExamplesWithExistingFlags(t *testing.T) {
 	root := newRootCommand()
 	addCompletion(root)
-	flagPattern := regexp.MustCompile(` --([a-z-]+)`)
 	for pending := []*cobra.Command{root}; len(pending) > 0; pending = pending[1:] {
 		command := pending[0]
 		pending = append(pending, command.Commands()...)
@@ -36,6 +37,30 @@ func TestEveryCommandHasExamplesWithExistingFlags(t *testing.T) {
 			}
 		}
 	}
+}
+
+func TestManualNamesOnlyExistingCommandsAndFlags(t *testing.T) {
+	pages, err := filepath.Glob("../../docs/*.md")
+	require.NoError(t, err)
+	// A command starts a line of a code block or a code span, and ends with it or at the next operator of the shell.
+	commandPattern := regexp.MustCompile("(?m)(?:^ *|`|\\$ |sudo )peerlog ([a-z][^`|&;<$#\n]*)")
+	root, commandCount := newRootCommand(), 0
+	for _, path := range append(pages, "../../CHANGELOG.md") {
+		page, err := os.ReadFile(path)
+		require.NoError(t, err)
+		for _, match := range commandPattern.FindAllStringSubmatch(string(page), -1) {
+			line, _, _ := strings.Cut(match[1], " -- ")
+			command, _, err := root.Find(strings.Fields(line))
+			require.NoError(t, err, "%s: peerlog %s", path, line)
+			require.NotSame(t, root, command, "%s: peerlog %s", path, line)
+			command.InitDefaultHelpFlag()
+			for _, flag := range flagPattern.FindAllStringSubmatch(line, -1) {
+				require.NotNil(t, command.Flag(flag[1]), "%s: --%s in peerlog %s", path, flag[1], line)
+			}
+			commandCount++
+		}
+	}
+	require.Greater(t, commandCount, 100)
 }
 
 func TestCompletionFollowsPlaceholders(t *testing.T) {

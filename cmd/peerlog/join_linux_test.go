@@ -77,6 +77,8 @@ func TestTruckJoinsThroughARelayAndRotatesItsKeys(t *testing.T) {
 
 	stopNodes(t, c.cluster)
 	application.requireOutput("Bern\n", "get", "truck/7/route", "--node", "7", "--local")
+	application.run(0, "outbox", "list")
+	application.requireFailure(exitNotApplied, "may not write", "put", "truck/7/state", "parked", "--queue")
 	c.requireFailure(exitUnknownOutcome, "Repeat the command",
 		"join", token.Encode(), "--name", "9", "--dir", directory, "--retry-timeout", "100ms")
 	requireNoSecret(t, token, directory, c.cluster.Directory)

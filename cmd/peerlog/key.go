@@ -30,7 +30,10 @@ func newKeyRotateCommand() *cobra.Command {
 The member keeps its data, its leases and its request IDs. A running node changes to the new key within
 seconds. Restart the programs that use a client's key, and those that read a leaf on its local socket.
 A client first waits for the writes that it has queued on its leaf, because the old key has signed them.
-If the link breaks, repeat the command. A node also finishes the rotation by itself.`,
+If the link breaks, repeat the command. A node also finishes the rotation by itself.
+
+A member may rotate three times in a row, and then every 10 minutes. For a leaf, the command also updates each
+client.toml in a sibling directory.`,
 		Example: "  peerlog key rotate --config truck-7/node.toml\n  peerlog key rotate --config truck-7-app/client.toml",
 		Args:    requireArguments(),
 	}

@@ -54,7 +54,19 @@ Without COMMAND it prints the lock's guard, KEY=TOKEN, for the --guard flag of a
 COMMAND gets it in PEERLOG_LOCK_GUARD, and the fencing token in PEERLOG_LOCK_TOKEN.
 The exit code is that of COMMAND, or 128 plus the signal that ended it.
 If the lock is lost, COMMAND and its child processes get SIGTERM and the exit code is 1.
-With --request-id, only the first command to get the lock proceeds; later ones exit with 6.`,
+With --request-id, only the first command to get the lock proceeds; later ones exit with 6.
+
+When COMMAND exits or lock gets a signal, COMMAND and its descendants get SIGTERM, then SIGKILL after 5 s. The
+lock is released once they have all ended. That includes daemons, so start a lasting service through its
+manager. If the lock is lost, SIGKILL follows after a twentieth of --ttl if that is shorter. After Ctrl-C,
+COMMAND has 5 s to end by itself, and a second Ctrl-C kills lock. A suspended lock renews nothing, and loses
+the lock after about half of --ttl.
+
+The parent of COMMAND is a second process, lock-supervisor, which stops the descendants if lock is killed or
+suspended. If both are killed together, very new descendants can run on, as all do if both are stopped. So
+guard the writes of COMMAND. On Windows the descendants are killed without warning.
+
+The lock NAME keeps its queue under NAME/. Store no other key there.`,
 		Example: `  peerlog lock dock/3 -- sh -c 'peerlog put dock-state/3 loading --guard "$PEERLOG_LOCK_GUARD"'
   peerlog lock dock/3 --wait 10s --ttl 30s`,
 		Args: func(command *cobra.Command, arguments []string) error {

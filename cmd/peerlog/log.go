@@ -47,15 +47,27 @@ func newLogReadCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "read [PREFIX]",
 		Short: "Print the puts, deletes and appended events up to the current index",
+		Long: `Print the puts, deletes and appended events up to the current index.
+
+Each line has the log index, the type, the key, the value, the leader's time and the writer. The writer is
+(cluster) for a change that the leader made itself, and (unknown) for one that version 1 logged or served.
+
+With no start it prints all that is retained, and says on standard error where the log starts. A missing range
+after that is an error that names the next available index. If --node lacks a range, a read with no start and
+no --local gets it from the voters. --since fails if the log does not reach back that far.`,
 		Example: `  peerlog log read truck/7/ --from-index 18
   peerlog log read truck/7/ --since 10m
+  peerlog log read truck/7/ --since 7d --until 6d
+  peerlog log read invoice/ --archive s3://records/fleet --since 90d
   peerlog log read --members`,
 		Args: requireArguments("[PREFIX]"),
 	}
 	events, kinds := addEventFlags(command, "the oldest available"), addKindFlag(command)
 	addMembersFlag(command, events, kinds)
 	pattern := addPatternFlag(command)
-	return bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
+	var until timeFlag
+	command.Flags().Var(&until, "until", "omit the events from this `time` on, or from this long ago")
+	bindClient(command, readFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		keys, match, err := pattern.selectKeys(in, arguments)
 		if err != nil {
 			return err
@@ -72,6 +84,9 @@ func newLogReadCommand() *cobra.Command {
 			events.throughIndex = currentIndex
 		}
 		events.endsWithinLog = true
+		if in.hasFlag("until") {
+			events.endTime = until.resolveForRead(ctx, in, "until")
+		}
 		if in.hasFlag("from-index") || in.hasFlag("cursor") || in.hasFlag("since") {
 			return events.print(ctx, in, keys, kinds.getOption())
 		}
@@ -81,6 +96,7 @@ func newLogReadCommand() *cobra.Command {
 		}
 		return printer.printRetained(ctx, kinds.isEventsOnly)
 	})
+	return archiveRead{events: events, kinds: kinds, pattern: pattern, until: &until}.addArchiveFlag(command)
 }
 
 // allowGapsFromVoters completes the log of a follower or leaf, which starts at its snapshot, and notes each gap once.

@@ -55,6 +55,8 @@ func TestLogShowsWritersTimesAndMemberChanges(t *testing.T) {
 		require.Equal(t, []string{"client-a", "billing"}, []string{events[0].Writer, events[1].Writer}, name)
 		later := readLoggedEvents(t, admin, "--node", name, "truck/1/", "--since", since.Format(jsonform.TimeLayout))
 		require.Equal(t, events[1:], later, name)
+		earlier := readLoggedEvents(t, admin, "--node", name, "truck/1/", "--until", since.Format(jsonform.TimeLayout))
+		require.Equal(t, events[:1], earlier, name)
 	}
 	require.Empty(t, readLoggedEvents(t, admin, "--since", "2999-01-01T00:00:00Z"))
 	require.Contains(t, checkCommand(t, exitUsage, "log", "read", admin, "--since", "2027-01-01 09:00"), "with its zone")
@@ -69,6 +71,9 @@ func TestLogShowsWritersTimesAndMemberChanges(t *testing.T) {
 
 	whole := readLoggedEvents(t, admin, "--since", "1h")
 	require.Len(t, whole, int(update.LogIndex)-1, "an admin sees every log index")
+	require.Equal(t, whole, readLoggedEvents(t, admin, "--since", "7d", "--until", "2999-01-01T00:00:00Z"))
+	require.Empty(t, readLoggedEvents(t, admin, "--since", "7d", "--until", "6d"))
+	require.Empty(t, readLoggedEvents(t, admin, "--until", "0001-01-01T00:00:00Z"))
 	require.Len(t, readLoggedEvents(t, billing), 2)
 	require.Contains(t, checkCommand(t, exitFailure, "log", "read", billing, "--members"), "not an admin")
 }

@@ -26,7 +26,7 @@ func (p *eventPrinter) listMemberChanges(ctx context.Context, startIndex, endInd
 		if err != nil {
 			return nil, err
 		}
-		changes = append(changes, batch.Events...)
+		changes = append(changes, slices.DeleteFunc(batch.Events, p.isAfterEndTime)...)
 	}
 	return changes, nil
 }

@@ -45,7 +45,7 @@ func TestAgeIsMeasuredOnlyByTheLeadersClock(t *testing.T) {
 		require.NoError(t, err)
 		require.WithinRange(t, event.Time, now.Add(-time.Hour), now)
 	}
-	var since sinceFlag
+	var since timeFlag
 	require.NoError(t, since.Set("10m"))
 	leaderTime := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 	require.Equal(t, leaderTime.Add(-10*time.Minute), since.getTime(leaderTime))

@@ -82,7 +82,7 @@ Exit codes: 0 success, 1 other error, 2 usage, 3 key not found or compare failed
 	root.AddCommand(newDevCommand(), newDemoCommand(), newBenchCommand())
 	root.AddCommand(newNodeCommand(), newRelayCommand(), newKeygenCommand(), newInitCommand())
 	root.AddCommand(newBackupCommand(), newRestoreCommand(), newRecoverCommand(), newWaitCommand())
-	root.AddCommand(newRetentionCommand(), newOutboxCommand())
+	root.AddCommand(newRetentionCommand(), newArchiveCommand(), newOutboxCommand())
 	root.AddCommand(newJoinCommand(), newKeyCommand(), newNetcheckCommand())
 
 	// Client commands.

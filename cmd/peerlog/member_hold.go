@@ -16,7 +16,8 @@ func newMemberHoldCommand() *cobra.Command {
 		Short: "Keep the leader from replacing voters during maintenance",
 		Long: `Keep the leader from replacing, demoting or restoring voters for DURATION, such as 2h.
 
-A hold replaces the previous one, so 0 ends it. It survives a change of the leader.`,
+A hold replaces the previous one, so 0 ends it. It survives a change of the leader.
+The leader still finishes or reverses a replacement that it has begun.`,
 		Example: "  peerlog member hold 2h\n  peerlog member hold 0",
 		Args:    requireArguments("DURATION"),
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"testing"
 
@@ -12,6 +13,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/tools/devcluster"
 )
 
@@ -25,7 +27,9 @@ func (c commandLine) openClientOfVersion2() *rpc.Client {
 	keyed, err := transport.New(transportConfig)
 	require.NoError(c.t, err)
 	require.NoError(c.t, keyed.Start())
-	requests := rpc.New(rpc.Config{Transport: keyed, Seeds: []identity.Key{config.Seeds[0].Key}})
+	requests := rpc.New(rpc.Config{
+		Transport: keyed, Seeds: []identity.Key{config.Seeds[0].Key}, OnMembers: keyed.SetMembers,
+	})
 	c.t.Cleanup(func() {
 		requests.Close()
 		_ = keyed.Close()
@@ -84,4 +88,38 @@ func TestClientRefusesANewKeyBelowClusterVersion3(t *testing.T) {
 		require.ErrorContains(t, err, "at cluster version 2, a new key")
 	}
 	require.Error(t, err, "the fixture has no client")
+}
+
+func TestWaitOfVersion2AcceptsALeafThatAMemberChangeDoesNotAffect(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 1})
+	key := identity.GeneratePrivateKey().Public()
+	c.run(0, "member", "add", "truck-8", "--role", "leaf", "--read", "truck/8/", "--key", key.String())
+	c.run(0, "wait", "leaf-1")
+
+	old := c.openClientOfVersion2()
+	list, err := old.Execute(t.Context(), &protocol.Request{Kind: protocol.KindListMembers})
+	require.NoError(t, err)
+	getMembersVersion := func(name string) uint64 {
+		request := &protocol.Request{Kind: protocol.KindGetStatus}
+		response, err := old.OnNode(c.cluster.FindByName(name).Member.Key).Execute(t.Context(), request)
+		require.NoError(t, err)
+		var status node.Status
+		require.NoError(t, json.Unmarshal(response.Status, &status))
+		return status.MembersVersion
+	}
+	require.GreaterOrEqual(t, getMembersVersion("leaf-1"), list.Members.Version())
+	require.Equal(t, list.Members.Version(), getMembersVersion("voter-1"))
+}
+
+func TestLeafGivesAClientOfVersion2NoPartOfTheMemberListAsTheWhole(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 1, Leaves: 2})
+	c.run(0, "wait", "leaf-1")
+	leaf, voter := c.cluster.FindByName("leaf-1"), c.cluster.FindByName("voter-1")
+	requests := c.openClientOfVersion2()
+	request := &protocol.Request{Kind: protocol.KindListMembers, Read: protocol.ReadOptions{Local: true}}
+	response, err := requests.OnNode(voter.Key).Execute(t.Context(), request)
+	require.NoError(t, err)
+	require.NotNil(t, response.Members.FindByName("leaf-2"))
+	_, err = requests.OnNode(leaf.Key).Execute(t.Context(), request)
+	require.ErrorContains(t, err, "a leaf holds only a part of the member list")
 }

@@ -141,7 +141,7 @@ func TestOutboxMovesToARestoredCluster(t *testing.T) {
 	adminPath, _ := startRestoredCluster(t, restored, k.admin.cluster, k.admin.cluster.Nodes)
 	adminConfig, err := client.LoadConfig(adminPath)
 	require.NoError(t, err)
-	// These are the steps of docs/outbox.md.
+	// These are the steps of docs/trucks.md.
 	leafConfig, err := node.LoadConfig(k.getLeafConfigPath())
 	require.NoError(t, err)
 	oldOutbox := filepath.Join(leafConfig.DataDirectory, "outbox")

@@ -50,7 +50,10 @@ func newPingCommand() *cobra.Command {
 
 NODE is a name, a public key, or the first 8 or more digits of one, as in the logs.
 Each address and each relay gets one handshake. Then one request goes over the
-route that a normal dial picks. The exit code is 1 if the node does not answer it.`,
+route that a normal dial picks. The exit code is 1 if the node does not answer it.
+
+An address with no reply means NAT, a firewall, an outdated address or a machine that is off. A node that is
+not registered at a relay is offline, cannot reach that relay, or uses two others.`,
 		Example: `  peerlog ping leaf-7
   peerlog ping 3f9a1c07 --from voter-2`,
 		Args: requireArguments("NODE"),

@@ -60,6 +60,7 @@ func newPutCommand() *cobra.Command {
 		Long:  "Set a key. Without VALUE, or with \"-\", the value is all of standard input.",
 		Example: `  peerlog put truck/7/route 'north loop'
   peerlog put truck/7/map < map.bin
+  peerlog put truck/7/position 48.85,2.35 --ttl 5m
   peerlog put job/42/owner truck-7 --if-missing
   peerlog put truck/7/route 'south loop' --if-mod-index 18 --request-id reroute-7`,
 		Args: requireArguments("KEY", "[VALUE]"),
@@ -69,13 +70,20 @@ func newPutCommand() *cobra.Command {
 	command.Flags().BoolVar(&conditions.isMissing, "if-missing", false, "only if KEY does not exist")
 	command.Flags().Func("lease", "delete the key when the lease with this `ID` ends", func(text string) error { return lease.UnmarshalText([]byte(text)) })
 	keepsLease := command.Flags().Bool("keep-lease", false, "leave KEY attached to its lease; KEY must exist")
+	ttl := command.Flags().Duration("ttl", 0, "delete the key after this `duration`, unless a later write replaces it")
 	isQueued := addQueueFlag(command)
+	for _, name := range []string{"lease", "keep-lease", "queue"} {
+		command.MarkFlagsMutuallyExclusive("ttl", name)
+	}
 	return bindClient(command, writeFlags, func(ctx context.Context, in *invocation, arguments []string) error {
 		leaseOption := client.WithLease(lease)
 		if *keepsLease && in.hasFlag("lease") {
 			return newUsageError("--keep-lease and --lease exclude each other")
 		} else if *keepsLease {
 			leaseOption = client.KeepLease()
+		}
+		if in.hasFlag("ttl") {
+			leaseOption = client.WithTTL(*ttl)
 		}
 		if *isQueued {
 			return in.queueValueWrite(ctx, "KEY", conditions, arguments, func(value []byte) client.Op {

@@ -43,7 +43,32 @@ answer a successor cluster, in place, from the newest log that it finds or from 
 It says what may be lost, and asks before it changes anything.
 
 Followers, leaves, relays and clients adopt the successor by themselves, also after being
-offline. An old voter that returns stops and keeps its data. See docs/succession.md.`,
+offline. An old voter that returns stops and keeps its data. See docs/recovery.md.
+
+It refuses in these cases:
+
+  - Half of the voters or more do not answer, so they may be a working cluster behind a partition. Make sure
+    that each is stopped, and name them all with --stopped. Name each absent standby and demoted voter too,
+    because those voters may have promoted it.
+  - A voter or follower has newer writes than the backup, or a leaf or a follower of version 2 has newer
+    writes than any log. Omit --from, or pass --ignore-other-survivors.
+  - A relay has a newer member list than the newest log, so a revoked key would return. It prints the
+    differences. Choose a list with "--members-from NAME". A relay is not trusted, so read the differences
+    first.
+  - No node has a member list that is as new as the backup's. Pass --keep-backup-members, and repeat later
+    revocations.
+  - No voter answers, because a voter with an empty disk knows no admin. Pass "--as-voter node.toml" with the
+    file and key of one voter.
+  - No node has a member list, because voters with empty disks know no follower. Add a surviving follower to
+    the seeds of the client configuration, with "role = 'follower'". Without one, use a backup.
+  - The key lacks the recover grant, or a node knows it to be removed. Use another key.
+  - The node with the newest log lacks space in data_dir for a copy of the live data, or every voter lacks it
+    for twice the backup. Free that space.
+  - A running voter has version 2. Upgrade it or stop it.
+
+A voter that waits for a repair counts as absent. To keep it as a voter, move its data directory aside and
+start it first. The successor's first start needs all of its voters, and each follower that they copy from. If
+one is lost meanwhile, run the command again.`,
 		Example: `  peerlog recover --stopped voter-1,voter-2,voter-3,voter-4
   peerlog recover --from monday.backup --as-voter voter-1/node.toml
   peerlog recover --add-voters new-voters.toml --dir cluster`,
@@ -279,8 +304,8 @@ func formatProposal(proposal *recoverer.Proposal) string {
 		proposal.OldMembersVersion, proposal.MembersOrigin)
 	if proposal.MayLoseWrites {
 		fmt.Fprintf(&text,
-			"ANY ACKNOWLEDGED WRITE AFTER LOG INDEX %d IS LOST, and so is any later revocation of a key.\n",
-			proposal.OldLogIndex)
+			"ANY ACKNOWLEDGED WRITE AFTER LOG INDEX %d MAY BE LOST, and so may any later revocation of a key.\n",
+			proposal.CommittedLogIndex)
 		fmt.Fprintf(&text, "No lock or claim is granted for %g s, or for the longest TTL of an earlier one. "+
 			"If a lost one may have a longer TTL, pass it as --lock-ttl.\n", proposal.MinLockEmbargoSeconds)
 	} else {

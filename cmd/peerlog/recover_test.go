@@ -90,6 +90,8 @@ func TestRecoverContinuesTheNewestLog(t *testing.T) {
 	c.withStdin("yes\n").requireFailure(1, "nothing was changed", "recover", "--stopped=voter-1,voter-2")
 	var proposal recoverer.Proposal
 	c.withStdin("recover\n").runJSON(0, &proposal, "recover", "--stopped=voter-1,voter-2")
+	require.NotZero(t, proposal.CommittedLogIndex)
+	require.Equal(t, proposal.OldLogIndex, proposal.CommittedLogIndex, "a follower has only committed entries")
 	require.Equal(t, []string{"voter-3"}, proposal.Voters)
 	require.Equal(t, "follower-1", proposal.Source)
 	require.True(t, proposal.MayLoseWrites)
@@ -153,7 +155,7 @@ func TestRecoverFromABackupKeepsNewerReplicas(t *testing.T) {
 	c.requireOutput("Bern\n", "get", "truck/1/route", "--node", "leaf-1", "--local")
 	c.waitForOutput(`follower-1.*keeps writes that a recovery has lost`, "status")
 
-	// These are the steps of docs/succession.md.
+	// These are the steps of docs/recovery.md.
 	rescued := t.TempDir()
 	ownerPath := filepath.Join(follower.DataDirectory, "owner.json")
 	require.NoError(t, os.Link(ownerPath, filepath.Join(rescued, "owner.json")))

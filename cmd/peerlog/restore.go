@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/archive"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -26,6 +27,9 @@ type restoreOptions struct {
 	logIndex                             uint64
 	isJSON, ignoresOtherSurvivors        bool
 	acceptsUncompared, acceptsDamage     bool
+	// With archiveURL, backupPath is that URL too, because the members are chosen as for any backup.
+	archiveURL string
+	limit      archive.Limit
 	// isNodeDamaged is set for the second attempt, which copies the intact content of the node first.
 	isNodeDamaged bool
 
@@ -46,16 +50,17 @@ type restoreResult struct {
 	Leases            []leaseJSON          `json:"leases,omitempty"`
 	Damage            *damageJSON          `json:"damage,omitempty"`
 
-	membersReport, damageReport string
+	membersReport, damageReport, archiveReport string
 }
 
 func newRestoreCommand() *cobra.Command {
 	var options restoreOptions
+	var throughTime timeFlag
 	command := &cobra.Command{
-		Use:   "restore (--from FILE | --from-node CONFIG | --from-etcd FILE) --dir DIR",
-		Short: "Create a new cluster from a backup, a surviving node or an etcd snapshot",
+		Use:   "restore (--from FILE | --archive URL | --from-node CONFIG | --from-etcd FILE) --dir DIR",
+		Short: "Create a new cluster from a backup, a surviving node, an archive or an etcd snapshot",
 		Long: `Create a new cluster from a backup, from a surviving node after a lost quorum,
-or from a snapshot of etcd.
+from an archive, or from a snapshot of etcd.
 
 Like init, restore writes one directory for each member, under a new cluster ID.
 Each voter's directory includes its data. Stop the old cluster's voters
@@ -65,14 +70,34 @@ Leave the surviving voters and followers running until restore has finished.
 It compares their logs, and fails if one is newer than the backup or the chosen node.
 
 A backup does not know which keys were revoked after it. So restore takes the
-members from the newest old node that --config reaches, or from another flag.`,
+members from the newest old node that --config reaches, or from another flag.
+
+Only voters and followers are asked, because a stolen leaf could invent a list. If a running node has a newer
+list that it cannot serve, restore exits with 2 and names it: stop it, and pass --members-from-node. If a
+relay has a newer list, restore prints the differences: pass --members, or pass --keep-backup-members and
+repeat those changes.
+
+If a running node's log reaches further back than the survivor's, restore exits with 1 and names it. Stop that
+node too, save its events with "peerlog backup --from-node", and pass that file as --events-from.
+
+Followers, leaves and relays start empty. They can keep their configuration, with the new cluster_id and a
+data_dir that has only a leaf's outbox. Clients need only the new cluster_id.`,
 		Example: `  peerlog restore --from monday.backup --config admin/client.toml --dir restored
+  peerlog restore --archive s3://records/fleet --through-time 2027-01-08T09:30:00Z --dir restored
   peerlog restore --from-node voter-3/node.toml --members members.toml --dir restored
   peerlog restore --from-etcd snapshot.db --members members.toml --dir migrated`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			options.backupPath = cmp.Or(options.backupPath, options.archiveURL)
+			if command.Flags().Changed("through-time") {
+				options.limit.Time = throughTime.getTime(time.Now())
+			}
+			hasLimit := command.Flags().Changed("through-time") || command.Flags().Changed("through-index")
+			if hasLimit && (options.archiveURL == "" || options.limit.IsZero()) {
+				return newUsageError("--through-time and --through-index require --archive, and a value other than zero")
+			}
 			if options.directory == "" || cmp.Or(options.backupPath, options.nodeConfigPath, options.etcdPath) == "" {
-				return newUsageError("--dir and exactly one of --from, --from-node and --from-etcd are required")
+				return newUsageError("--dir and exactly one of --from, --archive, --from-node and --from-etcd are required")
 			}
 			if options.etcdPath != "" && options.membersPath == "" {
 				return newUsageError("--from-etcd requires --members, because etcd's members have no keys")
@@ -94,7 +119,8 @@ members from the newest old node that --config reaches, or from another flag.`,
 					"A member that kept its key needs its %s beside its configuration file.\n",
 				result.OldLogIndex, result.LogIndex, result.ClusterID, options.directory,
 				formatEventSummary(result.Events, result.OldLogIndex),
-				result.damageReport+formatRestoredLeases(result.Leases)+result.Survivors.formatReport()+result.membersReport,
+				result.archiveReport+result.damageReport+formatRestoredLeases(result.Leases)+
+					result.Survivors.formatReport()+result.membersReport,
 				node.KeyFileName)
 		},
 	}
@@ -109,8 +135,12 @@ members from the newest old node that --config reaches, or from another flag.`,
 		"with --from-node, a backup `FILE` with the appended events from before that node's log")
 	addUncomparedFlag(command, &options.acceptsUncompared)
 	flags.StringVar(&options.etcdPath, "from-etcd", "", "`FILE` from etcdctl snapshot save")
-	command.MarkFlagsMutuallyExclusive("from", "from-node", "from-etcd")
-	command.MarkFlagsMutuallyExclusive("from", "from-etcd", "events-from")
+	flags.StringVar(&options.archiveURL, "archive", "", "`URL` of an archive with a backup and the log after it")
+	flags.Var(&throughTime, "through-time", "with --archive, omit the writes after this `time`, or after this long ago")
+	flags.Uint64Var(&options.limit.LogIndex, "through-index", 0, "with --archive, omit the writes after this log `index`")
+	command.MarkFlagsMutuallyExclusive("through-time", "through-index")
+	command.MarkFlagsMutuallyExclusive("from", "archive", "from-node", "from-etcd")
+	command.MarkFlagsMutuallyExclusive("from", "archive", "from-etcd", "events-from")
 	flags.StringVar(&options.membersPath, "members", "", "TOML `FILE` of the new members, as for init")
 	flags.StringVar(&options.clientConfigPath, "config", "",
 		"client configuration `file` with which to ask the old cluster for its members (default $PEERLOG_CONFIG)")
@@ -186,7 +216,11 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		progress.setStage("comparing the backup with the logs of the survivors")
 		versionErr := make(chan error, 1)
 		go func() { versionErr <- checkBackupSurvivorVersions(ctx, options, oldClusterID, source.Store.Members()) }()
-		if err := errors.Join(checkNoNewerWrites(ctx, options, oldClusterID, source), <-versionErr); err != nil {
+		var writesErr error
+		if options.limit.IsZero() { // otherwise the later writes are meant to be lost
+			writesErr = checkNoNewerWrites(ctx, options, oldClusterID, source)
+		}
+		if err := errors.Join(writesErr, <-versionErr); err != nil {
 			return result, err
 		}
 	}
@@ -229,6 +263,19 @@ func loadRestoreSource(
 			return identity.ClusterID{}, fmt.Errorf("%s: %w", options.etcdPath, err)
 		}
 		return identity.ClusterID{}, nil
+	}
+	if options.archiveURL != "" {
+		source, err := openArchive(options.archiveURL)
+		if err != nil {
+			return identity.ClusterID{}, err
+		}
+		progress.setStage("loading %s", options.archiveURL)
+		restored, err := source.Restore(ctx, destination, options.limit)
+		if err != nil {
+			return identity.ClusterID{}, fmt.Errorf("%s: %w", options.archiveURL, err)
+		}
+		result.archiveReport = restored.Description + "\n"
+		return restored.ClusterID, nil
 	}
 	if options.backupPath == "" {
 		if options.isNodeDamaged {
@@ -327,8 +374,10 @@ func useRestoredVoter(configPath string, key identity.Key, use func(*backup.Repl
 		return err
 	}
 	// Without a permit, voters whose data was not copied along cannot found an empty history.
-	if err := os.Remove(config.PermitFile); err != nil {
-		return err
+	if config.PermitFile != "" { // a promoted standby has none
+		if err := os.Remove(config.PermitFile); err != nil {
+			return err
+		}
 	}
 	saved := config
 	saved.KeyFile, saved.DataDirectory, saved.PermitFile = node.KeyFileName, node.DataDirectoryName, ""

@@ -32,7 +32,13 @@ STALENESS. PATH and RTT describe the connection to UPSTREAM. CONTACT is the age 
 LOG FROM is the oldest log index that the node holds, with the age of its oldest event.
 The consumer groups follow. A cursor can expire once RETENTION USED is 50%, and usually lasts until 90%.
 
-Without --node, the exit code is 1 if no reachable node is the leader.`,
+Without --node, the exit code is 1 if no reachable node is the leader.
+
+A healthy voter shows its Raft state, leader or follower, and any other healthy node shows live. A node is
+not_ready if its /readyz fails, lagging if it lacks writes older than 5 s, and offline after about 6 s without
+a report. An idle leaf adds its poll interval to those times, and has no LAG. If a later report may have been
+lost with a voter, LAG and CONTACT start with <=. Only admins, voters, followers and clients that may read
+every key see the whole fleet.`,
 		Example: `  peerlog status
   peerlog status --problems
   peerlog status --node leaf-7 --json`,
@@ -77,7 +83,7 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, shows
 	}
 	defer keyed.Close()
 	leaderProblem := view.FormatLeaderProblem() // before the filters below change view.Nodes
-	groups := listConsumerGroups(ctx, in, view, isProblemsOnly)
+	readers := listLogReaders(ctx, in, view, isProblemsOnly)
 	switch {
 	case !in.isJSON:
 		printFleetSummary(in, view)
@@ -93,12 +99,13 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, shows
 		if omittedCount := len(nodes) - len(listed); omittedCount > 0 {
 			fmt.Fprintf(in, "\n%d more leaves; --all lists them\n", omittedCount)
 		}
-		printGroupTable(in, groups)
+		printGroupTable(in, readers.ConsumerGroups)
+		printArchiveTable(in, readers.Archives)
 	case isProblemsOnly:
 		view.Nodes = view.ListProblems()
-		in.printJSON(fleetJSON{View: view, ConsumerGroups: groups})
+		in.printJSON(fleetJSON{View: view, logReaders: readers})
 	default:
-		in.printJSON(fleetJSON{View: view, ConsumerGroups: groups})
+		in.printJSON(fleetJSON{View: view, logReaders: readers})
 	}
 	if view.Leader == "" {
 		return fmt.Errorf("no reachable node is the leader; %s", leaderProblem)

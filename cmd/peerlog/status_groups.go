@@ -8,24 +8,31 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/node"
+	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/server/grouplag"
 )
 
-// alertedRetentionUsed is the threshold of the alert PeerlogConsumerGroupLagging. The log keeps at least 0.5.
+// alertedRetentionUsed is the threshold of the alerts of lagging groups and archives. The log keeps at least 0.5.
 const alertedRetentionUsed = 0.3
 
 // fleetJSON is the output of status.
 type fleetJSON struct {
 	*fleet.View
-	ConsumerGroups []grouplag.Status `json:"consumer_groups,omitempty"`
+	logReaders
 }
 
-// listConsumerGroups asks the leader of view. A failure is only a note, because the nodes' rows matter more.
-func listConsumerGroups(ctx context.Context, in *invocation, view *fleet.View, isProblemsOnly bool) []grouplag.Status {
+// logReaders are the readers of the log whose lag the leader measures.
+type logReaders struct {
+	ConsumerGroups []grouplag.Status         `json:"consumer_groups,omitempty"`
+	Archives       []retention.ArchiveStatus `json:"archives,omitempty"`
+}
+
+// listLogReaders asks the leader of view. A failure is only a note, because the nodes' rows matter more.
+func listLogReaders(ctx context.Context, in *invocation, view *fleet.View, isProblemsOnly bool) logReaders {
 	leaderIndex := slices.IndexFunc(view.Nodes, func(n *fleet.Node) bool { return n.Name == view.Leader })
 	if leaderIndex < 0 || view.IsRestricted {
-		return nil
+		return logReaders{}
 	}
 	ctx, cancel := context.WithTimeout(ctx, cmp.Or(in.config.RetryTimeout.Duration, defaultCollectTimeout))
 	defer cancel()
@@ -35,11 +42,16 @@ func listConsumerGroups(ctx context.Context, in *invocation, view *fleet.View, i
 		err = json.Unmarshal(reported.Document, &status)
 	}
 	if err != nil {
-		in.command.PrintErrf("peerlog: the leader has not reported the consumer groups: %v\n", err)
+		in.command.PrintErrf("peerlog: the leader has not reported the consumer groups and archives: %v\n", err)
 	}
-	return slices.DeleteFunc(status.ConsumerGroups, func(group grouplag.Status) bool {
-		return isProblemsOnly && describeGroupProblem(group) == ""
-	})
+	return logReaders{
+		ConsumerGroups: slices.DeleteFunc(status.ConsumerGroups, func(group grouplag.Status) bool {
+			return isProblemsOnly && describeGroupProblem(group) == ""
+		}),
+		Archives: slices.DeleteFunc(status.Archives, func(archive retention.ArchiveStatus) bool {
+			return isProblemsOnly && describeArchiveProblem(archive) == ""
+		}),
+	}
 }
 
 func describeGroupProblem(group grouplag.Status) string {

@@ -65,7 +65,9 @@ func TestStatusAndPing(t *testing.T) {
 func TestMonitoringEndpoints(t *testing.T) {
 	c := startCommandLine(t, devcluster.Options{Voters: 1, Followers: 1, Leaves: 1, Relays: 1})
 	c.run(0, "put", "peerlog-group/billing/config", `{"partitions": 1}`) // a group's metrics exist only with it
+	c.run(0, "archive", "register", "records", "--member", "client-a")   // and so do an archive's
 	c.waitForOutput(`billing`, "status")
+	c.waitForOutput(`records`, "status")
 	var exported []byte
 	for _, n := range c.cluster.Nodes {
 		for _, path := range []string{"/metrics", "/fleet/metrics"} {
@@ -74,7 +76,7 @@ func TestMonitoringEndpoints(t *testing.T) {
 			exported = append(exported, body...)
 		}
 	}
-	for _, path := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json", "docs/monitoring.md"} {
+	for _, path := range []string{"monitoring/alerts.yml", "monitoring/dashboard.json", "docs/operations.md"} {
 		text, err := os.ReadFile(filepath.Join("../..", path))
 		require.NoError(t, err)
 		names := regexp.MustCompile(`peerlog_\w+`).FindAllString(string(text), -1)

@@ -19,7 +19,7 @@ import (
 
 type undoOptions struct {
 	index                  uint64
-	since                  sinceFlag
+	since                  timeFlag
 	selection              undo.Selection
 	backupPath             string
 	isDryRun, skipsChanged bool
@@ -36,9 +36,39 @@ func newUndoCommand() *cobra.Command {
 		Long: `Revert the puts and deletes of a key or a range of keys, by new writes.
 
 Each key that the selected writes changed gets the value that it had before them, from the log or from --backup.
-Nothing is written if such a value is missing, or if a later write has changed one of those keys.`,
+Nothing is written if such a value is missing, or if a later write has changed one of those keys.
+
+Up to 500 keys or 512 KiB are reverted at once. A value above max_request_bytes cannot be put back, so undo
+stops at its key and names it. If a leader's clock has stepped, --since may select no single range of the log;
+undo then writes nothing and names an index for --from-index. To return the job of a claim that was deleted by
+mistake, undo the job's key at the index of the claim.
+
+--dry-run prints one of these for each key:
+
+  - put or delete: the key gets its earlier value, or did not exist.
+  - lease-ended: the lease of the earlier value has ended since, so the key ends up deleted. If it is already
+    gone, it counts as skipped.
+  - lease-bound: a member deleted the key while it had a lease, or undo would delete or recreate a key of a
+    live lease, or put back a job whose claim still lasts. It may be a lock or a claim, which only its owner
+    can take or release. Nothing is written, unless --skip-changed leaves such keys out.
+  - claim-unknown: the key did not exist, but is or may be a job. Its claim is outside your read prefixes, or
+    has ended and left the log, or holds a selected put; or the write comes from a node below protocol version
+    3, which records no claims. Nothing is written, unless --skip-changed leaves such keys out. The error
+    names the remedy.
+  - cursor: a consumer has saved its position in the key. It is skipped unless you name that key alone.
+  - cursor-unknown: a client or leader of version 2 has put a number that may be such a position. Nothing is
+    written, unless --skip-changed leaves such keys out or --no-old-cursors reverts them.
+  - changed-later: a later write has changed the key. Nothing is written, unless --skip-changed leaves such
+    keys as they are.
+  - value-missing: the earlier value is older than the log. Nothing is written, unless "--backup FILE" has it.
+
+The backup must be from before the mistake, and the log must reach back to it. So take backups at least twice
+within the time that the log covers. It must be of this cluster, or the one from which this cluster was
+restored. It is unpacked beside its file. The command may read the whole log on the node, and it holds the
+earlier values in memory.`,
 		Example: `  peerlog undo --prefix truck/8/ --index 775 --dry-run
   peerlog undo truck/7/route --since 10m
+  peerlog undo --prefix truck/ --since 2h --writer planner
   peerlog undo --prefix job/ --from-index 775 --through-index 790 --backup noon.backup`,
 		Args: requireArguments("KEY"),
 	}
@@ -47,6 +77,7 @@ Nothing is written if such a value is missing, or if a later write has changed o
 	flags.Uint64Var(&options.selection.FirstIndex, "from-index", 0, "revert the writes from this log `index` on")
 	flags.Var(&options.since, "since", "revert the writes from this `time` on, or from this long ago")
 	flags.Uint64Var(&options.selection.LastIndex, "through-index", 0, "revert no write after this log `index`")
+	flags.StringVar(&options.selection.Writer, "writer", "", "revert only the writes of the member with this `name`")
 	flags.StringVar(&options.backupPath, "backup", "", "backup `FILE` for the values that are older than the log")
 	flags.BoolVar(&options.skipsChanged, "skip-changed", false,
 		"leave the keys that a later write has changed, and those that may be locks, claims or cursors")
@@ -68,6 +99,9 @@ Nothing is written if such a value is missing, or if a later write has changed o
 		hasNoStart := selection.FirstIndex == 0 && !in.hasFlag("since")
 		if hasNoStart || in.hasFlag("through-index") && selection.LastIndex < max(selection.FirstIndex, 1) {
 			return newUsageError("log indexes start at 1, and --through-index must not be below --from-index")
+		}
+		if in.hasFlag("writer") && selection.Writer == "" { // an unset shell variable must not select every writer
+			return newUsageError("--writer is empty, expected the name of a member")
 		}
 		if in.hasFlag("since") {
 			if selection.Now, err = getLeaderTime(ctx, in); err != nil && options.since.isAge {
@@ -146,8 +180,12 @@ func runUndo(ctx context.Context, in *invocation, options *undoOptions) error {
 		if appliedCount > 0 {
 			code = exitUnknownOutcome
 		}
-		return &exitError{code, fmt.Errorf("%w\n%d of %d keys are reverted. To continue, pass --from-index %d "+
-			"--through-index %d --skip-changed", err, appliedCount, len(steps), plan.FirstIndex, plan.LastIndex)}
+		flags := fmt.Sprintf("--from-index %d --through-index %d --skip-changed", plan.FirstIndex, plan.LastIndex)
+		if writer := options.selection.Writer; writer != "" {
+			flags += " --writer " + writer
+		}
+		return &exitError{code, fmt.Errorf("%w\n%d of %d keys are reverted. To continue, pass %s",
+			err, appliedCount, len(steps), flags)}
 	}
 	skippedCount := keyCount - appliedCount
 	in.printResult(map[string]int{"reverted": appliedCount, "skipped": skippedCount},

@@ -29,7 +29,11 @@ func newWaitCommand() *cobra.Command {
 		Short: "Wait until nodes are ready and have caught up; by default all voters",
 		Long: `Wait until the cluster has a quorum, and each named node is ready, has applied every
 earlier write, and has copied the older log entries that it lacks. A new voter must also
-have been promoted. The default is all voters.`,
+have been promoted. The default is all voters.
+
+Each node must get its own confirmation from a quorum, so one that is cut off never passes. The voters and
+followers must be ready at the same time. A leaf needs to be ready only once, so trucks need not be online
+together.`,
 		Example: `  peerlog wait
   peerlog wait depot-1 truck-7 --timeout 10m`,
 		ValidArgsFunction: completeMembers(replicaRoles...),

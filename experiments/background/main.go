@@ -33,6 +33,7 @@ var (
 	isUniform      = flag.Bool("uniform", false, "pick keys uniformly")
 	isPutsOnly     = flag.Bool("puts-only", false, "send only puts")
 	incompressible = flag.Bool("incompressible", false, "use random values")
+	prefix         = flag.String("prefix", "bench/", "prefix of the keys; a cluster's later runs each need a new one")
 )
 
 func requireNoError(err error) {
@@ -49,7 +50,7 @@ func main() {
 	cluster, err := client.New(config)
 	requireNoError(err)
 	generator, err := bench.NewGenerator(ctx, cluster, bench.Options{
-		Prefix: "bench/", KeyCount: *keyCount, ValueBytes: 1024, Seed: uint64(time.Now().UnixNano()),
+		Prefix: *prefix, KeyCount: *keyCount, ValueBytes: 1024, Seed: uint64(time.Now().UnixNano()),
 		Uniform: *isUniform, PutsOnly: *isPutsOnly, Incompressible: *incompressible,
 	})
 	requireNoError(err)
@@ -63,7 +64,11 @@ func main() {
 	go func() { commandsBySecond <- runCommands(start) }()
 	result, trace := generator.RunTraced(ctx, start, *rate, 0, *duration)
 	printLatencies(trace, <-maintenance, <-commandsBySecond)
-	fmt.Printf("all: %.0f writes/s, p99 %.1f ms, read p99 %.1f ms, longest gap %.0f ms, %d errors, %d violations\n",
+	fmt.Print("gaps:")
+	for _, gap := range trace.AckGaps {
+		fmt.Printf(" %.0f ms at %.2f s,", (gap.End-gap.Start).Seconds()*1000, gap.Start.Seconds())
+	}
+	fmt.Printf("\nall: %.0f writes/s, p99 %.1f ms, read p99 %.1f ms, longest gap %.0f ms, %d errors, %d violations\n",
 		result.WritesPerSecond, result.P99Millis, result.ReadP99Millis, result.LongestGap,
 		result.ErrorCount, result.ViolationCount)
 }
@@ -132,6 +137,10 @@ func printLatencies(trace *bench.Trace, maintenance map[int]bool, commands map[i
 			window.Merge(latencies.Histogram)
 		}
 		fmt.Printf(" %.0f", window.GetMillis(99))
+	}
+	fmt.Print("\np99 of every second:")
+	for _, latencies := range trace.WriteLatencies {
+		fmt.Printf(" %.0f", latencies.GetMillis(99))
 	}
 	fmt.Println()
 }

@@ -82,6 +82,7 @@ func (i *instance) addBackfillStatus(status *Status) {
 	status.Backfill = new(i.filler.GetStatus())
 	if i.retention != nil {
 		status.Retention = new(i.retention.GetStatus())
+		status.Archives = i.retention.ListArchives()
 	}
 }
 

@@ -1,5 +1,3 @@
-// Package node wires the parts of one peerlog process together: configuration,
-// start-up, repair of failed storage, shutdown, status and metrics.
 package node
 
 import (

@@ -2,7 +2,9 @@ package node
 
 import (
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 )
@@ -36,20 +38,22 @@ func (c *Config) listWarnings(members *membership.List) (warnings []string) {
 	return warnings
 }
 
-// updateConfigWarnings follows each new member list, and logs the warnings that the previous list did not have.
-func (i *instance) updateConfigWarnings(members *membership.List) {
-	warnings := i.config.listWarnings(members)
-	previous := i.getConfigWarnings()
+// configWarnings holds the warnings for the latest member list. It is safe for concurrent use.
+type configWarnings struct{ current atomic.Pointer[[]string] }
+
+// update follows each new member list, and logs the warnings that the previous list did not have.
+func (w *configWarnings) update(warnings []string, logger *slog.Logger) {
+	previous := w.list()
 	for _, warning := range warnings {
 		if !slices.Contains(previous, warning) {
-			i.logger.Warn(warning)
+			logger.Warn(warning)
 		}
 	}
-	i.configWarnings.Store(&warnings)
+	w.current.Store(&warnings)
 }
 
-func (i *instance) getConfigWarnings() []string {
-	if warnings := i.configWarnings.Load(); warnings != nil {
+func (w *configWarnings) list() []string {
+	if warnings := w.current.Load(); warnings != nil {
 		return *warnings
 	}
 	return nil

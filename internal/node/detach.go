@@ -47,8 +47,15 @@ func (p *process) checkReplicaPresent() error {
 	return nil
 }
 
+// attachmentCheck detects that the directories of the log or the store were deleted or replaced.
+type attachmentCheck struct {
+	fs     vfs.FS
+	pinned []pinnedDirectory
+}
+
 func (i *instance) pinDirectories() error {
 	i.populatedPaths = nil
+	i.attachment.fs = i.directory.fs
 	for _, path := range []string{i.directory.GetLogPath(), i.directory.GetStatePath()} {
 		directory, err := i.directory.fs.OpenDir(path)
 		if err != nil {
@@ -59,7 +66,7 @@ func (i *instance) pinDirectories() error {
 		if err != nil {
 			return err
 		}
-		i.pinnedDirectories = append(i.pinnedDirectories, pinnedDirectory{path: path, opened: opened})
+		i.attachment.pinned = append(i.attachment.pinned, pinnedDirectory{path: path, opened: opened})
 		if names, _ := i.directory.fs.List(path); len(names) > 0 {
 			i.populatedPaths = append(i.populatedPaths, path)
 		}
@@ -68,9 +75,9 @@ func (i *instance) pinDirectories() error {
 }
 
 // checkAttached finds a deleted or replaced data directory on an idle node. The log checks at each sync too.
-func (i *instance) checkAttached() error {
-	for _, pinned := range i.pinnedDirectories {
-		if err := disk.CheckAttached(i.directory.fs, pinned.path, pinned.opened); err != nil {
+func (a *attachmentCheck) checkAttached() error {
+	for _, pinned := range a.pinned {
+		if err := disk.CheckAttached(a.fs, pinned.path, pinned.opened); err != nil {
 			return err
 		}
 	}
@@ -79,7 +86,7 @@ func (i *instance) checkAttached() error {
 
 // hasStorageReturned reports whether data_dir has the pinned directories again, perhaps as another device.
 func (i *instance) hasStorageReturned() bool {
-	for _, pinned := range i.pinnedDirectories {
+	for _, pinned := range i.attachment.pinned {
 		if current, err := i.disk.Stat(pinned.path); err != nil || !disk.HasSameInode(pinned.opened, current) {
 			return false
 		}
@@ -125,14 +132,14 @@ func (r *detachableReplica) CheckReadable() error {
 }
 
 // findDetachment returns the cause of a storage failure, if that is a deleted or replaced data directory.
-func (i *instance) findDetachment(failure error) error {
+func (a *attachmentCheck) findDetachment(failure error) error {
 	if !isStorageError(failure) {
 		return nil
 	}
 	if errors.Is(failure, disk.ErrDetached) {
 		return errors.Unwrap(failure)
 	}
-	if err := i.checkAttached(); errors.Is(err, disk.ErrDetached) {
+	if err := a.checkAttached(); errors.Is(err, disk.ErrDetached) {
 		return err
 	}
 	return nil

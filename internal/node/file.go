@@ -43,6 +43,7 @@ func RunFile(ctx context.Context, path string, options Options) error {
 	}
 	config.MemoryBytes = max(min(config.getMemoryBytes(), getCgroupMemoryBytes()), minMemoryBytes)
 	defer runtime.KeepAlive(make([]byte, min(heapHeadroomBytes[config.Role], config.MemoryBytes/8)))
+	go growDescriptorTable(minReservedDescriptors + config.MemoryBytes/connectionBytes)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	if os.Getenv("GOMEMLIMIT") == "" {

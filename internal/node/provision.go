@@ -129,7 +129,7 @@ func WriteClusterWithID(
 	seeds, leaves := listSeeds(list.Members()), membership.NewLeafFinder(members)
 	for index := range members {
 		member, config := &members[index], specs[index].Config
-		config.ClusterID, config.Role, config.Seeds = clusterID, member.Role, seeds
+		config.ClusterID, config.Role, config.Seeds = clusterID, member.GetConfiguredRole(), seeds
 		if member.Role == membership.RoleVoter {
 			config.EtcdEndpoints = etcdEndpoints
 		}
@@ -161,7 +161,7 @@ func writeMember(
 	if err := disk.CreateDirectory(vfs.Default, filepath.Join(directory, member.Name)); err != nil {
 		return err
 	}
-	if member.Role == membership.RoleVoter && !member.Learner {
+	if member.IsVoting() && config.Role == membership.RoleVoter { // a restore may have a promoted standby
 		config.PermitFile = PermitFileName
 		permit := Permit{ClusterID: config.ClusterID, Founder: member.Key, Members: members}
 		if err := configfile.Save(filepath.Join(directory, member.Name, PermitFileName), permit); err != nil {

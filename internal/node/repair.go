@@ -6,12 +6,15 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"log/slog"
 	"strings"
 	"syscall"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/feed"
+	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -133,54 +136,76 @@ func (d *DataDirectory) finishRepairRequest(log *wal.Log) error {
 	return disk.SyncDirectory(d.fs, d.path)
 }
 
-// freeSpaceForRepair deletes one part of the damaged replica if its replacement does not fit beside it. A voter
+// repairSpaceMonitor deletes what a repair has kept, as far as the copy from a peer needs its space.
+type repairSpaceMonitor struct {
+	store                *store.Store
+	transport            *transport.Transport
+	logger               *slog.Logger
+	seeds                []identity.Key
+	catchUp              *feed.CatchUp    // nil except on a voter
+	subscriber           *feed.Subscriber // nil on a voter
+	queryRetentionReport func(
+		ctx context.Context, voter identity.Key, minRaftIndex uint64,
+	) (retention.Report, error)
+
+	nextLeaderQueryTime, lastShrinkTime time.Time
+}
+
+func (i *instance) newRepairSpaceMonitor() *repairSpaceMonitor {
+	return &repairSpaceMonitor{
+		store: i.store, transport: i.transport, logger: i.logger, seeds: i.listReplicaSeeds(),
+		catchUp: i.catchUp, subscriber: i.subscriber, queryRetentionReport: i.queryRetentionReport,
+	}
+}
+
+// freeSpace deletes one part of the damaged replica if its replacement does not fit beside it. A voter
 // waits for a leader, which has every acknowledged write; until then the damaged replica may be the last copy.
-func (i *instance) freeSpaceForRepair(ctx context.Context) error {
-	if time.Now().Before(i.nextLeaderQueryTime) || !i.store.IsRepairing() || !i.lacksSpaceForRepair() {
+func (m *repairSpaceMonitor) freeSpace(ctx context.Context) error {
+	if time.Now().Before(m.nextLeaderQueryTime) || !m.store.IsRepairing() || !m.lacksSpace() {
 		return nil
 	}
 	isLogReplicated := false
-	if i.consensus != nil {
+	if m.catchUp != nil {
 		// A voter that is catching up takes no part in Raft, so it must ask.
 		ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
 		defer cancel()
-		if !fleet.QueryHasLeader(ctx, i.transport, i.listReplicaSeeds()) {
-			i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
+		if !fleet.QueryHasLeader(ctx, m.transport, m.seeds) {
+			m.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
 			return nil
 		}
-		isLogReplicated = i.queryIsLogReplicated(ctx)
+		isLogReplicated = m.queryIsLogReplicated(ctx)
 	}
-	hasFreed, err := i.store.FreeSpaceForRepair(isLogReplicated)
+	hasFreed, err := m.store.FreeSpaceForRepair(isLogReplicated)
 	if !hasFreed {
-		i.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
-	} else if i.lastShrinkTime.IsZero() {
-		i.logger.Warn("deleting the damaged state and then the oldest log, as far as the copy from a peer needs its space; " +
+		m.nextLeaderQueryTime = time.Now().Add(leaderQueryInterval)
+	} else if m.lastShrinkTime.IsZero() {
+		m.logger.Warn("deleting the damaged state and then the oldest log, as far as the copy from a peer needs its space; " +
 			"a voter keeps retention_bytes of its log unless another voter is complete above a settled floor")
 	}
-	i.lastShrinkTime = time.Now()
+	m.lastShrinkTime = time.Now()
 	return err
 }
 
 // queryIsLogReplicated reports whether another voter answers that it holds every entry above a settled floor.
-func (i *instance) queryIsLogReplicated(ctx context.Context) bool {
-	return fleet.QueryAnyVoter(ctx, i.transport, i.listReplicaSeeds(), func(ctx context.Context, key identity.Key) bool {
-		report, err := i.queryRetentionReport(ctx, key, 0)
+func (m *repairSpaceMonitor) queryIsLogReplicated(ctx context.Context) bool {
+	return fleet.QueryAnyVoter(ctx, m.transport, m.seeds, func(ctx context.Context, key identity.Key) bool {
+		report, err := m.queryRetentionReport(ctx, key, 0)
 		return err == nil && report.IsCompleteAboveSettledFloor()
 	})
 }
 
-// lacksSpaceForRepair also holds while the feed waits for space. It can do so before it has staged a chunk,
+// lacksSpace also holds while the feed waits for space. It can do so before it has staged a chunk,
 // and resumes only after a minimum gain of free space, which can exceed what the snapshot needs.
-func (i *instance) lacksSpaceForRepair() bool {
+func (m *repairSpaceMonitor) lacksSpace() bool {
 	const feedResumeTimeout = time.Second
 	switch {
-	case i.store.LacksSpaceForCatchUp():
+	case m.store.LacksSpaceForCatchUp():
 		return true
-	case time.Since(i.lastShrinkTime) < feedResumeTimeout:
+	case time.Since(m.lastShrinkTime) < feedResumeTimeout:
 		return false
-	case i.catchUp != nil:
-		return i.catchUp.GetStatus().State == feed.StateDiskFull
+	case m.catchUp != nil:
+		return m.catchUp.GetStatus().State == feed.StateDiskFull
 	default:
-		return i.subscriber.GetStatus().State == feed.StateDiskFull
+		return m.subscriber.GetStatus().State == feed.StateDiskFull
 	}
 }

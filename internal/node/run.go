@@ -320,7 +320,7 @@ func (p *process) runInstance(ctx context.Context) (err error) {
 		if err = running.supervise(ctx); err != nil {
 			p.options.ConfirmsVoters = false // the operator's consent covers one start
 		}
-		if detachment = running.findDetachment(err); detachment != nil && running.consensus != nil {
+		if detachment = running.attachment.findDetachment(err); detachment != nil && running.consensus != nil {
 			running.serveDetached(ctx, detachment)
 			err = nil
 		}

@@ -21,6 +21,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/retention"
 	"github.com/delvane/peerlog/internal/server/fleet"
 	"github.com/delvane/peerlog/internal/server/grouplag"
+	"github.com/delvane/peerlog/internal/server/service"
 )
 
 // Status is the document at /status. Scripts depend on its JSON names.
@@ -79,6 +80,8 @@ type Status struct {
 
 	// ConsumerGroups is set on the leader, and is up to 2 s old.
 	ConsumerGroups []grouplag.Status `json:"consumer_groups,omitempty"`
+	// Archives is set on the leader, and is up to 1 s old.
+	Archives []retention.ArchiveStatus `json:"archives,omitempty"`
 
 	// LimitWarnings has a line for each limit that is nearly or fully used.
 	LimitWarnings []string `json:"limit_warnings,omitempty"`
@@ -190,7 +193,7 @@ func (i *instance) getReplicaStatus() Status {
 	i.addBackfillStatus(&status)
 	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
-	status.ConfigWarnings = i.getConfigWarnings()
+	status.ConfigWarnings = i.configWarnings.list()
 	i.addOutboxStatus(&status)
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)
@@ -204,7 +207,7 @@ func (i *instance) addConsensusStatus(status *Status) {
 	status.HandoverCause, status.Predecessor = raft.HandoverCause.String(), raft.Predecessor
 	status.AwaitedVoters, status.DeclaredLostVoters = raft.AwaitedVoters, raft.DeclaredLostVoters
 	if raft.State != consensus.StateStopped {
-		status.Disk = raft.Trust.String()
+		status.Disk = raft.DiskStatus.String()
 	}
 	for _, peer := range raft.Peers {
 		status.Voters = append(status.Voters, VoterStatus{
@@ -235,17 +238,22 @@ func formatOptionalKey(key identity.Key) string {
 }
 
 // encodeStatusFor returns the status document, without the node's connections unless caller may view the fleet.
-func (i *instance) encodeStatusFor(caller identity.Key) []byte {
+func (i *instance) encodeStatusFor(caller service.Caller) []byte {
 	status, members := i.getStatus(), i.transport.Members()
+	if caller.IsVersion2 && status.Role == membership.RoleLeaf && status.MembersVersion > 0 {
+		// The "wait" of version 2 requires the cluster's version of the list, which a leaf does not learn while its
+		// part is unchanged. That command also compares LogIndex, which every member change raises.
+		status.MembersVersion = math.MaxInt64
+	}
 	switch {
-	case caller == status.Key:
-	case !members.MayLocate(caller, status.Key):
+	case caller.Key == status.Key:
+	case !members.MayLocate(caller.Key, status.Key):
 		status = i.getIdentityStatus()
 		status.State, status.Problem = "hidden", "this key has no grant to see the state of this leaf"
-	case !fleet.MayViewFleet(members.FindByKey(caller)):
+	case !fleet.MayViewFleet(members.FindByKey(caller.Key)):
 		status.Peers, status.Voters, status.Children = []transport.PeerStatus{}, nil, nil
 		status.OmittedLeafCount = 0
-		status.ConsumerGroups = nil
+		status.ConsumerGroups, status.Archives = nil, nil
 	}
 	document, _ := json.Marshal(status) // Status has no field that can fail
 	return document

@@ -236,14 +236,14 @@ func (i *instance) runCopy(ctx context.Context, copyData func(context.Context, f
 // copied a later state may have voted before, on a disk that it no longer has, so it counts as lost.
 func (i *instance) finishFounding() error {
 	if i.role == membership.RoleVoter {
-		trust, position := core.TrustLost, i.store.Position()
+		diskStatus, position := core.DiskLost, i.store.Position()
 		if position.Term == i.successions.Adopted.GetLast().Term && position.RaftIndex == i.store.FoundingIndex() {
-			trust = core.TrustUnverified
+			diskStatus = core.DiskUnverified
 		}
-		trustRecord := i.directory.getTrustRecord()
-		stored, err := trustRecord.ReadTrustRecord()
-		if err == nil && stored != trust {
-			err = trustRecord.WriteTrustRecord(trust)
+		trustRecord := i.directory.getDiskStatusRecord()
+		stored, err := trustRecord.ReadDiskStatus()
+		if err == nil && stored != diskStatus {
+			err = trustRecord.WriteDiskStatus(diskStatus)
 		}
 		if err != nil {
 			return storageError{err}

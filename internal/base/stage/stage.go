@@ -1,4 +1,3 @@
-// Package stage names the stages of a write on a voter, and creates their histograms. docs/monitoring.md defines them.
 package stage
 
 import (

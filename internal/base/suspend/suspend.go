@@ -4,6 +4,7 @@ package suspend
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -19,6 +20,9 @@ type record struct {
 	duration      time.Duration
 }
 
+// summary has a tracker's total, and the sum of all of its records.
+type summary struct{ total, sum time.Duration }
+
 // tracker turns readings of the total suspended time into records.
 type tracker struct {
 	readTotal func() time.Duration
@@ -26,6 +30,9 @@ type tracker struct {
 	mutex   sync.Mutex
 	total   time.Duration
 	records []record
+
+	// summary is the last result of sumAll, or nil. An outdated one only causes another call of sumWithTotal.
+	summary atomic.Pointer[summary]
 }
 
 var machine = &tracker{readTotal: readSuspendedTotal, total: max(readSuspendedTotal(), readSuspendedTotal())}
@@ -41,7 +48,17 @@ func Now() time.Time {
 func Since(start time.Time) time.Duration { return machine.getElapsed(start) }
 
 // GetTotal returns how long the kernel has reported the machine suspended since the process started.
-func GetTotal() time.Duration { return machine.sumAfter(time.Time{}) }
+func GetTotal() time.Duration { return machine.sumAll() }
+
+// sumAll takes no lock unless there is a new suspend, because thousands of goroutines of a feed server call it.
+func (t *tracker) sumAll() time.Duration {
+	if known := t.summary.Load(); known != nil && t.readTotal()-known.total < minDuration {
+		return known.sum
+	}
+	sum, total := t.sumWithTotal(time.Time{})
+	t.summary.Store(&summary{total: total, sum: sum})
+	return sum
+}
 
 func (t *tracker) getElapsed(start time.Time) time.Duration {
 	suspended := t.sumAfter(start)
@@ -49,7 +66,13 @@ func (t *tracker) getElapsed(start time.Time) time.Duration {
 }
 
 // sumAfter returns the duration of the suspends that may have begun after start.
-func (t *tracker) sumAfter(start time.Time) (sum time.Duration) {
+func (t *tracker) sumAfter(start time.Time) time.Duration {
+	sum, _ := t.sumWithTotal(start)
+	return sum
+}
+
+// sumWithTotal also returns the reading that the records cover.
+func (t *tracker) sumWithTotal(start time.Time) (sum, recordedTotal time.Duration) {
 	total := t.readTotal()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -66,5 +89,5 @@ func (t *tracker) sumAfter(start time.Time) (sum time.Duration) {
 			sum += suspended.duration
 		}
 	}
-	return sum
+	return sum, t.total
 }

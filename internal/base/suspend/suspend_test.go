@@ -30,3 +30,19 @@ func TestElapsedTimeIncludesOnlyLaterSuspends(t *testing.T) {
 		require.Equal(t, time.Hour+2*maxRecords*time.Minute+2*time.Second, tracked.getElapsed(first))
 	})
 }
+
+func TestTotalIncludesEachSuspendAndOtherwiseNeedsNoLock(t *testing.T) {
+	var total time.Duration
+	tracked := &tracker{readTotal: func() time.Duration { return total }}
+	require.Zero(t, tracked.sumAll())
+	total += time.Hour
+	require.Equal(t, time.Hour, tracked.sumAfter(time.Time{}))
+	require.Equal(t, time.Hour, tracked.sumAll())
+	total += time.Minute
+	require.Equal(t, time.Hour+time.Minute, tracked.sumAll())
+
+	tracked.mutex.Lock()
+	defer tracked.mutex.Unlock()
+	total += minDuration / 2
+	require.Equal(t, time.Hour+time.Minute, tracked.sumAll())
+}

@@ -16,7 +16,7 @@ const FormatVersion = 1
 //	request: header | body
 //	header:  version | fields | [session | sequence | first pending] | [name] | [origin key] |
 //	         [min index] | [max staleness] | [call] | [predecessor] | [min Raft index] | [max wait] |
-//	         [session time] | [fence ID | fence epoch] | [leaf key]
+//	         [session time] | [fence ID | fence epoch] | [leaf key] | [sent after]
 //	body:    kind | fields | [txn] | [lease] | [TTL] | [name] | [index] | [prefixes] | [member change] | [upload]
 //	member change: added members | updated members | removed names
 //
@@ -35,7 +35,8 @@ const (
 	headerMaxWait
 	headerSessionTime
 	headerFence
-	headerLeaf // version 3
+	headerLeaf // version 3 from here on
+	headerSentAfter
 	headerFieldsEnd
 )
 
@@ -127,7 +128,8 @@ func AppendRequestHeader(buffer []byte, id RequestID, origin Origin, read ReadOp
 		bitIf(read.MaxStaleness != 0, headerMaxStaleness)|
 		bitIf(id.SessionTime != 0, headerSessionTime)|bitIf(id.Fence.ID != 0, headerFence)|
 		bitIf(id.Call != 0, headerCall)|bitIf(id.IsOrdered, headerOrdered)|bitIf(!origin.Leaf.IsZero(), headerLeaf)|
-		bitIf(read.MinRaftIndex != 0, headerMinRaftIndex)|bitIf(read.MaxWait != 0, headerMaxWait))
+		bitIf(read.MinRaftIndex != 0, headerMinRaftIndex)|bitIf(read.MaxWait != 0, headerMaxWait)|
+		bitIf(id.SentAfter != 0, headerSentAfter))
 	if hasSession {
 		buffer = wire.AppendUint(buffer, id.Session)
 		buffer = wire.AppendUint(buffer, id.Sequence)
@@ -152,7 +154,7 @@ func AppendRequestHeader(buffer []byte, id RequestID, origin Origin, read ReadOp
 	if !origin.Leaf.IsZero() {
 		buffer = append(buffer, origin.Leaf[:]...)
 	}
-	return buffer
+	return appendOptionalUint(buffer, uint64(id.SentAfter))
 }
 
 // AppendRequestBody appends every field except ID, Origin and Read. The encoding
@@ -215,6 +217,7 @@ func DecodeRequest(encoded []byte) (*Request, error) {
 	if header.has(headerLeaf) {
 		decoder.ReadFixed(origin.Leaf[:])
 	}
+	id.SentAfter = time.Duration(header.readUint(headerSentAfter))
 	return readRequestBody(decoder, id, origin, read)
 }
 

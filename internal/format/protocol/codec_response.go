@@ -19,7 +19,7 @@ import (
 //	result:     fields | [response log index - log index] | [count] | [count | key value...] | [txn result]
 //	key value:  key | value | create index | mod index | version | lease
 //	lease:      ID | TTL | remaining | count | key... | [owner (32 bytes)]
-//	error:      version | code | fields | message | [leader key] | [index] | [log index | Raft index]
+//	error:      version | code | fields | message | [leader key] | [index] | [log index | Raft index] | [cluster time]
 const (
 	responseTxn = 1 << iota
 	responseSession
@@ -49,7 +49,8 @@ const (
 const (
 	errorLeader = 1 << iota
 	errorIndex
-	errorPosition // version 2
+	errorPosition    // version 2
+	errorClusterTime // version 3
 	errorFieldsEnd
 )
 
@@ -244,7 +245,7 @@ func AppendError(buffer []byte, err *Error) []byte {
 	hasPosition := err.LogIndex|err.RaftIndex != 0
 	buffer = append(buffer, FormatVersion, byte(err.Code))
 	buffer = wire.AppendUint(buffer, bitIf(!err.Leader.IsZero(), errorLeader)|bitIf(err.Index != 0, errorIndex)|
-		bitIf(hasPosition, errorPosition))
+		bitIf(hasPosition, errorPosition)|bitIf(err.ClusterTime != 0, errorClusterTime))
 	buffer = wire.AppendBytes(buffer, err.Message)
 	if !err.Leader.IsZero() {
 		buffer = append(buffer, err.Leader[:]...)
@@ -253,7 +254,7 @@ func AppendError(buffer []byte, err *Error) []byte {
 	if hasPosition {
 		buffer = wire.AppendUint(wire.AppendUint(buffer, err.LogIndex), err.RaftIndex)
 	}
-	return buffer
+	return appendOptionalUint(buffer, uint64(err.ClusterTime))
 }
 
 // DecodeError decodes the output of AppendError.
@@ -268,6 +269,7 @@ func DecodeError(encoded []byte) (*Error, error) {
 	}
 	decoded.Index = fields.readUint(errorIndex)
 	decoded.LogIndex, decoded.RaftIndex = fields.readUint(errorPosition), fields.readUint(errorPosition)
+	decoded.ClusterTime = time.Duration(fields.readUint(errorClusterTime))
 	if decoded.Code == 0 {
 		decoder.Failf("error has code 0")
 	}

@@ -3,6 +3,7 @@ package protocol
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 )
@@ -51,6 +52,8 @@ type Error struct {
 	Index   uint64       // with CodeCompacted, and the minimum log index with CodeBehind; see also NewFencedError
 	// LogIndex and RaftIndex, of version 2, are the node's, with CodeBehind or a code that ReportsAbsence.
 	LogIndex, RaftIndex uint64
+	// ClusterTime, of version 3, is set only by CheckAttemptAge.
+	ClusterTime time.Duration
 }
 
 // Errorf returns an Error with a formatted message.

@@ -19,7 +19,9 @@ const (
 	SharedFenceID = 1
 	// linkedFencePrefix is the top 16 bits of the ID of a linked fence.
 	linkedFencePrefix = 0xfe9c
-	linkedFenceShift  = 48
+	// aliasFencePrefix is the same for a client's name of SharedFenceID.
+	aliasFencePrefix = 0xfe9d
+	linkedFenceShift = 48
 )
 
 // LinkFenceID turns a random ID into that of a linked fence.
@@ -30,6 +32,20 @@ func LinkFenceID(id uint64) uint64 {
 // IsLinked reports whether the epoch of f is at least that of its owner's SharedFenceID, so that a command of version 2
 // can exclude its attempts. A leader of version 2 ignores that.
 func (f Fence) IsLinked() bool { return f.ID>>linkedFenceShift == linkedFencePrefix }
+
+// AliasFenceID turns the ID of a linked fence into an alias of SharedFenceID, which a leader of version 2 checks too.
+// The client keeps the alias, so that its successors can tell its abandoned writes from those of other processes.
+func AliasFenceID(id uint64) uint64 {
+	return aliasFencePrefix<<linkedFenceShift | id&(1<<linkedFenceShift-1)
+}
+
+// ResolveAlias returns f as an attempt carries it.
+func (f Fence) ResolveAlias() Fence {
+	if f.ID>>linkedFenceShift == aliasFencePrefix {
+		f.ID = SharedFenceID
+	}
+	return f
+}
 
 // NewFencedError refuses an attempt with sentEpoch. Its Index is currentEpoch, with which a retry is accepted.
 func NewFencedError(sentEpoch, currentEpoch uint64) *Error {

@@ -117,7 +117,7 @@ func (r *Request) IsWrite() bool {
 		return true
 	case KindDelayJob, KindMoveDeadJobs:
 		return true
-	case KindCreateToken, KindRevokeToken:
+	case KindCreateToken, KindRevokeToken, KindRegisterArchive, KindDropArchive, KindReportArchive:
 		return true
 	default:
 		return false
@@ -155,6 +155,10 @@ type RequestID struct {
 	SessionTime uint64
 	// Fence is set for each attempt of a write that has a session or a name.
 	Fence Fence
+
+	// SentAfter, of version 3, is a committed cluster time from before this attempt was sent, or 0. A leaf sets it for
+	// an attempt with a Name that passes a gateway. See GetMaxAttemptAge.
+	SentAfter time.Duration
 }
 
 // LeaderSessionBit is set in the session IDs that the leader chooses, and in no others.

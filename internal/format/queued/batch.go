@@ -83,6 +83,8 @@ type Write struct {
 	// That write has no Signature, because the signature of this one covers it.
 	IsLinked  bool
 	Signature []byte
+	// Lineage is that of the epoch before this write. The leaf sets it, and the signer does not cover it.
+	Lineage Lineage
 }
 
 // NewWrite returns the unsigned write of a transaction.
@@ -125,7 +127,8 @@ func CheckSize(writes []Write) error {
 // Batch has writes of one epoch with consecutive sequence numbers.
 //
 //	batch: cluster ID (16) | outbox | epoch number | nonce | first sequence | count | write...
-//	write: is linked | [signer (32) | previous digest (32)] | time | request name | body | signature or nothing
+//	write: is linked | [signer (32) | previous digest (32)] | time | request name | body | signature or nothing |
+//	       lineage
 type Batch struct {
 	Epoch         Epoch
 	FirstSequence uint64
@@ -167,6 +170,7 @@ func (b *Batch) Append(buffer []byte) []byte {
 		}
 		buffer = wire.AppendBytes(wire.AppendInt(buffer, write.QueuedUnixMillis), write.RequestName)
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, write.Body), write.Signature)
+		buffer = wire.AppendUint(buffer, uint64(write.Lineage))
 	}
 	return buffer
 }
@@ -212,6 +216,7 @@ func readBatch(decoder *wire.Decoder) (batch Batch) {
 		}
 		write.QueuedUnixMillis, write.RequestName = decoder.ReadInt(), decoder.ReadString()
 		write.Body, write.Signature = decoder.ReadBytes(), decoder.ReadBytes()
+		write.Lineage = Lineage(decoder.ReadUint())
 		if size := len(write.Signature); size != 0 && size != ed25519.SignatureSize {
 			decoder.Failf("write %d has a signature of %d bytes", index, size)
 		}

@@ -100,7 +100,7 @@ type Status struct {
 	// UsedBytes is the disk space of both. The outbox refuses a write that would take it above LimitBytes.
 	UsedBytes  int64 `json:"used_bytes"`
 	LimitBytes int64 `json:"limit_bytes"`
-	// LogIndex covers every write that the leaf has seen applied since its start.
+	// LogIndex covers every write that the leaf has seen applied, also before a restart.
 	LogIndex uint64 `json:"log_index"`
 	// Delay says why the pending writes wait, if they do.
 	Delay string `json:"delay,omitempty"`

@@ -1,6 +1,3 @@
-// Package record defines the batch: the effects of some requests, as evaluated
-// by the leader. One batch is the payload of one Raft entry, and the same bytes
-// go to disk, to the voters and down the feed.
 package record
 
 import (

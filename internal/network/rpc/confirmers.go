@@ -46,21 +46,30 @@ type confirmerState struct {
 	lateness  float64
 }
 
+// commitTracker holds early outcomes until a voter reports the commit of their entry.
+type commitTracker struct {
+	*clientState
+	paths            *leaderPaths
+	ranking          *voterRanking
+	endAttemptLocked func(call *call, final result)
+
+	commitState
+}
+
 // awaitEntryLocked makes sure that the confirmers report the commit of entry.
-func (c *Client) awaitEntryLocked(entry protocol.EntryID) {
-	state := &c.commits
-	if !entry.IsAfter(state.awaited) {
+func (t *commitTracker) awaitEntryLocked(entry protocol.EntryID) {
+	if !entry.IsAfter(t.awaited) {
 		return
 	}
-	if entry.Term == state.awaited.Term && entry.Index-state.awaited.Index <= maxRunGap {
-		state.runLength++
+	if entry.Term == t.awaited.Term && entry.Index-t.awaited.Index <= maxRunGap {
+		t.runLength++
 	} else {
-		state.runLength = 0
+		t.runLength = 0
 	}
-	state.awaited = entry
-	c.selectConfirmersLocked()
-	lookahead := min(state.runLength, maxLookahead)
-	for _, voter := range state.confirmers {
+	t.awaited = entry
+	t.selectConfirmersLocked()
+	lookahead := min(t.runLength, maxLookahead)
+	for _, voter := range t.confirmers {
 		if !voter.confirmer.asked.Confirms(protocol.EntryID{Term: entry.Term, Index: entry.Index + lookahead/2}) {
 			voter.confirmer.asked = protocol.EntryID{Term: entry.Term, Index: entry.Index + lookahead}
 			voter.awaitedEntry = voter.confirmer.asked
@@ -70,44 +79,43 @@ func (c *Client) awaitEntryLocked(entry protocol.EntryID) {
 }
 
 // selectConfirmersLocked lists voters that can report a commit before the leader does.
-func (c *Client) selectConfirmersLocked() {
-	state, hasLoss := &c.commits, len(c.loss.paths) > 0
-	state.confirmers = state.confirmers[:0]
-	if c.local != nil && c.directory.isVoter(c.local.key) {
-		state.confirmers = append(state.confirmers, c.local)
+func (t *commitTracker) selectConfirmersLocked() {
+	hasLoss := len(t.paths.loss.paths) > 0
+	t.confirmers = t.confirmers[:0]
+	if t.local != nil && t.directory.isVoter(t.local.key) {
+		t.confirmers = append(t.confirmers, t.local)
 		if !hasLoss {
-			return // it stalls only together with this client
+			return // the local voter shares this process, so a second confirmer would hide no stall
 		}
 	}
-	for _, voter := range c.listNearVotersLocked() {
-		if hasLoss || len(state.confirmers) < maxConfirmerCount && c.isCurrentLocked(voter) {
-			state.confirmers = append(state.confirmers, voter)
+	for _, voter := range t.ranking.listNearVotersLocked() {
+		if hasLoss || len(t.confirmers) < maxConfirmerCount && t.isCurrentLocked(voter) {
+			t.confirmers = append(t.confirmers, voter)
 		}
 	}
 }
 
 // forgetCommitsLocked runs when a stream ends or the leader changes: after a forced recovery a term can repeat.
-func (c *Client) forgetCommitsLocked() {
-	c.commits = commitState{}
-	for _, voter := range c.links {
+func (t *commitTracker) forgetCommitsLocked() {
+	t.commitState = commitState{}
+	for _, voter := range t.links {
 		voter.confirmer.asked, voter.confirmer.reported = protocol.EntryID{}, protocol.EntryID{}
 	}
 }
 
 // recordReportLocked takes the commit that voter has reported.
-func (c *Client) recordReportLocked(voter *link, committed protocol.EntryID) {
-	state := &c.commits
+func (t *commitTracker) recordReportLocked(voter *link, committed protocol.EntryID) {
 	voter.confirmer.reported = committed
-	if committed.IsAfter(state.committed) {
-		state.committed = committed
+	if committed.IsAfter(t.committed) {
+		t.committed = committed
 	}
-	if state.sampledAt == c.clock.now {
+	if t.sampledAt == t.clock.now {
 		return
 	}
-	for _, confirmer := range state.confirmers {
-		confirmer.confirmer.sampleLateness(state.sampled)
+	for _, confirmer := range t.confirmers {
+		confirmer.confirmer.sampleLateness(t.sampled)
 	}
-	state.sampled, state.sampledAt = state.committed, c.clock.now
+	t.sampled, t.sampledAt = t.committed, t.clock.now
 }
 
 func (s *confirmerState) owes(entry protocol.EntryID) bool {
@@ -127,22 +135,22 @@ func (s *confirmerState) isLaterThan(other *confirmerState) bool {
 }
 
 // countMissesLocked runs when the leader reports a commit, which each confirmer should have reported before.
-func (c *Client) countMissesLocked(committed protocol.EntryID) {
-	if len(c.loss.paths) > 0 {
+func (t *commitTracker) countMissesLocked(committed protocol.EntryID) {
+	if len(t.paths.loss.paths) > 0 {
 		return
 	}
-	for _, voter := range c.commits.confirmers {
+	for _, voter := range t.confirmers {
 		state := &voter.confirmer
 		switch {
 		case !state.owes(committed):
 			state.missCount = 0
-		case state.missedAt != c.clock.now:
+		case state.missedAt != t.clock.now:
 			// After a stall of the leader's stream, many entries arrive at once with their commits. That is one miss.
-			state.missedAt = c.clock.now
+			state.missedAt = t.clock.now
 			state.missCount++
 		}
 		if state.missCount >= maxMissCount {
-			state.missCount, voter.behindUntil = 0, c.clock.now+readPenalty
+			state.missCount, voter.behindUntil = 0, t.clock.now+readPenalty
 		}
 	}
 }

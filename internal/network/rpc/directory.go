@@ -2,8 +2,11 @@ package rpc
 
 import (
 	"slices"
+	"sync"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -72,42 +75,47 @@ func (d *directory) getName(key identity.Key) string {
 	return key.ShortString()
 }
 
-// setMembersLocked adopts members if it is newer than the current list.
-func (c *Client) setMembersLocked(members *membership.List) (isNewer bool) {
-	if members == nil || !c.directory.isNewerVersion(members.Version()) {
+// memberFetcher keeps clientState.directory current. It downloads each member list from one node at a time.
+type memberFetcher struct {
+	*clientState
+	dialer             *linkDialer
+	ranking            *voterRanking
+	followChangeLocked func()
+
+	// callbackMutex orders the calls of Config.OnMembers. It is taken before clientState.mutex.
+	callbackMutex sync.Mutex
+	request       membersRequest
+}
+
+// setLocked adopts members if it is newer than the current list.
+func (f *memberFetcher) setLocked(members *membership.List) (isNewer bool) {
+	if members == nil || !f.directory.isNewerVersion(members.Version()) {
 		return false
 	}
-	c.replaceMembersLocked(members)
+	f.replaceLocked(members)
 	return true
 }
 
-func (c *Client) replaceMembersLocked(members *membership.List) {
-	if c.directory.isMember(c.config.OfflineNode) && members.FindByKey(c.config.OfflineNode) == nil {
-		c.dropOfflineNodeLocked()
+func (f *memberFetcher) replaceLocked(members *membership.List) {
+	if f.directory.isMember(f.config.OfflineNode) && members.FindByKey(f.config.OfflineNode) == nil {
+		f.dropOfflineNodeLocked()
 	}
-	if node := members.FindByName(c.config.NodeName); isReadable(node) {
-		c.directory.wasNodeListed, c.directory.isNodeLeaf = true, node.Role == membership.RoleLeaf
+	if node := members.FindByName(f.config.NodeName); isReadable(node) {
+		f.directory.wasNodeListed, f.directory.isNodeLeaf = true, node.Role == membership.RoleLeaf
 		if node.Role.IsFullReplica() {
-			c.config.Transport.RememberNodeName(node.Name)
+			f.config.Transport.RememberNodeName(node.Name)
 		}
 	}
-	c.directory.members, c.directory.voters = members, nil
+	f.directory.members, f.directory.voters = members, nil
 	for _, voter := range members.FilterByRole(membership.RoleVoter) {
-		c.directory.voters = append(c.directory.voters, voter.Key)
+		f.directory.voters = append(f.directory.voters, voter.Key)
 	}
-	c.hasDiscovered, c.ranking.dueAt = false, 0
+	f.dialer.hasDiscovered, f.ranking.dueAt = false, 0
 }
 
 // isReadable reports whether member, which may be nil, is a node that serves reads.
 func isReadable(member *membership.Member) bool {
 	return member != nil && (member.Role.IsFullReplica() || member.Role == membership.RoleLeaf)
-}
-
-// hasCurrentMembersLocked reports whether the member list is the leader's. That of a seed may lag.
-func (c *Client) hasCurrentMembersLocked() bool {
-	hasLeader := c.leader != nil && c.leader.isConnected()
-	return hasLeader && c.directory.members != nil && !c.directory.isFromLeaf &&
-		!c.directory.isNewerVersion(c.leader.view.MembersVersion)
 }
 
 // exceedsLeafListLocked reports whether call asks for the whole member list, which the configured leaf lacks.
@@ -120,46 +128,45 @@ func (c *Client) exceedsLeafListLocked(call *call) bool {
 	return isLeaf && self != nil && self.GetsWholeList()
 }
 
-func (c *Client) dropOfflineNodeLocked() {
-	if !c.directory.isOfflineNodeDropped {
-		c.directory.isOfflineNodeDropped = true
-		c.config.Transport.DropOfflineNode()
+func (f *memberFetcher) dropOfflineNodeLocked() {
+	if !f.directory.isOfflineNodeDropped {
+		f.directory.isOfflineNodeDropped = true
+		f.config.Transport.DropOfflineNode()
 	}
 }
 
-// handleMembers adopts a member list from a trusted peer.
-func (c *Client) handleMembers(link *link, members *membership.List) {
-	c.membersMutex.Lock()
-	c.mutex.Lock()
-	isOlder := members.Version() < c.directory.members.GetIdentity().Version
-	isAccepted := c.directory.needsListOf(link.key, members.Version()) && !isOlder
-	if isOlder && c.directory.isFromLeaf {
+// handleList adopts a member list from a trusted peer.
+func (f *memberFetcher) handleList(link *link, members *membership.List) {
+	f.callbackMutex.Lock()
+	f.mutex.Lock()
+	isOlder := members.Version() < f.directory.members.GetIdentity().Version
+	isAccepted := f.directory.needsListOf(link.key, members.Version()) && !isOlder
+	if isOlder && f.directory.isFromLeaf {
 		link.requestedMembersVersion = 0 // the node lags, and may not announce that it has caught up
-		c.directory.isLeafMissed = false
+		f.directory.isLeafMissed = false
 	}
-	c.mutex.Unlock()
-	if isAccepted && c.config.OnMembers != nil {
-		c.config.OnMembers(members) // the transport must know a key before it is dialed
+	f.mutex.Unlock()
+	if isAccepted && f.config.OnMembers != nil {
+		f.config.OnMembers(members) // the transport must know a key before it is dialed
 	}
-	c.mutex.Lock()
-	c.membersMutex.Unlock()
+	f.mutex.Lock()
+	f.callbackMutex.Unlock()
 	if isAccepted {
-		c.replaceMembersLocked(members)
-		c.directory.isFromLeaf, c.directory.isLeafMissed = c.directory.isLeaf(link.key), false
-		for _, link := range c.links {
+		f.replaceLocked(members)
+		f.directory.isFromLeaf, f.directory.isLeafMissed = f.directory.isLeaf(link.key), false
+		for _, link := range f.links {
 			link.dial.dueAt = 0
-			if c.directory.isFromLeaf && !c.directory.isLeaf(link.key) {
+			if f.directory.isFromLeaf && !f.directory.isLeaf(link.key) {
 				link.requestedMembersVersion = 0 // it announces only the changes that affect the client
 			}
 		}
-		c.updateLeaderLocked()
-		c.dispatchWaitingLocked(true)
+		f.followChangeLocked()
 	}
-	if c.membersRequest.source == link {
-		c.membersRequest.source = nil
+	if f.request.source == link {
+		f.request.source = nil
 	}
-	c.requestMembersLocked()
-	c.unlockAndDeliver()
+	f.requestLocked()
+	f.unlockAndDeliver()
 }
 
 // encodeHeldMembers returns the message of a FrameGetMembers. held may be nil.
@@ -170,52 +177,51 @@ func encodeHeldMembers(peerVersion version.Protocol, held *membership.List) []by
 	return held.GetIdentity().Append(nil)
 }
 
-// handleMemberDelta is handleMembers for the message of a FrameMemberDelta.
-func (c *Client) handleMemberDelta(link *link, message []byte) error {
+// handleDelta is handleList for the message of a FrameMemberDelta.
+func (f *memberFetcher) handleDelta(link *link, message []byte) error {
 	delta, err := wire.Decode(message, membership.ReadDelta)
 	if err != nil {
 		return err
 	}
-	members := c.getMembers()
+	members := f.getMembers()
 	if members.GetIdentity() != delta.Base() { // another node's list has arrived since the request
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		f.mutex.Lock()
+		defer f.mutex.Unlock()
 		link.requestedMembersVersion = 0
 		return nil
 	}
 	if members, err = members.Apply(delta); err == nil {
-		c.handleMembers(link, members)
+		f.handleList(link, members)
 	}
 	return err
 }
 
-// discoverLocked connects to every voter, at most once per tick. An open stream
-// to the next leader saves three round trips when it takes over.
-func (c *Client) discoverLocked() {
-	if c.hasDiscovered {
+// requestLocked asks for a newer member list, unless a download is making progress.
+func (f *memberFetcher) requestLocked() {
+	if f.config.GetMembers != nil {
 		return
 	}
-	c.hasDiscovered = true
-	if c.discoverGatewayLocked() || c.discoverLeaderAloneLocked() {
+	request := &f.request
+	if source := request.source; source != nil {
+		idleDuration := min(time.Since(request.time), source.getTransferAge())
+		isAwaited := f.directory.needsListOf(source.key, source.view.MembersVersion)
+		if isAwaited && idleDuration < source.probe.roundTrip+membersFallbackDelay {
+			return
+		}
+		request.source = nil
+	}
+	var best *link
+	for _, link := range f.links {
+		version := link.view.MembersVersion
+		isCandidate := f.directory.needsListOf(link.key, version) && version > link.requestedMembersVersion
+		if isCandidate && (best == nil || version > best.view.MembersVersion) {
+			best = link
+		}
+	}
+	if best == nil {
 		return
 	}
-	for _, key := range c.directory.voters {
-		c.connectStandbyLocked(key)
-	}
-	if c.leader != nil {
-		c.connectLocked(c.leader.key)
-	}
-	if c.directory.members != nil && c.leader != nil {
-		return
-	}
-	c.directory.seeds = c.config.Transport.ListSeeds(c.config.Seeds)
-	for _, key := range c.directory.seeds {
-		c.connectStandbyLocked(key)
-	}
-}
-
-// isOutdatedLocked reports whether the node of link lacks a voter change that the client has seen.
-// Voters that all returned with old disks could otherwise lead the client into a second history.
-func (c *Client) isOutdatedLocked(link *link) bool {
-	return link.view.MembersVersion < c.config.Transport.GetVoterChangeVersion()
+	request.source, request.time = best, time.Now()
+	best.needsMembers, best.requestedMembersVersion = true, best.view.MembersVersion
+	syncutil.Notify(best.wakeWriter)
 }

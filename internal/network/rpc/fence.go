@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -15,6 +16,7 @@ import (
 //     leader cannot tell a pending attempt from an abandoned one, so it would refuse it after its whole upload.
 type writeFence struct {
 	current protocol.Fence
+	isUsed  bool // an attempt has carried current.ID
 	// recordedEpoch is the highest epoch that the cluster is known to have committed.
 	recordedEpoch uint64
 
@@ -34,6 +36,7 @@ type writeFence struct {
 
 func newWriteFence(inherited []protocol.Fence, isLinked bool) writeFence {
 	id := rand.Uint64() | 1
+	id &^= 1 << 63 // which the prefixes of linked fences and of aliases have
 	if isLinked {
 		id = protocol.LinkFenceID(id)
 	}
@@ -80,7 +83,12 @@ func (f *writeFence) startCall(started *call) {
 }
 
 // startAttempt gives the current fence to the attempt of write that is about to be sent, and to its copy.
-func (f *writeFence) startAttempt(write *call) {
+// The first one selects the shared fence if a leader may have version 2, and so would ignore a link.
+func (f *writeFence) startAttempt(write *call, clusterVersion version.Protocol) {
+	if !f.isUsed && f.current.IsLinked() && clusterVersion < version.V3 {
+		f.current.ID = protocol.AliasFenceID(f.current.ID)
+	}
+	f.isUsed = true
 	write.id.Fence = f.current
 	if !write.isSpreadable() {
 		write.countedBy = f

@@ -32,112 +32,112 @@ type Gateway struct {
 	Key identity.Key
 }
 
-// gatewayState is guarded by the mutex of the Client.
-type gatewayState struct {
-	current Gateway
-	// streams has each link whose stream is opening or open.
-	streams     map[*link]gatewayStream
-	refusedKey  identity.Key
-	refusalTime time.Time
-}
-
 type gatewayStream struct {
 	gateway Gateway // at the start of the stream
 	close   context.CancelCauseFunc
 }
 
-// mayNameLeader reports whether the view of node counts for the choice of the leader.
-func (s *gatewayState) mayNameLeader(node identity.Key) bool {
-	return !s.current.IsRequired || node == s.current.Key
+// gatewayTracker follows Config.GetGateway, and ends the streams that a change of the gateway outdates.
+type gatewayTracker struct {
+	*clientState
+
+	current Gateway
+	// streams has each link whose stream is opening or open.
+	streams     map[*link]gatewayStream
+	refusedKey  identity.Key
+	refusalTime time.Time
+	// clusterTime is that of the last refusal from protocol.RequestID.CheckAttemptAge.
+	clusterTime time.Duration
 }
 
-// refreshGatewayLocked adopts the result of Config.GetGateway, and ends the streams from before a change.
-func (c *Client) refreshGatewayLocked() {
-	if c.config.GetGateway == nil {
+// mayNameLeader reports whether the view of node counts for the choice of the leader.
+func (g *gatewayTracker) mayNameLeader(node identity.Key) bool {
+	return !g.current.IsRequired || node == g.current.Key
+}
+
+// isGateway reports whether the node of link serves its stream as a gateway.
+func (g *gatewayTracker) isGateway(link *link) bool { return g.streams[link].gateway.Key == link.key }
+
+// getSentAfter returns the RequestID.SentAfter of an attempt of write on link. A session needs none, because the
+// cluster refuses one that it has forgotten.
+func (g *gatewayTracker) getSentAfter(write *call, link *link) time.Duration {
+	if write.effect != effectOnce || write.id.Name == "" || !g.isGateway(link) {
+		return write.id.SentAfter // that of another client, for purposePassOn
+	}
+	return max(g.clusterTime, time.Nanosecond)
+}
+
+// refreshLocked adopts the result of Config.GetGateway, and ends the streams from before a change.
+func (g *gatewayTracker) refreshLocked() {
+	if g.config.GetGateway == nil {
 		return
 	}
-	state, latest := &c.gateway, c.config.GetGateway()
-	if latest.Key == state.refusedKey && time.Since(state.refusalTime) < gatewayRefusalDuration {
+	latest := g.config.GetGateway()
+	if latest.Key == g.refusedKey && time.Since(g.refusalTime) < gatewayRefusalDuration {
 		latest = Gateway{}
 	}
-	state.current = latest
-	for _, stream := range state.streams {
+	g.current = latest
+	for _, stream := range g.streams {
 		if stream.gateway != latest {
 			stream.close(errGatewayUnused)
 		}
 	}
 }
 
-// excludeHeldAttemptLocked precedes each attempt of write. A paused gateway may still hold an earlier attempt, and pass
-// it on after the cluster has forgotten the request ID. So the retry takes a higher epoch, which excludes that attempt.
-func (c *Client) excludeHeldAttemptLocked(write *call) {
-	mayBeHeld := c.config.GetGateway != nil && write.retry.isUnknown
-	if mayBeHeld && write.id.Name != "" && write.id.Fence == c.fence.current {
-		c.fence.raise()
-	}
-}
-
-// discoverGatewayLocked reports whether the client needs no other node than its gateway.
-func (c *Client) discoverGatewayLocked() (isDone bool) {
-	c.refreshGatewayLocked()
-	if key := c.gateway.current.Key; !key.IsZero() {
-		c.connectLocked(key)
-	}
-	return c.gateway.current.IsRequired
-}
-
 // selectVoterBesideGatewayLocked serves the rare read that only a voter can. It may return nil.
 func (c *Client) selectVoterBesideGatewayLocked(read *call) *link {
 	var usable *link
 	for _, key := range c.directory.voters {
-		if voter := c.connectLocked(key); voter.isUsable() {
+		if voter := c.dialer.connectLocked(key); voter.isUsable() {
 			usable = voter
 		}
 	}
-	if current := c.selectFartherLocked(read); current != nil {
+	if current := c.ranking.selectFartherLocked(read); current != nil {
 		return current
 	}
 	return usable
 }
 
 // openLinkStream opens the request stream of link. If isTunnel is set, the caller must first name the node of link.
-func (c *Client) openLinkStream(ctx context.Context, link *link) (stream *transport.Stream, isTunnel bool, err error) {
-	c.mutex.Lock()
-	isGateway := c.gateway.streams[link].gateway.Key == link.key
-	c.mutex.Unlock()
+func (g *gatewayTracker) openLinkStream(
+	ctx context.Context, link *link,
+) (stream *transport.Stream, isTunnel bool, err error) {
+	g.mutex.Lock()
+	isGateway := g.isGateway(link)
+	g.mutex.Unlock()
 	switch {
 	case link.isTunnel():
-		stream, err = c.openStream(ctx, link.tunnel.via.key, transport.StreamTunnel)
+		stream, err = g.openStream(ctx, link.tunnel.via.key, transport.StreamTunnel)
 		return stream, true, err
 	case !isGateway:
-		stream, err = c.openStream(ctx, link.key, transport.StreamRequest)
+		stream, err = g.openStream(ctx, link.key, transport.StreamRequest)
 		return stream, false, err
 	}
-	if stream, err = c.openStream(ctx, link.key, transport.StreamTunnel); err == nil && stream.Version() < version.V3 {
+	if stream, err = g.openStream(ctx, link.key, transport.StreamTunnel); err == nil && stream.Version() < version.V3 {
 		stream.Close()
-		return nil, false, c.recordGatewayRefusal(link.key)
+		return nil, false, g.recordRefusal(link.key)
 	}
 	return stream, true, err
 }
 
-// followGateway precedes each stream of link. The returned context ends when that stream should.
-func (c *Client) followGateway(ctx context.Context, link *link) (_ context.Context, release func()) {
-	if c.config.GetGateway == nil {
+// follow precedes each stream of link. The returned context ends when that stream should.
+func (g *gatewayTracker) follow(ctx context.Context, link *link) (_ context.Context, release func()) {
+	if g.config.GetGateway == nil {
 		return ctx, func() {}
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.refreshGatewayLocked()
-	gateway, lastAttemptID := c.gateway.current, c.lastAttemptID
-	c.gateway.streams[link] = gatewayStream{gateway: gateway, close: cancel}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.refreshLocked()
+	gateway, lastAttemptID := g.current, g.lastAttemptID
+	g.streams[link] = gatewayStream{gateway: gateway, close: cancel}
 	var idleTimer *time.Timer
 	idleTimer = time.AfterFunc(gatewayIdleInterval, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		c.refreshGatewayLocked()
-		isUsed := link.hasCalls() || link == c.leader && c.lastAttemptID != lastAttemptID
-		if lastAttemptID = c.lastAttemptID; gateway.IsRequired && !isUsed {
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
+		g.refreshLocked()
+		isUsed := link.hasCalls() || link == g.leader && g.lastAttemptID != lastAttemptID
+		if lastAttemptID = g.lastAttemptID; gateway.IsRequired && !isUsed {
 			cancel(errGatewayUnused)
 		}
 		if ctx.Err() == nil {
@@ -145,17 +145,17 @@ func (c *Client) followGateway(ctx context.Context, link *link) (_ context.Conte
 		}
 	})
 	return ctx, func() {
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
+		g.mutex.Lock()
+		defer g.mutex.Unlock()
 		cancel(nil)
 		idleTimer.Stop()
-		delete(c.gateway.streams, link)
+		delete(g.streams, link)
 	}
 }
 
-func (c *Client) recordGatewayRefusal(key identity.Key) error {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.gateway.refusedKey, c.gateway.refusalTime = key, time.Now()
+func (g *gatewayTracker) recordRefusal(key identity.Key) error {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.refusedKey, g.refusalTime = key, time.Now()
 	return errGatewayRefusal
 }

@@ -1,10 +1,6 @@
 package rpc
 
 import (
-	"slices"
-	"time"
-
-	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -20,7 +16,7 @@ func (c *Client) findLeaderLocked() (leader *link, term uint64) {
 	if newest.Leader.IsZero() {
 		return nil, 0
 	}
-	leader = c.connectLocked(newest.Leader)
+	leader = c.dialer.connectLocked(newest.Leader)
 	hasSteppedDown := leader.isConnected() && leader.view.Term >= newest.Term && leader.view.Leader != leader.key
 	if hasSteppedDown {
 		return nil, 0
@@ -35,9 +31,9 @@ func (c *Client) updateLeaderLocked() {
 		return
 	}
 	c.leader, c.ranking.dueAt = leader, 0
-	c.paths.detour, c.paths.holdDownEnd, c.loss.paths = nil, 0, nil
-	c.forgetCommitsLocked()
-	c.backlog.restartGrowth()
+	c.paths.detour, c.paths.holdDownEnd, c.paths.loss.paths = nil, 0, nil
+	c.commits.forgetCommitsLocked()
+	c.overload.backlog.restartGrowth()
 	if leader == nil {
 		return // the calls in flight may still get their results
 	}
@@ -47,13 +43,19 @@ func (c *Client) updateLeaderLocked() {
 		c.config.Transport.Redial(leader.key)
 	}
 	leader.dial.dueAt = 0
-	c.connectLocked(leader.key)
+	c.dialer.connectLocked(leader.key)
 	cause := protocol.Errorf(protocol.CodeNotLeader, "the leader changed")
 	for link := range c.allLinksLocked {
 		if link.key != leader.key {
 			c.recallLocked(link, cause, c.followsLeaderLocked)
 		}
 	}
+}
+
+// followChangeLocked runs after a change of the member list or of the local node's view.
+func (c *Client) followChangeLocked() {
+	c.updateLeaderLocked()
+	c.dispatchWaitingLocked(true)
 }
 
 // followsLeaderLocked reports whether call, which is on another link, should move to a new leader.
@@ -66,55 +68,4 @@ func (c *Client) followsLeaderLocked(call *call) bool {
 	}
 	preferred, _ := c.getPreferredNodeLocked(call.route)
 	return call.link.key != preferred
-}
-
-func (c *Client) hasUsableLeaderLocked() bool { return c.leader != nil && c.leader.isUsable() }
-
-// isInMinorityLocked reports whether some voter responds, and every one that does is in a minority.
-func (c *Client) isInMinorityLocked() (isInMinority bool) {
-	if c.local != nil && c.local.view.IsInMinority {
-		return true // the other links share its connections
-	}
-	isEarly := false // a voter that is a little farther than the minority cannot have answered yet
-	for _, link := range c.links {
-		if link == c.local || !link.isUsable() || link.isStalled() {
-			continue
-		}
-		// A learner does not report a minority, so it shows a majority only by knowing a leader.
-		mayKnowQuorum := c.directory.isVoter(link.key) || !link.view.Leader.IsZero()
-		if link.view.IsInMinority && c.directory.isTrusted(link.key) {
-			isInMinority = true
-			isEarly = isEarly || time.Since(link.connectedAt) < dialRoundTrips*link.probe.roundTrip
-		} else if mayKnowQuorum && slices.Contains(c.directory.listPresumedVoters(), link.key) {
-			return false
-		}
-	}
-	return isInMinority && !c.awaitsVoterLocked() && !isEarly
-}
-
-// awaitsVoterLocked reports whether a voter that has not responded is about to. It ends the delay of their first dials.
-func (c *Client) awaitsVoterLocked() (isAwaited bool) {
-	for _, key := range c.directory.listPresumedVoters() {
-		voter := c.links[key]
-		if voter == nil || voter.isUsable() && !voter.isStalled() || isRefusal(voter.dial.lastError) {
-			continue
-		}
-		syncutil.Notify(voter.dial.wake)
-		isAwaited = isAwaited || c.isAboutToAnswerLocked(voter)
-	}
-	return isAwaited
-}
-
-// isAboutToAnswerLocked reports whether a dial to voter has made progress since its last stream began.
-func (c *Client) isAboutToAnswerLocked(voter *link) bool {
-	proofTime := c.config.Transport.GetLastProofTime(voter.key)
-	if proofTime.After(voter.connectedAt) && time.Since(proofTime) < silenceTimeout {
-		return true
-	}
-	// The kernel of a paused voter completes a connect too, so the wait is only that of the remaining round trips.
-	step := c.config.Transport.GetLastDialStep(voter.key)
-	if step.RoundTrip > DefaultMinorityTimeout {
-		return false // the step has waited for the end of a partition
-	}
-	return step.EndTime.After(voter.connectedAt) && time.Since(step.EndTime) < (dialRoundTrips-1)*step.RoundTrip
 }

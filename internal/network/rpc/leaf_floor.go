@@ -12,21 +12,21 @@ const leafFloorDelay = 500 * time.Millisecond
 // scheduleLeafFloorLocked follows a rise of the floor. An idle leaf moves its log index only every few minutes, and if
 // it went offline before that, every local read would fail with CodeBehind. So a read in the background takes the
 // configured leaf to the floor.
-func (c *Client) scheduleLeafFloorLocked() {
-	if c.config.Node.IsZero() && c.config.NodeName == "" || c.isLeafFloorScheduled {
+func (f *readFloor) scheduleLeafFloorLocked() {
+	if f.config.Node.IsZero() && f.config.NodeName == "" || f.isLeafFloorScheduled {
 		return
 	}
-	c.isLeafFloorScheduled = true
+	f.isLeafFloorScheduled = true
 	time.AfterFunc(leafFloorDelay, func() {
-		c.mutex.Lock()
-		defer c.unlockAndDeliver()
-		c.isLeafFloorScheduled = false
-		if leaf, isLeaf := c.getConfiguredNodeLocked(); isLeaf && !c.isClosed {
-			options := protocol.ReadOptions{Local: true, MinIndex: c.floor.logIndex}
-			probe := newInternalRead(c.ctx, purposeProbe, route{node: leaf}, options)
+		f.mutex.Lock()
+		defer f.unlockAndDeliver()
+		f.isLeafFloorScheduled = false
+		if leaf, isLeaf := f.getConfiguredNodeLocked(); isLeaf && !f.isClosed {
+			options := protocol.ReadOptions{Local: true, MinIndex: f.logIndex}
+			probe := newInternalRead(f.ctx, purposeProbe, route{node: leaf}, options)
 			probe.scope = scopeNone // so a refusal does not mark the leaf as lagging
 			probe.done = func(*protocol.Response, error) {}
-			c.startLocked(probe)
+			f.startLocked(probe)
 		}
 	})
 }

@@ -28,3 +28,27 @@ func TestOnlyAChosenLeafEndsAReadOfDataThatItLacks(t *testing.T) {
 		require.Equal(t, protocol.CodeNotHeld, protocol.GetCode(err))
 	})
 }
+
+func TestOnlyAChosenLeafEndsAWatchOfKeysThatItLacks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := startFakeCluster(t)
+		cluster.update(func() {
+			cluster.serveWatch = func(node *fakeNode, send sendFunc) error {
+				if node == cluster.leaf {
+					return protocol.Errorf(protocol.CodeNotHeld, "this node does not hold the keys")
+				}
+				return send(&protocol.WatchResponse{LogIndex: 1})
+			}
+		})
+		for _, voter := range cluster.voters {
+			cluster.network.Isolate(voter.name)
+			time.AfterFunc(500*time.Millisecond, func() { cluster.network.Rejoin(voter.name) })
+		}
+		request, ignore := &protocol.WatchRequest{EndIndex: 1}, func(*protocol.WatchResponse) error { return nil }
+		seeded := cluster.newSeededClient(rpc.Config{}, cluster.voters[1], cluster.leaf)
+		require.NoError(t, seeded.Watch(t.Context(), request, ignore))
+
+		err := cluster.newClient(rpc.Config{NodeName: "leaf"}).Watch(t.Context(), request, ignore)
+		require.Equal(t, protocol.CodeNotHeld, protocol.GetCode(err))
+	})
+}

@@ -9,7 +9,7 @@ import (
 
 // startLocalLink adds a link to the node that runs this client. It never fails and is never silent.
 func (c *Client) startLocalLink() {
-	c.local = c.addLinkLocked(c.config.Transport.Self())
+	c.local = c.dialer.addLinkLocked(c.config.Transport.Self())
 	c.local.state, c.local.version = linkLive, version.Current
 	c.local.writes.minBaseDelay = minLocalBaseDelay
 	c.goroutines.Go(func() {
@@ -64,14 +64,13 @@ func (c *Client) submitLocally(next *attempt) {
 
 // pollLocalNodeLocked adopts the member list and the view of the node that runs this client, if any.
 func (c *Client) pollLocalNodeLocked() {
-	hasChanged := c.config.GetMembers != nil && c.setMembersLocked(c.config.GetMembers())
+	hasChanged := c.config.GetMembers != nil && c.members.setLocked(c.config.GetMembers())
 	if c.local != nil {
 		previous := c.local.view
 		c.local.view = c.config.GetLocalView()
 		hasChanged = hasChanged || c.local.view != previous
 	}
 	if hasChanged {
-		c.updateLeaderLocked()
-		c.dispatchWaitingLocked(true)
+		c.followChangeLocked()
 	}
 }

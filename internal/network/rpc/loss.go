@@ -96,45 +96,47 @@ func (s *lossState) checkQueue(roundTrip, now time.Duration) {
 }
 
 // shouldSpreadLocked reports whether the direct link loses packets, and nothing shows an overload.
-func (c *Client) shouldSpreadLocked() bool {
-	c.loss.isObserved = c.config.LossRemedy != LossIgnore && c.leader.isResponsive() &&
-		c.leader.stream.HasFrequentLoss()
-	if !c.loss.isObserved {
-		c.loss.hasReply = false
+func (p *leaderPaths) shouldSpreadLocked() bool {
+	p.loss.isObserved = p.config.LossRemedy != LossIgnore && p.leader.isResponsive() &&
+		p.leader.stream.HasFrequentLoss()
+	if !p.loss.isObserved {
+		p.loss.hasReply = false
 		return false
 	}
-	c.loss.checkQueue(c.leader.probe.roundTrip, c.clock.now)
-	return c.clock.now >= c.loss.suspendedUntil && !c.window.isCongested
+	p.loss.checkQueue(p.leader.probe.roundTrip, p.clock.now)
+	return p.clock.now >= p.loss.suspendedUntil && !p.window.isCongested
 }
 
 // isSpreadVoterLocked reports whether a tunnel through via is as short as the direct link. The voters of the client's
 // own site do not qualify: their connection to the leader carries the appends, and so stalls far more often.
-func (c *Client) isSpreadVoterLocked(via *link) bool {
-	voter, leader := c.directory.members.FindByKey(via.key), c.directory.members.FindByKey(c.leader.key)
+func (p *leaderPaths) isSpreadVoterLocked(via *link) bool {
+	voter, leader := p.directory.members.FindByKey(via.key), p.directory.members.FindByKey(p.leader.key)
 	return voter != nil && leader != nil && voter.Site == leader.Site && !via.view.IsLagging
 }
 
-func (c *Client) listSpreadPathsLocked() {
-	paths := c.loss.paths[:0]
-	paths = append(paths, c.leader)
-	for _, tunnel := range c.paths.tunnels {
+func (p *leaderPaths) listSpreadPathsLocked() {
+	paths := p.loss.paths[:0]
+	paths = append(paths, p.leader)
+	for _, tunnel := range p.tunnels {
 		// Voters with no site, or the same one, can still be far apart. The first round trip may include a dial.
-		isShort := tunnel.probe.roundTrip <= c.leader.probe.roundTrip*5/4+minTunnelGain
+		isShort := tunnel.probe.roundTrip <= p.leader.probe.roundTrip*5/4+minTunnelGain
 		switch {
-		case !tunnel.isResponsive() || !c.leadsToLeaderLocked(tunnel) || !c.isSpreadVoterLocked(tunnel.tunnel.via):
+		case !tunnel.isResponsive() || !p.leadsToLeaderLocked(tunnel) || !p.isSpreadVoterLocked(tunnel.tunnel.via):
 		case isShort:
 			paths = append(paths, tunnel)
 		default:
-			c.surveyLocked()
+			p.pinger.surveyLocked()
 		}
 	}
 	if len(paths) > 1 {
-		c.loss.paths, c.loss.wasInUse = paths, true
+		p.loss.paths, p.loss.wasInUse = paths, true
 	}
 }
 
 // isSpreadingLocked reports whether a new attempt may use the tunnels.
-func (c *Client) isSpreadingLocked() bool { return len(c.loss.paths) > 0 && c.fence.allowsSpreading() }
+func (p *leaderPaths) isSpreadingLocked() bool {
+	return len(p.loss.paths) > 0 && p.fence.allowsSpreading()
+}
 
 // isSpreadable reports whether call is a write that can take any path, and whose attempts the leader recognizes.
 func (call *call) isSpreadable() bool {
@@ -151,11 +153,11 @@ func (s *lossState) takeTurn(paths []*link) *link {
 
 // sendCopyLocked sends write, which has just been sent, through a tunnel too. The original always takes the direct
 // link, so a tunnel whose congestion window is still small delays nothing.
-func (c *Client) sendCopyLocked(write *call) {
-	if c.config.LossRemedy == LossSpread || write.link != c.leader || !write.isSpreadable() {
+func (p *leaderPaths) sendCopyLocked(write *call) {
+	if p.config.LossRemedy == LossSpread || write.link != p.leader || !write.isSpreadable() {
 		return
 	}
-	tunnel := c.loss.takeTurn(c.loss.paths[1:])
+	tunnel := p.loss.takeTurn(p.loss.paths[1:])
 	if len(tunnel.queue) < maxBatchCalls {
 		enqueueCopy(write, tunnel)
 	}

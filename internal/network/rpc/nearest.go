@@ -13,44 +13,45 @@ const (
 	rankingInterval = 100 * time.Millisecond
 )
 
-// ranking lists the voters that are nearer than the leader.
-type ranking struct {
+// voterRanking lists the voters that are nearer than the leader.
+type voterRanking struct {
+	*clientState
+
 	voters []*link // in the order of isPreferredTo
 	dueAt  time.Duration
 }
 
 // listNearVotersLocked returns the voters that are nearer than the leader, or all that are connected if
 // it is not. Equally near ones keep their order, so that reads and watches do not move between them.
-func (c *Client) listNearVotersLocked() []*link {
-	ranking := &c.ranking
-	if c.clock.now < ranking.dueAt {
-		return ranking.voters
+func (r *voterRanking) listNearVotersLocked() []*link {
+	if r.clock.now < r.dueAt {
+		return r.voters
 	}
-	ranking.dueAt = c.clock.now + rankingInterval
-	candidates := slices.Clone(ranking.voters)
-	for _, link := range c.links { // in random order, which spreads the clients of a site over its voters
+	r.dueAt = r.clock.now + rankingInterval
+	candidates := slices.Clone(r.voters)
+	for _, link := range r.links { // in random order, which spreads the clients of a site over its voters
 		link.roundTrip = 0
-		if link != c.local && link.isConnected() && c.directory.isVoter(link.key) {
-			status, _ := c.config.Transport.GetPeer(link.key)
+		if link != r.local && link.isConnected() && r.directory.isVoter(link.key) {
+			status, _ := r.config.Transport.GetPeer(link.key)
 			link.roundTrip = status.BaseRTT
 		}
 		if !slices.Contains(candidates, link) {
 			candidates = append(candidates, link)
 		}
 	}
-	ranking.voters = nil
+	r.voters = nil
 	for _, link := range candidates {
-		hasMeasuredLeader := c.leader != nil && c.leader.roundTrip > 0
-		if link.roundTrip == 0 || hasMeasuredLeader && !link.isNearerThan(c.leader) {
+		hasMeasuredLeader := r.leader != nil && r.leader.roundTrip > 0
+		if link.roundTrip == 0 || hasMeasuredLeader && !link.isNearerThan(r.leader) {
 			continue
 		}
-		rank := slices.IndexFunc(ranking.voters, link.isPreferredTo)
+		rank := slices.IndexFunc(r.voters, link.isPreferredTo)
 		if rank < 0 {
-			rank = len(ranking.voters)
+			rank = len(r.voters)
 		}
-		ranking.voters = slices.Insert(ranking.voters, rank, link)
+		r.voters = slices.Insert(r.voters, rank, link)
 	}
-	return ranking.voters
+	return r.voters
 }
 
 func (l *link) isNearerThan(other *link) bool { return l.roundTrip+minRoundTripGain <= other.roundTrip }
@@ -68,19 +69,12 @@ func (l *link) isPreferredTo(other *link) bool {
 	}
 }
 
-// isCurrentLocked reports whether nothing shows that voter is cut off or behind.
-func (c *Client) isCurrentLocked(voter *link) bool {
-	hasLeader := !voter.view.Leader.IsZero() && !c.isOutdatedLocked(voter)
-	isBehind := voter.isImpaired() || c.clock.now < voter.behindUntil
-	return voter.isUsable() && hasLeader && !isBehind && !voter.isStalled()
-}
-
 // selectNearestLocked returns a voter that is nearer than the leader and fit for read, or nil.
 func (c *Client) selectNearestLocked(read *call) *link {
 	if read.scope == scopeNone {
 		return nil // a status or a hash describes its node, which by default is the leader
 	}
-	for _, voter := range c.listNearVotersLocked() {
+	for _, voter := range c.ranking.listNearVotersLocked() {
 		if !c.isCurrentLocked(voter) || voter.mayHoldAgain(read) {
 			continue
 		}
@@ -105,9 +99,9 @@ func (l *link) mayHoldAgain(read *call) bool {
 }
 
 // selectFartherLocked returns the nearest of all voters that are current and fit for read, or nil.
-func (c *Client) selectFartherLocked(read *call) (best *link) {
-	for _, voter := range c.links {
-		isCandidate := c.directory.isVoter(voter.key) && c.isCurrentLocked(voter) && voter.isFitFor(read, c.clock.now)
+func (r *voterRanking) selectFartherLocked(read *call) (best *link) {
+	for _, voter := range r.links {
+		isCandidate := r.directory.isVoter(voter.key) && r.isCurrentLocked(voter) && voter.isFitFor(read, r.clock.now)
 		if isCandidate && !voter.mayHoldAgain(read) && (best == nil || voter.probe.roundTrip < best.probe.roundTrip) {
 			best = voter
 		}
@@ -116,6 +110,6 @@ func (c *Client) selectFartherLocked(read *call) (best *link) {
 }
 
 // isNearLocked reports whether node is a voter that is nearer than the leader.
-func (c *Client) isNearLocked(node *link) bool {
-	return node != c.leader && slices.Contains(c.ranking.voters, node)
+func (r *voterRanking) isNearLocked(node *link) bool {
+	return node != r.leader && slices.Contains(r.voters, node)
 }

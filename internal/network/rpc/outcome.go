@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"strings"
@@ -13,6 +14,9 @@ import (
 const (
 	minRetryBackoff = 5 * time.Millisecond
 	maxRetryBackoff = 60 * time.Millisecond
+	// maxAgeRetries is how often a write is repeated with a newer cluster time, however long each upload takes. The
+	// first refusal is normal, and a backlog can cause more. A write that is too large for its link gets them all.
+	maxAgeRetries = 3
 )
 
 // retryState is what the failed attempts of a call leave behind. Its times are on the client's clock.
@@ -24,6 +28,8 @@ type retryState struct {
 	dueAt        time.Duration // of the next attempt
 	backoff      time.Duration
 	lastError    *protocol.Error
+	// ageRefusalCount counts the refusals from protocol.RequestID.CheckAttemptAge.
+	ageRefusalCount int
 	// refuser and refuserTerm are the node that last refused the call, and its term then.
 	refuser     identity.Key
 	refuserTerm uint64
@@ -40,6 +46,15 @@ func (r *retryState) hasFailedFor(timeout, now time.Duration) bool {
 	return r.isFailing && now-r.failingSince >= timeout
 }
 
+// recordAgeRefusal reports whether cause only asks for a newer cluster time, and has not done so too often.
+func (r *retryState) recordAgeRefusal(cause *protocol.Error) bool {
+	if cause.ClusterTime == 0 {
+		return false
+	}
+	r.ageRefusalCount++
+	return r.ageRefusalCount <= maxAgeRetries
+}
+
 func (r *retryState) scheduleAttempt(now time.Duration) {
 	r.backoff = min(max(2*r.backoff, minRetryBackoff), maxRetryBackoff)
 	r.dueAt = now + r.backoff
@@ -50,7 +65,7 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 	link := call.link
 	switch {
 	case refusal == nil:
-		c.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
+		c.floor.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
 		link.recordSuccess(call)
 		if call.session != nil {
 			call.session.openingTime = 0
@@ -64,9 +79,9 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		c.finishLocked(call, nil, nil)
 	case refusal.Code == protocol.CodeRequestIDExpired && call.session != nil:
 		c.replaceSessionLocked(call, refusal)
-	case !refusal.Code.IsRetryable() && !c.isRefusedByFallbackLocked(call, refusal):
+	case !refusal.Code.IsRetryable() && !c.isRefusedByFallbackLocked(call.route, link.key, refusal):
 		if refusal.Code.ReportsAbsence() {
-			c.observeResultLocked(call, position{logIndex: refusal.LogIndex, raftIndex: refusal.RaftIndex})
+			c.floor.observeResultLocked(call, position{logIndex: refusal.LogIndex, raftIndex: refusal.RaftIndex})
 		}
 		c.refuseLocked(call, refusal)
 	default:
@@ -78,6 +93,7 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		}
 		if call.effect == effectOnce {
 			c.fence.adopt(refusal.GetFenceEpoch())
+			c.gateway.clusterTime = cmp.Or(refusal.ClusterTime, c.gateway.clusterTime)
 		}
 		// Only repeated refusals of one leader count while it serves other writes.
 		if call.retry.refuser != link.key || call.retry.refuserTerm != link.view.Term {
@@ -94,12 +110,18 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 
 // isRefusedByFallbackLocked reports whether a leaf that the caller has not chosen lacks the data of a read.
 // A leaf that is a seed gets reads while no voter is usable, but a voter can still answer them.
-func (c *Client) isRefusedByFallbackLocked(call *call, refusal *protocol.Error) bool {
-	if refusal.Code != protocol.CodeNotHeld || call.route.isLeader {
+func (c *Client) isRefusedByFallbackLocked(route route, node identity.Key, refusal *protocol.Error) bool {
+	if refusal.Code != protocol.CodeNotHeld || route.isLeader {
 		return false
 	}
-	preferred, _ := c.getPreferredNodeLocked(call.route)
-	return call.link.key != preferred
+	preferred, _ := c.getPreferredNodeLocked(route)
+	return node != preferred
+}
+
+func (c *Client) isRefusedByFallback(route route, node identity.Key, refusal *protocol.Error) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.isRefusedByFallbackLocked(route, node, refusal)
 }
 
 // getOutageStartLocked returns call.retry.failingSince, or for a write the client's last success if that is later.
@@ -117,7 +139,8 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 	link, retry, now := call.link, &call.retry, c.clock.now
 	wasHeld := call.kind.IsBlocking() && link.heardAt-call.sentAt >= c.config.RetryTimeout
 	wasFenced := call.effect == effectOnce && cause.GetFenceEpoch() != 0
-	if wasHeld || wasFenced {
+	needsClusterTime := call.effect == effectOnce && retry.recordAgeRefusal(cause)
+	if wasHeld || wasFenced || needsClusterTime {
 		retry.isFailing = false // a live node held the attempt, or evaluates writes, so earlier failures are over
 	}
 	if link.state == linkSilent {
@@ -135,8 +158,8 @@ func (c *Client) retryLocked(call *call, cause *protocol.Error) {
 		c.finishLocked(call, nil, cause)
 	case call.purpose == purposePassOn:
 		c.returnAttemptLocked(call, cause)
-	case cause.Code == protocol.CodeOverloaded && c.hasWaitedTooLongLocked(call):
-		c.refuseForOverloadLocked(call)
+	case cause.Code == protocol.CodeOverloaded && c.overload.hasWaitedTooLongLocked(call):
+		c.overload.refuseLocked(call)
 	case retry.hasFailedFor(c.config.RetryTimeout, now):
 		c.expireLocked(call, c.config.RetryTimeout)
 	default:
@@ -169,10 +192,11 @@ func IsRejectionError(err error) bool {
 
 // expireLocked finishes a call whose timeout has passed.
 func (c *Client) expireLocked(call *call, timeout time.Duration) {
-	err := protocol.Errorf(protocol.CodeUnavailable, expiryPrefix+"%v: %s", timeout, c.describeFailureLocked(call))
+	err := protocol.Errorf(protocol.CodeUnavailable, expiryPrefix+"%v: %s", timeout,
+		c.failures.describeFailureLocked(call))
 	call.withdrawAttempt()
 	switch last := call.retry.lastError; {
-	case c.isRejectedLocked():
+	case c.failures.isRejectedLocked():
 		err.Code = protocol.CodePermissionDenied
 	case last != nil && last.Code == protocol.CodeOverloaded:
 		err.Code = protocol.CodeOverloaded
@@ -195,7 +219,7 @@ func (c *Client) abandonLocked(call *call, cause error) {
 	}
 	isOnSilentLink := call.link != nil && call.link.state == linkSilent
 	if call.retry.isFailing || isOnSilentLink {
-		cause = fmt.Errorf("%w (%s)", cause, c.describeFailureLocked(call))
+		cause = fmt.Errorf("%w (%s)", cause, c.failures.describeFailureLocked(call))
 	}
 	call.withdrawAttempt()
 	err := newLocalError(cause)
@@ -203,18 +227,6 @@ func (c *Client) abandonLocked(call *call, cause error) {
 		err.typed.Code = protocol.CodeUnknownOutcome
 	}
 	c.finishLocked(call, nil, err)
-}
-
-func (c *Client) finishLocked(call *call, response *protocol.Response, err error) {
-	call.setState(callFinished, nil)
-	call.response, call.err, call.body = response, err, nil
-	c.fence.finishCall(call)
-	call.leaveSession()
-	if call.order != nil {
-		call.order.removeCall(call)
-	}
-	c.pending.remove(&call.pendingEntry)
-	c.finished = append(c.finished, call)
 }
 
 // localError gives a protocol code to an error that arose in this process.

@@ -11,7 +11,10 @@ const (
 	backlogSampleInterval = 200 * time.Millisecond
 	// overloadGrowthCount is the number of samples in a row, each with a new peak, that make a backlog an overload.
 	overloadGrowthCount = 4
-	// overloadEndDelay without a refusal ends an overload.
+	// timeoutsPerBurst limits a burst: a backlog that has grown for less than a write's timeout over this may be an
+	// import that takes that long to submit, so the write fails early only if it would miss its deadline.
+	timeoutsPerBurst = 4
+	// overloadEndDelay without a refusal or a new peak ends an overload.
 	overloadEndDelay = 500 * time.Millisecond
 	// In an overload, a write may wait in the client for its timeout over timeoutsPerWait, and at least minAllowedWait.
 	timeoutsPerWait = 25
@@ -36,13 +39,18 @@ type writeBacklog struct {
 	// peakBytes is the highest sample of pendingBytes since writes began to wait.
 	peakBytes   int64
 	growthCount int
-	// overloadedAt is the start of the overload or its last refusal, whichever is later.
+	// overloadedAt is the start of the overload or its last refusal or peak, whichever is latest.
 	overloadedAt time.Duration
 	// isSharedLimit is set if, since writes began to wait, the leader has refused one or the rate was not slow.
 	isSharedLimit bool
 }
 
 func (b *writeBacklog) isOverloaded() bool { return b.growthCount >= overloadGrowthCount }
+
+// mayBeBurst reports whether the backlog has grown for too short a time to refuse a write that has timeout.
+func (b *writeBacklog) mayBeBurst(timeout time.Duration) bool {
+	return time.Duration(b.growthCount)*backlogSampleInterval < timeout/timeoutsPerBurst
+}
 
 // recordTransition must see each change of the state of a write, before it happens.
 func (b *writeBacklog) recordTransition(write *call, next callState) {
@@ -67,11 +75,11 @@ func (b *writeBacklog) sampleGrowth(succeededAt time.Duration, isWaiting bool, n
 		return
 	}
 	switch {
+	case isWaiting && succeededAt > b.sampledAt && b.pendingBytes > b.peakBytes:
+		b.growthCount, b.overloadedAt = b.growthCount+1, now
 	case b.isOverloaded() && now-b.overloadedAt < overloadEndDelay:
 	case b.isOverloaded() || !isWaiting:
 		b.peakBytes, b.growthCount, b.isSharedLimit = 0, 0, false
-	case succeededAt > b.sampledAt && b.pendingBytes > b.peakBytes:
-		b.growthCount, b.overloadedAt = b.growthCount+1, now
 	default:
 		b.growthCount = 0
 	}
@@ -88,13 +96,21 @@ func (b *writeBacklog) restartGrowth() {
 	}
 }
 
+// overloadGuard limits the writes in flight, and refuses a write that would wait too long behind the backlog.
+type overloadGuard struct {
+	*clientState
+
+	window  writeWindow
+	backlog writeBacklog
+}
+
 // getAllowedWaitLocked returns how long write may wait before it is sent. isLimited is false if it must not fail early.
-func (c *Client) getAllowedWaitLocked(write *call) (wait time.Duration, isLimited bool) {
+func (g *overloadGuard) getAllowedWaitLocked(write *call) (wait time.Duration, isLimited bool) {
 	isCandidate := write.backlog != nil && write.effect == effectOnce && write.timeout > 0 && !write.retry.isUnknown
 	switch {
-	case !isCandidate || !c.backlog.isOverloaded():
+	case !isCandidate || !g.backlog.isOverloaded():
 		return 0, false
-	case !c.backlog.isSharedLimit:
+	case !g.backlog.isSharedLimit || g.backlog.mayBeBurst(write.timeout):
 		return 2 * write.timeout, true
 	default:
 		return max(write.timeout/timeoutsPerWait, minAllowedWait), true
@@ -102,61 +118,61 @@ func (c *Client) getAllowedWaitLocked(write *call) (wait time.Duration, isLimite
 }
 
 // wouldWaitTooLongLocked reports whether the backlog ahead of started takes over half of its allowed wait.
-// The other half covers the errors of the rate.
-func (c *Client) wouldWaitTooLongLocked(started *call) bool {
-	wait, isLimited := c.getAllowedWaitLocked(started)
-	aheadBytes := c.backlog.unsentBytes - started.chargedBytes
-	return isLimited && float64(aheadBytes) > c.window.getRate()*wait.Seconds()/2
+// The other half is the margin for an error in window.getRate.
+func (g *overloadGuard) wouldWaitTooLongLocked(started *call) bool {
+	wait, isLimited := g.getAllowedWaitLocked(started)
+	aheadBytes := g.backlog.unsentBytes - started.chargedBytes
+	return isLimited && float64(aheadBytes) > g.window.getRate()*wait.Seconds()/2
 }
 
 // hasWaitedTooLongLocked is for a call that has no attempt in flight.
-func (c *Client) hasWaitedTooLongLocked(waiting *call) bool {
-	wait, isLimited := c.getAllowedWaitLocked(waiting)
-	return isLimited && c.clock.now-waiting.startedAt >= wait
+func (g *overloadGuard) hasWaitedTooLongLocked(waiting *call) bool {
+	wait, isLimited := g.getAllowedWaitLocked(waiting)
+	return isLimited && g.clock.now-waiting.startedAt >= wait
 }
 
-func (c *Client) refuseForOverloadLocked(write *call) {
-	c.backlog.overloadedAt = c.clock.now
-	c.finishLocked(write, nil, errOverload)
+func (g *overloadGuard) refuseLocked(write *call) {
+	g.backlog.overloadedAt = g.clock.now
+	g.finishLocked(write, nil, errOverload)
 }
 
 // recordAnswerLocked passes the first result of the attempt of answered, which may be nil, to the write window.
-func (c *Client) recordAnswerLocked(answered *call, answer result, now time.Time) {
+func (g *overloadGuard) recordAnswerLocked(answered *call, answer result, now time.Time) {
 	if answered == nil || answered.flight.path == nil {
 		return
 	}
 	flight := answered.flight
 	answered.endFlight()
-	if c.backlog.isOverloaded() {
+	if g.backlog.isOverloaded() {
 		flight.path.undoStep()
 	}
 	switch {
 	case answer.refusal == nil || answer.entry != protocol.EntryID{}:
-		c.window.recordOutcome(flight, now)
+		g.window.recordOutcome(flight, now)
 	case answer.refusal.Code == protocol.CodeOverloaded:
-		c.window.recordRefusal(flight, now)
-		c.backlog.isSharedLimit = true
+		g.window.recordRefusal(flight, now)
+		g.backlog.isSharedLimit = true
 	default: // other refusals do not pass the leader's queue, so they say nothing about it
 	}
 }
 
 // observeBacklogLocked runs on each tick.
-func (c *Client) observeBacklogLocked() {
-	if c.backlog.unsentBytes == 0 {
-		c.window.endCongestionIfIdle(time.Now())
+func (g *overloadGuard) observeBacklogLocked() {
+	if g.backlog.unsentBytes == 0 {
+		g.window.endCongestionIfIdle(time.Now())
 	}
-	isWaiting := float64(c.backlog.unsentBytes) > c.window.getRate()*minAllowedWait.Seconds()
-	if isWaiting && c.window.getRate() >= slowBytesPerSecond {
-		c.backlog.isSharedLimit = true
+	isWaiting := float64(g.backlog.unsentBytes) > g.window.getRate()*minAllowedWait.Seconds()
+	if isWaiting && g.window.getRate() >= slowBytesPerSecond {
+		g.backlog.isSharedLimit = true
 	}
-	c.backlog.sampleGrowth(c.writeSucceededAt, isWaiting, c.clock.now)
+	g.backlog.sampleGrowth(g.writeSucceededAt, isWaiting, g.clock.now)
 }
 
 // getRemainingTime returns the MaxWait of an attempt of a write, or 0 if its caller has no deadline. The call waits
 // at least that long: the client's clock can only be behind.
-func (c *Client) getRemainingTime(write *call) time.Duration {
+func (g *overloadGuard) getRemainingTime(write *call) time.Duration {
 	if write.timeout <= 0 {
 		return 0
 	}
-	return max(write.timeout-(c.clock.now-write.startedAt), 0) + tickInterval
+	return max(write.timeout-(g.clock.now-write.startedAt), 0) + tickInterval
 }

@@ -49,5 +49,5 @@ func (call *call) isOverduePassOn(now time.Duration) bool {
 func (c *Client) IsInMinority() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	return c.isInMinorityLocked()
+	return c.failures.isInMinorityLocked()
 }

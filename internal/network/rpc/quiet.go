@@ -12,6 +12,9 @@ const (
 // quietLinks stops the pings to the voters while no call needs them. The transport later closes those connections, and
 // the next call dials again. A connection that has died meanwhile delays that call by its detection and a dial.
 type quietLinks struct {
+	*clientState
+	dialer *linkDialer
+
 	isQuiet    bool
 	lastLeader *link       // may be nil
 	searchTime time.Time   // since which calls have had no responsive leader, or zero
@@ -20,75 +23,74 @@ type quietLinks struct {
 }
 
 // needsVotersLocked reports whether a call waits for any node other than the configured leaf.
-func (c *Client) needsVotersLocked() bool {
-	leaf, isLeaf := c.getConfiguredNodeLocked()
-	for link := range c.allLinksLocked {
+func (q *quietLinks) needsVotersLocked() bool {
+	leaf, isLeaf := q.getConfiguredNodeLocked()
+	for link := range q.allLinksLocked {
 		if link.hasCalls() && (!isLeaf || link.key != leaf) {
 			return true
 		}
 	}
-	return len(c.waiting) > 0
+	return len(q.waiting) > 0
 }
 
-func (c *Client) getQuietDelayLocked() (delay time.Duration, isEnabled bool) {
-	if c.config.IsMetered {
+func (q *quietLinks) getQuietDelayLocked() (delay time.Duration, isEnabled bool) {
+	if q.config.IsMetered {
 		return 0, true
 	}
-	_, hasLeaf := c.getConfiguredNodeLocked()
-	return quietDelay, hasLeaf || c.config.IsOnLeaf
+	_, hasLeaf := q.getConfiguredNodeLocked()
+	return quietDelay, hasLeaf || q.config.IsOnLeaf
 }
 
 // defersDialsLocked keeps the end of one quiet connection from causing a dial to the leader.
-func (c *Client) defersDialsLocked() bool { return c.quiet.isQuiet && c.pending.isEmpty() }
+func (q *quietLinks) defersDialsLocked() bool { return q.isQuiet && q.pending.isEmpty() }
 
 // discoverLeaderAloneLocked reports whether it has done the work of discoverLocked. A metered client opens no standby
 // connections, whose handshakes it would repeat each time that they have been closed as unused.
-func (c *Client) discoverLeaderAloneLocked() (isDone bool) {
-	state := &c.quiet
+func (q *quietLinks) discoverLeaderAloneLocked() (isDone bool) {
 	switch {
-	case !c.config.IsMetered || state.lastLeader == nil || !c.directory.isVoter(state.lastLeader.key):
+	case !q.config.IsMetered || q.lastLeader == nil || !q.directory.isVoter(q.lastLeader.key):
 		return false
-	case c.leader != nil && c.leader.isResponsive():
+	case q.leader != nil && q.leader.isResponsive():
 		return true
-	case state.lastLeader.isConnected(): // it is silent or no longer leads, and may be in a minority
+	case q.lastLeader.isConnected(): // it is silent or no longer leads, and may be in a minority
 		return false
-	case state.searchTime.IsZero():
-		state.searchTime = time.Now()
+	case q.searchTime.IsZero():
+		q.searchTime = time.Now()
 	}
-	c.connectLocked(state.lastLeader.key)
-	return time.Since(state.searchTime) < meteredSearchDelay
+	q.dialer.connectLocked(q.lastLeader.key)
+	return time.Since(q.searchTime) < meteredSearchDelay
 }
 
-// updateQuietLocked runs on each tick, when a stream connects, and when the delay has passed.
-func (c *Client) updateQuietLocked() {
-	delay, isEnabled := c.getQuietDelayLocked()
+// updateLocked runs on each tick, when a stream connects, and when the delay has passed.
+func (q *quietLinks) updateLocked() {
+	delay, isEnabled := q.getQuietDelayLocked()
 	if !isEnabled {
 		return
 	}
-	state, isNeeded := &c.quiet, c.needsVotersLocked()
-	if isNeeded || state.needTime.IsZero() {
-		state.needTime = time.Now()
+	isNeeded := q.needsVotersLocked()
+	if isNeeded || q.needTime.IsZero() {
+		q.needTime = time.Now()
 	}
-	remaining := delay - time.Since(state.needTime)
-	state.isQuiet = !isNeeded && remaining <= 0
-	if c.leader != nil && c.leader.isResponsive() {
-		state.lastLeader, state.searchTime = c.leader, time.Time{}
+	remaining := delay - time.Since(q.needTime)
+	q.isQuiet = !isNeeded && remaining <= 0
+	if q.leader != nil && q.leader.isResponsive() {
+		q.lastLeader, q.searchTime = q.leader, time.Time{}
 	}
-	leaf, isLeaf := c.getConfiguredNodeLocked()
-	for link := range c.allLinksLocked {
+	leaf, isLeaf := q.getConfiguredNodeLocked()
+	for link := range q.allLinksLocked {
 		if link.stream != nil && (!isLeaf || link.key != leaf) {
-			link.stream.SetQuiet(state.isQuiet)
+			link.stream.SetQuiet(q.isQuiet)
 		}
 	}
-	if isNeeded || state.isQuiet {
+	if isNeeded || q.isQuiet {
 		return
 	}
-	if state.timer == nil {
-		state.timer = time.AfterFunc(remaining, func() {
-			c.mutex.Lock()
-			defer c.mutex.Unlock()
-			c.updateQuietLocked()
+	if q.timer == nil {
+		q.timer = time.AfterFunc(remaining, func() {
+			q.mutex.Lock()
+			defer q.mutex.Unlock()
+			q.updateLocked()
 		})
 	}
-	state.timer.Reset(remaining)
+	q.timer.Reset(remaining)
 }

@@ -33,7 +33,7 @@ func isPointRead(request *protocol.Request) bool {
 func (c *Client) copyReadLocked(read *call) {
 	first := read.link
 	isStalling := first.confirmer.lateness >= minCopyLateness && c.clock.now-c.commits.sampledAt <= maxLatenessAge
-	if !isStalling || read.retry.lastError != nil || !c.isNearLocked(first) {
+	if !isStalling || read.retry.lastError != nil || !c.ranking.isNearLocked(first) {
 		return
 	}
 	if preferred, _ := c.getPreferredNodeLocked(read.route); !preferred.IsZero() || read.route.isLeader {

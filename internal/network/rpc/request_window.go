@@ -8,9 +8,6 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
-// windowMarginDivisor leaves a quarter of a request ID's window for the transit of an attempt and for clock drift.
-const windowMarginDivisor = 4
-
 // checkRequestWindow runs before each attempt of call. It refuses one that could apply again because the cluster has
 // forgotten the ID. The retry timeout does not prevent that: the client's clock skips a pause of the process.
 func (call *call) checkRequestWindow() error {
@@ -23,7 +20,7 @@ func (call *call) checkRequestWindow() error {
 	}
 	name, _ := protocol.ParseRequestName(call.id.Name) // the leader refuses an invalid one
 	window, age := cmp.Or(name.Window, protocol.MaxRequestWindow), suspend.Since(call.attemptTime)
-	if name.Producer != "" || age < window-window/windowMarginDivisor {
+	if name.Producer != "" || age < window-window/protocol.TransitDivisor {
 		return nil
 	}
 	unknown := protocol.Errorf(protocol.CodeUnknownOutcome,

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -55,7 +54,8 @@ func (c *Client) dispatchWaitingLocked(ignoreBackoff bool) {
 	c.waiting = nil
 	slices.SortFunc(waiting, func(a, b *call) int { return cmp.Compare(a.number, b.number) })
 	for _, call := range waiting {
-		hasPredecessor := call.getPredecessor() != nil // whose backoff covers both
+		// A call with a predecessor in its Order waits for that call, so its own backoff does not apply.
+		hasPredecessor := call.getPredecessor() != nil
 		switch {
 		case call.state == callFinished:
 		case ignoreBackoff || hasPredecessor || c.clock.now >= call.retry.dueAt:
@@ -94,10 +94,10 @@ func (c *Client) recallLocked(link *link, cause *protocol.Error, matches func(*c
 // is none yet. It finishes a call that can never have one.
 func (c *Client) selectLinkLocked(call *call) *link {
 	if call.route.isLeader {
-		return c.selectWriteLinkLocked(call)
+		return c.paths.selectWriteLinkLocked(call)
 	}
 	if !c.config.OfflineNode.IsZero() && !c.directory.isMember(c.config.OfflineNode) && c.hasCurrentMembersLocked() {
-		c.dropOfflineNodeLocked()
+		c.members.dropOfflineNodeLocked()
 	}
 	call.route.isOnVoter = call.route.isOnVoter || c.exceedsLeafListLocked(call)
 	key, isPinned := c.getPreferredNodeLocked(call.route)
@@ -125,17 +125,12 @@ func (c *Client) selectLinkLocked(call *call) *link {
 	return fallback
 }
 
-// isNodeRemovedLocked reports whether Config.NodeName, which is not in the member list, has named a node before.
-func (c *Client) isNodeRemovedLocked() bool {
-	return c.directory.members != nil && (c.directory.wasNodeListed || c.directory.isOfflineNodeDropped)
-}
-
 // checkNodeNameLocked refuses call if Config.NodeName, which is not in the member list, is certainly unknown.
 func (c *Client) checkNodeNameLocked(call *call) {
 	c.directory.isLeafMissed = true
-	c.discoverLocked()
+	c.dialer.discoverLocked()
 	if c.hasCurrentMembersLocked() {
-		c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "%s", c.describeUnknownName()))
+		c.refuseLocked(call, protocol.Errorf(protocol.CodeInvalidArgument, "%s", c.failures.describeUnknownName()))
 	}
 }
 
@@ -143,7 +138,7 @@ func (c *Client) checkNodeNameLocked(call *call) {
 func (c *Client) connectPreferredLocked(key identity.Key) *link {
 	if !c.directory.isMember(key) && !c.directory.isSeed(key) {
 		c.directory.isLeafMissed = true
-		c.discoverLocked()
+		c.dialer.discoverLocked()
 		mustWait := c.directory.members == nil
 		if key == c.config.OfflineNode && !c.directory.isOfflineNodeDropped {
 			mustWait = !c.needsOfflineNodeLocked()
@@ -152,9 +147,9 @@ func (c *Client) connectPreferredLocked(key identity.Key) *link {
 			return nil
 		}
 	}
-	preferred := c.connectLocked(key)
+	preferred := c.dialer.connectLocked(key)
 	if preferred.view.IsInMinority {
-		c.discoverLocked() // only the other voters can tell whether the client is cut off too
+		c.dialer.discoverLocked() // only the other voters can tell whether the client is cut off too
 	}
 	return preferred
 }
@@ -162,7 +157,7 @@ func (c *Client) connectPreferredLocked(key identity.Key) *link {
 // selectFallbackLocked returns a near voter, the leader, another voter, or else the usable link
 // whose last refusal is the oldest.
 func (c *Client) selectFallbackLocked(call *call, preferred *link) *link {
-	c.discoverLocked()
+	c.dialer.discoverLocked()
 	if call.route.isOnVoter && c.gateway.current.IsRequired {
 		return c.selectVoterBesideGatewayLocked(call)
 	}
@@ -173,7 +168,7 @@ func (c *Client) selectFallbackLocked(call *call, preferred *link) *link {
 	if isLeaderFit && c.clock.now >= c.leader.getHealth(call).avoidUntil {
 		return c.leader
 	}
-	if farther := c.selectFartherLocked(call); farther != nil {
+	if farther := c.ranking.selectFartherLocked(call); farther != nil {
 		return farther
 	}
 	var best *link
@@ -202,55 +197,9 @@ func (c *Client) probeLocked(target *link, skipped *call) {
 	c.startLocked(probe)
 }
 
-// getPreferredNodeLocked returns the first choice for a read, or zero, and whether it is the only choice.
-func (c *Client) getPreferredNodeLocked(route route) (key identity.Key, isPinned bool) {
-	if !route.node.IsZero() {
-		return route.node, true
-	}
-	if route.isOnVoter {
-		return identity.Key{}, false
-	}
-	key, isLeaf := c.getConfiguredNodeLocked()
-	return key, c.config.NodeOnly || (isLeaf && route.isLocal)
-}
-
-// getConfiguredNodeLocked returns the node that Config selects, or zero if it selects none that is known.
-func (c *Client) getConfiguredNodeLocked() (key identity.Key, isLeaf bool) {
-	member := c.directory.members.FindByName(c.config.NodeName)
-	if member == nil && !c.config.Node.IsZero() {
-		member = c.directory.members.FindByKey(c.config.Node)
-	}
-	switch {
-	case isReadable(member):
-		return member.Key, member.Role == membership.RoleLeaf
-	case c.needsOfflineNodeLocked():
-		return c.config.OfflineNode, c.config.IsNodeLeaf
-	default:
-		return c.config.Node, c.directory.isNodeLeaf
-	}
-}
-
 func (c *Client) isConfiguredLeaf(node identity.Key) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	key, isLeaf := c.getConfiguredNodeLocked()
 	return isLeaf && key == node
-}
-
-// needsOfflineNodeLocked gives the leader priority, because only it knows whether OfflineNode was removed.
-// The list of any other node may be older than the addition of OfflineNode.
-func (c *Client) needsOfflineNodeLocked() bool {
-	if c.config.OfflineNode.IsZero() || c.directory.isOfflineNodeDropped || c.directory.isMember(c.config.OfflineNode) {
-		return false
-	}
-	if c.leader != nil && (c.leader.isConnected() || c.leader.isInFirstDial(c.clock.now)) {
-		return false
-	}
-	for _, key := range c.directory.listPresumedVoters() {
-		source := c.links[key]
-		if source == nil || source.isInFirstDial(c.clock.now) || c.directory.isNewerVersion(source.view.MembersVersion) {
-			return false
-		}
-	}
-	return true
 }

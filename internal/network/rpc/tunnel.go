@@ -35,15 +35,6 @@ type tunnelState struct {
 	isClosed bool
 }
 
-// leaderPaths are the ways to the leader besides its own link.
-type leaderPaths struct {
-	tunnels []*link
-	// detour, if not nil, is the tunnel that takes the calls for the leader.
-	detour *link
-	// holdDownEnd is when the direct link will have been responsive for directHoldDown.
-	holdDownEnd time.Duration
-}
-
 func (l *link) isTunnel() bool { return l.tunnel.via != nil }
 
 func (l *link) getTunnelCost() time.Duration {
@@ -53,167 +44,170 @@ func (l *link) getTunnelCost() time.Duration {
 	return l.probe.roundTrip
 }
 
-// allLinksLocked visits the links to nodes and the tunnels.
-func (c *Client) allLinksLocked(visit func(*link) bool) {
-	for _, link := range c.links {
-		if !visit(link) {
-			return
-		}
-	}
-	for _, tunnel := range c.paths.tunnels {
-		if !visit(tunnel) {
-			return
-		}
-	}
+// leaderPaths opens and closes clientState.tunnels, and selects the path to the leader for each call.
+type leaderPaths struct {
+	*clientState
+	dialer          *linkDialer
+	gateway         *gatewayTracker
+	pinger          *pinger
+	window          *writeWindow
+	runStream       func(context.Context, *link)
+	moveCallsLocked func(link *link, matches func(*call) bool)
+
+	// detour, if not nil, is the tunnel that takes the calls for the leader.
+	detour *link
+	// holdDownEnd is when the direct link will have been responsive for directHoldDown.
+	holdDownEnd time.Duration
+	loss        lossState
 }
 
 // selectWriteLinkLocked returns the link for a call that must reach the leader, or nil.
-func (c *Client) selectWriteLinkLocked(call *call) *link {
-	c.discoverLocked()
+func (p *leaderPaths) selectWriteLinkLocked(call *call) *link {
+	p.dialer.discoverLocked()
 	switch {
-	case call.purpose == purposeSelection && c.hasUsableLeaderLocked():
-		return c.leader
+	case call.purpose == purposeSelection && p.hasUsableLeaderLocked():
+		return p.leader
 	case call.purpose == purposeSelection:
 		return nil // a watch has its own stream
-	case c.config.LossRemedy == LossSpread && c.isSpreadingLocked() && call.isSpreadable():
-		return c.loss.takeTurn(c.loss.paths)
-	case c.leader == nil && c.clock.now > call.startedAt && call.retry.lastError == nil:
+	case p.config.LossRemedy == LossSpread && p.isSpreadingLocked() && call.isSpreadable():
+		return p.loss.takeTurn(p.loss.paths)
+	case p.leader == nil && p.clock.now > call.startedAt && call.retry.lastError == nil:
 		// A seed of this site would have answered within a tick, and nothing tells which of the others is one.
-		for _, link := range c.links {
+		for _, link := range p.links {
 			syncutil.Notify(link.dial.wake)
 		}
 	}
-	return c.connectLeaderPathLocked()
+	return p.connectLeaderPathLocked()
 }
 
 // connectLeaderPathLocked returns a usable path to the leader, or nil. A connection takes four round trips until its
 // first view, so a new client reaches its own site long before a remote leader. Meanwhile it uses a tunnel at once.
-func (c *Client) connectLeaderPathLocked() *link {
-	if path := c.getLeaderPathLocked(); path != nil && path.isUsable() {
+func (p *leaderPaths) connectLeaderPathLocked() *link {
+	if path := p.getLeaderPathLocked(); path != nil && path.isUsable() {
 		return path
 	}
-	if c.leader == nil || c.paths.detour != nil || !c.leader.isInFirstDial(c.clock.now) {
+	if p.leader == nil || p.detour != nil || !p.leader.isInFirstDial(p.clock.now) {
 		return nil
 	}
 	var first *link
-	for _, voter := range c.links {
-		if c.canOpenTunnelLocked(voter) && (first == nil || voter.connectedAt.Before(first.connectedAt)) {
+	for _, voter := range p.links {
+		if p.canOpenTunnelLocked(voter) && (first == nil || voter.connectedAt.Before(first.connectedAt)) {
 			first = voter
 		}
 	}
 	if first == nil {
 		return nil
 	}
-	tunnel := c.openTunnelLocked(first)
+	tunnel := p.openTunnelLocked(first)
 	tunnel.setState(linkLive)
 	tunnel.view, tunnel.version, tunnel.probe.roundTrip = first.view, first.version, first.probe.roundTrip
-	c.paths.detour = tunnel
+	p.detour = tunnel
 	return tunnel
 }
 
 // getLeaderPathLocked returns the detour or the direct link, or nil if no leader is known.
-func (c *Client) getLeaderPathLocked() *link {
-	if c.paths.detour != nil {
-		return c.paths.detour
+func (p *leaderPaths) getLeaderPathLocked() *link {
+	if p.detour != nil {
+		return p.detour
 	}
-	return c.leader
+	return p.leader
 }
 
 // canOpenTunnelLocked reports whether via follows the leader, which only a voter does, and carries no tunnel yet.
-func (c *Client) canOpenTunnelLocked(via *link) bool {
-	if via == c.leader || via == c.local || !via.isResponsive() || !c.directory.isTrusted(via.key) {
+func (p *leaderPaths) canOpenTunnelLocked(via *link) bool {
+	if via == p.leader || via == p.local || !via.isResponsive() || !p.directory.isTrusted(via.key) {
 		return false
 	}
-	if c.gateway.current.IsRequired { // the gateway finds the path to the leader
+	if p.gateway.current.IsRequired { // the gateway finds the path to the leader
 		return false
 	}
-	followsLeader := via.view.Leader == c.leader.key && via.view.ClusterVersion >= version.V2
-	hasTunnel := slices.ContainsFunc(c.paths.tunnels, func(tunnel *link) bool {
-		return tunnel.tunnel.via == via && c.leadsToLeaderLocked(tunnel)
+	followsLeader := via.view.Leader == p.leader.key && via.view.ClusterVersion >= version.V2
+	hasTunnel := slices.ContainsFunc(p.tunnels, func(tunnel *link) bool {
+		return tunnel.tunnel.via == via && p.leadsToLeaderLocked(tunnel)
 	})
-	return followsLeader && !hasTunnel && c.clock.now >= via.tunnelDueAt && !c.isClosed
+	return followsLeader && !hasTunnel && p.clock.now >= via.tunnelDueAt && !p.isClosed
 }
 
-func (c *Client) leadsToLeaderLocked(tunnel *link) bool {
-	return c.leader != nil && tunnel.key == c.leader.key && !tunnel.tunnel.isClosed
+func (p *leaderPaths) leadsToLeaderLocked(tunnel *link) bool {
+	return p.leader != nil && tunnel.key == p.leader.key && !tunnel.tunnel.isClosed
 }
 
-func (c *Client) openTunnelLocked(via *link) *link {
-	ctx, cancel := context.WithCancel(c.ctx)
-	tunnel := c.newLinkLocked(c.leader.key)
+func (p *leaderPaths) openTunnelLocked(via *link) *link {
+	ctx, cancel := context.WithCancel(p.ctx)
+	tunnel := p.newLinkLocked(p.leader.key)
 	tunnel.tunnel = tunnelState{via: via, openTime: time.Now(), close: cancel}
 	tunnel.setState(linkDialing)
-	c.paths.tunnels = append(c.paths.tunnels, tunnel)
-	c.goroutines.Go(func() {
+	p.tunnels = append(p.tunnels, tunnel)
+	p.goroutines.Go(func() {
 		defer cancel()
-		c.handleStreamEnd(tunnel, c.serveStream(ctx, tunnel))
+		p.runStream(ctx, tunnel)
 	})
 	return tunnel
 }
 
-func (c *Client) removeTunnelLocked(ended *link) {
-	c.paths.tunnels = slices.DeleteFunc(c.paths.tunnels, func(tunnel *link) bool { return tunnel == ended })
-	if c.paths.detour == ended {
-		c.paths.detour = nil
+func (p *leaderPaths) removeTunnelLocked(ended *link) {
+	p.tunnels = slices.DeleteFunc(p.tunnels, func(tunnel *link) bool { return tunnel == ended })
+	if p.detour == ended {
+		p.detour = nil
 	}
 	if !ended.tunnel.isClosed {
-		ended.tunnel.via.tunnelDueAt = c.clock.now + tunnelRedialDelay
+		ended.tunnel.via.tunnelDueAt = p.clock.now + tunnelRedialDelay
 	}
 }
 
-// updatePathsLocked opens, selects and closes tunnels. It runs on each tick and after each change of a link.
-func (c *Client) updatePathsLocked() {
-	c.loss.paths = c.loss.paths[:0]
-	if c.leader == nil || c.leader == c.local {
-		c.closeIdleTunnelsLocked(func(*link) bool { return false })
+// updateLocked opens, selects and closes tunnels. It runs on each tick and after each change of a link.
+func (p *leaderPaths) updateLocked() {
+	p.loss.paths = p.loss.paths[:0]
+	if p.leader == nil || p.leader == p.local {
+		p.closeIdleTunnelsLocked(func(*link) bool { return false })
 		return
 	}
-	isDirectFailing := !c.isDirectFitLocked() && !c.leader.isInFirstDial(c.clock.now)
+	isDirectFailing := !p.isDirectFitLocked() && !p.leader.isInFirstDial(p.clock.now)
 	if isDirectFailing {
-		c.paths.holdDownEnd = c.clock.now + directHoldDown
+		p.holdDownEnd = p.clock.now + directHoldDown
 	}
-	c.paths.detour = c.selectDetourLocked()
-	detour := c.paths.detour
+	p.detour = p.selectDetourLocked()
+	detour := p.detour
 	// Every voter is tried, because the failure may cut a whole site off from the leader.
-	isSearching := isDirectFailing || detour != nil && (c.clock.now < c.paths.holdDownEnd || !detour.isResponsive())
-	spreadsWrites := detour == nil && !isSearching && c.shouldSpreadLocked()
-	needsTunnel := func(via *link) bool { return isSearching || spreadsWrites && c.isSpreadVoterLocked(via) }
-	if !c.pending.isEmpty() {
-		for _, via := range c.links {
-			if needsTunnel(via) && c.canOpenTunnelLocked(via) {
-				c.openTunnelLocked(via)
+	isSearching := isDirectFailing || detour != nil && (p.clock.now < p.holdDownEnd || !detour.isResponsive())
+	spreadsWrites := detour == nil && !isSearching && p.shouldSpreadLocked()
+	needsTunnel := func(via *link) bool { return isSearching || spreadsWrites && p.isSpreadVoterLocked(via) }
+	if !p.pending.isEmpty() {
+		for _, via := range p.links {
+			if needsTunnel(via) && p.canOpenTunnelLocked(via) {
+				p.openTunnelLocked(via)
 			}
 		}
 	}
 	if isSearching && detour != nil {
-		c.surveyLocked() // an idle direct link would fail again unnoticed
+		p.pinger.surveyLocked() // an idle direct link would fail again unnoticed
 	}
 	if spreadsWrites {
-		c.listSpreadPathsLocked()
+		p.listSpreadPathsLocked()
 	}
-	c.leaveFailingPathsLocked()
-	c.closeIdleTunnelsLocked(needsTunnel)
+	p.leaveFailingPathsLocked()
+	p.closeIdleTunnelsLocked(needsTunnel)
 }
 
 // isDirectFitLocked reports whether nothing speaks against the direct link. On a voter that lags, the leader's replies
 // may wait behind the appends that share its connection.
-func (c *Client) isDirectFitLocked() bool {
-	return c.leader.isResponsive() && (c.local == nil || !c.local.view.IsLagging)
+func (p *leaderPaths) isDirectFitLocked() bool {
+	return p.leader.isResponsive() && (p.local == nil || !p.local.view.IsLagging)
 }
 
 // selectDetourLocked returns the tunnel that should replace the direct link, or nil.
-func (c *Client) selectDetourLocked() *link {
-	current := c.paths.detour
+func (p *leaderPaths) selectDetourLocked() *link {
+	current := p.detour
 	switch {
-	case !c.isDirectFitLocked():
+	case !p.isDirectFitLocked():
 	case current == nil:
 		return nil
-	case c.leader.hasAnswered() && (!current.isResponsive() || c.isDirectRestoredLocked()):
+	case p.leader.hasAnswered() && (!current.isResponsive() || p.isDirectRestoredLocked()):
 		return nil
 	}
 	best := current
-	for _, tunnel := range c.paths.tunnels {
-		if !tunnel.hasAnswered() || !c.leadsToLeaderLocked(tunnel) {
+	for _, tunnel := range p.tunnels {
+		if !tunnel.hasAnswered() || !p.leadsToLeaderLocked(tunnel) {
 			continue
 		}
 		if best == nil || !best.isResponsive() || tunnel.getTunnelCost()+minTunnelGain <= best.getTunnelCost() {
@@ -224,16 +218,16 @@ func (c *Client) selectDetourLocked() *link {
 }
 
 // isDirectRestoredLocked reports whether the responsive direct link is as good as the detour.
-func (c *Client) isDirectRestoredLocked() bool {
-	detour := c.paths.detour
+func (p *leaderPaths) isDirectRestoredLocked() bool {
+	detour := p.detour
 	// A relay may limit the rate, which no ping shows.
-	addsRelay := c.leader.stream.IsRelayed() && detour.stream != nil && !detour.stream.IsRelayed()
-	return c.clock.now >= c.paths.holdDownEnd && !addsRelay
+	addsRelay := p.leader.stream.IsRelayed() && detour.stream != nil && !detour.stream.IsRelayed()
+	return p.clock.now >= p.holdDownEnd && !addsRelay
 }
 
 // leaveFailingPathsLocked moves the calls for the leader from paths that do not respond to the one that does.
-func (c *Client) leaveFailingPathsLocked() {
-	selected := c.getLeaderPathLocked()
+func (p *leaderPaths) leaveFailingPathsLocked() {
+	selected := p.getLeaderPathLocked()
 	if !selected.isResponsive() {
 		return
 	}
@@ -242,14 +236,14 @@ func (c *Client) leaveFailingPathsLocked() {
 		if path.stream == nil {
 			timeout = silenceTimeout // a new client's tunnel, whose round trip is not known yet
 		}
-		hasFailed := !path.isResponsive() && c.clock.now-path.heardAt >= timeout
-		isBehindAppends := path == c.leader && path.isResponsive() && !c.isDirectFitLocked()
+		hasFailed := !path.isResponsive() && p.clock.now-path.heardAt >= timeout
+		isBehindAppends := path == p.leader && path.isResponsive() && !p.isDirectFitLocked()
 		if path != selected && (hasFailed || isBehindAppends) {
-			c.moveCallsLocked(path, (*call).followsLeader)
+			p.moveCallsLocked(path, (*call).followsLeader)
 		}
 	}
-	leave(c.leader)
-	for _, tunnel := range c.paths.tunnels {
+	leave(p.leader)
+	for _, tunnel := range p.tunnels {
 		leave(tunnel)
 	}
 }
@@ -260,9 +254,9 @@ func (call *call) followsLeader() bool {
 	return call.route.isLeader && call.kind != protocol.KindTransferLeader
 }
 
-func (c *Client) closeIdleTunnelsLocked(needsTunnel func(via *link) bool) {
-	for _, tunnel := range c.paths.tunnels {
-		isNeeded := c.leadsToLeaderLocked(tunnel) && (tunnel == c.paths.detour || needsTunnel(tunnel.tunnel.via))
+func (p *leaderPaths) closeIdleTunnelsLocked(needsTunnel func(via *link) bool) {
+	for _, tunnel := range p.tunnels {
+		isNeeded := p.leadsToLeaderLocked(tunnel) && (tunnel == p.detour || needsTunnel(tunnel.tunnel.via))
 		if !isNeeded && !tunnel.hasCalls() {
 			tunnel.tunnel.isClosed = true
 			tunnel.tunnel.close()

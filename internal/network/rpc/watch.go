@@ -59,8 +59,8 @@ func (t Target) Watch(
 	defer cancel(nil)
 	defer context.AfterFunc(c.ctx, func() { cancel(ErrClosed) })()
 	if t.route == (route{}) && !c.config.NodeOnly || t.route.isOnVoter {
-		c.addWatchCount(t.route, 1)
-		defer c.addWatchCount(t.route, -1)
+		c.watches.addWatchCount(t.route, 1)
+		defer c.watches.addWatchCount(t.route, -1)
 	}
 	w := &watch{client: c, route: t.route, request: *request, send: send, progressInterval: request.ProgressInterval}
 	w.source, _ = ctx.Value(watchSourceKey{}).(*identity.Key)
@@ -159,7 +159,7 @@ func (w *watch) run(ctx context.Context) error {
 			}
 			return protocol.Errorf(protocol.CodeUnavailable, "gave up after %v: %v", c.config.RetryTimeout, cause)
 		case !errors.Is(cause.error, errBetterNode) && !errors.Is(cause.error, errDraining):
-			c.avoidNode(node)
+			c.watches.avoidNode(node)
 		}
 	}
 }
@@ -188,7 +188,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 			"a pattern, a consumer group and a wait for a job need version 3", node.ShortString(), stream.Version())}
 	}
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	defer context.AfterFunc(w.client.getWatchContext(route, node), func() { stream.Close() })()
+	defer context.AfterFunc(w.client.watches.getWatchContext(route, node), func() { stream.Close() })()
 	request := w.request
 	endsEarly := returnIndex != 0 && (request.EndIndex == 0 || returnIndex <= request.EndIndex)
 	if endsEarly {
@@ -220,7 +220,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 		case protocol.FrameWatchResponse:
 			err = w.deliverMessage(node, message)
 		case protocol.FrameError:
-			err = decodeWatchError(message)
+			err = w.decodeError(route, node, message)
 		default:
 			err = fmt.Errorf("unexpected frame type %d on a watch stream", frameType)
 		}
@@ -235,7 +235,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 		// Another node would have to repeat the first parts of a log index.
 		if w.partialCount == 0 && time.Since(checkedAt) >= watchCheckInterval {
 			checkedAt = time.Now()
-			if w.client.hasBetterNode(w.route, node, w.request.StartIndex == startIndex) {
+			if w.client.watches.hasBetterNode(w.route, node, w.request.StartIndex == startIndex) {
 				return interruption{errBetterNode}
 			}
 		}
@@ -248,12 +248,14 @@ func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRe
 	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }
 
-func decodeWatchError(message []byte) error {
+func (w *watch) decodeError(route route, node identity.Key, message []byte) error {
 	decoded, err := decodeResult(protocol.FrameError, message)
 	switch {
 	case err != nil:
 		return err
 	case decoded.refusal.Code.IsRetryable() || decoded.refusal.Code == protocol.CodeCompacted:
+		return interruption{decoded.refusal}
+	case w.client.isRefusedByFallback(route, node, decoded.refusal):
 		return interruption{decoded.refusal}
 	default:
 		return decoded.refusal
@@ -303,7 +305,7 @@ func (w *watch) deliver(node identity.Key, response *protocol.WatchResponse) err
 		return nil
 	}
 	if count := len(response.Events); count > 0 {
-		w.client.observeEvent(response.Events[count-1].ModIndex)
+		w.client.floor.observeEvent(response.Events[count-1].ModIndex)
 	}
 	w.sentAt = time.Now()
 	return w.send(response)

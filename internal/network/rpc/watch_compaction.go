@@ -61,7 +61,7 @@ func (s *logSearch) recordFailure(isConfirmed bool) {
 	if isConfirmed {
 		last.deadline = time.Now().Add(voterSearchTimeout)
 	} else if time.Now().After(last.deadline) {
-		s.client.recordMissedSearch(last.voter)
+		s.client.watches.recordMissedSearch(last.voter)
 		s.removeCandidate(last.voter)
 	}
 }
@@ -76,9 +76,9 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 		timeout := repeatedSearchTimeout // the wait for an unreachable leader has dialed every voter
 		if hasLeaderRefused := len(s.refusers) > 1; hasLeaderRefused {
 			timeout = voterSearchTimeout
-			s.client.waitForMembers(ctx)
+			s.client.watches.waitForMembers(ctx)
 		}
-		s.hasListedVoters, s.candidates = true, s.client.listSearchCandidates(s.refusers, timeout)
+		s.hasListedVoters, s.candidates = true, s.client.watches.listSearchCandidates(s.refusers, timeout)
 	}
 	for len(s.candidates) > 0 && ctx.Err() == nil {
 		next := route{node: s.candidates[0].voter, isLocal: true}
@@ -92,7 +92,7 @@ func (s *logSearch) selectNextRoute(ctx context.Context) (route, error) {
 		s.recordFailure(false)
 	}
 	cause := "too few voters are reachable for the part before it"
-	if s.client.areRefusalsConclusive(s.refusers) {
+	if s.client.watches.areRefusalsConclusive(s.refusers) {
 		if cause = s.describeSilentHolder(ctx); cause == "" {
 			return route{}, s.compacted
 		}
@@ -137,32 +137,25 @@ func (s *logSearch) describeSilentHolder(ctx context.Context) string {
 	return fmt.Sprintf("%s, which may retain more, does not answer; start it, or read from that index", silent.Name)
 }
 
-// getMembers returns nil until the first member list has arrived.
-func (c *Client) getMembers() *membership.List {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	return c.directory.members
-}
-
 // waitForMembers lets the download of the first member list finish, because the seeds need not be all voters.
-func (c *Client) waitForMembers(ctx context.Context) {
+func (w *watchRouter) waitForMembers(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, voterSearchTimeout)
 	defer cancel()
 	for {
-		if c.getMembers() != nil || syncutil.Sleep(ctx, tickInterval) != nil {
+		if w.getMembers() != nil || syncutil.Sleep(ctx, tickInterval) != nil {
 			return
 		}
 	}
 }
 
 // listSearchCandidates returns the voters that are not in refusers.
-func (c *Client) listSearchCandidates(refusers []identity.Key, maxTimeout time.Duration) []searchCandidate {
+func (w *watchRouter) listSearchCandidates(refusers []identity.Key, maxTimeout time.Duration) []searchCandidate {
 	var candidates []searchCandidate
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	for _, voter := range c.directory.listPresumedVoters() {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for _, voter := range w.directory.listPresumedVoters() {
 		timeout := maxTimeout
-		if link := c.links[voter]; link != nil && time.Since(link.missedSearchAt) < voterSearchTimeout {
+		if link := w.links[voter]; link != nil && time.Since(link.missedSearchAt) < voterSearchTimeout {
 			timeout = repeatedSearchTimeout
 		}
 		if !slices.Contains(refusers, voter) {
@@ -172,31 +165,31 @@ func (c *Client) listSearchCandidates(refusers []identity.Key, maxTimeout time.D
 	return candidates
 }
 
-func (c *Client) recordMissedSearch(voter identity.Key) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if link := c.links[voter]; link != nil {
+func (w *watchRouter) recordMissedSearch(voter identity.Key) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if link := w.links[voter]; link != nil {
 		link.missedSearchAt = time.Now()
 	}
 }
 
 // areRefusalsConclusive reports whether refusers has every voter, or else the leader or a majority that the client
 // still reaches. Otherwise the silence of the other voters may be an outage of the client's own link.
-func (c *Client) areRefusalsConclusive(refusers []identity.Key) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if c.directory.members == nil {
+func (w *watchRouter) areRefusalsConclusive(refusers []identity.Key) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.directory.members == nil {
 		return false
 	}
-	voters := c.directory.voters
+	voters := w.directory.voters
 	refusedCount, reachableCount := 0, 0
 	for _, voter := range voters {
 		if !slices.Contains(refusers, voter) {
 			continue
 		}
 		refusedCount++
-		if link := c.links[voter]; link != nil && link.isUsable() && !link.isStalled() {
-			if link == c.leader {
+		if link := w.links[voter]; link != nil && link.isUsable() && !link.isStalled() {
+			if link == w.leader {
 				return true
 			}
 			reachableCount++

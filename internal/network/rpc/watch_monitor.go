@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"context"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -23,87 +24,112 @@ type watchMonitor struct {
 	currentNode identity.Key // the node that served the last linearizable read, or zero if none did
 }
 
-func (c *Client) getMonitor(watched route) *watchMonitor {
+// watchRouter decides when a watch leaves its node, and which voters it asks for a compacted range.
+type watchRouter struct {
+	*clientState
+	ranking *voterRanking
+	execute func(*call) (*protocol.Response, error)
+
+	monitor watchMonitor
+	// voterMonitor serves the watches of OnNearestVoter.
+	voterMonitor watchMonitor
+}
+
+func (w *watchRouter) getMonitor(watched route) *watchMonitor {
 	if watched.isOnVoter {
-		return &c.voterMonitor
+		return &w.voterMonitor
 	}
-	return &c.monitor
+	return &w.monitor
 }
 
-func (c *Client) addWatchCount(watched route, delta int) {
-	monitor := c.getMonitor(watched)
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (w *watchRouter) addWatchCount(watched route, delta int) {
+	monitor := w.getMonitor(watched)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	monitor.watchCount += delta
-	if !monitor.isRunning && !c.isClosed {
+	if !monitor.isRunning && !w.isClosed {
 		monitor.isRunning = true
-		c.goroutines.Go(func() { c.monitorWatches(watched) })
+		w.goroutines.Go(func() { w.monitorWatches(watched) })
 	}
 }
 
-func (c *Client) monitorWatches(watched route) {
-	monitor := c.getMonitor(watched)
+func (w *watchRouter) monitorWatches(watched route) {
+	monitor := w.getMonitor(watched)
 	for {
 		select {
 		case <-time.After(watchMonitorInterval):
-		case <-c.ctx.Done():
+		case <-w.ctx.Done():
 			return
 		}
-		c.mutex.Lock()
+		w.mutex.Lock()
 		if monitor.watchCount == 0 {
 			*monitor = watchMonitor{}
-			c.mutex.Unlock()
+			w.mutex.Unlock()
 			return
 		}
-		_, isPinned := c.getPreferredNodeLocked(route{isLocal: true, isOnVoter: watched.isOnVoter})
-		c.mutex.Unlock()
+		_, isPinned := w.getPreferredNodeLocked(route{isLocal: true, isOnVoter: watched.isOnVoter})
+		w.mutex.Unlock()
 		if isPinned {
 			continue
 		}
-		read := newInternalRead(c.ctx, purposeMonitor, watched, protocol.ReadOptions{MaxWait: watchMonitorWait})
-		_, _ = c.execute(read) // a failure leaves read.node zero
-		c.mutex.Lock()
+		read := newInternalRead(w.ctx, purposeMonitor, watched, protocol.ReadOptions{MaxWait: watchMonitorWait})
+		_, _ = w.execute(read) // a failure leaves read.node zero
+		w.mutex.Lock()
 		monitor.currentNode = read.node
-		c.mutex.Unlock()
+		w.mutex.Unlock()
 	}
 }
 
 // hasBetterNode reports whether a watch on route should leave node. isIdle means that its index has not advanced.
-func (c *Client) hasBetterNode(route route, node identity.Key, isIdle bool) bool {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+func (w *watchRouter) hasBetterNode(route route, node identity.Key, isIdle bool) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
 	if route.isLeader {
-		return c.leader != nil && c.leader.key != node
+		return w.leader != nil && w.leader.key != node
 	}
-	preferred, isPinned := c.getPreferredNodeLocked(route)
+	preferred, isPinned := w.getPreferredNodeLocked(route)
 	if isPinned {
 		return false
 	}
-	health := &c.links[node].health[classLocal]
-	current := c.links[c.getMonitor(route).currentNode]
+	health := &w.links[node].health[classLocal]
+	current := w.links[w.getMonitor(route).currentNode]
 	isOtherCurrent := current != nil && current.key != node && current.isUsable()
-	isBehindLeader := health.isLagging && c.hasUsableLeaderLocked() && c.leader.key != node
+	isBehindLeader := health.isLagging && w.hasUsableLeaderLocked() && w.leader.key != node
 	if isIdle && (isOtherCurrent || isBehindLeader) {
-		c.avoidNodeLocked(node)
+		w.avoidNodeLocked(node)
 		return true
 	}
 	if !isOtherCurrent || current.health[classLocal].isLagging {
 		return false
 	}
-	isNearer := node != preferred && c.isNearLocked(current) && current.isNearerThan(c.links[node])
+	isNearer := node != preferred && w.ranking.isNearLocked(current) && current.isNearerThan(w.links[node])
 	return current.key == preferred || isNearer
 }
 
 // avoidNode makes watches and local reads prefer other nodes for a while.
-func (c *Client) avoidNode(node identity.Key) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.avoidNodeLocked(node)
+func (w *watchRouter) avoidNode(node identity.Key) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.avoidNodeLocked(node)
 }
 
-func (c *Client) avoidNodeLocked(node identity.Key) {
-	if !c.clock.isTicking {
-		c.clock.advance(maxIdleStep) // or the idle time would use up the penalty
+func (w *watchRouter) avoidNodeLocked(node identity.Key) {
+	if !w.clock.isTicking {
+		w.clock.advance(maxIdleStep) // or the idle time would use up the penalty
 	}
-	c.links[node].health[classLocal].avoidUntil = c.clock.now + readPenalty
+	w.links[node].health[classLocal].avoidUntil = w.clock.now + readPenalty
+}
+
+// getWatchContext returns a context that ends when a watch on route should leave node.
+func (w *watchRouter) getWatchContext(route route, node identity.Key) context.Context {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if !w.hasChoiceLocked(route) {
+		return context.Background()
+	}
+	link := w.links[node]
+	if link.watchContext == nil {
+		link.watchContext, link.endWatches = context.WithCancel(context.Background())
+	}
+	return link.watchContext
 }

@@ -19,12 +19,12 @@ func hasAccessLink(role membership.Role) bool {
 
 // getSendWindowBytes returns the first send window of conn, or 0 if it has none. A receiver of version 2 recognizes
 // a slow download only by TLS records that arrive in parts, so it must not get the short ones of a window.
-func (t *Transport) getSendWindowBytes(conn *connection) int64 {
-	isLoopback, isUplink := conn.peerRole == 0, hasAccessLink(t.config.Role) && !hasAccessLink(conn.peerRole)
+func (e *endpoint) getSendWindowBytes(conn *connection) int64 {
+	isLoopback, isUplink := conn.peerRole == 0, hasAccessLink(e.config.Role) && !hasAccessLink(conn.peerRole)
 	switch {
 	case conn.isBetweenVoters || isLoopback || conn.version < version.V3 && !isUplink:
 		return 0
-	case hasAccessLink(t.config.Role) || hasAccessLink(conn.peerRole):
+	case hasAccessLink(e.config.Role) || hasAccessLink(conn.peerRole):
 		return mux.DefaultSendWindowBytes
 	default:
 		return serverSendWindowBytes
@@ -49,11 +49,11 @@ func (l *accessLink) addConnection(conn *connection) {
 
 // shareLinkStateLocked runs on each tick. A queue on one connection lengthens the timeouts of all that share its
 // link. A standby connection gets the window of the active one, so that writes to a new leader start at full rate.
-func (t *Transport) shareLinkStateLocked(visitedPeers iter.Seq[*peer]) {
-	own := accessLink{queueAllowance: t.handshakeGate.getQueueAllowance()}
+func (m *monitor) shareLinkStateLocked(visitedPeers iter.Seq[*peer]) {
+	own := accessLink{queueAllowance: m.handshakeGate.getQueueAllowance()}
 	hasSlowHandshake := own.queueAllowance > 0
-	if hasAccessLink(t.config.Role) {
-		for _, peer := range t.peers {
+	if hasAccessLink(m.config.Role) {
+		for _, peer := range m.peers {
 			for conn := range peer.allConnections {
 				own.addConnection(conn)
 			}

@@ -45,20 +45,20 @@ func (t *Transport) CheckAddress(ctx context.Context, key identity.Key, address 
 	var raw net.Conn
 	var err error
 	if address == "" {
-		raw, err = t.dialLocalSocket(ctx, key)
+		raw, err = t.sockets.dialLocalSocket(ctx, key)
 	} else {
-		raw, err = t.dialAddress(ctx, address)
+		raw, err = t.sockets.dialAddress(ctx, address)
 	}
 	if err != nil {
 		return fail(StepConnect, err)
 	}
-	link, err := t.authenticate(ctx, raw, nil, key)
+	link, err := t.tls.authenticate(ctx, raw, nil, key)
 	if err != nil {
 		return fail(StepHandshake, err)
 	}
 	defer link.Close()
 	check.HandshakeDuration = link.rtt
-	err = t.sendLinkQuery(ctx, link)
+	err = t.handshaker.sendLinkQuery(ctx, link)
 	if errors.Is(err, wire.ErrMalformed) { // every signature in the reply covers the node's cluster ID
 		err = fmt.Errorf("%w: the node's signatures are not for cluster %s", ErrWrongCluster, t.GetClusterID())
 	}

@@ -63,8 +63,8 @@ type handshakeWatcher interface {
 }
 
 // watchHandshake watches raw until stop is called.
-func (t *Transport) watchHandshake(raw net.Conn) (stop func()) {
-	if watcher, isWatcher := t.config.Network.(handshakeWatcher); isWatcher {
+func (d *socketDialer) watchHandshake(raw net.Conn) (stop func()) {
+	if watcher, isWatcher := d.config.Network.(handshakeWatcher); isWatcher {
 		return watcher.watchHandshake(raw)
 	}
 	return func() {}

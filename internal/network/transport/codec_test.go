@@ -144,17 +144,18 @@ func TestOwnerSupersedesTheRecordOfItsOlderProcess(t *testing.T) {
 	node, err := New(Config{PrivateKey: key, Role: membership.RoleFollower})
 	require.NoError(t, err)
 	node.listener = fixedListener{}
-	node.refreshOwnRecordLocked(0)
+	node.addresses.refreshOwnRecordLocked(0)
 	learn := func(sequence uint64) {
-		_, err := node.learnRecord(signAddressRecord(key, identity.ClusterID{}, sequence, []string{"old:1"}).encoded, nil)
+		record := signAddressRecord(key, identity.ClusterID{}, sequence, []string{"old:1"})
+		_, err := node.addresses.learnRecord(record.encoded, nil)
 		require.NoError(t, err)
 	}
-	future := node.ownRecord.sequence + uint64(time.Hour.Microseconds())
+	future := node.addresses.ownRecord.sequence + uint64(time.Hour.Microseconds())
 	learn(future)
-	require.Equal(t, future+1, node.ownRecord.sequence)
-	require.Equal(t, []string{"127.0.0.1:1"}, node.ownRecord.addresses)
+	require.Equal(t, future+1, node.addresses.ownRecord.sequence)
+	require.Equal(t, []string{"127.0.0.1:1"}, node.addresses.ownRecord.addresses)
 	learn(future + 2)
-	require.Equal(t, future+1, node.ownRecord.sequence, "two processes with one key must not loop")
+	require.Equal(t, future+1, node.addresses.ownRecord.sequence, "two processes with one key must not loop")
 }
 
 func FuzzPeerCache(f *testing.F) {

@@ -20,6 +20,7 @@ const (
 	// spareDialDelay is the time that the previous feed server gets after an outage, before the others are tried.
 	spareDialDelay         = time.Second
 	serverHandshakeStagger = 2 * time.Second
+	fleetCircuitStagger    = 1200 * time.Millisecond
 )
 
 var errDialUnneeded = errors.New("nothing waits for the connection any more")
@@ -32,15 +33,15 @@ func (t *Transport) IsDialAdvancing(key identity.Key) bool {
 	return t.isDialAdvancingLocked(key)
 }
 
-func (t *Transport) isDialAdvancingLocked(key identity.Key) bool {
-	peer := t.peers[peerID{key: key}]
+func (e *endpoint) isDialAdvancingLocked(key identity.Key) bool {
+	peer := e.peers[peerID{key: key}]
 	return peer != nil && time.Now().Before(peer.nextStepTime)
 }
 
 // isFeedServerAnsweringLocked reports whether this leaf is about to have an upstream, and so needs no relay.
-func (t *Transport) isFeedServerAnsweringLocked() bool {
-	isAdvancing := func(server *membership.Member) bool { return t.isDialAdvancingLocked(server.Key) }
-	return t.hasRole(membership.RoleLeaf) && slices.ContainsFunc(t.members.FeedServers(), isAdvancing)
+func (e *endpoint) isFeedServerAnsweringLocked() bool {
+	isAdvancing := func(server *membership.Member) bool { return e.isDialAdvancingLocked(server.Key) }
+	return e.hasRole(membership.RoleLeaf) && slices.ContainsFunc(e.members.FeedServers(), isAdvancing)
 }
 
 // getHandshakeStagger returns how long the next route waits after a direct attempt has connected. A feed server that
@@ -58,18 +59,19 @@ func (p *peer) expectDialStep(roundTrip time.Duration) {
 	p.nextStepTime = time.Now().Add(min(dialStagger+stepRoundTrips*roundTrip, spareDialDelay))
 }
 
-func (t *Transport) expectCircuitStep(relay, target identity.Key) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.getPeerLocked(peerID{key: target}).expectDialStep(t.getPeerLocked(peerID{key: relay}).lastRTT)
+func (d *circuitDialer) expectCircuitStep(relay, target identity.Key) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.getPeerLocked(peerID{key: target}).expectDialStep(d.getPeerLocked(peerID{key: relay}).lastRTT)
 }
 
 // mustYield is called before a handshake. If the race has hung, those to all other feed servers have hung too, and
-// continue together. Then the dial to a new server waits.
+// continue together. Then the dial to a new server waits, and so does that to a relay which the leaf may not need.
 func (r *dialRace) mustYield() bool {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	return (r.isInOutage || time.Since(r.startTime) >= connectInterval) && r.isSpareServerLocked()
+	hasHung := r.sockets.isInOutage || time.Since(r.startTime) >= connectInterval
+	return hasHung && (r.isSpareServerLocked() || r.isSpareRelayLocked())
 }
 
 func (r *dialRace) yieldAfterOutage(ctx context.Context) error {
@@ -86,11 +88,27 @@ func (r *dialRace) yieldToPreviousServer(ctx context.Context) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if r.peer.waiterCount == 0 {
+	if r.peer.waiterCount == 0 && !r.peer.lanes[r.lane].isMaintained {
 		r.peer.lanes[r.lane].dials[r.goal].abandon()
 		return errDialUnneeded
 	}
 	return nil
+}
+
+// isSpareRelayLocked reports whether the peer is a relay, and this leaf of a large fleet probably needs none.
+func (r *dialRace) isSpareRelayLocked() bool {
+	return r.sockets.wake.redialLimits.prefersDirect() && r.getRoleLocked(r.peer.id.key) == membership.RoleRelay
+}
+
+// getRouteStagger returns how long the next route waits after the start of started. A circuit to a busy feed server
+// outlasts the usual stagger, and each further relay would cost a leaf of a large fleet two more handshakes.
+func (r *dialRace) getRouteStagger(started route) time.Duration {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if started.kind == routeRelayed && r.sockets.wake.redialLimits.IsEnabled && r.isFeedServerLocked(r.peer.id.key) {
+		return max(r.delay, fleetCircuitStagger)
+	}
+	return r.delay
 }
 
 // isSpareServerLocked reports whether the peer is a feed server that this process has not used, unlike another.

@@ -38,7 +38,7 @@ type attemptResult struct {
 
 // dialRace is one dial. Its attempts share the fields above the maps.
 type dialRace struct {
-	*Transport
+	*peerDialer
 	peer        *peer
 	lane        lane
 	goal        dialGoal
@@ -54,14 +54,14 @@ type dialRace struct {
 
 // raceRoutes returns the first link on which peer proves its key. No loser has
 // sent a hello, so the peer never counts on a connection that is then abandoned.
-func (t *Transport) raceRoutes(ctx context.Context, peer *peer, lane lane, goal dialGoal) (*link, error) {
-	t.mutex.Lock()
+func (d *peerDialer) raceRoutes(ctx context.Context, peer *peer, lane lane, goal dialGoal) (*link, error) {
+	d.mutex.Lock()
 	r := &dialRace{
-		Transport: t, peer: peer, lane: lane, goal: goal, delay: dialStagger + min(2*peer.lastRTT, 250*time.Millisecond),
+		peerDialer: d, peer: peer, lane: lane, goal: goal, delay: dialStagger + min(2*peer.lastRTT, 250*time.Millisecond),
 		results: make(chan attemptResult), progressed: make(chan struct{}, 1), circuitSlot: make(chan struct{}, 1),
 		started: map[route]bool{}, pendingCounts: map[route]int{}, startTime: time.Now(),
 	}
-	t.mutex.Unlock()
+	d.mutex.Unlock()
 	timeout := dialTimeout
 	if goal == goalDirect {
 		timeout = upgradeTimeout
@@ -80,7 +80,7 @@ func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, er
 	var stagger <-chan time.Time // nil when the next route may start
 	for {
 		r.mutex.Lock()
-		routes, changed, wasRelayed := r.listRoutesLocked(r.peer, r.lane, r.goal), r.peer.changed, r.peer.wasRelayed
+		routes, changed, wasRelayed := r.routes.listRoutesLocked(r.peer, r.lane, r.goal), r.peer.changed, r.peer.wasRelayed
 		r.mutex.Unlock()
 
 		index := slices.IndexFunc(routes, func(candidate route) bool { return !r.started[candidate] })
@@ -96,7 +96,7 @@ func (r *dialRace) run(ctx context.Context, attempts *sync.WaitGroup) (*link, er
 			// A lookup is cheap, so it holds up the rest only when it is the first route.
 			isLikely := next.kind == routeRelayed || next.kind == routeLocal || next.kind == routeDirect && !wasRelayed
 			if isLikely || next.kind == routeLookup && index == 0 {
-				stagger = time.After(r.delay)
+				stagger = time.After(r.getRouteStagger(next))
 			}
 			continue
 		}
@@ -157,7 +157,7 @@ func (r *dialRace) runAttempt(ctx context.Context, attempted route) {
 	case routeLocal:
 		result.link, result.err = r.attemptLocal(ctx)
 	case routeLookup:
-		r.lookUpAddresses(ctx, r.peer.id.key)
+		r.locator.lookUpAddresses(ctx, r.peer.id.key)
 	case routeDialBack:
 		r.mutex.Lock()
 		if conn := r.peer.selectAnyConnection(); conn != nil {
@@ -189,7 +189,7 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 	link, err := r.authenticateInTurn(ctx, raw, roundTrip)
 	if err != nil {
 		r.recordDialStep(0) // no answer follows
-		r.querySuccessor(ctx, address, err)
+		r.seedSearch.querySuccessor(ctx, address, err)
 		return nil, err
 	}
 	r.recordDialStep(min(roundTrip, link.rtt)) // either may include a retransmission
@@ -199,7 +199,7 @@ func (r *dialRace) attemptDirect(ctx context.Context, address string) (*link, er
 
 func (r *dialRace) connectDirect(ctx context.Context, address string) (net.Conn, time.Duration, error) {
 	startTime := time.Now()
-	raw, err := r.connect(ctx, address)
+	raw, err := r.sockets.connect(ctx, address)
 	r.recordConnectResult(r.peer, address, err)
 	if err != nil {
 		return nil, 0, err
@@ -226,8 +226,8 @@ func (r *dialRace) authenticateInTurn(
 		}
 		defer func() { release(dialed) }()
 	}
-	defer r.watchHandshake(raw)()
-	return r.authenticate(ctx, raw, nil, r.peer.id.key)
+	defer r.sockets.watchHandshake(raw)()
+	return r.tls.authenticate(ctx, raw, nil, r.peer.id.key)
 }
 
 func (r *dialRace) recordDialStep(roundTrip time.Duration) {
@@ -247,7 +247,7 @@ func (r *dialRace) attemptCircuit(ctx context.Context, relay identity.Key) (*lin
 		return nil, err
 	}
 	return r.runInCircuitSlot(ctx, dialStagger+4*control.session.GetStats().RTT, func() (*link, error) {
-		return r.dialCircuit(ctx, relay, r.peer.id.key, r.lane, r.yieldAfterOutage)
+		return r.circuits.dialCircuit(ctx, relay, r.peer.id.key, r.lane, r.yieldAfterOutage)
 	})
 }
 
@@ -267,7 +267,8 @@ func (r *dialRace) runInCircuitSlot(ctx context.Context, maxWait time.Duration, 
 	}
 	link, err = dial()
 	r.mutex.Lock()
-	expectsDirect := r.goal == goalAny && !r.config.RelayOnly && !r.peer.wasRelayed && len(r.listAddressesLocked(r.peer)) > 0
+	expectsDirect := r.goal == goalAny && !r.config.RelayOnly && !r.peer.wasRelayed &&
+		len(r.addresses.listLocked(r.peer)) > 0
 	r.mutex.Unlock()
 	if err == nil && expectsDirect {
 		_ = syncutil.Sleep(ctx, min(2*link.rtt, maxCircuitDelay))

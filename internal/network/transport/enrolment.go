@@ -25,7 +25,7 @@ type enrolmentHandler = func(ctx context.Context, query []byte) (reply []byte, e
 
 // HandleEnrolment is Handle for enrolment queries.
 func (g *HandlerGroup) HandleEnrolment(handler enrolmentHandler) {
-	g.transport.enrolmentHandler.Store(new(func(ctx context.Context, query []byte) ([]byte, error) {
+	g.transport.handshaker.enrolmentHandler.Store(new(func(ctx context.Context, query []byte) ([]byte, error) {
 		if !g.enter() {
 			return nil, errPeerShutdown
 		}
@@ -37,12 +37,12 @@ func (g *HandlerGroup) HandleEnrolment(handler enrolmentHandler) {
 	}))
 }
 
-func (t *Transport) serveEnrolmentQuery(link *link, query []byte) error {
-	handler := t.enrolmentHandler.Load()
+func (h *handshaker) serveEnrolmentQuery(link *link, query []byte) error {
+	handler := h.enrolmentHandler.Load()
 	if handler == nil {
 		return writeReply(link, nil, newRefusal(ErrUnreachable, 0, "this node takes no enrolment request"))
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, EnrolmentTimeout)
+	ctx, cancel := context.WithTimeout(h.ctx, EnrolmentTimeout)
 	defer cancel()
 	reply, err := (*handler)(ctx, query)
 	_ = link.SetWriteDeadline(time.Now().Add(handshakeTimeout))
@@ -70,13 +70,13 @@ func QueryEnrolment(
 func (t *Transport) queryEnrolment(
 	ctx context.Context, key identity.Key, address string, query []byte,
 ) ([]byte, error) {
-	raw, err := t.dialAddress(ctx, address)
+	raw, err := t.sockets.dialAddress(ctx, address)
 	if err != nil {
 		return nil, err
 	}
 	defer raw.Close()
-	defer t.watchHandshake(raw)()
-	link, err := t.authenticate(ctx, raw, nil, key)
+	defer t.sockets.watchHandshake(raw)()
+	link, err := t.tls.authenticate(ctx, raw, nil, key)
 	if err != nil {
 		return nil, err
 	}

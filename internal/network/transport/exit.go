@@ -33,16 +33,16 @@ func (t *Transport) HasExited(key identity.Key) bool {
 	for range peer.allConnections {
 		return false
 	}
-	addresses := t.listCurrentAddressesLocked(peer)
+	addresses := t.addresses.listCurrentLocked(peer)
 	mayBeListening := func(address string) bool { return !slices.Contains(peer.exit.refusedAddresses, address) }
 	return len(addresses) > 0 && !slices.ContainsFunc(addresses, mayBeListening)
 }
 
-// listCurrentAddressesLocked returns the addresses that peer last announced, or else those of the member
+// listCurrentLocked returns the addresses that peer last announced, or else those of the member
 // list. If a dial has reached one of them it returns only that, because the others may lead to another machine.
-func (t *Transport) listCurrentAddressesLocked(peer *peer) []string {
-	addresses := t.getHintsLocked(peer.id.key)
-	if record := t.records[peer.id.key]; record != nil && len(record.addresses) > 0 {
+func (b *addressBook) listCurrentLocked(peer *peer) []string {
+	addresses := b.getHintsLocked(peer.id.key)
+	if record := b.records[peer.id.key]; record != nil && len(record.addresses) > 0 {
 		addresses = record.addresses
 	}
 	if slices.Contains(addresses, peer.lastAddress) {
@@ -52,16 +52,16 @@ func (t *Transport) listCurrentAddressesLocked(peer *peer) []string {
 }
 
 // recordConnectResult notes whether address refused a TCP connection to peer. Other errors show nothing.
-func (t *Transport) recordConnectResult(peer *peer, address string, err error) {
+func (d *peerDialer) recordConnectResult(peer *peer, address string, err error) {
 	isRefused := errors.Is(err, syscall.ECONNREFUSED)
 	if err != nil && !isRefused {
 		return
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.endDetachedLocked(peer, laneData, address, err)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.endDetachedLocked(peer, laneData, address, err)
 	// Removing outdated addresses bounds the list.
-	current := t.listCurrentAddressesLocked(peer)
+	current := d.addresses.listCurrentLocked(peer)
 	peer.exit.refusedAddresses = slices.DeleteFunc(peer.exit.refusedAddresses, func(refused string) bool {
 		return refused == address || !slices.Contains(current, refused)
 	})

@@ -52,25 +52,25 @@ func readMemberState(decoder *wire.Decoder) memberState {
 	return memberState{listedVersion: decoder.ReadUint(), summary: voterchain.ReadSummary(decoder)}
 }
 
-func (t *Transport) getMemberStateLocked() memberState {
-	return memberState{listedVersion: t.listedVersion, summary: t.getChain().summary}
+func (d *removalDetector) getMemberStateLocked() memberState {
+	return memberState{listedVersion: d.listedVersion, summary: d.getChain().summary}
 }
 
 func writeLinks(link *link, links []voterchain.Link, records []string) error {
 	return writeFrame(link, frameLinks, wire.AppendStrings(voterchain.AppendLinks(nil, links), records))
 }
 
-func (t *Transport) handleLinkFrame(link *link, payload []byte) error {
+func (x *chainExchange) handleLinkFrame(link *link, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	links, records := voterchain.ReadLinks(decoder), decoder.ReadStrings()
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode voter links: %w", err)
 	}
-	if err := t.learnLinks(links, link.peerKey); err != nil {
+	if err := x.learnLinks(links, link.peerKey); err != nil {
 		return err
 	}
 	for _, record := range records {
-		if _, err := t.learnRecord([]byte(record), nil); err != nil {
+		if _, err := x.addresses.learnRecord([]byte(record), nil); err != nil {
 			return err
 		}
 	}
@@ -78,25 +78,25 @@ func (t *Transport) handleLinkFrame(link *link, payload []byte) error {
 }
 
 // readHandshakeReply runs on the dialer, and serves the frames that precede the reply.
-func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
+func (h *handshaker) readHandshakeReply(link *link) ([]byte, error) {
 	for range maxHandshakeReplies {
 		frameType, payload, err := wire.NewFrameReader(link, maxLinkFrameBytes).ReadFrame()
 		switch {
 		case err != nil:
 		case frameType == frameLinks:
-			err = t.handleLinkFrame(link, payload)
+			err = h.links.handleLinkFrame(link, payload)
 		case frameType == frameRemovalNotice:
-			err = t.handleRemovalNotice(payload)
+			err = h.removal.handleNotice(payload)
 		case frameType == frameSuccessions:
-			_, err = t.successions.handleChain(link, payload)
+			_, err = h.successions.handleChain(link, payload)
 		case frameType == frameSuccessionRequest:
-			err = t.successions.answerRequest(link)
-		case frameType == frameLinkRequest && t.IsTrusted(link.peerKey):
-			err = writeLinks(link, t.getChain().GetLinks(), nil)
+			err = h.successions.answerRequest(link)
+		case frameType == frameLinkRequest && h.IsTrusted(link.peerKey):
+			err = writeLinks(link, h.getChain().GetLinks(), nil)
 		default:
 			reply, err := decodeReply(frameType, payload, nil)
-			t.recordAdmission(link.peerKey, err)
-			if t.isOutdatedRefusal(link, err) {
+			h.removal.recordAdmission(link.peerKey, err)
+			if h.removal.isOutdatedRefusal(link, err) {
 				err = fmt.Errorf("%w (%w)", err, ErrPeerOutdated)
 			}
 			return reply, err
@@ -109,21 +109,21 @@ func (t *Transport) readHandshakeReply(link *link) ([]byte, error) {
 }
 
 // isOutdatedRefusal relies on writeRefusal, which says ErrRemoved if its list is newer than listedVersion.
-func (t *Transport) isOutdatedRefusal(link *link, err error) bool {
+func (d *removalDetector) isOutdatedRefusal(link *link, err error) bool {
 	if !errors.Is(err, ErrNotMember) || errors.Is(err, ErrRemoved) {
 		return false
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.listedVersion > 0
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.listedVersion > 0
 }
 
 // requestLinks runs on the acceptor. It lets a voter prove that it belongs to a list that this node has missed.
-func (t *Transport) requestLinks(link *link, received *hello) error {
-	if received.role != membership.RoleVoter || received.clusterID != t.GetClusterID() || t.IsTrusted(link.peerKey) {
+func (h *handshaker) requestLinks(link *link, received *hello) error {
+	if received.role != membership.RoleVoter || received.clusterID != h.GetClusterID() || h.IsTrusted(link.peerKey) {
 		return nil
 	}
-	ownSummary := t.getChain().summary
+	ownSummary := h.getChain().summary
 	isUnknown := func(fingerprint uint64) bool { return !slices.Contains(ownSummary, fingerprint) }
 	if !slices.ContainsFunc(received.summary, isUnknown) {
 		return nil
@@ -138,14 +138,14 @@ func (t *Transport) requestLinks(link *link, received *hello) error {
 	if frameType != frameLinks {
 		return fmt.Errorf("%w: the reply to a link request has frame type %d", wire.ErrMalformed, frameType)
 	}
-	return t.handleLinkFrame(link, payload)
+	return h.links.handleLinkFrame(link, payload)
 }
 
 // qualifyRefusal replaces ErrNotMember for a new client if this node may have missed the client's addition.
 // A client that has seen a list with its key can tell that by itself.
-func (t *Transport) qualifyRefusal(link *link, received *hello, refusal error) error {
+func (h *handshaker) qualifyRefusal(link *link, received *hello, refusal error) error {
 	isNewClient := received.role == membership.RoleClient && received.listedVersion == 0
-	if !isNewClient || !errors.Is(refusal, ErrNotMember) || t.config.IsListCurrent == nil || t.config.IsListCurrent() {
+	if !isNewClient || !errors.Is(refusal, ErrNotMember) || h.config.IsListCurrent == nil || h.config.IsListCurrent() {
 		return refusal
 	}
 	return newRefusal(ErrUnreachable, getRetryAfter(refusal),
@@ -155,16 +155,16 @@ func (t *Transport) qualifyRefusal(link *link, received *hello, refusal error) e
 
 // writeRefusal ends a handshake with refusal. A key that is not a member learns only whether it was
 // removed, and if it was a voter, the links that prove it. The dialer sees a close if a write fails.
-func (t *Transport) writeRefusal(link *link, dialer memberState, refusal error) {
+func (h *handshaker) writeRefusal(link *link, dialer memberState, refusal error) {
 	_ = link.SetWriteDeadline(time.Now().Add(handshakeTimeout))
 	if errors.Is(refusal, ErrNotMember) {
-		if proof := dialer.summary.ListMissing(t.getChain().ListRemovalProof(link.peerKey)); len(proof) > 0 {
+		if proof := dialer.summary.ListMissing(h.getChain().ListRemovalProof(link.peerKey)); len(proof) > 0 {
 			_ = writeLinks(link, proof, nil)
 		}
-		if t.isRemovedSince(link.peerKey, dialer.listedVersion) {
+		if h.isRemovedSince(link.peerKey, dialer.listedVersion) {
 			refusal = newRemovalRefusal(link.peerKey)
-			if t.hasRole(membership.RoleRelay) {
-				t.forwardRemovalNotice(link)
+			if h.hasRole(membership.RoleRelay) {
+				h.removal.forwardNotice(link)
 			}
 		}
 	}
@@ -172,65 +172,65 @@ func (t *Transport) writeRefusal(link *link, dialer memberState, refusal error) 
 }
 
 // serveLinkQuery gives a member the links that it lacks, and the addresses of the voters and relays.
-func (t *Transport) serveLinkQuery(link *link, payload []byte) error {
+func (h *handshaker) serveLinkQuery(link *link, payload []byte) error {
 	decoder := wire.NewDecoder(payload)
 	dialer := readMemberState(decoder)
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode link query: %w", err)
 	}
-	if !t.IsTrusted(link.peerKey) {
+	if !h.IsTrusted(link.peerKey) {
 		refusal := newNotMemberRefusal(link.peerKey)
-		t.writeRefusal(link, dialer, refusal)
+		h.writeRefusal(link, dialer, refusal)
 		return refusal
 	}
-	if err := t.successions.writeChain(link); err != nil {
+	if err := h.successions.writeChain(link); err != nil {
 		return err
 	}
 	var records []string
-	t.mutex.Lock()
-	if t.isCoreLocked(t.self) {
-		records = append(records, string(t.ownRecord.encoded))
+	h.mutex.Lock()
+	if h.isCoreLocked(h.self) {
+		records = append(records, string(h.addresses.ownRecord.encoded))
 	}
-	for _, record := range t.listCoreRecordsLocked() {
+	for _, record := range h.addresses.listCoreRecordsLocked() {
 		records = append(records, string(record.encoded))
 	}
-	t.mutex.Unlock()
-	if err := writeLinks(link, dialer.summary.ListMissing(t.getChain().GetLinks()), records); err != nil {
+	h.mutex.Unlock()
+	if err := writeLinks(link, dialer.summary.ListMissing(h.getChain().GetLinks()), records); err != nil {
 		return err
 	}
 	return writeReply(link, nil, nil)
 }
 
 // queryLinks asks the process with key at address, which need not be trusted, for newer voters.
-func (t *Transport) queryLinks(key identity.Key, address string) error {
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+func (h *handshaker) queryLinks(key identity.Key, address string) error {
+	ctx, cancel := context.WithTimeout(h.ctx, dialTimeout)
 	defer cancel()
-	raw, err := t.dialAddress(ctx, address)
+	raw, err := h.sockets.dialAddress(ctx, address)
 	if err != nil {
 		return err
 	}
-	link, err := t.authenticate(ctx, raw, nil, key)
+	link, err := h.tls.authenticate(ctx, raw, nil, key)
 	if err != nil {
 		return err
 	}
 	defer link.Close()
-	if err := t.sendLinkQuery(ctx, link); err != nil {
+	if err := h.sendLinkQuery(ctx, link); err != nil {
 		return err
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.rememberWorkingAddressLocked(key, address)
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.cache.rememberWorkingAddressLocked(key, address)
 	return nil
 }
 
-func (t *Transport) sendLinkQuery(ctx context.Context, link *link) error {
+func (h *handshaker) sendLinkQuery(ctx context.Context, link *link) error {
 	defer context.AfterFunc(ctx, func() { link.Close() })()
-	t.mutex.Lock()
-	state := t.getMemberStateLocked()
-	t.mutex.Unlock()
+	h.mutex.Lock()
+	state := h.removal.getMemberStateLocked()
+	h.mutex.Unlock()
 	if err := writeFrame(link, frameLinkQuery, appendMemberState(nil, state)); err != nil {
 		return err
 	}
-	_, err := t.readHandshakeReply(link)
+	_, err := h.readHandshakeReply(link)
 	return err
 }

@@ -17,8 +17,8 @@ const hasLocalSockets = runtime.GOOS == "linux"
 
 var errNoLocalSocket = errors.New("the node has no local socket on this machine")
 
-func (t *Transport) getLocalSocketName(key identity.Key) string {
-	return fmt.Sprintf("@peerlog/%x/%x", t.config.ClusterID[:], key[:]) // 106 of at most 108 bytes
+func (d *socketDialer) getLocalSocketName(key identity.Key) string {
+	return fmt.Sprintf("@peerlog/%x/%x", d.config.ClusterID[:], key[:]) // 106 of at most 108 bytes
 }
 
 // listenLocallyLocked only logs a failure, because any local process can take the name.
@@ -26,24 +26,24 @@ func (t *Transport) listenLocallyLocked() {
 	if !hasLocalSockets || !t.config.ListensLocally || t.config.RelayOnly {
 		return
 	}
-	listener, err := net.Listen("unix", t.getLocalSocketName(t.self))
+	listener, err := net.Listen("unix", t.sockets.getLocalSocketName(t.self))
 	if err != nil {
 		t.logger.Warn("cannot open the local socket, so the clients on this machine need an address or a relay", "error", err)
 		return
 	}
 	t.localListener = listener
-	t.tasks.Go(func() { t.runListener(listener) })
+	t.tasks.Go(func() { t.handshaker.runListener(listener) })
 }
 
 // hasLocalRouteLocked is false with a SOCKS5 proxy or another Network, which must carry every connection.
-func (t *Transport) hasLocalRouteLocked(key identity.Key) bool {
-	_, isTCP := t.config.Network.(tcpNetwork)
-	return hasLocalSockets && isTCP && key == t.config.OfflineNode && t.getRoleLocked(key) == membership.RoleLeaf
+func (p *routePlanner) hasLocalRouteLocked(key identity.Key) bool {
+	_, isTCP := p.config.Network.(tcpNetwork)
+	return hasLocalSockets && isTCP && key == p.config.OfflineNode && p.getRoleLocked(key) == membership.RoleLeaf
 }
 
-func (t *Transport) dialLocalSocket(ctx context.Context, key identity.Key) (net.Conn, error) {
+func (d *socketDialer) dialLocalSocket(ctx context.Context, key identity.Key) (net.Conn, error) {
 	var dialer net.Dialer
-	raw, err := dialer.DialContext(ctx, "unix", t.getLocalSocketName(key))
+	raw, err := dialer.DialContext(ctx, "unix", d.getLocalSocketName(key))
 	if err != nil {
 		return nil, errNoLocalSocket
 	}
@@ -51,11 +51,11 @@ func (t *Transport) dialLocalSocket(ctx context.Context, key identity.Key) (net.
 }
 
 func (r *dialRace) attemptLocal(ctx context.Context) (*link, error) {
-	raw, err := r.dialLocalSocket(ctx, r.peer.id.key)
+	raw, err := r.sockets.dialLocalSocket(ctx, r.peer.id.key)
 	if err != nil {
 		return nil, err
 	}
-	return r.authenticate(ctx, raw, nil, r.peer.id.key)
+	return r.tls.authenticate(ctx, raw, nil, r.peer.id.key)
 }
 
 func (c *connection) isLocal() bool {

@@ -18,7 +18,16 @@ const (
 	minOutageDuration = time.Second
 )
 
-type outageState struct {
+// NetworkChanged returns a channel that is closed at the next sign that dials which failed
+// earlier may now succeed: an address change, the end of a sleep, or the end of an outage.
+func (t *Transport) NetworkChanged() <-chan struct{} { return t.sockets.getNetworkChanged() }
+
+// socketDialer opens outbound sockets, and detects an outage of this node's own link.
+type socketDialer struct {
+	*endpoint
+	addresses *addressBook
+	wake      *wakeTracker
+
 	// isCutOff means that every connection is stalled or suspect, or that there is none.
 	isCutOff bool
 	// isInOutage means that a connect has hung since then too.
@@ -28,25 +37,23 @@ type outageState struct {
 	lastRepeatTime time.Time // see tryRepeatConnect
 }
 
-// NetworkChanged returns a channel that is closed at the next sign that dials which failed
-// earlier may now succeed: an address change, the end of a sleep, or the end of an outage.
-func (t *Transport) NetworkChanged() <-chan struct{} {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.networkChanged
+func (d *socketDialer) getNetworkChanged() <-chan struct{} {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	return d.networkChanged
 }
 
-func (t *Transport) announceNetworkChangeLocked() {
-	t.lastChangeTime = time.Now()
-	close(t.networkChanged)
-	t.networkChanged = make(chan struct{})
+func (d *socketDialer) announceNetworkChangeLocked() {
+	d.lastChangeTime = time.Now()
+	close(d.networkChanged)
+	d.networkChanged = make(chan struct{})
 }
 
-func (t *Transport) hasWorkingConnectionLocked() bool { return t.hasOlderWorkingConnectionLocked(0) }
+func (d *socketDialer) hasWorkingConnectionLocked() bool { return d.hasOlderWorkingConnectionLocked(0) }
 
 // hasOlderWorkingConnectionLocked counts only the connections whose age is at least minAge.
-func (t *Transport) hasOlderWorkingConnectionLocked(minAge time.Duration) bool {
-	for _, peer := range t.peers {
+func (d *socketDialer) hasOlderWorkingConnectionLocked(minAge time.Duration) bool {
+	for _, peer := range d.peers {
 		for conn := range peer.allConnections {
 			isWorking := !conn.isStalled.Load() && !conn.isSuspect() && !conn.isLocal() // a local one survives an outage
 			if isWorking && time.Since(conn.startTime) >= minAge {
@@ -57,25 +64,25 @@ func (t *Transport) hasOlderWorkingConnectionLocked(minAge time.Duration) bool {
 	return false
 }
 
-func (t *Transport) detectOutageLocked() {
-	t.isCutOff = !t.hasWorkingConnectionLocked()
-	if t.isInOutage && !t.isCutOff {
-		t.isInOutage = false
-		for _, peer := range t.peers {
+func (d *socketDialer) detectOutageLocked() {
+	d.isCutOff = !d.hasWorkingConnectionLocked()
+	if d.isInOutage && !d.isCutOff {
+		d.isInOutage = false
+		for _, peer := range d.peers {
 			peer.resetBackoff()
 		}
-		t.announceNetworkChangeLocked()
+		d.announceNetworkChangeLocked()
 	}
 }
 
 // recordHungConnect reports whether there is an outage.
-func (t *Transport) recordHungConnect(duration time.Duration) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isCutOff && duration >= minOutageDuration {
-		t.isInOutage = true
+func (d *socketDialer) recordHungConnect(duration time.Duration) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if d.isCutOff && duration >= minOutageDuration {
+		d.isInOutage = true
 	}
-	return t.isInOutage
+	return d.isInOutage
 }
 
 type connectResult struct {
@@ -85,7 +92,7 @@ type connectResult struct {
 
 // connect opens a socket to address. It adds an attempt after each connectInterval of an outage,
 // and one at its end. A repeat replaces the one before it; the first stays, for a slow path.
-func (t *Transport) connect(ctx context.Context, address string) (net.Conn, error) {
+func (d *socketDialer) connect(ctx context.Context, address string) (net.Conn, error) {
 	var attempts sync.WaitGroup
 	defer attempts.Wait()
 	ctx, cancel := context.WithCancel(ctx)
@@ -93,19 +100,19 @@ func (t *Transport) connect(ctx context.Context, address string) (net.Conn, erro
 	results := make(chan connectResult)
 	startAttempt := func() context.CancelFunc {
 		ctx, cancel := context.WithCancel(ctx)
-		attempts.Go(func() { t.runConnectAttempt(ctx, address, results) })
+		attempts.Go(func() { d.runConnectAttempt(ctx, address, results) })
 		return cancel
 	}
-	t.mutex.Lock()
-	if t.isInOutage {
-		t.detectOutageLocked() // an outage that is already over must not cause a repeat at the monitor's next tick
+	d.mutex.Lock()
+	if d.isInOutage {
+		d.detectOutageLocked() // an outage that is already over must not cause a repeat at the monitor's next tick
 	}
-	networkChanged := (<-chan struct{})(t.networkChanged)
+	networkChanged := (<-chan struct{})(d.networkChanged)
 	startTime := time.Now()
 	// A short outage can end before it is recognized, if a later connect succeeds. This one then needs
 	// a repeat, unless a recent network change explains the cut-off.
-	needsRepeat := t.isCutOff && time.Since(t.lastChangeTime) > dialTimeout
-	t.mutex.Unlock()
+	needsRepeat := d.isCutOff && time.Since(d.lastChangeTime) > dialTimeout
+	d.mutex.Unlock()
 	startAttempt()
 	cancelRepeat := func() {}
 	ticker := time.NewTicker(connectInterval)
@@ -117,12 +124,12 @@ func (t *Transport) connect(ctx context.Context, address string) (net.Conn, erro
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		case <-networkChanged:
-			networkChanged = t.NetworkChanged()
+			networkChanged = d.getNetworkChanged()
 			startAttempt()
 		case <-ticker.C:
 			duration := time.Since(startTime)
-			isInOutage := t.recordHungConnect(duration)
-			if (isInOutage || needsRepeat && duration >= minOutageDuration) && t.tryRepeatConnect(address) {
+			isInOutage := d.recordHungConnect(duration)
+			if (isInOutage || needsRepeat && duration >= minOutageDuration) && d.tryRepeatConnect(address) {
 				needsRepeat = false
 				cancelRepeat()
 				cancelRepeat = startAttempt()
@@ -132,8 +139,8 @@ func (t *Transport) connect(ctx context.Context, address string) (net.Conn, erro
 }
 
 // runConnectAttempt reports nothing once ctx has ended.
-func (t *Transport) runConnectAttempt(ctx context.Context, address string, results chan<- connectResult) {
-	conn, err := t.dialAddress(ctx, address)
+func (d *socketDialer) runConnectAttempt(ctx context.Context, address string, results chan<- connectResult) {
+	conn, err := d.dialAddress(ctx, address)
 	if err != nil && ctx.Err() != nil {
 		return
 	}

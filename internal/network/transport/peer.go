@@ -64,16 +64,6 @@ type laneState struct {
 	isMaintained bool                   // kept connected even when idle
 }
 
-func (t *Transport) getPeerLocked(id peerID) *peer {
-	found := t.peers[id]
-	if found == nil {
-		found = &peer{id: id, changed: make(chan struct{})}
-		t.peers[id] = found
-	}
-	found.lastUseTime = time.Now()
-	return found
-}
-
 func (p *peer) notify() {
 	close(p.changed)
 	p.changed = make(chan struct{})

@@ -48,14 +48,6 @@ func (a knownAddresses) list() []string {
 	return slices.Insert(others, 0, a.working)[:min(len(others)+1, MaxAddresses)]
 }
 
-// cacheState is the part of the cache that neither the chain nor the member list holds.
-type cacheState struct {
-	knownRelays    voterchain.Keys // of the same member list as the chain's base
-	knownAddresses map[identity.Key]knownAddresses
-	nodeNames      []string // see RememberNodeName; replaced, never modified
-	cacheChanged   chan struct{}
-}
-
 type cachedPeer struct {
 	key identity.Key
 	knownAddresses
@@ -161,109 +153,121 @@ func ReadCachedSeeds(data []byte, owner identity.Key) (clusterID identity.Cluste
 	return content.clusterID, seeds, nil
 }
 
-// loadCache returns nil if the cache is absent, or belongs to another cluster, as after a restore.
-func (t *Transport) loadCache() (*cacheContent, error) {
-	data, err := t.config.PeerCache.Load()
+// cacheKeeper loads and saves the PeerCache. It holds the content that neither the chain nor the member list has.
+type cacheKeeper struct {
+	*endpoint
+	seedSearch *seedSearch
+	removal    *removalDetector
+
+	knownRelays    voterchain.Keys // of the same member list as the chain's base
+	knownAddresses map[identity.Key]knownAddresses
+	nodeNames      []string // see RememberNodeName; replaced, never modified
+	changed        chan struct{}
+}
+
+// load returns nil if the cache is absent, or belongs to another cluster, as after a restore.
+func (c *cacheKeeper) load() (*cacheContent, error) {
+	data, err := c.config.PeerCache.Load()
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	content, err := openCacheContent(data, t.self)
-	for _, former := range t.config.PrivateKey.GetFormerKeys() {
+	content, err := openCacheContent(data, c.self)
+	for _, former := range c.config.PrivateKey.GetFormerKeys() {
 		if inherited, formerErr := openCacheContent(data, former); err != nil && formerErr == nil {
 			// With the version of the former key, a peer that has not seen the rotation would report a removal.
 			content, err = inherited, nil
 			content.listedVersion = 0
 		}
 	}
-	if err != nil || content.clusterID != t.config.ClusterID {
+	if err != nil || content.clusterID != c.config.ClusterID {
 		return nil, err
 	}
 	return content, nil
 }
 
-// restoreCache runs in New. Without a cache the seeds and the links still lead to the voters.
-func (t *Transport) restoreCache() {
-	content, err := t.loadCache()
+// restore runs in New. Without a cache the seeds and the links still lead to the voters.
+func (c *cacheKeeper) restore() {
+	content, err := c.load()
 	if err != nil {
-		t.logger.Warn("ignoring the peer cache", "error", err)
+		c.logger.Warn("ignoring the peer cache", "error", err)
 	}
 	if content == nil {
 		return
 	}
-	t.nodeNames = content.nodeNames
+	c.nodeNames = content.nodeNames
 	for _, peer := range content.peers {
-		t.knownAddresses[peer.key] = peer.knownAddresses
+		c.knownAddresses[peer.key] = peer.knownAddresses
 	}
-	if t.hasRole(membership.RoleClient) && len(t.GetSuccessions()) == 0 {
-		t.successions.adopted.Store(&content.successions)
+	if c.hasRole(membership.RoleClient) && len(c.GetSuccessions()) == 0 {
+		c.adoptedSuccessions.Store(&content.successions)
 	}
-	if content.successions.GetClusterID(content.clusterID) != t.GetClusterID() {
+	if content.successions.GetClusterID(content.clusterID) != c.GetClusterID() {
 		return // only the addresses remain valid in a successor
 	}
-	t.chain.Store(newChainState(content.buildChain()))
-	t.knownRelays, t.removedSeeds = content.relays, content.removedSeeds
-	t.listedVersion = content.listedVersion
+	c.chain.Store(newChainState(content.buildChain()))
+	c.knownRelays, c.seedSearch.removedSeeds = content.relays, content.removedSeeds
+	c.removal.listedVersion = content.listedVersion
 }
 
-func (t *Transport) getCacheContent() *cacheContent {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	chain := t.getChain()
+func (c *cacheKeeper) getContent() *cacheContent {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	chain := c.getChain()
 	content := &cacheContent{
-		clusterID: t.config.ClusterID, listedVersion: t.listedVersion,
-		voters: chain.GetBase(), relays: t.knownRelays, removedSeeds: t.removedSeeds, links: chain.GetLinks(),
-		nodeNames: t.nodeNames, successions: t.GetSuccessions(),
+		clusterID: c.config.ClusterID, listedVersion: c.removal.listedVersion,
+		voters: chain.GetBase(), relays: c.knownRelays, removedSeeds: c.seedSearch.removedSeeds, links: chain.GetLinks(),
+		nodeNames: c.nodeNames, successions: c.GetSuccessions(),
 	}
-	for _, key := range slices.Concat(t.voters, t.relays) {
-		if addresses, isKnown := t.knownAddresses[key]; isKnown {
+	for _, key := range slices.Concat(c.voters, c.relays) {
+		if addresses, isKnown := c.knownAddresses[key]; isKnown {
 			content.peers = append(content.peers, cachedPeer{key: key, knownAddresses: addresses})
 		}
 	}
 	return content
 }
 
-// runCacheWriter saves each change, and the last one during Close.
-func (t *Transport) runCacheWriter() {
+// runWriter saves each change, and the last one during Close.
+func (c *cacheKeeper) runWriter() {
 	var saved []byte
 	hasWarned := false
 	for isClosing := false; !isClosing; {
 		select {
-		case <-t.cacheChanged:
-		case <-t.ctx.Done():
+		case <-c.changed:
+		case <-c.ctx.Done():
 			isClosing = true
 		}
-		content := t.getCacheContent()
+		content := c.getContent()
 		encoded := content.encode()
 		if bytes.Equal(encoded, saved) {
 			continue
 		}
-		err := t.saveCache(content)
+		err := c.save(content)
 		if err == nil {
 			saved = encoded
 		} else if !hasWarned {
 			hasWarned = true
-			t.logger.Warn("cannot save the peer cache, so the next start depends on the seeds", "error", err)
+			c.logger.Warn("cannot save the peer cache, so the next start depends on the seeds", "error", err)
 		}
 	}
 }
 
-func (t *Transport) saveCache(content *cacheContent) error {
+func (c *cacheKeeper) save(content *cacheContent) error {
 	version := content.buildChain().GetHead().Version
 	if version == 0 {
 		return nil
 	}
 	// Clients that share a key share its cache, and another may have saved a newer list. A damaged cache is replaced.
-	if stored, _ := t.loadCache(); stored != nil {
+	if stored, _ := c.load(); stored != nil {
 		content.nodeNames = mergeNames(stored.nodeNames, content.nodeNames...)
 		if stored.buildChain().GetHead().Version > version || bytes.Equal(stored.encode(), content.encode()) {
 			return nil
 		}
 	}
 	encoded := content.encode()
-	return t.config.PeerCache.Save(append(encoded, t.config.PrivateKey.Sign(encoded)...))
+	return c.config.PeerCache.Save(append(encoded, c.config.PrivateKey.Sign(encoded)...))
 }
 
 // RememberNodeName records that name, which a client is configured with, has been that of a voter or follower.
@@ -271,15 +275,15 @@ func (t *Transport) saveCache(content *cacheContent) error {
 func (t *Transport) RememberNodeName(name string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.nodeNames = mergeNames(t.nodeNames, name)
-	syncutil.Notify(t.cacheChanged)
+	t.cache.nodeNames = mergeNames(t.cache.nodeNames, name)
+	syncutil.Notify(t.cache.changed)
 }
 
 // RemembersNodeName reports whether this run or an earlier one has passed name to RememberNodeName.
 func (t *Transport) RemembersNodeName(name string) bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Contains(t.nodeNames, name)
+	return slices.Contains(t.cache.nodeNames, name)
 }
 
 // mergeNames returns the newest maxCachedNames of both lists, each once.
@@ -293,17 +297,17 @@ func mergeNames(older []string, newer ...string) []string {
 	return merged[max(len(merged)-maxCachedNames, 0):]
 }
 
-func (t *Transport) rememberWorkingAddressLocked(key identity.Key, address string) {
-	if addresses := t.knownAddresses[key]; t.isCoreLocked(key) && addresses.working != address {
+func (c *cacheKeeper) rememberWorkingAddressLocked(key identity.Key, address string) {
+	if addresses := c.knownAddresses[key]; c.isCoreLocked(key) && addresses.working != address {
 		addresses.working = address
-		t.knownAddresses[key] = addresses
-		syncutil.Notify(t.cacheChanged)
+		c.knownAddresses[key] = addresses
+		syncutil.Notify(c.changed)
 	}
 }
 
-func (t *Transport) rememberRecordLocked(record *addressRecord) {
-	addresses, isKnown := t.knownAddresses[record.key]
-	if !t.isCoreLocked(record.key) || isKnown && slices.Equal(addresses.advertised, record.addresses) {
+func (c *cacheKeeper) rememberRecordLocked(record *addressRecord) {
+	addresses, isKnown := c.knownAddresses[record.key]
+	if !c.isCoreLocked(record.key) || isKnown && slices.Equal(addresses.advertised, record.addresses) {
 		return
 	}
 	hasMoved := len(addresses.advertised) > 0 && !slices.Contains(record.addresses, addresses.working)
@@ -311,6 +315,6 @@ func (t *Transport) rememberRecordLocked(record *addressRecord) {
 		addresses.working = ""
 	}
 	addresses.advertised = record.addresses
-	t.knownAddresses[record.key] = addresses
-	syncutil.Notify(t.cacheChanged)
+	c.knownAddresses[record.key] = addresses
+	syncutil.Notify(c.changed)
 }

@@ -24,9 +24,14 @@ func TestFastTicksSkipMostPeersOfAFleet(t *testing.T) {
 	var walk peerWalk
 	visitCounts, tickCount := map[peerID]int{}, 0
 	for now := time.Duration(0); now < time.Second; now += minTickInterval {
-		for visited := range walk.selectPeers(now, peers, []identity.Key{coreID.key}) {
-			if visitCounts[visited.id]++; visited.id == urgentID {
-				walk.markUrgent(visited.id)
+		first, batches := walk.selectPeers(now, peers, []identity.Key{coreID.key})
+		for _, batch := range append(batches, first) {
+			visitedPeers := slices.Collect(batch)
+			require.LessOrEqual(t, len(visitedPeers), batchPeerCount, "the visits under one hold of the mutex")
+			for _, visited := range visitedPeers {
+				if visitCounts[visited.id]++; visited.id == urgentID {
+					walk.markUrgent(visited.id)
+				}
 			}
 		}
 		tickCount++
@@ -43,7 +48,9 @@ func TestEveryTickVisitsAllOfFewPeers(t *testing.T) {
 	peers := newIdlePeers(maxPeersOfEveryTick)
 	var walk peerWalk
 	for range 2 {
-		require.Len(t, slices.Collect(walk.selectPeers(0, peers)), len(peers))
+		first, batches := walk.selectPeers(0, peers)
+		require.Len(t, slices.Collect(first), len(peers))
+		require.Empty(t, batches)
 		require.Equal(t, tickInterval, walk.limitDelay(0, tickInterval))
 	}
 }

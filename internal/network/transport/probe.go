@@ -33,9 +33,9 @@ func (t *Transport) ProbeRoutes(ctx context.Context, key identity.Key) ([]RouteR
 	if err != nil {
 		return nil, err
 	}
-	t.lookUpAddresses(ctx, key)
+	t.locator.lookUpAddresses(ctx, key)
 	t.mutex.Lock()
-	routes := t.listRoutesLocked(t.getPeerLocked(peerID{key: key}), laneData, goalAny)
+	routes := t.routes.listRoutesLocked(t.getPeerLocked(peerID{key: key}), laneData, goalAny)
 	t.mutex.Unlock()
 	routes = slices.DeleteFunc(routes, func(r route) bool { return r.kind != routeDirect && r.kind != routeRelayed })
 	slices.SortStableFunc(routes, func(a, b route) int { return int(a.kind) - int(b.kind) })
@@ -60,11 +60,11 @@ func (t *Transport) ProbeRoutes(ctx context.Context, key identity.Key) ([]RouteR
 func (t *Transport) probeRoute(ctx context.Context, probed route, key identity.Key) (handshakeDuration time.Duration, err error) {
 	var authenticated *link
 	if probed.kind == routeRelayed {
-		authenticated, err = t.dialCircuit(ctx, probed.relay, key, laneData, nil)
-	} else if raw, dialErr := t.dialAddress(ctx, probed.address); dialErr != nil {
+		authenticated, err = t.circuits.dialCircuit(ctx, probed.relay, key, laneData, nil)
+	} else if raw, dialErr := t.sockets.dialAddress(ctx, probed.address); dialErr != nil {
 		err = dialErr
 	} else {
-		authenticated, err = t.authenticate(ctx, raw, nil, key)
+		authenticated, err = t.tls.authenticate(ctx, raw, nil, key)
 	}
 	if err != nil {
 		return 0, err

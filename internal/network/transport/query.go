@@ -52,8 +52,8 @@ func decodeQuery(kind uint8, data []byte) (query, error) {
 	return decoded, decoder.Finish()
 }
 
-func (t *Transport) sendQuery(ctx context.Context, conn *connection, request query) ([]byte, error) {
-	stream, err := t.openStreamOn(conn, streamQuery)
+func (s *streamTable) sendQuery(ctx context.Context, conn *connection, request query) ([]byte, error) {
+	stream, err := s.openStreamOn(conn, streamQuery)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrConnectionLost, err)
 	}
@@ -76,16 +76,16 @@ func (t *Transport) serveQuery(stream *Stream) {
 	switch {
 	case err != nil:
 	case kind == queryCircuit:
-		reply, err = t.openCircuit(stream.conn.peer.id, request)
+		reply, err = t.circuitServer.openCircuit(stream.conn.peer.id, request)
 	case kind == queryReservation:
-		reply, err = t.issueReservation(stream.conn.peer.id, request)
+		reply, err = t.circuitServer.issueReservation(stream.conn.peer.id, request)
 	case kind == queryRemoval:
-		reply, err = t.signRemovalNotice(stream.Peer(), request.key)
+		reply, err = t.removal.signNotice(stream.Peer(), request.key)
 	case kind == queryRemovalStatement:
 		reply, err = removalProver{transport: t}.signStatement(stream.Peer(), request)
 	case t.Members().MayLocate(stream.Peer(), request.key):
 		t.mutex.Lock()
-		reply = t.records[request.key].getEncoded()
+		reply = t.addresses.records[request.key].getEncoded()
 		t.mutex.Unlock()
 	}
 	if stream.WriteFrame(encodeReply(reply, err)) == nil {

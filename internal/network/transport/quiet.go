@@ -47,12 +47,12 @@ func (c *connection) updateQuiet(now time.Duration) {
 
 // pingQuietConnectionsLocked follows the silence of a connection on an access link. The quiet ones have probably failed
 // with it, and would otherwise count as working.
-func (t *Transport) pingQuietConnectionsLocked() {
-	for _, peer := range t.peers {
+func (m *monitor) pingQuietConnectionsLocked() {
+	for _, peer := range m.peers {
 		for conn := range peer.allConnections {
 			if conn.isQuiet {
 				conn.isQuiet = false
-				conn.sendPing(t.clock.now)
+				conn.sendPing(m.clock.now)
 			}
 		}
 	}

@@ -19,11 +19,22 @@ type RedialLimits struct {
 	IsUpstreamDirect bool
 }
 
-// SetRedialLimits applies to the dials that follow the end of the current subscription.
+// SetRedialLimits applies to the dials that follow the end of the current subscription. If limits are enabled, it also
+// ends the dials to other feed servers that the search has left running, and with them those to their relays.
 func (t *Transport) SetRedialLimits(limits RedialLimits) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.redialLimits = limits
+	if t.wake.redialLimits = limits; !limits.IsEnabled {
+		return
+	}
+	for _, server := range t.members.FeedServers() {
+		peer := t.peers[peerID{key: server.Key}]
+		if peer != nil && peer.waiterCount == 0 && peer.selectAnyConnection() == nil {
+			for dial := range peer.allDials {
+				dial.abandon()
+			}
+		}
+	}
 }
 
 func (l RedialLimits) prefersDirect() bool { return l.IsEnabled && l.IsUpstreamDirect }
@@ -37,30 +48,30 @@ func (l RedialLimits) getRegistrationDelay() time.Duration {
 
 // avoidsRelaysLocked reports whether a dial to key tries only its addresses. Each dead feed server would otherwise
 // cost every relay a handshake with each of its leaves.
-func (t *Transport) avoidsRelaysLocked(key identity.Key) bool {
-	return t.redialLimits.prefersDirect() && t.clock.now < t.wake.registrationTime && t.isFeedServerLocked(key)
+func (w *wakeTracker) avoidsRelaysLocked(key identity.Key) bool {
+	return w.redialLimits.prefersDirect() && w.clock.now < w.registrationTime && w.isFeedServerLocked(key)
 }
 
 // tryRepeatConnect reports whether a hung connect to address may be repeated now. With RedialLimits, all addresses
 // share one repeat in each connectInterval, except that of the previous feed server.
-func (t *Transport) tryRepeatConnect(address string) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if !t.redialLimits.IsEnabled || address == t.getPreviousServerAddressLocked() {
+func (d *socketDialer) tryRepeatConnect(address string) bool {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if !d.wake.redialLimits.IsEnabled || address == d.getPreviousServerAddressLocked() {
 		return true
 	}
-	if time.Since(t.lastRepeatTime) < connectInterval*9/10 {
+	if time.Since(d.lastRepeatTime) < connectInterval*9/10 {
 		return false
 	}
-	t.lastRepeatTime = time.Now()
+	d.lastRepeatTime = time.Now()
 	return true
 }
 
 // getPreviousServerAddressLocked returns the address of the feed server that has answered last, or "".
-func (t *Transport) getPreviousServerAddressLocked() (address string) {
+func (d *socketDialer) getPreviousServerAddressLocked() (address string) {
 	var contactTime time.Time
-	for _, server := range t.members.FeedServers() {
-		if peer := t.peers[peerID{key: server.Key}]; peer != nil && peer.lastContactTime.After(contactTime) {
+	for _, server := range d.members.FeedServers() {
+		if peer := d.peers[peerID{key: server.Key}]; peer != nil && peer.lastContactTime.After(contactTime) {
 			address, contactTime = peer.lastAddress, peer.lastContactTime
 		}
 	}

@@ -6,17 +6,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
-	"github.com/delvane/peerlog/internal/format/membership"
 )
-
-// countRegistrationsLocked returns at how many relays this node registers. The nodes that feed the others use every
-// relay, so a node that reaches any one of them is served, and any relay can wake any leaf.
-func (t *Transport) countRegistrationsLocked() int {
-	if t.hasRole(membership.RoleVoter) || t.isFeedServerLocked(t.self) {
-		return len(t.relays)
-	}
-	return relayRegistrationCount
-}
 
 func (r *roster) isFeedServerLocked(key identity.Key) bool {
 	member := r.members.FindByKey(key)
@@ -27,16 +17,16 @@ func (r *roster) isFeedServerLocked(key identity.Key) bool {
 //
 // For a feed server, the first is one on its machine, or else in its site. Otherwise the order is this process's own,
 // which spreads the circuits to one server over the relays, and starts with those at which it may be registered.
-func (t *Transport) listCircuitRelaysLocked(target *peer) []identity.Key {
+func (p *routePlanner) listCircuitRelaysLocked(target *peer) []identity.Key {
 	key := target.id.key
-	if !t.isFeedServerLocked(key) || target.version == version.V2 {
-		return t.listRelaysLocked(key)
+	if !p.isFeedServerLocked(key) || target.version == version.V2 {
+		return p.listRelaysLocked(key)
 	}
-	index := slices.IndexFunc(t.relays, func(relay identity.Key) bool { return t.isSameHostLocked(relay, key) })
+	index := slices.IndexFunc(p.relays, func(relay identity.Key) bool { return p.isSameHostLocked(relay, key) })
 	if index < 0 {
-		index = slices.IndexFunc(t.relays, func(relay identity.Key) bool { return t.isSameSiteLocked(relay, key) })
+		index = slices.IndexFunc(p.relays, func(relay identity.Key) bool { return p.isSameSiteLocked(relay, key) })
 	}
-	return moveToFront(t.relays, index)
+	return moveToFront(p.relays, index)
 }
 
 // isSameHostLocked reports whether the two keys have a configured address with the same host.

@@ -10,16 +10,16 @@ import (
 )
 
 // dialRelay opens a new socket to a relay. It races the relay's addresses, of which this process may reach only one.
-func (t *Transport) dialRelay(ctx context.Context, relay *peer) (net.Conn, error) {
-	t.mutex.Lock()
-	addresses, delay := t.listAddressesLocked(relay), dialStagger+2*relay.lastRTT
-	t.mutex.Unlock()
+func (d *socketDialer) dialRelay(ctx context.Context, relay *peer) (net.Conn, error) {
+	d.mutex.Lock()
+	addresses, delay := d.addresses.listLocked(relay), dialStagger+2*relay.lastRTT
+	d.mutex.Unlock()
 	if len(addresses) == 0 {
 		return nil, fmt.Errorf("%w: the relay has no known address", ErrUnreachable)
 	}
-	conn, address, err := t.connectToAny(ctx, addresses, delay)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	conn, address, err := d.connectToAny(ctx, addresses, delay)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
 	if err == nil && relay.lastAddress == "" { // an address at which the relay has proved its key takes precedence
 		relay.lastAddress = address
 	}
@@ -27,7 +27,7 @@ func (t *Transport) dialRelay(ctx context.Context, relay *peer) (net.Conn, error
 }
 
 // connectToAny starts each address when the one before it has failed, or after delay.
-func (t *Transport) connectToAny(
+func (d *socketDialer) connectToAny(
 	ctx context.Context, addresses []string, delay time.Duration,
 ) (net.Conn, string, error) {
 	type result struct {
@@ -47,7 +47,7 @@ func (t *Transport) connectToAny(
 			address := addresses[startedCount]
 			startedCount, stagger = startedCount+1, time.After(delay)
 			attempts.Go(func() {
-				conn, err := t.connect(ctx, address)
+				conn, err := d.connect(ctx, address)
 				select {
 				case results <- result{conn: conn, address: address, err: err}:
 				case <-ctx.Done():

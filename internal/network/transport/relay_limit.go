@@ -9,10 +9,10 @@ import (
 // relayLimitDuration spans the gap between two attempts at a circuit.
 const relayLimitDuration = retryInterval + maxBackoff
 
-func (t *Transport) recordRelayLimit(target identity.Key) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	t.getPeerLocked(peerID{key: target}).relayLimitTime = time.Now()
+func (d *circuitDialer) recordRelayLimit(target identity.Key) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.getPeerLocked(peerID{key: target}).relayLimitTime = time.Now()
 }
 
 // IsRelayLimited reports whether a relay has just refused a circuit to key, because this process's key has too many.

@@ -46,58 +46,58 @@ func decodeRemovalNotice(data []byte) (notice removalNotice, err error) {
 	return notice, decoder.Finish()
 }
 
-// signRemovalNotice runs on a voter.
-func (t *Transport) signRemovalNotice(requester, removed identity.Key) ([]byte, error) {
-	t.mutex.Lock()
-	members, isRemoved := t.members, t.getRoleLocked(removed) == 0
-	isPermitted := t.hasRole(membership.RoleVoter) && t.getRoleLocked(requester) == membership.RoleRelay
-	t.mutex.Unlock()
+// signNotice runs on a voter.
+func (d *removalDetector) signNotice(requester, removed identity.Key) ([]byte, error) {
+	d.mutex.Lock()
+	members, isRemoved := d.members, d.getRoleLocked(removed) == 0
+	isPermitted := d.hasRole(membership.RoleVoter) && d.getRoleLocked(requester) == membership.RoleRelay
+	d.mutex.Unlock()
 	if !isPermitted || !isRemoved || members == nil {
 		return nil, newRefusal(ErrUnreachable, 0, "no removal notice for key %s", removed.ShortString())
 	}
-	notice := removalNotice{voter: t.self, membersVersion: members.Version()}
-	copy(notice.signature[:], t.config.PrivateKey.Sign(notice.getSignedBytes(t.GetClusterID(), removed)))
+	notice := removalNotice{voter: d.self, membersVersion: members.Version()}
+	copy(notice.signature[:], d.config.PrivateKey.Sign(notice.getSignedBytes(d.GetClusterID(), removed)))
 	return notice.encode(), nil
 }
 
-// forwardRemovalNotice runs on a relay. It asks a random voter, because a removed voter needs
+// forwardNotice runs on a relay. It asks a random voter, because a removed voter needs
 // a majority. After any failure the dialer gets only the refusal, and dials again.
-func (t *Transport) forwardRemovalNotice(link *link) {
+func (d *removalDetector) forwardNotice(link *link) {
 	var voters []*connection
-	t.mutex.Lock()
-	for _, key := range t.voters {
-		if peer := t.peers[peerID{key: key}]; peer != nil {
+	d.mutex.Lock()
+	for _, key := range d.voters {
+		if peer := d.peers[peerID{key: key}]; peer != nil {
 			if conn := peer.lanes[laneControl].selectConnection(); conn != nil {
 				voters = append(voters, conn)
 			}
 		}
 	}
-	t.mutex.Unlock()
+	d.mutex.Unlock()
 	if len(voters) == 0 {
 		return
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, removalNoticeTimeout)
+	ctx, cancel := context.WithTimeout(d.ctx, removalNoticeTimeout)
 	defer cancel()
-	notice, err := t.sendQuery(ctx, voters[rand.IntN(len(voters))], query{kind: queryRemoval, key: link.peerKey})
+	notice, err := d.streams.sendQuery(ctx, voters[rand.IntN(len(voters))], query{kind: queryRemoval, key: link.peerKey})
 	if err == nil {
 		_ = writeFrame(link, frameRemovalNotice, notice)
 	}
 }
 
-// handleRemovalNotice counts a notice as a refusal by its voter.
-func (t *Transport) handleRemovalNotice(payload []byte) error {
+// handleNotice counts a notice as a refusal by its voter.
+func (d *removalDetector) handleNotice(payload []byte) error {
 	notice, err := decodeRemovalNotice(payload)
 	if err != nil {
 		return fmt.Errorf("decode removal notice: %w", err)
 	}
-	if !notice.voter.Verify(notice.getSignedBytes(t.GetClusterID(), t.self), notice.signature[:]) {
+	if !notice.voter.Verify(notice.getSignedBytes(d.GetClusterID(), d.self), notice.signature[:]) {
 		return fmt.Errorf("%w: the removal notice has an invalid signature", wire.ErrMalformed)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	isNewer := t.listedVersion > 0 && notice.membersVersion > t.listedVersion
-	if isNewer && t.getRoleLocked(notice.voter) == membership.RoleVoter {
-		t.recordRemovalRefusalLocked(notice.voter)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	isNewer := d.listedVersion > 0 && notice.membersVersion > d.listedVersion
+	if isNewer && d.getRoleLocked(notice.voter) == membership.RoleVoter {
+		d.recordRefusalLocked(notice.voter)
 	}
 	return nil
 }

@@ -131,7 +131,7 @@ func (p removalProver) prove(ctx context.Context) bool {
 	}
 	_, _ = rand.Read(tally.question.nonce[:]) // it never fails
 	t.mutex.Lock()
-	tally.listedVersion = t.listedVersion
+	tally.listedVersion = t.removal.listedVersion
 	t.mutex.Unlock()
 	for {
 		mayRetry := p.runRound(ctx, tally)
@@ -154,13 +154,13 @@ func (p removalProver) listSources() (sources []proofSource) {
 	t := p.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	keys := slices.Concat(t.voters, t.relays, slices.Collect(maps.Keys(t.refusalTimes)))
+	keys := slices.Concat(t.voters, t.relays, slices.Collect(maps.Keys(t.removal.refusalTimes)))
 	slices.SortFunc(keys, identity.Key.Compare)
 	for _, key := range slices.Compact(keys) {
 		if t.config.RelayOnly && t.getRoleLocked(key) != membership.RoleRelay {
 			continue
 		}
-		for _, address := range t.listAddressesLocked(t.getPeerLocked(peerID{key: key})) {
+		for _, address := range t.addresses.listLocked(t.getPeerLocked(peerID{key: key})) {
 			sources = append(sources, proofSource{key: key, address: address})
 		}
 	}
@@ -211,11 +211,11 @@ func (p removalProver) requestStatements(
 	ctx context.Context, source proofSource, nonce removalNonce,
 ) ([]string, error) {
 	t := p.transport
-	raw, err := t.dialAddress(ctx, source.address)
+	raw, err := t.sockets.dialAddress(ctx, source.address)
 	if err != nil {
 		return nil, err
 	}
-	link, err := t.authenticate(ctx, raw, nil, source.key)
+	link, err := t.tls.authenticate(ctx, raw, nil, source.key)
 	if err != nil {
 		return nil, err
 	}
@@ -225,7 +225,7 @@ func (p removalProver) requestStatements(
 		return nil, fmt.Errorf("%w: a proof query needs version %d", ErrVersion, version.V3)
 	}
 	t.mutex.Lock()
-	state := t.getMemberStateLocked()
+	state := t.removal.getMemberStateLocked()
 	t.mutex.Unlock()
 	if err := writeFrame(link, frameProofQuery, appendMemberState(nonce[:], state)); err != nil {
 		return nil, err
@@ -243,7 +243,7 @@ func (p removalProver) requestStatements(
 	if len(statements) > membership.MaxVoters {
 		return nil, fmt.Errorf("%w: a removal proof has %d statements", wire.ErrMalformed, len(statements))
 	}
-	return statements, t.learnLinks(links, link.peerKey)
+	return statements, t.links.learnLinks(links, link.peerKey)
 }
 
 // serveQuery answers a frameProofQuery. Only a leaf with a logged removal gets the statements, which name the voters,
@@ -289,11 +289,11 @@ func (p removalProver) collectStatements(question removalQuestion) (statements [
 	var queries sync.WaitGroup
 	for _, voter := range t.GetVoterList().Keys {
 		queries.Go(func() {
-			conn, err := t.getConnection(ctx, voter, laneControl, goalAny)
+			conn, err := t.dialer.getConnection(ctx, voter, laneControl, goalAny)
 			if err != nil || conn.version < version.V3 {
 				return
 			}
-			reply, err := t.sendQuery(ctx, conn, request)
+			reply, err := t.streams.sendQuery(ctx, conn, request)
 			if statement, decodeErr := decodeRemovalStatement(reply); err == nil && decodeErr == nil {
 				mutex.Lock()
 				defer mutex.Unlock()

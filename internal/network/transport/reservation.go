@@ -72,26 +72,26 @@ func (r reservationTable) removeSources(isRemoved func(identity.Key) bool) {
 }
 
 // issueReservation runs on the relay. Membership and limits are checked when the token is used.
-func (t *Transport) issueReservation(source peerID, request query) ([]byte, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.broker == nil || source.isClient() {
+func (s *circuitServer) issueReservation(source peerID, request query) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.broker == nil || source.isClient() {
 		return nil, newRefusal(ErrUnreachable, 0, "only a relay issues reservations, and only to nodes")
 	}
-	token := t.reservations.add(issuedReservation{source.key, request})
+	token := s.reservations.add(issuedReservation{source.key, request})
 	return token[:], nil
 }
 
 // redeemToken runs on the relay. It opens the circuit of a reservation and returns
 // the source's token for it. Any other token is returned unchanged.
-func (t *Transport) redeemToken(token Token) (Token, error) {
-	t.mutex.Lock()
-	issued, isFound := t.reservations.take(token)
-	t.mutex.Unlock()
+func (s *circuitServer) redeemToken(token Token) (Token, error) {
+	s.mutex.Lock()
+	issued, isFound := s.reservations.take(token)
+	s.mutex.Unlock()
 	if !isFound {
 		return token, nil
 	}
-	sourceToken, err := t.openCircuit(peerID{key: issued.source}, issued.request)
+	sourceToken, err := s.openCircuit(peerID{key: issued.source}, issued.request)
 	if err != nil {
 		return Token{}, err
 	}
@@ -100,36 +100,37 @@ func (t *Transport) redeemToken(token Token) (Token, error) {
 
 // prepareRedialLocked reserves circuits at both of the peer's relays, if this process
 // uses conn and did not reach the peer directly. Voters have a second path instead, and clients share keys.
-func (t *Transport) prepareRedialLocked(conn *connection) {
-	if conn.hasReservations || conn.isOutbound && conn.isDirect() || conn.isBetweenVoters || t.hasRole(membership.RoleClient) ||
+func (d *circuitDialer) prepareRedialLocked(conn *connection) {
+	if conn.hasReservations || conn.isOutbound && conn.isDirect() || conn.isBetweenVoters ||
+		d.hasRole(membership.RoleClient) ||
 		conn.lane != laneData || conn.stats.LocalStreamCount == 0 || time.Since(conn.startTime) < reservationDelay {
 		return
 	}
 	peer, lane := conn.peer, conn.lane
 	conn.hasReservations, peer.wasRelayed = true, true
-	relays := t.listCircuitRelaysLocked(peer)
+	relays := d.routes.listCircuitRelaysLocked(peer)
 	peer.lanes[lane].reservations = map[identity.Key]Token{}
 	for _, relay := range relays[:min(len(relays), relayRegistrationCount)] {
-		t.tasks.Go(func() { t.requestReservation(peer, lane, relay) })
+		d.tasks.Go(func() { d.requestReservation(peer, lane, relay) })
 	}
 }
 
 // requestReservation ignores a failure, after which the next dial uses a query.
-func (t *Transport) requestReservation(peer *peer, lane lane, relay identity.Key) {
-	ctx, cancel := context.WithTimeout(t.ctx, dialTimeout)
+func (d *circuitDialer) requestReservation(peer *peer, lane lane, relay identity.Key) {
+	ctx, cancel := context.WithTimeout(d.ctx, dialTimeout)
 	defer cancel()
 	var reply []byte
 	err := ErrConnectionLost
 	for errors.Is(err, ErrConnectionLost) { // after a silent address change, the first control connection may be dead
 		var control *connection
-		if control, err = t.getConnection(ctx, relay, laneControl, goalAny); err != nil {
+		if control, err = d.dialer.getConnection(ctx, relay, laneControl, goalAny); err != nil {
 			return
 		}
-		reply, err = t.sendQuery(ctx, control, query{kind: queryReservation, key: peer.id.key, lane: lane})
+		reply, err = d.streams.sendQuery(ctx, control, query{kind: queryReservation, key: peer.id.key, lane: lane})
 	}
 	if err == nil && len(reply) == len(Token{}) {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
+		d.mutex.Lock()
+		defer d.mutex.Unlock()
 		peer.lanes[lane].reservations[relay] = Token(reply)
 	}
 }
@@ -146,7 +147,7 @@ func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Ke
 		return nil, errNoReservation
 	}
 	return r.runInCircuitSlot(ctx, r.delay, func() (*link, error) {
-		raw, err := r.dialRelay(ctx, relayPeer)
+		raw, err := r.sockets.dialRelay(ctx, relayPeer)
 		if err != nil {
 			return nil, err
 		}
@@ -154,6 +155,6 @@ func (r *dialRace) attemptReservedCircuit(ctx context.Context, relay identity.Ke
 		r.mutex.Lock()
 		delete(r.peer.lanes[r.lane].reservations, relay)
 		r.mutex.Unlock()
-		return r.authenticateCircuit(ctx, raw, token, relay, r.peer.id.key)
+		return r.circuits.authenticateCircuit(ctx, raw, token, relay, r.peer.id.key)
 	})
 }

@@ -174,7 +174,7 @@ func (t *Transport) finishResumption(finished *resumption, link *link, received 
 // endDetachedLocked ends the connections of lane that wait for a dial, if the failure of one shows that they wait in
 // vain. So the streams to a process that has crashed fail after one round trip. A slow transfer outlasts any
 // failure but a refusal by the machine that it was connected to.
-func (t *Transport) endDetachedLocked(peer *peer, lane lane, address string, cause error) {
+func (d *peerDialer) endDetachedLocked(peer *peer, lane lane, address string, cause error) {
 	for _, conn := range peer.lanes[lane].connections {
 		stats := conn.session.GetStats()
 		if !stats.IsDetached || conn.resumption != nil {

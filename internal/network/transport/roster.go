@@ -41,20 +41,20 @@ func (t *Transport) SetMembers(list *membership.List) {
 		return
 	}
 	if chain := t.getChain(); list.Version() >= chain.GetBase().Version {
-		t.updateRemovedSeedsLocked(list)
+		t.seedSearch.updateRemovedSeedsLocked(list)
 		t.chain.Store(newChainState(chain.WithBase(voterchain.NewVoterList(list))))
-		t.knownRelays = voterchain.ListKeys(list.FilterByRole(membership.RoleRelay))
+		t.cache.knownRelays = voterchain.ListKeys(list.FilterByRole(membership.RoleRelay))
 	}
-	t.isStranded = false
+	t.seedSearch.isStranded = false
 	t.updateRosterLocked(list)
 	t.mutex.Unlock()
-	t.closeRemovedCircuits()
+	t.circuitServer.closeRemovedCircuits()
 }
 
 // updateRosterLocked follows any change of whom the process trusts.
 func (t *Transport) updateRosterLocked(list *membership.List) {
 	t.buildRosterLocked(list)
-	t.updateListedVersionLocked()
+	t.removal.updateListedVersionLocked()
 	for id, peer := range t.peers {
 		if t.getRoleLocked(id.key) == 0 {
 			for conn := range peer.allConnections {
@@ -72,42 +72,13 @@ func (t *Transport) updateRosterLocked(list *membership.List) {
 			}
 		}
 	}
-	maps.DeleteFunc(t.records, func(key identity.Key, _ *addressRecord) bool { return t.getRoleLocked(key) == 0 })
-	maps.DeleteFunc(t.knownAddresses, func(key identity.Key, _ knownAddresses) bool { return !t.isCoreLocked(key) })
-	t.reservations.removeSources(func(key identity.Key) bool { return t.getRoleLocked(key) == 0 })
-	syncutil.Notify(t.cacheChanged)
+	maps.DeleteFunc(t.addresses.records, func(key identity.Key, _ *addressRecord) bool {
+		return t.getRoleLocked(key) == 0
+	})
+	maps.DeleteFunc(t.cache.knownAddresses, func(key identity.Key, _ knownAddresses) bool { return !t.isCoreLocked(key) })
+	t.circuitServer.reservations.removeSources(func(key identity.Key) bool { return t.getRoleLocked(key) == 0 })
+	syncutil.Notify(t.cache.changed)
 	t.wakeMonitor()
-}
-
-func (t *Transport) closeRemovedCircuits() {
-	t.mutex.Lock()
-	broker := t.broker
-	t.mutex.Unlock()
-	if broker != nil {
-		broker.CloseRemovedCircuits()
-	}
-}
-
-// checkRelayLocked accepts the zero key, which stands for a direct path.
-func (t *Transport) checkRelayLocked(relay identity.Key) error {
-	if !relay.IsZero() && t.getRoleLocked(relay) != membership.RoleRelay {
-		return newRefusal(ErrUnreachable, 0, "relay %s is not in the member list", relay.ShortString())
-	}
-	return nil
-}
-
-// Members returns the newest list given to SetMembers, or nil.
-func (t *Transport) Members() *membership.List {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.members
-}
-
-// IsTrusted reports whether key may connect.
-func (t *Transport) IsTrusted(key identity.Key) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	return t.getRoleLocked(key) != 0
 }
 
 func newUnknownPeerError(key identity.Key) error {
@@ -120,6 +91,7 @@ func newNotMemberRefusal(key identity.Key) error {
 
 func (t *Transport) buildRosterLocked(list *membership.List) {
 	t.roster = roster{members: list, seeds: map[identity.Key]Seed{}, tickets: map[Token]bool{}}
+	t.publishedMembers.Store(list)
 	t.roles = t.computeRolesLocked(list)
 	candidates := map[identity.Key]bool{}
 	for _, seed := range t.config.Seeds {
@@ -161,14 +133,14 @@ func (t *Transport) computeRolesLocked(list *membership.List) map[identity.Key]m
 	}
 	for _, seed := range t.config.Seeds {
 		_, isRemovedVoter := chain.FindRemoval(seed.Key)
-		isNeeded := listVersion <= 1 || t.isStranded && seed.Role == membership.RoleRelay
-		isNeeded = isNeeded || seed.Key == t.config.OfflineNode && !t.isOfflineNodeDropped
-		if isNeeded && !isRemovedVoter && !t.removedSeeds.Contains(seed.Key) {
+		isNeeded := listVersion <= 1 || t.seedSearch.isStranded && seed.Role == membership.RoleRelay
+		isNeeded = isNeeded || seed.Key == t.config.OfflineNode && !t.seedSearch.isOfflineNodeDropped
+		if isNeeded && !isRemovedVoter && !t.seedSearch.removedSeeds.Contains(seed.Key) {
 			admit(seed.Key, seed.Role)
 		}
 	}
 	if chain.GetBase().Version > listVersion {
-		for _, key := range t.knownRelays {
+		for _, key := range t.cache.knownRelays {
 			admit(key, membership.RoleRelay)
 		}
 	}

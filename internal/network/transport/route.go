@@ -30,49 +30,61 @@ func (r route) String() string {
 	return [...]string{r.address, "relay " + r.relay.ShortString(), "address lookup", "dial-back", "local socket"}[r.kind]
 }
 
+// routePlanner orders the addresses and relays that a dial tries.
+type routePlanner struct {
+	*endpoint
+	addresses *addressBook
+	sockets   *socketDialer
+	wake      *wakeTracker
+
+	slowRelayTimes map[identity.Key]time.Time // when this process left each
+}
+
 // listRoutesLocked returns the ways to reach peer, most promising first.
-func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []route {
+func (p *routePlanner) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []route {
 	key := peer.id.key
-	isRelay := t.getRoleLocked(key) == membership.RoleRelay
-	allowsDirect := goal != goalStandby && (isRelay || !t.config.RelayOnly)
+	isRelay := p.getRoleLocked(key) == membership.RoleRelay
+	allowsDirect := goal != goalStandby && (isRelay || !p.config.RelayOnly)
 	var direct, relayed []route
 	if allowsDirect {
-		for _, address := range t.listAddressesLocked(peer) {
+		for _, address := range p.addresses.listLocked(peer) {
 			direct = append(direct, route{kind: routeDirect, address: address})
 		}
 	}
-	if goal == goalDirect || len(direct) > 0 && t.avoidsRelaysLocked(key) {
+	if goal == goalDirect || len(direct) > 0 && p.wake.avoidsRelaysLocked(key) {
 		return direct
 	}
 	if !isRelay {
-		for _, relay := range t.listCircuitRelaysLocked(peer) {
+		for _, relay := range p.listCircuitRelaysLocked(peer) {
 			if goal == goalAny || peer.lanes[lane].findPath(relay) == nil {
 				relayed = append(relayed, route{kind: routeRelayed, relay: relay})
 			}
 		}
 		// The peer is registered at the first two. Voters keep the order, so that both use the same relay.
 		// A relay in the peer's site adds no detour, however near the other is.
-		isOrderFixed := len(relayed) < 2 || t.isVoterPairLocked(peer.id) || t.isSameSiteLocked(relayed[0].relay, key)
-		if !isOrderFixed && t.isRelayNearerLocked(relayed[1].relay, relayed[0].relay) {
+		isOrderFixed := len(relayed) < 2 || p.isVoterPairLocked(peer.id) || p.isSameSiteLocked(relayed[0].relay, key)
+		if !isOrderFixed && p.isRelayNearerLocked(relayed[1].relay, relayed[0].relay) {
 			relayed[0], relayed[1] = relayed[1], relayed[0]
 		}
-		t.sortSlowRelaysLastLocked(relayed)
+		p.sortSlowRelaysLastLocked(relayed)
 		// A relay that is known to be down would hold up the race for a whole stagger.
-		slices.SortStableFunc(relayed, func(a, b route) int { return t.getRelayPenaltyLocked(a.relay) - t.getRelayPenaltyLocked(b.relay) })
+		slices.SortStableFunc(relayed, func(a, b route) int {
+			return p.getRelayPenaltyLocked(a.relay) - p.getRelayPenaltyLocked(b.relay)
+		})
 	}
 	if !allowsDirect {
 		return relayed
 	}
 
 	fallback := []route{{kind: routeLookup}}
-	if t.listener != nil && peer.selectAnyConnection() != nil {
+	if p.listener != nil && peer.selectAnyConnection() != nil {
 		fallback = append(fallback, route{kind: routeDialBack})
 	}
 	var local []route
-	if t.hasLocalRouteLocked(key) {
+	if p.hasLocalRouteLocked(key) {
 		local = []route{{kind: routeLocal}}
 	}
-	if len(direct) == 0 && t.records[key] == nil {
+	if len(direct) == 0 && p.addresses.records[key] == nil {
 		return slices.Concat(local, fallback, relayed)
 	}
 	// A relay comes second, so that a long list of dead addresses does not delay it.
@@ -82,10 +94,10 @@ func (t *Transport) listRoutesLocked(peer *peer, lane lane, goal dialGoal) []rou
 }
 
 // isRelayNearerLocked ignores a small difference, so that equally near relays share the load.
-func (t *Transport) isRelayNearerLocked(relay, other identity.Key) bool {
+func (p *routePlanner) isRelayNearerLocked(relay, other identity.Key) bool {
 	const minDifference = 5 * time.Millisecond
 	getRTT := func(key identity.Key) time.Duration {
-		if peer := t.peers[peerID{key: key}]; peer != nil {
+		if peer := p.peers[peerID{key: key}]; peer != nil {
 			if conn := peer.selectAnyConnection(); conn != nil {
 				return conn.session.GetStats().RTT
 			}
@@ -96,14 +108,15 @@ func (t *Transport) isRelayNearerLocked(relay, other identity.Key) bool {
 	return rtt > 0 && rtt+minDifference < getRTT(other)
 }
 
-func (t *Transport) getRelayPenaltyLocked(relay identity.Key) int {
-	if !t.hasWorkingConnectionLocked() { // the fault is probably on this side
+func (p *routePlanner) getRelayPenaltyLocked(relay identity.Key) int {
+	if !p.sockets.hasWorkingConnectionLocked() { // the fault is probably on this side
 		return 0
 	}
-	if peer := t.peers[peerID{key: relay}]; peer != nil {
+	if peer := p.peers[peerID{key: relay}]; peer != nil {
 		conn := peer.lanes[laneControl].selectConnection()
 		// If only newer connections work, this side's address has probably changed.
-		isSilent := conn != nil && conn.isStalled.Load() && t.hasOlderWorkingConnectionLocked(t.clock.now-conn.receiveTime)
+		isSilent := conn != nil && conn.isStalled.Load() &&
+			p.sockets.hasOlderWorkingConnectionLocked(p.clock.now-conn.receiveTime)
 		if isSilent || conn == nil && peer.lastErr != nil {
 			return 1
 		}

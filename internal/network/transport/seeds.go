@@ -25,18 +25,6 @@ const (
 	maxQueryDelay = 30 * time.Second
 )
 
-type seedSearch struct {
-	// searchTime is when, on the run clock, every needed voter was last connected.
-	searchTime time.Duration
-	// isStranded means that no voter is reachable but through a seed relay that the member list lacks.
-	// Such relays are then used, since the list may be older than all current ones.
-	isStranded bool
-	queries    map[string]*queryBackoff // by address
-	// removedSeeds were in an earlier list, and so are not newer than the current one.
-	removedSeeds         voterchain.Keys
-	isOfflineNodeDropped bool
-}
-
 type queryBackoff struct {
 	delay    time.Duration
 	nextTime time.Time
@@ -69,29 +57,47 @@ func (t *Transport) ListSeeds(configured []identity.Key) []identity.Key {
 func (t *Transport) DropOfflineNode() {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.isOfflineNodeDropped = true
+	t.seedSearch.isOfflineNodeDropped = true
 	t.updateRosterLocked(t.members)
 }
 
+// seedSearch asks the seeds that the member list lacks for newer voters.
+type seedSearch struct {
+	*endpoint
+	cache              *cacheKeeper
+	handshaker         *handshaker
+	updateRosterLocked func(*membership.List)
+
+	// searchTime is when, on the run clock, every needed voter was last connected.
+	searchTime time.Duration
+	// isStranded means that no voter is reachable but through a seed relay that the member list lacks.
+	// Such relays are then used, since the list may be older than all current ones.
+	isStranded bool
+	queries    map[string]*queryBackoff // by address
+	// removedSeeds were in an earlier list, and so are not newer than the current one.
+	removedSeeds         voterchain.Keys
+	isOfflineNodeDropped bool
+}
+
 // updateRemovedSeedsLocked runs before list replaces the newest known one.
-func (t *Transport) updateRemovedSeedsLocked(list *membership.List) {
-	removed := slices.Clone(t.removedSeeds)
-	for _, seed := range t.config.Seeds {
-		wasCached := t.knownRelays.Contains(seed.Key) || t.getChain().GetBase().Keys.Contains(seed.Key)
-		if wasCached || t.members.FindByKey(seed.Key) != nil {
+func (s *seedSearch) updateRemovedSeedsLocked(list *membership.List) {
+	removed := slices.Clone(s.removedSeeds)
+	for _, seed := range s.config.Seeds {
+		wasCached := s.cache.knownRelays.Contains(seed.Key) || s.getChain().GetBase().Keys.Contains(seed.Key)
+		if wasCached || s.members.FindByKey(seed.Key) != nil {
 			removed = append(removed, seed.Key)
 		}
 	}
 	removed = slices.DeleteFunc(removed, func(key identity.Key) bool { return list.FindByKey(key) != nil })
 	slices.SortFunc(removed, identity.Key.Compare)
-	t.removedSeeds = slices.Compact(removed)
+	s.removedSeeds = slices.Compact(removed)
 }
 
-// searchSeedsLocked runs on every tick.
-func (t *Transport) searchSeedsLocked() {
+// tickLocked runs on every tick.
+func (s *seedSearch) tickLocked() {
 	isVoterMissing, hasVoter := false, false
-	for _, key := range t.voters {
-		peer := t.peers[peerID{key: key}]
+	for _, key := range s.voters {
+		peer := s.peers[peerID{key: key}]
 		if peer == nil {
 			continue
 		}
@@ -102,33 +108,33 @@ func (t *Transport) searchSeedsLocked() {
 		}
 	}
 	if !isVoterMissing {
-		t.searchTime = t.clock.now
+		s.searchTime = s.clock.now
 	}
-	isSearching := t.clock.now-t.searchTime >= seedSearchDelay
-	if isStranded := isSearching && !hasVoter || t.isStranded && t.usesUnlistedRelayLocked(); isStranded != t.isStranded {
-		t.isStranded = isStranded
-		t.updateRosterLocked(t.members)
+	isSearching := s.clock.now-s.searchTime >= seedSearchDelay
+	if isStranded := isSearching && !hasVoter || s.isStranded && s.usesUnlistedRelayLocked(); isStranded != s.isStranded {
+		s.isStranded = isStranded
+		s.updateRosterLocked(s.members)
 	}
-	maps.DeleteFunc(t.queries, func(_ string, backoff *queryBackoff) bool {
+	maps.DeleteFunc(s.queries, func(_ string, backoff *queryBackoff) bool {
 		return time.Since(backoff.nextTime) > maxQueryDelay
 	})
 	if !isSearching {
 		return
 	}
-	for _, seed := range t.config.Seeds {
-		isDialable := !t.config.RelayOnly || seed.Role == membership.RoleRelay
-		if isDialable && seed.Key != t.self && t.getRoleLocked(seed.Key) == 0 {
+	for _, seed := range s.config.Seeds {
+		isDialable := !s.config.RelayOnly || seed.Role == membership.RoleRelay
+		if isDialable && seed.Key != s.self && s.getRoleLocked(seed.Key) == 0 {
 			for _, address := range seed.Addresses {
-				t.startLinkQueryLocked(seed.Key, address)
+				s.startLinkQueryLocked(seed.Key, address)
 			}
 		}
 	}
 }
 
-func (t *Transport) usesUnlistedRelayLocked() bool {
-	for _, peer := range t.peers {
+func (s *seedSearch) usesUnlistedRelayLocked() bool {
+	for _, peer := range s.peers {
 		for conn := range peer.allConnections {
-			if !conn.isDirect() && t.members.FindByKey(conn.relay) == nil {
+			if !conn.isDirect() && s.members.FindByKey(conn.relay) == nil {
 				return true
 			}
 		}
@@ -138,11 +144,11 @@ func (t *Transport) usesUnlistedRelayLocked() bool {
 
 // startLinkQueryLocked returns a channel that is closed when the query ends. During the backoff of address,
 // that is the channel of the last query.
-func (t *Transport) startLinkQueryLocked(key identity.Key, address string) <-chan struct{} {
-	backoff := t.queries[address]
+func (s *seedSearch) startLinkQueryLocked(key identity.Key, address string) <-chan struct{} {
+	backoff := s.queries[address]
 	if backoff == nil {
 		backoff = &queryBackoff{}
-		t.queries[address] = backoff
+		s.queries[address] = backoff
 	}
 	if time.Now().Before(backoff.nextTime) {
 		return backoff.done
@@ -150,14 +156,14 @@ func (t *Transport) startLinkQueryLocked(key identity.Key, address string) <-cha
 	done := make(chan struct{})
 	backoff.delay = min(max(2*backoff.delay, minQueryDelay), maxQueryDelay)
 	backoff.nextTime, backoff.done = time.Now().Add(backoff.delay), done
-	t.tasks.Go(func() {
+	s.tasks.Go(func() {
 		defer close(done)
-		err := t.queryLinks(key, address)
+		err := s.handshaker.queryLinks(key, address)
 		if wrongKey, isWrongKey := errors.AsType[*wrongKeyError](err); isWrongKey {
-			err = t.queryLinks(wrongKey.found, address)
+			err = s.handshaker.queryLinks(wrongKey.found, address)
 		}
 		if err != nil {
-			t.logger.Debug("link query failed", "address", address, "error", err)
+			s.logger.Debug("link query failed", "address", address, "error", err)
 		}
 	})
 	return done
@@ -165,15 +171,15 @@ func (t *Transport) startLinkQueryLocked(key identity.Key, address string) <-cha
 
 // querySuccessor follows a dial that failed with err, because a new voter or relay often takes over the address
 // of the one that it replaces. It waits for the query, so that the dial's caller finds the new voters.
-func (t *Transport) querySuccessor(ctx context.Context, address string, err error) {
+func (s *seedSearch) querySuccessor(ctx context.Context, address string, err error) {
 	wrongKey, isWrongKey := errors.AsType[*wrongKeyError](err)
-	t.mutex.Lock()
-	if !isWrongKey || !t.isCoreLocked(wrongKey.expected) {
-		t.mutex.Unlock()
+	s.mutex.Lock()
+	if !isWrongKey || !s.isCoreLocked(wrongKey.expected) {
+		s.mutex.Unlock()
 		return
 	}
-	done := t.startLinkQueryLocked(wrongKey.found, address)
-	t.mutex.Unlock()
+	done := s.startLinkQueryLocked(wrongKey.found, address)
+	s.mutex.Unlock()
 	select {
 	case <-done:
 	case <-ctx.Done():

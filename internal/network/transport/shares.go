@@ -46,27 +46,35 @@ func (c *Config) getUnauthenticatedLimit() int {
 	return int(max(cmp.Or(c.MaxSockets, defaultCapacity)/8, 1))
 }
 
-func (t *Transport) createShares() {
-	config := &t.config
+// resourceLimits gives each member a share of the inbound connections, streams and unread bytes.
+type resourceLimits struct {
+	*endpoint
+
+	connectionShares, streamShares sharedResource
+	unreadBytes                    *share.Pool
+}
+
+func (l *resourceLimits) createShares() {
+	config := &l.config
 	connectionCount := cmp.Or(config.MaxSockets, defaultCapacity) - 2*int64(config.getUnauthenticatedLimit())
-	t.connectionShares = newSharedResource(config.Limits, "connections", connectionCount)
-	t.streamShares = newSharedResource(config.Limits, "streams", cmp.Or(config.MaxClientStreams, defaultCapacity))
+	l.connectionShares = newSharedResource(config.Limits, "connections", connectionCount)
+	l.streamShares = newSharedResource(config.Limits, "streams", cmp.Or(config.MaxClientStreams, defaultCapacity))
 	unreadCapacity := cmp.Or(config.MaxUnreadBytes, defaultCapacity)
-	t.unreadBytes = config.Limits.NewPool(share.Limit{Name: "unread_bytes", Capacity: unreadCapacity})
+	l.unreadBytes = config.Limits.NewPool(share.Limit{Name: "unread_bytes", Capacity: unreadCapacity})
 }
 
 // LimitInput counts the unread bytes of stream against the share of owner, and ends stream if they exceed it.
 // The transport does so itself for the inbound streams of clients.
 func (t *Transport) LimitInput(stream *Stream, owner identity.Key) {
-	stream.LimitInput(t.unreadBytes.NewReservation(owner))
+	stream.LimitInput(t.limits.unreadBytes.NewReservation(owner))
 }
 
 // admitConnectionLocked returns the share that an inbound connection holds until it ends, which may be nil.
-func (t *Transport) admitConnectionLocked(link *link, id peerID) (*share.Reservation, error) {
-	if link.isOutbound || (!id.isClient() && t.getRoleLocked(id.key) == membership.RoleVoter) {
+func (l *resourceLimits) admitConnectionLocked(link *link, id peerID) (*share.Reservation, error) {
+	if link.isOutbound || (!id.isClient() && l.getRoleLocked(id.key) == membership.RoleVoter) {
 		return nil, nil
 	}
-	reservation, err := t.connectionShares.acquire(id.key, t.members.FindByKey(id.key))
+	reservation, err := l.connectionShares.acquire(id.key, l.members.FindByKey(id.key))
 	if err != nil {
 		return nil, newRefusal(ErrUnreachable, fullRetryAfter, "%v", err)
 	}
@@ -74,15 +82,15 @@ func (t *Transport) admitConnectionLocked(link *link, id peerID) (*share.Reserva
 }
 
 // admitClientStream returns the share that a request, tunnel or watch stream holds until it ends, or nil.
-func (t *Transport) admitClientStream(stream *Stream) (*share.Reservation, error) {
+func (l *resourceLimits) admitClientStream(stream *Stream) (*share.Reservation, error) {
 	streamType := StreamType(stream.Type())
 	isClientStream := streamType == StreamRequest || streamType == StreamWatch || streamType == StreamTunnel
 	if !isClientStream || stream.conn.isBetweenVoters {
 		return nil, nil
 	}
-	t.LimitInput(stream, stream.Peer())
-	return t.streamShares.acquire(stream.Peer(), t.Members().FindByKey(stream.Peer()))
+	stream.LimitInput(l.unreadBytes.NewReservation(stream.Peer()))
+	return l.streamShares.acquire(stream.Peer(), l.Members().FindByKey(stream.Peer()))
 }
 
 // IsAcceptFailing reports whether the listener's last attempt to accept a connection failed.
-func (t *Transport) IsAcceptFailing() bool { return t.isAcceptFailing.Load() }
+func (t *Transport) IsAcceptFailing() bool { return t.handshaker.isAcceptFailing.Load() }

@@ -33,8 +33,8 @@ type circuitLateness struct {
 }
 
 // watchesCircuit reports whether conn is a circuit on which this follower has opened streams.
-func (t *Transport) watchesCircuit(conn *connection) bool {
-	return t.hasRole(membership.RoleFollower) && conn.lane == laneData && !conn.isDirect() &&
+func (p *routePlanner) watchesCircuit(conn *connection) bool {
+	return p.hasRole(membership.RoleFollower) && conn.lane == laneData && !conn.isDirect() &&
 		conn.stats.LocalStreamCount > 0 && !conn.stats.IsDraining
 }
 
@@ -44,38 +44,38 @@ func (c *connection) getExcessDelay(now time.Duration) time.Duration {
 }
 
 // leaveSlowRelayLocked runs on each tick. It drains conn, whose users then dial through another relay.
-func (t *Transport) leaveSlowRelayLocked(conn *connection) {
-	if !t.watchesCircuit(conn) || conn.stats.AnsweredPing == 0 {
+func (p *routePlanner) leaveSlowRelayLocked(conn *connection) {
+	if !p.watchesCircuit(conn) || conn.stats.AnsweredPing == 0 {
 		return
 	}
-	now := t.clock.now
+	now := p.clock.now
 	step := min(now-conn.lateCheckTime, tickInterval)
 	conn.lateCheckTime = now
-	if !t.isCircuitLateLocked(conn) {
+	if !p.isCircuitLateLocked(conn) {
 		conn.lateDuration = max(0, conn.lateDuration-step/lateDrainDivisor)
 		return
 	}
 	if conn.lateLimit == 0 {
 		conn.lateLimit = minLateLimit + rand.N(2*minLateLimit)
 	}
-	t.forgetSlowRelaysLocked()
-	if conn.lateDuration += step; conn.lateDuration < conn.lateLimit<<min(len(t.slowRelayTimes), maxLimitDoublings) {
+	p.forgetSlowRelaysLocked()
+	if conn.lateDuration += step; conn.lateDuration < conn.lateLimit<<min(len(p.slowRelayTimes), maxLimitDoublings) {
 		return
 	}
-	t.logger.Info("leaving a slow relay", "relay", conn.relay.ShortString(), "peer", conn.peer.id.key.ShortString(),
+	p.logger.Info("leaving a slow relay", "relay", conn.relay.ShortString(), "peer", conn.peer.id.key.ShortString(),
 		"delay", conn.getExcessDelay(now).Round(time.Millisecond))
-	t.slowRelayTimes[conn.relay] = time.Now()
+	p.slowRelayTimes[conn.relay] = time.Now()
 	conn.session.Drain()
 }
 
-func (t *Transport) isCircuitLateLocked(conn *connection) bool {
-	now := t.clock.now
+func (p *routePlanner) isCircuitLateLocked(conn *connection) bool {
+	now := p.clock.now
 	delay := conn.getExcessDelay(now)
 	if delay < slowRelayDelay {
 		return false
 	}
-	for _, key := range t.relays {
-		relay := t.peers[peerID{key: key}]
+	for _, key := range p.relays {
+		relay := p.peers[peerID{key: key}]
 		if relay == nil || key == conn.relay {
 			continue
 		}
@@ -89,16 +89,16 @@ func (t *Transport) isCircuitLateLocked(conn *connection) bool {
 }
 
 // forgetSlowRelaysLocked precedes each use of slowRelayTimes.
-func (t *Transport) forgetSlowRelaysLocked() {
-	maps.DeleteFunc(t.slowRelayTimes, func(_ identity.Key, leaveTime time.Time) bool {
+func (p *routePlanner) forgetSlowRelaysLocked() {
+	maps.DeleteFunc(p.slowRelayTimes, func(_ identity.Key, leaveTime time.Time) bool {
 		return time.Since(leaveTime) >= slowRelayMemory
 	})
 }
 
 // sortSlowRelaysLastLocked moves the relays that were left to the end of routes, with the latest of them last.
-func (t *Transport) sortSlowRelaysLastLocked(routes []route) {
-	t.forgetSlowRelaysLocked()
+func (p *routePlanner) sortSlowRelaysLastLocked(routes []route) {
+	p.forgetSlowRelaysLocked()
 	slices.SortStableFunc(routes, func(a, b route) int {
-		return t.slowRelayTimes[a.relay].Compare(t.slowRelayTimes[b.relay])
+		return p.slowRelayTimes[a.relay].Compare(p.slowRelayTimes[b.relay])
 	})
 }

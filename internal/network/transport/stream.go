@@ -2,9 +2,9 @@ package transport
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -47,50 +47,61 @@ func (s *Stream) GetRTT() time.Duration { return s.conn.session.GetStats().RTT }
 // Handle sets the handler of inbound streams of one type, before or after
 // Start. Each stream has its own goroutine, and is closed when handler returns.
 func (t *Transport) Handle(streamType StreamType, handler func(*Stream)) {
-	t.handlers[streamType].Store(&handler)
+	t.streams.handlers[streamType].Store(&handler)
 }
 
-func (t *Transport) getStreamOptions(streamType StreamType) mux.StreamOptions {
+// streamTable opens streams, and passes each inbound one to the handler of its type.
+type streamTable struct {
+	*endpoint
+	limits      *resourceLimits
+	successions *successionTracker
+	serveQuery  func(*Stream)
+
+	handlers [streamTypeCount]atomic.Pointer[func(*Stream)]
+}
+
+func (s *streamTable) getStreamOptions(streamType StreamType) mux.StreamOptions {
 	info := &streamTypes[streamType]
 	options := mux.StreamOptions{MaxFrameBytes: info.maxFrameBytes, WindowBytes: info.windowBytes, MaxStreams: info.maxStreams, IsPaced: info.isPaced}
-	if t.hasRole(membership.RoleLeaf) {
+	if s.hasRole(membership.RoleLeaf) {
 		options.WindowBytes = min(options.WindowBytes, maxLeafWindowBytes)
 	}
 	return options
 }
 
-func (t *Transport) getHandler(streamType StreamType) func(*Stream) {
+func (s *streamTable) getHandler(streamType StreamType) func(*Stream) {
 	if streamType == streamQuery {
-		return t.serveQuery
+		return s.serveQuery
 	}
 	if streamType == streamSuccession {
-		return t.successions.serveOffer
+		return s.successions.serveOffer
 	}
-	if handler := t.handlers[streamType].Load(); handler != nil {
+	if handler := s.handlers[streamType].Load(); handler != nil {
 		return *handler
 	}
 	return nil
 }
 
-func (t *Transport) admitStream(conn *connection, streamType StreamType) (mux.StreamOptions, error) {
-	if !streamType.isValid() || t.getHandler(streamType) == nil {
-		return mux.StreamOptions{}, fmt.Errorf("%s %s does not serve %s streams", t.config.Role, t.self.ShortString(), streamType)
+func (s *streamTable) admitStream(conn *connection, streamType StreamType) (mux.StreamOptions, error) {
+	if !streamType.isValid() || s.getHandler(streamType) == nil {
+		return mux.StreamOptions{}, fmt.Errorf("%s %s does not serve %s streams", s.config.Role, s.self.ShortString(),
+			streamType)
 	}
 	if conn.sharedPath.Load() != nil && streamTypes[streamType].lane != conn.lane {
 		return mux.StreamOptions{}, fmt.Errorf("a %s stream cannot use the %s lane", streamType, conn.lane)
 	}
-	return t.getStreamOptions(streamType), nil
+	return s.getStreamOptions(streamType), nil
 }
 
-func (t *Transport) serveStream(stream *Stream) {
+func (s *streamTable) serveStream(stream *Stream) {
 	defer stream.Close()
-	reservation, err := t.admitClientStream(stream)
+	reservation, err := s.limits.admitClientStream(stream)
 	if err != nil {
-		t.logger.Debug("refused a stream", "peer", stream.Peer().ShortString(), "error", err)
+		s.logger.Debug("refused a stream", "peer", stream.Peer().ShortString(), "error", err)
 		return
 	}
 	defer reservation.Release()
-	if handler := t.getHandler(StreamType(stream.Type())); handler != nil {
+	if handler := s.getHandler(StreamType(stream.Type())); handler != nil {
 		handler(stream)
 	}
 }
@@ -103,7 +114,7 @@ func (t *Transport) OpenStream(ctx context.Context, key identity.Key, streamType
 		return nil, fmt.Errorf("cannot open a stream of %s", streamType)
 	}
 	for {
-		conn, err := t.getConnection(ctx, key, streamTypes[streamType].lane, goalAny)
+		conn, err := t.dialer.getConnection(ctx, key, streamTypes[streamType].lane, goalAny)
 		if err != nil {
 			return nil, fmt.Errorf("connect to %s: %w", key.ShortString(), err)
 		}
@@ -111,71 +122,18 @@ func (t *Transport) OpenStream(ctx context.Context, key identity.Key, streamType
 			return nil, fmt.Errorf("connect to %s: %w", key.ShortString(), err)
 		}
 		// On an error the connection has just become unusable, and is not chosen again.
-		if stream, err := t.openStreamOn(conn, streamType); err == nil {
+		if stream, err := t.streams.openStreamOn(conn, streamType); err == nil {
 			return stream, nil
 		}
 	}
 }
 
-func (t *Transport) openStreamOn(conn *connection, streamType StreamType) (*Stream, error) {
-	stream, err := conn.session.OpenStream(uint8(streamType), t.getStreamOptions(streamType))
+func (s *streamTable) openStreamOn(conn *connection, streamType StreamType) (*Stream, error) {
+	stream, err := conn.session.OpenStream(uint8(streamType), s.getStreamOptions(streamType))
 	if err != nil {
 		return nil, err
 	}
 	return &Stream{stream, conn}, nil
-}
-
-// getConnection returns the active connection of a lane. If there is none, it dials for goal.
-func (t *Transport) getConnection(ctx context.Context, key identity.Key, lane lane, goal dialGoal) (*connection, error) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.isClosed {
-		return nil, ErrClosed
-	}
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	// A client that borrows a node's key means the node.
-	if key == t.self && !t.hasRole(membership.RoleClient) {
-		return t.getLoopbackLocked(), nil
-	}
-	peer := t.getPeerLocked(peerID{key: key})
-	state := &peer.lanes[lane]
-	dial := &state.dials[goal]
-	for seenFailures := dial.totalFailures; ; {
-		if err := t.checkDialableLocked(key); err != nil {
-			return nil, err
-		}
-		if conn := state.selectConnection(); conn != nil && !conn.isSuspect() {
-			return conn, nil
-		}
-		if dial.totalFailures != seenFailures && !errors.Is(dial.err, ErrBusy) {
-			return nil, dial.err
-		}
-		var wakeTime time.Time
-		if t.startDialLocked(peer, lane, goal); t.isStarted && !dial.isRunning() {
-			wakeTime = dial.nextTime
-		}
-		if err := t.waitForChangeLocked(ctx, peer, wakeTime); err != nil {
-			if peer.lastErr != nil {
-				err = fmt.Errorf("%w (last error: %s)", err, peer.lastErr.Error())
-			} else if addresses := t.listAddressesLocked(peer); len(addresses) > 0 && isTimeout(err) {
-				err = fmt.Errorf("%w (no reply from %s)", err, addresses[0])
-			}
-			return nil, err
-		}
-	}
-}
-
-func (t *Transport) checkDialableLocked(key identity.Key) error {
-	switch t.getRoleLocked(key) {
-	case 0:
-		return newUnknownPeerError(key)
-	case membership.RoleClient:
-		return fmt.Errorf("%w: key %s belongs to a client, and clients accept no connections", ErrUnreachable, key.ShortString())
-	default:
-		return nil
-	}
 }
 
 // getLoopbackLocked returns the dialing end of an in-memory connection to self.

@@ -43,7 +43,6 @@ type SuccessionConfig struct {
 // receives the chain from Succeeded, and then creates a new transport.
 type successionTracker struct {
 	transport *Transport
-	adopted   atomic.Pointer[succession.Chain]
 	selected  chan succession.Chain
 	wakeUp    chan struct{}
 
@@ -59,16 +58,8 @@ func newSuccessionTracker(t *Transport) *successionTracker {
 		wakeUp:     make(chan struct{}, 1),
 		candidates: map[identity.ClusterID]succession.Chain{},
 	}
-	tracker.adopted.Store(&t.config.Succession.Adopted)
+	t.adoptedSuccessions.Store(&t.config.Succession.Adopted)
 	return tracker
-}
-
-// GetSuccessions returns the chain that leads to the current cluster. It is empty if that is the configured one.
-func (t *Transport) GetSuccessions() succession.Chain { return *t.successions.adopted.Load() }
-
-// GetClusterID returns the ID of the current cluster, which every handshake and signature uses.
-func (t *Transport) GetClusterID() identity.ClusterID {
-	return t.GetSuccessions().GetClusterID(t.config.ClusterID)
 }
 
 // Succeeded delivers, once, the chain that a node must adopt.
@@ -251,10 +242,10 @@ func (s *successionTracker) adoptInPlace(chain succession.Chain) {
 	t := s.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	s.adopted.Store(&chain)
+	t.adoptedSuccessions.Store(&chain)
 	t.chain.Store(newChainState(voterchain.New(t.GetClusterID())))
 	s.trustSuccessorLocked()
-	clear(t.records) // they are signed for the earlier cluster
+	clear(t.addresses.records) // they are signed for the earlier cluster
 	cause := fmt.Errorf("%w: the cluster was replaced by succession %d", ErrUnreachable, chain.GetNumber())
 	for _, peer := range t.peers {
 		for conn := range peer.allConnections {
@@ -274,11 +265,11 @@ func (s *successionTracker) trustSuccessorLocked() {
 	}
 	voters := voterchain.VoterList{Version: last.Term, Keys: last.ListKeys(membership.RoleVoter)}
 	t.chain.Store(newChainState(chain.WithBase(voters)))
-	t.knownRelays = last.ListKeys(membership.RoleRelay)
+	t.cache.knownRelays = last.ListKeys(membership.RoleRelay)
 	for _, node := range last.Nodes {
-		if known := t.knownAddresses[node.Key]; len(known.advertised) == 0 && validateAddresses(node.Addresses) == nil {
+		if known := t.cache.knownAddresses[node.Key]; len(known.advertised) == 0 && validateAddresses(node.Addresses) == nil {
 			known.advertised = node.Addresses
-			t.knownAddresses[node.Key] = known
+			t.cache.knownAddresses[node.Key] = known
 		}
 	}
 }

@@ -111,11 +111,11 @@ func (s *successionTracker) isMemberSource(key identity.Key) bool {
 
 // ProbeAddress returns nil if the holder of key listens at address. That node need not admit this process.
 func (t *Transport) ProbeAddress(ctx context.Context, key identity.Key, address string) error {
-	raw, err := t.dialAddress(ctx, address)
+	raw, err := t.sockets.dialAddress(ctx, address)
 	if err != nil {
 		return err
 	}
-	link, err := t.authenticate(ctx, raw, nil, key)
+	link, err := t.tls.authenticate(ctx, raw, nil, key)
 	if err != nil {
 		return err
 	}

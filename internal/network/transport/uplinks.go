@@ -137,11 +137,11 @@ func (n tcpNetwork) probePreferredUplink(ctx context.Context, address string) er
 }
 
 // listDialedSockets returns the socket of each connection for which this process has opened it.
-func (t *Transport) listDialedSockets() map[*connection]net.Conn {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+func (m *monitor) listDialedSockets() map[*connection]net.Conn {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	sockets := map[*connection]net.Conn{}
-	for _, peer := range t.peers {
+	for _, peer := range m.peers {
 		for conn := range peer.allConnections {
 			if conn.isOutbound || !conn.isDirect() {
 				sockets[conn] = conn.socket.Conn
@@ -153,24 +153,24 @@ func (t *Transport) listDialedSockets() map[*connection]net.Conn {
 
 // returnToPreferredUplink drains the connections on a backup uplink, which is often paid by the byte, once the
 // preferred one reaches their peer again.
-func (t *Transport) returnToPreferredUplink(network multihomedNetwork) {
+func (m *monitor) returnToPreferredUplink(network multihomedNetwork) {
 	var successCounts map[string]int // by remote address
-	for syncutil.Sleep(t.ctx, uplinkCheckInterval) == nil {
+	for syncutil.Sleep(m.ctx, uplinkCheckInterval) == nil {
 		previousCounts := successCounts
 		successCounts = map[string]int{}
-		for conn, socket := range t.listDialedSockets() {
+		for conn, socket := range m.listDialedSockets() {
 			if !network.isOnBackupUplink(socket) {
 				continue
 			}
 			address := socket.RemoteAddr().String()
 			if _, isProbed := successCounts[address]; !isProbed {
 				successCounts[address] = 0
-				if network.probePreferredUplink(t.ctx, address) == nil {
+				if network.probePreferredUplink(m.ctx, address) == nil {
 					successCounts[address] = previousCounts[address] + 1
 				}
 			}
 			if successCounts[address] >= minUplinkProbeCount {
-				t.logger.Info("returning to the preferred uplink", "address", address)
+				m.logger.Info("returning to the preferred uplink", "address", address)
 				conn.session.Drain()
 			}
 		}

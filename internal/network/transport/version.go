@@ -77,7 +77,7 @@ func (t *Transport) GetVersionLimit(key identity.Key) version.Limit {
 				highest = version.Limit{
 					Build:           conn.version,
 					Accepted:        conn.maxClusterVersion,
-					HasOtherMembers: t.hasOtherFoundersLocked(conn),
+					HasOtherMembers: t.versions.hasOtherFoundersLocked(conn),
 				}
 				ownVoters := t.config.MembersDigest.Voters
 				highest.HasRivalQuorum = highest.HasOtherMembers && ownVoters.HasDisjointMajority(conn.membersDigest.Voters)
@@ -91,20 +91,27 @@ func (t *Transport) GetVersionLimit(key identity.Key) version.Limit {
 func (t *Transport) SetClusterVersion(clusterVersion version.Protocol) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	t.clusterVersion = clusterVersion
+	t.versions.clusterVersion = clusterVersion
 	for _, peer := range t.peers {
 		for conn := range peer.allConnections {
-			if err := t.checkVoterVersionLocked(conn.peerRole, conn.version); err != nil {
+			if err := t.versions.checkVoterVersionLocked(conn.peerRole, conn.version); err != nil {
 				conn.session.Abort(err)
 			}
 		}
 	}
 }
 
-func (t *Transport) checkVoterVersionLocked(peerRole membership.Role, peerVersion version.Protocol) error {
-	if t.hasRole(membership.RoleVoter) && peerRole == membership.RoleVoter && peerVersion < t.clusterVersion {
+// versionGuard exchanges version limits between voters, and refuses a voter below the cluster version.
+type versionGuard struct {
+	*endpoint
+
+	clusterVersion version.Protocol
+}
+
+func (g *versionGuard) checkVoterVersionLocked(peerRole membership.Role, peerVersion version.Protocol) error {
+	if g.hasRole(membership.RoleVoter) && peerRole == membership.RoleVoter && peerVersion < g.clusterVersion {
 		return newRefusal(ErrVersion, time.Second, "the cluster is at version %d; upgrade the voter that has version %d",
-			t.clusterVersion, peerVersion)
+			g.clusterVersion, peerVersion)
 	}
 	return nil
 }
@@ -130,9 +137,9 @@ func NewMembersDigest(members *membership.List) MembersDigest {
 
 // hasOtherFoundersLocked reports whether the voter of conn has another member list under the number of this
 // voter's current one. Version 1 never compared the founders' files. A logged change has the whole list, and ends that.
-func (t *Transport) hasOtherFoundersLocked(conn *connection) bool {
-	own, other := t.config.MembersDigest, conn.membersDigest
-	isCurrent := t.members != nil && t.members.Version() == own.Version
+func (g *versionGuard) hasOtherFoundersLocked(conn *connection) bool {
+	own, other := g.config.MembersDigest, conn.membersDigest
+	isCurrent := g.members != nil && g.members.Version() == own.Version
 	isComparable := len(own.Voters) > 0 && len(other.Voters) > 0 && other.Version == own.Version
 	return isCurrent && isComparable && other.Hash != own.Hash
 }
@@ -140,20 +147,20 @@ func (t *Transport) hasOtherFoundersLocked(conn *connection) bool {
 // reportMaxClusterVersionLocked tells another voter how far it may raise the cluster version.
 //
 //	version (1) | from protocol version 3: member list version (varint) | hash of that list (32) | its voters
-func (t *Transport) reportMaxClusterVersionLocked(conn *connection) {
-	if !t.hasRole(membership.RoleVoter) || conn.peerRole != membership.RoleVoter {
+func (g *versionGuard) reportMaxClusterVersionLocked(conn *connection) {
+	if !g.hasRole(membership.RoleVoter) || conn.peerRole != membership.RoleVoter {
 		return
 	}
-	body := []byte{byte(t.config.MaxClusterVersion)}
+	body := []byte{byte(g.config.MaxClusterVersion)}
 	if conn.version >= version.V3 {
-		body = wire.AppendUint(body, t.config.MembersDigest.Version)
-		body = append(body, t.config.MembersDigest.Hash[:]...)
-		body = t.config.MembersDigest.Voters.Append(body)
+		body = wire.AppendUint(body, g.config.MembersDigest.Version)
+		body = append(body, g.config.MembersDigest.Hash[:]...)
+		body = g.config.MembersDigest.Voters.Append(body)
 	}
 	conn.sendNotice(messageMaxClusterVersion, body)
 }
 
-func (t *Transport) handleMaxClusterVersion(conn *connection, body []byte) error {
+func (g *versionGuard) handleMaxClusterVersion(conn *connection, body []byte) error {
 	decoder := wire.NewDecoder(body)
 	reported := version.Protocol(decoder.ReadUint8())
 	var digest MembersDigest
@@ -165,13 +172,13 @@ func (t *Transport) handleMaxClusterVersion(conn *connection, body []byte) error
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode maximum cluster version: %w", err)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
 	conn.maxClusterVersion = reported
 	conn.membersDigest = digest
-	if t.hasOtherFoundersLocked(conn) {
-		t.metrics.linkConflicts.Inc()
-		t.logger.Error("another voter was founded from a different member file, so grants depend on the leader and the "+
+	if g.hasOtherFoundersLocked(conn) {
+		g.metrics.linkConflicts.Inc()
+		g.logger.Error("another voter was founded from a different member file, so grants depend on the leader and the "+
 			"cluster version cannot rise; make the voter with the right list the leader, and change any member",
 			"voter", conn.peer.id.key)
 	}

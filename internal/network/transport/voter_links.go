@@ -33,18 +33,8 @@ type linkExchange struct {
 	sentChain   *chainState // nil until the peer has been sent all that it lacks
 }
 
-// GetVoterList returns the newest known voters. They may be newer than Members, and are admitted too.
-func (t *Transport) GetVoterList() voterchain.VoterList { return t.getChain().GetHead() }
-
 // GetVoterChangeVersion returns the member list version of the newest voter change that has a link, or 0.
 func (t *Transport) GetVoterChangeVersion() uint64 { return t.getChain().GetLastLink().Version }
-
-// FindVoterLink returns the complete link of the voter change that made version of the member list.
-func (t *Transport) FindVoterLink(version uint64) (voterchain.Link, bool) {
-	return t.getChain().FindLink(version)
-}
-
-func (t *Transport) getChain() *chainState { return t.chain.Load() }
 
 // SetAppliedLinks adds the links in this node's store, oldest first. A voter signs the last of them.
 func (t *Transport) SetAppliedLinks(links []voterchain.Link) {
@@ -58,13 +48,23 @@ func (t *Transport) SetAppliedLinks(links []voterchain.Link) {
 	if last := &links[len(links)-1]; t.hasRole(membership.RoleVoter) {
 		*last = last.Sign(t.GetClusterID(), t.config.PrivateKey)
 	}
-	_ = t.updateChain(func(chain voterchain.Chain) (voterchain.Chain, error) { return chain.WithApplied(links...), nil })
+	_ = t.links.updateChain(func(chain voterchain.Chain) (voterchain.Chain, error) {
+		return chain.WithApplied(links...), nil
+	})
+}
+
+// chainExchange extends endpoint.chain by the links of peers, and sends each peer the links that it lacks.
+type chainExchange struct {
+	*endpoint
+	addresses          *addressBook
+	circuitServer      *circuitServer
+	updateRosterLocked func(*membership.List)
 }
 
 // updateChain runs update outside the mutex, because it may verify hundreds of signatures.
-func (t *Transport) updateChain(update func(voterchain.Chain) (voterchain.Chain, error)) error {
+func (x *chainExchange) updateChain(update func(voterchain.Chain) (voterchain.Chain, error)) error {
 	for {
-		current := t.getChain()
+		current := x.getChain()
 		updated, err := update(current.Chain)
 		if err != nil {
 			return err
@@ -73,43 +73,43 @@ func (t *Transport) updateChain(update func(voterchain.Chain) (voterchain.Chain,
 		if slices.Equal(next.summary, current.summary) {
 			return nil
 		}
-		t.mutex.Lock()
-		isSwapped := t.chain.CompareAndSwap(current, next)
+		x.mutex.Lock()
+		isSwapped := x.chain.CompareAndSwap(current, next)
 		if isSwapped {
-			t.updateRosterLocked(t.members)
+			x.updateRosterLocked(x.members)
 		}
-		t.mutex.Unlock()
+		x.mutex.Unlock()
 		if isSwapped {
-			t.closeRemovedCircuits()
+			x.circuitServer.closeRemovedCircuits()
 			return nil
 		}
 	}
 }
 
 // learnLinks extends the chain by links from the process with the key sender, which need not be a member.
-func (t *Transport) learnLinks(links []voterchain.Link, sender identity.Key) error {
-	t.mutex.Lock()
-	source := voterchain.Source{IsTrusted: t.getRoleLocked(sender).IsFullReplica()}
-	t.mutex.Unlock()
-	for _, seed := range t.config.Seeds {
+func (x *chainExchange) learnLinks(links []voterchain.Link, sender identity.Key) error {
+	x.mutex.Lock()
+	source := voterchain.Source{IsTrusted: x.getRoleLocked(sender).IsFullReplica()}
+	x.mutex.Unlock()
+	for _, seed := range x.config.Seeds {
 		if seed.Role == membership.RoleVoter {
 			source.Seeds = append(source.Seeds, seed.Key)
 		}
 	}
-	err := t.updateChain(func(chain voterchain.Chain) (voterchain.Chain, error) { return chain.Extend(links, source) })
+	err := x.updateChain(func(chain voterchain.Chain) (voterchain.Chain, error) { return chain.Extend(links, source) })
 	if !errors.Is(err, voterchain.ErrConflict) {
 		return err
 	}
-	t.metrics.linkConflicts.Inc()
-	t.conflictWarning.Do(func() {
-		t.logger.Error("ignoring the voter list of a peer", "peer", sender.ShortString(), "error", err)
+	x.metrics.linkConflicts.Inc()
+	x.conflictWarning.Do(func() {
+		x.logger.Error("ignoring the voter list of a peer", "peer", sender.ShortString(), "error", err)
 	})
 	return nil
 }
 
 // sendLinksLocked sends the links that the peer of conn lacks. If the queue is full, the next tick repeats it.
-func (t *Transport) sendLinksLocked(conn *connection) (hasSent bool) {
-	chain := t.getChain()
+func (x *chainExchange) sendLinksLocked(conn *connection) (hasSent bool) {
+	chain := x.getChain()
 	if conn.sentChain == chain {
 		return false
 	}
@@ -128,30 +128,30 @@ func (t *Transport) sendLinksLocked(conn *connection) (hasSent bool) {
 }
 
 // spreadLinksLocked runs on every tick.
-func (t *Transport) spreadLinksLocked(peer *peer) {
+func (x *chainExchange) spreadLinksLocked(peer *peer) {
 	for conn := range peer.allConnections {
-		if t.sendLinksLocked(conn) {
-			t.sendRecordsLocked(conn) // the peer has dropped those of the voters that it did not know
+		if x.sendLinksLocked(conn) {
+			x.addresses.sendRecordsLocked(conn) // the peer has dropped those of the voters that it did not know
 		}
 	}
 }
 
-func (t *Transport) handleLinks(conn *connection, body []byte) error {
+func (x *chainExchange) handleLinks(conn *connection, body []byte) error {
 	decoder := wire.NewDecoder(body)
 	links := voterchain.ReadLinks(decoder)
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode voter links: %w", err)
 	}
-	if err := t.learnLinks(links, conn.peer.id.key); err != nil || len(links) == 0 {
+	if err := x.learnLinks(links, conn.peer.id.key); err != nil || len(links) == 0 {
 		return err
 	}
 	// A voter that still collects signatures has ignored the complete link, if that came before it could follow it.
 	last := links[len(links)-1]
-	if _, isHeld := t.FindVoterLink(last.Version); isHeld && !last.IsComplete() {
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
+	if _, isHeld := x.FindVoterLink(last.Version); isHeld && !last.IsComplete() {
+		x.mutex.Lock()
+		defer x.mutex.Unlock()
 		conn.linkExchange = linkExchange{}
-		t.wakeMonitor()
+		x.wakeMonitor()
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -27,13 +28,6 @@ const (
 	wakeTimeout      = 2 * time.Second
 )
 
-// wakeState tells a leaf whether to register at its relays. Its times are on the run clock.
-type wakeState struct {
-	isWakeable       bool
-	registrationTime time.Duration
-	wakeEndTime      time.Duration
-}
-
 // wakeRequest is a relay's latest attempt to wake one leaf.
 type wakeRequest struct {
 	startTime   time.Time
@@ -52,53 +46,90 @@ func (t *Transport) SetWakeable(isWakeable bool) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.wake.isWakeable && !isWakeable {
-		t.wake.registrationTime = t.clock.now + t.redialLimits.getRegistrationDelay()
+		t.wake.registrationTime = t.clock.now + t.wake.redialLimits.getRegistrationDelay()
 	}
 	t.wake.isWakeable = isWakeable
 }
 
+// wakeTracker tells a leaf whether to register at its relays. Its times are on the run clock.
+type wakeTracker struct {
+	*endpoint
+
+	isWakeable       bool
+	registrationTime time.Duration
+	wakeEndTime      time.Duration
+	redialLimits     RedialLimits
+}
+
 // mayLeaveRelayLocked reports whether this node can be reached through relay without a registration.
-func (t *Transport) mayLeaveRelayLocked(relay *peer) bool {
-	now := t.clock.now
-	expectsUpstream := t.wake.isWakeable || now < t.wake.registrationTime || t.isFeedServerAnsweringLocked()
-	return expectsUpstream && now >= t.wake.wakeEndTime && relay.version != version.V2
+func (w *wakeTracker) mayLeaveRelayLocked(relay *peer) bool {
+	now := w.clock.now
+	expectsUpstream := w.isWakeable || now < w.registrationTime || w.isFeedServerAnsweringLocked()
+	return expectsUpstream && now >= w.wakeEndTime && relay.version != version.V2
+}
+
+// wakeLeavesForOldRelayLocked runs on an upstream for each new conn, before conn.peer.version is updated. A relay of
+// version 2 cannot wake a leaf, and a leaf that is wakeable from its start has not learned that from a handshake.
+// So the upstream wakes each leaf once, which then stays registered at such a relay.
+func (w *wakeTracker) wakeLeavesForOldRelayLocked(conn *connection) {
+	if !w.config.Role.IsFullReplica() {
+		return
+	}
+	switch {
+	case conn.peerRole == membership.RoleLeaf && conn.lane == laneData && conn.version >= version.V3:
+		if slices.ContainsFunc(w.relays, w.isVersion2Locked) {
+			conn.sendNotice(messageWake, conn.peer.id.key[:])
+		}
+	case conn.peerRole == membership.RoleRelay && conn.version == version.V2 && conn.peer.version != version.V2:
+		for id := range w.peers {
+			if w.getRoleLocked(id.key) == membership.RoleLeaf {
+				w.sendWakeLocked(id.key, laneData, id.key)
+			}
+		}
+	}
+}
+
+// isVersion2Locked reports whether the last connection to key had protocol version 2.
+func (w *wakeTracker) isVersion2Locked(key identity.Key) bool {
+	peer := w.peers[peerID{key: key}]
+	return peer != nil && peer.version == version.V2
 }
 
 // getIdleTimeoutLocked returns how long a connection without streams stays open.
-func (t *Transport) getIdleTimeoutLocked() time.Duration {
-	if t.wake.isWakeable {
+func (w *wakeTracker) getIdleTimeoutLocked() time.Duration {
+	if w.isWakeable {
 		return wakeableIdleTimeout
 	}
 	return idleTimeout
 }
 
 // wakeLeaf runs on a relay before a circuit from source to key. It returns once that leaf has registered or cannot.
-func (t *Transport) wakeLeaf(source, key identity.Key) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	if t.broker == nil || t.getRoleLocked(key) != membership.RoleLeaf || !t.members.MayLocate(source, key) {
+func (s *circuitServer) wakeLeaf(source, key identity.Key) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.broker == nil || s.getRoleLocked(key) != membership.RoleLeaf || !s.members.MayLocate(source, key) {
 		return
 	}
-	leaf := t.getPeerLocked(peerID{key: key})
+	leaf := s.getPeerLocked(peerID{key: key})
 	isRegistered := func() bool { return leaf.lanes[laneControl].selectConnection() != nil }
 	if !isRegistered() && time.Since(leaf.wake.startTime) >= wakeTimeout { // which limits what a retrying dialer causes
 		leaf.wake = wakeRequest{startTime: time.Now()}
 		for _, role := range []membership.Role{membership.RoleVoter, membership.RoleFollower} {
-			for _, upstream := range t.members.FilterByRole(role) {
-				t.sendWakeLocked(upstream.Key, laneControl, key)
+			for _, upstream := range s.members.FilterByRole(role) {
+				s.wake.sendWakeLocked(upstream.Key, laneControl, key)
 			}
 		}
 	}
 	for !isRegistered() && time.Now().Before(leaf.wake.getDeadline()) {
-		if t.waitForChangeLocked(t.ctx, leaf, leaf.wake.getDeadline()) != nil {
+		if s.waitForChangeLocked(s.ctx, leaf, leaf.wake.getDeadline()) != nil {
 			return
 		}
 	}
 }
 
 // sendWakeLocked reports whether receiver has a connection on lane that understands the message.
-func (t *Transport) sendWakeLocked(receiver identity.Key, lane lane, leaf identity.Key) (isSent bool) {
-	peer := t.peers[peerID{key: receiver}]
+func (w *wakeTracker) sendWakeLocked(receiver identity.Key, lane lane, leaf identity.Key) (isSent bool) {
+	peer := w.peers[peerID{key: receiver}]
 	if peer == nil {
 		return false
 	}
@@ -110,7 +141,7 @@ func (t *Transport) sendWakeLocked(receiver identity.Key, lane lane, leaf identi
 	return true
 }
 
-func (t *Transport) handleWake(conn *connection, body []byte) error {
+func (w *wakeTracker) handleWake(conn *connection, body []byte) error {
 	leaf, err := wire.Decode(body, func(decoder *wire.Decoder) (key identity.Key) {
 		decoder.ReadFixed(key[:])
 		return key
@@ -118,19 +149,19 @@ func (t *Transport) handleWake(conn *connection, body []byte) error {
 	if err != nil {
 		return fmt.Errorf("decode wake request: %w", err)
 	}
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	switch senderRole := t.getRoleLocked(conn.peer.id.key); {
-	case senderRole == membership.RoleRelay && t.getRoleLocked(leaf) == membership.RoleLeaf:
-		if t.config.Role.IsFullReplica() && t.sendWakeLocked(leaf, laneData, leaf) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	switch senderRole := w.getRoleLocked(conn.peer.id.key); {
+	case senderRole == membership.RoleRelay && w.getRoleLocked(leaf) == membership.RoleLeaf:
+		if w.config.Role.IsFullReplica() && w.sendWakeLocked(leaf, laneData, leaf) {
 			conn.sendNotice(messageWake, body)
 		}
 	case !senderRole.IsFullReplica():
-	case leaf == t.self:
-		t.wake.wakeEndTime = t.clock.now + wakeDuration
-		t.wakeMonitor()
+	case leaf == w.self:
+		w.wakeEndTime = w.clock.now + wakeDuration
+		w.wakeMonitor()
 	default:
-		if peer := t.peers[peerID{key: leaf}]; peer != nil {
+		if peer := w.peers[peerID{key: leaf}]; peer != nil {
 			peer.wake.hasUpstream = true
 		}
 	}

@@ -15,12 +15,12 @@ import (
 // accepts both, and tells them apart by their first bytes.
 
 // dialAddress opens the socket of every outbound connection but a local one.
-func (t *Transport) dialAddress(ctx context.Context, address string) (net.Conn, error) {
+func (d *socketDialer) dialAddress(ctx context.Context, address string) (net.Conn, error) {
 	tcpAddress, err := membership.GetTCPAddress(address)
 	if err != nil {
 		return nil, err
 	}
-	socket, err := t.config.Network.Dial(ctx, tcpAddress)
+	socket, err := d.config.Network.Dial(ctx, tcpAddress)
 	switch {
 	case !membership.IsWebSocketAddress(address):
 		return socket, err
@@ -29,37 +29,37 @@ func (t *Transport) dialAddress(ctx context.Context, address string) (net.Conn, 
 	case err != nil:
 		return nil, err
 	}
-	defer t.watchHandshake(socket)()
+	defer d.watchHandshake(socket)()
 	return wsconn.Open(ctx, socket, address)
 }
 
 func isWebSocketOpening(opening []byte) bool { return wsconn.IsHTTP(opening) || wsconn.IsTLS(opening) }
 
 // acceptWebSocket returns the stream inside raw, whose deadline the caller has set.
-func (t *Transport) acceptWebSocket(raw net.Conn, opening []byte) (net.Conn, error) {
+func (h *handshaker) acceptWebSocket(raw net.Conn, opening []byte) (net.Conn, error) {
 	if wsconn.IsTLS(opening) { // it costs as much as the inner handshake
-		release, err := t.admission.admit(t.ctx, raw, Token{}, false)
+		release, err := h.admission.admit(h.ctx, raw, Token{}, false)
 		if err != nil {
 			return nil, err
 		}
 		defer release()
 	} else {
-		defer t.admission.addWaiting(raw)()
+		defer h.admission.addWaiting(raw)()
 	}
-	return wsconn.Accept(raw, opening, t.certificate)
+	return wsconn.Accept(raw, opening, h.tls.certificate)
 }
 
 // readOpening returns the first preambleBytes of the connection, and the stream from which they were read.
-func (t *Transport) readOpening(raw net.Conn, acceptsWebSocket bool) (stream net.Conn, opening []byte, err error) {
+func (h *handshaker) readOpening(raw net.Conn, acceptsWebSocket bool) (stream net.Conn, opening []byte, err error) {
 	opening = make([]byte, preambleBytes)
-	stopWaiting := t.admission.addWaiting(raw)
+	stopWaiting := h.admission.addWaiting(raw)
 	_, err = io.ReadFull(raw, opening)
 	stopWaiting()
 	if err != nil || !acceptsWebSocket || !isWebSocketOpening(opening) {
 		return raw, opening, err
 	}
-	if stream, err = t.acceptWebSocket(raw, opening); err != nil {
+	if stream, err = h.acceptWebSocket(raw, opening); err != nil {
 		return nil, nil, err
 	}
-	return t.readOpening(stream, false)
+	return h.readOpening(stream, false)
 }

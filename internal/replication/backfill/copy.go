@@ -81,7 +81,7 @@ func (t *transfer) receiveEntries(ctx context.Context, started *call, writer *st
 			return errors.Join(errNoSpace, writer.Commit())
 		}
 		isCommitDue := time.Since(commitTime) >= commitInterval
-		err = t.filler.config.Store.GetBudget().RunStep(ctx, background.Awaited, func() error {
+		err = t.filler.config.Store.GetBudget().RunStep(ctx, background.PriorityNormal, func() error {
 			if err := t.appendEntries(writer, entries); err != nil || !isCommitDue {
 				return err
 			}

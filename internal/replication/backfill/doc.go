@@ -15,4 +15,21 @@
 //   - Any other node gives up a gap only after a majority of the voters, one of them complete, has denied having it.
 //
 // See journal/backfill.md for the alternatives.
+//
+// # What each node copies
+//
+//   - Any node that returns copies each gap in its log, oldest entry first. A segment of that older log that is found
+//     damaged becomes a gap too.
+//   - A new or erased voter copies the log from before it joined, newest first, down to the retention floor. It pauses
+//     while its disk is nearly full.
+//   - A leaf whose prefixes have changed copies the whole range of its old log again, with the new prefixes.
+//   - A follower or leaf that lost its older log to damage or a full disk copies the log since it joined, newest first,
+//     up to half of its retention limit.
+//   - A new or erased follower or leaf copies only the changes of its snapshot's log index, so that a watch can start
+//     at the revision of its first read.
+//
+// A follower or a leaf asks its upstream, and then the voters. After a denial by a majority it asks again, at intervals
+// that grow from 2 s to 10 minutes. If the entries before a gap were lost in a recovery, the node drops them. A read or
+// a watch that reaches a gap waits for the copy, and after 5 s tries another node. It fails as compacted only once the
+// node has given up the gap.
 package backfill

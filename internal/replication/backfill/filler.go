@@ -153,7 +153,7 @@ func chooseGap(gaps []store.Gap) store.Gap {
 
 // fillGap returns nil once it has copied a piece of gap, or marked it as unavailable.
 func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
-	planned, err := f.surveyGap(ctx, gap)
+	planned, err := f.queryGapRanges(ctx, gap)
 	if err != nil {
 		return err
 	}
@@ -195,8 +195,8 @@ func (f *Filler) adjustStep(entryCount uint64, byteCount int64) {
 	f.stepEntryCount = min(uint64(targetBytes)/entryBytes+1, maxStepGrowth*f.stepEntryCount)
 }
 
-// surveyGap asks the preferred source about gap, and all voters unless that one is ideal.
-func (f *Filler) surveyGap(ctx context.Context, gap store.Gap) (*plan, error) {
+// queryGapRanges asks the preferred source about gap, and all voters unless that one is ideal.
+func (f *Filler) queryGapRanges(ctx context.Context, gap store.Gap) (*plan, error) {
 	t, members := f.config.Transport, f.config.Store.Members()
 	self := members.FindByKey(t.Self())
 	if self == nil {
@@ -205,7 +205,7 @@ func (f *Filler) surveyGap(ctx context.Context, gap store.Gap) (*plan, error) {
 	planned := &plan{gap: gap, members: members, self: self, failedSource: f.failedSource}
 	preferred := f.choosePreferredSource(members, self)
 	if !preferred.IsZero() {
-		planned.addAnswer(surveySource(ctx, t, preferred, planned.getSurvey()))
+		planned.addAnswer(querySourceRanges(ctx, t, preferred, planned.getRangeQuery()))
 	}
 	if planned.best.isIdeal() {
 		return planned, nil
@@ -216,7 +216,7 @@ func (f *Filler) surveyGap(ctx context.Context, gap store.Gap) (*plan, error) {
 			others = append(others, voter.Key)
 		}
 	}
-	for reply := range surveySources(ctx, t, others, planned.getSurvey()) {
+	for reply := range queryAllSourceRanges(ctx, t, others, planned.getRangeQuery()) {
 		planned.addAnswer(reply)
 		if planned.best.isIdeal() {
 			break
@@ -267,7 +267,7 @@ func (f *Filler) recheckGaps(ctx context.Context) {
 		return
 	}
 	for _, gap := range slices.Collect(maps.Keys(f.recheckedGaps)) {
-		planned, err := f.surveyGap(ctx, gap)
+		planned, err := f.queryGapRanges(ctx, gap)
 		switch {
 		case err != nil:
 		case planned.best != nil:

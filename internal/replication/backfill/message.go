@@ -12,8 +12,8 @@ import (
 // A backfill stream carries one of three conversations:
 //
 //	requester          source
-//	survey       -->
-//	             <--   inventory, or error
+//	range query  -->
+//	             <--   range list, or error
 //
 //	fetch        -->
 //	             <--   start, entries..., end; or an error at any point
@@ -21,23 +21,23 @@ import (
 //	report       -->                        (protocol version 3, between voters)
 //	             <--   report, or error
 //
-// A voter of protocol version 2 also sends list ranges, whose inventory has only the source's retention and all of its
+// A voter of protocol version 2 also sends list ranges, whose range list has only the source's retention and all of its
 // pieces. It treats the error that answers each of its other requests as that of an earlier build.
 //
 // Numbers are varints. A span holds the Raft indexes above its first number, through its second.
 //
-//	survey:    span | start log index
-//	inventory: is complete | is leader | retention | after term | through term | count | (span | is events only)...
-//	retention: configured bytes | limit bytes | false
-//	fetch:     span | is events only | filter
-//	start:     after term
-//	entries:   count | wal.Entry...
-//	end:       empty; the entries may stop short of the span's end
-//	error:     text
-//	report:    minimum Raft index as a request; retention.Report
+//	range query: span | start log index
+//	range list:  is complete | is leader | retention | after term | through term | count | (span | is events only)...
+//	retention:   configured bytes | limit bytes | false
+//	fetch:       span | is events only | filter
+//	start:       after term
+//	entries:     count | wal.Entry...
+//	end:         empty; the entries may stop short of the span's end
+//	error:       text
+//	report:      minimum Raft index as a request; retention.Report
 const (
-	messageSurvey uint8 = iota + 1
-	messageInventory
+	messageRangeQuery uint8 = iota + 1
+	messageRangeList
 	messageFetch
 	messageStart
 	messageEntries
@@ -91,30 +91,30 @@ func readPiece(decoder *wire.Decoder) piece {
 	return piece{span: readSpan(decoder), isEventsOnly: decoder.ReadBool()}
 }
 
-// survey asks which parts of a span the source holds. A source that has not applied the span refuses.
-type survey struct {
+// rangeQuery asks which parts of a span the source holds. A source that has not applied the span refuses.
+type rangeQuery struct {
 	span
 	// startLogIndex, unless 0, narrows the span to start with the entry that holds this log index.
 	startLogIndex uint64
 }
 
-func (m survey) encode() []byte { return wire.AppendUint(m.append(nil), m.startLogIndex) }
+func (m rangeQuery) encode() []byte { return wire.AppendUint(m.append(nil), m.startLogIndex) }
 
-func readSurvey(decoder *wire.Decoder) survey {
-	return survey{span: readSpan(decoder), startLogIndex: decoder.ReadUint()}
+func readRangeQuery(decoder *wire.Decoder) rangeQuery {
+	return rangeQuery{span: readSpan(decoder), startLogIndex: decoder.ReadUint()}
 }
 
-type inventory struct {
+type rangeList struct {
 	// isComplete means that the source has nothing left to copy.
 	isComplete bool
 	isLeader   bool
 	retention  store.Retention
-	// The source's terms at the two ends of the survey's span; 0 where it has none.
+	// The source's terms at the two ends of the range query's span; 0 where it has none.
 	afterTerm, throughTerm uint64
 	pieces                 []piece // oldest first
 }
 
-func (m inventory) encode() []byte {
+func (m rangeList) encode() []byte {
 	buffer := wire.AppendBool(wire.AppendBool(nil, m.isComplete), m.isLeader)
 	buffer = wire.AppendInt(wire.AppendInt(buffer, m.retention.ConfiguredBytes), m.retention.LimitBytes)
 	buffer = wire.AppendBool(buffer, false) // a flag that only protocol version 2 interprets
@@ -126,8 +126,8 @@ func (m inventory) encode() []byte {
 	return buffer
 }
 
-func readInventory(decoder *wire.Decoder) inventory {
-	decoded := inventory{
+func readRangeList(decoder *wire.Decoder) rangeList {
+	decoded := rangeList{
 		isComplete: decoder.ReadBool(),
 		isLeader:   decoder.ReadBool(),
 		retention:  store.Retention{ConfiguredBytes: decoder.ReadInt(), LimitBytes: decoder.ReadInt()},

@@ -52,9 +52,9 @@ type plan struct {
 	answers       map[identity.Key]answer
 }
 
-// getSurvey returns the question about the gap.
-func (p *plan) getSurvey() survey {
-	request := survey{span: span{afterIndex: p.gap.After.RaftIndex, throughIndex: p.gap.Through.RaftIndex}}
+// getRangeQuery returns the question about the gap.
+func (p *plan) getRangeQuery() rangeQuery {
+	request := rangeQuery{span: span{afterIndex: p.gap.After.RaftIndex, throughIndex: p.gap.Through.RaftIndex}}
 	if p.gap.IsOldest && !p.self.ObeysFloor() && p.gap.After.LogIndex != 0 {
 		request.startLogIndex = p.gap.After.LogIndex + 1
 	}
@@ -104,7 +104,7 @@ func isConflict(term, otherTerm uint64) bool { return term != 0 && otherTerm != 
 
 // findOffer returns nil if the source has nothing that continues the requester's history.
 func (p *plan) findOffer(reply answer) *offer {
-	gap := p.getSurvey().span
+	gap := p.getRangeQuery().span
 	pieces := slices.DeleteFunc(slices.Clone(reply.pieces), func(held piece) bool {
 		isUsable := !held.isEventsOnly || p.self.Role.IsFullReplica()
 		return held.isEmpty() || held.intersect(gap) != held.span || !isUsable

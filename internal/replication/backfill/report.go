@@ -20,16 +20,16 @@ func QueryReport(
 	}
 	defer started.close()
 	if started.version < version.V3 {
-		return surveyForReport(ctx, t, voter, minRaftIndex)
+		return queryRangesForReport(ctx, t, voter, minRaftIndex)
 	}
 	return readReply(started, messageReport, retention.ReadReport)
 }
 
-// surveyForReport derives the report of a voter of protocol version 2, which knows no messageReport.
-func surveyForReport(
+// queryRangesForReport derives the report of a voter of protocol version 2, which knows no messageReport.
+func queryRangesForReport(
 	ctx context.Context, t *transport.Transport, voter identity.Key, minRaftIndex uint64,
 ) (retention.Report, error) {
-	reply := surveySource(ctx, t, voter, survey{span: span{throughIndex: minRaftIndex}})
+	reply := querySourceRanges(ctx, t, voter, rangeQuery{span: span{throughIndex: minRaftIndex}})
 	report := retention.Report{AppliedIndex: minRaftIndex, IsComplete: reply.isComplete}
 	report.OldestIndex = minRaftIndex
 	if len(reply.pieces) > 0 {

@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// surveyTimeout covers a dial through a relay and the source's applyTimeout.
-	surveyTimeout = 3 * time.Second
+	// rangeQueryTimeout covers a dial through a relay and the source's applyTimeout.
+	rangeQueryTimeout = 3 * time.Second
 	// replyTimeout is long, because a sender shares one budget with the other background work of its node.
 	replyTimeout  = 30 * time.Second
 	maxErrorBytes = 512
@@ -34,7 +34,7 @@ type call struct {
 func startCall(
 	ctx context.Context, t *transport.Transport, source identity.Key, messageType uint8, request []byte,
 ) (*call, error) {
-	dialCtx, cancel := context.WithTimeout(ctx, surveyTimeout)
+	dialCtx, cancel := context.WithTimeout(ctx, rangeQueryTimeout)
 	defer cancel()
 	stream, err := t.OpenStream(dialCtx, source, transport.StreamBackfill)
 	if err != nil {
@@ -70,28 +70,28 @@ func readReply[T any](c *call, expectedType uint8, read func(*wire.Decoder) T) (
 	}
 }
 
-// answer is the outcome of one survey.
+// answer is the outcome of one range query.
 type answer struct {
-	inventory
+	rangeList
 	source identity.Key
 	err    error
 }
 
-func surveySource(ctx context.Context, t *transport.Transport, source identity.Key, request survey) answer {
-	ctx, cancel := context.WithTimeout(ctx, surveyTimeout)
+func querySourceRanges(ctx context.Context, t *transport.Transport, source identity.Key, request rangeQuery) answer {
+	ctx, cancel := context.WithTimeout(ctx, rangeQueryTimeout)
 	defer cancel()
-	started, err := startCall(ctx, t, source, messageSurvey, request.encode())
+	started, err := startCall(ctx, t, source, messageRangeQuery, request.encode())
 	if err != nil {
 		return answer{source: source, err: err}
 	}
 	defer started.close()
-	reply, err := readReply(started, messageInventory, readInventory)
-	return answer{source: source, inventory: reply, err: err}
+	reply, err := readReply(started, messageRangeList, readRangeList)
+	return answer{source: source, rangeList: reply, err: err}
 }
 
-// surveySources asks all sources at once, and yields their answers in order of arrival.
-func surveySources(
-	ctx context.Context, t *transport.Transport, sources []identity.Key, request survey,
+// queryAllSourceRanges asks all sources at once, and yields their answers in order of arrival.
+func queryAllSourceRanges(
+	ctx context.Context, t *transport.Transport, sources []identity.Key, request rangeQuery,
 ) iter.Seq[answer] {
 	return func(yield func(answer) bool) {
 		var surveys sync.WaitGroup
@@ -100,7 +100,7 @@ func surveySources(
 		defer cancel()
 		answers := make(chan answer, len(sources))
 		for _, source := range sources {
-			surveys.Go(func() { answers <- surveySource(ctx, t, source, request) })
+			surveys.Go(func() { answers <- querySourceRanges(ctx, t, source, request) })
 		}
 		for range sources {
 			if !yield(<-answers) {

@@ -54,7 +54,7 @@ func (s *sender) run(ctx context.Context) error {
 	wasLeader := s.server.config.IsLeader()
 	for isLast := false; !isLast; {
 		var entries []wal.Entry
-		err := s.server.config.Store.GetBudget().RunStep(ctx, background.Awaited, func() (err error) {
+		err := s.server.config.Store.GetBudget().RunStep(ctx, background.PriorityNormal, func() (err error) {
 			entries, err = s.scanLog()
 			return err
 		})

@@ -98,7 +98,7 @@ func (s *Server) serveRequest(
 		return err
 	}
 	if messageType == messageListRanges {
-		return conn.WriteMessage(messageInventory, s.listRanges().encode())
+		return conn.WriteMessage(messageRangeList, s.listRanges().encode())
 	}
 	if !s.config.IsServing() {
 		return errNotServing
@@ -109,16 +109,16 @@ func (s *Server) serveRequest(
 			return errors.New("only voters and standbys exchange reports")
 		}
 		return s.serveReport(ctx, conn, payload)
-	case messageSurvey:
-		request, err := wire.Decode(payload, readSurvey)
+	case messageRangeQuery:
+		request, err := wire.Decode(payload, readRangeQuery)
 		if err != nil {
 			return err
 		}
-		reply, err := s.buildInventory(ctx, request)
+		reply, err := s.buildRangeList(ctx, request)
 		if err != nil {
 			return err
 		}
-		return conn.WriteMessage(messageInventory, reply.encode())
+		return conn.WriteMessage(messageRangeList, reply.encode())
 	case messageFetch:
 		request, err := wire.Decode(payload, readFetch)
 		if err != nil {
@@ -165,9 +165,9 @@ func (s *Server) registerSender(started *sender) (unregister func()) {
 }
 
 // listRanges returns what the node holds now. It denies nothing, so the node need not have caught up.
-func (s *Server) listRanges() inventory {
+func (s *Server) listRanges() rangeList {
 	local := s.config.Store
-	reply := inventory{retention: local.GetLastRetention()}
+	reply := rangeList{retention: local.GetLastRetention()}
 	for _, held := range local.ListStoredRanges() {
 		heldSpan := span{afterIndex: held.AfterIndex, throughIndex: held.ThroughIndex}
 		if !heldSpan.isEmpty() && held.ThroughIndex > 1 { // the first entry has no events
@@ -177,24 +177,24 @@ func (s *Server) listRanges() inventory {
 	return reply
 }
 
-func (s *Server) buildInventory(ctx context.Context, request survey) (inventory, error) {
+func (s *Server) buildRangeList(ctx context.Context, request rangeQuery) (rangeList, error) {
 	local := s.config.Store
 	// A source that is behind may still receive the span, so its denial would mean nothing.
 	ctx, cancel := context.WithTimeout(ctx, applyTimeout)
 	defer cancel()
 	if err := local.WaitForRaftIndex(ctx, request.throughIndex); err != nil {
-		return inventory{}, fmt.Errorf("the source has not applied Raft index %d: %w", request.throughIndex, err)
+		return rangeList{}, fmt.Errorf("the source has not applied Raft index %d: %w", request.throughIndex, err)
 	}
 	// The gaps are listed first, so that a complete source reports every range that it has copied.
 	gaps, err := local.ListGaps()
 	if err != nil {
-		return inventory{}, err
+		return rangeList{}, err
 	}
 	// An unreadable file may return, so its entries must not be denied. It may also return or fail during this call.
 	surveyed := request.span
 	checkReadable := func() error { return local.CheckHistoryReadable(surveyed.afterIndex, surveyed.throughIndex) }
 	unreadableErr := checkReadable()
-	reply := inventory{
+	reply := rangeList{
 		isComplete:  len(gaps) == 0 && local.CheckRetainedReadable() == nil,
 		isLeader:    s.config.IsLeader(),
 		retention:   local.GetLastRetention(),

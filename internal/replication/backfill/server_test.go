@@ -72,12 +72,12 @@ func checkRoundTrip[T interface{ encode() []byte }](t *testing.T, data []byte, r
 
 func FuzzDecode(f *testing.F) {
 	held := piece{span: span{afterIndex: 3, throughIndex: 900}, isEventsOnly: true}
-	f.Add(survey{span: held.span, startLogIndex: 7}.encode())
-	f.Add(inventory{isComplete: true, afterTerm: 1, throughTerm: 2, pieces: []piece{held}}.encode())
+	f.Add(rangeQuery{span: held.span, startLogIndex: 7}.encode())
+	f.Add(rangeList{isComplete: true, afterTerm: 1, throughTerm: 2, pieces: []piece{held}}.encode())
 	f.Add(fetch{piece: held, filter: snapshot.Everything}.encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
-		checkRoundTrip(t, data, readSurvey)
-		checkRoundTrip(t, data, readInventory)
+		checkRoundTrip(t, data, readRangeQuery)
+		checkRoundTrip(t, data, readRangeList)
 		checkRoundTrip(t, data, readFetch)
 	})
 }

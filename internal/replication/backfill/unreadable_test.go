@@ -36,7 +36,7 @@ func TestUnreadableHistoryIsNotADenial(t *testing.T) {
 			status := voter.filler.GetStatus()
 			require.False(t, status.IsComplete, voter.member.Name)
 			require.Contains(t, status.Error, "delete it to continue")
-			reply := surveySource(t.Context(), c.follower.transport, voter.member.Key, survey{})
+			reply := querySourceRanges(t.Context(), c.follower.transport, voter.member.Key, rangeQuery{})
 			require.NoError(t, reply.err)
 			require.False(t, reply.isComplete, voter.member.Name)
 		}

@@ -115,7 +115,7 @@ func receiveRecords(
 	conn := fragment.NewConn(stream)
 	err = conn.WriteMessage(requestType, request)
 	for receivedBytes := 0; err == nil; {
-		messageType, payload, readErr := conn.ReadMessage(maxRecordBytes, frameTimeout)
+		messageType, payload, readErr := conn.ReadMessage(max(maxRecordBytes, maxTailRecordBytes), frameTimeout)
 		switch {
 		case readErr != nil:
 			err = errors.Join(ctx.Err(), fmt.Errorf("the transfer broke off after %d bytes: %w", receivedBytes, readErr))

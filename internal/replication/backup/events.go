@@ -67,7 +67,7 @@ func (e *eventExport) run(ctx context.Context, source *store.Store, position sto
 			e.onProgress(from - 1)
 		}
 		var entries []wal.Entry
-		err := source.GetBudget().RunStep(ctx, background.Awaited, func() (err error) {
+		err := source.GetBudget().RunStep(ctx, background.PriorityNormal, func() (err error) {
 			entries, _, err = source.ReadHistory(from, through, logReadBytes)
 			return err
 		})

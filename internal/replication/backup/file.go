@@ -1,11 +1,3 @@
-// Package backup streams a consistent copy of the whole store into a file, and
-// builds the storage of a new cluster from such a file or from a surviving node.
-//
-// Promises:
-//   - A backup is the state at exactly one log index, and is taken while writes continue.
-//   - Its events end at that index, and its summary lists the log indexes that they cover.
-//   - A truncated or damaged file is rejected, and nothing is restored from it.
-//   - A restored cluster's log index is above every index of the old history.
 package backup
 
 import (
@@ -66,9 +58,13 @@ type Summary struct {
 	// Events is nil if the file has no events section.
 	Events *EventSummary `json:"events"`
 
-	end     succession.EntryID
-	members *membership.List
+	end           succession.EntryID
+	members       *membership.List
+	foundingIndex uint64
 }
+
+// GetFoundingIndex returns the result of Store.FoundingIndex in the backup, which a restore or a succession changes.
+func (s Summary) GetFoundingIndex() uint64 { return s.foundingIndex }
 
 // chunkSequence checks that chunks form one whole snapshot of everything.
 type chunkSequence struct{ last store.ChunkInfo }
@@ -83,6 +79,7 @@ func (s *chunkSequence) add(chunk []byte) error {
 	case !info.Filter.IsFull():
 		return fmt.Errorf("%w: chunk %d covers only the prefixes %q", ErrInvalid, info.Number, info.Filter.Prefixes)
 	}
+	info.FoundingIndex = cmp.Or(info.FoundingIndex, s.last.FoundingIndex)
 	s.last = info
 	return nil
 }
@@ -127,6 +124,7 @@ func (c *fileContent) summarize(checksum []byte) (Summary, error) {
 	}
 	c.summary.LogIndex, c.summary.Checksum = position.LogIndex, hex.EncodeToString(checksum)
 	c.summary.end = succession.EntryID{Term: position.Term, RaftIndex: position.RaftIndex}
+	c.summary.foundingIndex = c.chunks.last.FoundingIndex
 	c.summary.members = cmp.Or(c.tailMembers, c.chunks.last.Members)
 	return c.summary, nil
 }

@@ -24,7 +24,8 @@ import (
 //
 //	client: request = 1 | minimum log index, or
 //	        events request = 1 | Raft index | term | accepts gaps | voters' oldest log index, or
-//	        members request = 1 (both from protocol version 2)
+//	        members request = 1 (both from protocol version 2), or
+//	        log request, from protocol version 3; see log_stream.go
 //	node:   record..., and then end (empty) or error = code (1 byte) | text
 //
 // The one record that answers a members request is the version of the last member list in the log.
@@ -37,8 +38,9 @@ const (
 	messageError          = 4
 	messageEventsRequest  = 5
 	messageMembersRequest = 6
+	messageLogRequest     = 7
 
-	maxRequestBytes  = 64
+	maxRequestBytes  = 64 << 10 // for the prefixes of a log request
 	maxTransferCount = 2
 	frameTimeout     = 30 * time.Second
 	catchUpTimeout   = 10 * time.Second
@@ -54,21 +56,23 @@ type Source struct {
 	ReadIndex func(context.Context) (uint64, error)
 }
 
-// Server sends backups to administrators.
+// Server sends backups and the log to admins and to the members of registered archives.
 type Server struct {
-	source    Source
-	self      identity.Key
-	handlers  *transport.HandlerGroup
-	transfers *semaphore.Weighted
+	source     Source
+	self       identity.Key
+	handlers   *transport.HandlerGroup
+	transfers  *semaphore.Weighted
+	logStreams *semaphore.Weighted
 }
 
 // Register serves backups of source.
 func Register(t *transport.Transport, source Source) *Server {
 	s := &Server{
-		source:    source,
-		self:      t.Self(),
-		handlers:  t.NewHandlerGroup(),
-		transfers: semaphore.NewWeighted(maxTransferCount),
+		source:     source,
+		self:       t.Self(),
+		handlers:   t.NewHandlerGroup(),
+		transfers:  semaphore.NewWeighted(maxTransferCount),
+		logStreams: semaphore.NewWeighted(maxLogStreamCount),
 	}
 	s.handlers.Handle(transport.StreamBackup, s.handleStream)
 	return s
@@ -99,6 +103,7 @@ type transferRequest struct {
 	snapshot          store.Position // without the log index
 	acceptsGaps       bool
 	votersOldestIndex uint64
+	log               LogRequest
 }
 
 func readRequest(conn *fragment.Conn) (transferRequest, error) {
@@ -116,6 +121,8 @@ func readRequest(conn *fragment.Conn) (transferRequest, error) {
 	case messageType == messageEventsRequest:
 		request.snapshot = store.Position{RaftIndex: decoder.ReadUint(), Term: decoder.ReadUint()}
 		request.acceptsGaps, request.votersOldestIndex = decoder.ReadBool(), decoder.ReadUint()
+	case messageType == messageLogRequest:
+		request.log = readLogRequest(decoder)
 	case messageType != messageMembersRequest:
 		decoder.Failf("unknown message type %d", messageType)
 	}
@@ -136,19 +143,22 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	if err := s.source.CheckReadable(); err != nil {
 		return err
 	}
-	if err := s.checkGrant(peer); err != nil {
+	if err := checkCopyGrant(s.source.Store, peer, request.log.Prefixes); err != nil {
 		return err
+	}
+	sendRecord := func(content []byte) error {
+		if err := checkCopyGrant(s.source.Store, peer, request.log.Prefixes); err != nil {
+			return err
+		}
+		return conn.WriteMessage(messageRecord, content)
+	}
+	if request.messageType == messageLogRequest {
+		return s.sendLog(ctx, request.log, sendRecord)
 	}
 	if !s.transfers.TryAcquire(1) {
 		return protocol.Errorf(protocol.CodeOverloaded, "the node is already sending %d backups", maxTransferCount)
 	}
 	defer s.transfers.Release(1)
-	sendRecord := func(content []byte) error {
-		if err := s.checkGrant(peer); err != nil {
-			return err
-		}
-		return conn.WriteMessage(messageRecord, content)
-	}
 	if request.messageType == messageEventsRequest {
 		return s.sendEvents(ctx, request, sendRecord)
 	}
@@ -160,8 +170,22 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	return exportChunks(ctx, s.source.Store, sendRecord)
 }
 
+func (s *Server) sendLog(ctx context.Context, request LogRequest, sendRecord func([]byte) error) error {
+	if !s.logStreams.TryAcquire(1) {
+		return protocol.Errorf(protocol.CodeOverloaded, "the node is already feeding %d archivers", maxLogStreamCount)
+	}
+	defer s.logStreams.Release(1)
+	sender := logSender{
+		state:            s.source.Store,
+		request:          request,
+		sendRecord:       sendRecord,
+		waitUntilCurrent: func() error { return s.waitUntilCurrent(ctx, 0) },
+	}
+	return sender.run(ctx)
+}
+
 func (s *Server) sendMembersVersion(conn *fragment.Conn, peer identity.Key) error {
-	if err := s.checkGrant(peer); err != nil {
+	if err := checkCopyGrant(s.source.Store, peer, nil); err != nil {
 		return err
 	}
 	members, err := (&Replica{Log: s.source.Log, Store: s.source.Store}).ReadNewestMembers()
@@ -252,14 +276,6 @@ func (s *Server) checkLongestLog(votersOldestIndex uint64) error {
 		return fmt.Errorf("it has the log only from index %d", oldestIndex)
 	}
 	return err
-}
-
-func (s *Server) checkGrant(peer identity.Key) error {
-	if member := s.source.Store.Members().FindByKey(peer); member == nil || !member.IsAdmin() {
-		return protocol.Errorf(protocol.CodePermissionDenied,
-			"a backup needs the admin grant, which key %s does not have", peer)
-	}
-	return nil
 }
 
 // exportChunks passes each chunk of a snapshot of everything in source to visit.

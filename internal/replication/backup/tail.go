@@ -78,6 +78,14 @@ func (r *Replica) saveTail(writer *fileWriter) error {
 	return nil
 }
 
+// ReplayEntries applies entries, which must directly follow the replica's state and be of its history.
+func (r *Replica) ReplayEntries(entries []wal.Entry) error {
+	if len(entries) == 0 {
+		return nil
+	}
+	return r.commitEntries(entries...)
+}
+
 // LoadFileWithTail is LoadFile for the start of a new history.
 func (r *Replica) LoadFileWithTail(ctx context.Context, input io.Reader) (Summary, error) {
 	var tail []wal.Entry // the history must be complete before the live log grows

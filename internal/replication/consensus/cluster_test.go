@@ -220,7 +220,7 @@ func (v *testVoter) start() {
 	catchUp := feed.NewCatchUp(feed.CatchUpConfig{Transport: p.transport, Log: p.log, Store: p.store, Seeds: seeds, Logger: logger})
 	p.node, err = Start(Config{
 		Transport: p.transport, Log: p.log, Store: p.store, Marker: p.marker, ClusterID: c.clusterID,
-		CatchUp: catchUp, TrustRecord: TrustRecord{FS: v.dataFS, Path: "trust"}, TailBytes: testTailBytes,
+		CatchUp: catchUp, DiskStatusRecord: DiskStatusRecord{FS: v.dataFS, Path: "trust"}, TailBytes: testTailBytes,
 		PlacementDelay: c.placementDelay, ConfirmsVoters: true, Logger: logger,
 		ForwardAppends: c.forwardsAppends,
 	})

@@ -34,12 +34,12 @@ const (
 // Config configures a Node. The Node is the only writer of Log, Store and Marker
 // until Shutdown returns nil.
 type Config struct {
-	Transport   *transport.Transport
-	Log         *wal.Log
-	Store       *store.Store
-	Marker      *wal.MarkerFile
-	ClusterID   identity.ClusterID
-	TrustRecord TrustRecord
+	Transport        *transport.Transport
+	Log              *wal.Log
+	Store            *store.Store
+	Marker           *wal.MarkerFile
+	ClusterID        identity.ClusterID
+	DiskStatusRecord DiskStatusRecord
 	// CatchUp copies committed entries, or a snapshot, from another voter into Log and Store.
 	CatchUp *feed.CatchUp
 	// IsNewerVoter, if not nil, reports whether a member list that is newer than the
@@ -77,7 +77,7 @@ func (c *Config) applyDefaults() error {
 	switch {
 	case c.Transport == nil || c.Log == nil || c.Store == nil || c.Marker == nil || c.CatchUp == nil:
 		return errors.New("consensus requires Transport, Log, Store, Marker and CatchUp")
-	case c.TrustRecord.FS == nil || c.TrustRecord.Path == "":
+	case c.DiskStatusRecord.FS == nil || c.DiskStatusRecord.Path == "":
 		return errors.New("consensus requires TrustRecord.FS and TrustRecord.Path")
 	case c.ElectionTimeout < MinElectionTimeout:
 		return fmt.Errorf("election timeout is %v, below the minimum of %v", c.ElectionTimeout, MinElectionTimeout)

@@ -14,46 +14,46 @@ import (
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
-// TrustRecord locates the file that says that a disk must not count as data. It holds
+// DiskStatusRecord locates the file that says that a disk must not count as data. It holds
 // "lost" or "founding" and a newline, and is absent otherwise.
-type TrustRecord struct {
+type DiskStatusRecord struct {
 	FS vfs.FS
 	// Path must be moved, copied and deleted together with the log and the store.
 	Path string
 }
 
-// ReadTrustRecord implements core.Disk.
-func (r TrustRecord) ReadTrustRecord() (core.Trust, error) {
+// ReadDiskStatus implements core.Disk.
+func (r DiskStatusRecord) ReadDiskStatus() (core.DiskStatus, error) {
 	content, err := disk.ReadFile(r.FS, r.Path)
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
-		return core.TrustUnverified, nil
+		return core.DiskUnverified, nil
 	case err != nil:
-		return core.TrustLost, fmt.Errorf("read %s: %w", r.Path, err)
-	case string(content) == encodeTrust(core.TrustFounding):
-		return core.TrustFounding, nil
+		return core.DiskLost, fmt.Errorf("read %s: %w", r.Path, err)
+	case string(content) == encodeDiskStatus(core.DiskFounding):
+		return core.DiskFounding, nil
 	default:
-		return core.TrustLost, nil // also the safe reading of a damaged file
+		return core.DiskLost, nil // also the safe reading of a damaged file
 	}
 }
 
-// WriteTrustRecord implements core.Disk.
-func (r TrustRecord) WriteTrustRecord(trust core.Trust) error {
-	if trust == core.TrustUnverified {
+// WriteDiskStatus implements core.Disk.
+func (r DiskStatusRecord) WriteDiskStatus(diskStatus core.DiskStatus) error {
+	if diskStatus == core.DiskUnverified {
 		if err := r.FS.Remove(r.Path); err != nil {
 			return err
 		}
 		return disk.SyncDirectory(r.FS, r.FS.PathDir(r.Path))
 	}
-	return disk.ReplaceFile(r.FS, r.Path, []byte(encodeTrust(trust)))
+	return disk.ReplaceFile(r.FS, r.Path, []byte(encodeDiskStatus(diskStatus)))
 }
 
-func encodeTrust(trust core.Trust) string { return trust.String() + "\n" }
+func encodeDiskStatus(diskStatus core.DiskStatus) string { return diskStatus.String() + "\n" }
 
 // voterDisk implements core.Disk.
 type voterDisk struct {
 	*wal.Log
-	TrustRecord
+	DiskStatusRecord
 	store  *store.Store
 	marker *wal.MarkerFile
 }

@@ -88,7 +88,7 @@ func Start(config Config) (*Node, error) {
 	}
 	coreConfig := config.buildCoreConfig()
 	storage := core.NewStorage(coreConfig, voterDisk{
-		Log: config.Log, TrustRecord: config.TrustRecord, store: config.Store, marker: config.Marker,
+		Log: config.Log, DiskStatusRecord: config.DiskStatusRecord, store: config.Store, marker: config.Marker,
 	})
 	loaded, err := storage.Open()
 	if err != nil {

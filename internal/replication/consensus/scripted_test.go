@@ -163,7 +163,7 @@ func generateMessage(random *rand.Rand, status Status) *core.Message {
 		Term:  max(status.Term, 1) - 1 + min(random.Uint64N(8), 1),
 		Index: pickNear(status.CommitIndex), LogTerm: pickNear(status.Term),
 		Commit: pickNear(status.CommitIndex), Hint: pickNear(status.CommitIndex),
-		Sequence: random.Uint64N(4), Flags: core.Flags(random.Uint64N(256)), Trust: core.Trust(random.IntN(4)),
+		Sequence: random.Uint64N(4), Flags: core.Flags(random.Uint64N(256)), DiskStatus: core.DiskStatus(random.IntN(4)),
 	}
 	if random.IntN(200) == 0 {
 		m.Term += 2

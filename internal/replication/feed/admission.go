@@ -155,12 +155,13 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 		return maxCost
 	}
 	preferences := roster.newPlacement(member, c.pinnedName)
-	preferences.hasLongReplay = s.isLongReplay(member.Role, childRaftIndex)
+	// The answer needs the lock of the log, and has no effect on the cost of a feed server.
+	preferences.hasLongReplay = !self.FeedServer && s.isLongReplay(member.Role, childRaftIndex)
 	cost := roster.computePlacementCost(preferences, self, s.origin.getDepth())
 	switch {
 	case preferences.pinned == self:
 	case self.FeedServer && !member.FeedServer:
-		cost += roster.computeLoadCost(self, member.Role, s.children.countOthers(member.Role, c.key))
+		cost += roster.computeLoadCost(self, member.Role, s.children.countOthers(c))
 		if cost < costFallback && s.origin.isLagging() {
 			cost += costFallback
 		}
@@ -168,7 +169,7 @@ func (s *Server) computeCost(c *child, childRaftIndex uint64) int {
 		cost = addMinorCost(cost, costWeakPath) // both are behind NAT, and the relay carries the log twice
 	case member.Role == membership.RoleLeaf:
 		crowdedCount := roster.getCrowdedLeafCount(self, roster.members.FindByKey(leader))
-		if s.children.countOthers(membership.RoleLeaf, c.key) >= crowdedCount {
+		if s.children.countOthers(c) >= crowdedCount {
 			cost += costCrowded
 		}
 	}

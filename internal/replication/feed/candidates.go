@@ -11,8 +11,9 @@ import (
 )
 
 const (
-	followersPerRound = 3
-	assumedDepth      = 2 // of a follower that is known only from the member list
+	followersPerRound   = 3
+	siteServersPerRound = 2
+	assumedDepth        = 2 // of a follower that is known only from the member list
 )
 
 // candidate is a node that a search may ask to be the upstream.
@@ -121,11 +122,11 @@ func (s *candidateSet) addVoters(keys []identity.Key) {
 // addFollowers gives each round a few followers, so that offline ones cannot delay the voters for long.
 func (s *candidateSet) addFollowers(members *membership.List) {
 	self, followers := members.FindByKey(s.receiver.transport.Self()), members.FilterByRole(membership.RoleFollower)
-	localCount, remoteCount := 0, 0
+	localCount, remoteCount, drawServerRound := 0, 0, s.newServerRounds(members)
 	for _, index := range rand.Perm(len(followers)) {
 		switch follower := followers[index]; {
 		case follower.FeedServer:
-			s.addCandidate(follower.Key, 1, 0)
+			s.addCandidate(follower.Key, 1, drawServerRound(follower))
 		case follower.Name == s.receiver.pinnedName:
 			s.addCandidate(follower.Key, assumedDepth, 0)
 		case self == nil || follower.Site == self.Site:
@@ -135,6 +136,27 @@ func (s *candidateSet) addFollowers(members *membership.List) {
 			s.addCandidate(follower.Key, assumedDepth, remoteCount)
 			remoteCount++
 		}
+	}
+}
+
+// newServerRounds returns a function that assigns the round of each new feed server. A leaf of a large fleet asks them
+// slowly, so it must not try every server of a lost site before the first of another. Its previous one counts too.
+func (s *candidateSet) newServerRounds(members *membership.List) func(server *membership.Member) int {
+	if !s.receiver.isLimitedToFeedServers() {
+		return func(*membership.Member) int { return 0 }
+	}
+	countsBySite := map[string]int{}
+	for _, server := range members.FeedServers() {
+		if s.byKey[server.Key] != nil {
+			countsBySite[server.Site]++
+		}
+	}
+	return func(server *membership.Member) int {
+		if s.byKey[server.Key] != nil || server.Key == s.excluded {
+			return 0 // it is not added
+		}
+		countsBySite[server.Site]++
+		return (countsBySite[server.Site] - 1) / siteServersPerRound
 	}
 }
 

@@ -20,8 +20,11 @@ import (
 const (
 	heartbeatInterval = 500 * time.Millisecond
 	heartbeatTimeout  = 2 * time.Second
-	pingInterval      = 500 * time.Millisecond
-	pingTimeout       = 5 * time.Second
+	// The heartbeat to a live leaf first has its sender update the fresh time, and waits up to senderReplyTimeout for
+	// that. Otherwise each advance of the fresh time would wake thousands of senders at once.
+	senderReplyTimeout = 100 * time.Millisecond
+	pingInterval       = 500 * time.Millisecond
+	pingTimeout        = 5 * time.Second
 	// minReportedShare stands for a share of the log that is too small for a sample to find.
 	minReportedShare   = 1e-4
 	shareEstimateDelay = 2 * heartbeatInterval
@@ -57,6 +60,7 @@ type child struct {
 	// pinnedName is the member name of the upstream that a leaf is configured to prefer, or empty.
 	pinnedName string
 
+	hasSlot     atomic.Bool // it is in a slotTable
 	goroutines  sync.WaitGroup
 	requests    chan message // start, cursor and pause messages, for the sender
 	queuedBytes int          // added to requests since it was last empty; used by queueRequest only
@@ -84,6 +88,7 @@ type child struct {
 	sentIndex          atomic.Uint64
 	snapshotIndex      atomic.Uint64 // the last raft index that a snapshot has covered
 	isBehind           atomic.Bool
+	isLeafSenderLive   atomic.Bool // it waits for new entries, so it answers polls.replyDue at once
 	deliveredFreshTime atomic.Pointer[time.Duration]
 	heartbeatDue       chan struct{}
 }
@@ -235,11 +240,17 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 	loggedBytes, previous := 0.0, s.config.Store.Position()
 	timer := time.NewTimer(heartbeatInterval)
 	defer timer.Stop()
-	for sentCost := 0; ; {
+	for sentCost, isAwaitingSender := 0, false; ; {
 		select {
 		case <-timer.C:
 			if c.skipsHeartbeat(sentCost) {
 				timer.Reset(idleCheckInterval)
+				continue
+			}
+			if c.isLeafSenderLive.Load() && !isAwaitingSender {
+				isAwaitingSender = true
+				syncutil.Notify(c.polls.replyDue)
+				timer.Reset(senderReplyTimeout)
 				continue
 			}
 		case <-c.heartbeatDue:
@@ -269,6 +280,7 @@ func (c *child) sendHeartbeats(ctx context.Context) error {
 		if err := c.conn.WriteMessage(messageHeartbeat, beat.encode()); err != nil {
 			return err
 		}
+		isAwaitingSender = false
 		timer.Reset(heartbeatInterval)
 	}
 }

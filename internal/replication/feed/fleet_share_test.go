@@ -12,11 +12,25 @@ import (
 
 // runInLargeFleet runs test with two leaves that take the fleet for 30,000. Only the first may fall back.
 func runInLargeFleet(t *testing.T, test func(s *serverCluster)) {
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 3, relayCount: 1}, func(s *serverCluster) {
+		s.leaves[1].subscriber.receiver.fleetShare.rank = 0.5 // so only leafCount prevents its fallback
+		test(s)
+	})
+}
+
+type largeFleetLayout struct {
+	serverCount, relayCount int
+	isRelayOnly             bool // the second leaf
+}
+
+func runInLargeFleetWith(t *testing.T, layout largeFleetLayout, test func(s *serverCluster)) {
 	skipUnderRace(t)
 	runTest(t, func(t *testing.T, c *testCluster) {
-		s := &serverCluster{testCluster: c, voters: c.addNodes(3, voter, testSites...), servers: c.addFeedServers(3)}
-		c.addNodes(1, membership.RoleRelay, testSites...)
+		s := &serverCluster{testCluster: c, voters: c.addNodes(3, voter, testSites...)}
+		s.servers = c.addFeedServers(layout.serverCount)
+		c.addNodes(layout.relayCount, membership.RoleRelay, testSites...)
 		s.leaves = c.addNodes(2, leaf, testSites...)
+		s.leaves[1].isRelayOnly = layout.isRelayOnly
 		s.fleet = s.leaves
 		c.start()
 		c.waitUntil(time.Minute, "the leaves are on the feed servers", s.isFleetOnServers)
@@ -25,8 +39,8 @@ func runInLargeFleet(t *testing.T, test func(s *serverCluster)) {
 			share := node.subscriber.receiver.fleetShare
 			require.EqualValues(t, len(s.leaves), share.leafCount.Load())
 			share.leafCount.Store(30_000)
-			share.rank = float64(index) / 2
-			limits := transport.RedialLimits{IsEnabled: !share.mayFallBack(), IsUpstreamDirect: true}
+			share.rank = float64(index * fallbackLeafCount) // a new subscription restores the true leafCount
+			limits := transport.RedialLimits{IsEnabled: !share.mayFallBack(), IsUpstreamDirect: !node.isRelayOnly}
 			node.transport.SetRedialLimits(limits)
 		}
 		test(s)
@@ -95,7 +109,8 @@ func TestLeafOfALargeFleetDialsLessInAnOutage(t *testing.T) {
 }
 
 func TestLeafOfALargeFleetReplacesItsFeedServerWithOneHandshake(t *testing.T) {
-	runInLargeFleet(t, func(s *serverCluster) {
+	// With the rank of runInLargeFleet, the new subscription would end the leaf's limits, and it would dial a standby.
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 3, relayCount: 1}, func(s *serverCluster) {
 		node := s.leaves[1]
 		startCount := node.transport.HandshakeCount()
 		lost := node.findUpstream()
@@ -104,5 +119,75 @@ func TestLeafOfALargeFleetReplacesItsFeedServerWithOneHandshake(t *testing.T) {
 		require.NotNil(s.t, node.findUpstream())
 		require.NotEqual(s.t, lost.Key, node.findUpstream().Key)
 		require.EqualValues(s.t, 1, node.transport.HandshakeCount()-startCount)
+	})
+}
+
+func TestLeafOfALargeFleetSoonTriesAnotherSite(t *testing.T) {
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 15, relayCount: 1}, func(s *serverCluster) {
+		node := s.leaves[1]
+		lost := node.findUpstream()
+		for _, server := range s.servers {
+			if server.Site == lost.Site && server != lost {
+				s.network.Isolate(server.host)
+			}
+		}
+		lost.stop()
+		startTime := time.Now()
+		s.waitUntil(30*time.Second, "the leaf is on another feed server", func() bool {
+			return node.findUpstream() != nil && node.findUpstream() != lost
+		})
+		require.Less(s.t, time.Since(startTime), 3*fleetJoinStagger)
+	})
+}
+
+func TestLeafOfALargeFleetReturnsFromALongOutageAtOnceWithFewHandshakes(t *testing.T) {
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 6, relayCount: 3}, func(s *serverCluster) {
+		const outageCount = 8
+		node := s.leaves[1]
+		startCount := node.transport.HandshakeCount()
+		for step := range outageCount { // the outages end in different phases of the 5 s of an attempt
+			s.network.Isolate(node.host)
+			time.Sleep(14*time.Second + time.Duration(step)*700*time.Millisecond)
+			s.network.Heal()
+			s.waitUntil(minRetryDelay+20*testDelay, "the leaf has an upstream", func() bool {
+				return node.findUpstream() != nil
+			})
+			time.Sleep(3 * time.Second)
+		}
+		handshakeCount := int(node.transport.HandshakeCount() - startCount)
+		s.t.Logf("%d handshakes in %d outages", handshakeCount, outageCount)
+		require.LessOrEqual(s.t, handshakeCount, 5*outageCount/2) // a return that reaches every relay costs 4
+	})
+}
+
+func TestRelayedLeafOfALargeFleetWaitsForABusyFeedServer(t *testing.T) {
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 9, relayCount: 6, isRelayOnly: true}, func(s *serverCluster) {
+		node := s.leaves[1]
+		s.network.SetAccessDelay(node.host, 40*time.Millisecond)
+		for _, server := range s.servers {
+			s.network.SetAccessDelay(server.host, 150*time.Millisecond)
+		}
+		time.Sleep(10 * time.Second)
+		startCount := node.transport.HandshakeCount()
+		s.network.Reset(node.host)
+		time.Sleep(10 * time.Second)
+		require.NotNil(s.t, node.findUpstream())
+		// One is for the circuit, and two are for the relays at which the leaf reserves its next one.
+		// Rarely the search starts a second circuit. A dial that asks every relay costs 8 or more.
+		require.LessOrEqual(s.t, int(node.transport.HandshakeCount()-startCount), 6)
+	})
+}
+
+func TestLeafOfALargeFleetStillFindsARelayAfterAnOutage(t *testing.T) {
+	runInLargeFleetWith(t, largeFleetLayout{serverCount: 3, relayCount: 2}, func(s *serverCluster) {
+		node := s.leaves[1]
+		s.network.Isolate(node.host)
+		time.Sleep(25 * time.Second)
+		for _, server := range s.servers {
+			s.network.Partition([]string{node.host}, []string{server.host})
+		}
+		s.network.SetAccessDelay(node.host, 300*time.Millisecond) // every connect counts as hung
+		s.network.Rejoin(node.host)
+		s.waitUntil(30*time.Second, "the leaf has an upstream", func() bool { return node.findUpstream() != nil })
 	})
 }

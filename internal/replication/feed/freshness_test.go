@@ -28,7 +28,7 @@ func TestJumpOfTheUpstreamDoesNotAdvanceTheFreshTimeOfItsChild(t *testing.T) {
 		c := &child{server: &Server{freshness: upstream}}
 		c.observeClock(childClock)
 		time.Sleep(time.Second)
-		upstream.clock.wallOffset -= time.Hour // as if the wall clock had stepped forward
+		upstream.state.Load().clock.wallOffset -= time.Hour // as if the wall clock had stepped forward
 		require.Equal(t, childClock+time.Second, c.convertToChildClock(upstream.getClock()))
 	})
 }
@@ -41,8 +41,8 @@ func TestStalenessIsRightAfterAnyNumberOfClockSteps(t *testing.T) {
 			offline.advance(offline.getClock())
 			for stepCount := 1; stepCount <= 100; stepCount++ {
 				// As if the wall clock had gone back by step, and now returned.
-				connected.clock.wallOffset -= step
-				offline.clock.wallOffset -= step
+				connected.state.Load().clock.wallOffset -= step
+				offline.state.Load().clock.wallOffset -= step
 				requestTime := connected.getClock()
 				time.Sleep(time.Second)
 				connected.advance(requestTime)

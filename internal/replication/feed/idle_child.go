@@ -87,8 +87,11 @@ func (c *child) skipsHeartbeat(sentCost int) bool {
 	return true
 }
 
-// isIdleIndexDue reports whether the reply to a poll should move the leaf's log index.
-func (s *logSender) isIdleIndexDue() bool {
+// isIndexDueWithHeartbeat reports whether the next heartbeat should move the leaf's log index.
+func (s *logSender) isIndexDueWithHeartbeat() bool {
+	if !s.polls.isIdle() {
+		return s.sendsIndexWithHeartbeat() && !s.pending.IsEmpty()
+	}
 	age := time.Since(s.sendTime)
 	return age >= pollsPerIndex*s.polls.getInterval() ||
 		age >= minIdleIndexInterval && s.log.EstimateBytesAfter(s.sentIndex.Load()) >= maxIdleBacklogBytes
@@ -112,10 +115,10 @@ func (s *logSender) getHoldIndex() uint64 {
 	return min(s.appliedIndex.Load(), s.scannedIndex)
 }
 
-// replyToPoll follows a pass of the sender. The heartbeat flushes the index, so that both share a packet.
+// replyToPoll follows the pass for pollState.replyDue. The heartbeat flushes the index, so that both share a packet.
 func (s *logSender) replyToPoll() error {
 	defer syncutil.Notify(s.heartbeatDue)
-	if !s.polls.isIdle() || s.scannedIndex <= s.sentIndex.Load() || !s.isIdleIndexDue() {
+	if s.pending == nil || s.scannedIndex <= s.sentIndex.Load() || !s.isIndexDueWithHeartbeat() {
 		return nil
 	}
 	s.defersFlush = true

@@ -94,7 +94,9 @@ type receiver struct {
 	// spaceRetryDelay is the last backoff of waitForSnapshotSpace.
 	spaceRetryDelay time.Duration
 
-	server atomic.Pointer[Server] // of the same node, if it is a follower
+	server atomic.Pointer[Server]       // of the same node, if it is a follower
+	leader atomic.Pointer[identity.Key] // from an upstream; may be outdated
+	path   atomic.Pointer[upstreamPath] // a copy from status
 	// isRejected means that a voter has refused this node's key since its last subscription.
 	isRejected atomic.Bool
 	// joiningStreams has each *transport.Stream that awaits the reply to a join.
@@ -107,12 +109,13 @@ type receiver struct {
 	mutex          sync.Mutex
 	status         Status
 	learnedMembers *membership.List // from an upstream; may be newer than the store's
-	leader         identity.Key     // from an upstream; may be outdated
 	warningTime    time.Time
 	detachTime     time.Time // since which there is no upstream that is current, or zero
 }
 
-func newReceiver(t *transport.Transport, role membership.Role, seeds []identity.Key, logger *slog.Logger, replica *replica) *receiver {
+func newReceiver(
+	t *transport.Transport, role membership.Role, seeds []identity.Key, logger *slog.Logger, replica *replica,
+) *receiver {
 	if logger == nil {
 		logger = slog.Default()
 	}
@@ -194,17 +197,28 @@ type upstreamPath struct {
 	isRelayed bool
 }
 
-// getPath is cheap, because each heartbeat to each child needs it.
-func (r *receiver) getPath() upstreamPath {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return upstreamPath{depth: r.status.Depth, isRelayed: r.status.isRelayed}
+// getPath takes no lock, because each heartbeat to each child needs it.
+func (r *receiver) getPath() upstreamPath { return loadOrZero(&r.path) }
+
+func loadOrZero[T any](pointer *atomic.Pointer[T]) (value T) {
+	if stored := pointer.Load(); stored != nil {
+		return *stored
+	}
+	return value
+}
+
+// storeIfChanged allocates only for a new value.
+func storeIfChanged[T comparable](pointer *atomic.Pointer[T], value T) {
+	if loadOrZero(pointer) != value {
+		pointer.Store(new(value))
+	}
 }
 
 func (r *receiver) updateStatus(update func(*Status)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	update(&r.status)
+	storeIfChanged(&r.path, upstreamPath{depth: r.status.Depth, isRelayed: r.status.isRelayed})
 }
 
 func (r *receiver) postponeWarning(delay time.Duration) {
@@ -234,17 +248,9 @@ func (r *receiver) suspendChildren() {
 	}
 }
 
-func (r *receiver) getLeader() identity.Key {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return r.leader
-}
+func (r *receiver) getLeader() identity.Key { return loadOrZero(&r.leader) }
 
-func (r *receiver) setLeader(leader identity.Key) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.leader = leader
-}
+func (r *receiver) setLeader(leader identity.Key) { storeIfChanged(&r.leader, leader) }
 
 // getMembers returns the newest known member list, or nil.
 func (r *receiver) getMembers() *membership.List {

@@ -92,10 +92,6 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 			s.startAttempt(ctx, next, now)
 			continue
 		}
-		delay := s.nextJoinTime.Sub(now)
-		if delay <= 0 {
-			delay = minRetryDelay / 2
-		}
 		select {
 		case result := <-s.results:
 			s.inFlightCount--
@@ -110,11 +106,25 @@ func runSearch(ctx context.Context, candidates *candidateSet, policy searchPolic
 		case <-networkChanged:
 			networkChanged = s.receiver.transport.NetworkChanged()
 			s.forgetFailures()
-		case <-time.After(delay):
+		case <-time.After(s.getWakeDelay(now)):
 		case <-ctx.Done():
 			return nil, ctx.Err()
 		}
 	}
+}
+
+// getWakeDelay returns the time until an attempt may be due. That at the previous upstream ignores nextJoinTime.
+func (s *search) getWakeDelay(now time.Time) time.Duration {
+	delay := s.nextJoinTime.Sub(now)
+	if delay <= 0 {
+		delay = minRetryDelay / 2
+	}
+	for _, c := range s.candidates {
+		if c.isPrevious && c.retryTime.After(now) {
+			delay = min(delay, c.retryTime.Sub(now))
+		}
+	}
+	return delay
 }
 
 // isFeedServerAnswering reports whether an attempt is likely to succeed. On a long link one outlasts joinStagger,

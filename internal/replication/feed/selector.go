@@ -105,6 +105,8 @@ type sourceSelector struct {
 	changed chan struct{} // wakes run
 	// movesBacklog is false on a leaf, whose own link limits its catch-up.
 	movesBacklog bool
+	// newestPosition is the announced one with the latest cluster time. It is replaced under mutex.
+	newestPosition atomic.Pointer[store.Position]
 
 	mutex     sync.Mutex
 	upstream  *source // nil while the node searches
@@ -132,6 +134,7 @@ func (s *sourceSelector) update(change func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	change()
+	s.storeNewestPositionLocked()
 	syncutil.Notify(s.changed)
 }
 
@@ -184,6 +187,7 @@ func (s *sourceSelector) observeEntries(from *source, lastIndex uint64, now time
 	from.receivedIndex = lastIndex
 	from.announced.isAvailable = from.announced.isAvailable || from == s.upstream
 	from.recordIndex(max(lastIndex, from.announced.raftIndex), now)
+	s.storeNewestPositionLocked()
 }
 
 func (s *sourceSelector) observeHeartbeat(from *source, beat heartbeat) {
@@ -220,13 +224,22 @@ func (s *sourceSelector) getPulledBytes() int64 {
 }
 
 // isBehindSource reports whether some source has announced a position that is maxServerLag ahead of own.
+// It takes no lock, because each heartbeat to each child needs it.
 func (s *sourceSelector) isBehindSource(own store.Position) bool {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	isAhead := func(other *source) bool {
-		return other != nil && isAheadBy(maxServerLag, own, other.announced.getPosition())
+	return isAheadBy(maxServerLag, own, loadOrZero(&s.newestPosition))
+}
+
+func (s *sourceSelector) storeNewestPositionLocked() {
+	var newest store.Position
+	if s.upstream != nil {
+		newest = s.upstream.announced.getPosition()
 	}
-	return isAhead(s.upstream) || slices.ContainsFunc(s.neighbors, isAhead)
+	for _, neighbor := range s.neighbors {
+		if neighbor.announced.clusterTime > newest.ClusterTime {
+			newest = neighbor.announced.getPosition()
+		}
+	}
+	storeIfChanged(&s.newestPosition, newest)
 }
 
 func (s *sourceSelector) fillStatus(status *Status) {

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -18,7 +19,8 @@ var errEvicted = errors.New("the upstream evicted the subscription")
 type slotTable struct {
 	mutex    sync.Mutex
 	children map[identity.Key]*child
-	counts   map[membership.Role]int
+	// counts, by role, change under mutex. The senders and heartbeats of the children read them without it.
+	counts [membership.RoleRelay + 1]atomic.Int32
 }
 
 // addChild admits c unless limit children of its role remain. Then it evicts one that canEvict accepts, if it can.
@@ -26,12 +28,12 @@ func (t *slotTable) addChild(c *child, limit int, canEvict func(*child) bool) bo
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.children == nil {
-		t.children, t.counts = map[identity.Key]*child{}, map[membership.Role]int{}
+		t.children = map[identity.Key]*child{}
 	}
 	if previous := t.children[c.key]; previous != nil {
 		t.evictLocked(previous)
 	}
-	if t.counts[c.role] >= limit && canEvict != nil {
+	if t.countChildren(c.role) >= limit && canEvict != nil {
 		for _, other := range t.children {
 			if other.role == c.role && canEvict(other) {
 				t.evictLocked(other)
@@ -39,11 +41,12 @@ func (t *slotTable) addChild(c *child, limit int, canEvict func(*child) bool) bo
 			}
 		}
 	}
-	if t.counts[c.role] >= limit {
+	if t.countChildren(c.role) >= limit {
 		return false
 	}
 	t.children[c.key] = c
-	t.counts[c.role]++
+	t.counts[c.role].Add(1)
+	c.hasSlot.Store(true)
 	return true
 }
 
@@ -69,23 +72,25 @@ func (t *slotTable) removeChild(c *child) {
 func (t *slotTable) removeChildLocked(c *child) {
 	if t.children[c.key] == c {
 		delete(t.children, c.key)
-		t.counts[c.role]--
+		c.hasSlot.Store(false)
+		t.counts[c.role].Add(-1)
 	}
 }
 
-// countOthers returns the number of children with role, other than excludedKey, which may be zero.
-func (t *slotTable) countOthers(role membership.Role, excludedKey identity.Key) int {
+// countOthers returns the number of children with the role of c and another key. c must not be in another table.
+func (t *slotTable) countOthers(c *child) int {
+	if c.hasSlot.Load() {
+		return max(t.countChildren(c.role)-1, 0)
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if excluded := t.children[excludedKey]; excluded != nil && excluded.role == role {
-		return t.counts[role] - 1
+	if previous := t.children[c.key]; previous != nil && previous.role == c.role {
+		return t.countChildren(c.role) - 1
 	}
-	return t.counts[role]
+	return t.countChildren(c.role)
 }
 
-func (t *slotTable) countChildren(role membership.Role) int {
-	return t.countOthers(role, identity.Key{})
-}
+func (t *slotTable) countChildren(role membership.Role) int { return int(t.counts[role].Load()) }
 
 func (t *slotTable) listChildren() []*child {
 	t.mutex.Lock()

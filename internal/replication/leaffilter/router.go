@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
-	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -30,10 +30,12 @@ type Router struct {
 	getMembers func() *membership.List
 	cache      *Cache
 	maxMatches int
+	listeners  listenerSet
 
-	mutex     syncutil.RWMutex                      // held during reads of the log
-	listeners map[string]map[chan struct{}]struct{} // by prefix; has no empty set
-	table     *routeTable                           // nil until Advance, and after StopIfUnused
+	// passes admits the one goroutine that may change table. It alone reads table without mutex.
+	passes passGate
+	mutex  sync.RWMutex // never held during a read of the log, nor for more than one entry
+	table  *routeTable  // nil until Advance, and after StopIfUnused
 }
 
 // routeTable describes the entries after afterIndex, through end.index.
@@ -54,6 +56,7 @@ type routeTable struct {
 
 // route lists the entries with a key within one prefix. It is complete after afterIndex and after that of the table.
 type route struct {
+	prefix     string
 	afterIndex uint64
 	matches    []uint64 // ascending raft indexes
 }
@@ -89,62 +92,38 @@ func NewRouter(
 	readLog func(from, through uint64, maxBytes int) ([]wal.Entry, error), getMembers func() *membership.List,
 	cache *Cache,
 ) *Router {
-	return &Router{
-		readLog: readLog, getMembers: getMembers, cache: cache, maxMatches: defaultMaxMatches,
-		listeners: map[string]map[chan struct{}]struct{}{},
-	}
+	return &Router{readLog: readLog, getMembers: getMembers, cache: cache, maxMatches: defaultMaxMatches}
 }
 
 // AddListener notifies matched whenever a leaf with prefixes may have a new Run, until remove is called.
 func (r *Router) AddListener(prefixes membership.PrefixIndex, matched chan struct{}) (remove func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	for _, prefix := range prefixes {
-		if r.listeners[prefix] == nil {
-			r.listeners[prefix] = map[chan struct{}]struct{}{}
-		}
-		r.listeners[prefix][matched] = struct{}{}
-	}
-	return func() {
-		r.mutex.Lock()
-		defer r.mutex.Unlock()
-		for _, prefix := range prefixes {
-			delete(r.listeners[prefix], matched)
-			if len(r.listeners[prefix]) == 0 {
-				delete(r.listeners, prefix)
-			}
-		}
-	}
+	r.listeners.addListener(prefixes, matched)
+	return func() { r.listeners.removeListener(prefixes, matched) }
 }
 
 // StopIfUnused forgets every entry and returns true if there is no listener.
+// The next Advance notifies a listener that is added meanwhile.
 func (r *Router) StopIfUnused() bool {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if len(r.listeners) > 0 {
+	if !r.listeners.isEmpty() {
 		return false
 	}
-	r.table = nil
+	for !r.passes.beginOrWait() {
+		continue
+	}
+	defer r.passes.endPass()
+	r.setTable(nil)
 	return true
 }
 
 // Advance routes the entries through appliedIndex. A new or stopped Router begins after appliedIndex. So does one that
 // cannot read an entry, as after a snapshot; each leaf's sender then reads that entry itself, and reports the error.
 func (r *Router) Advance(appliedIndex uint64) {
-	if r.hasRouted(appliedIndex) {
-		return
-	}
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	if r.table != nil {
-		r.table.updateRoutes(r.getMembers())
-		if r.routeThroughLocked(appliedIndex) == nil {
-			return
+	for !r.hasRouted(appliedIndex) {
+		if r.passes.beginOrWait() {
+			r.runPass(appliedIndex)
+			r.passes.endPass()
 		}
 	}
-	r.table = &routeTable{afterIndex: appliedIndex, end: logSummary{index: appliedIndex}}
-	r.table.updateRoutes(r.getMembers())
-	r.notifyAllLocked()
 }
 
 func (r *Router) hasRouted(raftIndex uint64) bool {
@@ -153,73 +132,99 @@ func (r *Router) hasRouted(raftIndex uint64) bool {
 	return r.table != nil && r.table.end.index >= raftIndex
 }
 
-func (r *Router) routeThroughLocked(appliedIndex uint64) error {
+func (r *Router) setTable(table *routeTable) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.table = table
+}
+
+func (r *Router) runPass(appliedIndex uint64) {
+	members := r.getMembers()
+	if r.table != nil {
+		if members != r.table.members {
+			r.setTable(r.table.copyForMembers(members))
+		}
+		if r.routeThrough(appliedIndex) == nil {
+			return
+		}
+	}
+	empty := routeTable{afterIndex: appliedIndex, end: logSummary{index: appliedIndex}}
+	r.setTable(empty.copyForMembers(members))
+	r.listeners.notifyAll()
+}
+
+func (r *Router) routeThrough(appliedIndex uint64) error {
 	for r.table.end.index < appliedIndex {
 		entries, err := r.readLog(r.table.end.index+1, appliedIndex, routerReadBytes)
 		if err != nil {
 			return err
 		}
 		for _, entry := range r.cache.lookUpEntries(entries) {
-			if err := r.routeEntryLocked(entry); err != nil {
+			if err := r.routeEntry(entry); err != nil {
 				return err
 			}
-			r.table.limitMatches(r.maxMatches)
 		}
 	}
 	return nil
 }
 
-func (r *Router) routeEntryLocked(entry *decodedEntry) error {
-	table := r.table
-	before := table.end
-	table.end.index, table.end.term = entry.Index, entry.Term
+func (r *Router) routeEntry(entry *decodedEntry) error {
+	if len(entry.Data) > 0 {
+		if err := entry.decodeMetadata(r.cache); err != nil {
+			return err
+		}
+	}
+	r.mutex.Lock()
+	matchedPrefixes, isCommon := r.table.addEntry(entry)
+	r.table.limitMatches(r.maxMatches)
+	r.mutex.Unlock()
+	if isCommon {
+		r.listeners.notifyAll()
+	} else {
+		r.listeners.notifyPrefixes(matchedPrefixes)
+	}
+	return nil
+}
+
+// addEntry takes an entry whose metadata is decoded, unless it has no data.
+func (t *routeTable) addEntry(entry *decodedEntry) (matchedPrefixes []string, isCommon bool) {
+	before := t.end
+	t.end.index, t.end.term = entry.Index, entry.Term
 	if len(entry.Data) == 0 {
-		return nil
+		return nil, false
 	}
-	if err := entry.decodeMetadata(r.cache); err != nil {
-		return err
-	}
-	beginsClockRun := table.end.addBatch(entry)
-	isCommon := beginsClockRun || entry.batch.GetMembersVersion() > 0
+	beginsClockRun := t.end.addBatch(entry)
+	isCommon = beginsClockRun || entry.batch.GetMembersVersion() > 0
 	for index := range entry.batch.Changes {
 		change := &entry.batch.Changes[index]
 		if change.IsCompaction() {
 			isCommon = true
 		} else if !change.Kind.IsSystem() {
-			r.routeKeyLocked(change.Key, entry.Index)
+			matchedPrefixes = t.addKey(matchedPrefixes, change.Key, entry.Index)
 		}
 	}
 	if isCommon {
-		table.common = append(table.common, commonEntry{index: entry.Index, before: before})
-		table.matchCount += commonEntryWeight
-		r.notifyAllLocked()
+		t.common = append(t.common, commonEntry{index: entry.Index, before: before})
+		t.matchCount += commonEntryWeight
 	}
-	return nil
+	return matchedPrefixes, isCommon
 }
 
-func (r *Router) routeKeyLocked(key []byte, raftIndex uint64) {
-	for _, length := range r.table.prefixLengths {
+// addKey appends the prefixes of key to matchedPrefixes, except those that raftIndex has matched before.
+func (t *routeTable) addKey(matchedPrefixes []string, key []byte, raftIndex uint64) []string {
+	for _, length := range t.prefixLengths {
 		if length > len(key) {
-			return
+			break
 		}
-		matched := r.table.routes[string(key[:length])]
+		matched := t.routes[string(key[:length])]
 		if matched == nil || matched.getLastMatch() == raftIndex {
 			continue
 		}
 		matched.matches = append(matched.matches, raftIndex)
-		r.table.matchCount++
-		for listener := range r.listeners[string(key[:length])] {
-			syncutil.Notify(listener)
-		}
+		t.matchCount++
+		matchedPrefixes = append(matchedPrefixes, matched.prefix)
 	}
-}
-
-func (r *Router) notifyAllLocked() {
-	for _, listeners := range r.listeners {
-		for listener := range listeners {
-			syncutil.Notify(listener)
-		}
-	}
+	return matchedPrefixes
 }
 
 // FindRun returns the first Run after afterIndex. isRouted is false if the leaf must read the next entry itself.
@@ -299,22 +304,22 @@ func (t *routeTable) covers(prefixes membership.PrefixIndex, afterIndex uint64) 
 	})
 }
 
-// updateRoutes keeps the routes of the prefixes that members still has, and begins those of the new ones.
-func (t *routeTable) updateRoutes(members *membership.List) {
-	if members == t.members {
-		return
-	}
+// copyForMembers returns the successor of t. It shares the routes of the prefixes that members still has, and begins
+// those of the new ones.
+func (t *routeTable) copyForMembers(members *membership.List) *routeTable {
 	routes, lengths := make(map[string]*route, len(t.routes)), map[int]struct{}{}
 	for _, leaf := range members.FilterByRole(membership.RoleLeaf) {
 		for _, prefix := range leaf.Read {
 			routes[prefix] = t.routes[prefix]
 			if routes[prefix] == nil {
-				routes[prefix] = &route{afterIndex: t.end.index}
+				routes[prefix] = &route{prefix: prefix, afterIndex: t.end.index}
 			}
 			lengths[len(prefix)] = struct{}{}
 		}
 	}
-	t.members, t.routes, t.prefixLengths = members, routes, slices.Sorted(maps.Keys(lengths))
+	next := *t
+	next.members, next.routes, next.prefixLengths = members, routes, slices.Sorted(maps.Keys(lengths))
+	return &next
 }
 
 func (t *routeTable) listCommonAfter(afterIndex uint64) []commonEntry {

@@ -1,11 +1,3 @@
-// Package recovery is a node's part in a succession; see package succession for the rules.
-//
-// A node passes through these stages, and restarts its storage and transport between them:
-//
-//	running -> retired (participants only) -> adopted: the replica is checked -> founding (voters, source) -> running
-//
-// A Record on disk holds the stage, and each stage is idempotent, so a node continues after a crash at any point.
-// A retired or founding node replicates nothing and serves no client.
 package recovery
 
 import (

@@ -56,6 +56,8 @@ type Report struct {
 	// LogEnd and LogIndex include the entries that are not applied.
 	LogEnd   succession.EntryID `json:"log_end"`
 	LogIndex uint64             `json:"log_index"`
+	// AppliedLogIndex is the end of the entries that are known to have committed.
+	AppliedLogIndex uint64 `json:"applied_log_index"`
 	// HeldRanges is what the log holds, oldest first. FloorIndex is the Raft index of the applied retention floor, or 0.
 	HeldRanges []IndexRange `json:"held_ranges"`
 	FloorIndex uint64       `json:"floor_index"`

@@ -159,6 +159,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	node := s.node
 	report := Report{Role: node.Role, LogEnd: node.getLogEnd(), LogIndex: logIndex, HasLeader: node.hasLeader()}
 	report.Term = max(node.Replica.Log.HardState().Term, report.LogEnd.Term)
+	report.AppliedLogIndex = min(node.Replica.Store.Position().LogIndex, logIndex)
 	report.FreeBytes = -1
 	if usage, err := node.Directory.FS.GetDiskUsage(node.Directory.Path); err == nil {
 		report.FreeBytes = int64(usage.AvailBytes)
@@ -174,7 +175,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	}
 	if node.GetRaftStatus != nil {
 		raft := node.GetRaftStatus()
-		report.HasData = raft.Trust == core.TrustVerified || raft.Trust == core.TrustUnverified
+		report.HasData = raft.DiskStatus == core.DiskVerified || raft.DiskStatus == core.DiskUnverified
 		report.AwaitedVoters = raft.AwaitedVoters
 	}
 	if plan := node.Record.RetiredFor; plan != nil {

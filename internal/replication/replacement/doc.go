@@ -12,4 +12,20 @@
 //   - Once every member is up again, the configured voters have all the votes.
 //
 // journal/voter-replacement.md has the alternatives.
+//
+// # Steps
+//
+// A voter is dead once it has acknowledged nothing for the delay. Time in which it works is subtracted, and time
+// without a leader does not count. With six voters or more, the standby catches up as a learner, the dead voter is
+// demoted, and the standby is promoted. With three to five, the standby is promoted first.
+//
+//   - Each step is an ordinary voter change, so it needs a verified majority. The cluster must have a retention floor.
+//   - A learner that has not caught up in a minute becomes a follower again, and is not tried for another delay.
+//   - The leader prefers a standby in the dead voter's site, and then one in the site with the fewest voters. It gives
+//     no site a new majority unless only two sites are left.
+//   - A demoted voter stays a member, and runs as a follower when it returns. Once it has been current and complete for
+//     a tenth of the delay, it takes its seat back.
+//   - A node reopens its storage to change its role, and keeps its grants and its config file. A promoted standby is no
+//     feed server.
+//   - A hold pauses all this. An exchange in progress is finished or reversed.
 package replacement

@@ -93,10 +93,10 @@ func Plan(survey *Survey) *Step {
 		return nil
 	case p.learner != nil:
 		return p.planLearner()
-	case p.IsPaused:
-		return nil
 	case p.hasSurplus():
 		return p.planSurplus()
+	case p.IsPaused:
+		return nil
 	default:
 		return cmp.Or(p.planCandidate(), p.planShrink())
 	}

@@ -123,6 +123,8 @@ func TestInterruptedExchange(t *testing.T) {
 		"the learner dies":                       {"AAABBCC", 2, "B1 b1", "", false, "-b1"},
 		"a hold begins before the demotion":      {"AAABBCC", 1, "B1", "", true, "-b1"},
 		"a hold begins while the seat is open":   {"AAABBCC", 2, "B1", "", true, "+b1"},
+		"a hold begins after the promotion":      {"AABBC", 2, "B1", "", true, "-B1"},
+		"the voter returns during such a hold":   {"AABBC", 2, "", "", true, "-b1"},
 		"another voter is down when it returns":  {"AAABBCC", 3, "", "C1", false, ""},
 		"another voter is dead when it returns":  {"AAABBCC", 3, "C1", "", false, "?B1 -C1 +B1"},
 		"the standby dies while it has the vote": {"AAABBCC", 3, "B1 b1", "", false, "-b1"},
@@ -225,7 +227,7 @@ func checkStep(configured *membership.List, survey *Survey, step *Step, next *me
 		return fmt.Errorf("the list has several learners")
 	case losesVote && isLiving(changed) && (!changed.StandbyVoter || len(countSites(current, isDown)) > 0):
 		return fmt.Errorf("it demotes a voter that is needed")
-	case survey.IsPaused && !changed.Learner:
+	case survey.IsPaused && !changed.Learner && (!losesVote || current.CountVoters() <= size):
 		return fmt.Errorf("it begins a change during a pause")
 	case step.Kind != membership.Demote && survey.Health[changed.Key] != HealthUp:
 		return fmt.Errorf("it advances a member that is not up")

@@ -52,6 +52,7 @@ type Monitor struct {
 	cancel      context.CancelFunc
 	goroutines  sync.WaitGroup
 	measurement atomic.Pointer[diskMeasurement]
+	archives    atomic.Pointer[[]ArchiveStatus]
 
 	mutex sync.Mutex // guards the fields below
 	// voters is the latest list that the Monitor has seen, and changeIndex is at or after the entry that made it.
@@ -108,6 +109,7 @@ func (m *Monitor) trackPeers(ctx context.Context) {
 		if isDue {
 			lastTime = time.Now()
 			m.measureDisk()
+			m.updateArchives()
 		}
 		isLeaderDue := m.config.IsLeader() && (isDue || m.isUrgent())
 		if isLeaderDue || (isDue && m.config.Store.IsFloorFillingDisk()) {

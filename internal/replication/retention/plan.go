@@ -54,6 +54,12 @@ func PlanPolicy(current store.RetentionPolicy, survey *Survey) store.RetentionPo
 			raiseFloor(report.ImpliedFloor)
 		}
 	}
+	// An archive holds the floor only while every voter has room.
+	for _, report := range survey.Reports {
+		if report.PolicyBytes == next.Bytes {
+			raiseFloor(report.RoomFloor)
+		}
+	}
 	if next.IsSettled {
 		return next
 	}

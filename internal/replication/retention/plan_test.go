@@ -123,7 +123,8 @@ func TestReportSurvivesItsEncoding(t *testing.T) {
 	report := Report{
 		AppliedIndex: 1, IsComplete: true, OldestIndex: 2, PolicyBytes: 3, AppliedFloor: makeFloor(4),
 		ImpliedFloor: makeFloor(5), Ranges: makeRanges(11, 12), ConfiguredBytes: 6,
-		Space: store.LogSpace{LogBytes: 7, FreeBytes: 8, ReserveBytes: 9, GrowthBytes: 10, Device: "sda"},
+		Space:     store.LogSpace{LogBytes: 7, FreeBytes: 8, ReserveBytes: 9, GrowthBytes: 10, Device: "sda"},
+		RoomFloor: makeFloor(11),
 	}
 	decoded, err := wire.Decode(report.Encode(), ReadReport)
 	require.NoError(t, err)

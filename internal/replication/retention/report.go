@@ -13,7 +13,7 @@ import (
 //
 //	applied index | is complete | oldest index | policy bytes | applied floor | implied floor |
 //	count | (floor | through index)... |
-//	configured bytes | log bytes | free bytes | reserve bytes | growth bytes | device
+//	configured bytes | log bytes | free bytes | reserve bytes | growth bytes | device | room floor
 type Report struct {
 	// AppliedIndex is a Raft index.
 	AppliedIndex uint64
@@ -26,8 +26,11 @@ type Report struct {
 	// PolicyBytes and AppliedFloor are those of the voter's applied policy. PolicyBytes is 0 if it has none.
 	PolicyBytes  int64
 	AppliedFloor store.Floor
-	// ImpliedFloor is the floor for PolicyBytes by the voter's own log.
+	// ImpliedFloor is the floor for PolicyBytes by the voter's own log, or that of the oldest archive if lower.
 	ImpliedFloor store.Floor
+	// RoomFloor is set if an archive is registered. It is the lowest floor that the voter's disk has room for,
+	// and never above the floor for PolicyBytes.
+	RoomFloor store.Floor
 	// Ranges is what the voter holds. It is set only while the policy is not settled.
 	Ranges []store.HeldRange
 
@@ -63,13 +66,17 @@ func (m *Monitor) BuildReport() (Report, error) {
 			return Report{}, err
 		}
 	}
+	measured := m.measurement.Load()
+	report.Space = measured.space
 	if hasPolicy {
 		report.PolicyBytes, report.AppliedFloor = policy.Bytes, policy.Floor
 		if report.ImpliedFloor, err = local.FindImpliedFloor(policy.Bytes); err != nil {
 			return Report{}, err
 		}
+		if err := applyArchiveHolds(local, &report, measured.holdMarginBytes); err != nil {
+			return Report{}, err
+		}
 	}
-	report.Space = m.measurement.Load().space
 	return report, nil
 }
 
@@ -101,7 +108,7 @@ func (r *Report) Encode() []byte {
 	for _, byteCount := range sizes {
 		buffer = wire.AppendInt(buffer, byteCount)
 	}
-	return wire.AppendBytes(buffer, space.Device)
+	return r.RoomFloor.Append(wire.AppendBytes(buffer, space.Device))
 }
 
 // ReadReport decodes the output of Report.Encode.
@@ -122,6 +129,7 @@ func ReadReport(decoder *wire.Decoder) Report {
 			GrowthBytes:  decoder.ReadInt(),
 			Device:       string(decoder.ReadBytes()),
 		},
+		RoomFloor: store.ReadFloor(decoder),
 	}
 }
 

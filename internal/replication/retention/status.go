@@ -34,17 +34,22 @@ func (m *Monitor) GetStatus() Status {
 
 // diskMeasurement is the latest state of the log's file system. It is too slow to take for each report.
 type diskMeasurement struct {
-	space         store.LogSpace
-	headroomBytes int64
+	holdMarginBytes int64
+	space           store.LogSpace
+	headroomBytes   int64
 }
 
 func (m *Monitor) measureDisk() {
 	measured := &diskMeasurement{space: m.config.Store.GetLogSpace(), headroomBytes: m.config.Store.GetLogHeadroom()}
+	measured.holdMarginBytes = m.config.Store.GetHoldMarginBytes()
 	measured.space.Device = qualifyDevice(measured.space.Device)
 	m.measurement.Store(measured)
 }
 
 func (m *Monitor) registerMetrics() {
+	if m.config.Registerer != nil {
+		m.config.Registerer.MustRegister(archiveCollector{monitor: m})
+	}
 	addGauge := func(name, help string, read func(Status) float64) {
 		options := prometheus.GaugeOpts{Name: name, Help: help}
 		promauto.With(m.config.Registerer).NewGaugeFunc(options, func() float64 { return read(m.GetStatus()) })

@@ -1,11 +1,3 @@
-// Package etcdapi serves the etcd v3 API, as gRPC and as JSON, by translating it to
-// the service's requests. It keeps no state of its own. The promises:
-//
-//   - A revision is a log index, and a serializable read is a local read.
-//   - A condition that etcd also has gets etcd's status code and error string.
-//   - A method that is not supported returns Unimplemented.
-//   - Without TLS the listener accepts loopback connections only. With TLS every
-//     caller proves a member's key and has that member's grants.
 package etcdapi
 
 import (

@@ -10,4 +10,8 @@
 //   - Ages cross the wire as durations, so no clocks need to agree.
 //
 // See journal/fleet-status.md for the alternatives.
+//
+// Each node reports every 2 s. Reports are kept in memory, so an offline node's last contact is lost once every node
+// that held it has restarted. If a voter runs but the caller cannot reach it, the nodes that it feeds appear as
+// offline.
 package fleet

@@ -147,11 +147,11 @@ func buildView(members *membership.List, outcomes map[identity.Key]outcome, earl
 	for member, reply := range replies {
 		b.addReply(member, reply)
 	}
-	// A voter that dies takes its table along. The nodes that it fed are not offline until their reports are overdue.
+	// A voter that dies takes its table along. The nodes that it fed keep their last reports.
 	for key, report := range earlier {
 		known, isKnown := b.reports[key]
 		isNewest := !isKnown || known.age > report.age && known.ComputeHealth() == HealthOffline && !known.HasFailed
-		if isNewest && isReporting(members.FindByKey(key)) && report.ComputeHealth() != HealthOffline {
+		if isNewest && isReporting(members.FindByKey(key)) && !report.HasFailed {
 			b.reports[key] = report
 		}
 	}

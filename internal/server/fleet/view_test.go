@@ -96,3 +96,22 @@ func TestNodesOfADeadVoterStayHealthyUntilTheirReportsAreOverdue(t *testing.T) {
 		require.Equal(t, HealthOffline, getFollowerHealth())
 	})
 }
+
+func TestOfflineNodeKeepsItsLastReportWhenItsVoterRestarts(t *testing.T) {
+	runCluster(t, "voter1 voter2 voter3 follower1<voter3", func(t *testing.T, c *testCluster) {
+		getFollower := func() *Node {
+			view, err := c.nodes["voter1"].server.GetView()
+			require.NoError(t, err)
+			return view.Nodes[len(view.Nodes)-1]
+		}
+		c.network.Isolate("follower1")
+		time.Sleep(time.Minute)
+		require.Equal(t, "voter3", getFollower().Upstream)
+		c.nodes["voter3"].stop()
+		c.startNode("voter3")
+		time.Sleep(time.Minute)
+		follower := getFollower()
+		require.Equal(t, []any{HealthOffline, "voter3"}, []any{follower.Health, follower.Upstream})
+		require.Greater(t, *follower.ContactAge, 2*time.Minute)
+	})
+}

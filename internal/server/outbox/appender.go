@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -43,8 +44,10 @@ type appender struct {
 	// epoch has the number 0 before the first write, and after a failed one.
 	epoch        queued.Epoch
 	nextSequence uint64
-	file         vfs.File // of Store.active, or nil
+	lineage      queued.Lineage // before nextSequence
+	file         vfs.File       // of Store.active, or nil
 	offset       int64
+	confirmed    vfs.File // is open while file is
 }
 
 // Append syncs the writes of addition, all or none, and returns the position of the first. The error has
@@ -107,6 +110,10 @@ func (a *appender) prepareSegment(addition *Addition) error {
 	}
 	a.closeSegment()
 	if !a.isEpochCurrent(addition.Outbox) {
+		// A resolved segment gets no seal, so a restart would upload its failed record after the new epoch's writes.
+		if err := a.store.Resolve(nil, 0); err != nil {
+			return err
+		}
 		a.startEpoch(addition)
 	}
 	return a.createSegment()
@@ -122,10 +129,11 @@ func (a *appender) isEpochCurrent(outbox string) bool {
 func (a *appender) startEpoch(addition *Addition) {
 	a.store.mutex.Lock()
 	defer a.store.mutex.Unlock()
+	a.store.sealEpochsLocked() // the confirmed file is about to describe the new one
 	number := max(a.store.progress.highestEpochNumber+1, min(addition.LogIndex, maxEpochNumber))
 	a.store.progress.highestEpochNumber = number
 	a.epoch = queued.Epoch{ClusterID: addition.ClusterID, Outbox: addition.Outbox, Number: number, Nonce: generateNonce()}
-	a.nextSequence = 1
+	a.nextSequence, a.lineage = 1, 0
 }
 
 func generateNonce() uint64 {
@@ -134,20 +142,24 @@ func generateNonce() uint64 {
 	return binary.BigEndian.Uint64(nonce[:])
 }
 
-func (a *appender) createSegment() (err error) {
+func (a *appender) createSegment() error {
 	s := a.store
 	if a.nextSequence == 1 {
 		if err := disk.CreateDirectory(s.options.FS, s.options.Directory); err != nil {
 			return err
 		}
 	}
+	confirmed, err := s.options.FS.OpenReadWrite(s.getPath(confirmedName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
 	first := queued.Position{EpochNumber: a.epoch.Number, Sequence: a.nextSequence}
 	a.file, err = s.options.FS.Create(s.getPath(makeFileName(first, segmentSuffix)), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		a.file = nil
-		return err
+		return errors.Join(err, confirmed.Close())
 	}
-	a.offset = 0
+	a.offset, a.confirmed = 0, confirmed
 	s.mutex.Lock()
 	s.active = &segment{first: first, lastSequence: first.Sequence - 1}
 	s.segments = append(s.segments, s.active)
@@ -156,14 +168,17 @@ func (a *appender) createSegment() (err error) {
 }
 
 func (a *appender) writeRecord(entry *queued.Entry) error {
+	nextLineage := entry.SetLineages(a.lineage)
 	record := encodeRecord(entry, a.offset)
 	_, err := a.file.WriteAt(record, a.offset)
 	if err = cmp.Or(err, a.file.SyncData()); err != nil {
 		return err
 	}
+	// The record counts after an error too, because the confirmed file may name it, and a seal must then follow it.
+	err = writeConfirmed(a.confirmed, entry.GetPosition(len(entry.Writes)-1))
 	writeCount := uint64(len(entry.Writes))
 	a.offset += int64(len(record))
-	a.nextSequence += writeCount
+	a.nextSequence, a.lineage = a.nextSequence+writeCount, nextLineage
 
 	s := a.store
 	s.mutex.Lock()
@@ -172,7 +187,7 @@ func (a *appender) writeRecord(entry *queued.Entry) error {
 	s.pendingCount += writeCount
 	s.usedBytes += int64(len(record))
 	s.publishStatusLocked()
-	return nil
+	return err
 }
 
 func (a *appender) endEpoch() {
@@ -186,7 +201,7 @@ func (a *appender) closeSegment() {
 	if a.file == nil {
 		return
 	}
-	_ = a.file.Close() // each record that counts is synced
+	_ = errors.Join(a.file.Close(), a.confirmed.Close()) // each record that counts is synced
 	if a.offset == 0 {
 		a.epoch = queued.Epoch{}
 	}

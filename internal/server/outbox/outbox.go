@@ -68,10 +68,8 @@ func (o *Outbox) getName() string {
 // GetStatus describes the outbox.
 func (o *Outbox) GetStatus() queued.Status {
 	status, _ := o.config.Store.GetStatus()
-	uploads := o.uploader.GetStatus()
-	status.LogIndex = uploads.LogIndex
 	if status.PendingCount > 0 {
-		status.Delay = uploads.Delay
+		status.Delay = o.uploader.GetStatus().Delay
 	}
 	return status
 }

@@ -16,6 +16,7 @@ import (
 //	EPOCH.SEQUENCE.rejected  one record, whose entry has one write and its refusal
 //	EPOCH.SEQUENCE.damaged   a segment that has lost a write; only an operator deletes it
 //	progress                 epoch number | sequence of the last resolved write | highest epoch number | CRC32C
+//	confirmed                epoch number (8) | sequence (8) of the last write that a caller may know as queued | CRC32C
 //
 //	record: magic (4) | length of the entry (4, little-endian) | entry | CRC32C of the record's offset and the entry
 //
@@ -26,6 +27,7 @@ const (
 	rejectedSuffix = ".rejected"
 	damagedSuffix  = ".damaged"
 	progressName   = "progress"
+	confirmedName  = "confirmed"
 
 	recordMagic       = "PLQ\x01"
 	recordHeaderBytes = len(recordMagic) + 4

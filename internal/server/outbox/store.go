@@ -1,12 +1,3 @@
-// Package outbox keeps the writes that a leaf's callers have queued, and uploads them when the leaf is online.
-//
-// Promises:
-//   - A write is synced before its caller is answered.
-//   - A write leaves the disk only after the cluster has applied it, or after a caller has dismissed its rejection.
-//   - Writes are uploaded in the order of their positions. A refusal is synced before any later upload.
-//   - An outbox with no pending write sends nothing, and writes nothing once it has saved its progress.
-//
-// The files are outside the replica, so no repair, snapshot or succession touches them. See journal/outbox.md.
 package outbox
 
 import (
@@ -51,12 +42,15 @@ type StoreOptions struct {
 	Logger       *slog.Logger
 }
 
-// progress is the content of the progress file. Losing it is harmless, because the cluster evaluates no write twice.
+// progress is the content of the progress file. Losing it repeats no write, because the cluster evaluates none twice.
 type progress struct {
 	// resolved is the last write that has applied or is rejected. So has every earlier one.
 	resolved queued.Position
 	// highestEpochNumber is the highest that this disk has used, or that the cluster has reported.
 	highestEpochNumber uint64
+	// logIndex covers every resolved write. It is saved before a rejection or the deletion of a segment, because no
+	// later start uploads such a write again, and so none would learn its index.
+	logIndex uint64
 }
 
 // Store has the files of one outbox. It is safe for concurrent use, but only one goroutine may resolve writes.
@@ -119,14 +113,19 @@ func (s *Store) load() error {
 		}
 	}
 	slices.SortFunc(s.segments, func(a, b *segment) int { return a.first.Compare(b.first) })
+	confirmed, err := readConfirmed(s.options.FS, s.getPath(confirmedName))
+	if err != nil {
+		return err
+	}
 	for index, loaded := range s.segments {
-		if err := s.loadLastSequence(loaded, s.segments[index+1:]); err != nil {
+		if err := s.loadLastSequence(loaded, s.segments[index+1:], confirmed); err != nil {
 			return err
 		}
 		s.pendingCount += loaded.countWritesAfter(s.progress.resolved)
 		s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, loaded.first.EpochNumber)
 	}
-	s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, s.progress.resolved.EpochNumber)
+	s.progress.highestEpochNumber = max(
+		s.progress.highestEpochNumber, s.progress.resolved.EpochNumber, confirmed.EpochNumber)
 	s.sealEpochsLocked()
 	return s.deleteResolvedSegmentsLocked()
 }
@@ -155,7 +154,7 @@ func (s *Store) loadFile(name string) error {
 }
 
 // loadLastSequence reads only the end of an epoch with no seal, so that a long backlog does not delay the start.
-func (s *Store) loadLastSequence(loaded *segment, later []*segment) error {
+func (s *Store) loadLastSequence(loaded *segment, later []*segment, confirmed queued.Position) error {
 	if len(later) > 0 && later[0].first.EpochNumber == loaded.first.EpochNumber {
 		loaded.lastSequence = later[0].first.Sequence - 1
 		return nil
@@ -166,8 +165,10 @@ func (s *Store) loadLastSequence(loaded *segment, later []*segment) error {
 	for _, entry := range entries {
 		loaded.lastSequence = max(loaded.lastSequence, entry.GetPosition(len(entry.Writes)-1).Sequence)
 	}
-	if trailingBytes > 0 {
-		s.options.Logger.Warn("a segment of the outbox ends with an incomplete record, as after a power loss",
+	if confirmed.EpochNumber == loaded.first.EpochNumber && confirmed.Sequence > loaded.lastSequence {
+		loaded.lastSequence = confirmed.Sequence // the upload rejects the damaged writes
+	} else if trailingBytes > 0 {
+		s.options.Logger.Warn("a segment of the outbox ends with an unconfirmed record, as after a power loss",
 			"file", s.getSegmentPath(loaded), "bytes", trailingBytes)
 	}
 	return err
@@ -220,6 +221,7 @@ func (s *Store) loadProgress() error {
 	decoder := wire.NewDecoder(encoded)
 	s.progress.resolved = queued.Position{EpochNumber: decoder.ReadUint(), Sequence: decoder.ReadUint()}
 	s.progress.highestEpochNumber = decoder.ReadUint()
+	s.progress.logIndex = decoder.ReadUint()
 	s.savedProgress = s.progress
 	return decoder.Finish()
 }
@@ -232,16 +234,32 @@ func (s *Store) SaveProgress() error {
 }
 
 func (s *Store) saveProgressLocked() error {
-	if s.progress.resolved == s.savedProgress.resolved {
+	if s.progress.resolved == s.savedProgress.resolved && s.progress.logIndex == s.savedProgress.logIndex {
 		return nil
 	}
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
-	encoded = wire.AppendChecksum(wire.AppendUint(encoded, s.progress.highestEpochNumber), 0)
+	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
+	encoded = wire.AppendChecksum(encoded, 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
 	}
 	s.savedProgress = s.progress
 	return nil
+}
+
+// setLogIndex precedes the Resolve of the writes that logIndex covers. A logIndex of 0 changes nothing.
+func (s *Store) setLogIndex(logIndex uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.progress.logIndex = cmp.Or(logIndex, s.progress.logIndex)
+	s.publishStatusLocked() // before a flush can see those writes resolved
+}
+
+func (s *Store) saveLogIndexLocked() error {
+	if s.progress.logIndex == s.savedProgress.logIndex {
+		return nil
+	}
+	return s.saveProgressLocked()
 }
 
 // Close must follow the end of every other call.
@@ -262,7 +280,7 @@ func (s *Store) GetStatus() (_ queued.Status, changed <-chan struct{}) {
 func (s *Store) publishStatusLocked() {
 	status := queued.Status{
 		PendingCount: s.pendingCount, RejectedCount: uint64(len(s.rejected)),
-		UsedBytes: s.usedBytes, LimitBytes: s.options.LimitBytes,
+		UsedBytes: s.usedBytes, LimitBytes: s.options.LimitBytes, LogIndex: s.progress.logIndex,
 	}
 	if previous := s.published.Swap(&publishedStatus{Status: status, changed: make(chan struct{})}); previous != nil {
 		close(previous.changed)
@@ -354,6 +372,9 @@ func (s *Store) resolveWrite(write *queued.Entry) error {
 	position := write.GetPosition(0)
 	invariants.Assert(s.pendingCount > 0 && position.Compare(s.progress.resolved) > 0, "a write is resolved twice")
 	if write.IsRejected() {
+		if err := s.saveLogIndexLocked(); err != nil {
+			return fmt.Errorf("save the progress before the rejected write %s: %w", position, err)
+		}
 		record := encodeRecord(write, 0)
 		if err := disk.ReplaceFile(s.options.FS, s.getPath(makeFileName(position, rejectedSuffix)), record); err != nil {
 			return fmt.Errorf("keep the rejected write %s: %w", position, err)
@@ -372,6 +393,7 @@ func (s *Store) deleteResolvedSegmentsLocked() error {
 	for len(s.segments) > 0 && s.segments[0] != s.active && s.segments[0].countWritesAfter(s.progress.resolved) == 0 {
 		oldest := s.segments[0]
 		path := s.getSegmentPath(oldest)
+		_ = s.saveLogIndexLocked() // a full disk must be freed anyway, and the uploader saves the progress later
 		var err error
 		if oldest.isDamaged {
 			err = s.options.FS.Rename(path, s.getPath(makeFileName(oldest.first, damagedSuffix)))

@@ -117,6 +117,8 @@ func TestDamagedWriteIsReportedAndBlocksNothing(t *testing.T) {
 		stop   func(*fixture)
 	}{
 		"between others":         {values: []string{"before", "victim", "after"}, stop: func(*fixture) {}},
+		"last before a crash":    {values: []string{"before", "victim"}, stop: func(*fixture) {}},
+		"only before a crash":    {values: []string{"victim"}, stop: func(*fixture) {}},
 		"last before a reboot":   {values: []string{"before", "victim"}, stop: (*fixture).reboot},
 		"last before a shutdown": {values: []string{"victim"}, stop: func(f *fixture) { _ = f.store.Close() }},
 	} {

@@ -44,7 +44,6 @@ type UploaderConfig struct {
 // UploaderStatus is what an Uploader has seen since its start.
 type UploaderStatus struct {
 	AppliedCount, RefusedCount, FailedUploadCount uint64
-	LogIndex                                      uint64
 	// Delay is the reason why the last upload left a write pending, or empty.
 	Delay string
 }
@@ -118,7 +117,12 @@ func (u *Uploader) UploadNext(ctx context.Context) (resolvedCount int, err error
 		for _, refused := range result.Refusals {
 			writes[refused.Index].Refusal = refused.Refusal
 		}
-		u.recordResult(&result, writes) // first, so that the status is complete when a flush sees the writes resolved
+		err = u.config.Store.rejectUnverified(writes[:result.ResolvedCount], &result.Frontier)
+	}
+	if err == nil {
+		// First, so that the status is complete when a flush sees the writes resolved.
+		u.recordResult(writes[:result.ResolvedCount])
+		u.config.Store.setLogIndex(result.LogIndex)
 		err = u.config.Store.Resolve(writes[:result.ResolvedCount], result.HighestEpochNumber)
 	}
 	if err == nil && result.Delay != "" {
@@ -179,17 +183,16 @@ func rejectRenamed(formerName string, writeCount int) queued.Result {
 	return result
 }
 
-func (u *Uploader) recordResult(result *queued.Result, writes []queued.Entry) {
-	if len(result.Refusals) > 0 {
-		first := &writes[result.Refusals[0].Index]
+func (u *Uploader) recordResult(resolved []queued.Entry) {
+	rejected := slices.DeleteFunc(slices.Clone(resolved), func(write queued.Entry) bool { return !write.IsRejected() })
+	if len(rejected) > 0 {
 		u.config.Logger.Warn("queued writes are rejected; `peerlog outbox list` shows them",
-			"count", len(result.Refusals), "first_id", first.GetPosition(0), "error", first.Refusal.Message)
+			"count", len(rejected), "first_id", rejected[0].GetPosition(0), "error", rejected[0].Refusal.Message)
 	}
 	u.mutex.Lock()
 	defer u.mutex.Unlock()
-	u.status.AppliedCount += uint64(result.ResolvedCount - len(result.Refusals))
-	u.status.RefusedCount += uint64(len(result.Refusals))
-	u.status.LogIndex = max(u.status.LogIndex, result.LogIndex)
+	u.status.AppliedCount += uint64(len(resolved) - len(rejected))
+	u.status.RefusedCount += uint64(len(rejected))
 }
 
 func (u *Uploader) recordDelay(err error) {

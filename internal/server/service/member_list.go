@@ -34,6 +34,9 @@ func (s *Service) listMembers(caller Caller, request *protocol.Request, response
 	case expectsWholeList && !holdsWholeList && !request.Read.Local:
 		// With this code, a client of any version turns to a voter.
 		return protocol.Errorf(protocol.CodeUnavailable, "a leaf holds only a part of the member list")
+	case expectsWholeList && !holdsWholeList && caller.IsVersion2: // it would take a part for the whole list
+		return protocol.Errorf(protocol.CodeNotHeld,
+			"a leaf holds only a part of the member list; ask a voter or a follower, or upgrade this client")
 	case caller.IsVersion2 && requester != nil && requester.IsAdmin() && !members.FitsVersion2():
 		return protocol.Errorf(protocol.CodeTooLarge, "the list has %d members, and this client holds at most %d; "+
 			"upgrade it", members.Len(), membership.MaxVersion2Members)

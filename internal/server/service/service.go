@@ -1,8 +1,3 @@
-// Package service is the one implementation of reads, writes, leases, locks and
-// watches. Both front ends call it, and it enforces every limit and grant.
-//
-// A write's outcome is final only after its batch is committed with the term
-// that it was proposed in. A linearizable read waits for a quorum-confirmed index.
 package service
 
 import (
@@ -98,7 +93,7 @@ type Config struct {
 	// ProposeRoleChange, if not nil, passes the next automatic voter change to evaluate; see replacement.Monitor.
 	ProposeRoleChange func(evaluate func(membership.RoleChange, kv.RolePrecondition) error)
 	// GetStatus returns the node's status as JSON, as far as caller may see it.
-	GetStatus func(caller identity.Key) []byte
+	GetStatus func(caller Caller) []byte
 
 	// MemoryBytes is the memory that the node plans with, of which the limits on reads and watches are fractions.
 	MemoryBytes int64
@@ -220,8 +215,8 @@ func (s *Service) HasLeader() bool { return s.config.HasLeader() }
 // submitStatus answers with the status, or with CodeCompacted if logIndex is not 0 and the log lacks its events.
 // A restore asks that of a node which has no quorum, and therefore serves no watch.
 func (s *Service) submitStatus(caller Caller, logIndex uint64, done func(*protocol.Response, error)) {
-	key := cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
-	response := &protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(key)}
+	caller.Key = cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
+	response := &protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(caller)}
 	if logIndex == 0 {
 		done(response, nil)
 		return

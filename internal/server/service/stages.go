@@ -12,8 +12,9 @@ import (
 
 const (
 	// A write is slow if it takes slowWriteDelay longer than the fastest commit of the leadership.
-	slowWriteDelay = 100 * time.Millisecond
+	slowWriteDelay = 30 * time.Millisecond
 	// slowWriteLogInterval spaces the log lines. Each counts the slow batches since the last.
+	// A write with twice the delay of the last line is logged sooner, so that a short stall hides no long one.
 	slowWriteLogInterval = 5 * time.Second
 )
 
@@ -89,6 +90,7 @@ type stageRecorder struct {
 	fastestQuorum  time.Duration // 0 before the first batch
 	slowBatchCount int           // since the last log line
 	nextLogTime    time.Time
+	loggedDelay    time.Duration // of the last log line
 }
 
 func (r *stageRecorder) recordCommit(timing *batchTiming, raftIndex uint64) {
@@ -102,15 +104,16 @@ func (r *stageRecorder) recordCommit(timing *batchTiming, raftIndex uint64) {
 	if quorum := timing.committedAt.Sub(timing.appendedAt); r.fastestQuorum == 0 || quorum < r.fastestQuorum {
 		r.fastestQuorum = quorum
 	}
-	if timing.committedAt.Sub(timing.oldest.arrival) < r.fastestQuorum+slowWriteDelay {
+	delay := timing.committedAt.Sub(timing.oldest.arrival) - r.fastestQuorum
+	if delay < slowWriteDelay {
 		return
 	}
 	r.slowBatchCount++
-	if timing.committedAt.Before(r.nextLogTime) {
+	if timing.committedAt.Before(r.nextLogTime) && delay < 2*r.loggedDelay {
 		return
 	}
 	r.logSlowWrite(timing, raftIndex)
-	r.slowBatchCount, r.nextLogTime = 0, timing.committedAt.Add(slowWriteLogInterval)
+	r.slowBatchCount, r.nextLogTime, r.loggedDelay = 0, timing.committedAt.Add(slowWriteLogInterval), delay
 }
 
 func (r *stageRecorder) logSlowWrite(timing *batchTiming, raftIndex uint64) {

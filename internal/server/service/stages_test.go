@@ -45,4 +45,7 @@ func TestSlowWriteLogNamesTheMemberTheRequestAndTheStage(t *testing.T) {
 		commitBatch(1*unit, 150*unit, 300*unit))
 	now = now.Add(2 * slowWriteLogInterval)
 	require.Contains(t, commitBatch(50*unit, 1*unit, 400*unit), "stage=quorum")
+	now = now.Add(2 * slowWriteLogInterval)
+	require.Contains(t, commitBatch(40*unit, 1*unit, 300*unit), "queue=40ms")
+	require.Contains(t, commitBatch(90*unit, 1*unit, 300*unit), "queue=90ms", "twice the delay passes the rate limit")
 }

@@ -31,6 +31,7 @@ var (
 
 	pageTemplate = template.Must(template.New("page").Funcs(template.FuncMap{
 		"formatCount": units.FormatCount, "formatDuration": units.FormatDuration, "limitMarks": limitMarks,
+		"getRatioHealth": getRatioHealth,
 	}).Parse(pageSource))
 )
 

@@ -58,6 +58,21 @@ type page struct {
 	Matches []*fleet.Node
 }
 
+// HasOutage reports whether the node may see the cluster, and finds no leader.
+func (p *page) HasOutage() bool { return p.View != nil && !p.IsRestricted && p.Leader == "" }
+
+// getRatioHealth selects the color of the healthy share of a role.
+func getRatioHealth(summary fleet.RoleSummary) fleet.Health {
+	switch healthyCount := summary.ByHealth[fleet.HealthOK]; {
+	case healthyCount == summary.NodeCount:
+		return fleet.HealthOK
+	case 2*healthyCount > summary.NodeCount:
+		return fleet.HealthLagging
+	default:
+		return fleet.HealthOffline
+	}
+}
+
 // ListRows returns the first of Matches.
 func (p *page) ListRows() []*fleet.Node { return p.Matches[:min(len(p.Matches), maxMatchRows)] }
 
@@ -125,7 +140,12 @@ func filterNodes(nodes []*fleet.Node, filter string) []*fleet.Node {
 }
 
 func getSearchText(n *fleet.Node) string {
-	fields := []string{n.Name, n.Key.ShortString(), n.FormatRole(), n.Site, string(n.Health), n.Upstream, n.Path, n.Relay, n.Version}
+	fields := []string{
+		n.Name, n.Key.ShortString(), n.FormatRole(), n.Site, string(n.Health), n.Upstream, n.Path, n.Relay, n.Version,
+	}
+	if n.RaftState != membership.RoleFollower.String() { // "follower" selects the role
+		fields = append(fields, n.FormatState())
+	}
 	if n.Health != fleet.HealthOK {
 		fields = append(fields, "problems")
 	}

@@ -42,6 +42,7 @@ func TestFilter(t *testing.T) {
 	}
 	for filter, expected := range map[string][]*fleet.Node{
 		"": nodes, "leaf-": nodes, "leaf-1": nodes[:1], "a": nodes[:1], " LEAF  off ": nodes[1:], "problems": nodes[1:], "A offline": {},
+		"live": nodes[:1],
 	} {
 		require.Equal(t, expected, filterNodes(nodes, filter), filter)
 	}
@@ -88,4 +89,14 @@ func TestPageOfLargeFleetIsBoundedAndMarksTheProblems(t *testing.T) {
 	} {
 		require.True(t, strings.Contains(document, text), text)
 	}
+}
+
+func TestFilterSelectsTheLeader(t *testing.T) {
+	nodes := []*fleet.Node{
+		{Name: "voter-1", Role: membership.RoleVoter, Health: fleet.HealthOK, RaftState: "leader"},
+		{Name: "voter-2", Role: membership.RoleVoter, Health: fleet.HealthOK, RaftState: "follower"},
+		{Name: "depot-1", Role: membership.RoleFollower, Health: fleet.HealthOK},
+	}
+	require.Equal(t, nodes[:1], filterNodes(nodes, "leader"))
+	require.Equal(t, nodes[2:], filterNodes(nodes, "follower"))
 }

@@ -142,6 +142,7 @@ func (a *Access) Authorize(request *protocol.Request) error {
 		}
 	case protocol.KindCompact, protocol.KindChangeMembers, protocol.KindTransferLeader, protocol.KindDeclareLost,
 		protocol.KindCreateToken, protocol.KindRevokeToken, protocol.KindListTokens,
+		protocol.KindRegisterArchive, protocol.KindDropArchive,
 		protocol.KindSetRetention, protocol.KindRaiseFloor, protocol.KindHoldVoters:
 		if denied := a.findDenied((*membership.Member).IsAdmin); denied != nil {
 			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q is not an admin", denied.Role, denied.Name)

@@ -20,7 +20,8 @@ const (
 // Once none is, it adds one step of the sweep for the leases of removed members, and of migrateCounts.
 func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
 	var due [][]byte
-	err = e.overlay.Scan([]byte{tagExpiry}, makeSystemKey(tagExpiry, uint64(limit), nil), systemKeysQuery, func(keyValue record.KeyValue) bool {
+	endKey := makeSystemKey(tagExpiry, uint64(limit), nil)
+	err = e.overlay.Scan([]byte{tagExpiry}, endKey, systemKeysQuery, func(keyValue record.KeyValue) bool {
 		due = append(due, keyValue.Key)
 		return len(due) < maxExpiriesPerCall
 	})
@@ -41,7 +42,7 @@ func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
 		return len(due) == maxExpiriesPerCall, nil
 	}
 	start := e.createSavepoint()
-	if err := cmp.Or(e.sweepLeases(), e.migrateCounts()); err != nil {
+	if err := cmp.Or(e.leases.sweepLeases(), e.quotas.migrateCounts()); err != nil {
 		e.rollBack(start)
 		return false, err
 	}
@@ -52,28 +53,25 @@ func (e *Evaluator) expireKey(key []byte, deadline time.Duration) error {
 	switch key[0] {
 	case tagLease:
 		changesBefore := e.GetChangeCount()
-		err := e.revokeLease(int64(getKeyNumber(key)), nil)
+		err := e.leases.revokeLease(int64(getKeyNumber(key)), nil)
 		e.expiredChangeCount += e.GetChangeCount() - changesBefore
 		return err
 	case tagSession:
-		return e.closeSession(getKeyNumber(key), nil)
+		return e.sessions.closeSession(getKeyNumber(key), nil)
 	case tagOpening:
-		return e.expireOpening(key, deadline)
+		return e.sessions.expireOpening(key, deadline)
 	case tagFence:
-		return e.expireFence(key, deadline)
+		return e.fences.expireFence(key, deadline)
 	case tagNamed:
-		return e.expireNamed(key, deadline)
+		return e.names.expireNamed(key, deadline)
 	case tagTimedScope:
-		return e.expireTimed(key, deadline)
+		return e.names.expireTimed(key, deadline)
 	case tagProducer:
-		return e.expireProducer(key)
+		return e.names.expireProducer(key)
 	default:
 		return fmt.Errorf("expiry queue names the unknown system key %q", key)
 	}
 }
 
 // HasLeases reports whether any lease exists.
-func (e *Evaluator) HasLeases() (bool, error) {
-	count, err := readSystemNumber(e.overlay, tagCount, tagLease)
-	return count > 0, err
-}
+func (e *Evaluator) HasLeases() (bool, error) { return e.leases.hasLeases() }

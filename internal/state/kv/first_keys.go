@@ -54,26 +54,26 @@ func (k *firstKeys) getMemberKey(first identity.Key) identity.Key {
 }
 
 // loadFirstKeys reads the records once for each member list, since only a member change writes them.
-func (e *Evaluator) loadFirstKeys() (*firstKeys, error) {
-	if e.firstKeys == nil || e.firstKeys.membersVersion != e.members.Version() {
-		loaded, err := readFirstKeys(e.overlay, e.members)
+func (q *quotaLedger) loadFirstKeys() (*firstKeys, error) {
+	if q.firstKeys == nil || q.firstKeys.membersVersion != q.members.Version() {
+		loaded, err := readFirstKeys(q.overlay, q.members)
 		if err != nil {
 			return nil, err
 		}
-		e.firstKeys = loaded
+		q.firstKeys = loaded
 	}
-	return e.firstKeys, nil
+	return q.firstKeys, nil
 }
 
 // recordRotations is recordFirstKeys for a member change. Below cluster version 3 it refuses a new key for a client
 // or leaf instead, because a leader of version 2 would look for the member's outcomes under that key.
-func (e *Evaluator) recordRotations(previous *membership.List, rotations keyRotations) error {
-	if e.ClusterVersion() >= version.V3 {
-		return e.recordFirstKeys(e.members, rotations)
+func (q *quotaLedger) recordRotations(previous *membership.List, rotations keyRotations) error {
+	if q.ClusterVersion() >= version.V3 {
+		return q.recordFirstKeys(q.members, rotations)
 	}
 	for _, former := range rotations.listFormerKeys() {
 		if member := previous.FindByKey(former); !member.Role.IsFullReplica() {
-			return protocol.NewEarlyKeyChangeError(member.Name, e.ClusterVersion())
+			return protocol.NewEarlyKeyChangeError(member.Name, q.ClusterVersion())
 		}
 	}
 	return nil
@@ -81,20 +81,20 @@ func (e *Evaluator) recordRotations(previous *membership.List, rotations keyRota
 
 // recordFirstKeys passes the first key of each former key of rotations on to its successor in next.
 // After an error, roll back.
-func (e *Evaluator) recordFirstKeys(next *membership.List, rotations keyRotations) error {
-	before, err := readFirstKeys(e.overlay, next)
+func (q *quotaLedger) recordFirstKeys(next *membership.List, rotations keyRotations) error {
+	before, err := readFirstKeys(q.overlay, next)
 	if err != nil {
 		return err
 	}
 	formerKeys := rotations.listFormerKeys()
 	for _, former := range formerKeys { // before the puts, because a former key may be another member's current one
-		e.deleteSystem(makeFirstKeyKey(former))
+		q.deleteSystem(makeFirstKeyKey(former))
 	}
 	for _, former := range formerKeys {
 		first := before.getFirstKey(former)
-		e.putSystem(makeFirstKeyKey(rotations[former]), first[:])
+		q.putSystem(makeFirstKeyKey(rotations[former]), first[:])
 	}
-	after, err := readFirstKeys(e.overlay, next)
+	after, err := readFirstKeys(q.overlay, next)
 	if err != nil {
 		return err
 	}

@@ -67,8 +67,8 @@ func (f forgottenTimes) add(millis, nowMillis uint64) forgottenTimes {
 }
 
 // loadForgottenTimes reads the times at key. The horizon is a single number, which covers every time up to it.
-func (e *Evaluator) loadForgottenTimes(key []byte) (forgottenTimes, error) {
-	if cached, isCached := e.quotas.forgotten[string(key)]; isCached {
+func (n *namedRequests) loadForgottenTimes(key []byte) (forgottenTimes, error) {
+	if cached, isCached := n.quotas.forgotten[string(key)]; isCached {
 		return cached, nil
 	}
 	var times forgottenTimes
@@ -76,17 +76,17 @@ func (e *Evaluator) loadForgottenTimes(key []byte) (forgottenTimes, error) {
 	if key[0] == tagHorizon {
 		decode = func(decoder *wire.Decoder) { times = forgottenTimes{{last: decoder.ReadUint()}} }
 	}
-	if _, err := readSystemValue(e.overlay, slices.Clone(key), decode); err != nil {
+	if _, err := readSystemValue(n.overlay, slices.Clone(key), decode); err != nil {
 		return nil, err
 	}
-	e.quotas.forgotten[string(key)] = times
+	n.quotas.forgotten[string(key)] = times
 	return times, nil
 }
 
 // isForgotten reports whether the times at one of keys cover millis.
-func (e *Evaluator) isForgotten(millis uint64, keys ...[]byte) (bool, error) {
+func (n *namedRequests) isForgotten(millis uint64, keys ...[]byte) (bool, error) {
 	for _, key := range keys {
-		times, err := e.loadForgottenTimes(key)
+		times, err := n.loadForgottenTimes(key)
 		if err != nil || times.contains(millis) {
 			return true, err
 		}
@@ -94,23 +94,23 @@ func (e *Evaluator) isForgotten(millis uint64, keys ...[]byte) (bool, error) {
 	return false, nil
 }
 
-// forgetTimes makes the times at key cover each of added.
-func (e *Evaluator) forgetTimes(key []byte, added ...uint64) error {
-	times, err := e.loadForgottenTimes(key)
+// recordEvictedTimes makes the times at key cover each of added.
+func (n *namedRequests) recordEvictedTimes(key []byte, added ...uint64) error {
+	times, err := n.loadForgottenTimes(key)
 	if err != nil {
 		return err
 	}
-	delete(e.quotas.forgotten, string(key)) // and not updated, because the change may be rolled back
-	nowMillis := uint64(e.getWallTime().UnixMilli())
+	delete(n.quotas.forgotten, string(key)) // and not updated, because the change may be rolled back
+	nowMillis := uint64(n.getWallTime().UnixMilli())
 	for _, millis := range added {
 		if !times.contains(millis) {
 			times = times.add(millis, nowMillis)
 		}
 	}
 	if key[0] == tagHorizon {
-		e.putSystemNumber(times[len(times)-1].last, tagHorizon)
+		n.putSystemNumber(times[len(times)-1].last, tagHorizon)
 	} else {
-		e.putSystem(key, times.encode())
+		n.putSystem(key, times.encode())
 	}
 	return nil
 }

@@ -15,19 +15,19 @@ func (e *Evaluator) RefuseGrowth(refusal error) { e.quotas.growthRefusal = refus
 const maxStoredResultBytes = 4 << 10
 
 // checkGrowth examines the changes since start, so a transaction is judged by the branch that it takes.
-func (e *Evaluator) checkGrowth(start savepoint, request *protocol.Request) error {
-	if e.quotas.growthRefusal == nil {
+func (q *quotaLedger) checkGrowth(start savepoint, request *protocol.Request) error {
+	if q.growthRefusal == nil {
 		return nil
 	}
-	addsValue := slices.ContainsFunc(e.entries[start.entryCount:], func(entry *overlayEntry) bool {
+	addsValue := slices.ContainsFunc(q.entries[start.entryCount:], func(entry *overlayEntry) bool {
 		return entry.Kind == record.KindPut || entry.Kind == record.KindEvent
 	})
-	storesResult := request.ID.Name != "" && e.resultBytes > maxStoredResultBytes
+	storesResult := request.ID.Name != "" && q.resultBytes > maxStoredResultBytes
 	if !addsValue && !storesResult {
 		return nil
 	}
-	e.quotas.refusals.add(growthRefusalIndex)
-	return e.quotas.growthRefusal
+	q.refusals.add(growthRefusalIndex)
+	return q.growthRefusal
 }
 
 // These are positions in Refusals that no tag has.

@@ -23,17 +23,17 @@ type ImportedLease struct {
 // ListImportChanges returns the changes that add leases, and then keyValues with their own indexes, to state.
 // The state must have none of them.
 func ListImportChanges(state State, leases []ImportedLease, keyValues []record.KeyValue) ([]record.Change, error) {
-	e := &Evaluator{state: state, overlay: newOverlay(state)}
+	e := newBareEvaluator(state)
 	e.SetMaxChangedKeys(math.MaxInt) // an existing lease keeps its keys, as in an upgrade
 	for _, imported := range leases {
-		if err := e.countKey(makeLeaseKey(imported.ID), importedOwner, 1); err != nil {
+		if err := e.quotas.countKey(makeLeaseKey(imported.ID), importedOwner, 1); err != nil {
 			return nil, err
 		}
 		ttl := min(max(imported.TTL, protocol.MinLeaseTTL), MaxLeaseTTL)
-		e.extendLease(&lease{id: imported.ID, owner: importedOwner, ttl: ttl}, LeaseSlack)
+		e.leases.extendLease(&lease{id: imported.ID, owner: importedOwner, ttl: ttl}, LeaseSlack)
 	}
 	for _, keyValue := range keyValues {
-		if err := e.moveAttachment(keyValue.Key, 0, keyValue.Lease, nil); err != nil {
+		if err := e.leases.moveAttachment(keyValue.Key, 0, keyValue.Lease, nil); err != nil {
 			return nil, fmt.Errorf("key %q: %w", keyValue.Key, err)
 		}
 		e.addChange(record.KindPut, keyValue)

@@ -19,8 +19,8 @@ const (
 )
 
 // countAttempts returns how often job, which is in its queue, has been claimed.
-func (e *Evaluator) countAttempts(job *record.KeyValue) (uint64, error) {
-	latest, err := e.loadLatestClaim(job.Key)
+func (c *claimTable) countAttempts(job *record.KeyValue) (uint64, error) {
+	latest, err := c.loadLatestClaim(job.Key)
 	if !latest.isReturned() { // the record of a live claim is that of an earlier job with this key
 		return 0, err
 	}
@@ -29,7 +29,7 @@ func (e *Evaluator) countAttempts(job *record.KeyValue) (uint64, error) {
 
 // moveDeadJobs executes KindMoveDeadJobs.
 func (t *txnExecution) moveDeadJobs(request *protocol.Request) (*protocol.Response, error) {
-	if err := t.evaluator.checkJobVersion(); err != nil {
+	if err := t.evaluator.claims.checkJobVersion(); err != nil {
 		return nil, err
 	}
 	queue, claims, deadLetters := []byte(request.Prefixes[0]), []byte(request.Prefixes[1]), []byte(request.Prefixes[2])
@@ -41,7 +41,7 @@ func (t *txnExecution) moveDeadJobs(request *protocol.Request) (*protocol.Respon
 		if err != nil {
 			return nil, err
 		}
-		attemptCount, err := t.evaluator.countAttempts(&job)
+		attemptCount, err := t.evaluator.claims.countAttempts(&job)
 		if err != nil {
 			return nil, err
 		}

@@ -40,17 +40,17 @@ func (a *Access) authorizeDelay(request *protocol.Request) error {
 	return nil
 }
 
-func (e *Evaluator) checkJobVersion() error {
-	if e.ClusterVersion() >= version.V3 {
+func (c *claimTable) checkJobVersion() error {
+	if c.ClusterVersion() >= version.V3 {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnsupported, "the cluster is at version %d, and delays and dead letters "+
-		"need version %d; upgrade every voter", e.ClusterVersion(), version.V3)
+		"need version %d; upgrade every voter", c.ClusterVersion(), version.V3)
 }
 
 // delayJob executes KindDelayJob with the new lease id.
 func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.Response, error) {
-	if err := t.evaluator.checkJobVersion(); err != nil {
+	if err := t.evaluator.claims.checkJobVersion(); err != nil {
 		return nil, err
 	}
 	put := request.Txn.Then[0]
@@ -66,18 +66,18 @@ func (t *txnExecution) delayJob(request *protocol.Request, id int64) (*protocol.
 	if request.Name != "" {
 		t.evaluator.attributor.annotate(put.Key, record.Annotation{Purpose: record.PurposeClaim})
 		job := record.KeyValue{Key: []byte(request.Name), Value: put.Value}
-		return response, t.evaluator.recordClaim(id, put.Key, job, latestClaim{isDelayed: true})
+		return response, t.evaluator.claims.recordClaim(id, put.Key, job, latestClaim{isDelayed: true})
 	}
 	// The put has moved the claim to the lease id, unless its job has a newer claim.
-	jobKey, latest, err := t.evaluator.findClaimedJob(id, put.Key)
+	jobKey, latest, err := t.evaluator.claims.findClaimedJob(id, put.Key)
 	switch {
 	case err != nil:
 		return nil, err
 	case jobKey == nil || latest.supersededIndex != 0: // the job cannot return, and its key would block the newer one
-		return response, t.evaluator.expireDelay(id)
+		return response, t.evaluator.claims.expireDelay(id)
 	}
 	latest.isDelayed = true
-	t.evaluator.putLatestClaim(jobKey, latest)
+	t.evaluator.claims.putLatestClaim(jobKey, latest)
 	return response, nil
 }
 
@@ -102,7 +102,7 @@ func (t *txnExecution) canAddDelayedJob(jobKey []byte, holder *record.KeyValue, 
 	if isQueued || err != nil {
 		return false, err
 	}
-	latest, err := t.evaluator.loadLatestClaim(jobKey)
+	latest, err := t.evaluator.claims.loadLatestClaim(jobKey)
 	if err != nil || (latest.isDelayed && latest.supersededIndex == 0) {
 		return false, err
 	}
@@ -123,54 +123,54 @@ func (t *txnExecution) canAddDelayedJob(jobKey []byte, holder *record.KeyValue, 
 }
 
 // findClaimedJob returns a nil jobKey unless claimedKey is on the lease id, and is the latest claim of a job.
-func (e *Evaluator) findClaimedJob(id int64, claimedKey []byte) (jobKey []byte, latest latestClaim, err error) {
-	stored, isFound, err := e.overlay.Get(makeClaimKey(id, claimedKey), systemQuery)
+func (c *claimTable) findClaimedJob(id int64, claimedKey []byte) (jobKey []byte, latest latestClaim, err error) {
+	stored, isFound, err := c.overlay.Get(makeClaimKey(id, claimedKey), systemQuery)
 	if !isFound {
 		return nil, latest, err
 	}
 	jobKey = wire.NewDecoder(stored.Value).ReadBytes()
-	if latest, err = e.loadLatestClaim(jobKey); string(latest.recordKey) != string(stored.Key) {
+	if latest, err = c.loadLatestClaim(jobKey); string(latest.recordKey) != string(stored.Key) {
 		return nil, latestClaim{}, err
 	}
 	return jobKey, latest, err
 }
 
 // isDelayLease reports whether the lease id has nothing but a delayed job, which its end would release early.
-func (e *Evaluator) isDelayLease(id int64) (bool, error) {
-	keys, err := listAttachedKeys(e.overlay, id)
+func (c *claimTable) isDelayLease(id int64) (bool, error) {
+	keys, err := listAttachedKeys(c.overlay, id)
 	if len(keys) != 1 || err != nil {
 		return false, err
 	}
-	_, latest, err := e.findClaimedJob(id, keys[0])
+	_, latest, err := c.findClaimedJob(id, keys[0])
 	return latest.isDelayed, err
 }
 
 // endSupersededDelay follows the put that supersedes the job of latest. Its key would otherwise block the job's
 // successors for the rest of the delay.
-func (e *Evaluator) endSupersededDelay(latest latestClaim) error {
+func (c *claimTable) endSupersededDelay(latest latestClaim) error {
 	if !latest.isDelayed {
 		return nil
 	}
 	id := int64(getKeyNumber(latest.recordKey))
-	if isDelay, err := e.isDelayLease(id); !isDelay {
+	if isDelay, err := c.isDelayLease(id); !isDelay {
 		return err
 	}
-	return e.expireDelay(id)
+	return c.expireDelay(id)
 }
 
 // expireDelay makes the next call of Expire end the lease id.
-func (e *Evaluator) expireDelay(id int64) error {
-	holder, err := loadLease(e.overlay, id, nil)
+func (c *claimTable) expireDelay(id int64) error {
+	holder, err := loadLease(c.overlay, id, nil)
 	if err == nil {
-		e.moveDeadlineToNow(holder)
-		e.putLease(holder)
+		c.moveDeadlineToNow(holder)
+		c.leases.putLease(holder)
 	}
 	return err
 }
 
 // moveDeadlineToNow leaves it to the caller to store holder.
-func (e *Evaluator) moveDeadlineToNow(holder *lease) {
-	e.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
-	holder.deadline = min(holder.deadline, max(e.now, 1))
-	e.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
+func (c *claimTable) moveDeadlineToNow(holder *lease) {
+	c.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
+	holder.deadline = min(holder.deadline, max(c.now, 1))
+	c.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
 }

@@ -50,56 +50,56 @@ func decodeLatestClaim(value []byte) (latest latestClaim) {
 	return latest
 }
 
-func (e *Evaluator) putLatestClaim(jobKey []byte, latest latestClaim) {
+func (c *claimTable) putLatestClaim(jobKey []byte, latest latestClaim) {
 	value := latest.recordKey
 	if latest.supersededIndex != 0 {
 		value = makeSystemKey(supersededTag, latest.supersededIndex, value)
 	}
 	if isFirstAttempt := latest.recordKey != nil && latest.attemptCount == 1 && !latest.isDelayed; !isFirstAttempt {
-		invariants.Assert(e.ClusterVersion() >= version.V3, "a leader of version 2 cannot read an attempt count")
+		invariants.Assert(c.ClusterVersion() >= version.V3, "a leader of version 2 cannot read an attempt count")
 		number := 2 * latest.attemptCount
 		if latest.isDelayed {
 			number++
 		}
 		value = makeSystemKey(attemptsTag, number, value)
 	}
-	e.putSystem(makeLatestClaimKey(jobKey), value)
-	e.mayHaveClaims = new(true)
+	c.putSystem(makeLatestClaimKey(jobKey), value)
+	c.mayHaveClaims = new(true)
 }
 
-func (e *Evaluator) loadLatestClaim(jobKey []byte) (latestClaim, error) {
-	if e.mayHaveClaims == nil {
+func (c *claimTable) loadLatestClaim(jobKey []byte) (latestClaim, error) {
+	if c.mayHaveClaims == nil {
 		// The overlay may have the deletes of a request that is rolled back later. putLatestClaim covers its puts.
 		hasClaims := false
-		err := scanSystemPrefix(e.state, []byte{tagClaim}, systemKeysQuery, func(record.KeyValue) bool {
+		err := scanSystemPrefix(c.state, []byte{tagClaim}, systemKeysQuery, func(record.KeyValue) bool {
 			hasClaims = true
 			return false
 		})
 		if err != nil {
 			return latestClaim{}, err
 		}
-		e.mayHaveClaims = new(hasClaims)
+		c.mayHaveClaims = new(hasClaims)
 	}
-	if !*e.mayHaveClaims {
+	if !*c.mayHaveClaims {
 		return latestClaim{}, nil
 	}
-	stored, _, err := e.overlay.Get(makeLatestClaimKey(jobKey), systemQuery)
+	stored, _, err := c.overlay.Get(makeLatestClaimKey(jobKey), systemQuery)
 	return decodeLatestClaim(stored.Value), err
 }
 
 // forgetAttempts precedes a put or delete of previous. If that is a returned job, the key's next job is a new one.
-func (e *Evaluator) forgetAttempts(previous *record.KeyValue) error {
+func (c *claimTable) forgetAttempts(previous *record.KeyValue) error {
 	if previous.Version != 1 || previous.Lease != 0 { // as returnJobs has put it
 		return nil
 	}
 	// The limits on changes bound these lookups, so they must not use up the transaction's budget for reads.
-	work := &e.overlay.work
+	work := &c.overlay.work
 	remainingWork := work.limit - work.total
 	work.endBudget()
-	latest, err := e.loadLatestClaim(previous.Key)
+	latest, err := c.loadLatestClaim(previous.Key)
 	work.limit = work.total + remainingWork
 	if latest.isReturned() {
-		e.deleteSystem(makeLatestClaimKey(previous.Key))
+		c.deleteSystem(makeLatestClaimKey(previous.Key))
 	}
 	return err
 }

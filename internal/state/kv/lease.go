@@ -65,10 +65,19 @@ func (l *lease) decode(decoder *wire.Decoder) {
 	l.attachedBytes = decoder.ReadUint()
 }
 
-func (e *Evaluator) putLease(l *lease) {
+// leaseTable grants, renews and revokes leases, and tracks the keys that are attached to them.
+type leaseTable struct {
+	*batchBuilder
+	quotas *quotaLedger
+	claims *claimTable
+
+	restoreTime *time.Duration // nil until getRestoreTime has read it
+}
+
+func (lt *leaseTable) putLease(l *lease) {
 	value := append(make([]byte, 0, 64), l.owner[:]...)
 	value = wire.AppendUint(wire.AppendUint(value, uint64(l.ttl)), uint64(l.deadline))
-	e.putSystem(makeLeaseKey(l.id), wire.AppendUint(value, l.attachedBytes))
+	lt.putSystem(makeLeaseKey(l.id), wire.AppendUint(value, l.attachedBytes))
 }
 
 // loadLease reads a lease that access may use. A nil access is the leader itself.
@@ -96,78 +105,78 @@ func loadLease(source view, id int64, access *Access) (*lease, error) {
 }
 
 // loadLeaseToControl is loadLease for a renewal or revocation, which affect every key of the lease.
-func (e *Evaluator) loadLeaseToControl(id int64, access *Access) (*lease, error) {
-	loaded, err := loadLease(e.overlay, id, access)
+func (lt *leaseTable) loadLeaseToControl(id int64, access *Access) (*lease, error) {
+	loaded, err := loadLease(lt.overlay, id, access)
 	if err != nil || access == nil {
 		return loaded, err
 	}
-	return loaded, access.checkLeaseKeys(e.overlay, loaded)
+	return loaded, access.checkLeaseKeys(lt.overlay, loaded)
 }
 
-func (e *Evaluator) grantLease(id int64, ttl time.Duration, access *Access) (*protocol.Lease, error) {
+func (lt *leaseTable) grantLease(id int64, ttl time.Duration, access *Access) (*protocol.Lease, error) {
 	// A random ID cannot collide with one that an earlier leader or history handed out.
 	id = cmp.Or(id, rand.Int64()|protocol.MinRandomLeaseID)
 	granted := &lease{id: id, owner: access.Principal.Key, ttl: max(ttl, protocol.MinLeaseTTL)}
-	_, exists, err := e.overlay.Get(makeLeaseKey(granted.id), systemKeysQuery)
+	_, exists, err := lt.overlay.Get(makeLeaseKey(granted.id), systemKeysQuery)
 	if exists {
 		err = protocol.Errorf(protocol.CodeLeaseExists, "lease %x already exists", granted.id)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := e.acquire(leaseQuota, makeLeaseKey(granted.id), granted.owner, access); err != nil {
+	if err := lt.quotas.acquire(leaseQuota, makeLeaseKey(granted.id), granted.owner, access); err != nil {
 		return nil, err
 	}
-	restoreTime, err := e.getRestoreTime()
+	restoreTime, err := lt.getRestoreTime()
 	if err != nil {
 		return nil, err
 	}
 	// restoreTime is at most 1 ns later. The lease must not appear to be a restored one.
-	e.extendLease(granted, max(e.now+LeaseSlack, restoreTime))
+	lt.extendLease(granted, max(lt.now+LeaseSlack, restoreTime))
 	return granted.describeRenewal(), nil
 }
 
-func (e *Evaluator) renewLease(id int64, access *Access) (*protocol.Lease, error) {
-	renewed, err := e.loadLeaseToControl(id, access)
+func (lt *leaseTable) renewLease(id int64, access *Access) (*protocol.Lease, error) {
+	renewed, err := lt.loadLeaseToControl(id, access)
 	if err != nil {
 		return nil, err
 	}
-	if !e.isCovered(renewed) {
-		e.cancelExpiry(makeLeaseKey(id), renewed.deadline)
-		e.extendLease(renewed, e.now+LeaseSlack)
+	if !lt.isCovered(renewed) {
+		lt.cancelExpiry(makeLeaseKey(id), renewed.deadline)
+		lt.extendLease(renewed, lt.now+LeaseSlack)
 	}
 	return renewed.describeRenewal(), nil
 }
 
-func (e *Evaluator) extendLease(l *lease, start time.Duration) {
+func (lt *leaseTable) extendLease(l *lease, start time.Duration) {
 	l.deadline = start + l.ttl
-	e.putLease(l)
-	e.scheduleExpiry(makeLeaseKey(l.id), l.deadline)
+	lt.putLease(l)
+	lt.scheduleExpiry(makeLeaseKey(l.id), l.deadline)
 }
 
 // revokeLease deletes a lease and, at one log index, its keys. Its claimed jobs return to their queues.
-func (e *Evaluator) revokeLease(id int64, access *Access) error {
-	revoked, err := e.loadLeaseToControl(id, access)
+func (lt *leaseTable) revokeLease(id int64, access *Access) error {
+	revoked, err := lt.loadLeaseToControl(id, access)
 	if err != nil {
 		return err
 	}
-	keys, err := listAttachedKeys(e.overlay, id)
+	keys, err := listAttachedKeys(lt.overlay, id)
 	if err != nil {
 		return err
 	}
 	if len(keys) > 0 {
-		e.logIndex++
-		if err := e.returnJobs(id); err != nil {
+		lt.logIndex++
+		if err := lt.claims.returnJobs(id); err != nil {
 			return err
 		}
 	}
 	for _, key := range keys {
-		e.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: e.logIndex})
-		e.deleteSystem(makeAttachmentKey(id, key))
+		lt.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: lt.logIndex})
+		lt.deleteSystem(makeAttachmentKey(id, key))
 	}
-	e.deleteSystem(makeLeaseKey(id))
-	e.cancelExpiry(makeLeaseKey(id), revoked.deadline)
-	return e.release(makeLeaseKey(id), revoked.owner)
+	lt.deleteSystem(makeLeaseKey(id))
+	lt.cancelExpiry(makeLeaseKey(id), revoked.deadline)
+	return lt.quotas.release(makeLeaseKey(id), revoked.owner)
 }
 
 func listAttachedKeys(source view, id int64) (keys [][]byte, err error) {
@@ -194,36 +203,42 @@ func getRevocationBytes(key []byte) uint64 {
 }
 
 // moveAttachment detaches key from the lease from and attaches it to the lease to. 0 is no lease.
-func (e *Evaluator) moveAttachment(key []byte, from, to int64, access *Access) error {
+func (lt *leaseTable) moveAttachment(key []byte, from, to int64, access *Access) error {
 	if from == to {
 		return nil
 	}
 	revocationBytes := getRevocationBytes(key)
 	if to != 0 {
-		target, err := loadLease(e.overlay, to, access)
+		target, err := loadLease(lt.overlay, to, access)
 		if err != nil {
 			return err
 		}
-		if err := e.checkLeaseKeyCount(target); err != nil {
+		if err := lt.checkLeaseKeyCount(target); err != nil {
 			return err
 		}
 		if err := target.reserveBytes(revocationBytes); err != nil {
 			return err
 		}
-		e.putLease(target)
-		e.putSystem(makeAttachmentKey(to, key), nil)
+		lt.putLease(target)
+		lt.putSystem(makeAttachmentKey(to, key), nil)
 	}
 	if from != 0 {
-		source, err := loadLease(e.overlay, from, nil)
+		source, err := loadLease(lt.overlay, from, nil)
 		if err != nil {
 			return err
 		}
 		source.attachedBytes -= revocationBytes
-		if err := e.moveClaim(source, key, to); err != nil {
+		if err := lt.claims.moveClaim(source, key, to); err != nil {
 			return err
 		}
-		e.putLease(source)
-		e.deleteSystem(makeAttachmentKey(from, key))
+		lt.putLease(source)
+		lt.deleteSystem(makeAttachmentKey(from, key))
 	}
 	return nil
+}
+
+// hasLeases reports whether any lease exists.
+func (lt *leaseTable) hasLeases() (bool, error) {
+	count, err := readSystemNumber(lt.overlay, tagCount, tagLease)
+	return count > 0, err
 }

@@ -75,7 +75,7 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 		return nil, err
 	}
 	if request.Index > 0 {
-		if err := t.evaluator.checkJobVersion(); err != nil {
+		if err := t.evaluator.claims.checkJobVersion(); err != nil {
 			return nil, err
 		}
 	}
@@ -86,17 +86,17 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	if claimedKey == nil {
 		return &protocol.Response{Txn: &protocol.TxnResult{Succeeded: !request.IsConditional}}, nil
 	}
-	attemptCount, err := t.evaluator.countAttempts(&job)
+	attemptCount, err := t.evaluator.claims.countAttempts(&job)
 	if err != nil {
 		return nil, err
 	}
 	if request.Index > 0 && attemptCount >= request.Index {
 		return &protocol.Response{Txn: &protocol.TxnResult{Results: []protocol.OperationResult{{}}}}, nil
 	}
-	if err := t.evaluator.checkLocksPermitted(id); err != nil {
+	if err := t.evaluator.leases.checkLocksPermitted(id); err != nil {
 		return nil, err
 	}
-	if err := t.evaluator.recordLockTTLs(id); err != nil {
+	if err := t.evaluator.leases.recordLockTTLs(id); err != nil {
 		return nil, err
 	}
 	claimed := protocol.KeyRange{Key: claimedKey}
@@ -112,7 +112,7 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	response.Txn.Results[0].Count = attemptCount + 1
 	t.evaluator.attributor.annotate(job.Key, record.Annotation{Purpose: record.PurposeDequeue})
 	t.evaluator.attributor.annotate(claimedKey, record.Annotation{Purpose: record.PurposeClaim})
-	return response, t.evaluator.recordClaim(id, claimedKey, job, latestClaim{attemptCount: attemptCount + 1})
+	return response, t.evaluator.claims.recordClaim(id, claimedKey, job, latestClaim{attemptCount: attemptCount + 1})
 }
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
@@ -166,70 +166,78 @@ func hasClaim(source view, id int64, key []byte) (bool, error) {
 	return exists, err
 }
 
+// claimTable records which lease has claimed each job, and returns the jobs of a lease that ends.
+type claimTable struct {
+	*batchBuilder
+	leases *leaseTable
+
+	mayHaveClaims *bool // nil until known; false saves a lookup for each new key
+}
+
 // recordClaim makes claimedKey the latest claim of job, with the other fields of latest.
-func (e *Evaluator) recordClaim(id int64, claimedKey []byte, job record.KeyValue, latest latestClaim) error {
+func (c *claimTable) recordClaim(id int64, claimedKey []byte, job record.KeyValue, latest latestClaim) error {
 	value := append(wire.AppendBytes(nil, job.Key), job.Value...)
-	holder, err := loadLease(e.overlay, id, nil)
+	holder, err := loadLease(c.overlay, id, nil)
 	if err != nil {
 		return err
 	}
 	if err := holder.reserveBytes(getReturnBytes(claimedKey, value)); err != nil {
 		return err
 	}
-	e.putLease(holder)
+	c.leases.putLease(holder)
 	latest.recordKey = makeClaimKey(id, claimedKey)
-	e.putSystem(latest.recordKey, value)
-	e.putLatestClaim(job.Key, latest)
+	c.putSystem(latest.recordKey, value)
+	c.putLatestClaim(job.Key, latest)
 	return nil
 }
 
 // deleteClaim deletes the claim record stored, and returns its job. latest is the zero value
 // if the job's key was enqueued and claimed again since, under another prefix.
-func (e *Evaluator) deleteClaim(stored record.KeyValue) (job record.KeyValue, latest latestClaim, err error) {
+func (c *claimTable) deleteClaim(stored record.KeyValue) (job record.KeyValue, latest latestClaim, err error) {
 	err = decodeSystemValue(stored, func(decoder *wire.Decoder) {
 		job.Key, job.Value = decoder.ReadBytes(), decoder.ReadRaw(uint64(decoder.Len()))
 	})
 	if err != nil {
 		return job, latestClaim{}, err
 	}
-	if latest, err = e.loadLatestClaim(job.Key); err != nil {
+	if latest, err = c.loadLatestClaim(job.Key); err != nil {
 		return job, latestClaim{}, err
 	}
-	e.deleteSystem(stored.Key)
+	c.deleteSystem(stored.Key)
 	if !bytes.Equal(latest.recordKey, stored.Key) {
 		return job, latestClaim{}, nil
 	}
-	e.deleteSystem(makeLatestClaimKey(job.Key))
+	c.deleteSystem(makeLatestClaimKey(job.Key))
 	return job, latest, nil
 }
 
 // moveClaim moves the claim record of key, if it has one, from holder to the lease targetID, whose end then returns
 // the job. It only deletes the record if targetID is 0 or the job has a newer claim. The caller stores holder.
-func (e *Evaluator) moveClaim(holder *lease, key []byte, targetID int64) error {
+func (c *claimTable) moveClaim(holder *lease, key []byte, targetID int64) error {
 	if holder.attachedBytes == 0 { // a record counts toward it
 		return nil
 	}
-	stored, isFound, err := e.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
+	stored, isFound, err := c.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
 	if !isFound {
 		return err
 	}
 	holder.attachedBytes -= getReturnBytes(key, stored.Value)
-	job, latest, err := e.deleteClaim(stored)
+	job, latest, err := c.deleteClaim(stored)
 	if latest.isDelayed && holder.attachedBytes == 0 { // a cancelled delay would use its quota, possibly for years
-		e.moveDeadlineToNow(holder)
+		c.moveDeadlineToNow(holder)
 	}
 	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err
 	}
 	latest.isDelayed = false
-	return e.recordClaim(targetID, key, job, latest)
+	return c.recordClaim(targetID, key, job, latest)
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.
 // A job whose key was enqueued again since does not return, whatever became of the newer job.
-func (e *Evaluator) returnJobs(id int64) error {
+func (c *claimTable) returnJobs(id int64) error {
 	var records []record.KeyValue
-	err := scanSystemPrefix(e.overlay, makeClaimKey(id, nil), systemQuery, func(stored record.KeyValue) bool {
+	err := scanSystemPrefix(c.overlay, makeClaimKey(id, nil), systemQuery, func(stored record.KeyValue) bool {
 		records = append(records, stored)
 		return true
 	})
@@ -237,25 +245,25 @@ func (e *Evaluator) returnJobs(id int64) error {
 		return err
 	}
 	for _, stored := range records {
-		job, claim, err := e.deleteClaim(stored)
+		job, claim, err := c.deleteClaim(stored)
 		if err != nil {
 			return err
 		}
-		job.CreateIndex, job.ModIndex, job.Version = e.logIndex, e.logIndex, 1
-		exists, err := keyExists(e.overlay, job.Key)
+		job.CreateIndex, job.ModIndex, job.Version = c.logIndex, c.logIndex, 1
+		exists, err := keyExists(c.overlay, job.Key)
 		if err != nil {
 			return err
 		}
 		// A restore ends several leases at one log index, which holds at most one change of a key.
-		latest := e.overlay.getSpace(false).find(job.Key)
+		latest := c.overlay.getSpace(false).find(job.Key)
 		isCurrent := claim.recordKey != nil && claim.supersededIndex == 0
-		if isCurrent && !exists && (latest == nil || latest.ModIndex != e.logIndex) {
-			e.addChange(record.KindPut, job)
-			if claim.attemptCount > 0 && e.ClusterVersion() >= version.V3 {
-				e.putLatestClaim(job.Key, latestClaim{attemptCount: claim.attemptCount})
+		if isCurrent && !exists && (latest == nil || latest.ModIndex != c.logIndex) {
+			c.addChange(record.KindPut, job)
+			if claim.attemptCount > 0 && c.ClusterVersion() >= version.V3 {
+				c.putLatestClaim(job.Key, latestClaim{attemptCount: claim.attemptCount})
 			}
 		}
-		e.attributor.hasReturnedJob = true
+		c.attributor.hasReturnedJob = true
 	}
 	return nil
 }

@@ -22,11 +22,11 @@ func (e *Evaluator) FindCoveredRenewal(write *Write) *protocol.Lease {
 		return nil
 	}
 	// Evaluate meets each of these errors again, and reports it.
-	renewed, err := e.loadLeaseToControl(request.Lease, &write.Access)
-	if err != nil || !e.isCovered(renewed) {
+	renewed, err := e.leases.loadLeaseToControl(request.Lease, &write.Access)
+	if err != nil || !e.leases.isCovered(renewed) {
 		return nil
 	}
-	restoreTime, err := e.getRestoreTime()
+	restoreTime, err := e.leases.getRestoreTime()
 	if err != nil || renewed.isRestored(restoreTime) {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (e *Evaluator) FindCoveredRenewal(write *Write) *protocol.Lease {
 }
 
 // isCovered reports whether l lasts for its TTL from now with no change.
-func (e *Evaluator) isCovered(l *lease) bool { return l.deadline >= e.now+l.ttl }
+func (lt *leaseTable) isCovered(l *lease) bool { return l.deadline >= lt.now+l.ttl }
 
 func (l *lease) describeRenewal() *protocol.Lease {
 	return &protocol.Lease{ID: l.id, TTL: l.ttl, Remaining: l.ttl}

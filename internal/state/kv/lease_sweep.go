@@ -30,19 +30,19 @@ func (s *leaseSweep) decode(decoder *wire.Decoder) {
 	}
 }
 
-func (e *Evaluator) putLeaseSweep(sweep *leaseSweep) {
+func (lt *leaseTable) putLeaseSweep(sweep *leaseSweep) {
 	value := wire.AppendUint(wire.AppendUint(nil, sweep.nextID), uint64(len(sweep.owners)))
 	for _, owner := range sweep.owners {
 		value = append(value, owner[:]...)
 	}
-	e.putSystem([]byte{tagLeaseSweep}, value)
+	lt.putSystem([]byte{tagLeaseSweep}, value)
 }
 
 // scheduleLeaseSweep starts to transfer the leases of rotations, and to end those of the other keys of previous that
 // next lacks. The leases of a voter or follower never end: they are those of its etcd callers, who continue through
 // other nodes.
-func (e *Evaluator) scheduleLeaseSweep(previous, next *membership.List, rotations keyRotations) error {
-	if hasLeases, err := e.HasLeases(); !hasLeases {
+func (lt *leaseTable) scheduleLeaseSweep(previous, next *membership.List, rotations keyRotations) error {
+	if hasLeases, err := lt.hasLeases(); !hasLeases {
 		return err
 	}
 	var removed []identity.Key
@@ -56,15 +56,15 @@ func (e *Evaluator) scheduleLeaseSweep(previous, next *membership.List, rotation
 			removed = append(removed, member.Key)
 		}
 	}
-	formerKeys, err := e.scheduleLeaseTransfer(rotations, removed)
+	formerKeys, err := lt.scheduleLeaseTransfer(rotations, removed)
 	if len(removed) == 0 || err != nil {
 		return err
 	}
 	var unfinished leaseSweep
-	if _, err := readSystemValue(e.overlay, []byte{tagLeaseSweep}, unfinished.decode); err != nil {
+	if _, err := readSystemValue(lt.overlay, []byte{tagLeaseSweep}, unfinished.decode); err != nil {
 		return err
 	}
-	e.putLeaseSweep(&leaseSweep{owners: slices.Concat(unfinished.owners, removed, formerKeys)})
+	lt.putLeaseSweep(&leaseSweep{owners: slices.Concat(unfinished.owners, removed, formerKeys)})
 	return nil
 }
 
@@ -86,7 +86,7 @@ func (e *Evaluator) changeMembersAndLeases(request *protocol.Request) (*membersh
 // updateOwners follows the change of request, which has replaced the member list previous.
 func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Request) error {
 	rotations := listRotations(previous, request.MemberChange.Update)
-	if err := e.recordRotations(previous, rotations); err != nil {
+	if err := e.quotas.recordRotations(previous, rotations); err != nil {
 		return err
 	}
 	if err := e.deleteLeafRemovals(previous, e.members); err != nil {
@@ -102,51 +102,51 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 	if request.EndsLeases() {
 		rotations = nil
 	}
-	if err := e.scheduleLeaseSweep(previous, e.members, rotations); err != nil {
+	if err := e.leases.scheduleLeaseSweep(previous, e.members, rotations); err != nil {
 		return err
 	}
-	return e.sweepLeases()
+	return e.leases.sweepLeases()
 }
 
 // sweepLeases adds one step of the transfer and of the sweep, if there are any, to the current batch.
 // After an error, roll back.
-func (e *Evaluator) sweepLeases() error {
-	if err := e.transferLeases(); err != nil {
+func (lt *leaseTable) sweepLeases() error {
+	if err := lt.transferLeases(); err != nil {
 		return err
 	}
 	var sweep leaseSweep
-	isScheduled, err := readSystemValue(e.overlay, []byte{tagLeaseSweep}, sweep.decode)
+	isScheduled, err := readSystemValue(lt.overlay, []byte{tagLeaseSweep}, sweep.decode)
 	if !isScheduled || err != nil {
 		return err
 	}
-	isComplete, err := e.visitLeases(&sweep.nextID, func(visited *lease) error {
+	isComplete, err := lt.visitLeases(&sweep.nextID, func(visited *lease) error {
 		// An owner that was added again may have new leases.
-		if e.members.FindByKey(visited.owner) != nil || !slices.Contains(sweep.owners, visited.owner) {
+		if lt.members.FindByKey(visited.owner) != nil || !slices.Contains(sweep.owners, visited.owner) {
 			return nil
 		}
-		if isDelay, err := e.isDelayLease(visited.id); isDelay || err != nil {
+		if isDelay, err := lt.claims.isDelayLease(visited.id); isDelay || err != nil {
 			return err
 		}
-		return e.revokeLease(visited.id, nil)
+		return lt.revokeLease(visited.id, nil)
 	})
 	switch {
 	case err != nil:
 	case isComplete:
-		e.deleteSystem([]byte{tagLeaseSweep})
+		lt.deleteSystem([]byte{tagLeaseSweep})
 	default:
-		e.putLeaseSweep(&sweep)
+		lt.putLeaseSweep(&sweep)
 	}
 	return err
 }
 
 // visitLeases passes the leases of one step to visit, from *nextID on, and advances *nextID.
-func (e *Evaluator) visitLeases(nextID *uint64, visit func(*lease) error) (isComplete bool, err error) {
-	leases, err := e.loadLeases(*nextID, maxLeasesPerSweepStep+1)
+func (lt *leaseTable) visitLeases(nextID *uint64, visit func(*lease) error) (isComplete bool, err error) {
+	leases, err := lt.loadLeases(*nextID, maxLeasesPerSweepStep+1)
 	if err != nil {
 		return false, err
 	}
 	for index := range leases {
-		if index == maxLeasesPerSweepStep || e.size >= BatchBytes {
+		if index == maxLeasesPerSweepStep || lt.size >= BatchBytes {
 			*nextID = uint64(leases[index].id)
 			return false, nil
 		}
@@ -158,10 +158,10 @@ func (e *Evaluator) visitLeases(nextID *uint64, visit func(*lease) error) (isCom
 }
 
 // loadLeases returns up to limit leases, from firstID on in the order of their keys.
-func (e *Evaluator) loadLeases(firstID uint64, limit int) (leases []lease, err error) {
+func (lt *leaseTable) loadLeases(firstID uint64, limit int) (leases []lease, err error) {
 	var decodeErr error
 	start, end := makeLeaseKey(int64(firstID)), []byte{tagLease + 1}
-	err = e.overlay.Scan(start, end, systemQuery, func(keyValue record.KeyValue) bool {
+	err = lt.overlay.Scan(start, end, systemQuery, func(keyValue record.KeyValue) bool {
 		loaded := lease{id: int64(getKeyNumber(keyValue.Key))}
 		decodeErr = decodeSystemValue(keyValue, loaded.decode)
 		leases = append(leases, loaded)

@@ -58,7 +58,7 @@ func TestMassExpirySpansBatches(t *testing.T) {
 		f.mustEvaluate(&protocol.Request{Kind: protocol.KindGrantLease})
 	}
 	f.advanceClock(2 * protocol.MinLeaseTTL)
-	hasLeases, err := f.evaluator.HasLeases()
+	hasLeases, err := f.evaluator.leases.hasLeases()
 	require.NoError(t, err)
 	require.False(t, hasLeases)
 }

@@ -56,21 +56,21 @@ func (t *leaseTransfer) decode(decoder *wire.Decoder) {
 	}
 }
 
-func (e *Evaluator) putLeaseTransfer(transfer *leaseTransfer) {
+func (lt *leaseTable) putLeaseTransfer(transfer *leaseTransfer) {
 	value := wire.AppendUint(nil, transfer.nextID)
 	value = wire.AppendUint(value, uint64(len(transfer.rotations)))
 	for _, former := range transfer.rotations.listFormerKeys() {
 		current := transfer.rotations[former]
 		value = append(append(value, former[:]...), current[:]...)
 	}
-	e.putSystem([]byte{tagLeaseTransfer}, value)
+	lt.putSystem([]byte{tagLeaseTransfer}, value)
 }
 
 // scheduleLeaseTransfer merges added into the unfinished transfer, and starts it again. It returns the former keys of
 // the members in removed, whose leases must end with those of their current keys.
-func (e *Evaluator) scheduleLeaseTransfer(added keyRotations, removed []identity.Key) ([]identity.Key, error) {
+func (lt *leaseTable) scheduleLeaseTransfer(added keyRotations, removed []identity.Key) ([]identity.Key, error) {
 	unfinished := leaseTransfer{rotations: keyRotations{}}
-	isRunning, err := readSystemValue(e.overlay, []byte{tagLeaseTransfer}, unfinished.decode)
+	isRunning, err := readSystemValue(lt.overlay, []byte{tagLeaseTransfer}, unfinished.decode)
 	if err != nil {
 		return nil, err
 	}
@@ -89,42 +89,42 @@ func (e *Evaluator) scheduleLeaseTransfer(added keyRotations, removed []identity
 		unfinished.nextID = 0
 	}
 	if isRunning || len(added) > 0 {
-		e.putLeaseTransfer(&unfinished)
+		lt.putLeaseTransfer(&unfinished)
 	}
 	return formerKeys, nil
 }
 
 // transferLeases adds one step of the transfer, if there is one, to the current batch. After an error, roll back.
-func (e *Evaluator) transferLeases() error {
+func (lt *leaseTable) transferLeases() error {
 	var transfer leaseTransfer
-	isScheduled, err := readSystemValue(e.overlay, []byte{tagLeaseTransfer}, transfer.decode)
+	isScheduled, err := readSystemValue(lt.overlay, []byte{tagLeaseTransfer}, transfer.decode)
 	if !isScheduled || err != nil {
 		return err
 	}
-	isComplete, err := e.visitLeases(&transfer.nextID, func(visited *lease) error {
-		return e.setLeaseOwner(visited, transfer.rotations.getCurrentKey(visited.owner, e.members))
+	isComplete, err := lt.visitLeases(&transfer.nextID, func(visited *lease) error {
+		return lt.setLeaseOwner(visited, transfer.rotations.getCurrentKey(visited.owner, lt.members))
 	})
 	switch {
 	case err != nil:
 	case isComplete:
-		e.deleteSystem([]byte{tagLeaseTransfer})
+		lt.deleteSystem([]byte{tagLeaseTransfer})
 	default:
-		e.putLeaseTransfer(&transfer)
+		lt.putLeaseTransfer(&transfer)
 	}
 	return err
 }
 
-func (e *Evaluator) setLeaseOwner(l *lease, owner identity.Key) error {
+func (lt *leaseTable) setLeaseOwner(l *lease, owner identity.Key) error {
 	if l.owner == owner {
 		return nil
 	}
-	if err := e.countKey(makeLeaseKey(l.id), owner, 1); err != nil {
+	if err := lt.quotas.countKey(makeLeaseKey(l.id), owner, 1); err != nil {
 		return err
 	}
-	if err := e.release(makeLeaseKey(l.id), l.owner); err != nil {
+	if err := lt.quotas.release(makeLeaseKey(l.id), l.owner); err != nil {
 		return err
 	}
 	l.owner = owner
-	e.putLease(l)
+	lt.putLease(l)
 	return nil
 }

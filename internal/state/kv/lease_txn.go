@@ -11,7 +11,7 @@ func (t *txnExecution) runRequest(request *protocol.Request) (*protocol.Response
 		return t.runWithLease(request, request.Lease)
 	}
 	start := t.evaluator.createSavepoint()
-	granted, err := t.evaluator.grantLease(request.Lease, request.TTL, t.access)
+	granted, err := t.evaluator.leases.grantLease(request.Lease, request.TTL, t.access)
 	if err != nil {
 		return nil, err
 	}

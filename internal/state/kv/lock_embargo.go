@@ -38,35 +38,35 @@ func loadEmbargo(source view) (embargo *lease, isSuccessor bool, err error) {
 
 // recordSuccession starts an embargo of at least minEmbargo unless that is 0. It follows the extension of the
 // parent's leases, which restarts an unfinished embargo.
-func (e *Evaluator) recordSuccession(logIndex uint64, minEmbargo time.Duration) error {
-	unfinished, _, err := loadEmbargo(e.overlay)
+func (lt *leaseTable) recordSuccession(logIndex uint64, minEmbargo time.Duration) error {
+	unfinished, _, err := loadEmbargo(lt.overlay)
 	var id int64
 	switch {
 	case err != nil:
 	case minEmbargo > 0:
-		id, err = e.startEmbargo(unfinished, int64(logIndex), minEmbargo)
+		id, err = lt.startEmbargo(unfinished, int64(logIndex), minEmbargo)
 	case unfinished != nil:
 		id = unfinished.id
 	}
-	e.putSystemNumber(uint64(id), tagSuccession)
+	lt.putSystemNumber(uint64(id), tagSuccession)
 	return err
 }
 
 // startEmbargo replaces unfinished, which may be nil, by a lease with the first free ID from id on. It returns that ID.
-func (e *Evaluator) startEmbargo(unfinished *lease, id int64, minTTL time.Duration) (int64, error) {
-	longestTTL, err := e.findLongestLockTTL()
+func (lt *leaseTable) startEmbargo(unfinished *lease, id int64, minTTL time.Duration) (int64, error) {
+	longestTTL, err := lt.findLongestLockTTL()
 	if err != nil {
 		return 0, err
 	}
 	ttl := min(max(minTTL, longestTTL), MaxLeaseTTL)
 	if unfinished != nil {
 		ttl = max(ttl, unfinished.ttl)
-		if err := e.revokeLease(unfinished.id, nil); err != nil {
+		if err := lt.revokeLease(unfinished.id, nil); err != nil {
 			return 0, err
 		}
 	}
 	for ; ; id++ {
-		_, exists, err := e.overlay.Get(makeLeaseKey(id), systemKeysQuery)
+		_, exists, err := lt.overlay.Get(makeLeaseKey(id), systemKeysQuery)
 		if err != nil {
 			return 0, err
 		}
@@ -74,31 +74,31 @@ func (e *Evaluator) startEmbargo(unfinished *lease, id int64, minTTL time.Durati
 			break
 		}
 	}
-	e.extendLease(&lease{id: id, owner: nonMemberKey, ttl: ttl}, e.state.Position().ClusterTime+LeaseSlack)
-	return id, e.countKey(makeLeaseKey(id), nonMemberKey, 1)
+	lt.extendLease(&lease{id: id, owner: nonMemberKey, ttl: ttl}, lt.state.Position().ClusterTime+LeaseSlack)
+	return id, lt.quotas.countKey(makeLeaseKey(id), nonMemberKey, 1)
 }
 
 // findLongestLockTTL also searches the live contenders and claims, which a leader of version 2 has not recorded.
-func (e *Evaluator) findLongestLockTTL() (time.Duration, error) {
-	recorded, err := readSystemNumber(e.overlay, tagLongestLockTTL)
+func (lt *leaseTable) findLongestLockTTL() (time.Duration, error) {
+	recorded, err := readSystemNumber(lt.overlay, tagLongestLockTTL)
 	if err != nil {
 		return 0, err
 	}
-	attachmentKeys, err := e.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
+	attachmentKeys, err := lt.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
 	if err != nil {
 		return 0, err
 	}
 	longestTTL := time.Duration(recorded)
 	for _, attachmentKey := range attachmentKeys {
 		id := int64(getKeyNumber(attachmentKey))
-		isLockOrClaim, err := keepsLeaseByDefault(e.overlay, attachmentKey[taggedKeyBytes:], id)
+		isLockOrClaim, err := keepsLeaseByDefault(lt.overlay, attachmentKey[taggedKeyBytes:], id)
 		if err != nil {
 			return 0, err
 		}
 		if !isLockOrClaim {
 			continue
 		}
-		holder, err := loadLease(e.overlay, id, nil)
+		holder, err := loadLease(lt.overlay, id, nil)
 		if err != nil {
 			return 0, err
 		}
@@ -130,21 +130,21 @@ func listLockLeases(ids []int64, txn *protocol.Txn, enclosing []protocol.Compare
 
 // checkLocksPermitted refuses a lock or a claim on the leases ids during an embargo, and on a lease of the parent
 // cluster, whose holder has lost its position in the queue and cannot renew.
-func (e *Evaluator) checkLocksPermitted(ids ...int64) error {
+func (lt *leaseTable) checkLocksPermitted(ids ...int64) error {
 	if len(ids) == 0 {
 		return nil
 	}
-	embargo, isSuccessor, err := loadEmbargo(e.overlay)
+	embargo, isSuccessor, err := loadEmbargo(lt.overlay)
 	if !isSuccessor || err != nil {
 		return err
 	}
-	restoreTime, err := e.getRestoreTime()
+	restoreTime, err := lt.getRestoreTime()
 	if err != nil {
 		return err
 	}
 	for _, id := range ids {
 		used := lease{id: id}
-		exists, err := readSystemValue(e.overlay, makeLeaseKey(id), used.decode)
+		exists, err := readSystemValue(lt.overlay, makeLeaseKey(id), used.decode)
 		if err != nil {
 			return err
 		}
@@ -155,22 +155,22 @@ func (e *Evaluator) checkLocksPermitted(ids ...int64) error {
 	if embargo == nil {
 		return nil
 	}
-	return protocol.NewEmbargoError(embargo.id, max(embargo.deadline-e.now, time.Second).Round(time.Second))
+	return protocol.NewEmbargoError(embargo.id, max(embargo.deadline-lt.now, time.Second).Round(time.Second))
 }
 
 // recordLockTTLs follows a write that has taken a lock or a claim on the leases ids.
-func (e *Evaluator) recordLockTTLs(ids ...int64) error {
+func (lt *leaseTable) recordLockTTLs(ids ...int64) error {
 	for _, id := range ids {
 		used := lease{id: id}
-		if _, err := readSystemValue(e.overlay, makeLeaseKey(id), used.decode); err != nil {
+		if _, err := readSystemValue(lt.overlay, makeLeaseKey(id), used.decode); err != nil {
 			return err
 		}
-		longestTTL, err := readSystemNumber(e.overlay, tagLongestLockTTL)
+		longestTTL, err := readSystemNumber(lt.overlay, tagLongestLockTTL)
 		if err != nil {
 			return err
 		}
 		if uint64(used.ttl) > longestTTL {
-			e.putSystemNumber(uint64(used.ttl), tagLongestLockTTL)
+			lt.putSystemNumber(uint64(used.ttl), tagLongestLockTTL)
 		}
 	}
 	return nil

@@ -22,7 +22,7 @@ func makeLockOutcomeCopyKey(write *Write) []byte {
 }
 
 // replayLockOutcome returns the outcome that another route has stored for the name and payload of write.
-func (e *Evaluator) replayLockOutcome(write *Write) (_ *protocol.Response, isFound bool, _ error) {
+func (n *namedRequests) replayLockOutcome(write *Write) (_ *protocol.Response, isFound bool, _ error) {
 	name := write.Request.ID.Name
 	unscoped, _, _ := protocol.CutRequestScope(name)
 	keys := [][]byte{makeLockOutcomeCopyKey(write)}
@@ -33,14 +33,14 @@ func (e *Evaluator) replayLockOutcome(write *Write) (_ *protocol.Response, isFou
 		}
 	}
 	for _, key := range keys {
-		e.overlay.work.total += namedWork
+		n.overlay.work.total += namedWork
 		var first namedRequest
-		isFound, err := readSystemValue(e.overlay, key, first.decode)
+		isFound, err := readSystemValue(n.overlay, key, first.decode)
 		if err != nil {
 			return nil, false, err
 		}
 		if isFound && first.hasPayload(&write.PayloadHash) {
-			response, err := e.replayStored(&first, write)
+			response, err := n.replayStored(&first, write)
 			return response, true, err
 		}
 	}
@@ -48,17 +48,17 @@ func (e *Evaluator) replayLockOutcome(write *Write) (_ *protocol.Response, isFou
 }
 
 // executeLock is executeString that also stores the copy.
-func (e *Evaluator) executeLock(key []byte, write *Write) (*protocol.Response, error) {
-	start := e.createSavepoint()
-	response, refusal := e.executeString(key, write, namedRetention)
-	stored, isStored, err := e.overlay.Get(key, systemQuery)
+func (n *namedRequests) executeLock(key []byte, write *Write) (*protocol.Response, error) {
+	start := n.createSavepoint()
+	response, refusal := n.executeString(key, write, namedRetention)
+	stored, isStored, err := n.overlay.Get(key, systemQuery)
 	if isStored && err == nil {
 		copyKey := makeLockOutcomeCopyKey(write)
-		e.putSystem(copyKey, stored.Value)
-		err = e.registerString(copyKey, write.owner, namedRetention)
+		n.putSystem(copyKey, stored.Value)
+		err = n.registerString(copyKey, write.owner, namedRetention)
 	}
 	if err != nil {
-		e.rollBack(start)
+		n.rollBack(start)
 		return nil, err
 	}
 	return response, refusal

@@ -72,8 +72,8 @@ func omitLargeList(response *protocol.Response) {
 }
 
 // hasUnappliedMembers serializes membership changes, as Raft requires for voters.
-func (e *Evaluator) hasUnappliedMembers() bool {
-	return e.state.Members().Version() != e.members.Version()
+func (b *batchBuilder) hasUnappliedMembers() bool {
+	return b.state.Members().Version() != b.members.Version()
 }
 
 // SupersedeLostMembers adds the member list to the current batch with term as its version, if a forced recovery

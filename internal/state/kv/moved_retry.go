@@ -12,7 +12,7 @@ import (
 // Below cluster version 3 the route selects the scope, so a retry that moves to or from a leaf would apply again.
 // Those outcomes outlast the rise. The keys equal those of version 2, whose leaders may alternate with this one.
 type movedRetryChecker struct {
-	evaluator  *Evaluator
+	names      *namedRequests
 	leafScopes *leafScopeIndex // nil until loadLeafScopes has read it
 }
 
@@ -27,7 +27,7 @@ func (c *movedRetryChecker) checkRetry(write *Write) (_ *protocol.Response, isFo
 		return nil, false, c.checkOutcomeOfLeaf(write, leafName)
 	case write.scope.IsZero():
 		return nil, false, c.checkLeafOutcomes(write)
-	case c.evaluator.ClusterVersion() >= version.V3:
+	case c.names.ClusterVersion() >= version.V3:
 		return c.replaySharedOutcome(write)
 	case !mayChangeKeys(write.Request) && hasScope:
 		return nil, false, c.checkForeignOutcome(write, identity.Key{})
@@ -52,13 +52,13 @@ func (c *movedRetryChecker) replaySharedOutcome(write *Write) (_ *protocol.Respo
 	if hasOutcome, err := c.hasOwnOutcome(write); err != nil || hasOutcome {
 		return nil, false, err
 	}
-	return c.evaluator.replayNamed(makeOutcomeKey(identity.Key{}, write.Request.ID.Name), write)
+	return c.names.replayNamed(makeOutcomeKey(identity.Key{}, write.Request.ID.Name), write)
 }
 
 // checkOutcomeOfLeaf takes a name with the scope leafName that a voter or follower has forwarded below version 3.
 func (c *movedRetryChecker) checkOutcomeOfLeaf(write *Write, leafName string) error {
-	leaf := c.evaluator.members.FindByName(leafName)
-	keys, err := c.evaluator.loadFirstKeys()
+	leaf := c.names.members.FindByName(leafName)
+	keys, err := c.names.quotas.loadFirstKeys()
 	if leaf == nil || err != nil {
 		return err
 	}
@@ -146,10 +146,10 @@ func (c *movedRetryChecker) recordLeafScope(write *Write) error {
 		return nil
 	}
 	key := slices.Concat([]byte{tagLeafScope}, write.scope[:], []byte(prefix))
-	if _, isRecorded, err := c.evaluator.overlay.Get(key, systemKeysQuery); err != nil || isRecorded {
+	if _, isRecorded, err := c.names.overlay.Get(key, systemKeysQuery); err != nil || isRecorded {
 		return err
 	}
-	c.evaluator.putSystem(key, nil)
+	c.names.putSystem(key, nil)
 	if c.leafScopes != nil {
 		c.leafScopes.addRecord(key)
 	}
@@ -158,19 +158,19 @@ func (c *movedRetryChecker) recordLeafScope(write *Write) error {
 
 func (c *movedRetryChecker) loadLeafScopes() (err error) {
 	if c.leafScopes == nil {
-		c.leafScopes, err = readLeafScopeIndex(c.evaluator.overlay)
+		c.leafScopes, err = readLeafScopeIndex(c.names.overlay)
 	}
 	return err
 }
 
 func (c *movedRetryChecker) hasOwnOutcome(write *Write) (bool, error) {
-	_, exists, err := c.evaluator.overlay.Get(makeOutcomeKey(write.scope, write.Request.ID.Name), systemKeysQuery)
+	_, exists, err := c.names.overlay.Get(makeOutcomeKey(write.scope, write.Request.ID.Name), systemKeysQuery)
 	return exists, err
 }
 
 // findEqualOutcome returns the outcome that scope has for the name and payload of write, or nil.
 func (c *movedRetryChecker) findEqualOutcome(write *Write, scope identity.Key) ([]byte, error) {
-	overlay := c.evaluator.overlay
+	overlay := c.names.overlay
 	overlay.work.total += namedWork
 	var stored namedRequest
 	isFound, err := readSystemValue(overlay, makeOutcomeKey(scope, write.Request.ID.Name), stored.decode)

@@ -53,53 +53,63 @@ func makeDigestKey(tag byte, scope identity.Key, name string, digestBytes int) [
 	return append([]byte{tag}, digest[:digestBytes]...)
 }
 
+// namedRequests applies a write with a named request ID once, and replays its outcome to each retry.
+type namedRequests struct {
+	*batchBuilder
+	quotas *quotaLedger
+	// execute runs a write that is no retry.
+	execute func(*Write) (*protocol.Response, error)
+
+	movedRetries movedRetryChecker
+}
+
 // evaluateNamed applies write unless its name has an outcome, or may have had one.
-func (e *Evaluator) evaluateNamed(write *Write) (*protocol.Response, error) {
-	e.overlay.work.total += namedWork
-	keys, err := e.loadFirstKeys()
+func (n *namedRequests) evaluateNamed(write *Write) (*protocol.Response, error) {
+	n.overlay.work.total += namedWork
+	keys, err := n.quotas.loadFirstKeys()
 	if err != nil {
 		return nil, err
 	}
-	resolved, err := e.resolveName(write, keys)
+	resolved, err := n.resolveName(write, keys)
 	if err != nil {
 		return nil, err
 	}
-	if response, isFound, err := e.replayOfVersion1(write); isFound || err != nil {
+	if response, isFound, err := n.replayOfVersion1(write); isFound || err != nil {
 		return response, err
 	}
 	if resolved.lacksScope {
-		return e.replayWithoutScope(write, resolved)
+		return n.replayWithoutScope(write, resolved)
 	}
 	write.scope = resolved.scope
 	write.owner = cmp.Or(resolved.scope, keys.getFirstKey(write.Access.Principal.Key))
 	// Cluster version 1 has stored every kind of name under this key, and version 2 a UUIDv7 with a scope.
 	key := makeDigestKey(tagNamed, resolved.scope, resolved.name, namedDigestBytes)
-	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+	if response, isFound, err := n.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
 	isLock := isLockOfAnonymousCaller(write)
 	if isLock {
-		if response, isFound, err := e.replayLockOutcome(write); isFound || err != nil {
+		if response, isFound, err := n.replayLockOutcome(write); isFound || err != nil {
 			return response, err
 		}
 	}
-	if response, isFound, err := e.movedRetries.checkRetry(write); isFound || err != nil {
+	if response, isFound, err := n.movedRetries.checkRetry(write); isFound || err != nil {
 		return response, err
 	}
 	if isLock {
-		return e.executeLock(key, write)
+		return n.executeLock(key, write)
 	}
 	parsed, err := protocol.ParseRequestName(resolved.name)
 	if err != nil {
 		return nil, err
 	}
 	if parsed.Producer != "" {
-		return e.evaluateSequenced(write, parsed)
+		return n.evaluateSequenced(write, parsed)
 	}
 	if id, uuidMillis := parseTimedID(resolved.timedName); uuidMillis != 0 {
-		return e.evaluateTimed(write, id, uuidMillis)
+		return n.evaluateTimed(write, id, uuidMillis)
 	}
-	return e.executeString(key, write, cmp.Or(parsed.Window, namedRetention))
+	return n.executeString(key, write, cmp.Or(parsed.Window, namedRetention))
 }
 
 // makeOutcomeKey returns the key at which cluster version 2 stores the outcome of name in scope.
@@ -115,72 +125,72 @@ func makeOutcomeKey(scope identity.Key, name string) []byte {
 }
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.
-func (e *Evaluator) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
+func (n *namedRequests) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
 	owner := write.owner
-	if err := e.checkShareOfRequest(e.quotas.strings, owner, write); err != nil {
+	if err := n.quotas.checkShareOfRequest(n.quotas.strings, owner, write); err != nil {
 		return nil, err
 	}
-	return e.executeNamed(key, write, func() error { return e.registerString(key, owner, window) })
+	return n.executeNamed(key, write, func() error { return n.registerString(key, owner, window) })
 }
 
 // registerString adds the count and the expiry of the outcome at key.
-func (e *Evaluator) registerString(key []byte, owner identity.Key, window time.Duration) error {
-	e.putSystem(makeSystemKey(tagExpiry, uint64(e.now+window), key), owner[:])
-	return e.addHeld(tagNamed, owner, 1)
+func (n *namedRequests) registerString(key []byte, owner identity.Key, window time.Duration) error {
+	n.putSystem(makeSystemKey(tagExpiry, uint64(n.now+window), key), owner[:])
+	return n.quotas.addHeld(tagNamed, owner, 1)
 }
 
 // checkShareOfRequest admits every member change: it is how an admin stops the member that has filled a quota.
-func (e *Evaluator) checkShareOfRequest(limit quota, owner identity.Key, write *Write) error {
+func (q *quotaLedger) checkShareOfRequest(limit quota, owner identity.Key, write *Write) error {
 	if write.Request.Kind == protocol.KindChangeMembers {
 		return nil
 	}
-	return e.checkShare(limit, owner, &write.Access)
+	return q.checkShare(limit, owner, &write.Access)
 }
 
 // executeNamed executes write and stores its outcome at key. register adds the counts and the expiry of that key.
-func (e *Evaluator) executeNamed(key []byte, write *Write, register func() error) (*protocol.Response, error) {
-	start := e.createSavepoint()
+func (n *namedRequests) executeNamed(key []byte, write *Write, register func() error) (*protocol.Response, error) {
+	start := n.createSavepoint()
 	if err := register(); err != nil {
-		e.rollBack(start)
+		n.rollBack(start)
 		return nil, err
 	}
-	response, err := e.execute(write)
+	response, err := n.execute(write)
 	// A full quota or disk passes, and the caller must then be able to use the same ID.
 	if !isFinal(err) || protocol.GetCode(err) == protocol.CodeQuotaExceeded {
-		e.rollBack(start)
+		n.rollBack(start)
 		return nil, err
 	}
 	if write.Request.IsConditional && (err != nil || !response.Txn.Succeeded) {
-		e.rollBack(start)
+		n.rollBack(start)
 		return response, err
 	}
 	header := wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest())
 	header = wire.AppendUint(header, 0) // only cluster version 1 stored a UUIDv7 time here
 	header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
 	header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
-	e.putSystem(key, e.appendOutcome(header, response, err))
+	n.putSystem(key, n.appendOutcome(header, response, err))
 	return response, err
 }
 
 // replayNamed returns the outcome at key, if there is one.
-func (e *Evaluator) replayNamed(key []byte, write *Write) (_ *protocol.Response, isFound bool, _ error) {
+func (n *namedRequests) replayNamed(key []byte, write *Write) (_ *protocol.Response, isFound bool, _ error) {
 	var first namedRequest
-	isFound, err := readSystemValue(e.overlay, key, first.decode)
+	isFound, err := readSystemValue(n.overlay, key, first.decode)
 	if !isFound || err != nil {
 		return nil, false, err
 	}
-	response, err := e.replayStored(&first, write)
+	response, err := n.replayStored(&first, write)
 	return response, true, err
 }
 
 // replayStored returns the outcome of first, which is a replay unless it is from an attempt of the same call.
-func (e *Evaluator) replayStored(first *namedRequest, write *Write) (*protocol.Response, error) {
-	e.overlay.work.total += replayWork
+func (n *namedRequests) replayStored(first *namedRequest, write *Write) (*protocol.Response, error) {
+	n.overlay.work.total += replayWork
 	id := write.Request.ID
 	if !first.hasPayload(&write.PayloadHash) {
 		return nil, newConflictError(id.Name)
 	}
-	response, err := e.replayOutcome(first.outcome)
+	response, err := n.replayOutcome(first.outcome)
 	if err == nil {
 		response.IsReplay = first.call == 0 || first.call != id.Call
 	}
@@ -197,31 +207,31 @@ func newTooOldError(write *Write, reason string) error {
 		write.Request.ID.Name, reason)
 }
 
-func (e *Evaluator) expireNamed(key []byte, deadline time.Duration) error {
-	expiry, _, err := e.overlay.Get(makeSystemKey(tagExpiry, uint64(deadline), key), systemQuery)
+func (n *namedRequests) expireNamed(key []byte, deadline time.Duration) error {
+	expiry, _, err := n.overlay.Get(makeSystemKey(tagExpiry, uint64(deadline), key), systemQuery)
 	if err != nil {
 		return err
 	}
 	if len(expiry.Value) == len(identity.Key{}) {
-		err = e.addHeld(tagNamed, identity.Key(expiry.Value), -1)
+		err = n.quotas.addHeld(tagNamed, identity.Key(expiry.Value), -1)
 	} else {
-		err = e.releaseNameOfVersion1(key)
+		err = n.releaseNameOfVersion1(key)
 	}
-	e.deleteSystem(key)
-	e.cancelExpiry(key, deadline)
+	n.deleteSystem(key)
+	n.cancelExpiry(key, deadline)
 	return err
 }
 
 // releaseNameOfVersion1 accounts for the expiry of a name that has no owner, and may be a UUIDv7.
-func (e *Evaluator) releaseNameOfVersion1(key []byte) error {
+func (n *namedRequests) releaseNameOfVersion1(key []byte) error {
 	var expired namedRequest
-	if _, err := readSystemValue(e.overlay, key, expired.decode); err != nil {
+	if _, err := readSystemValue(n.overlay, key, expired.decode); err != nil {
 		return err
 	}
 	if expired.uuidMillis != 0 {
-		if err := e.forgetTimes([]byte{tagForgotten}, expired.uuidMillis); err != nil {
+		if err := n.recordEvictedTimes([]byte{tagForgotten}, expired.uuidMillis); err != nil {
 			return err
 		}
 	}
-	return e.addToNumber([]byte{tagCount, tagNamed}, -1)
+	return n.addToNumber([]byte{tagCount, tagNamed}, -1)
 }

@@ -45,131 +45,131 @@ func (p *producer) decode(decoder *wire.Decoder) {
 	p.deadline, p.isIdle = time.Duration(decoder.ReadUint()), decoder.ReadBool()
 }
 
-func (e *Evaluator) putProducer(p *producer) {
+func (n *namedRequests) putProducer(p *producer) {
 	value := append(make([]byte, 0, 64), p.owner[:]...)
 	value = wire.AppendUint(wire.AppendUint(wire.AppendUint(value, p.floor), uint64(p.outcomeCount)), p.uuidMillis)
-	e.putSystem(p.key, wire.AppendBool(wire.AppendUint(value, uint64(p.deadline)), p.isIdle))
+	n.putSystem(p.key, wire.AppendBool(wire.AppendUint(value, uint64(p.deadline)), p.isIdle))
 }
 
 func (p *producer) makeOutcomePrefix() []byte {
 	return append(append(make([]byte, 0, len(p.key)+8), tagSequenced), p.key[1:]...)
 }
 
-func (e *Evaluator) evaluateSequenced(write *Write, name protocol.RequestName) (*protocol.Response, error) {
+func (n *namedRequests) evaluateSequenced(write *Write, name protocol.RequestName) (*protocol.Response, error) {
 	current := &producer{key: makeDigestKey(tagProducer, write.scope, name.Producer, producerDigestBytes)}
 	key := binary.BigEndian.AppendUint64(current.makeOutcomePrefix(), name.Sequence)
-	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+	if response, isFound, err := n.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
-	exists, err := readSystemValue(e.overlay, current.key, current.decode)
+	exists, err := readSystemValue(n.overlay, current.key, current.decode)
 	switch {
 	case err != nil:
 	case !exists:
-		err = e.admitProducer(current, write, name.Producer)
+		err = n.admitProducer(current, write, name.Producer)
 	case name.Sequence <= current.floor:
 		err = newTooOldError(write, fmt.Sprintf("is not above %d, which its producer has evicted", current.floor))
 	default:
-		err = e.shrinkProducerIfFull(current, key)
+		err = n.shrinkProducerIfFull(current, key)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if err := e.checkShareOfRequest(e.quotas.sequenced, current.owner, write); err != nil {
+	if err := n.quotas.checkShareOfRequest(n.quotas.sequenced, current.owner, write); err != nil {
 		return nil, err
 	}
-	return e.executeNamed(key, write, func() error {
+	return n.executeNamed(key, write, func() error {
 		if !exists {
-			if err := e.addHeld(tagProducer, current.owner, 1); err != nil {
+			if err := n.quotas.addHeld(tagProducer, current.owner, 1); err != nil {
 				return err
 			}
 		}
-		if current.isIdle || current.deadline < e.now+producerIdleTimeout {
+		if current.isIdle || current.deadline < n.now+producerIdleTimeout {
 			current.isIdle = false
-			e.rescheduleProducer(current, e.now+producerIdleTimeout+sessionSlack)
+			n.rescheduleProducer(current, n.now+producerIdleTimeout+sessionSlack)
 		}
 		current.outcomeCount++
-		e.putProducer(current)
-		return e.addHeld(tagSequenced, current.owner, 1)
+		n.putProducer(current)
+		return n.quotas.addHeld(tagSequenced, current.owner, 1)
 	})
 }
 
 // admitProducer initializes a producer that has no record, unless it has expired or its owner has too many.
-func (e *Evaluator) admitProducer(created *producer, write *Write, name string) error {
+func (n *namedRequests) admitProducer(created *producer, write *Write, name string) error {
 	created.owner = write.owner
 	unscoped, _, _ := protocol.CutRequestScope(name)
 	_, created.uuidMillis = parseTimedID(unscoped)
 	if created.uuidMillis != 0 {
-		hasExpired, err := e.isForgotten(created.uuidMillis, []byte{tagForgottenProducers})
+		hasExpired, err := n.isForgotten(created.uuidMillis, []byte{tagForgottenProducers})
 		if err != nil {
 			return err
 		}
 		if hasExpired {
 			return newTooOldError(write, "is of a producer that has expired")
 		}
-		if err := e.checkNotAhead(write.Request.ID.Name, time.UnixMilli(int64(created.uuidMillis)), maxUUIDSkew); err != nil {
+		if err := n.checkNotAhead(write.Request.ID.Name, time.UnixMilli(int64(created.uuidMillis)), maxUUIDSkew); err != nil {
 			return err
 		}
 	}
-	return e.checkShareOfRequest(producerQuota, created.owner, write)
+	return n.quotas.checkShareOfRequest(producerQuota, created.owner, write)
 }
 
 // rescheduleProducer moves the expiry key of p to deadline. 0 removes it.
-func (e *Evaluator) rescheduleProducer(p *producer, deadline time.Duration) {
+func (n *namedRequests) rescheduleProducer(p *producer, deadline time.Duration) {
 	if p.deadline != 0 {
-		e.cancelExpiry(p.key, p.deadline)
+		n.cancelExpiry(p.key, p.deadline)
 	}
 	p.deadline = deadline
 	if deadline != 0 {
-		e.scheduleExpiry(p.key, deadline)
+		n.scheduleExpiry(p.key, deadline)
 	}
 }
 
 // shrinkProducerIfFull evicts from 3/4 of the owner's share on, so that its busy producers leave room for its others.
 // It stops below addedKey, so that no outcome is ever at or below the floor.
-func (e *Evaluator) shrinkProducerIfFull(p *producer, addedKey []byte) error {
+func (n *namedRequests) shrinkProducerIfFull(p *producer, addedKey []byte) error {
 	if p.outcomeCount <= minProducerOutcomes {
 		return nil
 	}
-	held, used, _, err := e.getShare(e.quotas.sequenced, p.owner)
+	held, used, _, err := n.quotas.getShare(n.quotas.sequenced, p.owner)
 	if err != nil {
 		return err
 	}
-	if !e.quotas.sequenced.isNearShare(held, used) && p.outcomeCount < maxProducerOutcomes {
+	if !n.quotas.sequenced.isNearShare(held, used) && p.outcomeCount < maxProducerOutcomes {
 		return nil
 	}
-	return e.evictSequenced(p, minProducerOutcomes, addedKey)
+	return n.evictSequenced(p, minProducerOutcomes, addedKey)
 }
 
 // evictSequenced takes one step toward keptCount outcomes, among those below the key end, and stores p.
 // An error changes no key.
-func (e *Evaluator) evictSequenced(p *producer, keptCount int64, end []byte) error {
+func (n *namedRequests) evictSequenced(p *producer, keptCount int64, end []byte) error {
 	if p.outcomeCount <= keptCount {
 		return nil
 	}
 	// From the prefix, the scan would pass every eviction that is not applied yet.
 	start := binary.BigEndian.AppendUint64(p.makeOutcomePrefix(), p.floor+1)
-	keys, err := e.listSystemKeys(start, end, int(min(p.outcomeCount-keptCount, maxEvictionsPerStep)))
+	keys, err := n.listSystemKeys(start, end, int(min(p.outcomeCount-keptCount, maxEvictionsPerStep)))
 	if len(keys) == 0 || err != nil {
 		return err
 	}
-	before := e.createSavepoint()
-	if err := e.addHeld(tagSequenced, p.owner, -int64(len(keys))); err != nil {
-		e.rollBack(before)
+	before := n.createSavepoint()
+	if err := n.quotas.addHeld(tagSequenced, p.owner, -int64(len(keys))); err != nil {
+		n.rollBack(before)
 		return err
 	}
 	for _, key := range keys {
-		e.deleteSystem(key)
+		n.deleteSystem(key)
 	}
 	p.floor = binary.BigEndian.Uint64(keys[len(keys)-1][len(p.key):])
 	p.outcomeCount -= int64(len(keys))
-	e.putProducer(p)
+	n.putProducer(p)
 	return nil
 }
 
 // expireProducer takes one step for a producer whose deadline has passed. It stays due until the last step.
-func (e *Evaluator) expireProducer(key []byte) error {
+func (n *namedRequests) expireProducer(key []byte) error {
 	expired := &producer{key: slices.Clone(key)}
-	if _, err := readSystemValue(e.overlay, key, expired.decode); err != nil {
+	if _, err := readSystemValue(n.overlay, key, expired.decode); err != nil {
 		return err
 	}
 	keptCount := int64(minProducerOutcomes)
@@ -177,23 +177,23 @@ func (e *Evaluator) expireProducer(key []byte) error {
 		keptCount = 0
 	}
 	end := membership.GetPrefixEnd(expired.makeOutcomePrefix())
-	if err := e.evictSequenced(expired, keptCount, end); err != nil || expired.outcomeCount > keptCount {
+	if err := n.evictSequenced(expired, keptCount, end); err != nil || expired.outcomeCount > keptCount {
 		return err
 	}
 	if !expired.isIdle {
 		expired.isIdle = true
-		e.rescheduleProducer(expired, e.now+producerRetention)
-		e.putProducer(expired)
+		n.rescheduleProducer(expired, n.now+producerRetention)
+		n.putProducer(expired)
 		return nil
 	}
-	e.rescheduleProducer(expired, 0)
+	n.rescheduleProducer(expired, 0)
 	if expired.uuidMillis == 0 {
-		e.putProducer(expired)
+		n.putProducer(expired)
 		return nil
 	}
-	e.deleteSystem(expired.key)
-	if err := e.forgetTimes([]byte{tagForgottenProducers}, expired.uuidMillis); err != nil {
+	n.deleteSystem(expired.key)
+	if err := n.recordEvictedTimes([]byte{tagForgottenProducers}, expired.uuidMillis); err != nil {
 		return err
 	}
-	return e.addHeld(tagProducer, expired.owner, -1)
+	return n.quotas.addHeld(tagProducer, expired.owner, -1)
 }

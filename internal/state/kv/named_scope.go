@@ -29,7 +29,7 @@ type scopedName struct {
 	lacksScope bool
 }
 
-func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, error) {
+func (n *namedRequests) resolveName(write *Write, keys *firstKeys) (scopedName, error) {
 	name, sender := write.Request.ID.Name, write.Access.Sender
 	resolved := scopedName{name: name, timedName: name}
 	if !write.Access.Caller.IsZero() {
@@ -40,7 +40,7 @@ func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, erro
 	if isThroughLeaf {
 		resolved.scope = keys.getFirstKey(sender.Key)
 	}
-	if err := CheckScopeOfSender(name, sender); err != nil || e.ClusterVersion() < version.V3 {
+	if err := CheckScopeOfSender(name, sender); err != nil || n.ClusterVersion() < version.V3 {
 		return resolved, err
 	}
 	unscoped, leafName, hasScope := protocol.CutRequestScope(name)
@@ -50,7 +50,7 @@ func (e *Evaluator) resolveName(write *Write, keys *firstKeys) (scopedName, erro
 		resolved.lacksScope = isThroughLeaf && !isDerived
 		return resolved, nil
 	}
-	leaf := e.members.FindByName(leafName)
+	leaf := n.members.FindByName(leafName)
 	if leaf == nil || leaf.Role != membership.RoleLeaf {
 		return resolved, protocol.Errorf(protocol.CodeInvalidArgument,
 			"request ID %q has the scope %q, which is not the name of a leaf", name, leafName)
@@ -76,9 +76,9 @@ func CheckScopeOfSender(name string, sender *membership.Member) error {
 }
 
 // replayWithoutScope answers a request for which resolved.lacksScope is set.
-func (e *Evaluator) replayWithoutScope(write *Write, resolved scopedName) (*protocol.Response, error) {
+func (n *namedRequests) replayWithoutScope(write *Write, resolved scopedName) (*protocol.Response, error) {
 	key := makeOutcomeKey(resolved.scope, resolved.name)
-	if response, isFound, err := e.replayNamed(key, write); isFound || err != nil {
+	if response, isFound, err := n.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
 	leafName := write.Access.Sender.Name
@@ -89,16 +89,16 @@ func (e *Evaluator) replayWithoutScope(write *Write, resolved scopedName) (*prot
 }
 
 // replayOfVersion1 returns the outcome that cluster version 1 has stored for a leaf's caller, in the shared scope.
-func (e *Evaluator) replayOfVersion1(write *Write) (_ *protocol.Response, isFound bool, _ error) {
+func (n *namedRequests) replayOfVersion1(write *Write) (_ *protocol.Response, isFound bool, _ error) {
 	if !write.Access.Caller.IsZero() || write.Access.Sender.Role.IsFullReplica() {
 		return nil, false, nil
 	}
 	var shared namedRequest
 	key := makeDigestKey(tagNamed, identity.Key{}, write.Request.ID.Name, namedDigestBytes)
-	isFound, err := readSystemValue(e.overlay, key, shared.decode)
+	isFound, err := readSystemValue(n.overlay, key, shared.decode)
 	if !isFound || shared.digestRest != nil || err != nil {
 		return nil, false, err
 	}
-	response, err := e.replayStored(&shared, write)
+	response, err := n.replayStored(&shared, write)
 	return response, true, err
 }

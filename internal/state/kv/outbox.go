@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -192,19 +191,27 @@ type uploadEvaluation struct {
 
 func (u *uploadEvaluation) run() {
 	e, mark, batch := u.evaluator, &u.state.current, &u.upload.batch
-	if skipped := batch.FirstSequence - 1; skipped > mark.sequence {
-		// A succession has lost these writes, their mark is forgotten, or they are damaged on the leaf.
-		hasRoom := mark.reserveRange(batch.FirstSequence)
-		invariants.Assert(hasRoom, "a refusal of an outbox is above its mark")
-		mark.advance(skipped, protocol.CodeUnknownOutcome)
+	if batch.FirstSequence <= mark.Sequence {
+		u.result.Frontier = mark.Clone()
 	}
 	maxWork, startSize := e.GetWork()+maxUploadWork, e.size
 	for index := range batch.Writes {
+		write, sequence := &batch.Writes[index], batch.GetPosition(index).Sequence
+		isAboveMark := sequence > mark.Sequence
+		if isAboveMark {
+			// There is a gap if a succession has lost writes, their mark is forgotten, or they are damaged on the leaf.
+			mark.follow(sequence, write)
+		}
+		// A second copy of the leaf has given this write a used position. A forgotten one may be reported as unknown.
+		isOfCopy := !isAboveMark && sequence > mark.forgottenSequence &&
+			u.result.Frontier.IsLatest(write.QueuedUnixMillis, sequence)
 		var refusal queued.Refusal
-		switch sequence := batch.GetPosition(index).Sequence; {
-		case sequence <= mark.sequence:
+		switch {
+		case !isAboveMark && !isOfCopy:
 			refusal = describeEarlierRefusal(mark.findRefusal(sequence))
-		case e.GetWork() > maxWork || e.size-startSize >= BatchBytes || !mark.reserveRange(batch.FirstSequence):
+		case e.GetWork() > maxWork || e.size-startSize >= BatchBytes:
+			return
+		case isAboveMark && !mark.reserveRange(batch.FirstSequence):
 			return
 		default:
 			var delay error
@@ -212,9 +219,11 @@ func (u *uploadEvaluation) run() {
 				u.result.Delay = delay.Error()
 				return
 			}
-			mark.advance(sequence, refusal.Code)
+			if isAboveMark {
+				mark.advance(write, refusal.Code)
+			}
 			if u.upload.writes[index].isAuthentic {
-				mark.latestUnixMillis = max(mark.latestUnixMillis, batch.Writes[index].QueuedUnixMillis)
+				mark.RecordTime(write.QueuedUnixMillis, sequence)
 			}
 		}
 		if refusal.Code != 0 {

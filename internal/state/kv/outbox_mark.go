@@ -24,14 +24,12 @@ type refusedRange struct {
 
 // epochMark is the high-water mark of one epoch of an outbox.
 //
-//	mark: number | nonce | sequence | latest time | forgotten sequence | count | (first | last | code)...
+//	mark: number | nonce | frontier | forgotten sequence | count | (first | last | code)...
 type epochMark struct {
 	number, nonce uint64
-	// No write through sequence is evaluated again.
-	sequence uint64
-	// latestUnixMillis is the latest time among the authentic writes through sequence.
-	latestUnixMillis int64
-	// A write after forgottenSequence and through sequence has applied, unless refusals has it.
+	// No write through Sequence is evaluated, unless it is the latest.
+	queued.Frontier
+	// A write after forgottenSequence and through Sequence has applied, unless refusals has it.
 	forgottenSequence uint64
 	refusals          []refusedRange
 }
@@ -41,8 +39,8 @@ func (m *epochMark) isOf(epoch *queued.Epoch) bool {
 }
 
 func (m *epochMark) append(buffer []byte) []byte {
-	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, m.number), m.nonce), m.sequence)
-	buffer = wire.AppendUint(wire.AppendInt(buffer, m.latestUnixMillis), m.forgottenSequence)
+	buffer = wire.AppendUint(wire.AppendUint(buffer, m.number), m.nonce)
+	buffer = wire.AppendUint(m.Append(buffer), m.forgottenSequence)
 	buffer = wire.AppendUint(buffer, uint64(len(m.refusals)))
 	for _, refused := range m.refusals {
 		buffer = append(wire.AppendUint(wire.AppendUint(buffer, refused.first), refused.last), byte(refused.code))
@@ -53,8 +51,8 @@ func (m *epochMark) append(buffer []byte) []byte {
 func readEpochMark(decoder *wire.Decoder) epochMark {
 	const minRangeBytes = 3
 	mark := epochMark{
-		number: decoder.ReadUint(), nonce: decoder.ReadUint(), sequence: decoder.ReadUint(),
-		latestUnixMillis: decoder.ReadInt(), forgottenSequence: decoder.ReadUint(),
+		number: decoder.ReadUint(), nonce: decoder.ReadUint(), Frontier: queued.ReadFrontier(decoder),
+		forgottenSequence: decoder.ReadUint(),
 	}
 	for range decoder.ReadCount(minRangeBytes) {
 		mark.refusals = append(mark.refusals, refusedRange{
@@ -92,18 +90,27 @@ func (m *epochMark) reserveRange(firstSequence uint64) bool {
 	return true
 }
 
-// advance raises the mark to sequence. A code other than 0 refuses the sequences that it passes, after reserveRange.
-func (m *epochMark) advance(sequence uint64, code protocol.Code) {
-	invariants.Assert(sequence > m.sequence, "the mark of an outbox does not rise")
+// follow makes the mark end just before write, which is above it at sequence. If that skips a sequence, or if write
+// has another lineage, then the outcomes so far are not known to be those of its predecessors, and are forgotten.
+func (m *epochMark) follow(sequence uint64, write *queued.Write) {
+	invariants.Assert(sequence > m.Sequence, "the mark of an outbox does not rise")
+	if previous := sequence - 1; !m.HasLineage(previous, write.Lineage) && previous > 0 {
+		m.Sequence, m.forgottenSequence = previous, previous
+		m.Lineages, m.refusals = []queued.Lineage{write.Lineage}, nil
+	}
+}
+
+// advance raises the mark past write. A code other than 0 refuses it, after reserveRange.
+func (m *epochMark) advance(write *queued.Write, code protocol.Code) {
+	m.Advance(write)
 	lastIndex := len(m.refusals) - 1
 	switch {
 	case code == 0:
-	case lastIndex >= 0 && m.refusals[lastIndex].last == m.sequence && m.refusals[lastIndex].code == code:
-		m.refusals[lastIndex].last = sequence
+	case lastIndex >= 0 && m.refusals[lastIndex].last == m.Sequence-1 && m.refusals[lastIndex].code == code:
+		m.refusals[lastIndex].last = m.Sequence
 	default:
-		m.refusals = append(m.refusals, refusedRange{first: m.sequence + 1, last: sequence, code: code})
+		m.refusals = append(m.refusals, refusedRange{first: m.Sequence, last: m.Sequence, code: code})
 	}
-	m.sequence = sequence
 }
 
 // outboxState is the 'y' key of one outbox. It outlasts the leaf's removal, or its writes could be uploaded again
@@ -139,7 +146,7 @@ func (s *outboxState) mayBeForgotten(queuedUnixMillis int64) bool {
 
 // switchEpoch makes the mark of epoch the current one. It returns the new former marks, least recently used first.
 func (s *outboxState) switchEpoch(epoch *queued.Epoch, former []epochMark) []epochMark {
-	if s.current.sequence > 0 {
+	if s.current.Sequence > 0 {
 		former = append(former, s.current)
 	}
 	s.current = epochMark{number: epoch.Number, nonce: epoch.Nonce}
@@ -150,7 +157,7 @@ func (s *outboxState) switchEpoch(epoch *queued.Epoch, former []epochMark) []epo
 	}
 	if len(former) > maxFormerMarks {
 		s.forgottenEpochNumber = max(s.forgottenEpochNumber, former[0].number)
-		s.forgottenUnixMillis = max(s.forgottenUnixMillis, former[0].latestUnixMillis)
+		s.forgottenUnixMillis = max(s.forgottenUnixMillis, former[0].LatestUnixMillis)
 		former = former[1:]
 	}
 	return former

@@ -60,6 +60,7 @@ func (f *outboxFixture) signPuts(epochNumber, sequence uint64, keys ...string) q
 		f.nowUnixMillis++
 		batch.Writes = append(batch.Writes, queued.NewWrite(makeTxn(makePut(key, "value")).Txn, "", f.nowUnixMillis))
 	}
+	batch.SetLineages(0)
 	f.signer.Sign(&batch)
 	return batch
 }

@@ -29,7 +29,7 @@ func isFinal(err error) bool {
 }
 
 // appendOutcome encodes an outcome so that every voter of the cluster version can replay it.
-func (e *Evaluator) appendOutcome(buffer []byte, response *protocol.Response, err error) []byte {
+func (b *batchBuilder) appendOutcome(buffer []byte, response *protocol.Response, err error) []byte {
 	if refusal, ok := errors.AsType[*protocol.Error](err); ok {
 		return protocol.AppendError(append(buffer, outcomeError), refusal)
 	}

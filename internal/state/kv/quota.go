@@ -79,22 +79,30 @@ func readCount(source view, key ...byte) (int64, error) {
 	return int64(count), err
 }
 
+// quotaLedger counts what each member holds, and refuses a request beyond its share.
+type quotaLedger struct {
+	*batchBuilder
+
+	quotaState
+	firstKeys *firstKeys // nil until loadFirstKeys has read it
+}
+
 // getShare returns what owner holds, and what all members hold. The keys of a removed member stay until
 // they expire, because it may be added again and retry, but they count against nobody's share.
 // used includes them if owner is not near its share even so, because finding them visits every owner.
-func (e *Evaluator) getShare(limit quota, owner identity.Key) (held, used, total int64, err error) {
-	total, err = readCount(e.overlay, tagCount, limit.tag)
+func (q *quotaLedger) getShare(limit quota, owner identity.Key) (held, used, total int64, err error) {
+	total, err = readCount(q.overlay, tagCount, limit.tag)
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	held, err = readCount(e.overlay, makeHeldKey(limit.tag, owner)...)
+	held, err = readCount(q.overlay, makeHeldKey(limit.tag, owner)...)
 	if err != nil {
 		return 0, 0, 0, err
 	}
 	if !limit.isNearShare(held, total) {
 		return held, total, total, nil
 	}
-	listed, err := e.getHoldings(limit.tag, func(cached *holdings) time.Duration {
+	listed, err := q.getHoldings(limit.tag, func(cached *holdings) time.Duration {
 		return limit.getHoldingsLifetime(len(cached.owners), total-cached.total)
 	})
 	if err != nil {
@@ -104,8 +112,8 @@ func (e *Evaluator) getShare(limit quota, owner identity.Key) (held, used, total
 }
 
 // checkShare refuses one more key for owner unless it is within its share, or within the reserve of an admin.
-func (e *Evaluator) checkShare(limit quota, owner identity.Key, access *Access) error {
-	held, used, total, err := e.getShare(limit, owner)
+func (q *quotaLedger) checkShare(limit quota, owner identity.Key, access *Access) error {
+	held, used, total, err := q.getShare(limit, owner)
 	if err != nil {
 		return err
 	}
@@ -116,11 +124,11 @@ func (e *Evaluator) checkShare(limit quota, owner identity.Key, access *Access) 
 	if (isWithinShare || isWithinReserve) && hasMemory {
 		return nil
 	}
-	e.quotas.refusals.add(limit.tag)
+	q.refusals.add(limit.tag)
 	if !hasMemory {
 		used = total
 	}
-	keys, err := e.loadFirstKeys()
+	keys, err := q.loadFirstKeys()
 	if err != nil {
 		return err
 	}
@@ -129,46 +137,35 @@ func (e *Evaluator) checkShare(limit quota, owner identity.Key, access *Access) 
 	return protocol.Errorf(protocol.CodeQuotaExceeded, "%v; retry when some have expired", exceeded)
 }
 
-// addToNumber changes the count at key by delta.
-func (e *Evaluator) addToNumber(key []byte, delta int64) error {
-	count, err := readCount(e.overlay, key...)
-	switch count += delta; {
-	case err != nil:
-	case count <= 0 && key[0] == tagHeld:
-		e.deleteSystem(key)
-	default:
-		e.putSystemNumber(uint64(max(count, 0)), key...)
-	}
-	return err
-}
-
 // addHeld records that owner holds delta more keys with tag. It needs cluster version 2.
-func (e *Evaluator) addHeld(tag byte, owner identity.Key, delta int64) error {
-	if err := e.addToNumber(makeHeldKey(tag, owner), delta); err != nil {
+func (q *quotaLedger) addHeld(tag byte, owner identity.Key, delta int64) error {
+	if err := q.addToNumber(makeHeldKey(tag, owner), delta); err != nil {
 		return err
 	}
-	return e.addToNumber([]byte{tagCount, tag}, delta)
+	return q.addToNumber([]byte{tagCount, tag}, delta)
 }
 
 // acquire counts a new lease or session, whose system key is key, unless owner is at its share.
-func (e *Evaluator) acquire(limit quota, key []byte, owner identity.Key, access *Access) error {
-	if err := e.checkShare(limit, owner, access); err != nil {
+func (q *quotaLedger) acquire(limit quota, key []byte, owner identity.Key, access *Access) error {
+	if err := q.checkShare(limit, owner, access); err != nil {
 		return err
 	}
-	return e.countKey(key, owner, 1)
+	return q.countKey(key, owner, 1)
 }
 
 // release undoes acquire.
-func (e *Evaluator) release(key []byte, owner identity.Key) error { return e.countKey(key, owner, -1) }
+func (q *quotaLedger) release(key []byte, owner identity.Key) error {
+	return q.countKey(key, owner, -1)
+}
 
-func (e *Evaluator) countKey(key []byte, owner identity.Key, delta int64) error {
-	isCounted, err := e.isCountedForOwner(key)
+func (q *quotaLedger) countKey(key []byte, owner identity.Key, delta int64) error {
+	isCounted, err := q.isCountedForOwner(key)
 	switch {
 	case err != nil:
 		return err
 	case isCounted:
-		return e.addHeld(key[0], owner, delta)
+		return q.addHeld(key[0], owner, delta)
 	default:
-		return e.addToNumber([]byte{tagCount, key[0]}, delta)
+		return q.addToNumber([]byte{tagCount, key[0]}, delta)
 	}
 }

@@ -66,20 +66,20 @@ func readHoldings(source view, tag byte, members *membership.List, keys *firstKe
 	return listed, cmp.Or(err, decodeErr)
 }
 
-func (e *Evaluator) getHoldings(tag byte, getLifetime func(*holdings) time.Duration) (*holdings, error) {
-	cached := e.quotas.holdings[tag]
-	if cached != nil && cached.membersVersion == e.members.Version() && e.now < cached.readAt+getLifetime(cached) {
+func (q *quotaLedger) getHoldings(tag byte, getLifetime func(*holdings) time.Duration) (*holdings, error) {
+	cached := q.holdings[tag]
+	if cached != nil && cached.membersVersion == q.members.Version() && q.now < cached.readAt+getLifetime(cached) {
 		return cached, nil
 	}
-	keys, err := e.loadFirstKeys()
+	keys, err := q.loadFirstKeys()
 	if err != nil {
 		return nil, err
 	}
-	listed, err := readHoldings(e.overlay, tag, e.members, keys)
+	listed, err := readHoldings(q.overlay, tag, q.members, keys)
 	if err != nil {
 		return nil, err
 	}
-	listed.readAt, listed.membersVersion = e.now, e.members.Version()
-	e.quotas.holdings[tag] = listed
+	listed.readAt, listed.membersVersion = q.now, q.members.Version()
+	q.holdings[tag] = listed
 	return listed, nil
 }

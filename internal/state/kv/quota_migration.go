@@ -18,55 +18,55 @@ import (
 const maxKeysPerMigrationStep = 256
 
 // findUncountedStart returns the key from which those with tag have no count for their owner, or nil if all have.
-func (e *Evaluator) findUncountedStart(tag byte) ([]byte, error) {
-	if e.quotas.isMigrated[tag] {
+func (q *quotaLedger) findUncountedStart(tag byte) ([]byte, error) {
+	if q.isMigrated[tag] {
 		return nil, nil
 	}
-	cursor, isRunning, err := e.overlay.Get([]byte{tagMigration, tag}, systemQuery)
+	cursor, isRunning, err := q.overlay.Get([]byte{tagMigration, tag}, systemQuery)
 	if isRunning || err != nil {
 		return cursor.Value, err
 	}
-	hasOwner, err := e.hasSystemPrefix(tagHeld, tag)
+	hasOwner, err := q.hasSystemPrefix(tagHeld, tag)
 	if hasOwner || err != nil {
 		return nil, err
 	}
-	total, err := readCount(e.overlay, tagCount, tag)
+	total, err := readCount(q.overlay, tagCount, tag)
 	if total == 0 {
 		return nil, err
 	}
 	return []byte{tag}, nil
 }
 
-func (e *Evaluator) hasSystemPrefix(prefix ...byte) (isFound bool, err error) {
-	err = scanSystemPrefix(e.overlay, prefix, systemKeysQuery, func(record.KeyValue) bool {
+func (q *quotaLedger) hasSystemPrefix(prefix ...byte) (isFound bool, err error) {
+	err = scanSystemPrefix(q.overlay, prefix, systemKeysQuery, func(record.KeyValue) bool {
 		isFound = true
 		return false
 	})
 	return isFound, err
 }
 
-func (e *Evaluator) isCountedForOwner(key []byte) (bool, error) {
-	start, err := e.findUncountedStart(key[0])
+func (q *quotaLedger) isCountedForOwner(key []byte) (bool, error) {
+	start, err := q.findUncountedStart(key[0])
 	return start == nil || bytes.Compare(key, start) < 0, err
 }
 
 // migrateCounts adds one step of each unfinished migration to the current batch. After an error, roll back.
-func (e *Evaluator) migrateCounts() error {
-	return cmp.Or(e.migrateTag(tagLease), e.migrateTag(tagSession))
+func (q *quotaLedger) migrateCounts() error {
+	return cmp.Or(q.migrateTag(tagLease), q.migrateTag(tagSession))
 }
 
-func (e *Evaluator) migrateTag(tag byte) error {
-	start, err := e.findUncountedStart(tag)
+func (q *quotaLedger) migrateTag(tag byte) error {
+	start, err := q.findUncountedStart(tag)
 	if err != nil {
 		return err
 	}
 	if start == nil {
-		e.quotas.isMigrated[tag] = true
+		q.isMigrated[tag] = true
 		return nil
 	}
 	var owners []identity.Key
 	var next []byte
-	err = e.overlay.Scan(start, []byte{tag + 1}, systemQuery, func(keyValue record.KeyValue) bool {
+	err = q.overlay.Scan(start, []byte{tag + 1}, systemQuery, func(keyValue record.KeyValue) bool {
 		if len(owners) == maxKeysPerMigrationStep {
 			next = keyValue.Key
 			return false
@@ -80,14 +80,14 @@ func (e *Evaluator) migrateTag(tag byte) error {
 		return err
 	}
 	for _, owner := range owners {
-		if err := e.addToNumber(makeHeldKey(tag, owner), 1); err != nil {
+		if err := q.addToNumber(makeHeldKey(tag, owner), 1); err != nil {
 			return err
 		}
 	}
 	if next == nil {
-		e.deleteSystem([]byte{tagMigration, tag})
+		q.deleteSystem([]byte{tagMigration, tag})
 	} else {
-		e.putSystem([]byte{tagMigration, tag}, next)
+		q.putSystem([]byte{tagMigration, tag}, next)
 	}
 	return nil
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/wire"
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -30,8 +29,8 @@ func IsConnectionState(systemKey []byte) bool {
 // ListReconciliation returns the changes that make the system keys of state agree with each other and with its user
 // keys. expiredKeys are those whose lease has no record. That lease ends at the next call of Expire.
 func ListReconciliation(state State) (changes []record.Change, expiredKeys [][]byte, err error) {
-	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	if expiredKeys, err = e.reconcileLeases(); err != nil {
+	e := newBareEvaluator(state)
+	if expiredKeys, err = e.leases.reconcileLeases(); err != nil {
 		return nil, nil, err
 	}
 	if err := e.reconcileExpiries(); err != nil {
@@ -41,8 +40,8 @@ func ListReconciliation(state State) (changes []record.Change, expiredKeys [][]b
 }
 
 // reconcileLeases derives the attachments, and the size of each lease, from the user keys and the claims.
-func (e *Evaluator) reconcileLeases() (expiredKeys [][]byte, err error) {
-	stored, err := e.loadLeases(0, math.MaxInt)
+func (lt *leaseTable) reconcileLeases() (expiredKeys [][]byte, err error) {
+	stored, err := lt.loadLeases(0, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
@@ -58,7 +57,7 @@ func (e *Evaluator) reconcileLeases() (expiredKeys [][]byte, err error) {
 		leases[id].attachedBytes += byteCount
 	}
 	attachments := map[string]bool{}
-	err = e.state.Scan([]byte{0}, nil, store.Query{KeysOnly: true}, func(keyValue record.KeyValue) bool {
+	err = lt.state.Scan([]byte{0}, nil, store.Query{KeysOnly: true}, func(keyValue record.KeyValue) bool {
 		if keyValue.Lease == 0 {
 			return true
 		}
@@ -72,7 +71,7 @@ func (e *Evaluator) reconcileLeases() (expiredKeys [][]byte, err error) {
 	if err != nil {
 		return nil, err
 	}
-	err = scanSystemPrefix(e.state, []byte{tagClaim}, systemQuery, func(claim record.KeyValue) bool {
+	err = scanSystemPrefix(lt.state, []byte{tagClaim}, systemQuery, func(claim record.KeyValue) bool {
 		if id := int64(getKeyNumber(claim.Key)); id != 0 {
 			addBytes(id, getReturnBytes(claim.Key[taggedKeyBytes:], claim.Value))
 		}
@@ -82,10 +81,10 @@ func (e *Evaluator) reconcileLeases() (expiredKeys [][]byte, err error) {
 		return nil, err
 	}
 	for _, id := range slices.Sorted(maps.Keys(leases)) {
-		e.putLease(leases[id])
+		lt.putLease(leases[id])
 	}
-	e.putSystemNumber(uint64(len(leases)), tagCount, tagLease)
-	return expiredKeys, e.replaceSystemKeys(tagAttachment, attachments, func([]byte) bool { return true })
+	lt.putSystemNumber(uint64(len(leases)), tagCount, tagLease)
+	return expiredKeys, lt.replaceSystemKeys(tagAttachment, attachments, func([]byte) bool { return true })
 }
 
 // reconcileExpiries gives each lease, session and producer one expiry key, at the deadline in its record.
@@ -125,19 +124,4 @@ func (e *Evaluator) reconcileExpiries() error {
 	return e.replaceSystemKeys(tagExpiry, expiries, func(key []byte) bool {
 		return deadlineReaders[key[taggedKeyBytes]] != nil
 	})
-}
-
-// replaceSystemKeys makes expected the set of the keys with tag for which isCovered holds. A new key has no value.
-func (e *Evaluator) replaceSystemKeys(tag byte, expected map[string]bool, isCovered func(key []byte) bool) error {
-	keys, err := e.listSystemKeys([]byte{tag}, membership.GetPrefixEnd([]byte{tag}), math.MaxInt)
-	for _, key := range keys {
-		if isCovered(key) && !expected[string(key)] {
-			e.deleteSystem(key)
-		}
-		delete(expected, string(key))
-	}
-	for _, key := range slices.Sorted(maps.Keys(expected)) {
-		e.putSystem([]byte(key), nil)
-	}
-	return err
 }

@@ -53,7 +53,7 @@ func TestSessionAppliesEachSequenceOnceInAnyOrder(t *testing.T) {
 				f.finishBatch()
 			}
 		}
-		if current := f.evaluator.sessions[session]; current != nil {
+		if current := f.evaluator.sessions.cache[session]; current != nil {
 			require.Less(t, len(current.outcomes), 100, "completed outcomes must leave the index")
 		}
 	}

@@ -25,8 +25,8 @@ import (
 // ListRestoreChanges returns the changes that start a restored history with members at logIndex. The old clients
 // cannot connect to that history, so a lease with a generated ID and a key NAME/LEASE ends at once.
 func ListRestoreChanges(state State, members *membership.List, logIndex uint64) ([]record.Change, error) {
-	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	if err := e.endLockLeases(logIndex); err != nil {
+	e := newBareEvaluator(state)
+	if err := e.leases.endLockLeases(logIndex); err != nil {
 		return nil, err
 	}
 	_, isSuccessor, err := loadEmbargo(e.overlay)
@@ -45,18 +45,18 @@ func ListRestoreChanges(state State, members *membership.List, logIndex uint64) 
 func ListSuccessionChanges(
 	state State, members *membership.List, logIndex uint64, minEmbargo time.Duration,
 ) ([]record.Change, error) {
-	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	leases, err := e.loadLeases(0, math.MaxInt)
+	e := newBareEvaluator(state)
+	leases, err := e.leases.loadLeases(0, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
 	position := state.Position()
 	for _, restored := range leases {
 		e.cancelExpiry(makeLeaseKey(restored.id), restored.deadline)
-		e.extendLease(&restored, position.ClusterTime+LeaseSlack)
+		e.leases.extendLease(&restored, position.ClusterTime+LeaseSlack)
 		invariants.Assert(restored.isRestored(time.Duration(computeRestoreTime(position))), "a restored lease is renewable")
 	}
-	if err := e.recordSuccession(logIndex, minEmbargo); err != nil {
+	if err := e.leases.recordSuccession(logIndex, minEmbargo); err != nil {
 		return nil, err
 	}
 	return e.finishRestore(members, logIndex)
@@ -68,10 +68,10 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	}
 	previous := e.state.Members()
 	rotations := listRotations(previous, members.Members())
-	if err := e.recordFirstKeys(members, rotations); err != nil {
+	if err := e.quotas.recordFirstKeys(members, rotations); err != nil {
 		return nil, err
 	}
-	if err := e.scheduleLeaseSweep(previous, members, rotations); err != nil {
+	if err := e.leases.scheduleLeaseSweep(previous, members, rotations); err != nil {
 		return nil, err
 	}
 	if err := e.deleteLeafRemovals(previous, members); err != nil {
@@ -90,9 +90,9 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 }
 
 // endLockLeases revokes, at logIndex, each lease that has a key for which isGeneratedContenderKey holds.
-func (e *Evaluator) endLockLeases(logIndex uint64) error {
+func (lt *leaseTable) endLockLeases(logIndex uint64) error {
 	var ids []int64
-	err := scanSystemPrefix(e.state, []byte{tagAttachment}, systemKeysQuery, func(attachment record.KeyValue) bool {
+	err := scanSystemPrefix(lt.state, []byte{tagAttachment}, systemKeysQuery, func(attachment record.KeyValue) bool {
 		id := int64(getKeyNumber(attachment.Key))
 		if isGeneratedContenderKey(attachment.Key[taggedKeyBytes:], id) {
 			ids = append(ids, id)
@@ -103,8 +103,8 @@ func (e *Evaluator) endLockLeases(logIndex uint64) error {
 		return err
 	}
 	for _, id := range slices.Compact(ids) {
-		e.logIndex = logIndex - 1 // every key is deleted at logIndex
-		if err := e.revokeLease(id, nil); err != nil {
+		lt.logIndex = logIndex - 1 // every key is deleted at logIndex
+		if err := lt.revokeLease(id, nil); err != nil {
 			return err
 		}
 	}
@@ -112,14 +112,14 @@ func (e *Evaluator) endLockLeases(logIndex uint64) error {
 }
 
 // loadLeasedKeys returns every key that has a lease, with its value.
-func (e *Evaluator) loadLeasedKeys() ([]record.KeyValue, error) {
-	attachmentKeys, err := e.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
+func (lt *leaseTable) loadLeasedKeys() ([]record.KeyValue, error) {
+	attachmentKeys, err := lt.listSystemKeys([]byte{tagAttachment}, []byte{tagAttachment + 1}, math.MaxInt)
 	if err != nil {
 		return nil, err
 	}
 	leased := make([]record.KeyValue, 0, len(attachmentKeys))
 	for _, attachmentKey := range attachmentKeys {
-		keyValue, exists, err := e.overlay.Get(attachmentKey[taggedKeyBytes:], store.Query{})
+		keyValue, exists, err := lt.overlay.Get(attachmentKey[taggedKeyBytes:], store.Query{})
 		if err != nil {
 			return nil, err
 		}
@@ -133,7 +133,7 @@ func (e *Evaluator) loadLeasedKeys() ([]record.KeyValue, error) {
 // replaceTokens puts every leased key again at logIndex, with create indexes just below it. They are distinct and keep
 // their order, because two candidates with one create index would both lead.
 func (e *Evaluator) replaceTokens(logIndex uint64) error {
-	leased, err := e.loadLeasedKeys()
+	leased, err := e.leases.loadLeasedKeys()
 	if err != nil {
 		return err
 	}
@@ -154,8 +154,8 @@ func (e *Evaluator) replaceTokens(logIndex uint64) error {
 
 // ListLeasesWithKeys returns the leases of a stopped replica that have a key, with their remaining times.
 func ListLeasesWithKeys(state State) ([]protocol.Lease, error) {
-	e := &Evaluator{state: state, overlay: newOverlay(state)}
-	leases, err := e.loadLeases(0, math.MaxInt)
+	e := newBareEvaluator(state)
+	leases, err := e.leases.loadLeases(0, math.MaxInt)
 	var listed []protocol.Lease
 	for _, loaded := range leases {
 		if loaded.attachedBytes > 0 {
@@ -168,36 +168,36 @@ func ListLeasesWithKeys(state State) ([]protocol.Lease, error) {
 
 // getRestoreTime returns a cluster time after the start of every TTL of the history that was restored, or 0.
 // It cannot change during a leadership.
-func (e *Evaluator) getRestoreTime() (time.Duration, error) {
-	if e.restoreTime == nil {
-		number, err := readSystemNumber(e.overlay, tagRestoreTime)
+func (lt *leaseTable) getRestoreTime() (time.Duration, error) {
+	if lt.restoreTime == nil {
+		number, err := readSystemNumber(lt.overlay, tagRestoreTime)
 		if err != nil {
 			return 0, err
 		}
-		e.restoreTime = new(time.Duration(number))
+		lt.restoreTime = new(time.Duration(number))
 	}
-	return *e.restoreTime, nil
+	return *lt.restoreTime, nil
 }
 
 func (l *lease) isRestored(restoreTime time.Duration) bool { return l.deadline-l.ttl < restoreTime }
 
 // endRestoredLease precedes a renewal, which fails with CodeLeaseNotFound if its lease is from before a restore.
 // Unless that was a succession, the lease ends, and the rollback of the renewal does not include this.
-func (e *Evaluator) endRestoredLease(id int64, access *Access) error {
-	restoreTime, err := e.getRestoreTime()
+func (lt *leaseTable) endRestoredLease(id int64, access *Access) error {
+	restoreTime, err := lt.getRestoreTime()
 	if restoreTime == 0 {
 		return err
 	}
-	renewed, err := loadLease(e.overlay, id, access)
+	renewed, err := loadLease(lt.overlay, id, access)
 	if err != nil || !renewed.isRestored(restoreTime) {
 		return err
 	}
-	if _, isSuccessor, err := loadEmbargo(e.overlay); isSuccessor || err != nil {
+	if _, isSuccessor, err := loadEmbargo(lt.overlay); isSuccessor || err != nil {
 		return cmp.Or(err, newRestoredLeaseError(id))
 	}
-	start := e.createSavepoint()
-	if err := e.revokeLease(id, access); err != nil {
-		e.rollBack(start)
+	start := lt.createSavepoint()
+	if err := lt.revokeLease(id, access); err != nil {
+		lt.rollBack(start)
 		return err
 	}
 	return newRestoredLeaseError(id)

@@ -110,10 +110,10 @@ func (e *Evaluator) holdReplacement(milliseconds uint64) error {
 	return nil
 }
 
-func (e *Evaluator) requireVersion3(feature string) error {
-	if e.ClusterVersion() >= version.V3 {
+func (b *batchBuilder) requireVersion3(feature string) error {
+	if b.ClusterVersion() >= version.V3 {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnsupported, "the cluster is at version %d, and %s needs version %d; "+
-		"upgrade every voter", e.ClusterVersion(), feature, version.V3)
+		"upgrade every voter", b.ClusterVersion(), feature, version.V3)
 }

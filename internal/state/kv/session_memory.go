@@ -12,7 +12,7 @@ const freeOutcomeBytes = 1 << 10
 var sessionOutcomeLimit = share.Limit{Name: "session_outcome_bytes", Capacity: 400_000_000}
 
 // checkOutcomeShare refuses a request that would add to the outcomes of s, if they cannot grow.
-func (e *Evaluator) checkOutcomeShare(s *session, sequence, firstPending uint64) error {
+func (t *sessionTable) checkOutcomeShare(s *session, sequence, firstPending uint64) error {
 	switch {
 	case sequence <= firstPending:
 		return nil // completing it frees the rest
@@ -20,7 +20,7 @@ func (e *Evaluator) checkOutcomeShare(s *session, sequence, firstPending uint64)
 		return protocol.Errorf(protocol.CodeOverloaded,
 			"session %x has too many outcomes above its pending sequence %d", s.id, firstPending)
 	case s.isBeyondShare:
-		e.quotas.refusals.add(tagOutcomes)
+		t.quotas.refusals.add(tagOutcomes)
 		return protocol.Errorf(protocol.CodeOverloaded, "limit %s: the member's share is used, so session %x "+
 			"must complete its pending sequence %d first", sessionOutcomeLimit.Name, s.id, firstPending)
 	default:
@@ -29,7 +29,7 @@ func (e *Evaluator) checkOutcomeShare(s *session, sequence, firstPending uint64)
 }
 
 // reserveOutcomes counts the outcomes of s once they are logged, which keeps the pool's mutex off each write.
-func (e *Evaluator) reserveOutcomes(s *session) {
+func (t *sessionTable) reserveOutcomes(s *session) {
 	byteCount := int64(max(s.outcomeBytes-freeOutcomeBytes, 0))
 	s.reservation.Release()
 	s.isBeyondShare = !s.reservation.TryGrow(byteCount)
@@ -37,13 +37,13 @@ func (e *Evaluator) reserveOutcomes(s *session) {
 }
 
 // evictIfBeyondShare covers the last outcomes of an idle session, which no refusal frees. They are cheap to read again.
-func (e *Evaluator) evictIfBeyondShare(s *session) {
+func (t *sessionTable) evictIfBeyondShare(s *session) {
 	if s.isBeyondShare && len(s.groups) == 1 && len(s.unlogged.encoded) == 0 {
-		e.evictSession(s)
+		t.evictSession(s)
 	}
 }
 
-func (e *Evaluator) evictSession(s *session) {
+func (t *sessionTable) evictSession(s *session) {
 	s.reservation.Release()
-	delete(e.sessions, s.id)
+	delete(t.cache, s.id)
 }

@@ -22,58 +22,58 @@ const (
 func makeOpeningKey(id uint64) []byte { return makeSystemKey(tagOpening, id, nil) }
 
 // loadOrOpenSession returns the session of write, which it opens if that certainly has not happened before.
-func (e *Evaluator) loadOrOpenSession(write *Write) (*session, error) {
+func (t *sessionTable) loadOrOpenSession(write *Write) (*session, error) {
 	id := write.Request.ID
-	current, expiredError := e.loadSession(id.Session, &write.Access)
+	current, expiredError := t.loadSession(id.Session, &write.Access)
 	if id.SessionTime == 0 || protocol.GetCode(expiredError) != protocol.CodeRequestIDExpired {
 		return current, expiredError
 	}
-	isNew, err := e.isNewSession(id)
+	isNew, err := t.isNewSession(id)
 	if err != nil {
 		return nil, err
 	}
 	if !isNew {
 		return nil, expiredError
 	}
-	start := e.createSavepoint()
-	if err := e.incrementCount(tagOpening, maxOpenings, "recently opened sessions"); err != nil {
+	start := t.createSavepoint()
+	if err := t.incrementCount(tagOpening, maxOpenings, "recently opened sessions"); err != nil {
 		return nil, protocol.Errorf(protocol.CodeRequestIDExpired, "session %x needs an explicit open: %v", id.Session, err)
 	}
-	if err := e.addSession(id.Session, &write.Access); err != nil {
-		e.rollBack(start)
+	if err := t.addSession(id.Session, &write.Access); err != nil {
+		t.rollBack(start)
 		return nil, err
 	}
 	key := makeOpeningKey(id.Session)
-	e.putSystem(key, wire.AppendUint(nil, id.SessionTime))
-	e.scheduleExpiry(key, e.now+openingRetention)
-	return e.loadSession(id.Session, &write.Access)
+	t.putSystem(key, wire.AppendUint(nil, id.SessionTime))
+	t.scheduleExpiry(key, t.now+openingRetention)
+	return t.loadSession(id.Session, &write.Access)
 }
 
-func (e *Evaluator) isNewSession(id protocol.RequestID) (bool, error) {
-	skew := e.getWallTime().Sub(time.UnixMilli(int64(id.SessionTime))).Abs()
+func (t *sessionTable) isNewSession(id protocol.RequestID) (bool, error) {
+	skew := t.getWallTime().Sub(time.UnixMilli(int64(id.SessionTime))).Abs()
 	isOfClient := id.Session&protocol.LeaderSessionBit == 0 && !id.IsOrdered
 	if !isOfClient || skew > maxOpeningSkew {
 		return false, nil
 	}
-	horizon, err := readSystemNumber(e.overlay, tagOpeningHorizon)
+	horizon, err := readSystemNumber(t.overlay, tagOpeningHorizon)
 	if err != nil || id.SessionTime <= horizon {
 		return false, err
 	}
-	_, wasOpened, err := e.overlay.Get(makeOpeningKey(id.Session), systemKeysQuery)
+	_, wasOpened, err := t.overlay.Get(makeOpeningKey(id.Session), systemKeysQuery)
 	return !wasOpened, err
 }
 
-func (e *Evaluator) expireOpening(key []byte, deadline time.Duration) error {
-	sessionTime, err := readSystemNumber(e.overlay, key...)
+func (t *sessionTable) expireOpening(key []byte, deadline time.Duration) error {
+	sessionTime, err := readSystemNumber(t.overlay, key...)
 	if err != nil {
 		return err
 	}
-	horizon, err := readSystemNumber(e.overlay, tagOpeningHorizon)
+	horizon, err := readSystemNumber(t.overlay, tagOpeningHorizon)
 	if err != nil {
 		return err
 	}
-	e.putSystemNumber(max(horizon, sessionTime), tagOpeningHorizon)
-	e.deleteSystem(key)
-	e.cancelExpiry(key, deadline)
-	return e.addToNumber([]byte{tagCount, tagOpening}, -1)
+	t.putSystemNumber(max(horizon, sessionTime), tagOpeningHorizon)
+	t.deleteSystem(key)
+	t.cancelExpiry(key, deadline)
+	return t.addToNumber([]byte{tagCount, tagOpening}, -1)
 }

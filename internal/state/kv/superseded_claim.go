@@ -12,39 +12,39 @@ import (
 // A delete of the key under the claim's guard reverts that, and so does a write of undo that reverts that very put.
 
 // supersedeClaim precedes the creation of key at logIndex. The key may be that of a claimed job.
-func (e *Evaluator) supersedeClaim(key []byte, logIndex uint64) error {
-	latest, err := e.loadLatestClaim(key)
+func (c *claimTable) supersedeClaim(key []byte, logIndex uint64) error {
+	latest, err := c.loadLatestClaim(key)
 	if latest.isReturned() { // only the restore of a damaged replica leaves a count without its job
-		e.deleteSystem(makeLatestClaimKey(key))
+		c.deleteSystem(makeLatestClaimKey(key))
 	}
 	if latest.recordKey == nil || latest.supersededIndex != 0 {
 		return err
 	}
 	latest.supersededIndex = logIndex
-	e.putLatestClaim(key, latest)
-	if err := e.endSupersededDelay(latest); err != nil {
+	c.putLatestClaim(key, latest)
+	if err := c.endSupersededDelay(latest); err != nil {
 		return err
 	}
-	claimed, _, err := e.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
-	e.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
+	claimed, _, err := c.overlay.Get(latest.recordKey[taggedKeyBytes:], userKeysQuery)
+	c.attributor.annotate(key, record.Annotation{Purpose: record.PurposeSupersede, ClaimIndex: claimed.CreateIndex})
 	return err
 }
 
 // reinstateClaims follows the Then branch of txn. It lets each job whose key txn deletes under the guard of its claim
 // return again.
-func (e *Evaluator) reinstateClaims(txn *protocol.Txn) error {
+func (c *claimTable) reinstateClaims(txn *protocol.Txn) error {
 	for index := range txn.Then {
 		operation := &txn.Then[index]
 		if len(txn.Compares) == 0 || operation.Kind != protocol.OperationDelete || !operation.IsSingleKey() {
 			continue
 		}
-		latest, err := e.loadLatestClaim(operation.Key)
+		latest, err := c.loadLatestClaim(operation.Key)
 		if err != nil {
 			return err
 		}
 		if latest.supersededIndex != 0 && latest.isReinstatedBy(txn) {
 			latest.supersededIndex = 0
-			e.putLatestClaim(operation.Key, latest)
+			c.putLatestClaim(operation.Key, latest)
 		}
 	}
 	return nil

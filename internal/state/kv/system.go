@@ -59,6 +59,7 @@ import (
 //	'B' raft index             the term of an entry next to a recovery election, as package record encodes it
 //	'A'                        the Unix time in ms until which an admin holds the replacement of voters
 //	'R'                        the retention policy, as package store encodes it
+//	'W'                        the registered archives, as package store encodes them
 //	'V'                        the cluster version, as package store encodes it
 const (
 	tagLease       = 'l'
@@ -147,31 +148,31 @@ func readSystemNumber(source view, key ...byte) (number uint64, err error) {
 	return number, err
 }
 
-func (e *Evaluator) putSystem(key, value []byte) {
-	e.addChange(record.KindSystemPut, record.KeyValue{Key: key, Value: value})
+func (b *batchBuilder) putSystem(key, value []byte) {
+	b.addChange(record.KindSystemPut, record.KeyValue{Key: key, Value: value})
 }
 
-func (e *Evaluator) deleteSystem(key []byte) {
-	e.addChange(record.KindSystemDelete, record.KeyValue{Key: key})
+func (b *batchBuilder) deleteSystem(key []byte) {
+	b.addChange(record.KindSystemDelete, record.KeyValue{Key: key})
 }
 
-func (e *Evaluator) putSystemNumber(number uint64, key ...byte) {
-	e.putSystem(key, wire.AppendUint(nil, number))
+func (b *batchBuilder) putSystemNumber(number uint64, key ...byte) {
+	b.putSystem(key, wire.AppendUint(nil, number))
 }
 
 // scheduleExpiry and cancelExpiry maintain the one queue of deadlines. Because
 // the queue is replicated, a new leader has nothing to rebuild.
-func (e *Evaluator) scheduleExpiry(key []byte, deadline time.Duration) {
-	e.putSystem(makeSystemKey(tagExpiry, uint64(deadline), key), nil)
+func (b *batchBuilder) scheduleExpiry(key []byte, deadline time.Duration) {
+	b.putSystem(makeSystemKey(tagExpiry, uint64(deadline), key), nil)
 }
 
-func (e *Evaluator) cancelExpiry(key []byte, deadline time.Duration) {
-	e.deleteSystem(makeSystemKey(tagExpiry, uint64(deadline), key))
+func (b *batchBuilder) cancelExpiry(key []byte, deadline time.Duration) {
+	b.deleteSystem(makeSystemKey(tagExpiry, uint64(deadline), key))
 }
 
 // incrementCount reserves one more key with tag, unless limit of them exist. It has no shares; see acquire.
-func (e *Evaluator) incrementCount(tag byte, limit uint64, noun string) error {
-	count, err := readSystemNumber(e.overlay, tagCount, tag)
+func (b *batchBuilder) incrementCount(tag byte, limit uint64, noun string) error {
+	count, err := readSystemNumber(b.overlay, tagCount, tag)
 	if err != nil {
 		return err
 	}
@@ -179,7 +180,7 @@ func (e *Evaluator) incrementCount(tag byte, limit uint64, noun string) error {
 		return protocol.Errorf(protocol.CodeQuotaExceeded,
 			"the cluster holds its limit of %d %s; retry when some have expired", limit, noun)
 	}
-	e.putSystemNumber(count+1, tagCount, tag)
+	b.putSystemNumber(count+1, tagCount, tag)
 	return nil
 }
 

@@ -59,7 +59,7 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	var lockLeases []int64
 	if err == nil && t.evaluator != nil {
 		lockLeases = listLockLeases(nil, txn, nil)
-		err = t.evaluator.checkLocksPermitted(lockLeases...)
+		err = t.evaluator.leases.checkLocksPermitted(lockLeases...)
 	}
 	if err == nil && t.isEtcdWrite && result.Succeeded {
 		err = t.checkPlainLock(txn)
@@ -75,10 +75,10 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 		err = t.evaluator.recordAdoption(txn)
 	}
 	if err == nil && t.logIndex != t.baseIndex {
-		err = t.evaluator.recordLockTTLs(lockLeases...)
+		err = t.evaluator.leases.recordLockTTLs(lockLeases...)
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
-		err = t.evaluator.reinstateClaims(txn)
+		err = t.evaluator.claims.reinstateClaims(txn)
 		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {
 			t.evaluator.attributor.annotate(cursorKey, record.Annotation{Purpose: record.PurposeCursor})
 		} else if txn.MayBeCursor {
@@ -259,17 +259,17 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 			return err
 		}
 	}
-	if err := t.evaluator.moveAttachment(operation.Key, previous.Lease, next.Lease, t.access); err != nil {
+	if err := t.evaluator.leases.moveAttachment(operation.Key, previous.Lease, next.Lease, t.access); err != nil {
 		return err
 	}
 	if !exists && (operation.KeepValue || operation.KeepLease) { // after the lease check, as in etcd
 		return protocol.Errorf(protocol.CodeKeyNotFound, "key %q does not exist, so it has no value or lease to keep", operation.Key)
 	}
 	if !exists {
-		if err := t.evaluator.supersedeClaim(operation.Key, next.CreateIndex); err != nil {
+		if err := t.evaluator.claims.supersedeClaim(operation.Key, next.CreateIndex); err != nil {
 			return err
 		}
-	} else if err := t.evaluator.forgetAttempts(&previous); err != nil {
+	} else if err := t.evaluator.claims.forgetAttempts(&previous); err != nil {
 		return err
 	}
 	t.addChange(record.KindPut, next)
@@ -303,10 +303,10 @@ func (t *txnExecution) executeDelete(operation *protocol.Operation, result *prot
 		return err
 	}
 	for _, keyValue := range deleted {
-		if err := t.evaluator.moveAttachment(keyValue.Key, keyValue.Lease, 0, t.access); err != nil {
+		if err := t.evaluator.leases.moveAttachment(keyValue.Key, keyValue.Lease, 0, t.access); err != nil {
 			return err
 		}
-		if err := t.evaluator.forgetAttempts(&keyValue); err != nil {
+		if err := t.evaluator.claims.forgetAttempts(&keyValue); err != nil {
 			return err
 		}
 		t.addChange(record.KindDelete, record.KeyValue{Key: keyValue.Key})

@@ -1,9 +1,3 @@
-// Package kv evaluates requests. Reads run against one log index of the store.
-// Writes run on the leader, against the applied state plus an overlay of its own
-// unapplied batches, and produce the effects that the log carries.
-//
-// Leases and request IDs are ordinary keys in the store's system space, so they
-// replicate, snapshot and recover like any other key.
 package kv
 
 import (

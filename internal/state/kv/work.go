@@ -43,9 +43,9 @@ func (l *writeLimits) getMaxChangedKeys() int { return cmp.Or(l.maxChangedKeys, 
 
 // checkLeaseKeyCount refuses another key for a lease whose revocation would exceed the limit on changed keys. The
 // lease records only bytes, so the keys are counted once those bytes could be that many keys of typicalKeyBytes.
-func (e *Evaluator) checkLeaseKeyCount(target *lease) error {
+func (lt *leaseTable) checkLeaseKeyCount(target *lease) error {
 	const typicalKeyBytes = 40
-	limits := &e.overlay.limits
+	limits := &lt.overlay.limits
 	if limits.countedLease == target.id && limits.freeKeyCount > 0 {
 		limits.freeKeyCount--
 		return nil
@@ -55,7 +55,7 @@ func (e *Evaluator) checkLeaseKeyCount(target *lease) error {
 		return nil
 	}
 	keyCount := 0
-	err := scanSystemPrefix(e.overlay, makeAttachmentKey(target.id, nil), systemKeysQuery, func(record.KeyValue) bool {
+	err := scanSystemPrefix(lt.overlay, makeAttachmentKey(target.id, nil), systemKeysQuery, func(record.KeyValue) bool {
 		keyCount++
 		return keyCount < limit
 	})

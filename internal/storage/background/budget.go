@@ -1,6 +1,3 @@
-// Package background limits the work that competes with a node's writes: cleaning, checkpoints, state hashes,
-// backups and backfill. It measures the duration of each step, which covers both its CPU and its disk time,
-// so the work slows down when either is busy. See journal/background-work.md.
 package background
 
 import (
@@ -14,23 +11,23 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
-// Urgency says how near a job is to its deadline. The pauses shrink in proportion, from Relaxed to Overdue.
-type Urgency float64
+// Priority says how near a job is to its deadline. The pauses shrink linearly as it rises to PriorityHigh.
+type Priority float64
 
 const (
-	// Relaxed work takes a quarter of the time.
-	Relaxed Urgency = 0
-	// Awaited work, for which an operator or a peer waits, takes half of the time.
-	Awaited Urgency = 2.0 / 3
-	// Overdue work, and any above this value, never pauses and uses MaxWorkers goroutines.
-	Overdue Urgency = 1
+	// PriorityLow work takes a quarter of the time.
+	PriorityLow Priority = 0
+	// PriorityNormal work, for which an operator or a peer waits, takes half of the time.
+	PriorityNormal Priority = 2.0 / 3
+	// PriorityHigh work, and any above this value, never pauses and uses MaxWorkers goroutines.
+	PriorityHigh Priority = 1
 )
 
 // MaxWorkers is the most goroutines that one step uses.
 const MaxWorkers = 8
 
 const (
-	relaxedPauseToWorkRatio = 3
+	lowPriorityPauseToWorkRatio = 3
 	// Pauses below minPause accumulate, because a timer is accurate to about a millisecond.
 	minPause = 2 * time.Millisecond
 	// maxChargedDuration bounds the pause after a step that a stalled disk or a stopped process has held up.
@@ -54,9 +51,9 @@ func NewBudget(isIdle func() bool) *Budget {
 }
 
 // CountWorkers returns the number of goroutines that a step may use.
-func (b *Budget) CountWorkers(urgency Urgency) int {
+func (b *Budget) CountWorkers(priority Priority) int {
 	switch {
-	case urgency >= Overdue:
+	case priority >= PriorityHigh:
 		return MaxWorkers
 	case b.isIdle():
 		return min(max(runtime.GOMAXPROCS(0)/coresPerIdleWorker, 1), MaxWorkers)
@@ -67,8 +64,8 @@ func (b *Budget) CountWorkers(urgency Urgency) int {
 
 // RunStep calls step, one at a time and in order of arrival unless it is overdue, and then pauses.
 // A step should take a few milliseconds, and must not wait for the network.
-func (b *Budget) RunStep(ctx context.Context, urgency Urgency, step func() error) error {
-	if urgency < Overdue {
+func (b *Budget) RunStep(ctx context.Context, priority Priority, step func() error) error {
+	if priority < PriorityHigh {
 		if err := b.turn.Acquire(ctx, 1); err != nil {
 			return err
 		}
@@ -78,17 +75,18 @@ func (b *Budget) RunStep(ctx context.Context, urgency Urgency, step func() error
 	if err := step(); err != nil {
 		return err
 	}
-	return b.Pause(ctx, urgency, startTime)
+	return b.Pause(ctx, priority, startTime)
 }
 
 // Pause charges the work since startTime, and waits until the budget covers it. It returns the error of ctx.
-func (b *Budget) Pause(ctx context.Context, urgency Urgency, startTime time.Time) error {
-	if urgency >= Overdue || b.isIdle() {
+func (b *Budget) Pause(ctx context.Context, priority Priority, startTime time.Time) error {
+	if priority >= PriorityHigh || b.isIdle() {
 		return ctx.Err()
 	}
 	now := time.Now()
 	charged := min(now.Sub(startTime), maxChargedDuration)
-	pause := time.Duration(float64(charged) * relaxedPauseToWorkRatio * float64(Overdue-max(urgency, Relaxed)))
+	slack := float64(PriorityHigh - max(priority, PriorityLow))
+	pause := time.Duration(float64(charged) * lowPriorityPauseToWorkRatio * slack)
 	b.mutex.Lock()
 	// Steps that overlap are charged as if one had followed the other.
 	if chargedStart := now.Add(-charged); b.resumeTime.Before(chargedStart) {

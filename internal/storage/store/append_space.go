@@ -20,7 +20,7 @@ const (
 // WaitForAppendSpace delays an append of byteCount that would take the working space, while maintenance is freeing
 // old log. A replay can outrun cleaning, and would then take the space of the reserve file too, after which
 // cleaning cannot copy the live values of any segment. It fails only if ctx ends.
-func (s *Store) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
+func (s *maintainer) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
 	if s.maintenance.uncheckedBytes.Add(byteCount) < AppendCheckBytes {
 		return nil
 	}
@@ -36,8 +36,8 @@ func (s *Store) WaitForAppendSpace(ctx context.Context, byteCount int64) error {
 
 // MustDelayAppend reports whether an append of byteCount would take the working space, and a delay can prevent that.
 // unwrittenBytes are the earlier appends that have yet to reach the log.
-func (s *Store) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
-	space := s.GetDiskSpace()
+func (s *maintainer) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
+	space := s.space.GetDiskSpace()
 	// Cleaning writes nothing to a log's own file system.
 	if space.logSpace != nil || space.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
 		return false
@@ -46,11 +46,11 @@ func (s *Store) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
 		return true // retention counts them only once they are written
 	}
 	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.
-	return !s.maintenance.hasFailed.Load() && s.hasOverdueLog()
+	return !s.maintenance.hasFailed.Load() && s.retention.hasOverdueLog()
 }
 
 // hasOverdueLog reports whether free space requires the removal of a segment, whatever holds the log.
-func (s *Store) hasOverdueLog() bool {
+func (s *retentionManager) hasOverdueLog() bool {
 	_, heldLimit := s.getRetentionLimits()
 	historyBytes := s.log.GetHistoryBytes()
 	return findCut(s.log.Segments(), heldLimit) != 0 || (historyBytes > 0 && s.log.Size()+historyBytes > heldLimit)

@@ -111,11 +111,11 @@ type movingEngine struct {
 	readCount atomic.Int64
 }
 
-func (e *movingEngine) ReadLocation(location datafile.Location) ([]byte, error) {
+func (e *movingEngine) ReadLocation(buffer []byte, location datafile.Location) ([]byte, error) {
 	if e.readCount.Add(1)%3 == 0 {
 		return nil, store.ErrCorrupt
 	}
-	return e.Engine.(engine.LocationReader).ReadLocation(location)
+	return e.Engine.(engine.LocationReader).ReadLocation(buffer, location)
 }
 
 func openMovingEngine(options engine.Options) (engine.Engine, error) {

@@ -50,6 +50,33 @@ func (s *Store) updateSettings(changes []record.Change) error {
 	return nil
 }
 
+// decodeClusterVersion ignores further fields. A later version may append some, and a follower must still store them.
+func decodeClusterVersion(value []byte) (clusterVersionRecord, error) {
+	decoder := wire.NewDecoder(value)
+	decoded := clusterVersionRecord{version: version.Protocol(decoder.ReadUint8()), foundingIndex: decoder.ReadUint()}
+	return decoded, decoder.Err()
+}
+
+// findFoundingIndex returns 0 if c has no value of clusterVersionKey.
+func (c *chunk) findFoundingIndex() (uint64, error) {
+	for index := range c.changes {
+		change := &c.changes[index]
+		if change.Kind != record.KindSystemPut || !bytes.Equal(change.Key, clusterVersionKey) || isValueOmitted(change) {
+			continue
+		}
+		var decoded clusterVersionRecord
+		value, err := c.readValue(change)
+		if err == nil {
+			decoded, err = decodeClusterVersion(value)
+		}
+		if err != nil {
+			return 0, fmt.Errorf("%w: decode the cluster version: %w", ErrInvalidSnapshot, err)
+		}
+		return decoded.foundingIndex, nil
+	}
+	return 0, nil
+}
+
 func (s *Store) loadClusterVersion() error {
 	stored, isFound, err := s.engine.Get(clusterVersionKey, Query{Space: SpaceSystem})
 	if err != nil {
@@ -57,11 +84,7 @@ func (s *Store) loadClusterVersion() error {
 	}
 	loaded := clusterVersionRecord{version: version.V1}
 	if isFound {
-		// A later version may append fields, and a follower of this version must still store the key.
-		decoder := wire.NewDecoder(stored.Value)
-		loaded.version = version.Protocol(decoder.ReadUint8())
-		loaded.foundingIndex = decoder.ReadUint()
-		if err := decoder.Err(); err != nil {
+		if loaded, err = decodeClusterVersion(stored.Value); err != nil {
 			return fmt.Errorf("%w: decode the cluster version: %w", ErrCorrupt, err)
 		}
 	}

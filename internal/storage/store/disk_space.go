@@ -110,8 +110,15 @@ type diskSpaceState struct {
 	hasReclaimFreedSpace         bool
 }
 
+// spaceManager measures the disk, and keeps the reserve files that let a full one recover.
+type spaceManager struct {
+	*storeCore
+
+	diskSpace diskSpaceState
+}
+
 // GetDiskSpace measures the disk.
-func (s *Store) GetDiskSpace() DiskSpace {
+func (s *spaceManager) GetDiskSpace() DiskSpace {
 	space := DiskSpace{CapacityBytes: UnlimitedBytes, FreeBytes: UnlimitedBytes}
 	s.engineMutex.RLock()
 	defer s.engineMutex.RUnlock()
@@ -156,7 +163,7 @@ func (s *Store) GetDiskSpace() DiskSpace {
 }
 
 // getSeparateLogUsage returns the usage of the log's file system, if that is not the one with stateUsage.
-func (s *Store) getSeparateLogUsage(stateUsage vfs.DiskUsage) (usage vfs.DiskUsage, isSeparate bool) {
+func (s *spaceManager) getSeparateLogUsage(stateUsage vfs.DiskUsage) (usage vfs.DiskUsage, isSeparate bool) {
 	usage, err := s.directory.FS.GetDiskUsage(s.log.GetDirectory())
 	if err != nil {
 		return usage, false
@@ -186,7 +193,7 @@ func (s *Store) LacksSpaceForCatchUp() bool {
 }
 
 // estimateKeyBytes samples the index, which is too slow for every GetDiskSpace. It needs maintenanceMutex.
-func (s *Store) estimateKeyBytes() {
+func (s *spaceManager) estimateKeyBytes() {
 	if logIndex := s.Position().LogIndex; logIndex != s.diskSpace.estimatedLogIndex {
 		s.diskSpace.estimatedLogIndex = logIndex
 		s.diskSpace.userKeyBytes.Store(s.engine.EstimateBytes(SpaceUser, nil, nil, math.MaxUint64))
@@ -194,7 +201,7 @@ func (s *Store) estimateKeyBytes() {
 }
 
 // isReclaimDue reports whether reclaimSpace has work. It needs maintenanceMutex.
-func (s *Store) isReclaimDue(space DiskSpace, position Position) bool {
+func (s *spaceManager) isReclaimDue(space DiskSpace, position Position) bool {
 	state := &s.diskSpace
 	hasNewGarbage := space.isLow() && position.LogIndex != state.reclaimedLogIndex
 	return (hasNewGarbage || state.hasReclaimFreedSpace) && !time.Now().Before(state.nextReclaimTime)
@@ -202,17 +209,17 @@ func (s *Store) isReclaimDue(space DiskSpace, position Position) bool {
 
 // reclaimSpace frees what deletes and overwrites have left in any file, if space is low. The
 // usual cleaning reaches them only when the log grows, which it does not while writes are refused.
-func (s *Store) reclaimSpace(ctx context.Context) error {
-	state, position, before := &s.diskSpace, s.Position(), s.GetDiskSpace()
-	if !s.isReclaimDue(before, position) {
+func (s *maintainer) reclaimSpace(ctx context.Context) error {
+	state, position, before := &s.space.diskSpace, s.Position(), s.space.GetDiskSpace()
+	if !s.space.isReclaimDue(before, position) {
 		return nil
 	}
 	start := time.Now()
 	target := position.RaftIndex
-	if before.logSpace == nil && s.getDeletableIndex() < target {
+	if before.logSpace == nil && s.retention.getDeletableIndex() < target {
 		// The log above the floor stays on this file system, so a copy of its values would only take more space.
 		s.engine.TrimHistory(target)
-		target = s.getDeletableIndex()
+		target = s.retention.getDeletableIndex()
 	}
 	err := s.releaseLog(ctx, target)
 	fileBytes := s.engine.GetStatistics().FileBytes
@@ -236,7 +243,7 @@ func (s *Store) reclaimSpace(ctx context.Context) error {
 	return nil
 }
 
-func (s *Store) allocateReserve(directory string, sizeBytes int64) error {
+func (s *spaceManager) allocateReserve(directory string, sizeBytes int64) error {
 	fileSystem := s.directory.FS
 	path := fileSystem.PathJoin(directory, reserveFileName)
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
@@ -248,7 +255,7 @@ func (s *Store) allocateReserve(directory string, sizeBytes int64) error {
 
 // growReserve makes the reserve file large enough for one pass of cleaning and its checkpoint, if there is room.
 // A small log needs only the space to open after a copy with hard links.
-func (s *Store) growReserve() error {
+func (s *spaceManager) growReserve() error {
 	space := s.GetDiskSpace()
 	if space.CapacityBytes == UnlimitedBytes {
 		return nil
@@ -262,7 +269,7 @@ func (s *Store) growReserve() error {
 }
 
 // growReserveFile is growReserve for one directory, whose file system has space.
-func (s *Store) growReserveFile(directory string, space DiskSpace, reserveBytes *atomic.Int64) error {
+func (s *spaceManager) growReserveFile(directory string, space DiskSpace, reserveBytes *atomic.Int64) error {
 	currentBytes := reserveBytes.Load()
 	segments := s.log.Segments() // a start copies the last one if it has another hard link
 	neededBytes := max(segments[0].Bytes, segments[len(segments)-1].Bytes) + space.checkpointBytes + reserveSlackBytes
@@ -301,7 +308,7 @@ func ReleaseReserve(fileSystem vfs.FS, directory string) error {
 }
 
 // handleFullDisk responds to cause, for which disk.IsFull holds. It needs maintenanceMutex.
-func (s *Store) handleFullDisk(cause error) error {
+func (s *spaceManager) handleFullDisk(cause error) error {
 	if errors.Is(cause, syscall.EDQUOT) {
 		s.diskSpace.quotaBytes.Store(max(s.GetDiskSpace().usedBytes, 1))
 		s.diskSpace.quotaExpiry = time.Now().Add(quotaLifetime)
@@ -309,7 +316,7 @@ func (s *Store) handleFullDisk(cause error) error {
 	return s.releaseReserve()
 }
 
-func (s *Store) releaseReserve() error {
+func (s *spaceManager) releaseReserve() error {
 	s.diskSpace.reserveBytes.Store(0)
 	err := ReleaseReserve(s.directory.FS, s.directory.Path)
 	if s.diskSpace.logReserveBytes.Swap(0) != 0 {
@@ -319,7 +326,7 @@ func (s *Store) releaseReserve() error {
 }
 
 // releaseReserveIfFull does not wait for a failure, because that of a manifest would stop the log.
-func (s *Store) releaseReserveIfFull(space DiskSpace) error {
+func (s *spaceManager) releaseReserveIfFull(space DiskSpace) error {
 	isLogFull := s.diskSpace.logReserveBytes.Load() != 0 && space.getLogSpace().FreeBytes < reserveSlackBytes
 	if !isLogFull && (s.diskSpace.reserveBytes.Load() == 0 || space.FreeBytes >= reserveSlackBytes) {
 		return nil
@@ -340,7 +347,7 @@ func (s *Store) RecoverFromFullDisk(ctx context.Context, cause error) error {
 }
 
 // forgetOldQuota lets the store grow again some time after it exceeded a quota, which may have been raised.
-func (s *Store) forgetOldQuota() {
+func (s *spaceManager) forgetOldQuota() {
 	if time.Now().After(s.diskSpace.quotaExpiry) {
 		s.diskSpace.quotaBytes.Store(0)
 	}

@@ -35,8 +35,18 @@ func (f *floorState) getBindingPolicy() *RetentionPolicy {
 	return f.policy.Load()
 }
 
+// retentionManager decides how much of the log the store must keep, and how much it may.
+type retentionManager struct {
+	*storeCore
+	space *spaceManager
+
+	configuredBytes int64 // Options.RetentionBytes
+	keepsWholeLog   bool
+	floor           floorState
+}
+
 // getDeletableIndex returns the Raft index through which retention may delete the log.
-func (s *Store) getDeletableIndex() uint64 {
+func (s *retentionManager) getDeletableIndex() uint64 {
 	if !s.floor.isVoter {
 		return math.MaxUint64
 	}
@@ -48,11 +58,11 @@ func (s *Store) getDeletableIndex() uint64 {
 }
 
 // ObeysFloor reports whether the store is a voter's, and has applied the cluster's RetentionPolicy.
-func (s *Store) ObeysFloor() bool { return s.floor.getBindingPolicy() != nil }
+func (s *retentionManager) ObeysFloor() bool { return s.floor.getBindingPolicy() != nil }
 
 // AdoptFloor lets retention delete through a floor that a peer has applied, and that is therefore committed.
 // A voter with a full disk cannot append the entry with that floor until it has deleted the log below it.
-func (s *Store) AdoptFloor(floor Floor) {
+func (s *retentionManager) AdoptFloor(floor Floor) {
 	for adopted := &s.floor.adoptedIndex; ; {
 		current := adopted.Load()
 		if floor.RaftIndex <= current || adopted.CompareAndSwap(current, floor.RaftIndex) {
@@ -62,19 +72,21 @@ func (s *Store) AdoptFloor(floor Floor) {
 }
 
 // GetAdoptedFloor returns the highest argument of AdoptFloor, without its log index.
-func (s *Store) GetAdoptedFloor() Floor { return Floor{RaftIndex: s.floor.adoptedIndex.Load()} }
+func (s *retentionManager) GetAdoptedFloor() Floor {
+	return Floor{RaftIndex: s.floor.adoptedIndex.Load()}
+}
 
 // HasFullLog reports whether a full disk has stopped the log.
 func (s *Store) HasFullLog() bool { return disk.IsFull(s.log.Err()) }
 
 // IsFloorFillingDisk reports whether the log above the floor takes space that retention would otherwise free.
-func (s *Store) IsFloorFillingDisk() bool {
-	diskLimit, _ := s.getDiskLimits()
+func (s *retentionManager) IsFloorFillingDisk() bool {
+	diskLimit, _ := s.space.getDiskLimits()
 	return s.getProtectedBytes() > diskLimit
 }
 
 // getRetentionBytes returns the size of the log that the store keeps if it has the space.
-func (s *Store) getRetentionBytes() int64 {
+func (s *retentionManager) getRetentionBytes() int64 {
 	if policy := s.floor.getBindingPolicy(); policy != nil {
 		return policy.Bytes
 	}
@@ -85,7 +97,7 @@ func (s *Store) getRetentionBytes() int64 {
 }
 
 // getProtectedBytes returns the size of the segments that the floor keeps from deletion.
-func (s *Store) getProtectedBytes() (protectedBytes int64) {
+func (s *retentionManager) getProtectedBytes() (protectedBytes int64) {
 	deletableIndex := s.getDeletableIndex()
 	if deletableIndex == math.MaxUint64 {
 		return 0
@@ -98,7 +110,7 @@ func (s *Store) getProtectedBytes() (protectedBytes int64) {
 	return protectedBytes
 }
 
-func (s *Store) listAllSegments() []wal.Segment {
+func (s *retentionManager) listAllSegments() []wal.Segment {
 	return slices.Concat(s.log.ListHistorySegments(), s.log.Segments())
 }
 
@@ -119,7 +131,7 @@ func listGapsAbove(ranges []wal.Range, floorIndex uint64) (gaps []Gap) {
 }
 
 // FindCompleteStart returns the Raft index after which the store holds every applied entry.
-func (s *Store) FindCompleteStart() uint64 {
+func (s *historyManager) FindCompleteStart() uint64 {
 	if gaps := listGapsAbove(s.ListRanges(), 0); len(gaps) > 0 {
 		return gaps[len(gaps)-1].Through.RaftIndex
 	}
@@ -128,8 +140,8 @@ func (s *Store) FindCompleteStart() uint64 {
 
 // FindImpliedFloor returns the floor that retentionBytes implies for this log, or zero if the whole log fits.
 // The result is too low if the log has gaps.
-func (s *Store) FindImpliedFloor(retentionBytes int64) (Floor, error) {
-	cutIndex := min(findCut(s.listAllSegments(), retentionBytes), s.Position().RaftIndex)
+func (s *historyManager) FindImpliedFloor(retentionBytes int64) (Floor, error) {
+	cutIndex := min(findCut(s.retention.listAllSegments(), retentionBytes), s.Position().RaftIndex)
 	// Segments count with their allocated size. After a decrease of retentionBytes, a nearly empty
 	// one can exceed it alone, and must not expire all entries before it.
 	keepsTooLittle := func(raftIndex int) bool { return s.log.EstimateBytesAfter(uint64(raftIndex)) < retentionBytes/2 }
@@ -149,7 +161,7 @@ type HeldRange struct {
 }
 
 // ListHeldRanges returns what the store holds, oldest first. It omits an older range in which no entry has a batch.
-func (s *Store) ListHeldRanges() (held []HeldRange, err error) {
+func (s *historyManager) ListHeldRanges() (held []HeldRange, err error) {
 	for _, listed := range s.ListRanges() {
 		floor, err := s.findFloorAt(listed.AfterIndex)
 		if err != nil {
@@ -163,7 +175,7 @@ func (s *Store) ListHeldRanges() (held []HeldRange, err error) {
 }
 
 // FindFloorBefore returns the highest floor that keeps logIndex, which the store must hold.
-func (s *Store) FindFloorBefore(logIndex uint64) (Floor, error) {
+func (s *historyManager) FindFloorBefore(logIndex uint64) (Floor, error) {
 	raftIndex, err := s.FindEventRaftIndex(logIndex)
 	if err != nil {
 		return Floor{}, err
@@ -172,7 +184,7 @@ func (s *Store) FindFloorBefore(logIndex uint64) (Floor, error) {
 }
 
 // findFloorAt returns the floor at raftIndex, or zero if the store lacks the entries that show its log index.
-func (s *Store) findFloorAt(raftIndex uint64) (floor Floor, err error) {
+func (s *historyManager) findFloorAt(raftIndex uint64) (floor Floor, err error) {
 	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
 		floor = Floor{}
 		nextIndex := raftIndex + 1
@@ -220,7 +232,7 @@ func (l LogSpace) GetMaxLogBytes(sharerCount int64) int64 {
 }
 
 // GetLogSpace measures the disk.
-func (s *Store) GetLogSpace() LogSpace {
+func (s *spaceManager) GetLogSpace() LogSpace {
 	// A snapshot install or a repair holds two copies of the live data, and cleaning leaves up to one more as garbage.
 	const stateToLiveRatio = 3
 	whole := s.GetDiskSpace()
@@ -243,12 +255,14 @@ func (s *Store) GetLogSpace() LogSpace {
 }
 
 // GetLogHeadroom returns how much the log may still grow. It may be negative.
-func (s *Store) GetLogHeadroom() int64 { return s.GetDiskSpace().getLogSpace().getOwnHeadroomBytes() }
+func (s *spaceManager) GetLogHeadroom() int64 {
+	return s.GetDiskSpace().getLogSpace().getOwnHeadroomBytes()
+}
 
 // CheckRetainedReadable fails if only an unreadable file holds some entry. A voter ignores those below the floor.
-func (s *Store) CheckRetainedReadable() error {
+func (s *historyManager) CheckRetainedReadable() error {
 	var afterIndex uint64
-	if policy := s.floor.getBindingPolicy(); policy != nil {
+	if policy := s.retention.floor.getBindingPolicy(); policy != nil {
 		afterIndex = policy.Floor.RaftIndex
 	}
 	return s.CheckHistoryReadable(afterIndex, math.MaxUint64)

@@ -24,7 +24,7 @@ type reserveSizes struct{ stateBytes, logBytes int64 }
 const manifestShareBytes = reserveSlackBytes / 4
 
 // loadReserveSizes finds the reserve files of an earlier start, which a full disk would not let growReserve count.
-func (s *Store) loadReserveSizes() {
+func (s *spaceManager) loadReserveSizes() {
 	fileSystem := s.directory.FS
 	loadSize := func(directory string, reserveBytes *atomic.Int64) {
 		if info, err := fileSystem.Stat(fileSystem.PathJoin(directory, reserveFileName)); err == nil {
@@ -35,48 +35,49 @@ func (s *Store) loadReserveSizes() {
 	loadSize(s.log.GetDirectory(), &s.diskSpace.logReserveBytes)
 }
 
-func (s *Store) getReserveSizes() reserveSizes {
+func (s *spaceManager) getReserveSizes() reserveSizes {
 	return reserveSizes{stateBytes: s.diskSpace.reserveBytes.Load(), logBytes: s.diskSpace.logReserveBytes.Load()}
 }
 
 // isWaitingForFloor reports whether a round would need the reserve and could free nothing.
 // It needs maintenanceMutex.
-func (s *Store) isWaitingForFloor(space DiskSpace) bool {
-	if !s.floor.isVoter || min(space.FreeBytes, space.getLogSpace().FreeBytes) >= reserveSlackBytes {
+func (s *maintainer) isWaitingForFloor(space DiskSpace) bool {
+	if !s.retention.floor.isVoter || min(space.FreeBytes, space.getLogSpace().FreeBytes) >= reserveSlackBytes {
 		return false
 	}
-	segments := s.listAllSegments()
-	hasExpiredSegment := len(segments) > 1 && segments[0].LastIndex <= s.getDeletableIndex()
+	segments := s.retention.listAllSegments()
+	hasExpiredSegment := len(segments) > 1 && segments[0].LastIndex <= s.retention.getDeletableIndex()
 	s.maintenance.mutex.Lock()
 	hasGarbage := len(s.maintenance.garbage) > 0
 	s.maintenance.mutex.Unlock()
-	return !hasExpiredSegment && !hasGarbage && !s.isReclaimDue(space, s.Position())
+	return !hasExpiredSegment && !hasGarbage && !s.space.isReclaimDue(space, s.Position())
 }
 
 // restoreReserve ends a round. As far as the disk has space, it gives each reserve file its size
 // before the round, and at least the cleaning share. It needs maintenanceMutex.
-func (s *Store) restoreReserve(before reserveSizes) error {
+func (s *retentionManager) restoreReserve(before reserveSizes) error {
 	if !s.floor.isVoter || s.log.Size() < minLogBytesForReserve {
 		return nil
 	}
-	space := s.GetDiskSpace()
+	space := s.space.GetDiskSpace()
 	if space.CapacityBytes == UnlimitedBytes {
 		return nil
 	}
-	cleaningBytes := s.getCleaningShareBytes(space)
+	cleaningBytes := s.space.getCleaningShareBytes(space)
 	if space.logSpace != nil {
 		cleaningBytes = min(cleaningBytes, space.WorkingBytes)
 		logBytes := max(before.logBytes, manifestShareBytes)
-		if err := s.extendReserveFile(s.log.GetDirectory(), logBytes, &s.diskSpace.logReserveBytes); err != nil {
+		if err := s.space.extendReserveFile(s.log.GetDirectory(), logBytes, &s.space.diskSpace.logReserveBytes); err != nil {
 			return err
 		}
 	}
-	return s.extendReserveFile(s.directory.Path, max(before.stateBytes, cleaningBytes), &s.diskSpace.reserveBytes)
+	targetBytes := max(before.stateBytes, cleaningBytes)
+	return s.space.extendReserveFile(s.directory.Path, targetBytes, &s.space.diskSpace.reserveBytes)
 }
 
 // getCleaningShareBytes returns what the smallest pass of cleaning writes: one segment, a checkpoint and two manifests.
 // A pass over live values frees no more than it takes, so the share must fit each later segment too.
-func (s *Store) getCleaningShareBytes(space DiskSpace) int64 {
+func (s *spaceManager) getCleaningShareBytes(space DiskSpace) int64 {
 	var segmentBytes int64
 	for _, segment := range s.log.Segments() {
 		segmentBytes = max(segmentBytes, segment.Bytes)
@@ -86,7 +87,7 @@ func (s *Store) getCleaningShareBytes(space DiskSpace) int64 {
 
 // waitForSegmentRemoval returns once the next pass of cleaning has the space of the segments that the last one dropped.
 // DiskSpace.FreeBytes includes them from the start of their removal.
-func (s *Store) waitForSegmentRemoval(ctx context.Context) error {
+func (s *spaceManager) waitForSegmentRemoval(ctx context.Context) error {
 	const pollInterval = 3 * time.Millisecond
 	for s.log.GetObsoleteBytes() > 0 && s.log.Err() == nil && s.GetLogHeadroom() < s.log.GetObsoleteBytes() {
 		if err := syncutil.Sleep(ctx, pollInterval); err != nil {
@@ -97,7 +98,7 @@ func (s *Store) waitForSegmentRemoval(ctx context.Context) error {
 }
 
 // extendReserveFile extends the reserve file in directory to targetBytes, or by the free space if that is less.
-func (s *Store) extendReserveFile(directory string, targetBytes int64, reserveBytes *atomic.Int64) error {
+func (s *spaceManager) extendReserveFile(directory string, targetBytes int64, reserveBytes *atomic.Int64) error {
 	currentBytes := reserveBytes.Load()
 	if currentBytes >= targetBytes {
 		return nil

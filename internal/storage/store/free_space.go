@@ -2,7 +2,7 @@ package store
 
 // GetFreeBytes returns the available disk space, which is unlimited on a file system that does not report it.
 // If the log has its own file system and that is full, the result describes it.
-func (s *Store) GetFreeBytes() int64 {
+func (s *spaceManager) GetFreeBytes() int64 {
 	freeBytes := s.directory.GetFreeBytes()
 	if logSpace := s.GetDiskSpace().logSpace; logSpace != nil && logSpace.GetHeadroomBytes() < 0 {
 		return min(freeBytes, logSpace.FreeBytes)

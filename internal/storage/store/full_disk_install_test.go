@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/storage/disk"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/storetest"
 )
@@ -28,9 +27,7 @@ func TestInstallFinishesWithoutSpaceForAnInitialSegment(t *testing.T) {
 			require.NoError(t, target.Add(chunk))
 		}
 
-		require.NoError(t, disk.ReplaceFile(fileSystem, "/padding", make([]byte, freeBytes)))
-		fileSystem.FillUp()
-		require.NoError(t, fileSystem.Remove("/padding"))
+		fillDisk(t, fileSystem, freeBytes)
 		_, err := target.Install()
 		require.NoError(t, err)
 		require.Positive(t, fileSystem.RefusalCount.Load())

@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"syscall"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -50,12 +52,7 @@ func checkOpeningWithinReserve(t *testing.T, putCount int) {
 		require.NoError(t, replica.Maintain(t.Context()))
 		expected := replica.Position()
 		require.NoError(t, replica.Close())
-		paths, err := filepath.Glob("data/*/*")
-		require.NoError(t, err)
-		for _, path := range paths {
-			require.NoError(t, os.MkdirAll(filepath.Dir("linked-"+path), 0o700))
-			require.NoError(t, os.Link(path, "linked-"+path))
-		}
+		copyWithHardLinks(t)
 
 		fullBytes := sumFileBytes(t)
 		require.NoError(t, store.ReleaseReserve(vfs.Default, "data/state"))
@@ -65,5 +62,37 @@ func checkOpeningWithinReserve(t *testing.T, putCount int) {
 		// This disk has free space, so a small store has allocated a new reserve.
 		require.NoError(t, store.ReleaseReserve(vfs.Default, "data/state"))
 		require.LessOrEqual(t, sumFileBytes(t), fullBytes)
+	})
+}
+
+func copyWithHardLinks(t *testing.T) {
+	paths, err := filepath.Glob("data/*/*")
+	require.NoError(t, err)
+	for _, path := range paths {
+		require.NoError(t, os.MkdirAll(filepath.Dir("linked-"+path), 0o700))
+		require.NoError(t, os.Link(path, "linked-"+path))
+	}
+}
+
+func TestKnownIssueHardLinksOnFullDisk(t *testing.T) {
+	t.Chdir(t.TempDir())
+	runInBubble(t, func(t *testing.T) {
+		replica := newReplica(t, store.Options{})
+		replica.Reopen(t, vfs.Default)
+		live := putLiveThenOverwritten(t, replica, 0, 1)
+		require.NoError(t, replica.Close())
+		copyWithHardLinks(t)
+
+		replica.Options.FS = errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "data/log/") {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+		require.ErrorIs(t, replica.Open(), syscall.ENOSPC, knownIssueFixed)
+		fullDisk := replica.Options.FS
+		replica.Reopen(t, vfs.Default)
+		requireValues(t, replica, live)
+		replica.Reopen(t, fullDisk) // the active segment no longer has another link
 	})
 }

@@ -26,14 +26,14 @@ func (s *Store) ComputeHash(
 	}
 	query := Query{AtIndex: cmp.Or(atIndex, s.Position().LogIndex)}
 	defer s.pins.add(query.AtIndex)()
-	state, getUrgency := stateHasher{hasher: xxh3.New()}, s.newScanSchedule()
+	state, getPriority := stateHasher{hasher: xxh3.New()}, s.newScanSchedule()
 	for _, keys := range getKeyRanges(prefixes) {
 		request := engine.PageRequest{Query: query, Start: keys.start, End: keys.end, MaxBytes: maxPageBytes}
 		for hasMore := true; hasMore; {
-			urgency := getUrgency(state.keyCount)
-			request.MaxWorkers = s.budget.CountWorkers(urgency)
+			priority := getPriority(state.keyCount)
+			request.MaxWorkers = s.budget.CountWorkers(priority)
 			request.MaxItems = min(request.MaxWorkers*hashItemsPerWorker, maxPageItems)
-			err := s.budget.RunStep(ctx, urgency, func() error {
+			err := s.budget.RunStep(ctx, priority, func() error {
 				page, err := Reader{Store: s}.readPage(request)
 				if err != nil {
 					return err

@@ -21,14 +21,23 @@ func (e PendingGapError) Error() string {
 
 func (PendingGapError) Unwrap() error { return ErrBackfillPending }
 
+// historyManager finds and reads the ranges that the log holds, and lists the gaps that a peer should fill.
+type historyManager struct {
+	*storeCore
+	space     *spaceManager
+	retention *retentionManager
+
+	backfill backfillState
+}
+
 // ListRanges returns the Raft indexes that the history and the applied log hold; see wal.Log.ListRanges.
-func (s *Store) ListRanges() []wal.Range {
+func (s *historyManager) ListRanges() []wal.Range {
 	s.engineMutex.RLock() // an install resets the log before it moves the position
 	defer s.engineMutex.RUnlock()
 	return s.listRangesLocked(s.Position())
 }
 
-func (s *Store) listRangesLocked(position Position) []wal.Range {
+func (s *historyManager) listRangesLocked(position Position) []wal.Range {
 	ranges := s.log.ListRanges()
 	live := &ranges[len(ranges)-1]
 	if position.RaftIndex >= live.AfterIndex { // retention may have passed a position that the caller read earlier
@@ -39,7 +48,9 @@ func (s *Store) listRangesLocked(position Position) []wal.Range {
 
 // ReadHistory reads the history or the live log, as wal.Log.ReadHistory does. It returns no entry and no error if
 // a sparse range has none in [from, through].
-func (s *Store) ReadHistory(from, through uint64, maxBytes int) (entries []wal.Entry, isEventsOnly bool, err error) {
+func (s *historyManager) ReadHistory(
+	from, through uint64, maxBytes int,
+) (entries []wal.Entry, isEventsOnly bool, err error) {
 	entries, isEventsOnly, err = s.log.ReadHistory(from, through, maxBytes)
 	return entries, isEventsOnly, s.classifyLogError(err, isEventsOnly)
 }
@@ -51,7 +62,7 @@ func IsMissingFromLog(err error) bool {
 
 // GetHistoryTerm returns the term of an entry of the history or the live log, or of the entry before a range.
 // The error wraps wal.ErrUnavailable if a sparse range skips raftIndex.
-func (s *Store) GetHistoryTerm(raftIndex uint64) (uint64, error) {
+func (s *historyManager) GetHistoryTerm(raftIndex uint64) (uint64, error) {
 	for _, held := range s.log.ListRanges() {
 		if held.AfterIndex == raftIndex && (held.AfterTerm != 0 || raftIndex == 0) {
 			return held.AfterTerm, nil
@@ -69,16 +80,16 @@ func (s *Store) GetHistoryTerm(raftIndex uint64) (uint64, error) {
 //
 // If the node lacks logIndex, the error wraps ErrBackfillPending, or else has protocol.CodeCompacted and the
 // next available index. Entries that hold only events count as lacking.
-func (s *Store) FindRaftIndex(logIndex uint64) (uint64, error) {
+func (s *historyManager) FindRaftIndex(logIndex uint64) (uint64, error) {
 	return s.findRaftIndex(logIndex, false)
 }
 
 // FindEventRaftIndex is FindRaftIndex for a reader that needs no puts or deletes.
-func (s *Store) FindEventRaftIndex(logIndex uint64) (uint64, error) {
+func (s *historyManager) FindEventRaftIndex(logIndex uint64) (uint64, error) {
 	return s.findRaftIndex(logIndex, true)
 }
 
-func (s *Store) findRaftIndex(logIndex uint64, acceptsEventsOnly bool) (raftIndex uint64, err error) {
+func (s *historyManager) findRaftIndex(logIndex uint64, acceptsEventsOnly bool) (raftIndex uint64, err error) {
 	err = s.inspectRanges(func(ranges []wal.Range, position Position) (err error) {
 		raftIndex, err = s.searchRanges(ranges, position, max(logIndex, record.InitialLogIndex+1), acceptsEventsOnly)
 		return err
@@ -87,7 +98,7 @@ func (s *Store) findRaftIndex(logIndex uint64, acceptsEventsOnly bool) (raftInde
 }
 
 // GetOldestLogIndex returns the lowest log index whose events the node holds. Gaps may follow it.
-func (s *Store) GetOldestLogIndex() (oldestIndex uint64, err error) {
+func (s *historyManager) GetOldestLogIndex() (oldestIndex uint64, err error) {
 	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
 		oldestIndex = position.LogIndex + 1
 		for _, held := range ranges {
@@ -105,7 +116,7 @@ func (s *Store) GetOldestLogIndex() (oldestIndex uint64, err error) {
 }
 
 // inspectRanges calls inspect with the current ranges, and again if retention or damage removed one meanwhile.
-func (s *Store) inspectRanges(inspect func(ranges []wal.Range, position Position) error) error {
+func (s *historyManager) inspectRanges(inspect func(ranges []wal.Range, position Position) error) error {
 	s.engineMutex.RLock() // an install would reset the log
 	defer s.engineMutex.RUnlock()
 	for {
@@ -119,7 +130,7 @@ func (s *Store) inspectRanges(inspect func(ranges []wal.Range, position Position
 	}
 }
 
-func (s *Store) searchRanges(
+func (s *historyManager) searchRanges(
 	ranges []wal.Range, position Position, logIndex uint64, acceptsEventsOnly bool,
 ) (uint64, error) {
 	if logIndex > position.LogIndex {
@@ -148,7 +159,7 @@ func (s *Store) searchRanges(
 		}
 	}
 	if s.isBackfillPending(ranges, afterIndex, next, logIndex) {
-		if policy := s.floor.getBindingPolicy(); policy != nil && logIndex <= policy.Floor.LogIndex {
+		if policy := s.retention.floor.getBindingPolicy(); policy != nil && logIndex <= policy.Floor.LogIndex {
 			return 0, protocol.NewCompactedError(logIndex, min(policy.Floor.LogIndex, next.LogIndex)+1)
 		}
 		return 0, PendingGapError{FirstIndex: logIndex, LastIndex: next.LogIndex}
@@ -168,7 +179,7 @@ type adjacentBatches struct {
 	hasBefore, hasAfter bool
 }
 
-func (s *Store) searchRange(held wal.Range, logIndex uint64) (found adjacentBatches, err error) {
+func (s *historyManager) searchRange(held wal.Range, logIndex uint64) (found adjacentBatches, err error) {
 	// Most watches start within the last recentEntryCount entries, which the log has in memory.
 	const recentEntryCount = 64
 	// No batch in [low, high] has been classified.
@@ -199,7 +210,7 @@ func (s *Store) searchRange(held wal.Range, logIndex uint64) (found adjacentBatc
 }
 
 // findBatch returns the first batch in the entries [from, through].
-func (s *Store) findBatch(from, through uint64) (batch locatedBatch, isFound bool, err error) {
+func (s *historyManager) findBatch(from, through uint64) (batch locatedBatch, isFound bool, err error) {
 	for from <= through {
 		entries, _, err := s.ReadHistory(from, through, 1)
 		if err != nil || len(entries) == 0 {

@@ -70,7 +70,7 @@ func getBudgetLevel(budget, limit int64) budgetLevel {
 // EnableBackfill declares that the caller fills or marks every gap of ListGaps, so readers wait for them.
 // With copiesOldest the node also copies the log from before it joined. Without, it copies only the
 // changes of its snapshot's log index, at which a watch may start.
-func (s *Store) EnableBackfill(copiesOldest bool) {
+func (s *historyManager) EnableBackfill(copiesOldest bool) {
 	s.measureBackfillLimit()
 	s.backfill.mutex.Lock()
 	s.backfill.isEnabled, s.backfill.copiesOldest = true, copiesOldest
@@ -80,7 +80,7 @@ func (s *Store) EnableBackfill(copiesOldest bool) {
 
 // SetJoinIndex declares that the node once held the log after raftIndex. It copies
 // that again if damage or a full disk has cost it the oldest part.
-func (s *Store) SetJoinIndex(raftIndex uint64) {
+func (s *historyManager) SetJoinIndex(raftIndex uint64) {
 	s.backfill.mutex.Lock()
 	s.backfill.joinIndex = raftIndex
 	s.backfill.mutex.Unlock()
@@ -88,7 +88,7 @@ func (s *Store) SetJoinIndex(raftIndex uint64) {
 }
 
 // MarkUnavailable declares that no peer holds the Raft indexes in (afterIndex, throughIndex].
-func (s *Store) MarkUnavailable(afterIndex, throughIndex uint64) {
+func (s *historyManager) MarkUnavailable(afterIndex, throughIndex uint64) {
 	marked := Gap{After: HistoryBound{RaftIndex: afterIndex}, Through: HistoryBound{RaftIndex: throughIndex}}
 	s.backfill.mutex.Lock()
 	s.backfill.unavailable = append(subtractGap(s.backfill.unavailable, marked), marked)
@@ -97,7 +97,7 @@ func (s *Store) MarkUnavailable(afterIndex, throughIndex uint64) {
 }
 
 // ClearUnavailable undoes every MarkUnavailable.
-func (s *Store) ClearUnavailable() {
+func (s *historyManager) ClearUnavailable() {
 	s.backfill.mutex.Lock()
 	s.backfill.unavailable = nil
 	s.backfill.mutex.Unlock()
@@ -105,24 +105,24 @@ func (s *Store) ClearUnavailable() {
 }
 
 // ListStoredRanges is like ListRanges, but includes unapplied entries, and does not wait for an install.
-func (s *Store) ListStoredRanges() []wal.Range { return s.log.ListRanges() }
+func (s *historyManager) ListStoredRanges() []wal.Range { return s.log.ListRanges() }
 
 // HistoryChanged returns a channel that is closed at the next change of the history or its gaps.
-func (s *Store) HistoryChanged() <-chan struct{} { return s.log.HistoryChanged() }
+func (s *historyManager) HistoryChanged() <-chan struct{} { return s.log.HistoryChanged() }
 
 // DropHistory turns the history through throughRaftIndex, and the rest of that segment, into a gap.
-func (s *Store) DropHistory(throughRaftIndex uint64) error {
+func (s *historyManager) DropHistory(throughRaftIndex uint64) error {
 	return s.log.DropHistory(throughRaftIndex)
 }
 
 // GetHistoryBudget returns how many more bytes of history retention allows.
 // Above the floor only the disk limits it, and the copy leaves the working space twice over for the live log.
-func (s *Store) GetHistoryBudget() int64 {
-	if s.ObeysFloor() {
-		space := s.GetDiskSpace().getLogSpace()
+func (s *historyManager) GetHistoryBudget() int64 {
+	if s.retention.ObeysFloor() {
+		space := s.space.GetDiskSpace().getLogSpace()
 		return max(0, space.getOwnHeadroomBytes()-space.WorkingBytes)
 	}
-	limit, _ := s.getRetentionLimits()
+	limit, _ := s.retention.getRetentionLimits()
 	return s.getBudget(limit)
 }
 
@@ -134,24 +134,24 @@ type Retention struct {
 }
 
 // GetLastRetention returns the latest measured limits. It does not wait for an install.
-func (s *Store) GetLastRetention() Retention {
-	return Retention{ConfiguredBytes: s.getRetentionBytes(), LimitBytes: s.backfill.limitBytes.Load()}
+func (s *historyManager) GetLastRetention() Retention {
+	return Retention{ConfiguredBytes: s.retention.getRetentionBytes(), LimitBytes: s.backfill.limitBytes.Load()}
 }
 
-func (s *Store) getBudget(limit int64) int64 {
+func (s *historyManager) getBudget(limit int64) int64 {
 	return max(0, limit-s.log.Size()-s.log.GetHistoryBytes())
 }
 
 // measureBackfillLimit must not be called with engineMutex held.
-func (s *Store) measureBackfillLimit() {
-	limit, _ := s.getRetentionLimits()
+func (s *historyManager) measureBackfillLimit() {
+	limit, _ := s.retention.getRetentionLimits()
 	s.backfill.limitBytes.Store(limit)
 	s.announceBudgetChange(limit)
 }
 
 // announceBudgetChange wakes the backfill and the readers if the budget has opened or closed the oldest gap.
 // After a restart, a small change of the free space can do that.
-func (s *Store) announceBudgetChange(limit int64) {
+func (s *historyManager) announceBudgetChange(limit int64) {
 	budget, state := s.getBudget(limit), &s.backfill
 	state.mutex.Lock()
 	level := getBudgetLevel(budget, limit)
@@ -165,7 +165,7 @@ func (s *Store) announceBudgetChange(limit int64) {
 
 // followLimit reopens the oldest gap once the retention limit has grown by a quarter, as it does when a
 // full disk is freed. The limit moves with the free space all the time, so a smaller growth must not.
-func (s *Store) followLimit(limit int64) {
+func (s *historyManager) followLimit(limit int64) {
 	state := &s.backfill
 	state.limitBytes.Store(limit)
 	state.mutex.Lock()
@@ -183,7 +183,7 @@ func (s *Store) followLimit(limit int64) {
 
 // trimHistory drops the oldest history until the whole log fits in limit bytes, or none is left below the floor.
 // A hold keeps its entries while the log fits in heldLimit.
-func (s *Store) trimHistory(limit, heldLimit int64) error {
+func (s *historyManager) trimHistory(limit, heldLimit int64) error {
 	s.followLimit(limit)
 	s.announceBudgetChange(limit)
 	liveBytes, historyBytes := s.log.Size(), s.log.GetHistoryBytes()
@@ -197,7 +197,7 @@ func (s *Store) trimHistory(limit, heldLimit int64) error {
 	if isFirstTrim {
 		s.log.NotifyHistoryChanged()
 	}
-	throughIndex := s.getDeletableIndex()
+	throughIndex := s.retention.getDeletableIndex()
 	heldIndex, isHeld := s.log.GetOldestHold()
 	if isHeld && liveBytes+historyBytes <= min(heldLimit, 2*limit) {
 		throughIndex = min(throughIndex, heldIndex)
@@ -206,7 +206,7 @@ func (s *Store) trimHistory(limit, heldLimit int64) error {
 }
 
 // ListGaps returns the gaps that are still to be filled, oldest first. It returns none before EnableBackfill.
-func (s *Store) ListGaps() (gaps []Gap, err error) {
+func (s *historyManager) ListGaps() (gaps []Gap, err error) {
 	s.measureBackfillLimit()
 	err = s.inspectRanges(func(ranges []wal.Range, position Position) error {
 		var isLimited bool
@@ -230,7 +230,7 @@ func (s *Store) ListGaps() (gaps []Gap, err error) {
 
 // listPendingGaps returns the gaps without their log indexes. If isLimited is set, the node needs only the last
 // log index of the oldest gap.
-func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
+func (s *historyManager) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool) {
 	limit := s.backfill.limitBytes.Load()
 	budget := s.getBudget(limit)
 	state := &s.backfill
@@ -239,7 +239,7 @@ func (s *Store) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimited bool)
 	if !state.isEnabled {
 		return nil, false
 	}
-	if policy := s.floor.getBindingPolicy(); policy != nil {
+	if policy := s.retention.floor.getBindingPolicy(); policy != nil {
 		return listGapsAbove(ranges, policy.Floor.RaftIndex), false
 	}
 	level := getBudgetLevel(budget, limit)
@@ -286,7 +286,7 @@ func (g Gap) overlaps(afterIndex, throughIndex uint64) bool {
 }
 
 // findLogIndexes sets the log index at each end of gap that touches a range with a batch.
-func (s *Store) findLogIndexes(gap *Gap, ranges []wal.Range, position Position) error {
+func (s *historyManager) findLogIndexes(gap *Gap, ranges []wal.Range, position Position) error {
 	for _, held := range ranges {
 		switch {
 		case held.ThroughIndex == gap.After.RaftIndex && held.AfterIndex < held.ThroughIndex:
@@ -310,7 +310,9 @@ func (s *Store) findLogIndexes(gap *Gap, ranges []wal.Range, position Position) 
 }
 
 // isBackfillPending reports whether a gap within (afterIndex, next.RaftIndex] may still yield logIndex.
-func (s *Store) isBackfillPending(ranges []wal.Range, afterIndex uint64, next HistoryBound, logIndex uint64) bool {
+func (s *historyManager) isBackfillPending(
+	ranges []wal.Range, afterIndex uint64, next HistoryBound, logIndex uint64,
+) bool {
 	if s.log.HasUnreadableEntries(afterIndex, next.RaftIndex) { // the file may be readable again later
 		return true
 	}

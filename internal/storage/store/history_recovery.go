@@ -14,7 +14,7 @@ const (
 )
 
 // RecoverUnreadableHistory fills the gaps that read errors have made from the node's own files.
-func (s *Store) RecoverUnreadableHistory() error {
+func (s *historyManager) RecoverUnreadableHistory() error {
 	newAppender := func(afterIndex, afterTerm uint64, isEventsOnly bool) (wal.HistoryAppender, error) {
 		return s.NewHistoryWriter(afterIndex, afterTerm, isEventsOnly)
 	}
@@ -22,16 +22,16 @@ func (s *Store) RecoverUnreadableHistory() error {
 }
 
 // VisitUnreadableEntries is wal.Log.VisitUnreadableEntries.
-func (s *Store) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func([]wal.Entry) error) error {
+func (s *historyManager) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func([]wal.Entry) error) error {
 	return s.log.VisitUnreadableEntries(afterIndex, throughIndex, visit)
 }
 
 // CheckHistoryReadable fails if only an unreadable file holds some Raft index in (afterIndex, throughIndex].
-func (s *Store) CheckHistoryReadable(afterIndex, throughIndex uint64) error {
+func (s *historyManager) CheckHistoryReadable(afterIndex, throughIndex uint64) error {
 	return s.log.CheckReadable(afterIndex, throughIndex)
 }
 
-func (s *Store) runHistoryRecovery() {
+func (s *historyManager) runHistoryRecovery() {
 	for delay := minRecoveryDelay; s.lifetime.Err() == nil; {
 		changed := s.HistoryChanged()
 		if err := s.RecoverUnreadableHistory(); err != nil {

@@ -26,7 +26,7 @@ type HistoryWriter struct {
 
 // NewHistoryWriter returns a writer for the entries after (afterIndex, afterTerm). A term of 0 is unknown.
 // The entries must have the store's filter, and with isEventsOnly they may lack its puts and deletes.
-func (s *Store) NewHistoryWriter(afterIndex, afterTerm uint64, isEventsOnly bool) (*HistoryWriter, error) {
+func (s *historyManager) NewHistoryWriter(afterIndex, afterTerm uint64, isEventsOnly bool) (*HistoryWriter, error) {
 	var w *HistoryWriter
 	err := s.inspectRanges(func(ranges []wal.Range, position Position) error {
 		w = &HistoryWriter{isEventsOnly: isEventsOnly}
@@ -64,7 +64,9 @@ func (s *Store) NewHistoryWriter(afterIndex, afterTerm uint64, isEventsOnly bool
 }
 
 // recordHistoryFilter tells the log what its entries hold. The caller excludes an install.
-func (s *Store) recordHistoryFilter() error { return s.log.SetHistoryFilter(s.Filter().Append(nil)) }
+func (s *historyManager) recordHistoryFilter() error {
+	return s.log.SetHistoryFilter(s.Filter().Append(nil))
+}
 
 // differ reports whether two values are both known, which 0 is not, and unequal.
 func differ(first, second uint64) bool { return first != 0 && second != 0 && first != second }

@@ -20,10 +20,12 @@ type interimRetention struct {
 	storedBytes int64
 }
 
-func (s *Store) hasInterimRetention() bool { return s.floor.isVoter && s.floor.policy.Load() == nil }
+func (s *retentionManager) hasInterimRetention() bool {
+	return s.floor.isVoter && s.floor.policy.Load() == nil
+}
 
 // getInterimBytes returns the size of the log that a voter without a policy keeps.
-func (s *Store) getInterimBytes() int64 {
+func (s *retentionManager) getInterimBytes() int64 {
 	limitBytes := s.floor.interim.limitBytes.Load()
 	if limitBytes == 0 {
 		return s.configuredBytes
@@ -32,11 +34,11 @@ func (s *Store) getInterimBytes() int64 {
 }
 
 // raiseInterimRetention measures the disk. It needs maintenanceMutex.
-func (s *Store) raiseInterimRetention() {
+func (s *retentionManager) raiseInterimRetention() {
 	if !s.hasInterimRetention() {
 		return
 	}
-	interim, space := &s.floor.interim, s.GetLogSpace()
+	interim, space := &s.floor.interim, s.space.GetLogSpace()
 	limitBytes := interim.limitBytes.Load()
 	if limitBytes == 0 {
 		read := func(decoder *wire.Decoder) { interim.storedBytes = decoder.ReadInt() }

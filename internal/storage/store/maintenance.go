@@ -31,7 +31,7 @@ const (
 
 type maintenanceState struct {
 	isBehind atomic.Bool
-	urgency  atomic.Pointer[background.Urgency] // nil until it is first measured
+	priority atomic.Pointer[background.Priority] // nil until it is first measured
 
 	hasFailed      atomic.Bool  // the last background round ended with an error
 	uncheckedBytes atomic.Int64 // appended since WaitForAppendSpace last measured the disk
@@ -41,6 +41,17 @@ type maintenanceState struct {
 	mutex     sync.Mutex // guards the fields below; never held across I/O
 	interrupt context.CancelFunc
 	garbage   []datafile.File
+}
+
+// maintainer frees space, releases the log and scrubs the files in the background.
+type maintainer struct {
+	*storeCore
+	space     *spaceManager
+	retention *retentionManager
+	history   *historyManager
+
+	maintenanceMutex syncutil.Mutex // held while files are written, verified or removed
+	maintenance      maintenanceState
 }
 
 // StartMaintenance starts the background work. Open calls it unless Options.DefersMaintenance is set.
@@ -119,7 +130,7 @@ func (s *Store) Maintain(ctx context.Context) error {
 }
 
 // findDetachment returns an error that wraps disk.ErrDetached if the store's directory was deleted or replaced.
-func (s *Store) findDetachment() error {
+func (s *storeCore) findDetachment() error {
 	if err := disk.CheckAttached(s.directory.FS, s.directory.Path, s.directoryInfo); errors.Is(err, disk.ErrDetached) {
 		return err
 	}
@@ -128,20 +139,20 @@ func (s *Store) findDetachment() error {
 
 // failUnlessDetached latches an error of background work, unless the directory was deleted or replaced.
 // The files that the store holds open may then be the last copy of the data, so reads must continue.
-func (s *Store) failUnlessDetached(err error) error {
+func (s *storeCore) failUnlessDetached(err error) error {
 	if detachment := s.findDetachment(); detachment != nil {
 		return detachment
 	}
 	return s.fail(err)
 }
 
-func (s *Store) runRound(ctx context.Context) error {
-	space := s.GetDiskSpace()
-	s.limitSegmentSize(space)
+func (s *maintainer) runRound(ctx context.Context) error {
+	space := s.space.GetDiskSpace()
+	s.retention.limitSegmentSize(space)
 	if s.isWaitingForFloor(space) {
 		return nil
 	}
-	if err := s.releaseReserveIfFull(space); err != nil {
+	if err := s.space.releaseReserveIfFull(space); err != nil {
 		return err
 	}
 	// Freeing space comes first as well, because the checkpoint may need it.
@@ -151,7 +162,7 @@ func (s *Store) runRound(ctx context.Context) error {
 	releaseTarget := s.getReleaseTarget()
 	if space.logSpace == nil && space.isLow() {
 		// The floor follows a lower retention in a later entry. Until then, copied values would only use up the reserve.
-		releaseTarget = min(releaseTarget, s.getDeletableIndex())
+		releaseTarget = min(releaseTarget, s.retention.getDeletableIndex())
 	}
 	if err := s.releaseLog(ctx, max(releaseTarget, s.getEarlyReleaseTarget())); err != nil {
 		return err
@@ -160,7 +171,7 @@ func (s *Store) runRound(ctx context.Context) error {
 }
 
 // limitSegmentSize keeps new segments small against the disk, and against the cluster's retention.
-func (s *Store) limitSegmentSize(space DiskSpace) {
+func (s *retentionManager) limitSegmentSize(space DiskSpace) {
 	capacityBytes := space.getLogSpace().CapacityBytes
 	if policy := s.floor.getBindingPolicy(); policy != nil {
 		// A segment is 1/128 of the capacity, so this makes it 1/32 of the retention, and at least 1 MiB.
@@ -170,7 +181,7 @@ func (s *Store) limitSegmentSize(space DiskSpace) {
 }
 
 // interruptMaintenance asks a round in progress to return early.
-func (s *Store) interruptMaintenance() {
+func (s *maintainer) interruptMaintenance() {
 	s.maintenance.mutex.Lock()
 	defer s.maintenance.mutex.Unlock()
 	if s.maintenance.interrupt != nil {
@@ -189,7 +200,7 @@ func (s *Store) discardObsoleteStaged() {
 }
 
 // discardFiles schedules the removal of files that no manifest lists.
-func (s *Store) discardFiles(files []datafile.File) {
+func (s *maintainer) discardFiles(files []datafile.File) {
 	s.maintenance.mutex.Lock()
 	defer s.maintenance.mutex.Unlock()
 	s.maintenance.garbage = append(s.maintenance.garbage, files...)
@@ -197,7 +208,7 @@ func (s *Store) discardFiles(files []datafile.File) {
 
 // freeSpace removes garbage files, the history that is beyond retention, and then
 // the log segments that are both beyond retention and released by the engine. Neither passes the floor.
-func (s *Store) freeSpace(ctx context.Context) error {
+func (s *maintainer) freeSpace(ctx context.Context) error {
 	s.maintenance.mutex.Lock()
 	garbage := s.maintenance.garbage
 	s.maintenance.garbage = nil
@@ -208,8 +219,8 @@ func (s *Store) freeSpace(ctx context.Context) error {
 			return err
 		}
 	}
-	limit, heldLimit := s.getRetentionLimits()
-	if err := s.trimHistory(limit, heldLimit); err != nil {
+	limit, heldLimit := s.retention.getRetentionLimits()
+	if err := s.history.trimHistory(limit, heldLimit); err != nil {
 		return err
 	}
 	if s.log.Size() <= limit {
@@ -219,10 +230,10 @@ func (s *Store) freeSpace(ctx context.Context) error {
 	through := findCut(segments, limit)
 	if heldIndex, isHeld := s.log.GetOldestHold(); isHeld && heldIndex < through {
 		// A snapshot's log tail can approach the size of the state on a slow link.
-		allowance := max(s.getRetentionBytes(), 2*s.EstimateSnapshotBytes(0, s.Filter()))
+		allowance := max(s.retention.getRetentionBytes(), 2*s.EstimateSnapshotBytes(0, s.Filter()))
 		through = max(heldIndex, findCut(segments, limit+min(heldLimit-limit, allowance)))
 	}
-	through = min(through, s.engine.GetStatistics().ReleasedIndex, s.getDeletableIndex())
+	through = min(through, s.engine.GetStatistics().ReleasedIndex, s.retention.getDeletableIndex())
 	if through < segments[0].LastIndex {
 		return nil
 	}
@@ -231,8 +242,8 @@ func (s *Store) freeSpace(ctx context.Context) error {
 
 // getReleaseTarget returns the Raft index through which the engine must release
 // the log, or 0. Each release costs a checkpoint, so it covers more than is due.
-func (s *Store) getReleaseTarget() uint64 {
-	limit, _ := s.getRetentionLimits()
+func (s *maintainer) getReleaseTarget() uint64 {
+	limit, _ := s.retention.getRetentionLimits()
 	if s.log.Size() <= limit {
 		return 0
 	}
@@ -247,8 +258,8 @@ func (s *Store) getReleaseTarget() uint64 {
 
 // getEarlyReleaseTarget returns the middle of the unreleased log if DiskSpace.needsEarlyRelease holds, or 0.
 // The newer half stays in the history window.
-func (s *Store) getEarlyReleaseTarget() uint64 {
-	if !s.GetDiskSpace().needsEarlyRelease() {
+func (s *maintainer) getEarlyReleaseTarget() uint64 {
+	if !s.space.GetDiskSpace().needsEarlyRelease() {
 		return 0
 	}
 	releasedIndex := s.engine.GetStatistics().ReleasedIndex
@@ -257,7 +268,7 @@ func (s *Store) getEarlyReleaseTarget() uint64 {
 
 // findIndexAfterBytes returns the Raft index at which the entries above startIndex exceed byteCount,
 // and at most the applied index.
-func (s *Store) findIndexAfterBytes(startIndex uint64, byteCount int64) uint64 {
+func (s *maintainer) findIndexAfterBytes(startIndex uint64, byteCount int64) uint64 {
 	appliedIndex := s.Position().RaftIndex
 	startIndex = min(startIndex, appliedIndex)
 	remainingBytes := s.log.EstimateBytesAfter(startIndex) - byteCount
@@ -269,16 +280,16 @@ func (s *Store) findIndexAfterBytes(startIndex uint64, byteCount int64) uint64 {
 
 // releaseLog maintains the engine and makes it release the log through target. One pass frees nothing
 // until it ends, and all of its values may be live, so it covers only a share of the free space.
-func (s *Store) releaseLog(ctx context.Context, target uint64) error {
+func (s *maintainer) releaseLog(ctx context.Context, target uint64) error {
 	const freeToPassRatio = 4
 	if target != 0 {
 		s.engine.TrimHistory(target) // otherwise a pass copies values that are replaced before target
 	}
 	for {
-		if err := s.waitForSegmentRemoval(ctx); err != nil {
+		if err := s.space.waitForSegmentRemoval(ctx); err != nil {
 			return err
 		}
-		space, releasedIndex := s.GetDiskSpace(), s.engine.GetStatistics().ReleasedIndex
+		space, releasedIndex := s.space.GetDiskSpace(), s.engine.GetStatistics().ReleasedIndex
 		passBytes := space.FreeBytes / freeToPassRatio
 		var affordable uint64
 		switch {
@@ -323,13 +334,13 @@ func findPassEnd(segments []wal.Segment, releasedIndex uint64, maxBytes int64) (
 
 // IsCleaningBehind reports whether the log has taken half of the free reserve while it
 // waits for cleaning. Writers should slow down, because cleaning cannot run on a full disk.
-func (s *Store) IsCleaningBehind() bool { return s.maintenance.isBehind.Load() }
+func (s *maintainer) IsCleaningBehind() bool { return s.maintenance.isBehind.Load() }
 
 // monitorCleaning has its own goroutine because a round can take minutes.
-func (s *Store) monitorCleaning() {
+func (s *maintainer) monitorCleaning() {
 	for syncutil.Sleep(s.lifetime, cleaningMonitorInterval) == nil {
-		limit, heldLimit := s.getRetentionLimits()
-		s.maintenance.urgency.Store(new(s.measureCleaningUrgency(limit, heldLimit)))
+		limit, heldLimit := s.retention.getRetentionLimits()
+		s.maintenance.priority.Store(new(s.measureCleaningPriority(limit, heldLimit)))
 		isBehind := s.log.Size() > heldLimit && !s.isReleased(findCut(s.log.Segments(), heldLimit))
 		if wasBehind := s.maintenance.isBehind.Swap(isBehind); isBehind && !wasBehind {
 			s.logger.Warn("cleaning is behind and the disk is nearly full; a leader slows writes",
@@ -338,15 +349,15 @@ func (s *Store) monitorCleaning() {
 	}
 }
 
-// getCleaningUrgency assumes the worst before the first measurement, since the disk may be full.
-func (s *Store) getCleaningUrgency() background.Urgency {
-	if urgency := s.maintenance.urgency.Load(); urgency != nil {
-		return *urgency
+// getCleaningPriority assumes the worst before the first measurement, since the disk may be full.
+func (s *maintainer) getCleaningPriority() background.Priority {
+	if priority := s.maintenance.priority.Load(); priority != nil {
+		return *priority
 	}
-	return background.Overdue
+	return background.PriorityHigh
 }
 
-func (s *Store) isReleased(raftIndex uint64) bool {
+func (s *maintainer) isReleased(raftIndex uint64) bool {
 	s.engineMutex.RLock()
 	defer s.engineMutex.RUnlock()
 	return s.checkOpen() != nil || raftIndex <= s.engine.GetStatistics().ReleasedIndex
@@ -354,18 +365,18 @@ func (s *Store) isReleased(raftIndex uint64) bool {
 
 // getRetentionLimits returns the log's size limit, and the most that free space
 // allows it to reach while it is held. A lack of space lowers neither below the log above the floor.
-func (s *Store) getRetentionLimits() (limit, heldLimit int64) {
+func (s *retentionManager) getRetentionLimits() (limit, heldLimit int64) {
 	if s.keepsWholeLog {
 		const unlimitedBytes = 1 << 60 // sums of limits do not overflow
 		return unlimitedBytes, unlimitedBytes
 	}
-	diskLimit, heldLimit := s.getDiskLimits()
+	diskLimit, heldLimit := s.space.getDiskLimits()
 	protectedBytes := s.getProtectedBytes()
 	return min(s.getRetentionBytes(), max(diskLimit, protectedBytes)), max(heldLimit, protectedBytes)
 }
 
 // getDiskLimits is getRetentionLimits by free space alone.
-func (s *Store) getDiskLimits() (limit, heldLimit int64) {
+func (s *spaceManager) getDiskLimits() (limit, heldLimit int64) {
 	recoveringBytes := s.log.GetRecoveringBytes() // read twice, because a copy may begin or end in between
 	space := s.GetDiskSpace().getLogSpace()
 	recoveringBytes = max(recoveringBytes, s.log.GetRecoveringBytes())

@@ -42,7 +42,7 @@ func (s *Store) LimitHashRange(ctx context.Context, keys HashRange, maxBytes int
 	}
 	keyCount, byteCount := 0, 0
 	for hasMore := true; hasMore; {
-		err := s.budget.RunStep(ctx, background.Relaxed, func() error {
+		err := s.budget.RunStep(ctx, background.PriorityLow, func() error {
 			page, err := Reader{Store: s}.readPage(request)
 			for _, item := range page.Items {
 				if keyCount > 0 && byteCount >= maxBytes {
@@ -126,22 +126,22 @@ func (h *RangeHasher) ComputeHash(ctx context.Context, target Position) ([16]byt
 	return state.hasher.Sum128().Bytes(), err
 }
 
-// getUrgency also rises as the history grows for the pin, because the scan fails once that has reached its limit.
-func (h *RangeHasher) getUrgency() background.Urgency {
+// getPriority also rises as the history grows for the pin, because the scan fails once that has reached its limit.
+func (h *RangeHasher) getPriority() background.Priority {
 	if h.store.CheckCompared() != nil { // the node serves nothing until its hashes match
-		return background.Overdue
+		return background.PriorityHigh
 	}
 	ageShare := float64(time.Since(h.startTime)) / float64(rangeHashOverdueAge)
-	return background.Urgency(max(ageShare, 2*h.store.getStatistics().PinnedHistoryShare))
+	return background.Priority(max(ageShare, 2*h.store.getStatistics().PinnedHistoryShare))
 }
 
 func (h *RangeHasher) scan(ctx context.Context, query Query, visit func(*record.KeyValue)) error {
 	request := engine.PageRequest{Query: query, Start: h.keys.Start, End: h.keys.End, MaxBytes: maxPageBytes}
 	for hasMore := true; hasMore; {
-		urgency := h.getUrgency()
-		request.MaxWorkers = h.store.budget.CountWorkers(urgency)
+		priority := h.getPriority()
+		request.MaxWorkers = h.store.budget.CountWorkers(priority)
 		request.MaxItems = min(request.MaxWorkers*hashItemsPerWorker, maxPageItems)
-		err := h.store.budget.RunStep(ctx, urgency, func() error {
+		err := h.store.budget.RunStep(ctx, priority, func() error {
 			page, err := Reader{Store: h.store}.readPage(request)
 			for index := range page.Items {
 				visit(&page.Items[index].KeyValue)
@@ -163,7 +163,7 @@ func (h *RangeHasher) putSystemKey(item *record.KeyValue) {
 func (h *RangeHasher) hashSystemKeys(ctx context.Context, throughIndex uint64, hasher *xxh3.Hasher) error {
 	members := h.before.Members
 	for next := h.before.RaftIndex + 1; next <= throughIndex; {
-		err := h.store.budget.RunStep(ctx, h.getUrgency(), func() error {
+		err := h.store.budget.RunStep(ctx, h.getPriority(), func() error {
 			entries, err := h.store.readAppliedEntries(next, throughIndex, h.before.installCount)
 			if err != nil {
 				return err

@@ -91,14 +91,14 @@ func (s *Store) replayLog(from, through uint64) error {
 
 // readLog reads entries of the live log, and latches corruption. It returns none
 // if a sparse log has no entry in the range.
-func (s *Store) readLog(from, through uint64, maxBytes int) ([]wal.Entry, error) {
+func (s *storeCore) readLog(from, through uint64, maxBytes int) ([]wal.Entry, error) {
 	entries, err := s.log.Read(from, through, maxBytes)
 	return entries, s.classifyLogError(err, false)
 }
 
 // classifyLogError ignores an empty range of a sparse log, and latches damage or an unreadable
 // sector, which only the live log reports.
-func (s *Store) classifyLogError(err error, isEventsOnly bool) error {
+func (s *storeCore) classifyLogError(err error, isEventsOnly bool) error {
 	switch {
 	case errors.Is(err, wal.ErrUnavailable) && (isEventsOnly || !s.Filter().IsFull()):
 		return nil

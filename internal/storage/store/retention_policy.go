@@ -74,7 +74,7 @@ func ReadFloor(decoder *wire.Decoder) Floor {
 }
 
 // GetRetentionPolicy returns the applied policy, if the cluster has logged one and the store has system keys.
-func (s *Store) GetRetentionPolicy() (policy RetentionPolicy, isLogged bool) {
+func (s *retentionManager) GetRetentionPolicy() (policy RetentionPolicy, isLogged bool) {
 	if applied := s.floor.policy.Load(); applied != nil {
 		return *applied, true
 	}

@@ -20,7 +20,7 @@ const (
 	repairScrubBytesPerSecond = 256 << 20
 )
 
-func (s *Store) runScrubber() {
+func (s *maintainer) runScrubber() {
 	for delay := firstScrubDelay; ; delay = scrubPassInterval {
 		bytesPerSecond := time.Duration(scrubBytesPerSecond)
 		select {
@@ -41,12 +41,12 @@ func (s *Store) runScrubber() {
 
 // Scrub verifies the checksums of the data files, the history and the applied log at full
 // speed, which the background does slowly. Damage is fatal, except in the history.
-func (s *Store) Scrub(ctx context.Context) error {
+func (s *maintainer) Scrub(ctx context.Context) error {
 	return s.scrub(func(int64) error { return ctx.Err() })
 }
 
 // scrub calls pace after each step, with the bytes that it read.
-func (s *Store) scrub(pace func(byteCount int64) error) error {
+func (s *maintainer) scrub(pace func(byteCount int64) error) error {
 	s.maintenanceMutex.Lock()
 	var files []datafile.File
 	if s.checkOpen() == nil {
@@ -61,7 +61,7 @@ func (s *Store) scrub(pace func(byteCount int64) error) error {
 			return err
 		}
 	}
-	for _, held := range s.ListRanges() {
+	for _, held := range s.history.ListRanges() {
 		if err := s.scrubRange(held, pace); err != nil {
 			return err
 		}
@@ -70,12 +70,12 @@ func (s *Store) scrub(pace func(byteCount int64) error) error {
 }
 
 // scrubRange reads the entries of held that the log still has. Damage in the history only makes a gap.
-func (s *Store) scrubRange(held wal.Range, pace func(byteCount int64) error) error {
+func (s *maintainer) scrubRange(held wal.Range, pace func(byteCount int64) error) error {
 	for from := held.AfterIndex + 1; from <= held.ThroughIndex; {
 		if err := s.findDetachment(); err != nil {
 			return err // the log would latch a missing segment as damage
 		}
-		entries, _, err := s.ReadHistory(from, held.ThroughIndex, logReadBytes)
+		entries, _, err := s.history.ReadHistory(from, held.ThroughIndex, logReadBytes)
 		if IsMissingFromLog(err) {
 			ranges := s.log.ListRanges()
 			next := slices.IndexFunc(ranges, func(candidate wal.Range) bool { return candidate.ThroughIndex >= from })
@@ -98,7 +98,7 @@ func (s *Store) scrubRange(held wal.Range, pace func(byteCount int64) error) err
 	return nil
 }
 
-func (s *Store) scrubFile(file datafile.File) error {
+func (s *maintainer) scrubFile(file datafile.File) error {
 	s.maintenanceMutex.Lock()
 	defer s.maintenanceMutex.Unlock()
 	if err := s.checkOpen(); err != nil || !slices.Contains(s.engine.ListFiles(), file) {

@@ -137,6 +137,16 @@ type chunk struct {
 	omittedHash []byte
 }
 
+// readValue decompresses the block of change, whose value must not be omitted.
+func (c *chunk) readValue(change *datafile.Change) ([]byte, error) {
+	location := change.Location.ValueLocation
+	content, err := record.DecodeBlock(nil, c.blocks[location.BlockOffset:][:location.BlockLength])
+	if err != nil {
+		return nil, err
+	}
+	return location.Slice(content)
+}
+
 func isValueOmitted(change *datafile.Change) bool {
 	return change.Location.Length > 0 && change.Location.BlockLength == 0
 }
@@ -193,6 +203,8 @@ type ChunkInfo struct {
 	Members               *membership.List
 	Filter                Filter
 	DoneBytes, TotalBytes int64
+	// FoundingIndex is 0 unless this chunk sets the result of Store.FoundingIndex.
+	FoundingIndex uint64
 }
 
 // InspectChunk verifies a chunk without a store, as for a backup.
@@ -202,7 +214,11 @@ func InspectChunk(data []byte) (ChunkInfo, error) {
 		return ChunkInfo{}, err
 	}
 	p := &c.progress
-	return ChunkInfo{p.chunkCount, p.phase == phaseComplete, p.state.Position, p.state.Members, p.state.Filter, p.doneBytes, p.totalBytes}, nil
+	foundingIndex, err := c.findFoundingIndex()
+	return ChunkInfo{
+		Number: p.chunkCount, IsLast: p.phase == phaseComplete, Position: p.state.Position, Members: p.state.Members,
+		Filter: p.state.Filter, DoneBytes: p.doneBytes, TotalBytes: p.totalBytes, FoundingIndex: foundingIndex,
+	}, err
 }
 
 // newChangeSelector returns a function that reports whether a change affects the state that filter selects.

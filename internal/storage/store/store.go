@@ -1,18 +1,3 @@
-// Package store holds a node's applied state: an ordered user key space with
-// recent history, a system key space, the member list and the position. It
-// knows nothing of leases or request IDs.
-//
-// Promises:
-//   - Each batch becomes visible atomically, and the position never decreases.
-//   - The log makes entries durable. Open recovers every entry that the log
-//     records as committed, and the store compacts the log only where it can.
-//   - A snapshot is installed atomically, across crashes too. The old log stays
-//     readable as history, and a reader is told of every range that is missing.
-//   - A voter's store deletes no entry above the cluster's retention floor.
-//   - Damaged data is never returned. It fails Open, or latches Err.
-//
-// The caller syncs an entry in the log before applying it, and closes the store
-// before the log.
 package store
 
 import (
@@ -104,33 +89,44 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
-// Store is safe for concurrent use.
-type Store struct {
-	log             *wal.Log
-	logger          *slog.Logger
-	directory       *datafile.Directory
-	directoryInfo   vfs.FileInfo // at Open
-	configuredBytes int64        // Options.RetentionBytes
-	keepsWholeLog   bool
-	loadedState     engine.State // of the checkpoint at Open
-	budget          *background.Budget
+// storeCore is what every part of a Store reads: the log, the engine, the published state and the failure.
+type storeCore struct {
+	log           *wal.Log
+	logger        *slog.Logger
+	directory     *datafile.Directory
+	directoryInfo vfs.FileInfo // at Open
+	budget        *background.Budget
 
-	// Lock order: importMutex, maintenanceMutex, applyMutex, engineMutex.
-	// A reader must not take engineMutex twice: a waiting Install blocks the second call.
-	importMutex      syncutil.Mutex   // guards staged and isImporting
-	maintenanceMutex syncutil.Mutex   // held while files are written, verified or removed
-	applyMutex       syncutil.Mutex   // held while the engine is ahead of the published state
-	engineMutex      syncutil.RWMutex // shared by reads; exclusive for Install and Close
-
+	engineMutex syncutil.RWMutex // shared by reads; exclusive for Install and Close
 	engine      engine.Engine
 	published   atomic.Pointer[publishedState]
+
+	failure atomic.Pointer[error]
+	failed  chan struct{}
+	// lifetime ends at Close or at a failure, which is its cause.
+	lifetime context.Context
+	stop     context.CancelCauseFunc
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	storeCore
+	// Each part refers only to the storeCore and to the parts above it. They are embedded for their exported methods.
+	spaceManager
+	retentionManager
+	historyManager
+	maintainer
+
+	loadedState engine.State // of the checkpoint at Open
+
+	// Lock order: importMutex, maintainer.maintenanceMutex, applyMutex, storeCore.engineMutex.
+	// A reader must not take engineMutex twice: a waiting Install blocks the second call.
+	importMutex syncutil.Mutex // guards staged and isImporting
+	applyMutex  syncutil.Mutex // held while the engine is ahead of the published state
+
 	pins        pinSet
 	staged      stagedSnapshot
 	isImporting bool
-	maintenance maintenanceState
-	diskSpace   diskSpaceState
-	backfill    backfillState
-	floor       floorState
 	uncompared  uncomparedFlag
 	install     atomic.Pointer[runningInstall] // nil unless a snapshot is being installed
 
@@ -141,11 +137,6 @@ type Store struct {
 	projections    projection.Tracker
 	leafKey        identity.Key
 
-	failure atomic.Pointer[error]
-	failed  chan struct{}
-	// lifetime ends at Close or at a failure, which is its cause.
-	lifetime   context.Context
-	stop       context.CancelCauseFunc
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
 }
@@ -155,6 +146,7 @@ type publishedState struct {
 	installCount uint64
 	prefixIndex  membership.PrefixIndex // of the filter, which only an install changes
 	publishedAt  time.Time
+	writtenAt    time.Time // when LogIndex last changed
 	changed      chan struct{}
 }
 
@@ -174,13 +166,16 @@ func Open(options Options) (*Store, error) {
 		options.OpenEngine = indexstore.Open
 	}
 	s := &Store{
-		log:             options.Log,
-		logger:          cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		configuredBytes: cmp.Or(options.RetentionBytes, DefaultRetentionBytes),
-		keepsWholeLog:   options.DisablesRetention,
-		leafKey:         options.LeafKey,
-		failed:          make(chan struct{}),
+		storeCore: storeCore{
+			log:    options.Log,
+			logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+			failed: make(chan struct{}),
+		},
+		leafKey: options.LeafKey,
 	}
+	s.createParts()
+	s.configuredBytes = cmp.Or(options.RetentionBytes, DefaultRetentionBytes)
+	s.keepsWholeLog = options.DisablesRetention
 	s.floor.isVoter = options.IsVoter
 	s.hashSumSlots = semaphore.NewWeighted(maxConcurrentHashSums)
 	s.maintenance.hasAdoptedLog = make(chan struct{}, 1)
@@ -195,7 +190,7 @@ func Open(options Options) (*Store, error) {
 	if err == nil {
 		s.engine, err = options.OpenEngine(engine.Options{
 			Directory: s.directory, Log: s.log, HistoryChanges: cmp.Or(options.HistoryChanges, DefaultHistoryChanges),
-			Budget: s.budget, GetCleaningUrgency: s.getCleaningUrgency, ReportMissingChecksums: s.uncompared.set,
+			Budget: s.budget, GetCleaningPriority: s.getCleaningPriority, ReportMissingChecksums: s.uncompared.set,
 		})
 	}
 	if err == nil {
@@ -214,6 +209,16 @@ func Open(options Options) (*Store, error) {
 		s.StartMaintenance()
 	}
 	return s, nil
+}
+
+func (s *Store) createParts() {
+	core := &s.storeCore
+	s.spaceManager = spaceManager{storeCore: core}
+	s.retentionManager = retentionManager{storeCore: core, space: &s.spaceManager}
+	s.historyManager = historyManager{storeCore: core, space: &s.spaceManager, retention: &s.retentionManager}
+	s.maintainer = maintainer{
+		storeCore: core, space: &s.spaceManager, retention: &s.retentionManager, history: &s.historyManager,
+	}
 }
 
 // Apply applies committed entries that are synced in the log, and skips those
@@ -274,6 +279,10 @@ func (s *Store) publish(state engine.State, installCount uint64) {
 	}
 	next := &publishedState{State: state, installCount: installCount, changed: make(chan struct{})}
 	next.publishedAt = time.Now()
+	next.writtenAt = next.publishedAt
+	if current := s.published.Load(); current != nil && current.LogIndex == state.LogIndex {
+		next.writtenAt = current.writtenAt
+	}
 	if current := s.published.Load(); current != nil && current.installCount == installCount {
 		next.prefixIndex = current.prefixIndex
 	} else {
@@ -292,19 +301,19 @@ func (s *Store) getSettledState() *publishedState {
 }
 
 // Position returns the position of the last applied entry.
-func (s *Store) Position() Position { return s.published.Load().Position }
+func (s *storeCore) Position() Position { return s.published.Load().Position }
 
 // GetLoadedCheckpoint returns the state from which Open has replayed the log.
 func (s *Store) GetLoadedCheckpoint() engine.State { return s.loadedState }
 
 // GetPositionAge returns the time since the last applied entry, snapshot install or Open.
-func (s *Store) GetPositionAge() time.Duration { return time.Since(s.published.Load().publishedAt) }
+func (s *storeCore) GetPositionAge() time.Duration { return time.Since(s.published.Load().publishedAt) }
 
 // Members returns the applied member list, or nil if none is known yet.
 func (s *Store) Members() *membership.List { return s.published.Load().Members }
 
 // Filter returns what the store holds: everything, until a snapshot is installed.
-func (s *Store) Filter() Filter { return s.published.Load().Filter }
+func (s *storeCore) Filter() Filter { return s.published.Load().Filter }
 
 // Prefixes returns the prefixes of Filter.
 func (s *Store) Prefixes() membership.Prefixes { return s.Filter().Prefixes }
@@ -353,7 +362,7 @@ func (s *Store) Err() error {
 }
 
 // fail latches err unless the store has already failed, and returns err.
-func (s *Store) fail(err error) error {
+func (s *storeCore) fail(err error) error {
 	err = datafile.MarkCorruption(err)
 	if s.failure.CompareAndSwap(nil, &err) {
 		s.stop(err)
@@ -365,7 +374,7 @@ func (s *Store) fail(err error) error {
 // checkOpen returns nil unless the store is closed or has failed. The engine
 // stays open for as long as the caller then holds any of the store's mutexes
 // except importMutex.
-func (s *Store) checkOpen() error {
+func (s *storeCore) checkOpen() error {
 	select {
 	case <-s.lifetime.Done():
 		return context.Cause(s.lifetime)

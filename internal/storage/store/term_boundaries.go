@@ -87,12 +87,7 @@ func (c *chunk) decodeTermBoundaries() (boundaries []record.TermBoundary, err er
 		if !isTermBoundary(&change.Change) {
 			continue
 		}
-		location := change.Location.ValueLocation
-		content, err := record.DecodeBlock(nil, c.blocks[location.BlockOffset:][:location.BlockLength])
-		if err != nil {
-			return nil, err
-		}
-		if change.Value, err = location.Slice(content); err != nil {
+		if change.Value, err = c.readValue(&change); err != nil {
 			return nil, err
 		}
 		boundary, err := record.DecodeTermBoundary(change.KeyValue)

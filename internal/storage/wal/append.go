@@ -30,6 +30,8 @@ type writer struct {
 	startOffset  int64
 	startTime    time.Time
 	spare        *spare
+	// largestRecordBytes is that of this segment.
+	largestRecordBytes int64
 }
 
 func (w *writer) getEndOffset() int64 { return w.offset + int64(len(w.buffer)) }
@@ -101,7 +103,7 @@ func (l *Log) validateAppend(entries []Entry, state HardState) error {
 		lastIndex = index - 1
 	}
 	for _, entry := range entries {
-		if !l.isValidSuccessor(lastIndex, entry.Index) {
+		if !l.segments.isValidSuccessor(lastIndex, entry.Index) {
 			return fmt.Errorf("index %d cannot follow index %d", entry.Index, lastIndex)
 		}
 		if size := entry.getContentBytes(); size > MaxEntryBytes {
@@ -115,8 +117,8 @@ func (l *Log) validateAppend(entries []Entry, state HardState) error {
 	return nil
 }
 
-func (l *Log) isValidSuccessor(previous, index uint64) bool {
-	return index > previous && index < math.MaxUint64 && (l.options.Sparse || index == previous+1)
+func (st *segmentStore) isValidSuccessor(previous, index uint64) bool {
+	return index > previous && index < math.MaxUint64 && (st.options.Sparse || index == previous+1)
 }
 
 // appendRecords orders the records so that every prefix is a valid Raft state:
@@ -162,6 +164,7 @@ func (l *Log) addState(state HardState) error {
 // reserve makes room in the buffer and the active segment for one record.
 func (l *Log) reserve(recordBytes int64) error {
 	w := &l.writer
+	defer func() { w.largestRecordBytes = max(w.largestRecordBytes, recordBytes) }() // after any rotation
 	if w.getFreeBytes() < recordBytes {
 		return l.rotate(recordBytes)
 	}
@@ -183,7 +186,7 @@ func (l *Log) replaceSuffix(entry Entry) error {
 		return fmt.Errorf("index %d was compacted during its replacement", entry.Index)
 	}
 	views := slices.Clone(l.views)
-	if err := l.truncateViews(views, l.base, entry.Index); err != nil {
+	if err := l.segments.truncateViews(views, l.base, entry.Index); err != nil {
 		return err
 	}
 	l.writer.view = views[len(views)-1]

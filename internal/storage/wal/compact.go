@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 
-	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
@@ -20,13 +19,19 @@ type manifest struct {
 	State                HardState // at the start of the first segment
 }
 
-func (l *Log) getManifestPath() string {
-	return l.options.FS.PathJoin(l.options.Directory, manifestName)
+// manifestStore reads and writes the manifests of the live log and of the history.
+type manifestStore struct {
+	*logConfig
+	segments *segmentStore
 }
 
-func (l *Log) writeManifest(firstSequence uint64, base entryID, state HardState) error {
-	block := encodeBlock(manifestMagic, manifest{l.id, firstSequence, base.index, base.term, state})
-	return disk.ReplaceFile(l.options.FS, l.getManifestPath(), block)
+func (ms *manifestStore) getManifestPath() string {
+	return ms.options.FS.PathJoin(ms.options.Directory, manifestName)
+}
+
+func (ms *manifestStore) writeManifest(firstSequence uint64, base entryID, state HardState) error {
+	block := encodeBlock(manifestMagic, manifest{ms.id, firstSequence, base.index, base.term, state})
+	return disk.ReplaceFile(ms.options.FS, ms.getManifestPath(), block)
 }
 
 // Compact drops the sealed segments whose entries are all at or below through,
@@ -49,12 +54,12 @@ func (l *Log) Compact(through uint64) error {
 	if count == 0 {
 		return nil
 	}
-	if l.history.hasStart {
-		if err := l.shrinkHistory(history{filter: l.history.filter}); err != nil {
+	if l.history.current.hasStart {
+		if err := l.history.shrink(history{filter: l.history.current.filter}); err != nil {
 			return err
 		}
 	}
-	if err := l.writeManifest(newest.sequence+1, newest.last, newest.sealState); err != nil {
+	if err := l.manifests.writeManifest(newest.sequence+1, newest.last, newest.sealState); err != nil {
 		return l.latch(err)
 	}
 	l.mutex.Lock()
@@ -94,7 +99,7 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 		next, err = l.takeSpare(0, max(minSegmentBytes, firstRecordOffset+sealReserveBytes))
 	}
 	if err == nil {
-		err = l.writeManifest(next.sequence, base, w.state)
+		err = l.manifests.writeManifest(next.sequence, base, w.state)
 	}
 	if err == nil {
 		err = l.activate(view{segment: next, last: base}, firstRecordOffset)
@@ -103,13 +108,13 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 		return l.latch(err)
 	}
 	l.syncedCommit.Store(index)
-	l.renameHistorySegments(retained)
+	l.manifests.renameHistorySegments(retained)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.dropLocked(len(l.views), base, retained.getSegmentSet())
-	l.discardOmittedLocked(l.former, retained)
-	l.former, l.formerLast = history{}, Entry{}
-	l.publishHistoryLocked(retained)
+	l.remover.discardOmittedLocked(l.history.former, retained)
+	l.history.former, l.history.formerLast = history{}, Entry{}
+	l.history.publishLocked(retained)
 	l.views, l.sizeBytes, l.state = append(l.views, w.view), next.capacity, w.state
 	l.cache = entryCache{limitBytes: l.cache.limitBytes}
 	l.generation++
@@ -119,13 +124,13 @@ func (l *Log) ResetKeepingHistory(index, term uint64, filter []byte) error {
 // prepareHistoryForReset durably lists the history that a reset to index will leave, and returns it.
 func (l *Log) prepareHistoryForReset(index uint64, filter []byte) (retained history, err error) {
 	switch {
-	case l.former.hasStart:
-		if retained, err = l.retainFormerLog(index, filter); err != nil {
+	case l.history.former.hasStart:
+		if retained, err = l.history.retainFormerLog(index, filter); err != nil {
 			return history{}, err
 		}
-	case len(filter) == 0 && len(l.history.filter) == 0 && !l.history.hasStart:
+	case len(filter) == 0 && len(l.history.current.filter) == 0 && !l.history.current.hasStart:
 		return history{}, nil
-	case len(filter) > 0 && bytes.Equal(filter, l.history.filter):
+	case len(filter) > 0 && bytes.Equal(filter, l.history.current.filter):
 		if retained, err = l.retainCommitted(index); err != nil {
 			return history{}, err
 		}
@@ -134,23 +139,18 @@ func (l *Log) prepareHistoryForReset(index uint64, filter []byte) (retained hist
 		// the new one yet: the repetition after a crash would keep them.
 		retained = l.retainStart(index)
 	}
-	return retained, l.writeHistoryManifest(retained)
+	return retained, l.manifests.writeHistoryManifest(retained)
 }
 
 // dropLocked removes the oldest count segments from the live log, and discards those that are not in retained.
 func (l *Log) dropLocked(count int, base entryID, retained map[*segment]bool) {
 	for _, dropped := range l.views[:count] {
 		if !retained[dropped.segment] {
-			l.discardLocked(dropped.segment)
+			l.remover.discardLocked(dropped.segment)
 		}
 		l.sizeBytes -= dropped.capacity
 	}
 	l.views, l.base = slices.Delete(l.views, 0, count), base
-}
-
-func (l *Log) discardLocked(obsolete *segment) {
-	l.obsolete = append(l.obsolete, obsolete)
-	syncutil.Notify(l.removeSignal)
 }
 
 // GetObsoleteBytes returns the size of the dropped segments that still occupy
@@ -158,33 +158,8 @@ func (l *Log) discardLocked(obsolete *segment) {
 func (l *Log) GetObsoleteBytes() (sizeBytes int64) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for _, segment := range l.obsolete {
+	for _, segment := range l.remover.obsolete {
 		sizeBytes += segment.capacity
 	}
 	return sizeBytes
-}
-
-// runRemover removes obsolete segments until Close. The next Open finds the rest.
-func (l *Log) runRemover() {
-	for l.ctx.Err() == nil {
-		l.mutex.RLock()
-		queue := l.obsolete
-		l.mutex.RUnlock()
-		if len(queue) == 0 {
-			select {
-			case <-l.removeSignal:
-			case <-l.ctx.Done():
-			}
-			continue
-		}
-		l.files.closeSegment(queue[0])
-		for _, path := range slices.Compact([]string{queue[0].path, queue[0].historyPath}) {
-			if err := disk.RemoveInSteps(l.ctx, l.options.FS, path); err != nil {
-				l.options.Logger.Warn("obsolete log segment stays until the next start", "error", err)
-			}
-		}
-		l.mutex.Lock()
-		l.obsolete = l.obsolete[1:]
-		l.mutex.Unlock()
-	}
 }

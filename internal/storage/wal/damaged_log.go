@@ -16,7 +16,7 @@ func IsLogFile(name string) bool {
 
 // ReadBaseIndex returns the index before the live log in directory, unless its manifest is damaged. It writes nothing.
 func ReadBaseIndex(fileSystem vfs.FS, directory string) (baseIndex uint64, isKnown bool) {
-	start, err := (&Log{options: Options{FS: fileSystem, Directory: directory}}).readManifest()
+	start, err := newIdleLog(Options{FS: fileSystem, Directory: directory}).manifests.readManifest()
 	return start.BaseIndex, err == nil
 }
 
@@ -42,7 +42,7 @@ func ScanDamagedLog(
 		scanner.replay.hasMissedRecords = scanner.replay.hasMissedRecords || sequence != nextSequence
 		scanner.mayLackTail = scanner.mayLackTail || sequence > max(nextSequence, firstLive)
 		nextSequence = sequence + 1
-		if isSealed, err = scanner.scanSegment(l.newSegment(sequence, 0)); err != nil {
+		if isSealed, err = scanner.scanSegment(l.segments.newSegment(sequence, 0)); err != nil {
 			return false, err
 		}
 	}
@@ -64,12 +64,12 @@ type damagedLogScanner struct {
 }
 
 func (d *damagedLogScanner) scanSegment(s *segment) (isSealed bool, err error) {
-	sealed, err := d.log.loadSealed(s)
+	sealed, err := d.log.segments.loadSealed(s)
 	if isSealed = err == nil; isSealed && sealed.count > 0 && sealed.last.index <= d.visitedIndex {
 		d.replay, d.last, d.mayLackTail = commitReplay{}, sealed.last, false
 		return true, nil
 	}
-	data, err := d.log.readIntactSectors(s)
+	data, err := d.log.segments.readIntactSectors(s)
 	if err != nil {
 		return false, err
 	}

@@ -10,8 +10,8 @@ import (
 const damagedReadBytes = 64 << 10
 
 // readDamagedSegment returns the content of a segment, with zeros for its unreadable parts, and the first error.
-func (l *Log) readDamagedSegment(s *segment) (data []byte, firstErr error) {
-	file, err := openSegmentFile(l.options.FS, s)
+func (st *segmentStore) readDamagedSegment(s *segment) (data []byte, firstErr error) {
+	file, err := openSegmentFile(st.options.FS, s)
 	if err != nil {
 		return nil, err
 	}

@@ -9,27 +9,27 @@ import (
 // it. No reader sees it, and retention does not trim it. The next reset makes it the history, so its files never move.
 
 // isFormerLog reports whether loaded is the former log, and not the list of a first reset that was interrupted.
-func (l *Log) isFormerLog(loaded history, firstSequence uint64) bool {
+func (k *historyKeeper) isFormerLog(loaded history, firstSequence uint64) bool {
 	isLive := func(listed historySegment) bool {
 		return listed.sequence >= firstSequence && listed.sequence&copiedSequenceBit == 0
 	}
 	all := loaded.listAllSegments()
-	return l.base.index == 0 && len(all) > 0 && !slices.ContainsFunc(all, isLive)
+	return k.base.index == 0 && len(all) > 0 && !slices.ContainsFunc(all, isLive)
 }
 
 // HasFormerLog reports whether the log keeps entries from before BeginRepair for its next reset.
 func (l *Log) HasFormerLog() bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.former.hasStart
+	return l.history.former.hasStart
 }
 
 // GetFormerBytes returns the size of the readable segments of the former log.
 func (l *Log) GetFormerBytes() (sizeBytes int64) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for position := range l.former.segments {
-		sizeBytes += l.former.segments[position].capacity
+	for position := range l.history.former.segments {
+		sizeBytes += l.history.former.segments[position].capacity
 	}
 	return sizeBytes
 }
@@ -38,21 +38,21 @@ func (l *Log) GetFormerBytes() (sizeBytes int64) {
 func (l *Log) DropOldestFormerSegment() {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	all := l.former.listAllSegments()
+	all := l.history.former.listAllSegments()
 	if len(all) == 0 || l.ctx.Err() != nil {
 		return
 	}
 	oldest := slices.MinFunc(all, compareLastIndexes)
 	isOldest := func(listed historySegment) bool { return listed.segment == oldest.segment }
-	next := l.former
+	next := l.history.former
 	next.segments = slices.DeleteFunc(slices.Clone(next.segments), isOldest)
 	next.unreadable = slices.DeleteFunc(slices.Clone(next.unreadable), isOldest)
 	next.start = oldest.last
 	if len(next.segments) > 0 && next.segments[0].base.index < next.start.index {
 		next.start = next.segments[0].base
 	}
-	_ = l.writeFormerManifest(next) // the disk may be full, and a missing file is a gap
-	l.replaceFormerLog(next)
+	_ = l.manifests.writeFormerManifest(next) // the disk may be full, and a missing file is a gap
+	l.history.replaceFormerLog(next)
 }
 
 func compareLastIndexes(first, second historySegment) int {
@@ -60,14 +60,14 @@ func compareLastIndexes(first, second historySegment) int {
 }
 
 // replaceFormerLog schedules the removal of the segments that next omits. The caller holds manifestMutex.
-func (l *Log) replaceFormerLog(next history) {
+func (k *historyKeeper) replaceFormerLog(next history) {
 	if len(next.listAllSegments()) == 0 {
 		next = history{}
 	}
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.discardOmittedLocked(l.former, next)
-	l.former, l.formerLast = next, Entry{}
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.remover.discardOmittedLocked(k.former, next)
+	k.former, k.formerLast = next, Entry{}
 }
 
 // CutFormerLog durably drops the entries of the former log for which isDropped holds, which must be a suffix.
@@ -78,21 +78,21 @@ func (l *Log) CutFormerLog(isDropped func(index, term uint64) bool) (last Entry,
 	if err := l.checkWritable(); err != nil {
 		return Entry{}, err
 	}
-	return l.cutFormerLog(isDropped)
+	return l.history.cutFormerLog(isDropped)
 }
 
 // cutFormerLog needs manifestMutex.
-func (l *Log) cutFormerLog(isDropped func(index, term uint64) bool) (last Entry, err error) {
-	if last := l.formerLast; !l.former.hasStart || (last.Index != 0 && !isDropped(last.Index, last.Term)) {
+func (k *historyKeeper) cutFormerLog(isDropped func(index, term uint64) bool) (last Entry, err error) {
+	if last := k.formerLast; !k.former.hasStart || (last.Index != 0 && !isDropped(last.Index, last.Term)) {
 		return last, nil
 	}
-	next := history{filter: l.former.filter, start: l.former.start, hasStart: true}
-	descending := slices.SortedFunc(slices.Values(l.former.listAllSegments()), compareLastIndexes)
+	next := history{filter: k.former.filter, start: k.former.start, hasStart: true}
+	descending := slices.SortedFunc(slices.Values(k.former.listAllSegments()), compareLastIndexes)
 	slices.Reverse(descending)
 	for _, listed := range descending {
 		isReadable := listed.slotsOffset != 0
 		if listed.last.index > last.Index {
-			kept, err := l.findLastKeptEntry(listed, isDropped)
+			kept, err := k.segments.findLastKeptEntry(listed, isDropped)
 			if err != nil {
 				return Entry{}, err
 			}
@@ -103,7 +103,7 @@ func (l *Log) cutFormerLog(isDropped func(index, term uint64) bool) (last Entry,
 				last = kept
 			}
 			listed.last = entryID{index: kept.Index, term: kept.Term}
-			isReadable = isReadable && l.loadHistorySegment(&listed) == nil
+			isReadable = isReadable && k.segments.loadHistorySegment(&listed) == nil
 		}
 		if isReadable {
 			next.segments = append(next.segments, listed)
@@ -113,28 +113,30 @@ func (l *Log) cutFormerLog(isDropped func(index, term uint64) bool) (last Entry,
 		}
 	}
 	slices.Reverse(next.segments)
-	if err := l.writeFormerManifest(next); err != nil {
+	if err := k.manifests.writeFormerManifest(next); err != nil {
 		return Entry{}, err
 	}
-	l.replaceFormerLog(next)
-	l.formerLast = last
+	k.replaceFormerLog(next)
+	k.formerLast = last
 	return last, nil
 }
 
 // findLastKeptEntry returns the last intact entry of listed for which isDropped does not hold, or one with index 0.
-func (l *Log) findLastKeptEntry(listed historySegment, isDropped func(index, term uint64) bool) (Entry, error) {
+func (st *segmentStore) findLastKeptEntry(
+	listed historySegment, isDropped func(index, term uint64) bool,
+) (Entry, error) {
 	if listed.slotsOffset != 0 {
-		first, err := l.readSlots(&listed.view, 0, 1)
+		first, err := st.readSlots(&listed.view, 0, 1)
 		if err == nil && isDropped(first[0].index, first[0].term) {
 			return Entry{}, nil
 		}
 	}
-	data, err := l.readIntactSectors(listed.segment)
+	data, err := st.readIntactSectors(listed.segment)
 	if err != nil {
 		return Entry{}, err
 	}
 	var kept Entry
-	for _, entry := range l.scanIntactEntries(listed, data) {
+	for _, entry := range st.scanIntactEntries(listed, data) {
 		if entry.Index > listed.last.index || isDropped(entry.Index, entry.Term) {
 			break
 		}
@@ -152,17 +154,17 @@ func (l *Log) findLastKeptEntry(listed historySegment, isDropped func(index, ter
 func (l *Log) VisitFormerLog(visit func(Entry) bool) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	ascending := slices.SortedFunc(slices.Values(l.former.listAllSegments()), compareLastIndexes)
+	ascending := slices.SortedFunc(slices.Values(l.history.former.listAllSegments()), compareLastIndexes)
 	for _, listed := range slices.Backward(ascending) {
 		if listed.isEventsOnly {
 			continue
 		}
-		data, err := l.readIntactSectors(listed.segment)
+		data, err := l.segments.readIntactSectors(listed.segment)
 		if err != nil {
 			return err
 		}
 		var entries []Entry
-		for _, entry := range l.scanIntactEntries(listed, data) {
+		for _, entry := range l.segments.scanIntactEntries(listed, data) {
 			if listed.base.index < entry.Index && entry.Index <= listed.last.index {
 				entries = append(entries, entry)
 			}
@@ -177,11 +179,11 @@ func (l *Log) VisitFormerLog(visit func(Entry) bool) error {
 }
 
 // retainFormerLog returns the history for a reset to index. The caller holds manifestMutex.
-func (l *Log) retainFormerLog(index uint64, filter []byte) (history, error) {
+func (k *historyKeeper) retainFormerLog(index uint64, filter []byte) (history, error) {
 	base := entryID{index: index}
-	if !slices.Equal(filter, l.former.filter) {
-		return history{start: l.former.start, hasStart: true}.removeEmptyStart(base), nil
+	if !slices.Equal(filter, k.former.filter) {
+		return history{start: k.former.start, hasStart: true}.removeEmptyStart(base), nil
 	}
-	_, err := l.cutFormerLog(func(entryIndex, _ uint64) bool { return entryIndex > index })
-	return l.former.removeEmptyStart(base), err
+	_, err := k.cutFormerLog(func(entryIndex, _ uint64) bool { return entryIndex > index })
+	return k.former.removeEmptyStart(base), err
 }

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/invariants"
 )
@@ -58,10 +59,10 @@ func (l *Log) ListRanges() (ranges []Range) {
 	}
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	if l.history.hasStart {
-		add(l.history.start, l.history.start, false)
+	if l.history.current.hasStart {
+		add(l.history.current.start, l.history.current.start, false)
 	}
-	for _, listed := range l.history.segments {
+	for _, listed := range l.history.current.segments {
 		add(listed.base, listed.last, listed.isEventsOnly)
 	}
 	add(l.base, l.getActiveLocked().last, false)
@@ -72,15 +73,15 @@ func (l *Log) ListRanges() (ranges []Range) {
 func (l *Log) HasHistory() bool {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.history.hasStart
+	return l.history.current.hasStart
 }
 
 // GetHistoryBytes returns the sum of the file sizes of the history segments, which Size does not count.
 func (l *Log) GetHistoryBytes() (sizeBytes int64) {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	for position := range l.history.segments {
-		sizeBytes += l.history.segments[position].capacity
+	for position := range l.history.current.segments {
+		sizeBytes += l.history.current.segments[position].capacity
 	}
 	return sizeBytes
 }
@@ -89,9 +90,9 @@ func (l *Log) GetHistoryBytes() (sizeBytes int64) {
 func (l *Log) ListHistorySegments() []Segment {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	segments := make([]Segment, len(l.history.segments))
+	segments := make([]Segment, len(l.history.current.segments))
 	for position := range segments {
-		listed := &l.history.segments[position]
+		listed := &l.history.current.segments[position]
 		segments[position] = Segment{FirstIndex: listed.base.index + 1, LastIndex: listed.last.index, Bytes: listed.capacity}
 	}
 	return segments
@@ -101,25 +102,40 @@ func (l *Log) ListHistorySegments() []Segment {
 func (l *Log) HistoryChanged() <-chan struct{} {
 	l.mutex.RLock()
 	defer l.mutex.RUnlock()
-	return l.historyChanged
+	return l.history.changed
 }
 
 // NotifyHistoryChanged closes the channel of HistoryChanged, for a caller that keeps more state about the gaps.
 func (l *Log) NotifyHistoryChanged() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.notifyHistoryChangedLocked()
+	l.history.notifyLocked()
 }
 
-// notifyHistoryChangedLocked does not write l.history, which a holder of manifestMutex reads without the mutex.
-func (l *Log) notifyHistoryChangedLocked() {
-	close(l.historyChanged)
-	l.historyChanged = make(chan struct{})
+// historyKeeper lists the segments of the history and of the former log.
+type historyKeeper struct {
+	*logConfig
+	segments  *segmentStore
+	manifests *manifestStore
+	remover   *segmentRemover
+	*sharedState
+
+	current     history // changed only under manifestMutex too
+	changed     chan struct{}
+	former      history       // changed only under manifestMutex too; see former.go
+	formerLast  Entry         // the result of the last cutFormerLog, if its index is not 0; guarded by manifestMutex
+	copiedCount atomic.Uint64 // numbers the copied segments; no existing file has a higher number
 }
 
-// publishHistoryLocked replaces the history, and schedules the removal of the segments that next omits.
-func (l *Log) publishHistoryLocked(next history) {
-	l.discardOmittedLocked(l.history, next)
+// notifyLocked does not write k.current, which a holder of manifestMutex reads without the mutex.
+func (k *historyKeeper) notifyLocked() {
+	close(k.changed)
+	k.changed = make(chan struct{})
+}
+
+// publishLocked replaces the history, and schedules the removal of the segments that next omits.
+func (k *historyKeeper) publishLocked(next history) {
+	k.remover.discardOmittedLocked(k.current, next)
 	if invariants.IsEnabled {
 		previousIndex := next.start.index
 		for _, listed := range next.segments {
@@ -127,19 +143,10 @@ func (l *Log) publishHistoryLocked(next history) {
 			invariants.Assert(isOrdered, "history segment after index %d follows index %d", listed.base.index, previousIndex)
 			previousIndex = listed.last.index
 		}
-		invariants.Assert(previousIndex <= l.base.index, "history ends at %d, above the base %d", previousIndex, l.base.index)
+		invariants.Assert(previousIndex <= k.base.index, "history ends at %d, above the base %d", previousIndex, k.base.index)
 	}
-	l.history = next
-	l.notifyHistoryChangedLocked()
-}
-
-func (l *Log) discardOmittedLocked(previous, next history) {
-	kept := next.getSegmentSet()
-	for _, listed := range previous.listAllSegments() {
-		if !kept[listed.segment] {
-			l.discardLocked(listed.segment)
-		}
-	}
+	k.current = next
+	k.notifyLocked()
 }
 
 func (h history) listAllSegments() []historySegment { return slices.Concat(h.segments, h.unreadable) }
@@ -152,16 +159,16 @@ func (h history) getSegmentSet() map[*segment]bool {
 	return set
 }
 
-// shrinkHistory replaces the history by next, which has no new segment. The caller holds manifestMutex.
+// shrink replaces the history by next, which has no new segment. The caller holds manifestMutex.
 // The segments go even if the manifest cannot be written, as on a full disk: a missing file is a gap.
-func (l *Log) shrinkHistory(next history) error {
-	if l.ctx.Err() != nil {
+func (k *historyKeeper) shrink(next history) error {
+	if k.ctx.Err() != nil {
 		return ErrClosed
 	}
-	err := l.writeHistoryManifest(next)
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.publishHistoryLocked(next)
+	err := k.manifests.writeHistoryManifest(next)
+	k.mutex.Lock()
+	defer k.mutex.Unlock()
+	k.publishLocked(next)
 	return err
 }
 
@@ -170,14 +177,15 @@ func (l *Log) shrinkHistory(next history) error {
 func (l *Log) SetHistoryFilter(filter []byte) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	if bytes.Equal(l.history.filter, filter) || l.former.hasStart { // beside a former log, the live one has no entry
+	// Beside a former log, the live one has no entry.
+	if bytes.Equal(l.history.current.filter, filter) || l.history.former.hasStart {
 		return nil
 	}
-	next := history{filter: bytes.Clone(filter), start: l.history.start, hasStart: l.history.hasStart}
-	if err := l.shrinkHistory(next); err != nil {
+	next := history{filter: bytes.Clone(filter), start: l.history.current.start, hasStart: l.history.current.hasStart}
+	if err := l.history.shrink(next); err != nil {
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
-		l.history.filter = nil // so that a retry writes the manifest
+		l.history.current.filter = nil // so that a retry writes the manifest
 		return err
 	}
 	return nil
@@ -188,7 +196,7 @@ func (l *Log) SetHistoryFilter(filter []byte) error {
 func (l *Log) TrimHistory(maxBytes int64, throughIndex uint64) error {
 	l.manifestMutex.Lock()
 	defer l.manifestMutex.Unlock()
-	next := l.history
+	next := l.history.current
 	for sizeBytes := l.GetHistoryBytes(); sizeBytes > maxBytes && len(next.segments) > 0; {
 		oldest := next.segments[0]
 		if oldest.last.index > throughIndex {
@@ -197,28 +205,28 @@ func (l *Log) TrimHistory(maxBytes int64, throughIndex uint64) error {
 		next.start, next.segments = oldest.last, next.segments[1:]
 		sizeBytes -= oldest.capacity
 	}
-	if len(next.segments) == len(l.history.segments) {
+	if len(next.segments) == len(l.history.current.segments) {
 		return nil
 	}
-	return l.shrinkHistory(next.removeEmptyStart(l.base))
+	return l.history.shrink(next.removeEmptyStart(l.base))
 }
 
 // DropHistory drops each history segment that has an index at or below through. That leaves a gap.
 func (l *Log) DropHistory(through uint64) error {
-	return l.dropHistorySegments(func(listed historySegment) bool { return listed.base.index < through })
+	return l.history.dropSegments(func(listed historySegment) bool { return listed.base.index < through })
 }
 
-func (l *Log) dropHistorySegments(shouldDrop func(historySegment) bool) error {
-	l.manifestMutex.Lock()
-	defer l.manifestMutex.Unlock()
-	next := l.history
+func (k *historyKeeper) dropSegments(shouldDrop func(historySegment) bool) error {
+	k.manifestMutex.Lock()
+	defer k.manifestMutex.Unlock()
+	next := k.current
 	next.segments = slices.DeleteFunc(slices.Clone(next.segments), shouldDrop)
 	next.unreadable = slices.DeleteFunc(slices.Clone(next.unreadable), shouldDrop)
-	if len(next.listAllSegments()) == len(l.history.listAllSegments()) {
+	if len(next.listAllSegments()) == len(k.current.listAllSegments()) {
 		return nil
 	}
 	next.start.term = 0 // the term may be what the caller found to be wrong
-	return l.shrinkHistory(next)
+	return k.shrink(next)
 }
 
 // removeEmptyStart returns h without its start if nothing lies between that and base.
@@ -237,8 +245,8 @@ func (l *Log) retainStart(index uint64) history {
 		return history{}
 	}
 	next := history{start: l.base, hasStart: true}
-	if l.history.hasStart {
-		next.start = l.history.start
+	if l.history.current.hasStart {
+		next.start = l.history.current.start
 	}
 	return next.removeEmptyStart(entryID{index: index})
 }
@@ -247,11 +255,11 @@ func (l *Log) retainStart(index uint64) history {
 // the live log. It seals the active segment. The caller holds writeMutex and manifestMutex.
 func (l *Log) retainCommitted(index uint64) (history, error) {
 	next, through := l.retainStart(index), min(index, l.writer.state.Commit)
-	next.filter = l.history.filter
+	next.filter = l.history.current.filter
 	if !next.hasStart {
 		return next, nil
 	}
-	next.segments, next.unreadable = l.history.segments, l.history.unreadable
+	next.segments, next.unreadable = l.history.current.segments, l.history.current.unreadable
 	if l.writer.count > 0 {
 		// The next segment stays empty, and a large one might not fit before retention has run.
 		if err := l.rotateWith(0, minSegmentBytes); err != nil {
@@ -260,7 +268,7 @@ func (l *Log) retainCommitted(index uint64) (history, error) {
 	}
 	views := slices.Clone(l.views)
 	// Damage only shortens the history: the segment that has it then stays above through.
-	if err := l.truncateViews(views, l.base, through+1); err != nil && !errors.Is(err, ErrCorrupt) {
+	if err := l.segments.truncateViews(views, l.base, through+1); err != nil && !errors.Is(err, ErrCorrupt) {
 		return history{}, fmt.Errorf("find the last committed entry: %w", err)
 	}
 	next.segments = slices.Clip(next.segments)

@@ -32,28 +32,28 @@ const (
 	minListedBytes      = 5
 )
 
-func (l *Log) getHistoryManifestPath() string {
-	return l.options.FS.PathJoin(l.options.Directory, historyManifestName)
+func (ms *manifestStore) getHistoryManifestPath() string {
+	return ms.options.FS.PathJoin(ms.options.Directory, historyManifestName)
 }
 
-func (l *Log) getHistoryCopyPath() string {
-	return l.options.FS.PathJoin(l.options.Directory, historyCopyName)
+func (ms *manifestStore) getHistoryCopyPath() string {
+	return ms.options.FS.PathJoin(ms.options.Directory, historyCopyName)
 }
 
-func (l *Log) writeHistoryManifest(written history) error {
-	return l.writeHistoryFiles(written, historyFormatVersion)
+func (ms *manifestStore) writeHistoryManifest(written history) error {
+	return ms.writeHistoryFiles(written, historyFormatVersion)
 }
 
-func (l *Log) writeFormerManifest(written history) error {
+func (ms *manifestStore) writeFormerManifest(written history) error {
 	if len(written.listAllSegments()) == 0 { // no reset would replace this file
-		return l.writeHistoryManifest(written)
+		return ms.writeHistoryManifest(written)
 	}
-	return l.writeHistoryFiles(written, formerFormatVersion)
+	return ms.writeHistoryFiles(written, formerFormatVersion)
 }
 
-func (l *Log) writeHistoryFiles(written history, formatVersion uint64) error {
+func (ms *manifestStore) writeHistoryFiles(written history, formatVersion uint64) error {
 	buffer := wire.AppendUint([]byte(historyMagic), formatVersion)
-	buffer = wire.AppendUint(buffer, l.id)
+	buffer = wire.AppendUint(buffer, ms.id)
 	buffer = wire.AppendBytes(buffer, written.filter)
 	buffer = wire.AppendBool(buffer, written.hasStart)
 	buffer = wire.AppendUint(buffer, written.start.index)
@@ -63,10 +63,10 @@ func (l *Log) writeHistoryFiles(written history, formatVersion uint64) error {
 		buffer = appendHistorySegments(buffer, written.unreadable)
 	}
 	buffer = wire.AppendChecksum(buffer, 0)
-	if err := disk.ReplaceFile(l.options.FS, l.getHistoryCopyPath(), buffer); err != nil {
+	if err := disk.ReplaceFile(ms.options.FS, ms.getHistoryCopyPath(), buffer); err != nil {
 		return err
 	}
-	return disk.ReplaceFile(l.options.FS, l.getHistoryManifestPath(), buffer)
+	return disk.ReplaceFile(ms.options.FS, ms.getHistoryManifestPath(), buffer)
 }
 
 func appendHistorySegments(buffer []byte, segments []historySegment) []byte {
@@ -80,9 +80,9 @@ func appendHistorySegments(buffer []byte, segments []historySegment) []byte {
 	return buffer
 }
 
-func (l *Log) decodeHistorySegments(decoder *wire.Decoder) (segments []historySegment) {
+func (ms *manifestStore) decodeHistorySegments(decoder *wire.Decoder) (segments []historySegment) {
 	for range decoder.ReadCount(minListedBytes) {
-		listed := historySegment{view: view{segment: l.newSegment(decoder.ReadUint(), 0)}}
+		listed := historySegment{view: view{segment: ms.segments.newSegment(decoder.ReadUint(), 0)}}
 		listed.base = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
 		listed.last.index = decoder.ReadUint()
 		listed.isEventsOnly = decoder.ReadBool()
@@ -92,7 +92,7 @@ func (l *Log) decodeHistorySegments(decoder *wire.Decoder) (segments []historySe
 }
 
 // decodeHistoryManifest returns a history whose views have only their segment and last index.
-func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
+func (ms *manifestStore) decodeHistoryManifest(path string, data []byte) (history, error) {
 	content, hasChecksum := wire.StripChecksum(data)
 	content, hasMagic := bytes.CutPrefix(content, []byte(historyMagic))
 	if !hasChecksum || !hasMagic {
@@ -103,13 +103,13 @@ func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
 		return history{}, fmt.Errorf("%s has format version %d, and this program reads versions %d and %d",
 			path, version, historyFormatVersion, formerFormatVersion)
 	}
-	if logID := decoder.ReadUint(); logID != l.id {
-		decoder.Failf("log ID is %x, expected %x", logID, l.id)
+	if logID := decoder.ReadUint(); logID != ms.id {
+		decoder.Failf("log ID is %x, expected %x", logID, ms.id)
 	}
 	decoded := history{filter: decoder.ReadBytes(), hasStart: decoder.ReadBool()}
 	decoded.start = entryID{index: decoder.ReadUint(), term: decoder.ReadUint()}
 	previousIndex := decoded.start.index
-	decoded.segments = l.decodeHistorySegments(decoder)
+	decoded.segments = ms.decodeHistorySegments(decoder)
 	for _, listed := range decoded.segments {
 		if !decoded.hasStart || listed.base.index < previousIndex || listed.last.index <= listed.base.index {
 			decoder.Failf("indexes after %d through %d cannot follow %d", listed.base.index, listed.last.index, previousIndex)
@@ -117,7 +117,7 @@ func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
 		previousIndex = listed.last.index
 	}
 	if decoder.Len() > 0 {
-		decoded.unreadable = l.decodeHistorySegments(decoder)
+		decoded.unreadable = ms.decodeHistorySegments(decoder)
 	}
 	if err := decoder.Finish(); err != nil {
 		return history{}, newCorruptionError(path, "%v", err)
@@ -125,63 +125,63 @@ func (l *Log) decodeHistoryManifest(path string, data []byte) (history, error) {
 	return decoded, nil
 }
 
-func (l *Log) readHistoryFile(path string) (loaded history, data []byte, err error) {
-	err = l.retryHistoryRead(func() (err error) {
-		data, err = disk.ReadFile(l.options.FS, path)
+func (ms *manifestStore) readHistoryFile(path string) (loaded history, data []byte, err error) {
+	err = ms.segments.retryHistoryRead(func() (err error) {
+		data, err = disk.ReadFile(ms.options.FS, path)
 		return err
 	})
 	if err == nil {
-		loaded, err = l.decodeHistoryManifest(path, data)
+		loaded, err = ms.decodeHistoryManifest(path, data)
 	}
 	return loaded, data, err
 }
 
 // readHistoryManifest replaces a missing, damaged or unreadable manifest by its copy. It returns fs.ErrNotExist or
 // ErrCorrupt only if no later attempt can succeed, because the caller then deletes every segment.
-func (l *Log) readHistoryManifest() (history, error) {
+func (ms *manifestStore) readHistoryManifest() (history, error) {
 	isLost := func(err error) bool { return errors.Is(err, ErrCorrupt) || errors.Is(err, fs.ErrNotExist) }
-	path := l.getHistoryManifestPath()
-	loaded, _, err := l.readHistoryFile(path)
+	path := ms.getHistoryManifestPath()
+	loaded, _, err := ms.readHistoryFile(path)
 	if !isLost(err) && !errors.Is(err, errUnreadableSector) {
 		return loaded, err
 	}
-	loaded, data, copyErr := l.readHistoryFile(l.getHistoryCopyPath())
+	loaded, data, copyErr := ms.readHistoryFile(ms.getHistoryCopyPath())
 	switch {
 	case copyErr == nil:
-		l.options.Logger.Warn("replacing the history manifest by its copy", "error", err)
-		_ = disk.ReplaceFile(l.options.FS, path, data) // after a failure, the next start reads the copy again
+		ms.options.Logger.Warn("replacing the history manifest by its copy", "error", err)
+		_ = disk.ReplaceFile(ms.options.FS, path, data) // after a failure, the next start reads the copy again
 		return loaded, nil
 	case isLost(err) && isLost(copyErr):
 		return history{}, err
 	default: // no cause is wrapped, because the live log is intact
 		return history{}, fmt.Errorf("%s; %s; if that persists, delete %s and %s to continue without the history",
-			err.Error(), copyErr.Error(), path, l.getHistoryCopyPath())
+			err.Error(), copyErr.Error(), path, ms.getHistoryCopyPath())
 	}
 }
 
-// loadHistory sets l.history or l.former, without the segments that are still live.
+// load sets k.current or k.former, without the segments that are still live.
 // A damaged or missing one is unreadable.
-func (l *Log) loadHistory(firstSequence uint64) error {
-	loaded, err := l.readHistoryManifest()
+func (k *historyKeeper) load(firstSequence uint64) error {
+	loaded, err := k.manifests.readHistoryManifest()
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil
 	case errors.Is(err, ErrCorrupt):
-		l.options.Logger.Warn("dropping the history because its manifest is damaged", "error", err)
+		k.options.Logger.Warn("dropping the history because its manifest is damaged", "error", err)
 		return nil
 	case err != nil:
 		return err
 	}
 	for _, listed := range loaded.listAllSegments() {
-		l.reserveSequence(listed.sequence) // a new file must not take the name of a missing one
+		k.reserveSequence(listed.sequence) // a new file must not take the name of a missing one
 	}
-	isFormer := l.isFormerLog(loaded, firstSequence)
+	isFormer := k.isFormerLog(loaded, firstSequence)
 	// A reset lists the live segments before it moves the base, and may have stopped in between.
 	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool {
-		return listed.last.index > l.base.index && !isFormer
+		return listed.last.index > k.base.index && !isFormer
 	})
 	for _, listed := range loaded.unreadable {
-		listed.capacity = l.measureFile(listed.segment)
+		listed.capacity = k.segments.measureFile(listed.segment)
 	}
 	var group errgroup.Group
 	var unreadableMutex sync.Mutex
@@ -189,10 +189,10 @@ func (l *Log) loadHistory(firstSequence uint64) error {
 	for position := range loaded.segments {
 		group.Go(func() error {
 			listed := &loaded.segments[position]
-			err := l.retryHistoryRead(func() error { return l.loadHistorySegment(listed) })
+			err := k.segments.retryHistoryRead(func() error { return k.segments.loadHistorySegment(listed) })
 			if errors.Is(err, errUnreadableSector) || errors.Is(err, ErrCorrupt) {
-				l.reportUnreadable(listed.segment, err)
-				listed.capacity = l.measureFile(listed.segment)
+				k.reportUnreadable(listed.segment, err)
+				listed.capacity = k.segments.measureFile(listed.segment)
 				unreadableMutex.Lock()
 				defer unreadableMutex.Unlock()
 				loaded.unreadable = append(loaded.unreadable, *listed)
@@ -205,22 +205,22 @@ func (l *Log) loadHistory(firstSequence uint64) error {
 	err = group.Wait()
 	loaded.segments = slices.DeleteFunc(loaded.segments, func(listed historySegment) bool { return listed.segment == nil })
 	if isFormer {
-		l.former = loaded
+		k.former = loaded
 	} else {
-		l.history = loaded.removeEmptyStart(l.base)
+		k.current = loaded.removeEmptyStart(k.base)
 	}
 	return err
 }
 
 // loadHistorySegment completes the view of listed from its file, which may go on with uncommitted entries.
-func (l *Log) loadHistorySegment(listed *historySegment) error {
-	sealed, err := l.loadSealed(listed.segment)
+func (st *segmentStore) loadHistorySegment(listed *historySegment) error {
+	sealed, err := st.loadSealed(listed.segment)
 	if err != nil {
 		return err
 	}
 	views := []view{sealed}
-	err = l.truncateViews(views, listed.base, listed.last.index+1)
-	l.files.closeSegment(listed.segment)
+	err = st.truncateViews(views, listed.base, listed.last.index+1)
+	st.files.closeSegment(listed.segment)
 	if err != nil {
 		return err
 	}
@@ -234,43 +234,43 @@ func (l *Log) loadHistorySegment(listed *historySegment) error {
 
 // renameHistorySegments gives the former live segments of listed their history names, so that they survive a rollback
 // to protocol version 1. The manifest must no longer name them. Both names are read, so a failure is not fatal.
-func (l *Log) renameHistorySegments(listed history) {
+func (ms *manifestStore) renameHistorySegments(listed history) {
 	var failure error
 	hasRenamed := false
 	for _, retained := range listed.listAllSegments() {
-		if _, err := l.options.FS.Stat(retained.path); err == nil && retained.path != retained.historyPath {
-			hasRenamed, failure = true, cmp.Or(failure, l.options.FS.Rename(retained.path, retained.historyPath))
+		if _, err := ms.options.FS.Stat(retained.path); err == nil && retained.path != retained.historyPath {
+			hasRenamed, failure = true, cmp.Or(failure, ms.options.FS.Rename(retained.path, retained.historyPath))
 		}
 	}
 	if hasRenamed {
-		failure = cmp.Or(failure, disk.SyncDirectory(l.options.FS, l.options.Directory))
+		failure = cmp.Or(failure, disk.SyncDirectory(ms.options.FS, ms.options.Directory))
 	}
 	if failure != nil {
-		l.options.Logger.Warn("a rollback before the next start would delete history segments", "error", failure)
+		ms.options.Logger.Warn("a rollback before the next start would delete history segments", "error", failure)
 	}
 }
 
 // discardUnlisted schedules the removal of the files with these sequences that the history does not list.
-func (l *Log) discardUnlisted(sequences []uint64) {
-	isListed := make(map[uint64]bool, len(l.history.segments))
-	for _, listed := range slices.Concat(l.history.listAllSegments(), l.former.listAllSegments()) {
+func (k *historyKeeper) discardUnlisted(sequences []uint64) {
+	isListed := make(map[uint64]bool, len(k.current.segments))
+	for _, listed := range slices.Concat(k.current.listAllSegments(), k.former.listAllSegments()) {
 		isListed[listed.sequence] = true
 	}
 	for _, sequence := range sequences {
 		if isListed[sequence] {
 			continue
 		}
-		l.reserveSequence(sequence)
-		obsolete := l.newSegment(sequence, 0)
-		obsolete.capacity = l.measureFile(obsolete)
-		l.obsolete = append(l.obsolete, obsolete)
+		k.reserveSequence(sequence)
+		obsolete := k.segments.newSegment(sequence, 0)
+		obsolete.capacity = k.segments.measureFile(obsolete)
+		k.remover.obsolete = append(k.remover.obsolete, obsolete)
 	}
 }
 
 // measureFile returns the size of the file of s, or 0 if it has none.
-func (l *Log) measureFile(s *segment) int64 {
+func (st *segmentStore) measureFile(s *segment) int64 {
 	for _, path := range []string{s.path, s.historyPath} {
-		if info, err := l.options.FS.Stat(path); err == nil {
+		if info, err := st.options.FS.Stat(path); err == nil {
 			return info.Size()
 		}
 	}
@@ -278,8 +278,8 @@ func (l *Log) measureFile(s *segment) int64 {
 }
 
 // reserveSequence keeps new copied segments from taking sequence. Only Open calls it.
-func (l *Log) reserveSequence(sequence uint64) {
+func (k *historyKeeper) reserveSequence(sequence uint64) {
 	if sequence&copiedSequenceBit != 0 {
-		l.copiedCount.Store(max(l.copiedCount.Load(), sequence&^copiedSequenceBit))
+		k.copiedCount.Store(max(k.copiedCount.Load(), sequence&^copiedSequenceBit))
 	}
 }

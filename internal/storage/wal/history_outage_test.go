@@ -36,7 +36,7 @@ func TestDiskOutageDuringReadKeepsHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, options := newLogWithHistory(t)
 		var isArmed atomic.Bool
-		options.FS = injectOutage(options.FS, log.history.segments[0].historyPath, 2, &isArmed)
+		options.FS = injectOutage(options.FS, log.history.current.segments[0].historyPath, 2, &isArmed)
 		require.NoError(t, log.Close())
 		log = openLog(t, options)
 		synctest.Wait()
@@ -52,8 +52,8 @@ func TestDiskOutageDuringReadKeepsHistory(t *testing.T) {
 
 func TestDiskOutageDuringOpenKeepsHistory(t *testing.T) {
 	for name, getPath := range map[string]func(*Log) string{
-		"manifest": (*Log).getHistoryManifestPath,
-		"segment":  func(log *Log) string { return log.history.segments[0].historyPath },
+		"manifest": func(log *Log) string { return log.manifests.getHistoryManifestPath() },
+		"segment":  func(log *Log) string { return log.history.current.segments[0].historyPath },
 	} {
 		for _, failureCount := range []int64{1, 2} {
 			t.Run(fmt.Sprintf("%s/failures=%d", name, failureCount), func(t *testing.T) {
@@ -82,7 +82,7 @@ func TestDiskOutageDuringOpenKeepsHistory(t *testing.T) {
 func TestUnreadableHistorySectorBecomesGap(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, options := newLogWithHistory(t)
-		damaged := log.history.segments[0]
+		damaged := log.history.current.segments[0]
 		require.NoError(t, log.Close())
 		var isUnreadable atomic.Bool
 		options.FS = errorfs.Wrap(options.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {

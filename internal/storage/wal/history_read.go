@@ -27,26 +27,26 @@ func (l *Log) ReadHistory(from, through uint64, maxBytes int) (entries []Entry, 
 	if !errors.Is(err, ErrCompacted) {
 		return entries, false, err
 	}
-	listed, err := l.pinHistory(from)
+	listed, err := l.history.pinSegment(from)
 	if err != nil {
 		return nil, false, err
 	}
 	var request readRequest
 	if from <= through {
-		err = l.retryHistoryRead(func() error {
+		err = l.segments.retryHistoryRead(func() error {
 			request = readRequest{next: from, through: through, remainingBytes: int64(max(maxBytes, 0))}
-			return l.readEntries(&listed.view, &request)
+			return l.segments.readEntries(&listed.view, &request)
 		})
 	}
 	listed.readers.Done()
 	switch {
 	case errors.Is(err, ErrCorrupt):
-		l.markUnreadable(listed.segment, err)
+		l.history.markUnreadable(listed.segment, err)
 		return nil, false, fmt.Errorf("%w: the segment with index %d was damaged", ErrGap, from)
 	case errors.Is(err, errUnreadableSector) && l.options.FailsOnUnreadableHistory:
 		return nil, false, newUnreadableError(listed.segment, err)
 	case errors.Is(err, errUnreadableSector):
-		l.markUnreadable(listed.segment, err)
+		l.history.markUnreadable(listed.segment, err)
 		return nil, false, fmt.Errorf("%w: the segment with index %d is unreadable", ErrGap, from)
 	case errors.Is(err, syscall.EIO):
 		// err is not wrapped, because callers take EIO for a failure of the live log.
@@ -59,16 +59,16 @@ func (l *Log) ReadHistory(from, through uint64, maxBytes int) (entries []Entry, 
 	return request.entries, listed.isEventsOnly, nil
 }
 
-// pinHistory returns the history segment that covers index. The file stays until the caller calls readers.Done.
-func (l *Log) pinHistory(index uint64) (historySegment, error) {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	segments := l.history.segments
+// pinSegment returns the history segment that covers index. The file stays until the caller calls readers.Done.
+func (k *historyKeeper) pinSegment(index uint64) (historySegment, error) {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	segments := k.current.segments
 	position := sort.Search(len(segments), func(candidate int) bool { return segments[candidate].last.index >= index })
 	switch {
-	case l.isClosed:
+	case k.isClosed:
 		return historySegment{}, ErrClosed
-	case !l.history.hasStart || index <= l.history.start.index:
+	case !k.current.hasStart || index <= k.current.start.index:
 		return historySegment{}, fmt.Errorf("%w: index %d is before the history", ErrCompacted, index)
 	case position == len(segments) || index <= segments[position].base.index:
 		return historySegment{}, fmt.Errorf("%w at index %d", ErrGap, index)
@@ -79,7 +79,7 @@ func (l *Log) pinHistory(index uint64) (historySegment, error) {
 
 // retryHistoryRead repeats read after EIO. It returns errUnreadableSector if read fails again after each of
 // diskProbeCount probes. An outage of the device must not count, as it may hit every voter at once.
-func (l *Log) retryHistoryRead(read func() error) error {
+func (st *segmentStore) retryHistoryRead(read func() error) error {
 	for probeCount := 0; ; probeCount++ {
 		err := read()
 		if !errors.Is(err, syscall.EIO) {
@@ -88,28 +88,28 @@ func (l *Log) retryHistoryRead(read func() error) error {
 		if probeCount == diskProbeCount {
 			return fmt.Errorf("%w: %w", errUnreadableSector, err)
 		}
-		if probeErr := l.probeDisk(); probeErr != nil {
+		if probeErr := st.probeDisk(); probeErr != nil {
 			return fmt.Errorf("%w; the disk also fails a probe: %w", err, probeErr)
 		}
-		if syncutil.Sleep(l.ctx, historyReadRetryDelay) != nil {
+		if syncutil.Sleep(st.ctx, historyReadRetryDelay) != nil {
 			return ErrClosed
 		}
 	}
 }
 
-func (l *Log) probeDisk() error {
-	l.probeMutex.Lock()
-	defer l.probeMutex.Unlock()
-	if l.ctx.Err() != nil {
+func (st *segmentStore) probeDisk() error {
+	st.probeMutex.Lock()
+	defer st.probeMutex.Unlock()
+	if st.ctx.Err() != nil {
 		return ErrClosed
 	}
-	return disk.ProbeDirectory(l.options.FS, l.options.Directory)
+	return disk.ProbeDirectory(st.options.FS, st.options.Directory)
 }
 
-func (l *Log) dropDamaged(damaged *segment, cause error) {
-	l.options.Logger.Warn("dropping the rest of a damaged history segment", "file", damaged.path, "error", cause)
-	err := l.dropHistorySegments(func(listed historySegment) bool { return listed.segment == damaged })
+func (k *historyKeeper) dropDamaged(damaged *segment, cause error) {
+	k.options.Logger.Warn("dropping the rest of a damaged history segment", "file", damaged.path, "error", cause)
+	err := k.dropSegments(func(listed historySegment) bool { return listed.segment == damaged })
 	if err != nil && !errors.Is(err, ErrClosed) {
-		l.options.Logger.Warn("the history manifest still lists a dropped segment", "file", damaged.path, "error", err)
+		k.options.Logger.Warn("the history manifest still lists a dropped segment", "file", damaged.path, "error", err)
 	}
 }

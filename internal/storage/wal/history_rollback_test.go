@@ -15,13 +15,13 @@ func TestHistorySurvivesAStartOfVersion1(t *testing.T) {
 				log, options := newLogWithHistory(t)
 				require.NoError(t, log.Close())
 				if isRenameInterrupted {
-					oldest := log.history.segments[0]
+					oldest := log.history.current.segments[0]
 					require.NoError(t, options.FS.Rename(oldest.historyPath, oldest.path))
 					require.NoError(t, openLog(t, options).Close())
 				}
 				// Version 1 removes these files at its start.
 				for sequence := range log.views[0].sequence {
-					require.NoError(t, options.FS.RemoveAll(log.newSegment(sequence, 0).path))
+					require.NoError(t, options.FS.RemoveAll(log.segments.newSegment(sequence, 0).path))
 				}
 
 				log = openLog(t, options)

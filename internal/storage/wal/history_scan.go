@@ -7,8 +7,8 @@ import (
 
 // copyIntactRecords fills gap with the entries of listed whose records verify. It needs neither the header nor the
 // slots of that segment, except for the entry after a damaged one if indexes skip.
-func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
-	data, readErr := l.readDamagedSegment(listed.segment)
+func (st *segmentStore) copyIntactRecords(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
+	data, readErr := st.readDamagedSegment(listed.segment)
 	output := &gapWriter{
 		throughIndex: gap.ThroughIndex,
 		newAppender:  newAppender,
@@ -16,11 +16,11 @@ func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender Ne
 		last:         entryID{index: gap.AfterIndex, term: gap.AfterTerm},
 	}
 	defer output.close()
-	for afterIndex, entry := range l.scanIntactEntries(listed, data) {
+	for afterIndex, entry := range st.scanIntactEntries(listed, data) {
 		if afterIndex < gap.AfterIndex && !listed.isEventsOnly { // it would repeat changes that the log holds
 			continue
 		}
-		if err := cmp.Or(l.ctx.Err(), output.appendEntry(max(afterIndex, gap.AfterIndex), entry)); err != nil {
+		if err := cmp.Or(st.ctx.Err(), output.appendEntry(max(afterIndex, gap.AfterIndex), entry)); err != nil {
 			return err
 		}
 	}
@@ -28,9 +28,9 @@ func (l *Log) copyIntactRecords(listed historySegment, gap Range, newAppender Ne
 }
 
 // scanIntactEntries yields each intact committed entry in data, with the index after which its range begins.
-func (l *Log) scanIntactEntries(listed historySegment, data []byte) iter.Seq2[uint64, Entry] {
-	if l.options.Sparse || listed.isEventsOnly {
-		return l.newSparseScan(listed.base.index).scanSegment(listed.segment, data)
+func (st *segmentStore) scanIntactEntries(listed historySegment, data []byte) iter.Seq2[uint64, Entry] {
+	if st.options.Sparse || listed.isEventsOnly {
+		return st.newSparseScan(listed.base.index).scanSegment(listed.segment, data)
 	}
 	return listed.scanDenseEntries(data)
 }

@@ -63,11 +63,13 @@ func formatRanges(log *Log) string {
 func requireNoOrphan(t testing.TB, log *Log) {
 	t.Helper()
 	synctest.Wait()
-	sequences, _, err := log.listFiles()
+	sequences, _, err := log.segments.listFiles()
 	require.NoError(t, err)
 	for _, sequence := range sequences {
 		isLive := sequence >= log.views[0].sequence && sequence&copiedSequenceBit == 0
-		isListed := slices.ContainsFunc(log.history.segments, func(s historySegment) bool { return s.sequence == sequence })
+		isListed := slices.ContainsFunc(log.history.current.segments, func(s historySegment) bool {
+			return s.sequence == sequence
+		})
 		require.True(t, isLive || isListed, "file %s is an orphan", formatSegmentName(sequence))
 	}
 }
@@ -267,7 +269,7 @@ func TestDamagedHistoryBecomesGap(t *testing.T) {
 			t.Run(fmt.Sprint(name, " of segment ", position), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					log, options := newLogWithHistory(t)
-					damaged := log.history.segments[position]
+					damaged := log.history.current.segments[position]
 					after, through := damaged.base.index, damaged.last.index
 					require.NoError(t, log.Close())
 					require.NoError(t, damage(options.FS, damaged.historyPath))
@@ -292,8 +294,8 @@ func TestDamagedHistoryManifestDropsOnlyHistory(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, options := newLogWithHistory(t)
 		require.NoError(t, log.Close())
-		require.NoError(t, disk.ReplaceFile(options.FS, log.getHistoryManifestPath(), []byte("damaged")))
-		require.NoError(t, disk.ReplaceFile(options.FS, log.getHistoryCopyPath(), []byte("damaged")))
+		require.NoError(t, disk.ReplaceFile(options.FS, log.manifests.getHistoryManifestPath(), []byte("damaged")))
+		require.NoError(t, disk.ReplaceFile(options.FS, log.manifests.getHistoryCopyPath(), []byte("damaged")))
 		log = openLog(t, options)
 		require.Equal(t, "(200,210]", formatRanges(log))
 		requireNoOrphan(t, log)
@@ -303,7 +305,7 @@ func TestDamagedHistoryManifestDropsOnlyHistory(t *testing.T) {
 func TestDeletedHistoryManifestIsReplacedByItsCopy(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		log, options := newLogWithHistory(t)
-		for _, path := range []string{log.getHistoryManifestPath(), log.getHistoryCopyPath()} {
+		for _, path := range []string{log.manifests.getHistoryManifestPath(), log.manifests.getHistoryCopyPath()} {
 			require.NoError(t, log.Close())
 			require.NoError(t, options.FS.Remove(path))
 			log = openLog(t, options)
@@ -314,10 +316,12 @@ func TestDeletedHistoryManifestIsReplacedByItsCopy(t *testing.T) {
 }
 
 func FuzzDecodeHistoryManifest(f *testing.F) {
-	log := &Log{id: 1, options: Options{FS: vfs.NewMem()}}
+	log := newIdleLog(Options{FS: vfs.NewMem()})
+	log.id = 1
 	f.Add([]byte{1, 1, 1, 'f', 1, 0, 0, 2, 1, 0, 0, 5, 0, 2, 7, 1, 9, 1})
 	f.Fuzz(func(t *testing.T, content []byte) {
-		decoded, err := log.decodeHistoryManifest("", wire.AppendChecksum(append([]byte(historyMagic), content...), 0))
+		data := wire.AppendChecksum(append([]byte(historyMagic), content...), 0)
+		decoded, err := log.manifests.decodeHistoryManifest("", data)
 		if err != nil {
 			require.True(t, errors.Is(err, ErrCorrupt) || strings.Contains(err.Error(), "format version"), "%v", err)
 			return
@@ -347,7 +351,7 @@ func TestCopiedHistoryIsCommittedInSegmentsThatFitTheDisk(t *testing.T) {
 
 func TestEarlierReleasesCanReadTheManifestOnlyAfterARepair(t *testing.T) {
 	log, options := newLogWithHistory(t)
-	path := log.getHistoryManifestPath()
+	path := log.manifests.getHistoryManifestPath()
 	requireFormatVersion := func(expected byte) {
 		content, err := disk.ReadFile(options.FS, path)
 		require.NoError(t, err)

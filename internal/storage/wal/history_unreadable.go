@@ -27,24 +27,24 @@ type HistoryAppender interface {
 type NewAppenderFunc func(afterIndex, afterTerm uint64, isEventsOnly bool) (HistoryAppender, error)
 
 // markUnreadable turns failed into a gap, and keeps its file.
-func (l *Log) markUnreadable(failed *segment, cause error) {
-	l.manifestMutex.Lock()
-	defer l.manifestMutex.Unlock()
-	next := l.history
+func (k *historyKeeper) markUnreadable(failed *segment, cause error) {
+	k.manifestMutex.Lock()
+	defer k.manifestMutex.Unlock()
+	next := k.current
 	position := slices.IndexFunc(next.segments, func(listed historySegment) bool { return listed.segment == failed })
 	if position < 0 {
 		return
 	}
-	l.reportUnreadable(failed, cause)
+	k.reportUnreadable(failed, cause)
 	next.unreadable = append(slices.Clip(next.unreadable), next.segments[position])
 	next.segments = slices.Delete(slices.Clone(next.segments), position, position+1)
-	_ = l.shrinkHistory(next) // the previous manifest lists the file too
+	_ = k.shrink(next) // the previous manifest lists the file too
 }
 
-func (l *Log) reportUnreadable(failed *segment, cause error) {
-	l.options.Logger.Warn("a history segment is damaged or unreadable; keeping its file until its entries are copied",
+func (k *historyKeeper) reportUnreadable(failed *segment, cause error) {
+	k.options.Logger.Warn("a history segment is damaged or unreadable; keeping its file until its entries are copied",
 		"file", failed.historyPath, "error", cause)
-	l.metrics.damagedSegments.Inc()
+	k.metrics.damagedSegments.Inc()
 }
 
 // RecoverUnreadableHistory copies what it can read of the unreadable segments into the gaps, and drops those
@@ -53,20 +53,20 @@ func (l *Log) RecoverUnreadableHistory(newAppender NewAppenderFunc) (firstErr er
 	l.recoveryMutex.Lock()
 	defer l.recoveryMutex.Unlock()
 	defer l.recoveringBytes.Store(0)
-	for _, listed := range l.getHistory().unreadable {
+	for _, listed := range l.history.getCurrent().unreadable {
 		l.recoveringBytes.Store(listed.capacity)
 		var err error
-		for _, gap := range l.getHistory().listGaps(listed) {
+		for _, gap := range l.history.getCurrent().listGaps(listed) {
 			// ErrCorrupt deletes the file, so it must not hide a failure that a later call can overcome.
-			if gapErr := l.copyUnreadable(listed, gap, newAppender); err == nil || errors.Is(err, ErrCorrupt) {
+			if gapErr := l.segments.copyUnreadable(listed, gap, newAppender); err == nil || errors.Is(err, ErrCorrupt) {
 				err = cmp.Or(gapErr, err)
 			}
 		}
 		switch {
-		case len(l.getHistory().listGaps(listed)) == 0:
-			err = l.dropHistorySegments(func(other historySegment) bool { return other.segment == listed.segment })
+		case len(l.history.getCurrent().listGaps(listed)) == 0:
+			err = l.history.dropSegments(func(other historySegment) bool { return other.segment == listed.segment })
 		case errors.Is(err, ErrCorrupt):
-			l.dropDamaged(listed.segment, err)
+			l.history.dropDamaged(listed.segment, err)
 			err = nil
 		case err != nil:
 			err = newUnreadableError(listed.segment, err)
@@ -85,7 +85,7 @@ func (l *Log) GetRecoveringBytes() int64 { return l.recoveringBytes.Load() }
 func (l *Log) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func([]Entry) error) error {
 	l.recoveryMutex.Lock() // a recovery would delete the files
 	defer l.recoveryMutex.Unlock()
-	current := l.getHistory()
+	current := l.history.getCurrent()
 	for _, readable := range current.segments {
 		if readable.last.index > afterIndex {
 			throughIndex = min(throughIndex, readable.base.index)
@@ -99,7 +99,7 @@ func (l *Log) VisitUnreadableEntries(afterIndex, throughIndex uint64, visit func
 			AfterIndex: max(visitor.lastIndex, listed.base.index), ThroughIndex: min(throughIndex, listed.last.index),
 		}
 		if gap.AfterIndex < gap.ThroughIndex && visitor.err == nil {
-			_ = l.copyUnreadable(listed, gap, newAppender) // it reports the damage, which CheckReadable reports too
+			_ = l.segments.copyUnreadable(listed, gap, newAppender) // it reports the damage, which CheckReadable reports too
 		}
 	}
 	return visitor.err
@@ -130,7 +130,7 @@ func (l *Log) HasUnreadableEntries(afterIndex, throughIndex uint64) bool {
 
 // CheckReadable names a file for which HasUnreadableEntries holds, or returns nil.
 func (l *Log) CheckReadable(afterIndex, throughIndex uint64) error {
-	current := l.getHistory()
+	current := l.history.getCurrent()
 	for _, listed := range current.unreadable {
 		for _, gap := range current.listGaps(listed) {
 			if max(gap.AfterIndex, afterIndex) < min(gap.ThroughIndex, throughIndex) {
@@ -150,10 +150,10 @@ func newUnreadableError(failed *segment, cause error) error {
 		cause.Error(), failed.historyPath)
 }
 
-func (l *Log) getHistory() history {
-	l.mutex.RLock()
-	defer l.mutex.RUnlock()
-	return l.history
+func (k *historyKeeper) getCurrent() history {
+	k.mutex.RLock()
+	defer k.mutex.RUnlock()
+	return k.current
 }
 
 // listGaps returns the parts of the range of listed that are after the start, and that no readable segment covers.
@@ -176,22 +176,24 @@ func (h history) listGaps(listed historySegment) (gaps []Range) {
 }
 
 // copyUnreadable fills gap with the intact entries of listed.
-func (l *Log) copyUnreadable(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
-	listed.segment = l.newSegment(listed.sequence, 0) // the remover may close the listed one at any time
-	defer l.files.closeSegment(listed.segment)
+func (st *segmentStore) copyUnreadable(listed historySegment, gap Range, newAppender NewAppenderFunc) error {
+	listed.segment = st.newSegment(listed.sequence, 0) // the remover may close the listed one at any time
+	defer st.files.closeSegment(listed.segment)
 	if gap.AfterIndex == listed.base.index {
 		gap.AfterTerm = listed.base.term
 	}
-	rest, err := l.copyReadablePrefix(listed, gap, newAppender)
+	rest, err := st.copyReadablePrefix(listed, gap, newAppender)
 	if errors.Is(err, ErrCorrupt) || errors.Is(err, syscall.EIO) {
-		return cmp.Or(l.copyIntactRecords(listed, rest, newAppender), err)
+		return cmp.Or(st.copyIntactRecords(listed, rest, newAppender), err)
 	}
 	return err
 }
 
 // copyReadablePrefix copies the entries before the first failed read, and returns the rest of gap.
-func (l *Log) copyReadablePrefix(listed historySegment, gap Range, newAppender NewAppenderFunc) (Range, error) {
-	if err := l.loadHistorySegment(&listed); err != nil {
+func (st *segmentStore) copyReadablePrefix(
+	listed historySegment, gap Range, newAppender NewAppenderFunc,
+) (Range, error) {
+	if err := st.loadHistorySegment(&listed); err != nil {
 		return gap, err
 	}
 	appender, err := newAppender(gap.AfterIndex, gap.AfterTerm, listed.isEventsOnly)
@@ -199,9 +201,9 @@ func (l *Log) copyReadablePrefix(listed historySegment, gap Range, newAppender N
 		return gap, err
 	}
 	defer appender.Close()
-	for gap.AfterIndex < gap.ThroughIndex && l.ctx.Err() == nil {
+	for gap.AfterIndex < gap.ThroughIndex && st.ctx.Err() == nil {
 		request := readRequest{next: gap.AfterIndex + 1, through: gap.ThroughIndex, remainingBytes: recoveryReadBytes}
-		if err := l.readEntries(&listed.view, &request); err != nil || len(request.entries) == 0 {
+		if err := st.readEntries(&listed.view, &request); err != nil || len(request.entries) == 0 {
 			return gap, cmp.Or(appender.Commit(), err)
 		}
 		if err := appender.Append(request.entries); err != nil {

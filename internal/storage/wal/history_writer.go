@@ -33,7 +33,7 @@ func (l *Log) NewHistoryWriter(afterIndex, afterTerm uint64, isEventsOnly bool) 
 	defer l.mutex.RUnlock()
 	base := entryID{index: afterIndex, term: afterTerm}
 	return &HistoryWriter{
-		log: l, filter: l.history.filter, isEventsOnly: isEventsOnly, base: base, compactionCount: l.compactionCount,
+		log: l, filter: l.history.current.filter, isEventsOnly: isEventsOnly, base: base, compactionCount: l.compactionCount,
 	}
 }
 
@@ -44,7 +44,7 @@ func (w *HistoryWriter) Append(entry Entry) error {
 	if w.records.count > 0 {
 		lastIndex = w.records.last.index
 	}
-	isSuccessor := w.log.isValidSuccessor(lastIndex, entry.Index) || (w.isEventsOnly && entry.Index > lastIndex)
+	isSuccessor := w.log.segments.isValidSuccessor(lastIndex, entry.Index) || (w.isEventsOnly && entry.Index > lastIndex)
 	if !isSuccessor {
 		return fmt.Errorf("append to history: index %d cannot follow index %d", entry.Index, lastIndex)
 	}
@@ -71,7 +71,7 @@ func (w *HistoryWriter) createSegment() error {
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	created := l.newSegment(copiedSequenceBit|l.copiedCount.Add(1), 0)
+	created := l.segments.newSegment(copiedSequenceBit|l.history.copiedCount.Add(1), 0)
 	file, err := l.options.FS.Create(created.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return fmt.Errorf("create history segment: %w", err)
@@ -117,10 +117,10 @@ func (w *HistoryWriter) sealSegment() (view, error) {
 		return view{}, err
 	}
 	sealed.capacity = records.offset
-	if err := w.log.writeHeader(records.file, sealed.segment); err != nil {
+	if err := w.log.segments.writeHeader(records.file, sealed.segment); err != nil {
 		return view{}, err
 	}
-	if err := w.log.writeSummary(records.file, &sealed); err != nil {
+	if err := w.log.segments.writeSummary(records.file, &sealed); err != nil {
 		return view{}, err
 	}
 	if err := records.file.SyncData(); err != nil {
@@ -137,7 +137,7 @@ func (w *HistoryWriter) Close() {
 	w.records.file.Close() // its content is discarded
 	w.log.mutex.Lock()
 	defer w.log.mutex.Unlock()
-	w.log.discardLocked(w.records.segment)
+	w.log.remover.discardLocked(w.records.segment)
 	w.records, w.output = writer{}, nil
 }
 
@@ -147,7 +147,7 @@ func (l *Log) addHistorySegment(added historySegment, filter []byte, compactionC
 	if err := l.checkWritable(); err != nil {
 		return err
 	}
-	next := l.history
+	next := l.history.current
 	if !bytes.Equal(filter, next.filter) {
 		return errors.New("the log's filter changed while history was copied")
 	}
@@ -171,11 +171,11 @@ func (l *Log) addHistorySegment(added historySegment, filter []byte, compactionC
 	}
 	next.segments = slices.Insert(slices.Clone(next.segments), position, added)
 	// This also syncs the segment's directory entry. A crash before that can lose the file, which is a gap.
-	if err := l.writeHistoryManifest(next); err != nil {
+	if err := l.manifests.writeHistoryManifest(next); err != nil {
 		return err
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.publishHistoryLocked(next)
+	l.history.publishLocked(next)
 	return nil
 }

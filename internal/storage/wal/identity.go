@@ -12,22 +12,22 @@ func (l *Log) GetSyncedCommit() uint64 { return l.syncedCommit.Load() }
 
 // ReadLogID returns the ID of the log in directory, or 0 if no file shows one. It writes nothing.
 func ReadLogID(fileSystem vfs.FS, directory string) uint64 {
-	l := &Log{options: Options{FS: fileSystem, Directory: directory}}
-	if start, err := l.readManifest(); err == nil {
+	l := newIdleLog(Options{FS: fileSystem, Directory: directory})
+	if start, err := l.manifests.readManifest(); err == nil {
 		return start.LogID
 	}
-	sequences, _, _ := l.listFiles() // a failure lists none
+	sequences, _, _ := l.segments.listFiles() // a failure lists none
 	for _, sequence := range sequences {
-		if id, err := l.readHeaderLogID(sequence); err == nil {
+		if id, err := l.segments.readHeaderLogID(sequence); err == nil {
 			return id
 		}
 	}
 	return 0
 }
 
-func (l *Log) readHeaderLogID(sequence uint64) (uint64, error) {
-	s := l.newSegment(sequence, 0)
-	prefix, _, err := l.readPrefix(s)
+func (st *segmentStore) readHeaderLogID(sequence uint64) (uint64, error) {
+	s := st.newSegment(sequence, 0)
+	prefix, _, err := st.readPrefix(s)
 	if err != nil {
 		return 0, err
 	}

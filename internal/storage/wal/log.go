@@ -1,21 +1,3 @@
-// Package wal is the segmented log that holds a node's Raft entries and hard state.
-//
-// Promises:
-//   - What Append wrote before a successful Sync survives a crash. Of the rest, a
-//     prefix survives. The recovered term is never below that of an Append whose
-//     entries survived.
-//   - Damage to synced data is ErrCorrupt, from Open or from the read that meets it.
-//   - After a failed write or sync, or a read that finds damage, nothing more is
-//     written or reported as synced. Reads continue.
-//   - Readers never wait for a write or a sync, and each Read returns entries of
-//     one version of the log.
-//   - Memory use does not grow with the number of entries in sealed segments.
-//   - Committed entries at or below the base may stay readable as history. It can
-//     have gaps, which a read reports and never crosses. Damage there makes a gap.
-//   - A repair keeps each intact committed entry, and copies only those of damaged segments.
-//
-// Callers must not open one directory twice, and must acknowledge an entry only
-// after Sync. Readers see an entry before it is synced.
 package wal
 
 import (
@@ -78,51 +60,59 @@ type Options struct {
 	Registerer prometheus.Registerer
 }
 
+// logConfig is constant once the log is open.
+type logConfig struct {
+	options Options
+	id      uint64 // random; seeds the checksums, so another log's bytes never verify
+	metrics *metrics
+	ctx     context.Context // ends at Close
+}
+
+// sharedState has the locks that the Log shares with its parts, and the start of the live log.
+type sharedState struct {
+	manifestMutex syncutil.Mutex // held by whoever drops or truncates sealed segments, or changes the history
+
+	// mutex guards the fields below, and the segment lists of the Log and its parts. It is never held during I/O.
+	mutex    sync.RWMutex
+	base     entryID
+	isClosed bool
+}
+
 // Log is safe for concurrent use. Lock order: writeMutex, manifestMutex, mutex.
 type Log struct {
+	logConfig
+	sharedState
+
+	segments  segmentStore
+	manifests manifestStore
+	remover   segmentRemover
+	history   historyKeeper
+
 	segmentLimit atomic.Int64 // 0 until SetDiskCapacity
 	syncedCommit atomic.Uint64
 
-	options Options
-	id      uint64 // random; seeds the checksums, so another log's bytes never verify
-	files   fileCache
-	metrics *metrics
-
-	ctx          context.Context // ends at Close
-	cancel       context.CancelFunc
-	goroutines   sync.WaitGroup
-	removeSignal chan struct{}
-	failed       chan struct{}
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	failed     chan struct{}
 
 	writeMutex syncutil.Mutex // serializes Append, Sync, Reset and Close
 	writer     writer
 
-	manifestMutex syncutil.Mutex // held by whoever drops or truncates sealed segments, or changes the history
-	probeMutex    syncutil.Mutex // guards the file of probeDisk
 	recoveryMutex syncutil.Mutex // serializes RecoverUnreadableHistory; taken before the others
-	copiedCount   atomic.Uint64  // numbers the copied segments; no existing file has a higher number
-
 	// recoveringBytes is the size of the unreadable segment whose entries are being copied.
 	recoveringBytes atomic.Int64
 
-	formerLast      Entry  // the result of the last cutFormerLog, if its index is not 0; guarded by manifestMutex
 	compactionCount uint64 // calls of Compact that dropped a segment; written under manifestMutex and mutex
 
-	mutex      sync.RWMutex // guards the fields below; never held during I/O
-	base       entryID
+	holds holdSet
+
+	// sharedState.mutex guards the fields below.
 	views      []view // oldest first; the last is the active segment
 	state      HardState
 	sizeBytes  int64
 	generation uint64 // increases when entries are replaced
 	cache      entryCache
-	obsolete   []*segment // dropped and not yet removed
-	holds      map[*Hold]struct{}
 	err        error
-	isClosed   bool
-
-	history        history // changed only under manifestMutex too
-	historyChanged chan struct{}
-	former         history // changed only under manifestMutex too; see former.go
 }
 
 type entryID struct{ index, term uint64 }
@@ -141,7 +131,7 @@ func Open(options Options) (*Log, error) {
 		_ = l.releaseResources() // err is the cause
 		return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 	}
-	l.goroutines.Go(l.runRemover)
+	l.goroutines.Go(l.remover.run)
 	return l, nil
 }
 
@@ -162,19 +152,26 @@ func newLog(options Options) (*Log, error) {
 	if options.SegmentBytes < minSegmentBytes || options.SegmentBytes > maxSegmentBytes {
 		return nil, fmt.Errorf("open log: SegmentBytes is %d, expected %d to %d", options.SegmentBytes, minSegmentBytes, maxSegmentBytes)
 	}
-	l := &Log{
-		options:      options,
-		files:        fileCache{fileSystem: options.FS, limit: maxOpenFiles},
-		removeSignal: make(chan struct{}, 1),
-		failed:       make(chan struct{}),
-		cache:        entryCache{limitBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)},
-		holds:        map[*Hold]struct{}{},
-
-		historyChanged: make(chan struct{}),
-	}
+	l := newIdleLog(options)
+	l.cache = entryCache{limitBytes: cmp.Or(options.CacheBytes, defaultCacheBytes)}
 	l.ctx, l.cancel = context.WithCancel(context.Background())
 	l.metrics = newMetrics(l)
 	return l, nil
+}
+
+// newIdleLog returns a Log with only its configuration and its parts. It can read manifests and segment headers.
+func newIdleLog(options Options) *Log {
+	l := &Log{logConfig: logConfig{options: options}, failed: make(chan struct{})}
+	l.segments = segmentStore{logConfig: &l.logConfig, files: fileCache{fileSystem: l.options.FS, limit: maxOpenFiles}}
+	l.manifests = manifestStore{logConfig: &l.logConfig, segments: &l.segments}
+	l.remover = segmentRemover{
+		logConfig: &l.logConfig, segments: &l.segments, sharedState: &l.sharedState, signal: make(chan struct{}, 1),
+	}
+	l.history = historyKeeper{
+		logConfig: &l.logConfig, segments: &l.segments, manifests: &l.manifests, remover: &l.remover,
+		sharedState: &l.sharedState, changed: make(chan struct{}),
+	}
+	return l
 }
 
 // Close syncs the log, waits for reads in progress and closes its files. It
@@ -206,14 +203,14 @@ func (l *Log) releaseResources() error {
 	l.goroutines.Wait()
 	l.metrics.unregister()
 	for _, view := range l.views {
-		l.files.closeSegment(view.segment)
+		l.segments.files.closeSegment(view.segment)
 	}
 	l.mutex.RLock() // a HistoryWriter may still discard its segment
-	segments := slices.AppendSeq(slices.Clone(l.obsolete), maps.Keys(l.history.getSegmentSet()))
-	segments = slices.AppendSeq(segments, maps.Keys(l.former.getSegmentSet()))
+	segments := slices.AppendSeq(slices.Clone(l.remover.obsolete), maps.Keys(l.history.current.getSegmentSet()))
+	segments = slices.AppendSeq(segments, maps.Keys(l.history.former.getSegmentSet()))
 	l.mutex.RUnlock()
 	for _, segment := range segments {
-		l.files.closeSegment(segment)
+		l.segments.files.closeSegment(segment)
 	}
 	if l.writer.file == nil {
 		return nil
@@ -294,7 +291,7 @@ func (l *Log) EstimateBytesAfter(index uint64) (total int64) {
 	for position := len(l.views) - 1; position >= 0 && l.views[position].last.index > index; position-- {
 		total += l.views[position].estimateBytesAfter(index)
 	}
-	segments := l.history.segments
+	segments := l.history.current.segments
 	for position := len(segments) - 1; position >= 0 && segments[position].last.index > index; position-- {
 		total += segments[position].estimateBytesAfter(index)
 	}

@@ -69,7 +69,7 @@ func TestInvalidArgumentsChangeNothing(t *testing.T) {
 func TestReadersSeeOneVersionDuringReplacementCompactionAndReset(t *testing.T) {
 	t.Parallel()
 	log := openLog(t, Options{Directory: t.TempDir(), SegmentBytes: 8 << 10, CacheBytes: 2000})
-	log.files.limit = 2
+	log.segments.files.limit = 2
 	const entryBytes = 500
 	var isDone atomic.Bool
 	var readCount atomic.Int64

@@ -232,7 +232,7 @@ func TestRandomOperationsMatchModel(t *testing.T) {
 			if step%37 == 0 {
 				require.NoError(t, w.confirm(w.log.Close()))
 				w.resume(t, openLog(t, options), fmt.Sprintf("seed %d, step %d", seed, step))
-				w.log.files.limit = 2
+				w.log.segments.files.limit = 2
 			}
 			w.verifyReads(t)
 		}

@@ -10,14 +10,14 @@ const (
 // those pages, and on a virtual machine whose host backs a page at its first use that takes ten times as long as
 // the write. A readahead hint would allocate small pages, which take twice as long to write.
 // Appends may run meanwhile. Errors are ignored, because only the speed depends on this.
-func (l *Log) prefault(s *segment) {
-	file, err := l.options.FS.Open(s.path)
+func (st *segmentStore) prefault(s *segment) {
+	file, err := st.options.FS.Open(s.path)
 	if err != nil {
 		return
 	}
 	defer file.Close()
 	buffer := make([]byte, prefaultStepBytes)
-	for offset := int64(0); offset < s.capacity && err == nil && l.ctx.Err() == nil; offset += prefaultStepBytes {
+	for offset := int64(0); offset < s.capacity && err == nil && st.ctx.Err() == nil; offset += prefaultStepBytes {
 		_, err = file.ReadAt(buffer, offset)
 	}
 }

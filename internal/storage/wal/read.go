@@ -46,7 +46,7 @@ func (l *Log) Read(from, through uint64, maxBytes int) ([]Entry, error) {
 			return nil, err
 		}
 		if v.segment != nil {
-			err = l.readEntries(&v, &request)
+			err = l.segments.readEntries(&v, &request)
 			v.readers.Done()
 			if err != nil {
 				return nil, l.latchCorruption(err)
@@ -84,15 +84,16 @@ func (l *Log) readCacheOrPin(request *readRequest) (view, error) {
 }
 
 // readEntries adds entries of v to request with one read of their records.
-func (l *Log) readEntries(v *view, request *readRequest) error {
-	position, err := l.findPosition(v, request.next)
+func (st *segmentStore) readEntries(v *view, request *readRequest) error {
+	position, err := st.findPosition(v, request.next)
 	if err != nil {
 		return err
 	}
 	if position == v.count {
 		return newCorruptionError(v.path, "no slot at or above index %d", request.next)
 	}
-	slots, err := l.readSlots(v, position, int(min(uint64(v.count-position), maxSlotsPerRead, request.through-request.next+1)))
+	slotCount := int(min(uint64(v.count-position), maxSlotsPerRead, request.through-request.next+1))
+	slots, err := st.readSlots(v, position, slotCount)
 	if err != nil {
 		return err
 	}
@@ -112,7 +113,7 @@ func (l *Log) readEntries(v *view, request *readRequest) error {
 	}
 	start := int64(slots[0].offset)
 	data := make([]byte, slots[len(slots)-1].getEndOffset()-start)
-	if err := l.files.readAt(v.segment, data, start); err != nil {
+	if err := st.files.readAt(v.segment, data, start); err != nil {
 		return err
 	}
 	for _, expected := range slots {
@@ -144,7 +145,7 @@ func (l *Log) Term(index uint64) (uint64, error) {
 	if v.commonTerm != 0 && v.isDense() && index >= v.firstIndex {
 		return v.commonTerm, nil
 	}
-	found, err := l.findSlot(&v, index)
+	found, err := l.segments.findSlot(&v, index)
 	return found.term, l.latchCorruption(err)
 }
 
@@ -159,7 +160,7 @@ func (l *Log) ReadData(index uint64, offset uint32, destination []byte) error {
 	found := newSlot(entry, 0)
 	if v.segment != nil {
 		defer v.readers.Done()
-		if found, err = l.findSlot(&v, index); err != nil {
+		if found, err = l.segments.findSlot(&v, index); err != nil {
 			return l.latchCorruption(err)
 		}
 	}
@@ -171,7 +172,7 @@ func (l *Log) ReadData(index uint64, offset uint32, destination []byte) error {
 		return nil
 	}
 	dataOffset := int64(found.offset) + recordHeaderBytes + entryPrefixBytes + int64(found.controlBytes)
-	return l.latchCorruption(l.files.readAt(v.segment, destination, dataOffset+int64(offset)))
+	return l.latchCorruption(l.segments.files.readAt(v.segment, destination, dataOffset+int64(offset)))
 }
 
 // findEntry returns the cached entry, or else pins the segment that covers index.

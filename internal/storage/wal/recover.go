@@ -27,13 +27,13 @@ func (l *Log) load() error {
 	if err := disk.SyncDirectory(fileSystem, directory); err != nil {
 		return err
 	}
-	sequences, temporaryNames, err := l.listFiles()
+	sequences, temporaryNames, err := l.segments.listFiles()
 	if err != nil {
 		return err
 	}
 	firstCopied, _ := slices.BinarySearch(sequences, copiedSequenceBit)
 	sequences, copiedSequences := sequences[:firstCopied], sequences[firstCopied:]
-	start, err := l.readManifest()
+	start, err := l.manifests.readManifest()
 	if errors.Is(err, fs.ErrNotExist) {
 		start, err = l.initialize(sequences)
 		sequences = []uint64{start.FirstSequence}
@@ -43,16 +43,16 @@ func (l *Log) load() error {
 	}
 	l.id, l.base, l.state = start.LogID, entryID{start.BaseIndex, start.BaseTerm}, start.State
 	obsoleteCount, _ := slices.BinarySearch(sequences, start.FirstSequence)
-	if err := l.loadHistory(start.FirstSequence); err != nil {
+	if err := l.history.load(start.FirstSequence); err != nil {
 		return err
 	}
-	l.discardUnlisted(slices.Concat(sequences[:obsoleteCount], copiedSequences))
+	l.history.discardUnlisted(slices.Concat(sequences[:obsoleteCount], copiedSequences))
 	// A gap in the sequences shows as a missing file.
 	if err := l.loadSegments(start.FirstSequence, max(len(sequences)-obsoleteCount, 1)); err != nil {
 		return err
 	}
-	l.renameHistorySegments(l.history) // a reset may have stopped before it
-	l.renameHistorySegments(l.former)
+	l.manifests.renameHistorySegments(l.history.current) // a reset may have stopped before it
+	l.manifests.renameHistorySegments(l.history.former)
 	for _, name := range temporaryNames {
 		if err := disk.RemoveInSteps(l.ctx, fileSystem, fileSystem.PathJoin(directory, name)); err != nil {
 			return err
@@ -61,8 +61,8 @@ func (l *Log) load() error {
 	return nil
 }
 
-func (l *Log) listFiles() (sequences []uint64, temporaryNames []string, err error) {
-	names, err := l.options.FS.List(l.options.Directory)
+func (st *segmentStore) listFiles() (sequences []uint64, temporaryNames []string, err error) {
+	names, err := st.options.FS.List(st.options.Directory)
 	for _, name := range names {
 		name, isTemporary := strings.CutSuffix(name, disk.TemporarySuffix)
 		sequence, isSegment := parseSegmentName(name)
@@ -76,10 +76,10 @@ func (l *Log) listFiles() (sequences []uint64, temporaryNames []string, err erro
 	return slices.Compact(sequences), temporaryNames, err
 }
 
-func (l *Log) readManifest() (start manifest, err error) {
-	data, err := disk.ReadFile(l.options.FS, l.getManifestPath())
+func (ms *manifestStore) readManifest() (start manifest, err error) {
+	data, err := disk.ReadFile(ms.options.FS, ms.getManifestPath())
 	if err == nil {
-		err = decodeBlock(l.getManifestPath(), manifestMagic, data, &start)
+		err = decodeBlock(ms.getManifestPath(), manifestMagic, data, &start)
 	}
 	return start, err
 }
@@ -88,27 +88,29 @@ func (l *Log) readManifest() (start manifest, err error) {
 // attempt leaves at most that segment, with no record.
 func (l *Log) initialize(sequences []uint64) (manifest, error) {
 	l.id = rand.Uint64()
-	first := l.newSegment(1, min(initialSegmentBytes, l.options.SegmentBytes))
+	first := l.segments.newSegment(1, min(initialSegmentBytes, l.options.SegmentBytes))
 	if len(sequences) > 0 {
-		missingError := newCorruptionError(l.getManifestPath(), "file is missing, but %d segments exist", len(sequences))
+		missingError := newCorruptionError(l.manifests.getManifestPath(), "file is missing, but %d segments exist",
+			len(sequences))
 		if !slices.Equal(sequences, []uint64{first.sequence}) {
 			return manifest{}, missingError
 		}
-		if prefix, _, err := l.readPrefix(first); err != nil {
+		if prefix, _, err := l.segments.readPrefix(first); err != nil {
 			return manifest{}, err
 		} else if !isZero(prefix[firstRecordOffset:]) {
 			return manifest{}, missingError
 		}
 	}
-	if err := l.createSegment(first, nil); err != nil {
+	if err := l.segments.createSegment(first, nil); err != nil {
 		return manifest{}, err
 	}
-	return manifest{LogID: l.id, FirstSequence: first.sequence}, l.writeManifest(first.sequence, entryID{}, HardState{})
+	start := manifest{LogID: l.id, FirstSequence: first.sequence}
+	return start, l.manifests.writeManifest(first.sequence, entryID{}, HardState{})
 }
 
 // readPrefix reads the header, the summary and the first record's header.
-func (l *Log) readPrefix(s *segment) (prefix []byte, fileBytes int64, err error) {
-	file, err := openSegmentFile(l.options.FS, s)
+func (st *segmentStore) readPrefix(s *segment) (prefix []byte, fileBytes int64, err error) {
+	file, err := openSegmentFile(st.options.FS, s)
 	if err != nil {
 		return nil, 0, err
 	}
@@ -122,8 +124,8 @@ func (l *Log) readPrefix(s *segment) (prefix []byte, fileBytes int64, err error)
 }
 
 // verifyHeader sets s.capacity and returns the prefix of the file.
-func (l *Log) verifyHeader(s *segment) ([]byte, error) {
-	prefix, fileBytes, err := l.readPrefix(s)
+func (st *segmentStore) verifyHeader(s *segment) ([]byte, error) {
+	prefix, fileBytes, err := st.readPrefix(s)
 	if err != nil {
 		return nil, err
 	}
@@ -131,15 +133,15 @@ func (l *Log) verifyHeader(s *segment) ([]byte, error) {
 	if err := decodeBlock(s.path, headerMagic, prefix, &header); err != nil {
 		return nil, err
 	}
-	if actual := (segmentHeader{l.id, s.sequence, fileBytes}); header != actual || fileBytes > maxSegmentBytes {
+	if actual := (segmentHeader{st.id, s.sequence, fileBytes}); header != actual || fileBytes > maxSegmentBytes {
 		return nil, newCorruptionError(s.path, "header has %+v, but the manifest and the file have %+v", header, actual)
 	}
 	s.capacity = fileBytes
 	return prefix, nil
 }
 
-func (l *Log) loadSealed(s *segment) (view, error) {
-	prefix, err := l.verifyHeader(s)
+func (st *segmentStore) loadSealed(s *segment) (view, error) {
+	prefix, err := st.verifyHeader(s)
 	if err != nil {
 		return view{}, err
 	}
@@ -147,7 +149,7 @@ func (l *Log) loadSealed(s *segment) (view, error) {
 	if err := decodeBlock(s.path, summaryMagic, prefix[summaryOffset:], &summary); err != nil {
 		return view{}, err
 	}
-	if summary.LogID != l.id || summary.Sequence != s.sequence || summary.SlotsOffset < firstRecordOffset ||
+	if summary.LogID != st.id || summary.Sequence != s.sequence || summary.SlotsOffset < firstRecordOffset ||
 		summary.SlotsOffset > s.capacity || summary.SlotCount < 0 || summary.SlotCount > (s.capacity-summary.SlotsOffset)/slotBytes {
 		return view{}, newCorruptionError(s.path, "invalid summary %+v", summary)
 	}
@@ -160,8 +162,8 @@ func (l *Log) loadSealed(s *segment) (view, error) {
 func (l *Log) loadSegments(firstSequence uint64, fileCount int) error {
 	// A record in the last file proves that every other seal is durable. Without
 	// one, the last file may be a spare, and its predecessor the active segment.
-	lastFile := l.newSegment(firstSequence+uint64(fileCount-1), 0)
-	prefix, err := l.verifyHeader(lastFile)
+	lastFile := l.segments.newSegment(firstSequence+uint64(fileCount-1), 0)
+	prefix, err := l.segments.verifyHeader(lastFile)
 	if err != nil {
 		return err
 	}
@@ -174,7 +176,7 @@ func (l *Log) loadSegments(firstSequence uint64, fileCount int) error {
 	group.SetLimit(summaryReadConcurrency)
 	for position := range sealed {
 		group.Go(func() (err error) {
-			sealed[position], err = l.loadSealed(l.newSegment(firstSequence+uint64(position), 0))
+			sealed[position], err = l.segments.loadSealed(l.segments.newSegment(firstSequence+uint64(position), 0))
 			return err
 		})
 	}
@@ -189,7 +191,7 @@ func (l *Log) loadSegments(firstSequence uint64, fileCount int) error {
 	}
 	var scans []*scan
 	for sequence := firstSequence + uint64(sealedCount); ; sequence++ { // a seal without a successor is a missing file
-		result, err := l.scanSegment(l.newSegment(sequence, 0))
+		result, err := l.scanSegment(l.segments.newSegment(sequence, 0))
 		if err == nil {
 			err = l.addRecoveredView(result.view)
 		}
@@ -217,7 +219,7 @@ func (l *Log) addRecoveredView(v view) error {
 		// Every checksum is valid, so the data is intact and must not be discarded.
 		return fmt.Errorf("%s skips indexes after %d, but Sparse is not set", v.path, last.index)
 	case v.firstIndex <= last.index:
-		if err := l.truncateViews(l.views, l.base, v.firstIndex); err != nil {
+		if err := l.segments.truncateViews(l.views, l.base, v.firstIndex); err != nil {
 			return err
 		}
 	}
@@ -233,7 +235,7 @@ func (l *Log) resume(scans []*scan, lastFile *segment) error {
 		if err := disk.BreakHardLinks(l.options.FS, result.path); err != nil {
 			return err
 		}
-		if err := l.repair(result); err != nil {
+		if err := l.segments.repair(result); err != nil {
 			return fmt.Errorf("recover %s: %w", result.path, err)
 		}
 	}

@@ -34,7 +34,7 @@ func (l *Log) beginRepair(defaultFilter []byte) error {
 	if err != nil {
 		return err
 	}
-	former, err := l.readHistoryManifest()
+	former, err := l.manifests.readHistoryManifest()
 	if err != nil && !isDamage(err) {
 		return err
 	}
@@ -61,14 +61,14 @@ func (l *Log) beginRepair(defaultFilter []byte) error {
 			lastSequence = max(lastSequence, sequence)
 		}
 	}
-	if err := l.writeFormerManifest(former); err != nil {
+	if err := l.manifests.writeFormerManifest(former); err != nil {
 		return err
 	}
-	first := l.newSegment(lastSequence+1, minSegmentBytes+sectorBytes)
-	if err := l.createSegment(first, nil); err != nil {
+	first := l.segments.newSegment(lastSequence+1, minSegmentBytes+sectorBytes)
+	if err := l.segments.createSegment(first, nil); err != nil {
 		return err
 	}
-	return l.writeManifest(first.sequence, entryID{}, HardState{})
+	return l.manifests.writeManifest(first.sequence, entryID{}, HardState{})
 }
 
 // isDamage reports whether err describes a file, and not a disk that may work again later.
@@ -78,12 +78,12 @@ func isDamage(err error) bool {
 
 // loadDamagedManifest sets l.id, and returns the sequences of all files. start is nil if the manifest is damaged.
 func (l *Log) loadDamagedManifest() (sequences []uint64, start *manifest, err error) {
-	if sequences, _, err = l.listFiles(); err != nil {
+	if sequences, _, err = l.segments.listFiles(); err != nil {
 		return nil, nil, err
 	}
 	var loaded manifest
-	err = l.retryHistoryRead(func() (err error) {
-		loaded, err = l.readManifest()
+	err = l.segments.retryHistoryRead(func() (err error) {
+		loaded, err = l.manifests.readManifest()
 		return err
 	})
 	if err == nil {
@@ -94,8 +94,8 @@ func (l *Log) loadDamagedManifest() (sequences []uint64, start *manifest, err er
 		if !isDamage(err) {
 			break
 		}
-		err = l.retryHistoryRead(func() (err error) {
-			l.id, err = l.readHeaderLogID(sequence)
+		err = l.segments.retryHistoryRead(func() (err error) {
+			l.id, err = l.segments.readHeaderLogID(sequence)
 			return err
 		})
 	}
@@ -139,20 +139,20 @@ type rangeFinder struct {
 func (l *Log) findCommittedRanges(sequences []uint64, start *manifest) ([]historySegment, error) {
 	known := *cmp.Or(start, &manifest{})
 	sequences = slices.DeleteFunc(slices.Clone(sequences), func(sequence uint64) bool {
-		_, err := l.options.FS.Stat(l.newSegment(sequence, 0).path)
+		_, err := l.options.FS.Stat(l.segments.newSegment(sequence, 0).path)
 		return sequence < known.FirstSequence || sequence&copiedSequenceBit != 0 || errors.Is(err, fs.ErrNotExist)
 	})
 	if err := l.sealActiveSegment(sequences); err != nil {
 		return nil, err
 	}
-	finder := rangeFinder{log: l, sparse: l.newSparseScan(known.BaseIndex)}
+	finder := rangeFinder{log: l, sparse: l.segments.newSparseScan(known.BaseIndex)}
 	nextSequence := known.FirstSequence
 	for _, sequence := range sequences {
 		if sequence != nextSequence {
 			finder.dense.hasMissedRecords, finder.sparse.isAfterIndexKnown = true, false
 		}
 		nextSequence = sequence + 1
-		if err := finder.addSegment(l.newSegment(sequence, 0)); err != nil {
+		if err := finder.addSegment(l.segments.newSegment(sequence, 0)); err != nil {
 			return nil, err
 		}
 	}
@@ -163,12 +163,12 @@ func (l *Log) findCommittedRanges(sequences []uint64, start *manifest) ([]histor
 // An earlier segment without a seal stays so, because a seal states that the next segment continues it.
 func (l *Log) sealActiveSegment(sequences []uint64) error {
 	for _, sequence := range slices.Backward(sequences) {
-		s := l.newSegment(sequence, 0)
-		if _, err := l.loadSealed(s); err == nil {
+		s := l.segments.newSegment(sequence, 0)
+		if _, err := l.segments.loadSealed(s); err == nil {
 			return nil
 		}
 		var result *scan
-		err := l.retryHistoryRead(func() (err error) {
+		err := l.segments.retryHistoryRead(func() (err error) {
 			result, err = l.scanSegment(s)
 			return err
 		})
@@ -193,7 +193,7 @@ func (l *Log) writeSeal(result *scan) error {
 	if err := disk.BreakHardLinks(l.options.FS, result.path); err != nil {
 		return err
 	}
-	if err := l.repair(result); err != nil || result.slotsOffset != 0 {
+	if err := l.segments.repair(result); err != nil || result.slotsOffset != 0 {
 		return err
 	}
 	if err := l.activate(result.view, result.endOffset); err != nil {
@@ -205,7 +205,7 @@ func (l *Log) writeSeal(result *scan) error {
 	if err := l.writeAndSync(); err != nil {
 		return err
 	}
-	if err := l.writeSummary(w.file, &sealed); err != nil {
+	if err := l.segments.writeSummary(w.file, &sealed); err != nil {
 		return err
 	}
 	return w.file.SyncData()
@@ -213,9 +213,9 @@ func (l *Log) writeSeal(result *scan) error {
 
 func (f *rangeFinder) addSegment(s *segment) error {
 	l := f.log
-	defer l.files.closeSegment(s)
-	err := l.retryHistoryRead(func() error {
-		sealed, err := l.loadSealed(s)
+	defer l.segments.files.closeSegment(s)
+	err := l.segments.retryHistoryRead(func() error {
+		sealed, err := l.segments.loadSealed(s)
 		switch {
 		case err != nil:
 			return err
@@ -228,7 +228,7 @@ func (f *rangeFinder) addSegment(s *segment) error {
 	if !isDamage(err) {
 		return err
 	}
-	data, err := l.readIntactSectors(s)
+	data, err := l.segments.readIntactSectors(s)
 	if err != nil {
 		return err
 	}
@@ -241,9 +241,9 @@ func (f *rangeFinder) addSegment(s *segment) error {
 }
 
 // readIntactSectors is readDamagedSegment that fails only during an outage of the disk.
-func (l *Log) readIntactSectors(s *segment) (data []byte, err error) {
-	err = l.retryHistoryRead(func() (err error) {
-		data, err = l.readDamagedSegment(s)
+func (st *segmentStore) readIntactSectors(s *segment) (data []byte, err error) {
+	err = st.retryHistoryRead(func() (err error) {
+		data, err = st.readDamagedSegment(s)
 		return err
 	})
 	if isDamage(err) {
@@ -256,16 +256,16 @@ func (l *Log) readIntactSectors(s *segment) (data []byte, err error) {
 // segments, and those from the last committed one on.
 func (f *rangeFinder) addSealedDense(sealed view) error {
 	if sealed.count > 0 {
-		position, err := f.log.findPosition(&sealed, min(sealed.sealState.Commit, sealed.last.index))
+		position, err := f.log.segments.findPosition(&sealed, min(sealed.sealState.Commit, sealed.last.index))
 		if err != nil {
 			return err
 		}
-		first, err := f.log.readSlots(&sealed, 0, 1)
+		first, err := f.log.segments.readSlots(&sealed, 0, 1)
 		if err != nil {
 			return err
 		}
 		position = max(position, 1)
-		rest, err := f.log.readSlots(&sealed, position, sealed.count-position)
+		rest, err := f.log.segments.readSlots(&sealed, position, sealed.count-position)
 		if err != nil {
 			return err
 		}
@@ -305,7 +305,7 @@ func (f *rangeFinder) addSealedSparse(sealed view) error {
 		return newCorruptionError(sealed.path, "the index before entry %d is unknown", sealed.firstIndex)
 	default:
 		f.addRange(sealed.segment, f.sparse.afterIndex, sealed.last)
-		f.sparse = f.log.newSparseScan(sealed.last.index)
+		f.sparse = f.log.segments.newSparseScan(sealed.last.index)
 	}
 	return nil
 }

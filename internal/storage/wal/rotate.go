@@ -66,7 +66,27 @@ func (l *Log) chooseCapacity() int64 {
 	if w := &l.writer; time.Since(w.startTime) < fastFillDuration {
 		capacity = max(capacity, 4*w.capacity)
 	}
-	return min(capacity, l.getMaxSegmentBytes())
+	capacity = min(capacity, l.getMaxSegmentBytes())
+	if capacity == l.segmentLimit.Load() {
+		return fitCapacity(capacity, l.writer.largestRecordBytes)
+	}
+	return capacity
+}
+
+// fitCapacity shortens limitBytes to a whole number of large records of recordBytes. The unused end of a segment could
+// otherwise be half of it, and a voter with a small disk would need twice the leader's space for the same floor.
+func fitCapacity(limitBytes, recordBytes int64) int64 {
+	const (
+		smallRecordsPerSegment = 16
+		// The margin is for the small records between the large ones, and for their variation.
+		minMarginBytes, recordToMarginRatio = 2 << 10, 32
+	)
+	paddedBytes := recordBytes + max(recordBytes/recordToMarginRatio, minMarginBytes)
+	recordCount := limitBytes / paddedBytes
+	if recordCount == 0 || recordCount >= smallRecordsPerSegment {
+		return limitBytes
+	}
+	return recordCount * paddedBytes / sectorBytes * sectorBytes
 }
 
 // getMaxSegmentBytes returns Options.SegmentBytes, or the limit from SetDiskCapacity if that is lower.
@@ -84,14 +104,17 @@ func (l *Log) startSpare() {
 	if hasLargeSyncs {
 		cancel()
 	}
-	next := &spare{segment: l.newSegment(w.sequence+1, l.chooseCapacity()), stopZeroFill: cancel, done: make(chan struct{})}
+	next := &spare{
+		segment: l.segments.newSegment(w.sequence+1, l.chooseCapacity()), stopZeroFill: cancel,
+		done: make(chan struct{}),
+	}
 	w.spare = next
 	// At full speed the zeros delay concurrent syncs, so they are spread over half
 	// of the time that the rest of the active segment is expected to take.
 	stepCount := max(next.segment.capacity/zeroFillStepBytes, 1)
 	pause := min(time.Since(w.startTime)/2/time.Duration(stepCount), maxZeroFillPause)
 	l.goroutines.Go(func() {
-		next.err = l.createSegment(next.segment, func() bool {
+		next.err = l.segments.createSegment(next.segment, func() bool {
 			select {
 			case <-ctx.Done():
 			case <-time.After(pause):
@@ -100,7 +123,7 @@ func (l *Log) startSpare() {
 		})
 		close(next.done)
 		if hasLargeSyncs && next.err == nil && next.segment.capacity >= minPrefaultBytes {
-			l.prefault(next.segment)
+			l.segments.prefault(next.segment)
 		}
 	})
 }
@@ -117,19 +140,19 @@ func (l *Log) takeSpare(minCapacity, fallbackCapacity int64) (*segment, error) {
 			return next.segment, nil
 		}
 	}
-	created := l.newSegment(l.writer.sequence+1, max(minCapacity, fallbackCapacity))
-	err := l.createSegment(created, nil)
+	created := l.segments.newSegment(l.writer.sequence+1, max(minCapacity, fallbackCapacity))
+	err := l.segments.createSegment(created, nil)
 	if smallest := max(minCapacity, initialSegmentBytes); disk.IsFull(err) && smallest < created.capacity {
-		created = l.newSegment(created.sequence, smallest)
-		err = l.createSegment(created, nil)
+		created = l.segments.newSegment(created.sequence, smallest)
+		err = l.segments.createSegment(created, nil)
 	}
 	return created, err
 }
 
 // createSegment gives the file its name only once its header and size are
 // durable. It writes zeros for as long as shouldZeroFill, which may be nil, agrees.
-func (l *Log) createSegment(s *segment, shouldZeroFill func() bool) error {
-	return disk.ReplaceFileWith(l.options.FS, s.path, func(file vfs.File) error {
+func (st *segmentStore) createSegment(s *segment, shouldZeroFill func() bool) error {
+	return disk.ReplaceFileWith(st.options.FS, s.path, func(file vfs.File) error {
 		if err := disk.Allocate(file, s.capacity); err != nil {
 			return err
 		}
@@ -138,12 +161,12 @@ func (l *Log) createSegment(s *segment, shouldZeroFill func() bool) error {
 				return err
 			}
 		}
-		return l.writeHeader(file, s)
+		return st.writeHeader(file, s)
 	})
 }
 
-func (l *Log) writeHeader(file vfs.File, s *segment) error {
-	header := segmentHeader{LogID: l.id, Sequence: s.sequence, Capacity: s.capacity}
+func (st *segmentStore) writeHeader(file vfs.File, s *segment) error {
+	header := segmentHeader{LogID: st.id, Sequence: s.sequence, Capacity: s.capacity}
 	if _, err := file.WriteAt(encodeBlock(headerMagic, header), 0); err != nil {
 		return fmt.Errorf("write header of %s: %w", s.path, err)
 	}
@@ -182,7 +205,7 @@ func (l *Log) rotateWith(recordBytes, fallbackCapacity int64) error {
 	}
 	w := &l.writer
 	sealed := w.bufferSeal()
-	if err := l.writeSummary(w.file, &sealed); err != nil {
+	if err := l.segments.writeSummary(w.file, &sealed); err != nil {
 		return err
 	}
 	if err := l.writeAndSync(); err != nil {
@@ -199,8 +222,11 @@ func (l *Log) rotateWith(recordBytes, fallbackCapacity int64) error {
 	return nil
 }
 
-func (l *Log) writeSummary(file vfs.File, v *view) error {
-	summary := segmentSummary{l.id, v.sequence, v.slotsOffset, int64(v.count), v.firstIndex, v.last.index, v.last.term, v.commonTerm, v.sealState}
+func (st *segmentStore) writeSummary(file vfs.File, v *view) error {
+	summary := segmentSummary{
+		st.id, v.sequence, v.slotsOffset, int64(v.count), v.firstIndex, v.last.index,
+		v.last.term, v.commonTerm, v.sealState,
+	}
 	if _, err := file.WriteAt(encodeBlock(summaryMagic, summary), summaryOffset); err != nil {
 		return fmt.Errorf("write summary of %s: %w", v.path, err)
 	}
@@ -222,6 +248,6 @@ func (l *Log) activate(v view, offset int64) error {
 	}
 	w.view, w.file, w.isDirty = v, file, false
 	w.offset, w.syncedOffset, w.startOffset = offset, offset, offset
-	w.startTime, w.syncCount = time.Now(), 0
+	w.startTime, w.syncCount, w.largestRecordBytes = time.Now(), 0, 0
 	return nil
 }

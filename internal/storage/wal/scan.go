@@ -19,7 +19,7 @@ type scan struct {
 
 // scanSegment reads the valid records of s and applies their states to l.state.
 func (l *Log) scanSegment(s *segment) (*scan, error) {
-	if _, err := l.verifyHeader(s); err != nil {
+	if _, err := l.segments.verifyHeader(s); err != nil {
 		return nil, err
 	}
 	file, err := openSegmentFile(l.options.FS, s)
@@ -60,7 +60,7 @@ func (l *Log) replayRecord(v *view, kind recordKind, payload []byte, offset int6
 	case kindEntry:
 		entry, ok := parseEntryPayload(payload)
 		if ok && v.count > 0 && entry.Index <= v.last.index {
-			position, _ := l.findPosition(v, entry.Index) // the slots are in memory
+			position, _ := l.segments.findPosition(v, entry.Index) // the slots are in memory
 			v.slots, v.count = v.slots[:position], position
 		}
 		v.addSlot(newSlot(entry, offset))
@@ -125,11 +125,11 @@ func isZero(data []byte) bool {
 // page cache can hold clean pages that never reached the disk, which a further
 // sync would skip. So it rewrites the unconfirmed records, and zeroes the tail
 // even if it reads as zeros.
-func (l *Log) repair(result *scan) error {
+func (st *segmentStore) repair(result *scan) error {
 	if result.isTorn {
-		l.options.Logger.Info("trimming the unsynced tail of the log", "file", result.path, "offset", result.endOffset)
+		st.options.Logger.Info("trimming the unsynced tail of the log", "file", result.path, "offset", result.endOffset)
 	}
-	file, err := l.options.FS.OpenReadWrite(result.path, vfs.WriteCategoryUnspecified)
+	file, err := st.options.FS.OpenReadWrite(result.path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
@@ -138,7 +138,7 @@ func (l *Log) repair(result *scan) error {
 		return err
 	}
 	if result.slotsOffset != 0 {
-		err = l.writeSummary(file, &result.view)
+		err = st.writeSummary(file, &result.view)
 	} else {
 		err = writeZeros(file, result.endOffset, result.capacity, func() bool { return true })
 	}

@@ -11,6 +11,8 @@ import (
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
 const (
@@ -37,11 +39,19 @@ type segment struct {
 	cachedFile cachedFile
 }
 
-func (l *Log) newSegment(sequence uint64, capacity int64) *segment {
+// segmentStore creates, reads and salvages segment files. It does not know which segments belong to the log.
+type segmentStore struct {
+	*logConfig
+
+	files      fileCache
+	probeMutex syncutil.Mutex // guards the file of probeDisk
+}
+
+func (st *segmentStore) newSegment(sequence uint64, capacity int64) *segment {
 	return &segment{
-		salt: computeSalt(l.id, sequence), sequence: sequence, capacity: capacity,
-		path:        l.options.FS.PathJoin(l.options.Directory, formatSegmentName(sequence)),
-		historyPath: l.options.FS.PathJoin(l.options.Directory, formatHistoryName(sequence)),
+		salt: computeSalt(st.id, sequence), sequence: sequence, capacity: capacity,
+		path:        st.options.FS.PathJoin(st.options.Directory, formatSegmentName(sequence)),
+		historyPath: st.options.FS.PathJoin(st.options.Directory, formatHistoryName(sequence)),
 	}
 }
 
@@ -101,12 +111,12 @@ func (s *segment) readAt(file vfs.File, destination []byte, offset int64) error 
 }
 
 // readSlots returns count slots, starting at position.
-func (l *Log) readSlots(v *view, position, count int) ([]slot, error) {
+func (st *segmentStore) readSlots(v *view, position, count int) ([]slot, error) {
 	if v.slotsOffset == 0 {
 		return v.slots[position : position+count], nil
 	}
 	data, offset := make([]byte, count*slotBytes), v.slotsOffset+int64(position)*slotBytes
-	if err := l.files.readAt(v.segment, data, offset); err != nil {
+	if err := st.files.readAt(v.segment, data, offset); err != nil {
 		return nil, err
 	}
 	slots := make([]slot, count)
@@ -121,7 +131,7 @@ func (l *Log) readSlots(v *view, position, count int) ([]slot, error) {
 }
 
 // findPosition returns the position of the first entry at or above index, or v.count.
-func (l *Log) findPosition(v *view, index uint64) (position int, err error) {
+func (st *segmentStore) findPosition(v *view, index uint64) (position int, err error) {
 	switch {
 	case v.count == 0 || index <= v.firstIndex:
 		return 0, nil
@@ -133,7 +143,7 @@ func (l *Log) findPosition(v *view, index uint64) (position int, err error) {
 	position = sort.Search(v.count, func(candidate int) bool {
 		var slots []slot
 		if err == nil {
-			slots, err = l.readSlots(v, candidate, 1)
+			slots, err = st.readSlots(v, candidate, 1)
 		}
 		return err != nil || slots[0].index >= index
 	})
@@ -141,12 +151,12 @@ func (l *Log) findPosition(v *view, index uint64) (position int, err error) {
 }
 
 // findSlot returns the slot of index, which must not exceed v.last.index.
-func (l *Log) findSlot(v *view, index uint64) (slot, error) {
-	position, err := l.findPosition(v, index)
+func (st *segmentStore) findSlot(v *view, index uint64) (slot, error) {
+	position, err := st.findPosition(v, index)
 	if err != nil {
 		return slot{}, err
 	}
-	slots, err := l.readSlots(v, min(position, v.count-1), 1)
+	slots, err := st.readSlots(v, min(position, v.count-1), 1)
 	if err != nil {
 		return slot{}, err
 	}
@@ -158,11 +168,11 @@ func (l *Log) findSlot(v *view, index uint64) (slot, error) {
 
 // truncateViews removes the entries at and above index from views, which no
 // reader may share. base is the entry before views[0], and is below index.
-func (l *Log) truncateViews(views []view, base entryID, index uint64) error {
+func (st *segmentStore) truncateViews(views []view, base entryID, index uint64) error {
 	for position := range views {
 		v := &views[position]
 		if v.last.index >= index {
-			count, err := l.findPosition(v, index)
+			count, err := st.findPosition(v, index)
 			if err != nil {
 				return err
 			}
@@ -171,7 +181,7 @@ func (l *Log) truncateViews(views []view, base entryID, index uint64) error {
 				v.slots = slices.Clip(v.slots[:count]) // snapshots keep the old array
 			}
 			if count > 0 {
-				slots, err := l.readSlots(v, count-1, 1)
+				slots, err := st.readSlots(v, count-1, 1)
 				if err != nil {
 					return err
 				}

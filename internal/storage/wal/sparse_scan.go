@@ -7,7 +7,7 @@ import (
 // sparseScan finds the range of each intact entry in segments whose indexes skip. Such entries are all committed,
 // and each covers the indexes after its predecessor, whose record may be damaged.
 type sparseScan struct {
-	log *Log
+	segments *segmentStore
 	// afterIndex precedes the range of the next entry, if isAfterIndexKnown is set.
 	afterIndex        uint64
 	isAfterIndexKnown bool
@@ -15,8 +15,8 @@ type sparseScan struct {
 	coveredIndex uint64
 }
 
-func (l *Log) newSparseScan(baseIndex uint64) *sparseScan {
-	return &sparseScan{log: l, afterIndex: baseIndex, isAfterIndexKnown: true, coveredIndex: baseIndex}
+func (st *segmentStore) newSparseScan(baseIndex uint64) *sparseScan {
+	return &sparseScan{segments: st, afterIndex: baseIndex, isAfterIndexKnown: true, coveredIndex: baseIndex}
 }
 
 // scanSegment yields each intact entry in data, with the index after which its range begins. It omits an entry
@@ -51,7 +51,7 @@ func (r *sparseScan) scanSegment(s *segment, data []byte) iter.Seq2[uint64, Entr
 func (r *sparseScan) advanceTo(s *segment, index uint64) (afterIndex uint64, isNewRange bool) {
 	afterIndex, isKnown := r.afterIndex, r.isAfterIndexKnown
 	if !isKnown {
-		afterIndex, isKnown = r.log.findPrecedingIndex(s, index)
+		afterIndex, isKnown = r.segments.findPrecedingIndex(s, index)
 	}
 	r.afterIndex, r.isAfterIndexKnown = index, true
 	if !isKnown || afterIndex < r.coveredIndex || index <= afterIndex {
@@ -62,18 +62,18 @@ func (r *sparseScan) advanceTo(s *segment, index uint64) (afterIndex uint64, isN
 }
 
 // findPrecedingIndex returns the index in the slot before that of index, if s is sealed and those slots are intact.
-func (l *Log) findPrecedingIndex(s *segment, index uint64) (precedingIndex uint64, isFound bool) {
-	s = l.newSegment(s.sequence, 0) // the caller may still read its own
-	defer l.files.closeSegment(s)
-	sealed, err := l.loadSealed(s)
+func (st *segmentStore) findPrecedingIndex(s *segment, index uint64) (precedingIndex uint64, isFound bool) {
+	s = st.newSegment(s.sequence, 0) // the caller may still read its own
+	defer st.files.closeSegment(s)
+	sealed, err := st.loadSealed(s)
 	if err != nil {
 		return 0, false
 	}
-	position, err := l.findPosition(&sealed, index)
+	position, err := st.findPosition(&sealed, index)
 	if err != nil || position == 0 || position == sealed.count {
 		return 0, false
 	}
-	slots, err := l.readSlots(&sealed, position-1, 2)
+	slots, err := st.readSlots(&sealed, position-1, 2)
 	if err != nil || slots[1].index != index {
 		return 0, false
 	}

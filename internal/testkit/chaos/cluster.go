@@ -92,8 +92,8 @@ func (r *Run) startProcesses(options ClusterOptions) {
 func (r *Run) connectAdmin() {
 	r.Admin, _ = r.NewClient("admin", devcluster.Sites[0])
 	r.WaitForWrites()
-	r.countElections(true)
-	r.startTermMonitor()
+	r.terms.countElections(true)
+	r.terms.start()
 }
 
 // getFleetLink returns the rate and the one-way delay of a follower's or a leaf's link.
@@ -104,16 +104,16 @@ func getFleetLink(role membership.Role) (bitsPerSecond int64, delay time.Duratio
 	return 1e9, 0
 }
 
-func (r *Run) addFleetLinks() {
+func (ns *nodeSet) addFleetLinks() {
 	const queueDepth = 200 * time.Millisecond
 	var rules []netproxy.Rule
-	for _, n := range Exclude(r.GetReadOnlyNodes(), r.GetFeedServers()...) {
+	for _, n := range Exclude(ns.GetReadOnlyNodes(), ns.GetFeedServers()...) {
 		bitsPerSecond, delay := getFleetLink(n.Role)
 		rules = append(rules,
 			netproxy.Rule{From: SelectNodes(n), To: netproxy.AnyHost, Delay: delay, Link: netproxy.NewLink(bitsPerSecond, queueDepth)},
 			netproxy.Rule{From: netproxy.AnyHost, To: SelectNodes(n), Delay: delay, Link: netproxy.NewLink(bitsPerSecond, queueDepth)})
 	}
-	r.Network.AddRules(rules...)
+	ns.Network.AddRules(rules...)
 }
 
 // NewClient returns a Go client with admin grants on a host of its own, which is
@@ -142,35 +142,45 @@ func (r *Run) newClientConfig(name, site string) (client.Config, *netproxy.Host)
 	return config, host
 }
 
+// nodeSet lists the nodes of a run, waits for their state, and injects faults into them and their links.
+type nodeSet struct {
+	*supervisor
+	// StartCluster sets both.
+	Cluster *devcluster.Cluster
+	Network *netproxy.Network
+
+	retired []*devcluster.Node // guarded by mutex
+}
+
 // Retire excludes a node from the final verification, as after its removal from the member list.
-func (r *Run) Retire(n *Node) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.retired = append(r.retired, n)
+func (ns *nodeSet) Retire(n *Node) {
+	ns.mutex.Lock()
+	defer ns.mutex.Unlock()
+	ns.retired = append(ns.retired, n)
 }
 
 // GetNodes returns the nodes that have one of roles and are not retired.
-func (r *Run) GetNodes(roles ...membership.Role) []*Node {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	return Exclude(r.Cluster.FilterByRole(roles...), r.retired...)
+func (ns *nodeSet) GetNodes(roles ...membership.Role) []*Node {
+	ns.mutex.Lock()
+	defer ns.mutex.Unlock()
+	return Exclude(ns.Cluster.FilterByRole(roles...), ns.retired...)
 }
 
 // GetVoters returns the voters.
-func (r *Run) GetVoters() []*Node { return r.GetNodes(membership.RoleVoter) }
+func (ns *nodeSet) GetVoters() []*Node { return ns.GetNodes(membership.RoleVoter) }
 
 // GetReadOnlyNodes returns the followers and leaves.
-func (r *Run) GetReadOnlyNodes() []*Node {
-	return r.GetNodes(membership.RoleFollower, membership.RoleLeaf)
+func (ns *nodeSet) GetReadOnlyNodes() []*Node {
+	return ns.GetNodes(membership.RoleFollower, membership.RoleLeaf)
 }
 
 // GetFeedServers returns those of the followers that are feed servers.
-func (r *Run) GetFeedServers() []*Node {
-	return slices.DeleteFunc(r.GetNodes(membership.RoleFollower), func(n *Node) bool { return !n.FeedServer })
+func (ns *nodeSet) GetFeedServers() []*Node {
+	return slices.DeleteFunc(ns.GetNodes(membership.RoleFollower), func(n *Node) bool { return !n.FeedServer })
 }
 
 // GetReplicas returns the voters, followers and leaves.
-func (r *Run) GetReplicas() []*Node { return append(r.GetVoters(), r.GetReadOnlyNodes()...) }
+func (ns *nodeSet) GetReplicas() []*Node { return append(ns.GetVoters(), ns.GetReadOnlyNodes()...) }
 
 // Exclude returns nodes without those in excluded.
 func Exclude(nodes []*Node, excluded ...*Node) []*Node {
@@ -187,9 +197,9 @@ func SelectNodes(nodes ...*Node) netproxy.Selector {
 }
 
 // WaitForLeader returns the voter that leads in the highest term.
-func (r *Run) WaitForLeader() (leader *Node) {
-	r.WaitUntil("a voter leads", func(ctx context.Context) (err error) {
-		leader, err = r.Cluster.WaitForLeader(ctx)
+func (ns *nodeSet) WaitForLeader() (leader *Node) {
+	ns.WaitUntil("a voter leads", func(ctx context.Context) (err error) {
+		leader, err = ns.Cluster.WaitForLeader(ctx)
 		return err
 	})
 	return leader
@@ -214,8 +224,10 @@ func (r *Run) WaitForCatchUp(nodes ...*Node) {
 }
 
 // WaitForLogIndex waits until nodes have applied logIndex.
-func (r *Run) WaitForLogIndex(logIndex uint64, nodes ...*Node) {
-	r.WaitUntil("nodes catch up", func(ctx context.Context) error { return devcluster.WaitForLogIndex(ctx, logIndex, nodes...) })
+func (ns *nodeSet) WaitForLogIndex(logIndex uint64, nodes ...*Node) {
+	ns.WaitUntil("nodes catch up", func(ctx context.Context) error {
+		return devcluster.WaitForLogIndex(ctx, logIndex, nodes...)
+	})
 }
 
 // MeasureResume records, for each node, the time from faultTime until it has
@@ -235,10 +247,10 @@ func (r *Run) measureLogIndex(limit Limit, start time.Duration, logIndex uint64,
 }
 
 // StartNodes starts those of nodes that are not running. It does not wait for them.
-func (r *Run) StartNodes(nodes ...*Node) {
+func (ns *nodeSet) StartNodes(nodes ...*Node) {
 	for _, n := range nodes {
 		if !n.IsRunning() {
-			r.Must(n.Start())
+			ns.Must(n.Start())
 		}
 	}
 }
@@ -254,22 +266,22 @@ func (r *Run) KillNodes(nodes ...*Node) {
 }
 
 // Pause stops a node's process until resume is called.
-func (r *Run) Pause(n *Node) (resume func()) {
-	r.Must(n.Pause())
-	return r.HealAtEnd(func() { _ = n.Resume() })
+func (ns *nodeSet) Pause(n *Node) (resume func()) {
+	ns.Must(n.Pause())
+	return ns.HealAtEnd(func() { _ = n.Resume() })
 }
 
 // AddRules applies network rules until heal is called.
-func (r *Run) AddRules(rules ...netproxy.Rule) (heal func()) {
-	return r.HealAtEnd(r.Network.AddRules(rules...))
+func (ns *nodeSet) AddRules(rules ...netproxy.Rule) (heal func()) {
+	return ns.HealAtEnd(ns.Network.AddRules(rules...))
 }
 
 // Partition drops all traffic between two groups of hosts until heal is called.
-func (r *Run) Partition(first, second netproxy.Selector) (heal func()) {
-	return r.HealAtEnd(r.Network.Partition(first, second))
+func (ns *nodeSet) Partition(first, second netproxy.Selector) (heal func()) {
+	return ns.HealAtEnd(ns.Network.Partition(first, second))
 }
 
 // Isolate drops all traffic between the selected hosts and the others until heal is called.
-func (r *Run) Isolate(hosts netproxy.Selector) (heal func()) {
-	return r.Partition(hosts, netproxy.Except(hosts))
+func (ns *nodeSet) Isolate(hosts netproxy.Selector) (heal func()) {
+	return ns.Partition(hosts, netproxy.Except(hosts))
 }

@@ -11,7 +11,7 @@ import (
 	"slices"
 )
 
-// firstRecordOffset is where the records of a log segment begin; see docs/log-format.md.
+// firstRecordOffset is where the records of a log segment begin; see wal/format.go.
 const firstRecordOffset = 1024
 
 // saveDisk kills n and copies its data directory. rollBack kills n and puts the copy in its place.
@@ -26,36 +26,39 @@ func (r *Run) saveDisk(n *Node) (rollBack func()) {
 	}
 }
 
+// fileDamager finds and damages the files of a node.
+type fileDamager struct{ *supervisor }
+
 // removeMarker does to a stopped node what a reboot does.
-func (r *Run) removeMarker(n *Node) { r.Must(os.RemoveAll(n.MarkerPath)) }
+func (d *fileDamager) removeMarker(n *Node) { d.Must(os.RemoveAll(n.MarkerPath)) }
 
 // listFiles returns the sorted paths in the replica of n that match pattern.
-func (r *Run) listFiles(n *Node, pattern string) []string {
+func (d *fileDamager) listFiles(n *Node, pattern string) []string {
 	paths, err := filepath.Glob(filepath.Join(n.DataDirectory, "replica", pattern))
-	r.Must(err)
+	d.Must(err)
 	return paths
 }
 
 // listSegments returns the log segments of n that hold records, oldest first. The last is the active one.
-func (r *Run) listSegments(n *Node) []string {
-	return slices.DeleteFunc(r.listFiles(n, "log/*.segment"), func(path string) bool {
+func (d *fileDamager) listSegments(n *Node) []string {
+	return slices.DeleteFunc(d.listFiles(n, "log/*.segment"), func(path string) bool {
 		content, _ := os.ReadFile(path) // a running node may have deleted it
 		return len(bytes.TrimRight(content, "\x00")) <= firstRecordOffset
 	})
 }
 
 // findLargestFile returns the largest file in the replica of n that matches pattern.
-func (r *Run) findLargestFile(n *Node, pattern string) string {
-	paths := r.listFiles(n, pattern)
+func (d *fileDamager) findLargestFile(n *Node, pattern string) string {
+	paths := d.listFiles(n, pattern)
 	if len(paths) == 0 {
-		r.Must(fmt.Errorf("%s has no file that matches %s", n.Name, pattern))
+		d.Must(fmt.Errorf("%s has no file that matches %s", n.Name, pattern))
 	}
-	return slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(r.measureFiles(a), r.measureFiles(b)) })
+	return slices.MaxFunc(paths, func(a, b string) int { return cmp.Compare(d.measureFiles(a), d.measureFiles(b)) })
 }
 
 // measureFiles returns the total size of the files at or below path, which may be changing.
-func (r *Run) measureFiles(path string) (byteCount int64) {
-	r.Must(filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
+func (d *fileDamager) measureFiles(path string) (byteCount int64) {
+	d.Must(filepath.WalkDir(path, func(_ string, entry fs.DirEntry, err error) error {
 		if err == nil && !entry.IsDir() {
 			var info fs.FileInfo
 			if info, err = entry.Info(); err == nil {
@@ -72,46 +75,46 @@ func (r *Run) measureFiles(path string) (byteCount int64) {
 
 // drawOffset returns the content of a file without its trailing zeros, and a
 // seeded offset in its middle half. The byte there is not zero, so it is not padding.
-func (r *Run) drawOffset(path string) (content []byte, offset int) {
+func (d *fileDamager) drawOffset(path string) (content []byte, offset int) {
 	content, err := os.ReadFile(path)
-	r.Must(err)
+	d.Must(err)
 	content = bytes.TrimRight(content, "\x00")
 	if len(content) == 0 {
-		r.Must(fmt.Errorf("%s has no data to damage", path))
+		d.Must(fmt.Errorf("%s has no data to damage", path))
 	}
-	offset = len(content)/4 + r.Random.IntN(len(content)/2+1)
+	offset = len(content)/4 + d.Random.IntN(len(content)/2+1)
 	return content, offset + slices.IndexFunc(content[offset:], func(value byte) bool { return value != 0 })
 }
 
-func (r *Run) overwriteFile(path string, offset int, data []byte) {
+func (d *fileDamager) overwriteFile(path string, offset int, data []byte) {
 	file, err := os.OpenFile(path, os.O_WRONLY, 0)
-	r.Must(err)
+	d.Must(err)
 	_, err = file.WriteAt(data, int64(offset))
-	r.Must(errors.Join(err, file.Close()))
+	d.Must(errors.Join(err, file.Close()))
 }
 
-func (r *Run) flipBit(path string) {
-	content, offset := r.drawOffset(path)
-	r.Logf("flipping a bit at offset %d of %s", offset, path)
-	r.overwriteFile(path, offset, []byte{content[offset] ^ 1<<r.Random.IntN(8)})
+func (d *fileDamager) flipBit(path string) {
+	content, offset := d.drawOffset(path)
+	d.Logf("flipping a bit at offset %d of %s", offset, path)
+	d.overwriteFile(path, offset, []byte{content[offset] ^ 1<<d.Random.IntN(8)})
 }
 
-func (r *Run) truncateFile(path string) {
-	_, offset := r.drawOffset(path)
-	r.Must(os.Truncate(path, int64(offset)))
+func (d *fileDamager) truncateFile(path string) {
+	_, offset := d.drawOffset(path)
+	d.Must(os.Truncate(path, int64(offset)))
 }
 
 // zeroTail erases synced records from the end of a segment, so that it resembles a torn write.
-func (r *Run) zeroTail(path string) {
+func (d *fileDamager) zeroTail(path string) {
 	const sectorBytes = 512
-	content, offset := r.drawOffset(path)
+	content, offset := d.drawOffset(path)
 	offset = max(firstRecordOffset, offset/sectorBytes*sectorBytes)
-	r.overwriteFile(path, offset, make([]byte, len(content)-offset))
+	d.overwriteFile(path, offset, make([]byte, len(content)-offset))
 }
 
-func (r *Run) removeFile(path string) { r.Must(os.Remove(path)) }
+func (d *fileDamager) removeFile(path string) { d.Must(os.Remove(path)) }
 
-func (r *Run) findActiveSegment(n *Node) string {
-	segments := r.listSegments(n)
+func (d *fileDamager) findActiveSegment(n *Node) string {
+	segments := d.listSegments(n)
 	return segments[len(segments)-1]
 }

@@ -24,17 +24,30 @@ type election struct {
 	phaseName string
 }
 
+// termMonitor assigns each new term to the phase in which it began.
+type termMonitor struct {
+	*supervisor
+	nodes *nodeSet
+
+	phaseName string
+	elections []election
+
+	// supervisor.mutex guards the fields below.
+	highestTerm uint64
+	newTerms    []election // not yet assigned to a phase
+}
+
 // pollTerms notes the time of each term that is new.
-func (r *Run) pollTerms(ctx context.Context, voters []*Node) {
+func (m *termMonitor) pollTerms(ctx context.Context, voters []*Node) {
 	statuses := devcluster.GetStatuses(ctx, voters...)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
 	for _, status := range statuses {
-		if status.Term > r.highestTerm {
-			for term := max(r.highestTerm, status.Term-min(status.Term, maxTermJump)) + 1; term <= status.Term; term++ {
-				r.newTerms = append(r.newTerms, election{term: term, seenTime: r.Now()})
+		if status.Term > m.highestTerm {
+			for term := max(m.highestTerm, status.Term-min(status.Term, maxTermJump)) + 1; term <= status.Term; term++ {
+				m.newTerms = append(m.newTerms, election{term: term, seenTime: m.Now()})
 			}
-			r.highestTerm = status.Term
+			m.highestTerm = status.Term
 		}
 	}
 }
@@ -42,45 +55,47 @@ func (r *Run) pollTerms(ctx context.Context, voters []*Node) {
 // maxTermJump bounds the elections counted for one poll, in case a restore raises the term by far.
 const maxTermJump = 1000
 
-func (r *Run) getPossibleVoters() []*Node { return devcluster.SelectPossibleVoters(r.GetReplicas()) }
+func (m *termMonitor) getPossibleVoters() []*Node {
+	return devcluster.SelectPossibleVoters(m.nodes.GetReplicas())
+}
 
-func (r *Run) startTermMonitor() {
-	voters := r.getPossibleVoters() // Cluster.AddNode may change the list later
-	r.Go(func(ctx context.Context) {
+func (m *termMonitor) start() {
+	voters := m.getPossibleVoters() // Cluster.AddNode may change the list later
+	m.Go(func(ctx context.Context) {
 		for sleepUntilDone(ctx, termPollInterval) {
-			r.pollTerms(ctx, voters)
+			m.pollTerms(ctx, voters)
 		}
 	})
 }
 
 // excuseHandover forgets the change to the current term if its leader took over from a slow one.
-func (r *Run) excuseHandover() {
-	r.pollTerms(r.Context, r.getPossibleVoters())
-	for _, voter := range r.getPossibleVoters() {
-		status, err := fetchStatus(r.Context, voter)
+func (m *termMonitor) excuseHandover() {
+	m.pollTerms(m.Context, m.getPossibleVoters())
+	for _, voter := range m.getPossibleVoters() {
+		status, err := fetchStatus(m.Context, voter)
 		if err == nil && status.HandoverCause != "" && status.HandoverCause != "placement" {
-			r.Logf("%s %s", voter.Name, status.FormatHandover())
-			r.mutex.Lock()
-			r.newTerms = slices.DeleteFunc(r.newTerms, func(change election) bool { return change.term == status.Term })
-			r.mutex.Unlock()
+			m.Logf("%s %s", voter.Name, status.FormatHandover())
+			m.mutex.Lock()
+			m.newTerms = slices.DeleteFunc(m.newTerms, func(change election) bool { return change.term == status.Term })
+			m.mutex.Unlock()
 		}
 	}
 }
 
 // countElections assigns the term changes since its last call to the phase that is ending.
-func (r *Run) countElections(isPlanned bool) {
-	r.pollTerms(r.Context, r.getPossibleVoters())
-	r.mutex.Lock()
-	newTerms := r.newTerms
-	r.newTerms = nil
-	r.mutex.Unlock()
+func (m *termMonitor) countElections(isPlanned bool) {
+	m.pollTerms(m.Context, m.getPossibleVoters())
+	m.mutex.Lock()
+	newTerms := m.newTerms
+	m.newTerms = nil
+	m.mutex.Unlock()
 	for _, change := range newTerms {
-		if change.phaseName = r.phaseName; !isPlanned {
-			r.Logf("unplanned change to term %d at %.3fs", change.term, change.seenTime.Seconds())
-			r.elections = append(r.elections, change)
+		if change.phaseName = m.phaseName; !isPlanned {
+			m.Logf("unplanned change to term %d at %.3fs", change.term, change.seenTime.Seconds())
+			m.elections = append(m.elections, change)
 		}
 	}
-	r.phaseName = "between phases"
+	m.phaseName = "between phases"
 }
 
 // evaluateElections takes one stall of half the election timeout as an explanation,
@@ -88,8 +103,10 @@ func (r *Run) countElections(isPlanned bool) {
 func (p *Report) evaluateElections(elections []election, stalls stallList) {
 	for _, election := range elections {
 		p.Elections++
-		_, longest := stalls.measureOverlap(history.Interval{Start: election.seenTime - electionLookback, End: election.seenTime})
-		p.addMiss("election", fmt.Sprintf("unplanned change to term %d at %.1fs (%s); the longest host stall just before it was %v",
-			election.term, election.seenTime.Seconds(), election.phaseName, longest.Round(time.Millisecond)), longest >= electionTimeout/2)
+		lookback := history.Interval{Start: election.seenTime - electionLookback, End: election.seenTime}
+		_, longest := stalls.measureOverlap(lookback)
+		message := fmt.Sprintf("unplanned change to term %d at %.1fs (%s); the longest host stall just before it was %v",
+			election.term, election.seenTime.Seconds(), election.phaseName, longest.Round(time.Millisecond))
+		p.addMiss("election", message, longest >= electionTimeout/2)
 	}
 }

@@ -109,5 +109,5 @@ func (r *Run) attachCluster(c *ExternalCluster) {
 		return err
 	})
 	r.Admin = admin
-	r.countElections(true)
+	r.terms.countElections(true)
 }

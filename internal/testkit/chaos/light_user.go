@@ -72,8 +72,8 @@ func getP99(intervals []history.Interval) time.Duration {
 	return history.GetQuantile(getLengths(intervals, nil), 0.99)
 }
 
-func (r *Run) addSamples(limit Limit, intervals []history.Interval) {
+func (s *supervisor) addSamples(limit Limit, intervals []history.Interval) {
 	for _, interval := range intervals {
-		r.AddSample(limit, interval)
+		s.AddSample(limit, interval)
 	}
 }

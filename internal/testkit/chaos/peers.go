@@ -17,8 +17,8 @@ func resetConnections(r *Run, first, second netproxy.Selector) {
 
 // WaitForPath waits until from reports that its traffic to another node takes
 // path, which is transport.PathDirect or transport.PathRelayed.
-func (r *Run) WaitForPath(from, to *Node, path string) {
-	r.WaitUntil(fmt.Sprintf("the path from %s to %s is %s", from.Name, to.Name, path), func(ctx context.Context) error {
+func (ns *nodeSet) WaitForPath(from, to *Node, path string) {
+	ns.WaitUntil(fmt.Sprintf("the path from %s to %s is %s", from.Name, to.Name, path), func(ctx context.Context) error {
 		peer, err := getPeerStatus(ctx, from, to)
 		if err == nil && (peer.Path != path || !peer.IsResponsive) {
 			err = fmt.Errorf("its status is %+v", peer)

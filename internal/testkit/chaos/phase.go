@@ -49,18 +49,18 @@ type recordedPhase struct {
 // RunPhase runs body as a phase. Phases do not nest. If the phase causes an
 // election, it lasts until a leader is acknowledging writes again.
 func (r *Run) RunPhase(phase Phase, body func()) {
-	r.countElections(false)
+	r.terms.countElections(false)
 	r.Logf("%s", phase.Name)
-	r.phaseName = phase.Name
+	r.terms.phaseName = phase.Name
 	start := r.Now()
 	defer func() {
 		r.mutex.Lock()
 		r.phases = append(r.phases, recordedPhase{phase, history.Interval{Start: start, End: r.Now()}})
 		r.mutex.Unlock()
 		if phase.AllowsHandover {
-			r.excuseHandover()
+			r.terms.excuseHandover()
 		}
-		r.countElections(phase.CausesElection)
+		r.terms.countElections(phase.CausesElection)
 	}()
 	body()
 	if phase.CausesElection || phase.AllowsHandover {
@@ -74,13 +74,13 @@ func (r *Run) RunSteadyPhase(name string, body func()) {
 }
 
 // Measure records the time from start until now as one sample of limit.
-func (r *Run) Measure(limit Limit, start time.Duration) {
-	r.AddSample(limit, history.Interval{Start: start, End: r.Now()})
+func (s *supervisor) Measure(limit Limit, start time.Duration) {
+	s.AddSample(limit, history.Interval{Start: start, End: s.Now()})
 }
 
 // AddSample records the length of interval as one sample of limit.
-func (r *Run) AddSample(limit Limit, interval history.Interval) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.samples[limit] = append(r.samples[limit], interval)
+func (s *supervisor) AddSample(limit Limit, interval history.Interval) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.samples[limit] = append(s.samples[limit], interval)
 }

@@ -195,7 +195,7 @@ func (j *injector) erase(nodes []*Node) (heal func()) {
 	keepsMarker := j.Random.IntN(2) == 0
 	for _, n := range nodes {
 		if j.EraseDisk(n); !keepsMarker {
-			j.removeMarker(n)
+			j.files.removeMarker(n)
 		}
 	}
 	return func() { j.start(nodes...) }
@@ -208,7 +208,7 @@ func (j *injector) rollBack(n *Node) (heal func()) {
 	j.start(n)
 	return func() {
 		if restore(); !keepsMarker {
-			j.removeMarker(n)
+			j.files.removeMarker(n)
 		}
 		j.start(n)
 	}

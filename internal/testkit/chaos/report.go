@@ -141,7 +141,7 @@ func (r *Run) finish() Report {
 		report.addViolation(violation.Check, violation.Message)
 	}
 	r.evaluateLoad(&report, operations, schedulerStalls)
-	report.evaluateElections(r.elections, schedulerStalls)
+	report.evaluateElections(r.terms.elections, schedulerStalls)
 	for _, limit := range slices.SortedFunc(maps.Keys(r.samples), func(a, b Limit) int { return strings.Compare(a.Name, b.Name) }) {
 		report.evaluateSamples(limit, r.samples[limit], schedulerStalls)
 	}

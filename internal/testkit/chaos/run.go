@@ -14,8 +14,6 @@ import (
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/testkit/history"
-	"github.com/delvane/peerlog/internal/tools/devcluster"
-	"github.com/delvane/peerlog/internal/tools/netproxy"
 )
 
 const (
@@ -24,18 +22,38 @@ const (
 	pollInterval    = 10 * time.Millisecond
 )
 
+// supervisor runs the goroutines and the cleanup of a scenario, and records its violations and figures.
+type supervisor struct {
+	Context  context.Context
+	Random   *rand.Rand
+	Recorder *history.Recorder
+	options  Options
+
+	tasks       sync.WaitGroup
+	taskContext context.Context
+	cancelTasks context.CancelFunc
+
+	// mutex guards the fields below, options.Progress, and the fields of the other parts of a Run that say so.
+	mutex      sync.Mutex
+	violations []history.Violation
+	samples    map[Limit][]history.Interval
+	figures    map[string]any
+	heals      []func()
+	closers    []func()
+}
+
 // Run is the state of one execution. Like testing.T, its methods abort the
 // scenario when they cannot go on, so use them from the scenario's goroutine or
 // from one started by Go or ForEach. Random is not safe for concurrent use.
 type Run struct {
-	Context  context.Context
-	Size     Size
-	Random   *rand.Rand
-	Recorder *history.Recorder
-	// StartCluster sets the next three. Admin's requests are not recorded.
-	Cluster *devcluster.Cluster
-	Network *netproxy.Network
-	Admin   *client.Client
+	supervisor
+	nodeSet
+	files fileDamager
+	terms termMonitor
+
+	Size Size
+	// StartCluster sets Admin, whose requests are not recorded.
+	Admin *client.Client
 
 	// externalClient is the admin's config in an ExternalCluster, and otherwise nil.
 	externalClient *client.Config
@@ -45,38 +63,26 @@ type Run struct {
 	unsampledNodes sync.Map
 
 	scenarioName       string
-	options            Options
 	directory          string
 	stalls             *stallMonitor
 	initialCPUPressure time.Duration
 	initialStealTime   time.Duration
 	load               *load
-	elections          []election
-	phaseName          string
-	tasks              sync.WaitGroup
-	taskContext        context.Context
-	cancelTasks        context.CancelFunc
-
-	mutex       sync.Mutex // guards the fields below and options.Progress
-	violations  []history.Violation
-	highestTerm uint64
-	newTerms    []election // not yet assigned to a phase
-	phases      []recordedPhase
-	samples     map[Limit][]history.Interval
-	figures     map[string]any
-	heals       []func()
-	closers     []func()
-	retired     []*devcluster.Node
+	phases             []recordedPhase // guarded by mutex
 }
 
 // abort unwinds a scenario's goroutine to attempt.
 type abort struct{}
 
 func newRun(ctx context.Context, scenarioName string, options Options) *Run {
-	r := &Run{
-		Context: ctx, Size: options.Size, Random: rand.New(rand.NewPCG(options.Seed, 0)), Recorder: history.NewRecorder(),
-		scenarioName: scenarioName, options: options, samples: map[Limit][]history.Interval{}, figures: map[string]any{},
+	r := &Run{Size: options.Size, scenarioName: scenarioName}
+	r.supervisor = supervisor{
+		Context: ctx, Random: rand.New(rand.NewPCG(options.Seed, 0)), Recorder: history.NewRecorder(), options: options,
+		samples: map[Limit][]history.Interval{}, figures: map[string]any{},
 	}
+	r.nodeSet = nodeSet{supervisor: &r.supervisor}
+	r.files = fileDamager{supervisor: &r.supervisor}
+	r.terms = termMonitor{supervisor: &r.supervisor, nodes: &r.nodeSet}
 	r.taskContext, r.cancelTasks = context.WithCancel(ctx)
 	return r
 }
@@ -94,7 +100,7 @@ func (r *Run) prepareHost() {
 }
 
 // attempt reports whether step returned without aborting.
-func (r *Run) attempt(step func()) (isComplete bool) {
+func (s *supervisor) attempt(step func()) (isComplete bool) {
 	defer func() {
 		if cause := recover(); cause != nil && cause != (abort{}) {
 			panic(cause)
@@ -105,47 +111,50 @@ func (r *Run) attempt(step func()) (isComplete bool) {
 }
 
 // Logf prints a progress line.
-func (r *Run) Logf(format string, arguments ...any) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	fmt.Fprintf(r.options.Progress, "%s %7.3fs %s\n", time.Now().Format("15:04:05.000"), r.Recorder.Now().Seconds(), fmt.Sprintf(format, arguments...))
+func (s *supervisor) Logf(format string, arguments ...any) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	fmt.Fprintf(s.options.Progress, "%s %7.3fs %s\n", time.Now().Format("15:04:05.000"), s.Recorder.Now().Seconds(),
+		fmt.Sprintf(format, arguments...))
 }
 
 // Failf records a violation of the named check and continues. No host stall excuses it.
-func (r *Run) Failf(check, format string, arguments ...any) {
+func (s *supervisor) Failf(check, format string, arguments ...any) {
 	violation := history.Violation{Check: check, Message: fmt.Sprintf(format, arguments...)}
-	r.mutex.Lock()
-	r.violations = append(r.violations, violation)
-	isFirst := slices.IndexFunc(r.violations, func(other history.Violation) bool { return other.Check == check }) == len(r.violations)-1
-	r.mutex.Unlock()
+	s.mutex.Lock()
+	s.violations = append(s.violations, violation)
+	isFirst := slices.IndexFunc(s.violations, func(other history.Violation) bool {
+		return other.Check == check
+	}) == len(s.violations)-1
+	s.mutex.Unlock()
 	if isFirst {
-		r.Logf("VIOLATION %v", violation)
+		s.Logf("VIOLATION %v", violation)
 	}
 }
 
 // Must records a violation and aborts the scenario if err is not nil.
-func (r *Run) Must(err error) {
+func (s *supervisor) Must(err error) {
 	if err != nil {
-		r.Failf("aborted", "%v", err)
+		s.Failf("aborted", "%v", err)
 		panic(abort{})
 	}
 }
 
 // SetFigure adds a value to the report without judging it.
-func (r *Run) SetFigure(name string, value any) {
-	r.Logf("%s: %v", name, value)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.figures[name] = value
+func (s *supervisor) SetFigure(name string, value any) {
+	s.Logf("%s: %v", name, value)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.figures[name] = value
 }
 
 // Now returns the time on the history's clock.
-func (r *Run) Now() time.Duration { return r.Recorder.Now() }
+func (s *supervisor) Now() time.Duration { return s.Recorder.Now() }
 
 // Sleep waits for duration, and aborts if the run is interrupted.
-func (r *Run) Sleep(duration time.Duration) {
-	sleepUntilDone(r.Context, duration)
-	r.Must(r.Context.Err())
+func (s *supervisor) Sleep(duration time.Duration) {
+	sleepUntilDone(s.Context, duration)
+	s.Must(s.Context.Err())
 }
 
 // sleepUntilDone reports false if ctx ends before duration has passed.
@@ -154,8 +163,8 @@ func sleepUntilDone(ctx context.Context, duration time.Duration) bool {
 }
 
 // DrawDuration returns a seeded duration in [low, high).
-func (r *Run) DrawDuration(low, high time.Duration) time.Duration {
-	return low + time.Duration(r.Random.Int64N(int64(high-low)))
+func (s *supervisor) DrawDuration(low, high time.Duration) time.Duration {
+	return low + time.Duration(s.Random.Int64N(int64(high-low)))
 }
 
 // Shuffle returns the items in a seeded order.
@@ -181,8 +190,8 @@ func Rounds[T any](r *Run, variants ...T) iter.Seq[T] {
 }
 
 // WaitUntil polls check until it returns nil, and aborts with its last error after recoveryTimeout.
-func (r *Run) WaitUntil(description string, check func(context.Context) error) {
-	ctx, cancel := context.WithTimeout(r.Context, recoveryTimeout)
+func (ns *nodeSet) WaitUntil(description string, check func(context.Context) error) {
+	ctx, cancel := context.WithTimeout(ns.Context, recoveryTimeout)
 	defer cancel()
 	var lastError error
 	for {
@@ -193,20 +202,20 @@ func (r *Run) WaitUntil(description string, check func(context.Context) error) {
 		if lastError == nil || ctx.Err() == nil {
 			lastError = err
 		}
-		if r.Cluster != nil {
-			for _, node := range r.Cluster.Nodes {
-				r.Must(node.CheckNotCrashed())
+		if ns.Cluster != nil {
+			for _, node := range ns.Cluster.Nodes {
+				ns.Must(node.CheckNotCrashed())
 			}
 		}
 		if !sleepUntilDone(ctx, pollInterval) {
-			r.Must(fmt.Errorf("waited %v until %s: %w", recoveryTimeout, description, lastError))
+			ns.Must(fmt.Errorf("waited %v until %s: %w", recoveryTimeout, description, lastError))
 		}
 	}
 }
 
 // Go runs task in the background. Its context ends when the scenario returns.
-func (r *Run) Go(task func(context.Context)) {
-	r.tasks.Go(func() { r.attempt(func() { task(r.taskContext) }) })
+func (s *supervisor) Go(task func(context.Context)) {
+	s.tasks.Go(func() { s.attempt(func() { task(s.taskContext) }) })
 }
 
 // ForEach calls visit on all items concurrently, and aborts if any call did.
@@ -224,23 +233,23 @@ func ForEach[T any](r *Run, items []T, visit func(T)) {
 
 // HealAtEnd returns heal wrapped to run at most once, and runs it before the
 // final verification unless the scenario has done so.
-func (r *Run) HealAtEnd(heal func()) func() {
+func (s *supervisor) HealAtEnd(heal func()) func() {
 	once := sync.OnceFunc(heal)
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.heals = append(r.heals, once)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.heals = append(s.heals, once)
 	return once
 }
 
 // CloseAtEnd runs closer after the final verification, before the cluster stops.
-func (r *Run) CloseAtEnd(closer func()) {
-	r.mutex.Lock()
-	defer r.mutex.Unlock()
-	r.closers = append(r.closers, closer)
+func (s *supervisor) CloseAtEnd(closer func()) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.closers = append(s.closers, closer)
 }
 
-func (r *Run) runClosers() {
-	for _, closer := range slices.Backward(r.closers) {
+func (s *supervisor) runClosers() {
+	for _, closer := range slices.Backward(s.closers) {
 		closer()
 	}
 }

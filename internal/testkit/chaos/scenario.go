@@ -1,12 +1,3 @@
-// Package chaos runs real processes under load and faults, records what clients
-// send and get back, and checks the record against the promises and the targets.
-//
-// A scenario is one file that calls register. It starts a cluster and a load and
-// injects faults within phases. When it returns, the runner heals every fault,
-// reads all data back, compares the replicas and checks the history.
-//
-// A broken promise is always a violation. A missed time limit is one too, unless a
-// short stall of the host, measured by a timer, accounts for the excess.
 package chaos
 
 import (

@@ -105,7 +105,7 @@ func damageRunningNodes(r *Run, reader staticReader, victims []*Node) {
 		countReports := map[*Node]func() int{}
 		for _, n := range victims {
 			countReports[n] = r.watchLog(logDamageFound, n)
-			r.flipBit(r.findLargestFile(n, "state/*.data"))
+			r.files.flipBit(r.files.findLargestFile(n, "state/*.data"))
 		}
 		ForEach(r, victims, func(n *Node) {
 			for deadline := r.Now() + time.Second; r.Now() < deadline; r.Sleep(pollInterval) {
@@ -156,8 +156,8 @@ func sealSegments(r *Run, nodes []*Node) {
 		r.Preload(bulkPrefix+"filler/", stepBytes)
 		r.WaitForCatchUp(nodes...)
 		for _, n := range nodes {
-			segments := r.listSegments(n)
-			if active, _ := r.drawOffset(r.findActiveSegment(n)); len(segments) < 3 || len(active) < minActiveBytes {
+			segments := r.files.listSegments(n)
+			if active, _ := r.files.drawOffset(r.files.findActiveSegment(n)); len(segments) < 3 || len(active) < minActiveBytes {
 				return fmt.Errorf("%s has %d segments, and %d bytes in the last", n.Name, len(segments), len(active))
 			}
 		}
@@ -174,29 +174,32 @@ func listFileDamage(r *Run, static []client.KeyValue) []fileDamage {
 		return bytes.Index(content, keyValue.Value)
 	}
 	findValueFile := func(n *Node) string {
-		paths := r.listFiles(n, "state/*.data")
+		paths := r.files.listFiles(n, "state/*.data")
 		index := slices.IndexFunc(paths, func(path string) bool { return findValue(path) >= 0 })
 		if index < 0 {
 			r.Must(fmt.Errorf("no data file of %s holds the value of %q", n.Name, keyValue.Key))
 		}
 		return paths[index]
 	}
-	flipBitInValue := func(path string) { r.overwriteFile(path, findValue(path), []byte{keyValue.Value[0] ^ 1}) }
-	findSealedSegment := func(n *Node) string { return r.listSegments(n)[1] }
+	flipBitInValue := func(path string) { r.files.overwriteFile(path, findValue(path), []byte{keyValue.Value[0] ^ 1}) }
+	findSealedSegment := func(n *Node) string { return r.files.listSegments(n)[1] }
 	findLargest := func(pattern string) func(*Node) string {
-		return func(n *Node) string { return r.findLargestFile(n, pattern) }
+		return func(n *Node) string { return r.files.findLargestFile(n, pattern) }
 	}
 	return []fileDamage{
-		{name: "flip a bit in a sealed segment", findFile: findSealedSegment, apply: r.flipBit},
-		{name: "delete a sealed segment", findFile: findSealedSegment, apply: r.removeFile},
-		{name: "flip a bit in the active segment", findFile: r.findActiveSegment, apply: r.flipBit},
-		{name: "truncate the active segment", findFile: r.findActiveSegment, apply: r.truncateFile},
-		{name: "zero the end of the active segment", findFile: r.findActiveSegment, apply: r.zeroTail, resemblesTornWrite: true},
-		{name: "flip a bit in the log's manifest", findFile: findLargest("log/manifest"), apply: r.flipBit},
-		{name: "flip a bit in a data file", findFile: findLargest("state/*.data"), apply: r.flipBit},
+		{name: "flip a bit in a sealed segment", findFile: findSealedSegment, apply: r.files.flipBit},
+		{name: "delete a sealed segment", findFile: findSealedSegment, apply: r.files.removeFile},
+		{name: "flip a bit in the active segment", findFile: r.files.findActiveSegment, apply: r.files.flipBit},
+		{name: "truncate the active segment", findFile: r.files.findActiveSegment, apply: r.files.truncateFile},
+		{
+			name: "zero the end of the active segment", findFile: r.files.findActiveSegment,
+			apply: r.files.zeroTail, resemblesTornWrite: true,
+		},
+		{name: "flip a bit in the log's manifest", findFile: findLargest("log/manifest"), apply: r.files.flipBit},
+		{name: "flip a bit in a data file", findFile: findLargest("state/*.data"), apply: r.files.flipBit},
 		{name: "flip a bit in a value of a running node", findFile: findValueFile, apply: flipBitInValue, isOnline: true},
-		{name: "truncate a data file", findFile: findLargest("state/*.data"), apply: r.truncateFile},
-		{name: "flip a bit in the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.flipBit},
-		{name: "delete the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.removeFile},
+		{name: "truncate a data file", findFile: findLargest("state/*.data"), apply: r.files.truncateFile},
+		{name: "flip a bit in the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.files.flipBit},
+		{name: "delete the checkpoint", findFile: findLargest("state/CHECKPOINT"), apply: r.files.removeFile},
 	}
 }

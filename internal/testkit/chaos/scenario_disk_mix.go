@@ -126,7 +126,7 @@ func listMixedFaults(r *Run) []mixedFault {
 			if rollBack := rollBacks[n]; rollBack != nil {
 				rollBack()
 				delete(rollBacks, n)
-			} else if r.measureFiles(n.DataDirectory) > 0 {
+			} else if r.files.measureFiles(n.DataDirectory) > 0 {
 				rollBacks[n] = r.saveDisk(n)
 			}
 		})},

@@ -43,7 +43,7 @@ func runOldDisks(r *Run) {
 		declared, remaining := holders[0], holders[1]
 		r.declareLost(others, declared)
 		expectRecoveryWait(r, others, []*Node{remaining})
-		r.removeMarker(remaining)
+		r.files.removeMarker(remaining)
 		r.StartNodes(remaining)
 		r.declareLost([]*Node{remaining}, declared)
 		r.WaitForWrites()
@@ -73,7 +73,7 @@ func rollBackHolders(r *Run, oldCount int, disconnect func(holders []*Node)) (ho
 	disconnect(holders)
 	for index, n := range old {
 		rollBacks[index]()
-		r.removeMarker(n)
+		r.files.removeMarker(n)
 	}
 	r.StartNodes(others...)
 	return holders, others

@@ -66,7 +66,7 @@ func returnToEarlierMachine(r *Run) {
 		marker, err := os.ReadFile(moved.MarkerPath)
 		r.Must(err)
 		r.EraseDisk(moved)
-		r.removeMarker(moved)
+		r.files.removeMarker(moved)
 		r.StartNodes(moved)
 		r.WaitForCatchUp(r.GetVoters()...)
 
@@ -110,7 +110,7 @@ func eraseAfterRemoval(r *Run) {
 
 		r.KillNodes(leader)
 		r.EraseDisk(erased)
-		r.removeMarker(erased)
+		r.files.removeMarker(erased)
 		resetConnections(r, SelectNodes(removed), netproxy.AnyHost)
 		healDelay()
 		healRemoved()
@@ -155,7 +155,7 @@ func rebootPartlyRepairedVoters(r *Run) {
 		r.writeRecorded(leader)
 		r.KillNodes(r.GetVoters()...)
 		for _, n := range damaged {
-			r.flipBit(r.findLargestFile(n, "state/CHECKPOINT"))
+			r.files.flipBit(r.files.findLargestFile(n, "state/CHECKPOINT"))
 		}
 		r.StartNodes(reachable...)
 		r.expectNoQuorum(laggardQuorumDuration, reachable...)

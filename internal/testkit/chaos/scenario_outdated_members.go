@@ -70,7 +70,7 @@ func loseFounderDisk(r *Run, founder *Node) {
 			r.KillNodes(founder)
 			r.writeRecorded(Exclude(r.GetVoters(), founder)[0])
 			loseDisk()
-			r.removeMarker(founder)
+			r.files.removeMarker(founder)
 			r.StartNodes(founder)
 			r.writeRecorded(founder)
 			r.WaitForCatchUp(r.GetVoters()...)

@@ -114,7 +114,7 @@ func checkDamagedBackupIsRefused(r *Run, path string) {
 	content, err := os.ReadFile(path)
 	r.Must(err)
 	outputDirectory := path + ".restored"
-	for _, damage := range []func(string){r.flipBit, r.truncateFile} {
+	for _, damage := range []func(string){r.files.flipBit, r.files.truncateFile} {
 		r.Must(os.WriteFile(path, content, 0o600))
 		damage(path)
 		r.RunCommand(exitFailure, "backup", "--verify", path)
@@ -256,11 +256,11 @@ func runLostQuorum(r *Run) {
 	r.RunPhase(Phase{Name: "three voters are down and a fourth reboots", CausesElection: true, AllowsErrors: true}, func() {
 		voters := Shuffle(r, r.GetVoters())
 		r.KillNodes(voters[:4]...)
-		r.removeMarker(voters[3])
+		r.files.removeMarker(voters[3])
 		r.StartNodes(voters[3])
 		r.expectNoQuorum(laggardQuorumDuration, voters[3:]...)
 		r.expectReport(voters[4], "start the missing voters")
-		r.removeMarker(voters[2])
+		r.files.removeMarker(voters[2])
 		r.StartNodes(voters[2])
 		expectRecoveryWait(r, voters[2:], voters[:2])
 		r.RunCommand(0, "recover", "--yes")
@@ -278,7 +278,7 @@ func runLostQuorum(r *Run) {
 		r.KillNodes(lost...)
 		for _, n := range lost {
 			r.EraseDisk(n)
-			r.removeMarker(n)
+			r.files.removeMarker(n)
 		}
 		heal()
 		r.StartNodes(lost...)

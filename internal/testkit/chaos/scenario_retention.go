@@ -66,7 +66,7 @@ func checkFlatUsage(r *Run) {
 			for _, n := range r.GetReplicas() {
 				peak := halves[half][n]
 				halves[half][n] = usage{
-					max(peak.diskBytes, float64(r.measureFiles(n.DataDirectory))),
+					max(peak.diskBytes, float64(r.files.measureFiles(n.DataDirectory))),
 					// The collector's goal is twice the live heap. The index is outside the heap.
 					max(peak.heapBytes, r.getMetric(n, "go_memstats_next_gc_bytes")/2+r.getMetric(n, "peerlog_store_index_bytes")),
 				}

@@ -38,7 +38,7 @@ func runStaleDisk(r *Run) {
 	shortenLog := func(n *Node) func() {
 		return func() {
 			r.KillNodes(n)
-			r.zeroTail(r.findActiveSegment(n))
+			r.files.zeroTail(r.files.findActiveSegment(n))
 		}
 	}
 	for loss := range Rounds(r,
@@ -65,7 +65,7 @@ func prepareDiskLoss(r *Run, loss diskLoss, nodes ...*Node) (lose func()) {
 	return func() {
 		for index, n := range nodes {
 			if losses[index](); !loss.keepsMarker {
-				r.removeMarker(n)
+				r.files.removeMarker(n)
 			}
 		}
 	}

@@ -172,7 +172,7 @@ func expectRetiredVoter(r *Run, n *Node) {
 	if tail := n.ReadLogTail(); !strings.Contains(tail, "has replaced this voter's cluster") {
 		r.Failf("explicit-error", "the old voter %s has exited without naming the succession: %s", n.Name, tail)
 	}
-	if len(r.listSegments(n)) == 0 {
+	if len(r.files.listSegments(n)) == 0 {
 		r.Failf("recover", "the old voter %s has not kept its log", n.Name)
 	}
 }

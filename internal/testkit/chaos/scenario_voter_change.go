@@ -61,7 +61,7 @@ func runVoterChange(r *Run) {
 		// A founder with an empty disk knows only its seeds, which are out of date.
 		r.EraseDisk(r.GetVoters()[0])
 		rollBack()
-		r.removeMarker(replaced)
+		r.files.removeMarker(replaced)
 		r.StartNodes(replaced)
 		replaced.AllowExit()
 		r.StartNodes(nodes...)

@@ -62,7 +62,8 @@ func (w *workloads) forbidCompactions(watchers ...*watcher) (check func()) {
 		w.waitForWatchers()
 		for index, watcher := range watchers {
 			if watcher.compactionCount.Load() != counts[index] {
-				w.Failf(history.CheckWatch, "%s ended as compacted, although its node retains the log, in: %s", watcher.name, w.phaseName)
+				w.Failf(history.CheckWatch, "%s ended as compacted, although its node retains the log, in: %s",
+					watcher.name, w.terms.phaseName)
 			}
 		}
 	}

@@ -11,21 +11,21 @@ import (
 const minRandomPause, maxRandomPause = 5 * time.Millisecond, 50 * time.Millisecond
 
 // Starve lets nodes run for a tenth of each period, as a CPU quota does, until heal is called.
-func (r *Run) Starve(period time.Duration, nodes ...*Node) (heal func()) {
-	return r.pauseRepeatedly(nodes, func() (pause, gap time.Duration) { return period - period/10, period / 10 })
+func (ns *nodeSet) Starve(period time.Duration, nodes ...*Node) (heal func()) {
+	return ns.pauseRepeatedly(nodes, func() (pause, gap time.Duration) { return period - period/10, period / 10 })
 }
 
 // PauseAtRandom pauses n for half of the time, as a hypervisor with other tenants does, until heal is called.
-func (r *Run) PauseAtRandom(n *Node) (heal func()) {
-	random := rand.New(rand.NewPCG(r.Random.Uint64(), 0))
+func (ns *nodeSet) PauseAtRandom(n *Node) (heal func()) {
+	random := rand.New(rand.NewPCG(ns.Random.Uint64(), 0))
 	drawDuration := func() time.Duration {
 		return minRandomPause + time.Duration(random.Int64N(int64(maxRandomPause-minRandomPause)))
 	}
-	return r.pauseRepeatedly([]*Node{n}, func() (pause, gap time.Duration) { return drawDuration(), drawDuration() })
+	return ns.pauseRepeatedly([]*Node{n}, func() (pause, gap time.Duration) { return drawDuration(), drawDuration() })
 }
 
-func (r *Run) pauseRepeatedly(nodes []*Node, getDurations func() (pause, gap time.Duration)) (heal func()) {
-	ctx, cancel := context.WithCancel(r.Context)
+func (ns *nodeSet) pauseRepeatedly(nodes []*Node, getDurations func() (pause, gap time.Duration)) (heal func()) {
+	ctx, cancel := context.WithCancel(ns.Context)
 	var running sync.WaitGroup
 	for _, n := range nodes {
 		running.Go(func() {
@@ -38,7 +38,7 @@ func (r *Run) pauseRepeatedly(nodes []*Node, getDurations func() (pause, gap tim
 			}
 		})
 	}
-	return r.HealAtEnd(func() {
+	return ns.HealAtEnd(func() {
 		cancel()
 		running.Wait()
 	})

@@ -48,8 +48,8 @@ func formatStatus(status node.Status) string {
 }
 
 // WaitForStatus waits until the status of n satisfies isExpected, and returns it.
-func (r *Run) WaitForStatus(n *Node, description string, isExpected func(node.Status) bool) (status node.Status) {
-	r.WaitUntil(n.Name+" "+description, func(ctx context.Context) (err error) {
+func (ns *nodeSet) WaitForStatus(n *Node, description string, isExpected func(node.Status) bool) (status node.Status) {
+	ns.WaitUntil(n.Name+" "+description, func(ctx context.Context) (err error) {
 		if status, err = fetchStatus(ctx, n); err == nil && !isExpected(status) {
 			err = fmt.Errorf("its status is %s", formatStatus(status))
 		}
@@ -59,8 +59,8 @@ func (r *Run) WaitForStatus(n *Node, description string, isExpected func(node.St
 }
 
 // GetStatus returns the status of n once it answers.
-func (r *Run) GetStatus(n *Node) node.Status {
-	return r.WaitForStatus(n, "reports its status", func(node.Status) bool { return true })
+func (ns *nodeSet) GetStatus(n *Node) node.Status {
+	return ns.WaitForStatus(n, "reports its status", func(node.Status) bool { return true })
 }
 
 // expectReport records a violation, and continues, unless within reportTimeout
@@ -117,7 +117,10 @@ func (r *Run) runFailoverPhase(phase Phase, body func()) {
 	phase.CausesElection = true
 	r.RunPhase(phase, body)
 	for range countChanges() - 1 {
-		r.elections = append(r.elections, election{term: r.GetStatus(r.WaitForLeader()).Term, seenTime: r.Now(), phaseName: "more than one leader change in: " + phase.Name})
+		r.terms.elections = append(r.terms.elections, election{
+			term: r.GetStatus(r.WaitForLeader()).Term, seenTime: r.Now(),
+			phaseName: "more than one leader change in: " + phase.Name,
+		})
 	}
 }
 
@@ -139,7 +142,7 @@ func (r *Run) expectNoQuorum(duration time.Duration, voters ...*Node) {
 			err := putThroughEtcd(ctx, r, store, voter)
 			cancel()
 			if err == nil {
-				r.Failf("quorum", "%s acknowledged a write with no valid quorum, in: %s", voter.Name, r.phaseName)
+				r.Failf("quorum", "%s acknowledged a write with no valid quorum, in: %s", voter.Name, r.terms.phaseName)
 				return
 			}
 		}
@@ -155,7 +158,8 @@ func (r *Run) expectNoLocalReads(duration time.Duration, n *Node) {
 	})
 	for deadline := r.Now() + duration; r.Now() < deadline; r.Sleep(localReadInterval) {
 		if result := readFromEtcd(r.Context, store, request); result.Err == nil {
-			r.Failf("unverified-read", "%s answered a read at log index %d before it could catch up, in: %s", n.Name, result.LogIndex, r.phaseName)
+			r.Failf("unverified-read", "%s answered a read at log index %d before it could catch up, in: %s", n.Name,
+				result.LogIndex, r.terms.phaseName)
 			return
 		}
 	}

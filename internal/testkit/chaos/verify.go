@@ -28,7 +28,7 @@ func (r *Run) verifyCluster() {
 	if r.Admin == nil || r.Context.Err() != nil {
 		return
 	}
-	r.countElections(false)
+	r.terms.countElections(false)
 	r.Logf("verifying")
 	nodes := append(r.GetReplicas(), r.GetNodes(membership.RoleRelay)...)
 	for _, n := range nodes {

@@ -186,3 +186,26 @@ func TestCommitOfAReplacedMemberChangesNothing(t *testing.T) {
 		require.Equal(t, []int64{1, 1}, []int64{replaced.handledCount.Load(), successor.handledCount.Load()})
 	})
 }
+
+// The member asks for a new lease, and gets the result only after that lease has expired.
+func TestMemberJoinsAgainIfItsLeaseExpiresBeforeTheResultOfTheGrant(t *testing.T) {
+	runScript(t, settings{VoterCount: 1}, nil, func(t *testing.T, c *cluster) {
+		listLeases := func() []client.LeaseID {
+			leases, err := c.admin.ListLeases(t.Context())
+			require.NoError(t, err)
+			return leases
+		}
+		member := c.startGroupMember("member")
+		time.Sleep(time.Second)
+		require.NoError(t, c.admin.RevokeLease(t.Context(), listLeases()[0]))
+		time.Sleep(200 * time.Millisecond) // less than the member's delay before it joins again
+		heal := c.network.block(getHosts(c.getLeader()), []*host{member.host})
+		time.Sleep(groupTTL / 3)
+		require.Len(t, listLeases(), 1)
+		time.Sleep(groupTTL)
+		require.Empty(t, listLeases())
+		heal()
+		time.Sleep(groupTTL)
+		c.requirePartitionShares(7)
+	})
+}

@@ -245,3 +245,22 @@ func TestBurstWaitsInsteadOfFailing(t *testing.T) {
 		summarizeWrites(0, time.Hour, loop).assertNoError(t)
 	})
 }
+
+func TestBacklogGrowsForAQuarterOfTheTimeoutBeforeWritesAreRefused(t *testing.T) {
+	const rate, timeout = 4 * overloadCapacity, 20 * time.Second
+	runWithLimitedUplinks(t, func(t *testing.T, c *cluster) {
+		sendFor := func(name string, duration time.Duration) writeSummary {
+			loop := c.newOpenLoop(name, "B")
+			for range int(duration.Seconds() * rate) {
+				loop.submit(overloadValueBytes, timeout)
+				time.Sleep(time.Second / rate)
+			}
+			return summarizeWrites(0, time.Hour, loop)
+		}
+		sendFor("burst", 2*time.Second).assertNoError(t)
+
+		overload := sendFor("overload", 8*time.Second)
+		assert.NotEmpty(t, overload.refused)
+		assert.Empty(t, overload.otherErrors)
+	})
+}

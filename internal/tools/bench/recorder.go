@@ -102,7 +102,7 @@ func (r *recorder) finish(answered *ticket, err error) {
 // recordLatencyLocked counts a failure at its own latency, so that it cannot hide a stall. A refusal
 // for overload is immediate, and would hide the latency of the other operations.
 func (r *recorder) recordLatencyLocked(isWrite bool, scheduled time.Time, err error) {
-	if errors.Is(err, client.ErrOverloaded) && errors.Is(err, client.ErrNotApplied) {
+	if errors.Is(err, client.ErrOverloaded) && (!isWrite || errors.Is(err, client.ErrNotApplied)) {
 		r.errorCount++
 		r.refusedCount++
 		r.firstError = cmp.Or(r.firstError, err)

@@ -9,7 +9,7 @@ import (
 // One write in stageSampleInterval has its stages timed.
 const stageSampleInterval = 8
 
-// StageNames lists the stages of a write on its client, in order. docs/inventory.md defines them.
+// StageNames lists the stages of a write on its client, in order. Package sitebench defines them.
 var StageNames = [...]string{"generator", "send_queue", "outcome", "confirmation"}
 
 // timedWrite has the times of a sampled write.

@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/replication/recovery"
 )
 
 const (
@@ -58,6 +59,9 @@ type Proposal struct {
 	Source      string `json:"source,omitempty"`
 	OldLogIndex uint64 `json:"old_log_index"`
 	LogIndex    uint64 `json:"log_index"`
+	// CommittedLogIndex is the last index of the old log that is known to have committed. The successor has the later
+	// entries too, but a later leader may have replaced them with other writes, and acknowledged those.
+	CommittedLogIndex uint64 `json:"committed_log_index"`
 	// MembersOrigin and OldMembersVersion identify the list whose other members the successor has.
 	MembersOrigin     string `json:"members_origin"`
 	OldMembersVersion uint64 `json:"old_members_version"`
@@ -122,7 +126,7 @@ func (p *proposer) chooseSource() error {
 		p.plan.BackupHolder = slices.MaxFunc(p.plan.Participants, func(a, b identity.Key) int {
 			return cmp.Compare(survey.Reports[a].FreeBytes, survey.Reports[b].FreeBytes)
 		})
-		p.OldLogIndex, p.MayLoseWrites = summary.LogIndex, true
+		p.OldLogIndex, p.CommittedLogIndex, p.MayLoseWrites = summary.LogIndex, summary.LogIndex, true
 		return p.checkFreeSpace(p.plan.BackupHolder, 2*summary.Bytes) // the file, and its content
 	}
 	for _, key := range survey.listByAge() {
@@ -139,10 +143,21 @@ func (p *proposer) chooseSource() error {
 		}
 		// After a leader was seen, every voter takes part. Otherwise one that answers may have an old disk.
 		p.Source, p.OldLogIndex, p.MayLoseWrites = survey.getName(key), report.LogIndex, !report.HasLeader
+		p.CommittedLogIndex = p.findCommittedLogIndex(report)
 		p.chooseHistoryHolders(report)
 		return p.checkSourceSpace(report.LogEnd)
 	}
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
+}
+
+// findCommittedLogIndex trusts each full replica whose log ends in the term of source's, and so is a prefix of it.
+func (p *proposer) findCommittedLogIndex(source *recovery.Report) (logIndex uint64) {
+	for _, report := range p.survey.Reports {
+		if report.Role.IsFullReplica() && report.LogEnd.Term == source.LogEnd.Term {
+			logIndex = max(logIndex, report.AppliedLogIndex)
+		}
+	}
+	return logIndex
 }
 
 // checkSourceSpace covers each participant whose log may be the newest once all have retired.

@@ -168,3 +168,18 @@ func TestProposalRefusesASourceWithoutSpace(t *testing.T) {
 	_, err = Propose(survey, options)
 	require.NoError(t, err)
 }
+
+// voter-1 led term 2 in a minority. The absent voters may have acknowledged other writes at the indexes of its tail.
+func TestProposalDoesNotCountAnUncommittedTailAsKept(t *testing.T) {
+	survey, options := newSurvey(t, 3)
+	formerLeader := survey.Reports[identity.Key{1}]
+	formerLeader.LogEnd.RaftIndex, formerLeader.LogIndex, formerLeader.AppliedLogIndex = 14, 70, 45
+	survey.Reports[identity.Key{2}].AppliedLogIndex = 48
+	survey.Reports[identity.Key{99}] = &recovery.Report{
+		Role: membership.RoleRelay, LogEnd: succession.EntryID{Term: 2}, AppliedLogIndex: 60, // is not trusted
+	}
+	proposal, err := Propose(survey, options)
+	require.NoError(t, err)
+	require.EqualValues(t, 70, proposal.OldLogIndex)
+	require.EqualValues(t, 48, proposal.CommittedLogIndex)
+}

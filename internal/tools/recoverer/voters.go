@@ -95,8 +95,8 @@ func (p *proposer) checkNoLeader() error {
 	case witness == "":
 		return nil
 	case p.options.Backup != nil || !isGrowing && len(p.options.Superseded) == 0:
-		return fmt.Errorf("%s sees a leader, so the cluster needs no recovery; change its voters with `peerlog member`",
-			witness)
+		return fmt.Errorf("%s sees a leader, so the cluster needs no recovery; change its voters with `peerlog member`, "+
+			"or run this command again if that leader has only just failed", witness)
 	case outsiderCount > 0:
 		return fmt.Errorf("%s sees a leader, so every voter must take part, and %d of %d do not answer",
 			witness, outsiderCount, voterCount)

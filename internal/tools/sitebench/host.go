@@ -1,10 +1,3 @@
-// Package sitebench runs a benchmark on the machines of an inventory.
-//
-// The same plan runs on every host. Each starts its own nodes and load generators,
-// causes its own share of the churn and the faults, and writes one record for each
-// phase. Hosts exchange only start times and probes. Voters and relays use the
-// real network; followers and leaves reach it through an emulated access link.
-// LoadReports merges the records.
 package sitebench
 
 import (

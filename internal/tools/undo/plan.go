@@ -19,6 +19,8 @@ type Selection struct {
 	// The changes start at FirstIndex, or else at Since. They end with LastIndex, or if that is 0 with the newest.
 	FirstIndex, LastIndex uint64
 	Since                 time.Time
+	// Writer, if set, is the name of the only member whose changes are selected.
+	Writer string
 	// Now, if set, is the leader's time, after which no change that Since selects can have happened.
 	Now time.Time
 	// ReadablePrefixes are the caller's read grants, within which the claims of the selected keys are searched.
@@ -32,7 +34,7 @@ type Step struct {
 	Earlier *client.KeyValue
 	// IsUnresolved means that the key existed, and that its value was not found.
 	IsUnresolved bool
-	// IsChangedLater means that a write after the selection has changed the key.
+	// IsChangedLater means that a write outside the selection has changed the key after a selected one.
 	IsChangedLater bool
 	// HasLostLease means that the lease of Earlier has ended, which would have deleted the key too.
 	HasLostLease bool
@@ -82,7 +84,7 @@ type Plan struct {
 	steps map[string]*Step
 	// FirstIndex and LastIndex bound the selected changes.
 	FirstIndex, LastIndex uint64
-	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until FirstIndex.
+	// SearchedIndex is where the search of the log has ended. No unresolved key changed from there until its step.
 	SearchedIndex uint64
 }
 
@@ -99,7 +101,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 	if err := p.readChanges(ctx, c, selection, currentIndex); err != nil {
 		return nil, err
 	}
-	if err := p.searchLog(ctx, c, selection.Keys); err != nil {
+	if err := p.searchLog(ctx, c, selection); err != nil {
 		return nil, err
 	}
 	claims := claimResolver{
@@ -155,11 +157,14 @@ func (p *Plan) readChanges(ctx context.Context, c *client.Client, selection Sele
 	p.FirstIndex, p.LastIndex = startIndex, cmp.Or(selection.LastIndex, currentIndex)
 	options := []client.WatchOption{client.FromIndex(startIndex), client.ThroughIndex(currentIndex), client.WithPrevious()}
 	times := timeChecker{since: selection.Since, now: selection.Now}
+	writers := writerFilter{plan: p, writer: selection.Writer, supersededKeys: map[string]bool{}}
 	for event, err := range c.Watch(ctx, selection.Keys, options...) {
 		if err != nil {
 			return err
 		}
-		p.addChange(&event)
+		if err := writers.addChange(&event); err != nil {
+			return err
+		}
 		if event.ModIndex <= p.LastIndex {
 			times.addChange(&event)
 		}
@@ -240,13 +245,16 @@ func (p *Plan) CountUnresolved() (count int) {
 
 // searchLog reads the log backwards in ranges that double, until it has the last earlier put of each unresolved key,
 // or meets a gap. A put from before a gap may have been replaced within it.
-func (p *Plan) searchLog(ctx context.Context, c *client.Client, keys client.Range) error {
+func (p *Plan) searchLog(ctx context.Context, c *client.Client, selection Selection) error {
 	const firstRangeLength = 1 << 16
 	p.SearchedIndex = p.FirstIndex
+	if selection.Writer != "" && len(p.steps) > 0 { // another member may have put the earlier value since FirstIndex
+		p.SearchedIndex = p.LastIndex + 1
+	}
 	oldestIndex := uint64(1)
 	for length := uint64(firstRangeLength); p.SearchedIndex > oldestIndex && p.CountUnresolved() > 0; length *= 2 {
 		startIndex := p.SearchedIndex - min(length, p.SearchedIndex-oldestIndex)
-		puts, err := p.findLastPuts(ctx, c, keys, startIndex, p.SearchedIndex-1)
+		puts, err := p.findLastPuts(ctx, c, selection.Keys, startIndex, p.SearchedIndex-1)
 		if index := getOldestIndex(err); index > startIndex {
 			oldestIndex = index
 			continue
@@ -278,7 +286,8 @@ func (p *Plan) findLastPuts(
 		if err != nil {
 			return nil, err
 		}
-		if step := p.steps[event.Key]; step != nil && step.IsUnresolved && event.Type == client.EventPut {
+		step := p.steps[event.Key]
+		if step != nil && step.IsUnresolved && event.Type == client.EventPut && event.ModIndex < step.firstIndex {
 			puts[event.Key] = cloneKeyValue(&event.KeyValue)
 		}
 	}

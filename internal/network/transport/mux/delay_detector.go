@@ -27,7 +27,7 @@ type delayDetector struct {
 	firstLateTime time.Duration
 	maxDelay      time.Duration
 
-	stalls recurrence
+	stalls leakyBucket
 	// stallExpiryTime is lossMemory after the last delay that may have been a retransmission.
 	stallExpiryTime time.Duration
 }

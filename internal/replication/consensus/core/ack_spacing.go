@@ -13,24 +13,24 @@ const (
 
 // hasSpareAcks reports whether this voter's acknowledgements can wait for a tick, and delay no commit of leader unless
 // a voter of its nearest quorum stalls with no other as near.
-func (m *Machine) hasSpareAcks(leader *peer) bool {
-	quorumDelay := m.getQuorumDelay(leader, leader)
-	ownDelay := m.getDelay(leader, m.self) + m.getDelay(m.self, leader)
+func (x *roundTripMatrix) hasSpareAcks(leader *peer) bool {
+	quorumDelay := x.getQuorumDelay(leader, leader)
+	ownDelay := x.getDelay(leader, x.self) + x.getDelay(x.self, leader)
 	if max(quorumDelay, ownDelay) >= unreachable {
 		return false
 	}
-	isNearer := ownDelay+spareAckInterval+m.config.TickInterval <= quorumDelay
+	isNearer := ownDelay+spareAckInterval+x.config.TickInterval <= quorumDelay
 	// With no spare voter as near as the quorum, one stall would make this voter part of it.
-	spareDelay := m.getDelayOfVoters(leader, leader, min(m.getMajority()+1, len(m.voters)))
+	spareDelay := x.getDelayOfVoters(leader, leader, min(x.getMajority()+1, len(x.voters)))
 	return isNearer || ownDelay >= spareDelay+minFartherDelay
 }
 
 // mustHoldAck reports whether the pending acknowledgement for leader should wait for a later step.
-func (m *Machine) mustHoldAck(leader *peer) bool {
-	if !leader.getsSpareAcks || !m.isVerified() || m.config.Clock == nil {
+func (s *peerSender) mustHoldAck(leader *peer) bool {
+	if !leader.getsSpareAcks || !s.local.isVerified() || s.config.Clock == nil {
 		return false
 	}
-	now := m.config.Clock.Now()
+	now := s.config.Clock.Now()
 	if leader.pendingAck.Term == leader.lastAck.Term && now-leader.spareAckTime < spareAckInterval {
 		return true
 	}

@@ -34,22 +34,22 @@ type congestionEpisode struct {
 }
 
 // updateCongestion runs on each tick of a leader.
-func (m *Machine) updateCongestion() {
+func (rt *router) updateCongestion() {
 	// The pings of a process without CPU are late on every link. A hold would outlast that, and leave
 	// voters behind forwarders that may be slow themselves.
-	if m.monitor.samples[sampleCount-1].starvedTime >= m.getSamplePeriod()*minStarvedPercent/100 {
+	if rt.monitor.samples[sampleCount-1].starvedTime >= rt.monitor.getSamplePeriod()*minStarvedPercent/100 {
 		// An older episode has another cause, and the backlog of the pause needs its forwarders.
-		if m.congestion.lastCongestionTick-m.congestion.startTick < settleTicks {
-			m.endEpisode()
+		if rt.congestion.lastCongestionTick-rt.congestion.startTick < settleTicks {
+			rt.endEpisode()
 		}
 		return
 	}
-	if m.congestion.isActive {
-		m.updateEpisode()
+	if rt.congestion.isActive {
+		rt.updateEpisode()
 	}
-	isUplinkFull := m.isUplinkFull()
-	isLastResort := isUplinkFull && !m.congestion.isUplinkFull && m.hasOnlyLocalCopiesToSave()
-	for position, p := range m.peers {
+	isUplinkFull := rt.isUplinkFull()
+	isLastResort := isUplinkFull && !rt.congestion.isUplinkFull && rt.hasOnlyLocalCopiesToSave()
+	for position, p := range rt.peers {
 		if !isUplinkFull && !p.route.link.IsCongested {
 			p.route.congestedTicks = 0
 			continue
@@ -57,76 +57,77 @@ func (m *Machine) updateCongestion() {
 		p.route.congestedTicks++
 		// A brief queue on one connection is usual for TCP, and the quorum hides it. The nearest quorum has
 		// the leader's whole site, so that depends on a forwarder only as a last resort.
-		isUrgent := isLastResort || isUplinkFull && !isSameSite(p, m.self)
+		isUrgent := isLastResort || isUplinkFull && !isSameSite(p, rt.self)
 		if isUrgent || p.route.congestedTicks > ElectionTicks {
 			// Holds end one after another, so that an attempt exceeds the link by one copy at most.
-			m.recordCongestion(p, int64(position)*ElectionTicks)
+			rt.recordCongestion(p, int64(position)*ElectionTicks)
 		}
 	}
-	if episode := &m.congestion; episode.isActive {
+	if episode := &rt.congestion; episode.isActive {
 		episode.isUplinkFull, episode.hasFullUplink = isUplinkFull, episode.hasFullUplink || isUplinkFull
 	}
 }
 
 // hasOnlyLocalCopiesToSave reports whether an uplink that was full before already has a hold for every other site.
-func (m *Machine) hasOnlyLocalCopiesToSave() bool {
-	return m.congestion.hasFullUplink && !slices.ContainsFunc(m.peers, func(p *peer) bool {
-		return !isSameSite(p, m.self) && !m.needsForwarder(p)
+func (rt *router) hasOnlyLocalCopiesToSave() bool {
+	return rt.congestion.hasFullUplink && !slices.ContainsFunc(rt.peers, func(p *peer) bool {
+		return !isSameSite(p, rt.self) && !rt.needsForwarder(p)
 	})
 }
 
-func (m *Machine) updateEpisode() {
-	episode := &m.congestion
-	if m.now >= episode.endTick {
-		m.endEpisode()
+func (rt *router) updateEpisode() {
+	episode := &rt.congestion
+	if rt.now >= episode.endTick {
+		rt.endEpisode()
 		return
 	}
-	if m.now-episode.windowStartTick < loadWindowTicks {
+	if rt.now-episode.windowStartTick < loadWindowTicks {
 		return
 	}
-	offset := m.replica.tail.getEndOffset()
+	offset := rt.raft.getLog().getEndOffset()
 	windowBytes := offset - episode.windowStartOffset
-	episode.windowStartTick, episode.windowStartOffset = m.now, offset
+	episode.windowStartTick, episode.windowStartOffset = rt.now, offset
 	episode.peakWindowBytes = max(episode.peakWindowBytes, windowBytes)
 	// Congestion reduces the appended bytes by itself.
-	wasCongested := m.now-episode.lastCongestionTick <= loadWindowTicks
+	wasCongested := rt.now-episode.lastCongestionTick <= loadWindowTicks
 	if !wasCongested && 100*windowBytes < reducedLoadPercent*episode.peakWindowBytes {
-		m.endEpisode()
+		rt.endEpisode()
 	}
 }
 
-func (m *Machine) endEpisode() {
-	m.congestion = congestionEpisode{}
-	for _, p := range m.peers {
+func (rt *router) endEpisode() {
+	rt.congestion = congestionEpisode{}
+	for _, p := range rt.peers {
 		p.route.congestionEndTick = 0
 	}
 }
 
-func (m *Machine) recordCongestion(p *peer, staggerTicks int64) {
-	episode := &m.congestion
+func (rt *router) recordCongestion(p *peer, staggerTicks int64) {
+	episode := &rt.congestion
 	if !episode.isActive {
 		*episode = congestionEpisode{
-			isActive: true, startTick: m.now,
-			windowStartTick: m.now, windowStartOffset: m.replica.tail.getEndOffset(),
+			isActive: true, startTick: rt.now,
+			windowStartTick: rt.now, windowStartOffset: rt.raft.getLog().getEndOffset(),
 		}
 	}
-	if m.now >= p.route.congestionEndTick {
-		m.host.CountEvent(EventCongestion)
-		m.config.Logger.Info("appends wait for bandwidth", "peer", p.key.ShortString())
+	if rt.now >= p.route.congestionEndTick {
+		rt.countEvent(EventCongestion)
+		rt.config.Logger.Info("appends wait for bandwidth", "peer", p.key.ShortString())
 	}
-	episode.lastCongestionTick = m.now
-	holdTicks := min(max(holdFactor*(m.now-episode.startTick), minHoldTicks), maxHoldTicks)
-	p.route.congestionEndTick = m.now + holdTicks + staggerTicks
+	episode.lastCongestionTick = rt.now
+	holdTicks := min(max(holdFactor*(rt.now-episode.startTick), minHoldTicks), maxHoldTicks)
+	p.route.congestionEndTick = rt.now + holdTicks + staggerTicks
 	episode.endTick = max(episode.endTick, p.route.congestionEndTick+episodeEndTicks)
 }
 
-// isUplinkFull reports whether every link within the leader's site is congested. These show it soonest.
-func (m *Machine) isUplinkFull() bool {
+// isUplinkFull reports whether every link within the leader's site is congested. Those links have the
+// shortest round trips, so they report a queue in the uplink first.
+func (rt *router) isUplinkFull() bool {
 	isLocal := func(p *peer) bool {
 		// A link without appends is pinged too rarely. The other links suffice once all have shown the queue.
-		isIdle := p.route.forwarder != nil && m.congestion.hasFullUplink
-		return isSameSite(p, m.self) && m.isResponding(p) && !isIdle
+		isIdle := p.route.forwarder != nil && rt.congestion.hasFullUplink
+		return isSameSite(p, rt.self) && rt.isResponding(p) && !isIdle
 	}
-	congestedCount := m.countOtherVoters(func(p *peer) bool { return isLocal(p) && p.route.link.IsCongested })
-	return congestedCount > 0 && congestedCount == m.countOtherVoters(isLocal)
+	congestedCount := rt.countOtherVoters(func(p *peer) bool { return isLocal(p) && p.route.link.IsCongested })
+	return congestedCount > 0 && congestedCount == rt.countOtherVoters(isLocal)
 }

@@ -31,8 +31,11 @@ func (c *copyState) getLast() EntryID {
 	return c.applied.EntryID
 }
 
-// copySource is what a voter knows of sources, beyond its peers' reports.
+// copySource decides whether another voter has entries to copy, and when a copy has caught up.
 type copySource struct {
+	*voterGroup
+	local *localState
+
 	// unlistedTick is when a voter that only a newer member list has last showed that it is ahead.
 	unlistedTick int64
 	retryTick    int64 // no copy without a leader starts before it
@@ -40,7 +43,7 @@ type copySource struct {
 
 // leaveRaft replaces the replica by a copy.
 func (m *Machine) leaveRaft(targetIndex uint64) {
-	m.abandonProposals()
+	m.proposals.abandon()
 	m.syncCommitIndex()
 	m.election.deferredTimeoutNow = nil
 	m.enterCopyMode(m.replica.state.Term, m.replica.tail.getLast(), targetIndex)
@@ -53,7 +56,7 @@ func (m *Machine) enterCopyMode(term uint64, last EntryID, targetIndex uint64) {
 		startTick: m.now, progressTick: m.now, followTick: expiredTick,
 	}
 	m.mode, m.replica, m.copy = modeCopy, nil, c
-	m.config.Logger.Info("catching up", "raft_index", last.Index, "disk", m.trust.String())
+	m.config.Logger.Info("catching up", "raft_index", last.Index, "disk", m.diskStatus.String())
 	m.host.StartCopy()
 	c.applied, c.transferProgress = m.host.GetCopyProgress()
 }
@@ -75,27 +78,27 @@ func (m *Machine) handleUnlistedSender(message *Message) {
 	}
 }
 
-func (m *Machine) hasUnlistedSource() bool { return m.now-m.source.unlistedTick <= reportTicks }
+func (cs *copySource) hasUnlistedSource() bool { return cs.now-cs.unlistedTick <= reportTicks }
 
 // hasSource reports whether a reachable voter has applied more than index.
 // A longer log that ends in a term below the applied one is of another history, which the feed refuses.
-func (m *Machine) hasSource(index uint64) bool {
-	return m.hasUnlistedSource() || m.findReport(func(r report) bool {
-		return r.appliedIndex > index && r.lastTerm >= m.getApplied().Term
+func (cs *copySource) hasSource(index uint64) bool {
+	return cs.hasUnlistedSource() || cs.findReport(func(r report) bool {
+		return r.appliedIndex > index && r.lastTerm >= cs.local.getApplied().Term
 	}) != nil
 }
 
 // tickSource starts a copy if no leader reaches this voter and another voter has applied more.
 // It may lack a voter change without which no election can succeed.
 func (m *Machine) tickSource() {
-	isDeparted := m.self.id == 0 && !m.isListedAgain()
-	if m.mode != modeRaft || isDeparted || m.hasLiveLeader() || m.isVerifying() || m.now < m.source.retryTick {
+	isDeparted := m.group.self.id == 0 && !m.group.isListedAgain()
+	if m.mode != modeRaft || isDeparted || m.election.hasLiveLeader() || m.isVerifying() || m.now < m.source.retryTick {
 		return
 	}
 	// An ordinary election comes first, because a voter does not vote while it copies.
 	isElectionOverdue := m.now-m.election.leaderlessSince > contentionTicks
-	isListOutdated := m.hasUnlistedSource() && !m.isVerified()
-	if (isElectionOverdue || isListOutdated) && m.hasSource(m.replica.state.Commit) {
+	isListOutdated := m.source.hasUnlistedSource() && !m.isVerified()
+	if (isElectionOverdue || isListOutdated) && m.source.hasSource(m.replica.state.Commit) {
 		m.leaveRaft(0)
 	}
 }
@@ -109,9 +112,9 @@ func (m *Machine) handleMessageWhileCopying(message *Message) {
 }
 
 // isNearHead reports whether a leader could replicate from the applied index with a short backlog.
-func (m *Machine) isNearHead() bool {
-	leader := m.findReportedLeader()
-	return leader != nil && m.copy.applied.Index >= max(leader.report.resumeIndex, m.copy.targetIndex, 1)
+func (cs *copySource) isNearHead() bool {
+	leader := cs.findReportedLeader()
+	return leader != nil && cs.local.copy.applied.Index >= max(leader.report.resumeIndex, cs.local.copy.targetIndex, 1)
 }
 
 func (m *Machine) tickCopy() {
@@ -123,28 +126,28 @@ func (m *Machine) tickCopy() {
 	c.applied, c.transferProgress = applied, transferProgress
 	m.setMembers(applied.Members)
 	// Only Storage.RecordCopy ends the copy of a lost voter.
-	if m.self.id != 0 && m.trust != TrustLost && m.checkCopyEnd() {
+	if m.group.self.id != 0 && m.diskStatus != DiskLost && m.source.checkCopyEnd() {
 		m.host.StopCopy()
 	}
 }
 
-func (m *Machine) checkCopyEnd() bool {
-	c := m.copy
-	if m.findReportedLeader() != nil {
-		return m.isNearHead() && m.now-c.followTick <= leaseTicks
+func (cs *copySource) checkCopyEnd() bool {
+	c := cs.local.copy
+	if cs.findReportedLeader() != nil {
+		return cs.isNearHead() && cs.now-c.followTick <= leaseTicks
 	}
 	// With no leader the others may need this voter's vote.
-	isSoleVoter := len(m.voters) == 1 && m.isVoter()
-	hasContact := isSoleVoter || m.findReport(func(report) bool { return true }) != nil
+	isSoleVoter := len(cs.voters) == 1 && cs.isVoter()
+	hasContact := isSoleVoter || cs.findReport(func(report) bool { return true }) != nil
 	switch {
-	case !hasContact || m.now-c.startTick <= ElectionTicks:
+	case !hasContact || cs.now-c.startTick <= ElectionTicks:
 		return false
-	case m.isLeaderReported():
+	case cs.isLeaderReported():
 		return false // the others have a leader that this voter cannot reach
-	case !m.hasSource(c.applied.Index):
+	case !cs.hasSource(c.applied.Index):
 		return true
-	case m.now-c.progressTick > copyStallTicks:
-		m.source.retryTick = m.now + copyStallTicks
+	case cs.now-c.progressTick > copyStallTicks:
+		cs.retryTick = cs.now + copyStallTicks
 		return true
 	default:
 		return false

@@ -16,12 +16,12 @@ import (
 // the payloads, and what queued jobs hold.
 func (m *Machine) Describe() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "%v start=%x", m.trust, m.getStartID())
+	fmt.Fprintf(&text, "%v start=%x", m.diskStatus, m.getStartID())
 	if m.isVerifying() {
 		text.WriteString(" verifying")
 	}
-	if len(m.declaration.raftIDs) > 0 {
-		fmt.Fprintf(&text, " declared=%v", m.declaration.raftIDs)
+	if len(m.losses.declaration.raftIDs) > 0 {
+		fmt.Fprintf(&text, " declared=%v", m.losses.declaration.raftIDs)
 	}
 	if m.mode == modeCopy {
 		fmt.Fprintf(&text, " copying term=%d applied=%d", m.copy.getTerm(), m.copy.applied.Index)
@@ -36,19 +36,19 @@ func (m *Machine) Describe() string {
 	}
 	switch r.role {
 	case raft.StatePreCandidate, raft.StateCandidate:
-		for _, voter := range m.voters {
-			if voter.grant != trustAbsent {
+		for _, voter := range m.group.voters {
+			if voter.grant != diskAbsent {
 				fmt.Fprintf(&text, " [%d %v]", voter.id, voter.grant)
 			}
 		}
 	case raft.StateLeader:
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			p := m.self
-			if id != m.self.id {
-				p = m.findPeer(id)
+			p := m.group.self
+			if id != m.group.self.id {
+				p = m.group.findPeer(id)
 			}
 			fmt.Fprintf(&text, " [%d %v acks=%v match=%d next=%d %v elector=%x]",
-				id, p.responseTrust, p.acks[TrustFounding:], progress.Match, progress.Next, progress.State, p.electorID)
+				id, p.responseStatus, p.acks[DiskFounding:], progress.Match, progress.Next, progress.State, p.electorID)
 		})
 	}
 	return text.String()
@@ -56,11 +56,11 @@ func (m *Machine) Describe() string {
 
 // ListOmittedVoters returns the keys of the voters that a quorum at this voter may omit now.
 func (m *Machine) ListOmittedVoters() (keys []identity.Key) {
-	raftIDs := m.getElectionRule().lostIDs
+	raftIDs := m.losses.getElectionRule().lostIDs
 	if m.isLeader() {
 		raftIDs = append(raftIDs, m.getAckRule().lostIDs...)
 	}
-	for _, voter := range m.voters {
+	for _, voter := range m.group.voters {
 		if slices.Contains(raftIDs, voter.id) {
 			keys = append(keys, voter.key)
 		}
@@ -88,7 +88,7 @@ func (m *Message) String() string {
 	writeField(" sequence=%x", m.Sequence)
 	writeField(" flags=%b", uint64(m.Flags))
 	if m.Kind.isCounted() || m.Kind == KindReport {
-		fmt.Fprintf(&text, " %v", m.Trust)
+		fmt.Fprintf(&text, " %v", m.DiskStatus)
 	}
 	writeField(" start=%x", m.StartID)
 	writeField(" elector=%x", m.ElectorID)
@@ -101,7 +101,7 @@ func (m *Message) String() string {
 // String returns what the job writes and what waits for it.
 func (j WriteJob) String() string {
 	var text strings.Builder
-	fmt.Fprintf(&text, "write %v last=%v proof=%v sync=%t", j.state, j.last, j.proof, j.needsSync)
+	fmt.Fprintf(&text, "write %v last=%v proof=%v sync=%t", j.state, j.last, j.verifiedStart, j.needsSync)
 	for _, message := range j.messages {
 		fmt.Fprintf(&text, " (%v)", message)
 	}

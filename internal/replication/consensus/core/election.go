@@ -19,7 +19,18 @@ const (
 // two election timeouts, and waits as long again after a split vote. Here the voters start
 // pre-votes in turns after one timeout, and all but the best candidate yield.
 type election struct {
-	succession
+	*voterGroup
+	local  *localState
+	driver electionDriver
+	sender *peerSender
+	losses *lossTracker
+	source *copySource
+	order  *campaignOrder
+	// pinTerm tells the placement that an operator has chosen this voter to lead a term.
+	pinTerm func(term uint64)
+
+	// ignoredPreVotes holds each voter's last request that arrived while the leader seemed alive.
+	ignoredPreVotes []ignoredPreVote
 
 	lastLeaderTick  int64 // when a leader was last heard, or this node last led
 	leaderlessSince int64 // lastLeaderTick, or the start of the replica
@@ -41,42 +52,58 @@ type election struct {
 	expiredTerm uint64
 }
 
-func (m *Machine) recordLeaderContact() {
-	e := &m.election
+// electionDriver is what an election needs from the Machine.
+type electionDriver interface {
+	step(message *Message)
+	processReady()
+	beginTerm(grants tally, rule quorumRule)
+	isHealthy() bool
+	Poll()
+}
+
+// leaderContact is what other parts may ask of the election.
+type leaderContact interface {
+	hasLiveLeader() bool
+	getLastLeaderTick() int64
+}
+
+func (e *election) getLastLeaderTick() int64 { return e.lastLeaderTick }
+
+func (e *election) recordLeaderContact() {
 	// The current tick has partly passed, so it does not count.
-	e.campaignTick = m.now + 1 + ElectionTicks + m.getTurnDelay()
-	e.lastLeaderTick, e.leaderlessSince = m.now, m.now
+	e.campaignTick = e.now + 1 + ElectionTicks + e.order.getTurnDelay()
+	e.lastLeaderTick, e.leaderlessSince = e.now, e.now
 	e.attemptCount, e.failureCount, e.recoveryTick = 0, 0, 0
 }
 
 // deferCampaign postpones the next campaign to at least tickCount from now, plus jitter.
-func (m *Machine) deferCampaign(tickCount int64) {
-	m.election.campaignTick = max(m.election.campaignTick, m.now+tickCount+m.config.Random.Int64N(tickCount/2))
+func (e *election) deferCampaign(tickCount int64) {
+	e.campaignTick = max(e.campaignTick, e.now+tickCount+e.config.Random.Int64N(tickCount/2))
 }
 
-func (m *Machine) scheduleFirstCampaign() {
-	m.election.leaderlessSince = m.now
+func (e *election) scheduleFirstCampaign() {
+	e.leaderlessSince = e.now
 	switch {
-	case len(m.voters) == 1 && m.trust != TrustUnverified:
-		m.election.campaignTick = m.now
-	case m.trust == TrustFounding:
-		m.waitForFounders()
+	case len(e.voters) == 1 && e.local.diskStatus != DiskUnverified:
+		e.campaignTick = e.now
+	case e.local.diskStatus == DiskFounding:
+		e.waitForFounders()
 	default:
-		m.deferCampaign(ElectionTicks)
+		e.deferCampaign(ElectionTicks)
 	}
 }
 
 // waitForFounders postpones a founder's campaign until every voter is reachable. That election needs every
 // vote, so the founders then take turns, in list order.
-func (m *Machine) waitForFounders() {
-	if m.countOtherVoters(func(p *peer) bool { return !m.hasReport(p) }) > 0 {
-		turn := int64(slices.Index(m.voters, m.self))
-		m.election.campaignTick = m.now + 1 + turn*ElectionTicks
+func (e *election) waitForFounders() {
+	if e.countOtherVoters(func(p *peer) bool { return !e.hasReport(p) }) > 0 {
+		turn := int64(slices.Index(e.voters, e.self))
+		e.campaignTick = e.now + 1 + turn*ElectionTicks
 	}
 }
 
-func (m *Machine) hasLiveLeader() bool {
-	return m.isLeader() || m.now-m.election.lastLeaderTick < leaseTicks
+func (e *election) hasLiveLeader() bool {
+	return e.local.isLeader() || e.now-e.lastLeaderTick < leaseTicks
 }
 
 // isHealthy reports whether this voter could commit entries if it led.
@@ -87,164 +114,161 @@ func (m *Machine) isHealthy() bool {
 	return max(m.replica.writeWaitTicks, m.replica.applyWaitTicks, m.readWaitTicks) < unhealthyTicks
 }
 
-func (m *Machine) canCampaign() bool {
-	if !m.isHealthy() || !m.isVoter() || m.trust == TrustLost {
+func (e *election) canCampaign() bool {
+	if !e.driver.isHealthy() || !e.isVoter() || e.local.diskStatus == DiskLost {
 		return false
 	}
 	// The library makes this check only for its own entry types.
-	r := m.replica
+	r := e.local.replica
 	return !r.tail.hasVoterChange(r.applied.Index, r.state.Commit)
 }
 
-func (m *Machine) tickElection() {
-	if m.election.needsLaneProbe {
-		m.probeLanes()
+func (e *election) tick() {
+	if e.needsLaneProbe {
+		e.probeLanes()
 	}
-	if m.trust == TrustFounding && !m.hasLiveLeader() {
-		m.forgetLeader()
-		m.waitForFounders()
+	if e.local.diskStatus == DiskFounding && !e.hasLiveLeader() {
+		e.forgetLeader()
+		e.waitForFounders()
 	}
-	if m.now%PollTicks == 0 && m.now-m.election.lastLeaderTick <= 2*heartbeatTicks {
-		m.updateRank()
+	if e.now%PollTicks == 0 && e.now-e.lastLeaderTick <= 2*heartbeatTicks {
+		e.order.updateRank()
 	}
-	m.detectLeaderExit()
-	if m.now >= m.election.campaignTick {
-		m.Campaign()
+	e.detectLeaderExit()
+	if e.now >= e.campaignTick {
+		e.campaign()
 	}
 }
 
-// Campaign expires the election timer now. Tick calls it when it is due.
-func (m *Machine) Campaign() {
-	if m.mode != modeRaft || m.isLeader() {
+func (e *election) campaign() {
+	if e.local.mode != modeRaft || e.local.isLeader() {
 		return
 	}
-	m.forgetLeader()
-	if !m.canCampaign() {
+	e.forgetLeader()
+	if !e.canCampaign() {
 		return
 	}
-	e := &m.election
-	if m.replica.role == raft.StateCandidate {
+	if e.local.replica.role == raft.StateCandidate {
 		e.failureCount++
 	}
 	e.attemptCount++
 	e.hasYielded = false
-	m.deferCampaign(ElectionTicks * int64(min(e.attemptCount, 2)) / 2)
-	m.clearGrants()
-	_ = m.replica.raft.Campaign() // a local message always succeeds
-	m.processReady()
+	e.deferCampaign(ElectionTicks * int64(min(e.attemptCount, 2)) / 2)
+	e.clearGrants()
+	_ = e.local.replica.raft.Campaign() // a local message always succeeds
+	e.driver.processReady()
 }
 
-func (m *Machine) clearGrants() {
-	for _, voter := range m.voters {
-		voter.grant = trustAbsent
+func (e *election) clearGrants() {
+	for _, voter := range e.voters {
+		voter.grant = diskAbsent
 	}
 }
 
-func (m *Machine) forgetLeader() {
-	if m.replica.leader != raft.None {
-		_ = m.replica.raft.ForgetLeader() // a local message always succeeds
-		m.processReady()
+func (e *election) forgetLeader() {
+	if e.local.replica.leader != raft.None {
+		_ = e.local.replica.raft.ForgetLeader() // a local message always succeeds
+		e.driver.processReady()
 	}
 }
 
 // expireLeader starts an election without a timeout, because the leader of the
 // current term has resigned or has been removed.
-func (m *Machine) expireLeader() {
-	e := &m.election
-	e.expiredTerm, e.lastLeaderTick = m.replica.state.Term, expiredTick
-	e.campaignTick = m.now + 1 + m.getTurnDelay()
-	m.forgetLeader()
+func (e *election) expireLeader() {
+	e.expiredTerm, e.lastLeaderTick = e.local.replica.state.Term, expiredTick
+	e.campaignTick = e.now + 1 + e.order.getTurnDelay()
+	e.forgetLeader()
 }
 
 // probeLanes clears needsLaneProbe once the data lanes reach a majority.
-func (m *Machine) probeLanes() {
-	answerCount := m.countOtherVoters(func(p *peer) bool { return m.now-p.laneProbeTick <= ElectionTicks })
-	if 1+answerCount >= m.getMajority() {
-		m.election.needsLaneProbe = false
-	} else if m.now%PollTicks == 0 {
-		for _, p := range m.peers {
-			m.send(&Message{Kind: KindLaneProbe, To: p.id})
+func (e *election) probeLanes() {
+	answerCount := e.countOtherVoters(func(p *peer) bool { return e.now-p.laneProbeTick <= ElectionTicks })
+	if 1+answerCount >= e.getMajority() {
+		e.needsLaneProbe = false
+	} else if e.now%PollTicks == 0 {
+		for _, p := range e.peers {
+			e.sender.send(&Message{Kind: KindLaneProbe, To: p.id})
 		}
 	}
 }
 
-func (m *Machine) handleVoteRequest(request *Message) {
-	r := m.replica
+func (e *election) handleVoteRequest(request *Message) {
+	r := e.local.replica
 	if request.Kind == KindVote && request.Term == r.state.Term && r.state.Vote == request.From {
 		// R7: the library would repeat its vote, perhaps to a candidate that has forgotten that it led this term.
 		return
 	}
-	m.detectLeaderExit()
+	e.detectLeaderExit()
 	// With a live leader the library ignores the request, unless the leader asked for it.
-	if !m.hasLiveLeader() || r.leader == raft.None {
-		m.forgetLeader()
+	if !e.hasLiveLeader() || r.leader == raft.None {
+		e.forgetLeader()
 		if request.Kind == KindPreVote {
-			m.preparePreVote(request)
+			e.preparePreVote(request)
 		}
 	} else if request.Kind == KindPreVote && request.Term > r.state.Term {
-		m.recordIgnoredPreVote(request)
+		e.recordIgnoredPreVote(request)
 	}
 	previousTerm := r.state.Term
-	m.election.requestSequence = request.Sequence
-	m.step(request)
+	e.requestSequence = request.Sequence
+	e.driver.step(request)
 	if request.Kind == KindVote && r.state.Term > previousTerm && r.state.Vote == raft.None {
 		// The refused candidate has passed its pre-vote, and so can win. Its electors know
 		// no leader yet, and would grant a pre-vote of this voter that deposes it at once.
-		m.deferCampaign(ElectionTicks / 2)
+		e.deferCampaign(ElectionTicks / 2)
 	}
 }
 
-func (m *Machine) preparePreVote(request *Message) {
-	e, r := &m.election, m.replica
+func (e *election) preparePreVote(request *Message) {
+	r := e.local.replica
 	candidateLast, ownLast := request.getEntryID(), r.tail.getLast()
 	if request.Term <= r.state.Term || ownLast.isAfter(candidateLast) {
 		return
 	}
-	isBetterCandidate := candidateLast.isAfter(ownLast) || request.From < m.self.id
+	isBetterCandidate := candidateLast.isAfter(ownLast) || request.From < e.self.id
 	if r.role == raft.StatePreCandidate && !isBetterCandidate {
 		return
 	}
 	switch {
-	case m.now-e.leaderlessSince <= contentionTicks:
+	case e.now-e.leaderlessSince <= contentionTicks:
 		e.hasYielded = true
-		m.deferCampaign(ElectionTicks / 2)
-	case !m.isVerified():
+		e.deferCampaign(ElectionTicks / 2)
+	case !e.local.isVerified():
 		// A recovery quorum has few votes to spare for a split. This delay is
 		// short enough to leave gaps between the attempts of a candidate that cannot win.
 		e.hasYielded = true
-		m.deferCampaign(jitterTicks)
+		e.deferCampaign(jitterTicks)
 	}
 }
 
-func (m *Machine) handleVoteResponse(sender *peer, bootID identity.BootID, response *Message) {
+func (e *election) handleVoteResponse(sender *peer, bootID identity.BootID, response *Message) {
 	if response.Flags.Has(FlagRejected) {
-		m.step(response)
+		e.driver.step(response)
 		return
 	}
-	isEchoed := response.Sequence == m.processID
-	if response.Kind == KindVoteResponse && !isEchoed || response.Kind == KindPreVoteResponse && m.election.hasYielded {
+	isEchoed := response.Sequence == e.local.processID
+	if response.Kind == KindVoteResponse && !isEchoed || response.Kind == KindPreVoteResponse && e.hasYielded {
 		return
 	}
-	m.recordGrant(sender, bootID, response, m.classifyResponse(sender.id, response))
-	m.processReady()
+	e.recordGrant(sender, bootID, response, e.local.classifyResponse(sender.id, response))
+	e.driver.processReady()
 }
 
 // recordGrant withholds votes and pre-votes from the library, which counts a plain majority,
 // until they are an R6 quorum. The caller then calls processReady.
-func (m *Machine) recordGrant(voter *peer, bootID identity.BootID, response *Message, trust Trust) {
-	kind, term, isCampaigning := m.getExpectedGrant()
+func (e *election) recordGrant(voter *peer, bootID identity.BootID, response *Message, diskStatus DiskStatus) {
+	kind, term, isCampaigning := e.getExpectedGrant()
 	if !isCampaigning || response.Kind != kind || response.Term != term {
 		return
 	}
-	voter.grant, voter.startBootID = trust, bootID
-	m.polls.expireReports()
-	m.releaseGrants()
+	voter.grant, voter.startBootID = diskStatus, bootID
+	e.losses.polls.expireReports()
+	e.releaseGrants()
 }
 
 // getExpectedGrant returns the kind and the term of the responses that the current campaign counts.
-func (m *Machine) getExpectedGrant() (kind Kind, term uint64, isCampaigning bool) {
+func (e *election) getExpectedGrant() (kind Kind, term uint64, isCampaigning bool) {
 	// This can run within processReady, where replica.role lags.
-	status := m.replica.raft.BasicStatus()
+	status := e.local.replica.raft.BasicStatus()
 	switch status.RaftState {
 	case raft.StatePreCandidate:
 		return KindPreVoteResponse, status.GetTerm() + 1, true
@@ -256,74 +280,74 @@ func (m *Machine) getExpectedGrant() (kind Kind, term uint64, isCampaigning bool
 }
 
 // releaseGrants passes the grants to the library if they are a quorum. The caller then calls processReady.
-func (m *Machine) releaseGrants() {
-	kind, term, _ := m.getExpectedGrant()
-	getGrant := func(voter *peer) Trust { return voter.grant }
-	rule := m.getElectionRule()
-	grants := rule.tallyVoters(m.voters, getGrant)
+func (e *election) releaseGrants() {
+	kind, term, _ := e.getExpectedGrant()
+	getGrant := func(voter *peer) DiskStatus { return voter.grant }
+	rule := e.losses.getElectionRule()
+	grants := rule.tallyVoters(e.voters, getGrant)
 	if !grants.isQuorum() {
 		return
 	}
-	if !grants.hasVerifiedMajority() && m.isListInDoubt(grants) {
+	if !grants.hasVerifiedMajority() && e.isListInDoubt(grants) {
 		return
 	}
 	if kind == KindVoteResponse {
-		rule = m.getConfirmedRule()
-		grants = rule.tallyVoters(m.voters, getGrant)
+		rule = e.losses.getConfirmedRule()
+		grants = rule.tallyVoters(e.voters, getGrant)
 		if !grants.isQuorum() {
-			m.confirmLosses()
+			e.confirmLosses()
 			return
 		}
 	}
-	for _, voter := range m.voters {
-		if voter.grant != trustAbsent {
-			m.replica.raft.grantVote(kind, voter.id, term)
+	for _, voter := range e.voters {
+		if voter.grant != diskAbsent {
+			e.local.replica.raft.grantVote(kind, voter.id, term)
 		}
 	}
 	if kind == KindVoteResponse {
-		m.beginTerm(grants, rule)
+		e.driver.beginTerm(grants, rule)
 	}
-	m.clearGrants()
+	e.clearGrants()
 }
 
-func (m *Machine) handleTimeoutNow(message *Message) {
-	r := m.replica
+func (e *election) handleTimeoutNow(message *Message) {
+	r := e.local.replica
 	switch {
-	case message.Term != r.state.Term || !m.isVerified():
-	case m.canCampaign():
+	case message.Term != r.state.Term || !e.local.isVerified():
+	case e.canCampaign():
 		if !message.Flags.Has(FlagAutomatic) {
-			m.placement.pinnedTerm = message.Term + 1
+			e.pinTerm(message.Term + 1)
 		}
 		if r.role == raft.StateFollower {
-			m.clearGrants()
+			e.clearGrants()
 		}
-		m.step(message)
+		e.driver.step(message)
 	case r.applyCount > 0:
-		m.election.deferredTimeoutNow = message // a voter change may be about to apply
+		e.deferredTimeoutNow = message // a voter change may be about to apply
 	}
 }
 
 func (m *Machine) handleRoleChange(wasLeader, hasNewTerm bool) {
 	r := m.replica
 	if wasLeader {
-		m.abandonProposals()
+		m.proposals.abandon()
 	}
 	if wasLeader && !hasNewTerm {
 		// The followers may still hear this voter although it does not hear them.
 		m.config.Logger.Info("resigning", "term", r.state.Term)
 		m.election.lastLeaderTick = expiredTick
-		for _, p := range m.peers {
-			m.send(&Message{Kind: KindResign, To: p.id, Term: r.state.Term})
+		for _, p := range m.group.peers {
+			m.sender.send(&Message{Kind: KindResign, To: p.id, Term: r.state.Term})
 		}
 	}
 	if r.role == raft.StateLeader {
-		m.leader.barrierIndex = r.tail.getLast().Index
+		m.proposals.barrierIndex = r.tail.getLast().Index
 		m.leader.startsIndex = r.tail.getLast().Index
-		m.recordLeaderContact()
+		m.election.recordLeaderContact()
 	}
 	if r.leader != raft.None {
 		m.reads.retryTick = m.now
-		m.selectRecipients()
+		m.matrix.selectRecipients()
 	}
 	if r.leader != raft.None && m.election.lastLeaderTerm != r.state.Term {
 		m.election.lastLeaderTerm = r.state.Term

@@ -30,59 +30,59 @@ func (c *cachedRange) addAppend(message *Message) {
 }
 
 // hasCachedEntries reports whether the link to p can omit the data of the entries that it has carried after index.
-func (m *Machine) hasCachedEntries(p *peer, index uint64) bool {
-	cached, tail := p.route.cached, m.replica.tail
+func (rt *router) hasCachedEntries(p *peer, index uint64) bool {
+	cached, tail := p.route.cached, rt.raft.getLog()
 	endIndex := min(cached.endIndex, tail.getLast().Index) // the range may be from an earlier term
-	isInRange := max(cached.startIndex, tail.base.Index) <= index && index < endIndex
+	isInRange := max(cached.startIndex, tail.getBaseIndex()) <= index && index < endIndex
 	return isInRange && tail.countBytes(index, endIndex) <= EntryCacheBytes
 }
 
 // sendAppend sends message on the route to recipient.
-func (m *Machine) sendAppend(recipient *peer, message *Message) {
+func (s *peerSender) sendAppend(recipient *peer, message *Message) {
 	route := &recipient.route
-	if !route.isReplicating() && m.replica.raft.getProgress(recipient.id).State == tracker.StateProbe {
-		m.sendProbeAppend(recipient, message)
+	if !route.isReplicating() && s.local.replica.raft.getProgress(recipient.id).State == tracker.StateProbe {
+		s.sendProbeAppend(recipient, message)
 		return
 	}
 	message.Flags |= selectFlag(FlagRerouted, route.isRerouted())
-	if m.canPassThrough(route.forwarder, message) {
+	if s.router.canPassThrough(route.forwarder, message) {
 		message.Flags |= FlagForwarded | FlagCached
-		m.sendData(route.forwarder, message)
+		s.sendData(route.forwarder, message)
 		return
 	}
-	if m.canPassThrough(route.duplicator, message) && !message.IsCatchUp() && len(message.Entries) > 0 {
+	if s.router.canPassThrough(route.duplicator, message) && !message.IsCatchUp() && len(message.Entries) > 0 {
 		duplicate := *message
 		duplicate.Flags |= FlagForwarded | FlagCached | FlagRerouted | FlagDuplicate
-		m.sendData(route.duplicator, &duplicate)
+		s.sendData(route.duplicator, &duplicate)
 	}
 	// During congestion any voter may become a forwarder, and then pass on a backlog.
-	if m.congestion.isActive || m.carriesOtherAppends(recipient) {
+	if s.router.congestion.isActive || s.router.carriesOtherAppends(recipient) {
 		message.Flags |= FlagCached
 		route.cached.addAppend(message)
 	}
-	m.sendData(recipient, message)
+	s.sendData(recipient, message)
 }
 
 // sendProbeAppend sends probe directly and without FlagRerouted, because it needs its rejection.
-func (m *Machine) sendProbeAppend(recipient *peer, probe *Message) {
-	if behind := m.redirectProbe(recipient, probe); behind != nil {
-		m.sendControl(recipient, behind)
+func (s *peerSender) sendProbeAppend(recipient *peer, probe *Message) {
+	if behind := s.router.redirectProbe(recipient, probe); behind != nil {
+		s.sendControl(recipient, behind)
 		return
 	}
-	m.sendData(recipient, probe)
+	s.sendData(recipient, probe)
 }
 
 // canPassThrough reports whether message may take the link to carrier, which may be nil.
-func (m *Machine) canPassThrough(carrier *peer, message *Message) bool {
+func (rt *router) canPassThrough(carrier *peer, message *Message) bool {
 	if carrier == nil || message.ElectorID != 0 { // a voter of version 1 would refuse an elector ID
 		return false
 	}
 	// The data of a backlog would delay the carrier's own appends.
-	return !message.IsCatchUp() || m.hasCachedEntries(carrier, message.Index)
+	return !message.IsCatchUp() || rt.hasCachedEntries(carrier, message.Index)
 }
 
-func (m *Machine) carriesOtherAppends(p *peer) bool {
-	for _, other := range m.peers {
+func (rt *router) carriesOtherAppends(p *peer) bool {
+	for _, other := range rt.peers {
 		if other.route.forwarder == p || other.route.duplicator == p {
 			return true
 		}
@@ -92,19 +92,19 @@ func (m *Machine) carriesOtherAppends(p *peer) bool {
 
 // hasCongestedSiteLink reports whether this voter would be a slow forwarder. The leader cannot infer that: it
 // adapts its rate to a slow quorum, and the voter behind this one then keeps up.
-func (m *Machine) hasCongestedSiteLink() bool {
-	return slices.ContainsFunc(m.peers, func(p *peer) bool {
+func (s *peerSender) hasCongestedSiteLink() bool {
+	return slices.ContainsFunc(s.peers, func(p *peer) bool {
 		// The leader's pongs wait in the queue of its own uplink.
-		return isSameSite(p, m.self) && p.key != m.status.Leader && p.link.GetState().IsCongested
+		return isSameSite(p, s.self) && p.key != s.local.status.Leader && p.link.GetState().IsCongested
 	})
 }
 
 // forwardAppend passes on an append that sender addressed to another voter. It does not
 // wait for the local disk, and works whether or not Config.ForwardAppends is set here.
-func (m *Machine) forwardAppend(sender *peer, message *Message) {
-	recipient := m.findPeer(message.To)
+func (s *peerSender) forwardAppend(sender *peer, message *Message) {
+	recipient := s.findPeer(message.To)
 	if recipient == nil || message.From != sender.id {
-		m.host.CountEvent(DropWrongPeer)
+		s.host.CountEvent(DropWrongPeer)
 		return
 	}
 	if message.Flags.Has(FlagDuplicate) && recipient.link.GetState().IsCongested {
@@ -113,7 +113,7 @@ func (m *Machine) forwardAppend(sender *peer, message *Message) {
 	forwarded := *message
 	forwarded.Flags &^= FlagCached
 	if !recipient.link.QueueData(&forwarded) {
-		m.host.CountEvent(DropSendQueue)
+		s.host.CountEvent(DropSendQueue)
 	}
 	recipient.needsWake = true
 }

@@ -29,35 +29,35 @@ func readHold(timeoutNow *Message) hold {
 	}
 }
 
-func (m *Machine) createHold(cause HandoverCause) (created hold) {
+func (pl *placement) createHold(cause HandoverCause) (created hold) {
 	switch cause {
 	case CauseStarvedCPU:
-		created.pausedShare = m.monitor.pauses.getCurrent()
+		created.pausedShare = pl.monitor.pauses.getCurrent()
 	case CauseSteal:
-		created.stolenShare = m.monitor.steal.shares.getCurrent()
+		created.stolenShare = pl.monitor.steal.shares.getCurrent()
 	default:
 		return hold{}
 	}
-	if own := m.getPredecessor().hold; own != (hold{}) {
+	if own := pl.getPredecessor().hold; own != (hold{}) {
 		created.doublingCount = own.doublingCount + 1
 	}
 	return created
 }
 
 // updateHold runs after each sample of a leader, and forgets the hold once it has led without the fault.
-func (m *Machine) updateHold() {
-	own := &m.placement.predecessor.hold
-	hasPauses := own.pausedShare > 0 && quieterFactor*m.monitor.pauses.getMean() > own.pausedShare
-	hasSteal := own.stolenShare > 0 && 2*m.monitor.steal.shares.getMean() >= severeStolenShare
-	if m.placement.ledSampleCount >= sampleCount && !hasPauses && !hasSteal {
+func (pl *placement) updateHold() {
+	own := &pl.predecessor.hold
+	hasPauses := own.pausedShare > 0 && quieterFactor*pl.monitor.pauses.getMean() > own.pausedShare
+	hasSteal := own.stolenShare > 0 && 2*pl.monitor.steal.shares.getMean() >= severeStolenShare
+	if pl.ledSampleCount >= sampleCount && !hasPauses && !hasSteal {
 		*own = hold{}
 	}
 }
 
 // getHold returns the zero value once the hold has ended.
-func (m *Machine) getHold() hold {
-	own := m.getPredecessor().hold
-	if time.Duration(m.placement.ledSampleCount)*m.getSamplePeriod() >= minHoldDuration<<own.doublingCount {
+func (pl *placement) getHold() hold {
+	own := pl.getPredecessor().hold
+	if time.Duration(pl.ledSampleCount)*pl.monitor.getSamplePeriod() >= minHoldDuration<<own.doublingCount {
 		return hold{}
 	}
 	return own

@@ -15,22 +15,22 @@ func (m *Machine) recordSync(job WriteJob) {
 	r.synced = job.last
 	// An entry that a quorum took from a later leader can still be replaced, so only one of the voter's own term counts.
 	if len(job.entries) > 0 && job.last.Term == job.state.Term {
-		m.self.announcement = announcement{entry: job.last, trust: m.trust, startID: m.getStartID()}
+		m.group.self.announcement = announcement{entry: job.last, diskStatus: m.diskStatus, startID: m.getStartID()}
 		r.needsAnnouncement, r.needsCount = true, true
 	}
 }
 
 // announcement is the last entry that a voter has synced in that entry's term.
 type announcement struct {
-	entry   EntryID
-	trust   Trust
-	startID uint64
+	entry      EntryID
+	diskStatus DiskStatus
+	startID    uint64
 }
 
 func (m *Machine) handleAnnouncement(sender *peer, message *Message) {
 	entry := message.getEntryID()
 	if entry.isAfter(sender.announcement.entry) {
-		sender.announcement = announcement{entry: entry, trust: message.Trust, startID: message.StartID}
+		sender.announcement = announcement{entry: entry, diskStatus: message.DiskStatus, startID: message.StartID}
 		m.replica.needsCount = true
 	}
 }
@@ -41,7 +41,7 @@ func (m *Machine) flushLearning() {
 	if m.mode != modeRaft || !r.hasEarlyCommits() {
 		return
 	}
-	if r.needsAnnouncement && m.isVoter() {
+	if r.needsAnnouncement && m.group.isVoter() {
 		m.announce()
 	}
 	if r.needsCount && r.role == raft.StateFollower && r.leader != raft.None {
@@ -51,10 +51,10 @@ func (m *Machine) flushLearning() {
 }
 
 func (m *Machine) announce() {
-	entry := m.self.announcement.entry
-	for _, p := range m.peers {
+	entry := m.group.self.announcement.entry
+	for _, p := range m.group.peers {
 		if p.id != m.replica.leader && !p.isLearner && !p.skipsAnnouncements {
-			m.send(&Message{Kind: KindAnnouncement, To: p.id, Index: entry.Index, LogTerm: entry.Term})
+			m.sender.send(&Message{Kind: KindAnnouncement, To: p.id, Index: entry.Index, LogTerm: entry.Term})
 		}
 	}
 }
@@ -71,17 +71,17 @@ func (m *Machine) learnCommit() {
 	if changeOffset >= 0 {
 		limit = r.applied.Index + uint64(changeOffset)
 	}
-	for _, voter := range m.voters {
+	for _, voter := range m.group.voters {
 		announced := voter.announcement
 		voter.announced = position{}
 		if announced.entry.Term == term {
 			// R5 applies now and not on receipt, because an announcement can overtake an append with a start.
-			trust := m.classifyResponse(voter.id, &Message{Trust: announced.trust, StartID: announced.startID})
-			voter.announced.record(min(announced.entry.Index, limit), trust)
+			diskStatus := m.classifyResponse(voter.id, &Message{DiskStatus: announced.diskStatus, StartID: announced.startID})
+			voter.announced.record(min(announced.entry.Index, limit), diskStatus)
 		}
 	}
 	// Only the leader knows which voters its election has omitted as lost.
-	index := quorumRule{}.findQuorumIndex(m.voters, func(voter *peer) *position { return &voter.announced })
+	index := quorumRule{}.findQuorumIndex(m.group.voters, func(voter *peer) *position { return &voter.announced })
 	// The local entry at index may be a leftover of an earlier term.
 	if index > r.state.Commit && r.tail.contains(EntryID{Term: term, Index: index}) {
 		r.raft.commit(r.leader, term, index)

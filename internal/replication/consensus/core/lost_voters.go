@@ -5,7 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -28,63 +27,47 @@ func (d declaration) isEndedBy(committed EntryID, leaderTerm uint64) bool {
 	return leaderTerm != 0 && committed.Term >= leaderTerm
 }
 
-// DeclareLost replaces this voter's declaration by one of the voters with names. An empty list withdraws it.
-// Its errors are *protocol.Error.
-func (m *Machine) DeclareLost(names []string) error {
+// lossTracker decides which voters a recovery quorum may omit as lost (R6).
+type lossTracker struct {
+	*voterGroup
+	local    *localState
+	election leaderContact
+
+	declaration declaration
+	polls       pollCounter
+}
+
+func (t *lossTracker) declare(names []string) error {
 	if len(names) == 0 {
-		m.declaration = declaration{}
-		m.publishStatus()
+		t.declaration = declaration{}
 		return nil
 	}
-	raftIDs, err := m.findVoterIDs(names)
+	raftIDs, err := t.findVoterIDs(names)
 	if err != nil {
 		return err
 	}
-	remainingCount := len(m.voters) - len(raftIDs)
-	if requiredCount := CountRecoveryQuorum(len(m.voters)); remainingCount < requiredCount {
+	remainingCount := len(t.voters) - len(raftIDs)
+	if requiredCount := CountRecoveryQuorum(len(t.voters)); remainingCount < requiredCount {
 		return protocol.Errorf(protocol.CodeMembershipRefused,
 			"a recovery needs %d of the %d voters, and this declaration leaves %d",
-			requiredCount, len(m.voters), remainingCount)
+			requiredCount, len(t.voters), remainingCount)
 	}
-	next := declaration{raftIDs: raftIDs, term: m.findHighestTerm()}
-	if next.isEndedBy(m.getCommitted(), m.findLeaderTerm()) {
+	next := declaration{raftIDs: raftIDs, term: t.findHighestTerm()}
+	if next.isEndedBy(t.local.getCommitted(), t.findLeaderTerm()) {
 		return protocol.Errorf(protocol.CodeMembershipRefused,
 			"the voters have a leader, so no recovery waits for a lost voter; use `peerlog member remove`")
 	}
-	if !slices.Equal(next.raftIDs, m.declaration.raftIDs) {
-		m.config.Logger.Warn("an admin has declared voters lost", "voters", names)
+	if !slices.Equal(next.raftIDs, t.declaration.raftIDs) {
+		t.config.Logger.Warn("an admin has declared voters lost", "voters", names)
 	}
-	m.declaration = next
-	m.publishStatus()
+	t.declaration = next
 	return nil
 }
 
-// findVoterIDs returns the sorted and distinct Raft IDs of the other voters with names.
-func (m *Machine) findVoterIDs(names []string) ([]uint64, error) {
-	if m.members == nil {
-		return nil, protocol.Errorf(protocol.CodeUnavailable, "this voter has no member list")
-	}
-	var raftIDs []uint64
-	for _, name := range names {
-		member := m.members.FindByName(name)
-		switch {
-		case member == nil || member.Role != membership.RoleVoter:
-			return nil, protocol.Errorf(protocol.CodeMembershipRefused, "no voter is named %q", name)
-		case member.Learner:
-			return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%q is a learner, which no quorum includes", name)
-		case member.Key == m.self.key:
-			return nil, protocol.Errorf(protocol.CodeMembershipRefused, "%q is this voter, which is not lost", name)
-		}
-		raftIDs = append(raftIDs, member.RaftID)
-	}
-	slices.Sort(raftIDs)
-	return slices.Compact(raftIDs), nil
-}
-
-func (m *Machine) tickDeclaration() {
-	if len(m.declaration.raftIDs) > 0 && m.declaration.isEndedBy(m.getCommitted(), m.findLeaderTerm()) {
-		m.config.Logger.Info("the declaration of lost voters has ended with a commit")
-		m.declaration = declaration{}
+func (t *lossTracker) tickDeclaration() {
+	if len(t.declaration.raftIDs) > 0 && t.declaration.isEndedBy(t.local.getCommitted(), t.findLeaderTerm()) {
+		t.config.Logger.Info("the declaration of lost voters has ended with a commit")
+		t.declaration = declaration{}
 	}
 }
 
@@ -107,75 +90,67 @@ func (c *pollCounter) isAfterLastGrant(sequence uint64) bool {
 }
 
 // getElectionRule omits the voters that are declared lost, or have recently reported a loss. It decides pre-votes.
-func (m *Machine) getElectionRule() quorumRule {
-	return m.buildRule(m.isReportedLost)
+func (t *lossTracker) getElectionRule() quorumRule {
+	return t.buildRule(t.isReportedLost)
 }
 
 // getConfirmedRule decides votes. It takes only the reports that were made after the last vote, because an earlier one
 // may be outdated: while this process was paused, that voter may have caught up, and become the only intact holder
 // of a write. After the votes it cannot, since the electors refuse the entries of earlier terms.
-func (m *Machine) getConfirmedRule() quorumRule {
-	return m.buildRule(func(voter *peer) bool {
-		return m.isReportedLost(voter) && m.polls.isAfterLastGrant(voter.report.pollSequence)
+func (t *lossTracker) getConfirmedRule() quorumRule {
+	return t.buildRule(func(voter *peer) bool {
+		return t.isReportedLost(voter) && t.polls.isAfterLastGrant(voter.report.pollSequence)
 	})
 }
 
-func (m *Machine) buildRule(hasReportedLoss func(*peer) bool) quorumRule {
+func (t *lossTracker) buildRule(hasReportedLoss func(*peer) bool) quorumRule {
 	var rule quorumRule
-	for _, voter := range m.voters {
-		if hasReportedLoss(voter) || slices.Contains(m.declaration.raftIDs, voter.id) {
+	for _, voter := range t.voters {
+		if hasReportedLoss(voter) || slices.Contains(t.declaration.raftIDs, voter.id) {
 			rule.lostIDs = append(rule.lostIDs, voter.id)
 		}
 	}
 	return rule
 }
 
-func (m *Machine) isReportedLost(voter *peer) bool {
-	if voter == m.self {
-		return m.trust == TrustLost
+func (t *lossTracker) isReportedLost(voter *peer) bool {
+	if voter == t.self {
+		return t.local.diskStatus == DiskLost
 	}
-	return m.hasReport(voter) && voter.report.trust == TrustLost
+	return t.hasReport(voter) && voter.report.diskStatus == DiskLost
 }
 
 // confirmLosses asks for the reports that getConfirmedRule needs, unless a poll has left since the last vote.
-func (m *Machine) confirmLosses() {
-	if m.polls.sequence == m.polls.grantSequence {
-		m.Poll()
+func (e *election) confirmLosses() {
+	if e.losses.polls.sequence == e.losses.polls.grantSequence {
+		e.driver.Poll()
 	}
 }
 
 // handleLossReport continues an election that waits for the confirmation of a loss.
-func (m *Machine) handleLossReport() {
-	if m.mode == modeRaft && m.replica.role == raft.StateCandidate {
-		m.releaseGrants()
-		m.processReady()
+func (e *election) handleLossReport() {
+	if e.local.mode == modeRaft && e.local.replica.role == raft.StateCandidate {
+		e.releaseGrants()
+		e.driver.processReady()
 	}
-}
-
-// getCommitted returns the last entry that this voter knows to be committed.
-func (m *Machine) getCommitted() EntryID {
-	if m.mode == modeRaft {
-		return m.replica.getCommitted()
-	}
-	return m.copy.applied.EntryID
 }
 
 // findLeaderTerm returns the term of a leader that this voter is in contact with, or 0.
-func (m *Machine) findLeaderTerm() uint64 {
-	if m.mode == modeRaft && m.hasLiveLeader() {
-		return m.replica.state.Term
+func (t *lossTracker) findLeaderTerm() uint64 {
+	if t.local.mode == modeRaft && t.election.hasLiveLeader() {
+		return t.local.replica.state.Term
 	}
-	if leader := m.findReportedLeader(); leader != nil {
+	if leader := t.findReportedLeader(); leader != nil {
 		return leader.report.term
 	}
 	return 0
 }
 
 // findHighestTerm returns the highest term of this voter and of the recent reports.
-func (m *Machine) findHighestTerm() uint64 {
-	term := m.buildReport().Term
-	for _, p := range m.peers {
-		if m.hasReport(p) {
+func (t *lossTracker) findHighestTerm() uint64 {
+	term := t.local.getTerm()
+	for _, p := range t.peers {
+		if t.hasReport(p) {
 			term = max(term, p.report.term)
 		}
 	}

@@ -11,9 +11,9 @@ import (
 // A message's kind is the type of its frame or transport message. Integers are varints.
 //
 //	header 1:     1 | from | to | term | index | log term | commit | hint | sequence | flags
-//	header 2:     2 | the fields of header 1 | start ID | elector ID | trust (1 byte)
+//	header 2:     2 | the fields of header 1 | start ID | elector ID | disk status (1 byte)
 //	append:       header | entry count | entry...
-//	report:       header | trust (1 byte)
+//	report:       header | disk status (1 byte)
 //	round trips:  header | count | (Raft ID | nanoseconds)...
 //	other kinds:  header
 //
@@ -141,8 +141,8 @@ type Message struct {
 	Term, Index, LogTerm, Commit, Hint uint64
 	Sequence                           uint64
 	Flags                              Flags
-	// Trust is the sender's, in a counted response or a report.
-	Trust Trust
+	// DiskStatus is the sender's, in a counted response or a report.
+	DiskStatus DiskStatus
 	// StartID is the sender's in a counted response. From a leader, it is the
 	// recipient's last start in the leader's log.
 	StartID uint64
@@ -171,7 +171,7 @@ func (m *Message) CountBytes() int {
 
 // NeedsVersion2 reports whether a voter of version 1 would refuse m.
 func (m *Message) NeedsVersion2() bool {
-	return m.StartID != 0 || m.ElectorID != 0 || m.Kind.isCounted() && m.Trust != TrustVerified
+	return m.StartID != 0 || m.ElectorID != 0 || m.Kind.isCounted() && m.DiskStatus != DiskVerified
 }
 
 // Encode appends the encoding of m to parts. Entry data is not copied: it gets
@@ -190,7 +190,7 @@ func (m *Message) Encode(parts [][]byte, scratch []byte) [][]byte {
 	if headerVersion == headerVersion2 {
 		scratch = wire.AppendUint(scratch, m.StartID)
 		scratch = wire.AppendUint(scratch, m.ElectorID)
-		scratch = append(scratch, byte(m.Trust))
+		scratch = append(scratch, byte(m.DiskStatus))
 	}
 	switch m.Kind {
 	case KindAppend:
@@ -201,7 +201,7 @@ func (m *Message) Encode(parts [][]byte, scratch []byte) [][]byte {
 			scratch = scratch[len(scratch):]
 		}
 	case KindReport:
-		scratch = append(scratch, byte(m.Trust))
+		scratch = append(scratch, byte(m.DiskStatus))
 	case KindRoundTrips:
 		scratch = wire.AppendUint(scratch, uint64(len(m.RoundTrips)))
 		for _, roundTrip := range m.RoundTrips {
@@ -221,7 +221,7 @@ func DecodeMessage(messageType uint8, payload []byte) (*Message, error) {
 	case KindAppend:
 		readEntries(decoder, m)
 	case KindReport:
-		m.Trust = Trust(decoder.ReadUint8())
+		m.DiskStatus = DiskStatus(decoder.ReadUint8())
 	case KindRoundTrips:
 		readRoundTrips(decoder, m)
 	}
@@ -231,8 +231,8 @@ func DecodeMessage(messageType uint8, payload []byte) (*Message, error) {
 	case m.Kind < KindRead && m.Term == 0:
 		// The library takes term 0 to mean a local message, and skips its term checks.
 		decoder.Failf("Raft message of kind %d has term 0", m.Kind)
-	case m.Trust > TrustVerified:
-		decoder.Failf("Raft message has unknown trust level %d", m.Trust)
+	case m.DiskStatus > DiskVerified:
+		decoder.Failf("Raft message has unknown trust level %d", m.DiskStatus)
 	case (m.Kind == KindAppend || m.Kind == KindBehind) && (m.Index == 0) != (m.LogTerm == 0):
 		// The library reports term 0 for entries that it does not have.
 		decoder.Failf("Raft message names index %d with term %d", m.Index, m.LogTerm)
@@ -254,12 +254,12 @@ func readHeader(decoder *wire.Decoder, m *Message) {
 	m.Sequence = decoder.ReadUint()
 	m.Flags = Flags(decoder.ReadUint())
 	if m.Kind.isCounted() {
-		m.Trust = TrustVerified
+		m.DiskStatus = DiskVerified
 	}
 	if headerVersion == headerVersion2 {
 		m.StartID = decoder.ReadUint()
 		m.ElectorID = decoder.ReadUint()
-		m.Trust = Trust(decoder.ReadUint8())
+		m.DiskStatus = DiskStatus(decoder.ReadUint8())
 		if !m.NeedsVersion2() {
 			decoder.Failf("Raft message of version %d uses none of that version's fields", headerVersion)
 		}

@@ -22,20 +22,20 @@ var sampleMessages = []*Message{
 	{Kind: KindAppend, From: 1, To: 2, Term: 5, StartID: 1 << 63, ElectorID: 7, Entries: []wal.Entry{
 		{Index: 1, Term: 5, Control: startControl, Data: encodeStartBatch([]Start{{RaftID: 2, StartID: 7}}, nil, 1)},
 	}},
-	{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, Hint: 3, Flags: FlagRejected, Trust: TrustVerified},
-	{Kind: KindVoteResponse, From: 2, To: 1, Term: 7, Sequence: 1 << 63, Trust: TrustUnverified, StartID: 9},
-	{Kind: KindReport, From: 2, Flags: FlagHasLeader | FlagCopying, Trust: TrustVerified},
-	{Kind: KindAnnouncement, From: 2, To: 3, Index: 9, LogTerm: 5, Trust: TrustVerified, StartID: 9},
+	{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, Hint: 3, Flags: FlagRejected, DiskStatus: DiskVerified},
+	{Kind: KindVoteResponse, From: 2, To: 1, Term: 7, Sequence: 1 << 63, DiskStatus: DiskUnverified, StartID: 9},
+	{Kind: KindReport, From: 2, Flags: FlagHasLeader | FlagCopying, DiskStatus: DiskVerified},
+	{Kind: KindAnnouncement, From: 2, To: 3, Index: 9, LogTerm: 5, DiskStatus: DiskVerified, StartID: 9},
 	{Kind: KindProbeResponse, From: 2, To: 1, Index: 8e8, Hint: 1e8, Sequence: 1 << 63, Flags: FlagStalled},
 	{Kind: KindRoundTrips, From: 2, To: 3, Flags: FlagPreferred, RoundTrips: []RoundTrip{{RaftID: 1, Duration: 20e6}}},
 }
 
 // A voter of version 1 reads only the first header, and counts every response that it can read.
 func TestOnlyVerifiedResponsesHaveTheFirstHeader(t *testing.T) {
-	response := &Message{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, Trust: TrustVerified}
+	response := &Message{Kind: KindAppendResponse, From: 2, To: 1, Term: 5, Index: 9, DiskStatus: DiskVerified}
 	require.Equal(t, []byte{1, 2, 1, 5, 9, 0, 0, 0, 0, 0}, encodeMessage(response))
-	for trust := range TrustVerified {
-		response.Trust = trust
+	for diskStatus := range DiskVerified {
+		response.DiskStatus = diskStatus
 		require.EqualValues(t, 2, encodeMessage(response)[0])
 	}
 }
@@ -60,7 +60,7 @@ func TestInvalidMessages(t *testing.T) {
 		"joint recovery":        {Kind: KindRead + 1, Term: 1},
 		"term 0":                {Kind: KindHeartbeat},
 		"huge term":             {Kind: KindHeartbeat, Term: 1 << 63},
-		"unknown trust":         {Kind: KindReport, Trust: 9},
+		"unknown trust":         {Kind: KindReport, DiskStatus: 9},
 		"index without term":    {Kind: KindAppend, Term: 1, Index: 5},
 		"huge round trip":       {Kind: KindRoundTrips, RoundTrips: []RoundTrip{{RaftID: 1, Duration: -1}}},
 		"gap":                   newAppend(1, 1, wal.Entry{Index: 3, Term: 1}),

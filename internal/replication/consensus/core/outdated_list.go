@@ -13,32 +13,31 @@ import (
 const RecoveryWaitTicks = 10 * ElectionTicks
 
 // hasUnverifiedSmallList reports whether this voter is unverified, and has a list of one or two voters.
-func (m *Machine) hasUnverifiedSmallList() bool {
-	return len(m.voters) < membership.MinChangeableVoterCount && m.trust == TrustUnverified
+func (e *election) hasUnverifiedSmallList() bool {
+	return len(e.voters) < membership.MinChangeableVoterCount && e.local.diskStatus == DiskUnverified
 }
 
 // needsConfirmation reports whether the list may be one that the cluster has outgrown. Below cluster version 3
 // a list of one or two could grow, and an image from before that would elect a leader without the later writes.
-func (m *Machine) needsConfirmation(responses tally) bool {
-	isSmall := len(m.voters) < membership.MinChangeableVoterCount
-	couldGrow := isSmall && m.getApplied().ClusterVersion < version.V3
-	return couldGrow && responses.unverifiedCount > 0 && !m.config.ConfirmsVoters
+func (e *election) needsConfirmation(responses tally) bool {
+	isSmall := len(e.voters) < membership.MinChangeableVoterCount
+	couldGrow := isSmall && e.local.getApplied().ClusterVersion < version.V3
+	return couldGrow && responses.unverifiedCount > 0 && !e.config.ConfirmsVoters
 }
 
 // isListInDoubt reports whether the recovery quorum grants must not elect this voter yet.
-func (m *Machine) isListInDoubt(grants tally) bool {
-	e := &m.election
+func (e *election) isListInDoubt(grants tally) bool {
 	if e.recoveryTick == 0 {
-		e.recoveryTick = max(m.now, 1)
+		e.recoveryTick = max(e.now, 1)
 	}
-	waitedTicks := m.now - e.recoveryTick
+	waitedTicks := e.now - e.recoveryTick
 	switch {
-	case m.needsConfirmation(grants):
+	case e.needsConfirmation(grants):
 		return true
-	case m.hasUnlistedSource():
+	case e.source.hasUnlistedSource():
 		// A voter that only a newer list has is ahead, and this voter gets the time to copy that list.
 		return waitedTicks <= 2*RecoveryWaitTicks
-	case m.hasUnverifiedSmallList():
+	case e.hasUnverifiedSmallList():
 		// This disk may precede a succession, which the successor's nodes get the time to present.
 		return waitedTicks <= RecoveryWaitTicks
 	default:

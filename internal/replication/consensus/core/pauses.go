@@ -18,36 +18,30 @@ const (
 	maxSuccessorDelay = 10 * time.Millisecond
 )
 
-func (m *Machine) getReportedPausedShare() share {
-	if m.isDemoted() {
-		return max(m.monitor.pauses.getCurrent(), m.placement.demotedPausedShare)
-	}
-	return m.monitor.pauses.getCurrent()
+// hasRecentShares measures the age of p.condition with Config.Clock and not in ticks, which a paused leader drops.
+func (pl *placement) hasRecentShares(p *peer) bool {
+	return p.condition.hasPausedShare && pl.config.Clock.Now()-p.condition.time <= 2*pl.monitor.getSamplePeriod()
 }
 
-// hasRecentShares goes by the clock, because a paused leader drops ticks.
-func (m *Machine) hasRecentShares(p *peer) bool {
-	return p.condition.hasPausedShare && m.config.Clock.Now()-p.condition.time <= 2*m.getSamplePeriod()
-}
-
-// isAsWellPlaced reports whether neither the position nor the slowness of candidate speaks against it.
-func (m *Machine) isAsWellPlaced(candidate *peer) bool {
-	return m.estimateLatency(candidate) != 0 && !m.isBetterPlaced(m.self, candidate) && !m.isSlower(candidate)
+// isAsWellPlaced reports whether candidate has a known latency, and is neither worse placed nor slower than self.
+func (pl *placement) isAsWellPlaced(candidate *peer) bool {
+	isLocated := pl.matrix.estimateLatency(candidate) != 0
+	return isLocated && !pl.matrix.isBetterPlaced(pl.self, candidate) && !pl.isSlower(candidate)
 }
 
 // isQuieter reports whether candidate would be paused much less than ownShare if it led.
-func (m *Machine) isQuieter(candidate *peer, ownShare share) bool {
-	if !m.hasRecentShares(candidate) || !m.canSucceed(candidate) {
+func (pl *placement) isQuieter(candidate *peer, ownShare share) bool {
+	if !pl.hasRecentShares(candidate) || !pl.canSucceed(candidate) {
 		return false
 	}
-	return quieterFactor*max(candidate.condition.pausedShare, m.getHold().pausedShare) <= ownShare
+	return quieterFactor*max(candidate.condition.pausedShare, pl.getHold().pausedShare) <= ownShare
 }
 
 // isStarvedMore reports whether candidate has told this leader of pauses or steal that are a reason not to choose it.
-func (m *Machine) isStarvedMore(candidate *peer) bool {
-	hasPauses := candidate.condition.pausedShare >= max(severePausedShare, 2*m.monitor.pauses.getCurrent())
-	hasSteal := candidate.condition.stolenShare >= max(severeStolenShare, 2*m.monitor.steal.shares.getCurrent())
-	return m.monitor.isMeasured() && m.hasCondition(candidate, storageStallTicks) && (hasPauses || hasSteal)
+func (pl *placement) isStarvedMore(candidate *peer) bool {
+	hasPauses := candidate.condition.pausedShare >= max(severePausedShare, 2*pl.monitor.pauses.getCurrent())
+	hasSteal := candidate.condition.stolenShare >= max(severeStolenShare, 2*pl.monitor.steal.shares.getCurrent())
+	return pl.monitor.isMeasured() && pl.hasCondition(candidate, storageStallTicks) && (hasPauses || hasSteal)
 }
 
 // getNoise returns the greater of a voter's two shares, each relative to the level at which a leader hands over.
@@ -71,35 +65,36 @@ func (c *condition) isNoisierThan(other *condition) bool {
 }
 
 // checkPauses runs after each sample of a leader. It reports whether it has started a handover.
-func (m *Machine) checkPauses(canStart bool) (hasStarted bool) {
-	meanShare := m.monitor.pauses.getMean()
-	for _, p := range m.peers {
-		if meanShare >= mildPausedShare && m.isQuieter(p, meanShare) {
-			p.quieterDuration += m.getSamplePeriod()
+func (pl *placement) checkPauses(canStart bool) (hasStarted bool) {
+	meanShare := pl.monitor.pauses.getMean()
+	for _, p := range pl.peers {
+		if meanShare >= mildPausedShare && pl.isQuieter(p, meanShare) {
+			p.quieterDuration += pl.monitor.getSamplePeriod()
 		} else {
-			p.quieterDuration = max(0, p.quieterDuration-2*m.getSamplePeriod())
+			p.quieterDuration = max(0, p.quieterDuration-2*pl.monitor.getSamplePeriod())
 		}
 	}
-	return canStart && (m.leaveSeverePauses() || m.leaveMildPauses())
+	return canStart && (pl.leaveSeverePauses() || pl.leaveMildPauses())
 }
 
-func (m *Machine) leaveSeverePauses() (hasStarted bool) {
-	lastingShare := m.monitor.pauses.getLasting()
-	isQuieter := func(p *peer) bool { return m.isQuieter(p, lastingShare) }
+func (pl *placement) leaveSeverePauses() (hasStarted bool) {
+	lastingShare := pl.monitor.pauses.getLasting()
+	isQuieter := func(p *peer) bool { return pl.isQuieter(p, lastingShare) }
 	// Among voters that are equally noisy, one or two are always quieter by chance.
-	if lastingShare < severePausedShare || 2*m.countOtherVoters(isQuieter) < m.countOtherVoters(m.isActive) {
+	if lastingShare < severePausedShare || 2*pl.countOtherVoters(isQuieter) < pl.countOtherVoters(pl.isActive) {
 		return false
 	}
-	return m.startAutomaticHandover(func(p *peer) bool {
-		latency := m.estimateLatency(p)
-		return isQuieter(p) && !m.isSlower(p) && latency != 0 && latency <= m.estimateLatency(m.self)+maxSuccessorDelay
+	return pl.startAutomaticHandover(func(p *peer) bool {
+		latency := pl.matrix.estimateLatency(p)
+		isNear := latency != 0 && latency <= pl.matrix.estimateLatency(pl.self)+maxSuccessorDelay
+		return isQuieter(p) && !pl.isSlower(p) && isNear
 	}, CauseStarvedCPU, 0)
 }
 
-// leaveMildPauses needs only one quieter voter, because no chance lasts for Config.PlacementDelay.
-func (m *Machine) leaveMildPauses() (hasStarted bool) {
-	minDuration := max(m.config.PlacementDelay, 2*sampleCount*m.getSamplePeriod())
-	return m.startAutomaticHandover(func(p *peer) bool {
-		return p.quieterDuration >= minDuration && m.isQuieter(p, m.monitor.pauses.getMean()) && m.isAsWellPlaced(p)
+// leaveMildPauses needs only one quieter voter: a random difference does not persist for Config.PlacementDelay.
+func (pl *placement) leaveMildPauses() (hasStarted bool) {
+	minDuration := max(pl.config.PlacementDelay, 2*sampleCount*pl.monitor.getSamplePeriod())
+	return pl.startAutomaticHandover(func(p *peer) bool {
+		return p.quieterDuration >= minDuration && pl.isQuieter(p, pl.monitor.pauses.getMean()) && pl.isAsWellPlaced(p)
 	}, CauseStarvedCPU, 0)
 }

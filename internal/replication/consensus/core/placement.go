@@ -1,8 +1,9 @@
 package core
 
 import (
-	"slices"
 	"time"
+
+	"github.com/delvane/peerlog/internal/base/identity"
 )
 
 // The leader hands over when that gains the clients enough, for long enough. A gain by geometry alone can be small,
@@ -48,6 +49,13 @@ func (c HandoverCause) String() string { return handoverCauseNames[c] }
 // placement moves the leadership to the voter under which writes are fastest. Elections
 // do not: the old leader's site has the longest logs.
 type placement struct {
+	*voterGroup
+	raft       raftView
+	matrix     *roundTripMatrix
+	monitor    *monitor
+	handover   handoverStarter
+	countEvent func(Event)
+
 	// wellPlacedTick is when this voter last tried a handover, or was not a leader with a better placed peer.
 	wellPlacedTick int64
 	// pinnedTerm is a term for which an operator chose this voter. That choice stands unless the voter is slow.
@@ -56,13 +64,18 @@ type placement struct {
 	// ledSampleCount counts the samples of this leadership. It may next try to hand over at nextAttemptCount.
 	ledSampleCount, nextAttemptCount int
 	predecessor                      predecessor
-
-	// This voter reports at least demotedSlowness and demotedPausedShare until demotionEndTick.
-	demotedSlowness    time.Duration
-	demotedPausedShare share
-	demotionEndTick    int64
-	demotionCount      int
+	// sampledCommitIndex is the commit index at the last sample that leaveSteal has checked.
+	sampledCommitIndex uint64
 }
+
+// handoverStarter is the only way in which the placement acts on Raft. The handover checks its target again.
+type handoverStarter interface {
+	isRunning() bool
+	startAutomatic(target identity.Key, reason handoverReason, extraTicks int64, done func(error))
+}
+
+// pinTerm records that an operator has chosen this voter to lead term.
+func (pl *placement) pinTerm(term uint64) { pl.pinnedTerm = term }
 
 // predecessor is a leader that has told this voter to campaign for term.
 type predecessor struct {
@@ -75,82 +88,79 @@ type predecessor struct {
 	hold     hold
 }
 
-func (m *Machine) tickPlacement() {
-	if m.now%ElectionTicks == 0 {
-		m.self.quorumRoundTrip = m.measureQuorumRoundTrip()
-		m.checkGeometry()
+func (pl *placement) tick() {
+	if pl.now%ElectionTicks == 0 {
+		pl.self.quorumRoundTrip = pl.matrix.measureQuorumRoundTrip()
+		pl.checkGeometry()
 	}
-	if m.config.Clock == nil {
+	if pl.config.Clock == nil {
 		return
 	}
-	if m.tickMonitor() {
-		m.checkSlowness()
+	if pl.monitor.tickSamples() {
+		pl.checkSlowness()
 	}
-	m.tickProbes()
+	pl.monitor.tickProbes()
 }
 
-func (m *Machine) checkGeometry() {
-	state := &m.placement
-	canMove := m.isLeader() && m.replica.state.Term != state.pinnedTerm && m.handover == nil
-	if !canMove || m.countBetterPlaced(m.self) == 0 {
-		state.wellPlacedTick = m.now
+func (pl *placement) checkGeometry() {
+	canMove := pl.raft.isLeader() && pl.raft.getTerm() != pl.pinnedTerm && !pl.handover.isRunning()
+	if !canMove || pl.countBetterPlaced(pl.self) == 0 {
+		pl.wellPlacedTick = pl.now
 		return
 	}
-	m.startSurvey()
-	if m.config.convertTicks(m.now-state.wellPlacedTick) < m.config.PlacementDelay {
+	pl.monitor.startSurvey()
+	if pl.config.convertTicks(pl.now-pl.wellPlacedTick) < pl.config.PlacementDelay {
 		return
 	}
-	isBetter := func(p *peer) bool { return !m.isSlower(p) && m.isBetterPlaced(p, m.self) }
-	if m.startAutomaticHandover(isBetter, CausePlacement, 0) {
-		state.wellPlacedTick = m.now
+	isBetter := func(p *peer) bool { return !pl.isSlower(p) && pl.matrix.isBetterPlaced(p, pl.self) }
+	if pl.startAutomaticHandover(isBetter, CausePlacement, 0) {
+		pl.wellPlacedTick = pl.now
 	}
 }
 
 // checkSlowness runs after each sample.
-func (m *Machine) checkSlowness() {
-	state := &m.placement
-	if !m.isLeader() {
-		state.ledSampleCount, state.nextAttemptCount = 0, settlingSampleCount
+func (pl *placement) checkSlowness() {
+	if !pl.raft.isLeader() {
+		pl.ledSampleCount, pl.nextAttemptCount = 0, settlingSampleCount
 		return
 	}
-	state.ledSampleCount++
-	m.updateHold()
-	canStart := state.ledSampleCount >= state.nextAttemptCount && m.handover == nil
-	if m.checkLastingSlowness(canStart) || m.checkPauses(canStart) || m.leaveSteal(canStart) {
-		state.nextAttemptCount = state.ledSampleCount + sampleCount
+	pl.ledSampleCount++
+	pl.updateHold()
+	canStart := pl.ledSampleCount >= pl.nextAttemptCount && !pl.handover.isRunning()
+	if pl.checkLastingSlowness(canStart) || pl.checkPauses(canStart) || pl.leaveSteal(canStart) {
+		pl.nextAttemptCount = pl.ledSampleCount + sampleCount
 	}
 }
 
 // checkLastingSlowness reports whether it has started a handover.
-func (m *Machine) checkLastingSlowness(canStart bool) (hasStarted bool) {
-	state := &m.placement
-	if m.monitor.meanSlowness >= minSlownessGain/2 {
-		m.startSurvey()
+func (pl *placement) checkLastingSlowness(canStart bool) (hasStarted bool) {
+	if pl.monitor.meanSlowness >= minSlownessGain/2 {
+		pl.monitor.startSurvey()
 	}
-	lasting := m.computeLastingSlowness()
+	lasting := pl.monitor.computeLastingSlowness()
 	ownSlowness := lasting.getTotal()
-	if ownSlowness < minSlownessGain/2 && state.ledSampleCount >= sampleCount {
-		state.predecessor.slowness = 0
+	if ownSlowness < minSlownessGain/2 && pl.ledSampleCount >= sampleCount {
+		pl.predecessor.slowness = 0
 	}
 	// A fault that has ended is no reason to move. One sample can lack a packet loss by chance, so two count.
-	newestSlowness := max(m.monitor.samples[sampleCount-1].getTotal(), m.monitor.samples[sampleCount-2].getTotal())
+	newestSlowness := max(pl.monitor.samples[sampleCount-1].getTotal(), pl.monitor.samples[sampleCount-2].getTotal())
 	isStillSlow := min(ownSlowness, newestSlowness) >= minSlownessGain
 	if !isStillSlow || !canStart {
 		return false
 	}
 	// Among voters that are equally noisy, one or two are always faster by chance.
-	isFaster := func(p *peer) bool { return m.isMuchFaster(p, ownSlowness) }
-	if 2*m.countOtherVoters(isFaster) < m.countOtherVoters(m.isActive) {
+	isFaster := func(p *peer) bool { return pl.isMuchFaster(p, ownSlowness) }
+	if 2*pl.countOtherVoters(isFaster) < pl.countOtherVoters(pl.isActive) {
 		return false
 	}
-	return m.startAutomaticHandover(isFaster, lasting.getMainCause(), ownSlowness)
+	return pl.startAutomaticHandover(isFaster, lasting.getMainCause(), ownSlowness)
 }
 
 // isMuchFaster compares the clients' latency under candidate with that under this leader, whose lasting slowness
 // is ownSlowness. A better geometry adds nothing here, so it cannot overrule an operator's choice.
-func (m *Machine) isMuchFaster(candidate *peer, ownSlowness time.Duration) bool {
-	ownBase, candidateBase := m.estimateLatency(m.self), m.estimateLatency(candidate)
-	if candidateBase == 0 || !m.hasCondition(candidate, reportTicks) || !m.canSucceed(candidate) {
+func (pl *placement) isMuchFaster(candidate *peer, ownSlowness time.Duration) bool {
+	ownBase, candidateBase := pl.matrix.estimateLatency(pl.self), pl.matrix.estimateLatency(candidate)
+	if candidateBase == 0 || !pl.hasCondition(candidate, reportTicks) || !pl.canSucceed(candidate) {
 		return false
 	}
 	if ownBase == 0 || ownBase > candidateBase {
@@ -158,132 +168,76 @@ func (m *Machine) isMuchFaster(candidate *peer, ownSlowness time.Duration) bool 
 	}
 	ownLatency := ownBase + ownSlowness
 	// A load that made the predecessor slow would do the same to candidate.
-	candidateLatency := candidateBase + max(candidate.condition.slowness, m.getPredecessor().slowness)
+	candidateLatency := candidateBase + max(candidate.condition.slowness, pl.getPredecessor().slowness)
 	return ownLatency-candidateLatency >= max(minSlownessGain, candidateLatency)
 }
 
 // isSlower reports whether p has told this leader of a slowness, pauses or steal clearly above its own.
-func (m *Machine) isSlower(p *peer) bool {
-	hasMoreSlowness := p.condition.slowness >= m.monitor.meanSlowness+minSlownessGain/2
-	return m.hasCondition(p, storageStallTicks) && hasMoreSlowness || m.isStarvedMore(p)
+func (pl *placement) isSlower(p *peer) bool {
+	hasMoreSlowness := p.condition.slowness >= pl.monitor.meanSlowness+minSlownessGain/2
+	return pl.hasCondition(p, storageStallTicks) && hasMoreSlowness || pl.isStarvedMore(p)
 }
 
 // startAutomaticHandover hands over to the best voter that satisfies isBetter, and reports whether it has tried.
-func (m *Machine) startAutomaticHandover(isBetter func(*peer) bool, cause HandoverCause, own time.Duration) bool {
+func (pl *placement) startAutomaticHandover(isBetter func(*peer) bool, cause HandoverCause, own time.Duration) bool {
 	// Writes stop until the successor has the whole log, so it must have what was applied an election timeout ago.
-	successor := m.chooseSuccessorAmong(func(p *peer) bool {
-		return m.replica.raft.getProgress(p.id).Match >= m.leader.resumeIndexes[0] && isBetter(p)
+	successor := pl.chooseSuccessorAmong(func(p *peer) bool {
+		return pl.raft.getProgress(p.id).Match >= pl.raft.getResumeIndex() && isBetter(p)
 	})
 	if successor == nil {
 		return false
 	}
-	m.config.Logger.Info("handing over to a faster voter", "cause", cause.String(),
+	pl.config.Logger.Info("handing over to a faster voter", "cause", cause.String(),
 		"successor", successor.key.ShortString(), "is_in_leader_site", successor.location.isPreferred,
-		"latency", m.estimateLatency(m.self)+own,
-		"successor_latency", m.estimateLatency(successor)+successor.condition.slowness,
-		"paused_ratio", m.monitor.pauses.getMean().getRatio(),
+		"latency", pl.matrix.estimateLatency(pl.self)+own,
+		"successor_latency", pl.matrix.estimateLatency(successor)+successor.condition.slowness,
+		"paused_ratio", pl.monitor.pauses.getMean().getRatio(),
 		"successor_paused_ratio", successor.condition.pausedShare.getRatio(),
-		"steal_ratio", m.monitor.steal.shares.getCurrent().getRatio(),
+		"steal_ratio", pl.monitor.steal.shares.getCurrent().getRatio(),
 		"successor_steal_ratio", successor.condition.stolenShare.getRatio())
-	m.StartHandover(successor.key, func(err error) {
+	reason := handoverReason{cause: cause, slowness: pl.monitor.meanSlowness, hold: pl.createHold(cause)}
+	// The proposals in flight may wait for the rest of one slow sync, and then for another.
+	extraTicks := min(2*int64(pl.monitor.storageStall/pl.config.TickInterval), 2*stallTicks)
+	pl.handover.startAutomatic(successor.key, reason, extraTicks, func(err error) {
 		if err != nil {
-			m.config.Logger.Warn("the handover to a faster voter failed", "error", err)
+			pl.config.Logger.Warn("the handover to a faster voter failed", "error", err)
 			return
 		}
-		m.host.CountEvent(HandoverEvent + Event(cause.String()))
-		if cause != CausePlacement && cause != CauseSteal { // these show in a follower too
-			m.recordDemotion()
+		pl.countEvent(HandoverEvent + Event(cause.String()))
+		// A follower still measures its position and its steal, so these two causes need no demotion.
+		if cause != CausePlacement && cause != CauseSteal {
+			pl.monitor.recordDemotion()
 		}
 	})
-	if request := m.handover; request != nil {
-		request.isAutomatic, request.cause, request.slowness = true, cause, m.monitor.meanSlowness
-		request.hold = m.createHold(cause)
-		// The proposals in flight may wait for the rest of one slow sync, and then for another.
-		request.deadlineTick += min(2*int64(m.monitor.storageStall/m.config.TickInterval), 2*stallTicks)
-	}
 	return true
 }
 
 // HandoverEvent, followed by the name of a HandoverCause, is the Event of a completed handover.
 const HandoverEvent Event = "handover_"
 
-func (m *Machine) recordDemotion() {
-	state := &m.placement
-	state.demotedSlowness, state.demotedPausedShare = m.monitor.meanSlowness, m.monitor.pauses.getCurrent()
-	state.demotionEndTick = m.now + demotionTicks<<min(state.demotionCount, maxDemotionDoublings)
-	state.demotionCount++
-}
-
-func (m *Machine) isDemoted() bool { return m.now < m.placement.demotionEndTick }
-
-func (m *Machine) getReportedSlowness() time.Duration {
-	if m.isDemoted() {
-		return max(m.monitor.meanSlowness, m.placement.demotedSlowness)
-	}
-	return m.monitor.meanSlowness
-}
-
 // recordPredecessor takes the cause of a handover from the leader's request to campaign.
-func (m *Machine) recordPredecessor(sender *peer, timeoutNow *Message) {
-	if timeoutNow.Term != m.replica.state.Term || timeoutNow.Hint >= uint64(handoverCauseCount) {
+func (pl *placement) recordPredecessor(sender *peer, timeoutNow *Message) {
+	if timeoutNow.Term != pl.raft.getTerm() || timeoutNow.Hint >= uint64(handoverCauseCount) {
 		return
 	}
-	m.placement.predecessor = predecessor{
-		term: timeoutNow.Term + 1, name: m.members.FindByKey(sender.key).Name,
+	pl.predecessor = predecessor{
+		term: timeoutNow.Term + 1, name: pl.members.FindByKey(sender.key).Name,
 		cause: HandoverCause(timeoutNow.Hint), slowness: decodeDuration(timeoutNow.Index),
 		hold: readHold(timeoutNow),
 	}
 }
 
 // getPredecessor returns the voter that handed the current term to this leader, or the zero value.
-func (m *Machine) getPredecessor() predecessor {
-	if m.placement.predecessor.term != m.replica.state.Term {
+func (pl *placement) getPredecessor() predecessor {
+	if pl.predecessor.term != pl.raft.getTerm() {
 		return predecessor{}
 	}
-	return m.placement.predecessor
-}
-
-func (m *Machine) measureQuorumRoundTrip() time.Duration {
-	roundTrips := []time.Duration{0} // to itself
-	for _, p := range m.peers {
-		_, base, isResponsive := p.link.GetRoundTrip()
-		if !p.isLearner && isResponsive && base > 0 {
-			roundTrips = append(roundTrips, base)
-		}
-	}
-	if len(roundTrips) < m.getMajority() {
-		return 0
-	}
-	slices.Sort(roundTrips)
-	return roundTrips[m.getMajority()-1]
-}
-
-// estimateLatency returns the figure by which leaders are compared, or 0 if it is unknown.
-func (m *Machine) estimateLatency(leader *peer) time.Duration {
-	if !m.replica.hasEarlyCommits() {
-		return leader.quorumRoundTrip // voters of version 1 report nothing else
-	}
-	return m.estimateWriteLatency(leader)
-}
-
-// isBetterPlaced reports whether candidate should lead instead of other.
-func (m *Machine) isBetterPlaced(candidate, other *peer) bool {
-	candidateLatency, otherLatency := m.estimateLatency(candidate), m.estimateLatency(other)
-	switch {
-	case candidateLatency == 0:
-		return false
-	case otherLatency == 0 && other != m.self:
-		return true // some voter does not reach it
-	case candidate.location.isPreferred != other.location.isPreferred:
-		return candidate.location.isPreferred
-	default:
-		return otherLatency-candidateLatency >= max(minPlacementGain, otherLatency/100*minPlacementGainPercent)
-	}
+	return pl.predecessor
 }
 
 // countBetterPlaced counts the possible successors that improve on other.
-func (m *Machine) countBetterPlaced(other *peer) int {
-	return m.countOtherVoters(func(p *peer) bool {
-		return m.canSucceed(p) && !m.isSlower(p) && m.isBetterPlaced(p, other)
+func (pl *placement) countBetterPlaced(other *peer) int {
+	return pl.countOtherVoters(func(p *peer) bool {
+		return pl.canSucceed(p) && !pl.isSlower(p) && pl.matrix.isBetterPlaced(p, other)
 	})
 }

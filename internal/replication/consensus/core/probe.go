@@ -56,16 +56,16 @@ type condition struct {
 }
 
 // addCondition writes this voter's condition to message, and returns message.
-func (m *Machine) addCondition(message *Message) *Message {
-	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.monitor.storageStall)
-	if m.monitor.isMeasured() {
+func (m *monitor) addCondition(message *Message) *Message {
+	message.Hint, message.Index = uint64(m.getReportedSlowness()), uint64(m.storageStall)
+	if m.isMeasured() {
 		message.Commit = 1 + uint64(m.getReportedPausedShare())
-		message.LogTerm = uint64(m.monitor.steal.shares.getCurrent())
+		message.LogTerm = uint64(m.steal.shares.getCurrent())
 	}
 	return message
 }
 
-func (m *Machine) recordCondition(sender *peer, message *Message) {
+func (m *monitor) recordCondition(sender *peer, message *Message) {
 	sender.condition = condition{
 		slowness: decodeDuration(message.Hint), storageStall: decodeDuration(message.Index), tick: m.now,
 	}
@@ -75,25 +75,21 @@ func (m *Machine) recordCondition(sender *peer, message *Message) {
 	}
 }
 
-func (m *Machine) hasCondition(p *peer, maxAgeTicks int64) bool {
-	return p.condition.tick != 0 && m.now-p.condition.tick <= maxAgeTicks
-}
-
 // startSurvey makes the others measure their paths for as long as the newest sample counts.
-func (m *Machine) startSurvey() { m.monitor.probes.surveySampleCount = sampleCount }
+func (m *monitor) startSurvey() { m.probes.surveySampleCount = sampleCount }
 
-func (m *Machine) tickProbes() {
-	if m.isLeader() && m.now%heartbeatTicks == 0 {
-		m.sendProbes(selectFlag(FlagSurvey, m.monitor.probes.surveySampleCount > 0))
+func (m *monitor) tickProbes() {
+	if m.raft.isLeader() && m.now%heartbeatTicks == 0 {
+		m.sendProbes(selectFlag(FlagSurvey, m.probes.surveySampleCount > 0))
 	}
 }
 
 // sendProbes starts a round. Voters of version 1 are never located, and so get no probe.
-func (m *Machine) sendProbes(flags Flags) {
-	state := &m.monitor.probes
+func (m *monitor) sendProbes(flags Flags) {
+	state := &m.probes
 	round := probeRound{sendTime: m.config.Clock.Now()}
 	for _, p := range m.peers {
-		if m.isLocated(p) {
+		if m.matrix.isLocated(p) {
 			m.send(&Message{Kind: KindProbe, To: p.id, Sequence: uint64(round.sendTime), Flags: flags})
 			round.probeCount++
 		}
@@ -102,7 +98,7 @@ func (m *Machine) sendProbes(flags Flags) {
 	state.nextRound = (state.nextRound + 1) % probeRoundCount
 }
 
-func (m *Machine) handleProbe(sender *peer, probe *Message) {
+func (m *monitor) handleProbe(sender *peer, probe *Message) {
 	if m.config.Clock == nil {
 		return
 	}
@@ -115,12 +111,12 @@ func (m *Machine) handleProbe(sender *peer, probe *Message) {
 	}
 }
 
-func (m *Machine) handleProbeResponse(sender *peer, response *Message) {
+func (m *monitor) handleProbeResponse(sender *peer, response *Message) {
 	if m.config.Clock == nil {
 		return
 	}
 	m.recordCondition(sender, response)
-	rounds := m.monitor.probes.rounds[:]
+	rounds := m.probes.rounds[:]
 	sendTime := time.Duration(response.Sequence)
 	index := slices.IndexFunc(rounds, func(round probeRound) bool { return round.sendTime == sendTime })
 	if index < 0 || response.Flags.Has(FlagStalled) || m.hasStalledSince(sendTime) {
@@ -149,7 +145,7 @@ func decodeDuration(nanoseconds uint64) time.Duration {
 }
 
 // finishPathSamples ends the period of each path, and returns the slowness that is common to this voter's paths.
-func (m *Machine) finishPathSamples() (delay, loss time.Duration) {
+func (m *monitor) finishPathSamples() (delay, loss time.Duration) {
 	var delays []time.Duration
 	lossyPathCount := 0
 	for _, p := range m.peers {
@@ -158,7 +154,7 @@ func (m *Machine) finishPathSamples() (delay, loss time.Duration) {
 		if path.minRoundTrip == 0 {
 			continue
 		}
-		delays = append(delays, max(0, path.minRoundTrip-2*m.getDelay(m.self, p)))
+		delays = append(delays, max(0, path.minRoundTrip-2*m.matrix.getDelay(m.self, p)))
 		if path.lossyCount > 0 {
 			lossyPathCount++
 		}
@@ -182,7 +178,7 @@ func findLowerMedian(values []time.Duration) time.Duration {
 }
 
 // estimateCommonStallTicks returns for how long the storage of most other voters has recently stalled.
-func (m *Machine) estimateCommonStallTicks() int64 {
+func (m *monitor) estimateCommonStallTicks() int64 {
 	var stalls []time.Duration
 	for _, p := range m.peers {
 		if m.hasCondition(p, storageStallTicks) {
@@ -190,4 +186,31 @@ func (m *Machine) estimateCommonStallTicks() int64 {
 		}
 	}
 	return int64(findLowerMedian(stalls) / m.config.TickInterval)
+}
+
+func (m *monitor) handleRoundTrips(sender *peer, message *Message) {
+	sender.location = location{roundTrips: message.RoundTrips, isPreferred: message.Flags.Has(FlagPreferred), tick: m.now}
+	m.recordCondition(sender, message)
+}
+
+func (m *monitor) tickRoundTrips(isHealthy bool) {
+	if m.now%roundTripsTicks != 0 || !m.raft.isRunning() || !m.raft.hasEarlyCommits() {
+		return
+	}
+	isPreferred := m.config.LeaderSite != "" && m.config.LeaderSite == m.self.site
+	own := location{isPreferred: isPreferred, tick: m.now}
+	for _, p := range m.peers {
+		_, base, isResponsive := p.link.GetRoundTrip()
+		if isResponsive && !p.isLearner {
+			own.roundTrips = append(own.roundTrips, RoundTrip{RaftID: p.id, Duration: base})
+		}
+	}
+	m.self.location = own
+	if m.isVoter() && m.raft.isVerified() && isHealthy {
+		flags := selectFlag(FlagPreferred, isPreferred)
+		for _, p := range m.peers {
+			m.send(m.addCondition(&Message{Kind: KindRoundTrips, To: p.id, RoundTrips: own.roundTrips, Flags: flags}))
+		}
+	}
+	m.matrix.selectRecipients()
 }

@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-
-	"github.com/delvane/peerlog/internal/format/membership"
 )
 
 const unconfirmedListProblem = "this disk is from before cluster version 3 and lists fewer than 3 voters, " +
@@ -24,24 +22,24 @@ type reachability struct {
 
 func (m *Machine) assessReachability(rule quorumRule) reachability {
 	var result reachability
-	for _, voter := range m.voters {
-		reachableTrust, isHealthy := trustAbsent, false
+	for _, voter := range m.group.voters {
+		reachableStatus, isHealthy := diskAbsent, false
 		switch {
-		case voter == m.self:
+		case voter == m.group.self:
 			result.reachableCount++
-			reachableTrust, isHealthy = m.trust, true
-		case m.hasReport(voter):
+			reachableStatus, isHealthy = m.diskStatus, true
+		case m.group.hasReport(voter):
 			result.reachableCount++
-			reachableTrust, isHealthy = voter.report.trust, m.now-voter.healthyReportTick <= problemTicks
+			reachableStatus, isHealthy = voter.report.diskStatus, m.now-voter.healthyReportTick <= problemTicks
 		}
-		healthyTrust := trustAbsent
+		healthyStatus := diskAbsent
 		if isHealthy {
-			healthyTrust = reachableTrust
+			healthyStatus = reachableStatus
 		}
 		isLost := slices.Contains(rule.lostIDs, voter.id)
-		result.reachable.add(reachableTrust, isLost)
-		result.healthy.add(healthyTrust, isLost)
-		if healthyTrust == trustAbsent && !isLost {
+		result.reachable.add(reachableStatus, isLost)
+		result.healthy.add(healthyStatus, isLost)
+		if healthyStatus == diskAbsent && !isLost {
 			result.awaitedIDs = append(result.awaitedIDs, voter.id)
 		}
 	}
@@ -51,29 +49,29 @@ func (m *Machine) assessReachability(rule quorumRule) reachability {
 // findProblem says why the reachable voters are no quorum, unless all that is missing is connectivity.
 // If a recovery waits for some voters, it also returns their names.
 func (m *Machine) findProblem() (problem string, awaitedNames []string) {
-	if m.members == nil {
+	if m.group.members == nil {
 		return m.describeMissingList(), nil
 	}
-	if m.self.id == 0 || m.isLeaderReported() || m.hasUnlistedSource() {
+	if m.group.self.id == 0 || m.group.isLeaderReported() || m.source.hasUnlistedSource() {
 		return "", nil
 	}
-	rule := m.getElectionRule()
+	rule := m.losses.getElectionRule()
 	voters := m.assessReachability(rule)
 	switch {
 	case voters.reachable.hasVerifiedMajority(), voters.reachable.verifiedCount == voters.reachableCount:
 		return "", nil
-	case voters.reachable.isQuorum() && m.needsConfirmation(voters.reachable):
+	case voters.reachable.isQuorum() && m.election.needsConfirmation(voters.reachable):
 		return unconfirmedListProblem, nil
 	case voters.healthy.isQuorum():
 		return "", nil
 	}
-	awaitedNames = m.listVoterNames(voters.awaitedIDs)
+	awaitedNames = m.group.listVoterNames(voters.awaitedIDs)
 	if voters.reachable.foundingCount == voters.reachableCount {
 		return fmt.Sprintf("waiting for the first start of the cluster: %d of its %d voters are reachable, "+
-			"and all are required", voters.reachableCount, len(m.voters)), awaitedNames
+			"and all are required", voters.reachableCount, len(m.group.voters)), awaitedNames
 	}
 	return fmt.Sprintf("too few voters can prove that their disks are current: %d of %d are reachable, "+
-		"and %d of those have data; %s", voters.reachableCount, len(m.voters), voters.reachable.countWithData(),
+		"and %d of those have data; %s", voters.reachableCount, len(m.group.voters), voters.reachable.countWithData(),
 		voters.describeRemedy(awaitedNames)), awaitedNames
 }
 
@@ -103,17 +101,4 @@ func (m *Machine) describeMissingList() string {
 	}
 	return "this voter has no data, and no voter has given it any: check that it is a member, and that its " +
 		"seeds name a running voter; a founder of a new cluster needs the data directory that `peerlog init` wrote"
-}
-
-// listVoterNames returns the names of the voters with raftIDs, in member list order.
-func (m *Machine) listVoterNames(raftIDs []uint64) (names []string) {
-	if len(raftIDs) == 0 {
-		return nil
-	}
-	for _, member := range m.members.FilterByRole(membership.RoleVoter) {
-		if slices.Contains(raftIDs, member.RaftID) {
-			names = append(names, member.Name)
-		}
-	}
-	return names
 }

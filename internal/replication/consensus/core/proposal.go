@@ -23,131 +23,156 @@ type Proposal struct {
 	index uint64 // 0 if Raft did not accept it
 }
 
-// advanceLeadership begins an epoch once the leader is verified and has applied its whole log.
+// proposalQueue passes a leader's proposals to Raft, and answers them in order.
+type proposalQueue struct {
+	*voterGroup
+	local  *localState
+	host   Host
+	driver raftDriver
+
+	lastEpoch uint64 // of this process
+	termProposals
+}
+
+// termProposals is the part of a proposalQueue that each term begins anew.
+type termProposals struct {
+	epoch uint64 // 0 while proposals are refused
+	// The next epoch starts once barrierIndex is applied.
+	barrierIndex   uint64
+	pending        []Proposal // in proposal order
+	committedCount int        // of the first proposals in pending, which reportCommits has passed
+	// proposedMembers is the list after every accepted proposal.
+	proposedMembers  *membership.List
+	voterChangeIndex uint64
+}
+
+// advanceLeadership continues a handover, and otherwise lets a leader accept proposals.
 func (m *Machine) advanceLeadership() {
-	if m.handover != nil {
-		m.advanceHandover()
+	if m.handover.isRunning() {
+		m.handover.advance()
 	}
-	state := &m.leader
-	if state.epoch != 0 || m.handover != nil || m.isStopping || !m.isLeader() || !m.isVerified() {
+	if !m.handover.isRunning() && !m.isStopping {
+		m.proposals.beginEpoch()
+	}
+}
+
+// beginEpoch begins an epoch once the leader is verified and has applied its whole log.
+func (q *proposalQueue) beginEpoch() {
+	if q.epoch != 0 || !q.local.isLeader() || !q.local.isVerified() {
 		return
 	}
-	r := m.replica
-	if r.applied.Index < state.barrierIndex || r.raft.BasicStatus().LeadTransferee != raft.None {
+	r := q.local.replica
+	if r.applied.Index < q.barrierIndex || r.raft.BasicStatus().LeadTransferee != raft.None {
 		return
 	}
-	state.proposedMembers = m.members
-	state.lastEpoch++
-	state.epoch = state.lastEpoch
-	m.publishStatus()
-	m.host.BeginProposals(r.state.Term, state.epoch)
+	q.proposedMembers = q.members
+	q.lastEpoch++
+	q.epoch = q.lastEpoch
+	q.driver.publishStatus()
+	q.host.BeginProposals(r.state.Term, q.epoch)
 }
 
 // endEpoch refuses further proposals. Those already accepted continue.
-func (m *Machine) endEpoch() {
-	if m.leader.epoch != 0 {
-		m.leader.epoch = 0
-		m.leader.barrierIndex = m.replica.tail.getLast().Index
-		m.host.EndProposals()
+func (q *proposalQueue) endEpoch() {
+	if q.epoch != 0 {
+		q.epoch = 0
+		q.barrierIndex = q.local.replica.tail.getLast().Index
+		q.host.EndProposals()
 	}
 }
 
-// abandonProposals ends the epoch and answers its proposals now.
-func (m *Machine) abandonProposals() {
-	m.endEpoch()
-	for _, p := range m.leader.pending {
+// abandon ends the epoch and answers its proposals now.
+func (q *proposalQueue) abandon() {
+	q.endEpoch()
+	for _, p := range q.pending {
 		if p.index == 0 {
 			p.Done(ErrNotApplied)
 		} else {
 			p.Done(ErrUnknown)
 		}
 	}
-	m.leader.pending, m.leader.committedCount = nil, 0
+	q.pending, q.committedCount = nil, 0
 }
 
-// Propose passes proposals to Raft as one message. It takes ownership of the slice.
-func (m *Machine) Propose(proposals []Proposal) {
-	state := &m.leader
+func (q *proposalQueue) propose(proposals []Proposal) {
 	var entries []*raftpb.Entry
 	isDropped := false
 	for position := range proposals {
 		p := &proposals[position]
-		if state.epoch == 0 || p.Epoch != state.epoch || isDropped {
+		if q.epoch == 0 || p.Epoch != q.epoch || isDropped {
 			continue
 		}
-		index := m.replica.tail.getLast().Index + uint64(len(entries)) + 1
-		entry := m.buildEntry(p, index)
+		index := q.local.replica.tail.getLast().Index + uint64(len(entries)) + 1
+		entry := q.buildEntry(p, index)
 		isDropped = entry == nil
 		if !isDropped {
 			p.index = index
 			entries = append(entries, entry)
 		}
 	}
-	if len(entries) > 0 && !m.proposeEntries(entries) {
+	if len(entries) > 0 && !q.proposeEntries(entries) {
 		isDropped = true
 		for position := range proposals {
 			proposals[position].index = 0
 		}
 	}
 	if isDropped {
-		m.endEpoch()
+		q.endEpoch()
 	}
 	for _, p := range proposals {
 		p.Data = nil
 		if p.index != 0 && p.OnAppend != nil {
-			p.OnAppend(EntryID{Term: m.replica.state.Term, Index: p.index})
+			p.OnAppend(EntryID{Term: q.local.replica.state.Term, Index: p.index})
 		}
-		state.pending = append(state.pending, p)
+		q.pending = append(q.pending, p)
 	}
-	m.completeProposals()
+	q.complete()
 }
 
 // buildEntry returns the entry for p, or nil if p is not allowed.
-func (m *Machine) buildEntry(p *Proposal, index uint64) *raftpb.Entry {
-	if len(p.Data) > m.config.MaxEntryBytes {
-		m.config.Logger.Error("dropping a proposal above the size limit",
-			"bytes", len(p.Data), "limit", m.config.MaxEntryBytes)
+func (q *proposalQueue) buildEntry(p *Proposal, index uint64) *raftpb.Entry {
+	if len(p.Data) > q.config.MaxEntryBytes {
+		q.config.Logger.Error("dropping a proposal above the size limit",
+			"bytes", len(p.Data), "limit", q.config.MaxEntryBytes)
 		return nil
 	}
 	entry := &raftpb.Entry{Data: p.Data}
 	if p.Members == nil {
 		return entry
 	}
-	state := &m.leader
-	changes, voteChangeCount := compareGroups(state.proposedMembers, p.Members)
+	changes, voteChangeCount := compareGroups(q.proposedMembers, p.Members)
 	if len(changes) > 0 {
-		isPending := state.voterChangeIndex > m.replica.applied.Index
-		isSingleChange := voteChangeCount <= 1 || swapsVacantSeat(state.proposedMembers, p.Members)
-		if isPending || !isSingleChange || hasReassignedID(state.proposedMembers, p.Members) {
-			m.config.Logger.Warn("dropping a member list that changes more than one voter at a time",
+		isPending := q.voterChangeIndex > q.local.replica.applied.Index
+		isSingleChange := voteChangeCount <= 1 || swapsVacantSeat(q.proposedMembers, p.Members)
+		if isPending || !isSingleChange || hasReassignedID(q.proposedMembers, p.Members) {
+			q.config.Logger.Warn("dropping a member list that changes more than one voter at a time",
 				"changed_voters", voteChangeCount, "is_earlier_change_pending", isPending)
 			return nil
 		}
-		if m.promotesUnverifiedLearner(p.Members) {
-			m.config.Logger.Warn("dropping a member list that promotes a learner that is not verified")
+		if q.promotesUnverifiedLearner(p.Members) {
+			q.config.Logger.Warn("dropping a member list that promotes a learner that is not verified")
 			return nil
 		}
-		entry.Type, state.voterChangeIndex = typeVoterChange.Enum(), index
+		entry.Type, q.voterChangeIndex = typeVoterChange.Enum(), index
 	}
-	state.proposedMembers = p.Members
+	q.proposedMembers = p.Members
 	return entry
 }
 
-func (m *Machine) proposeEntries(entries []*raftpb.Entry) (isAccepted bool) {
-	isAccepted = m.replica.raft.proposeEntries(entries)
-	if !isAccepted && m.leader.voterChangeIndex > m.replica.tail.getLast().Index {
-		m.leader.voterChangeIndex = 0
+func (q *proposalQueue) proposeEntries(entries []*raftpb.Entry) (isAccepted bool) {
+	isAccepted = q.local.replica.raft.proposeEntries(entries)
+	if !isAccepted && q.voterChangeIndex > q.local.replica.tail.getLast().Index {
+		q.voterChangeIndex = 0
 	}
-	m.processReady()
+	q.driver.processReady()
 	return isAccepted
 }
 
 // reportCommits calls OnCommit for the proposals that have committed since the last call.
-func (m *Machine) reportCommits() {
-	state := &m.leader
-	for ; state.committedCount < len(state.pending); state.committedCount++ {
-		p := &state.pending[state.committedCount]
-		if p.index != 0 && p.index > m.replica.state.Commit {
+func (q *proposalQueue) reportCommits() {
+	for ; q.committedCount < len(q.pending); q.committedCount++ {
+		p := &q.pending[q.committedCount]
+		if p.index != 0 && p.index > q.local.replica.state.Commit {
 			return
 		}
 		if p.index != 0 && p.OnCommit != nil {
@@ -156,20 +181,19 @@ func (m *Machine) reportCommits() {
 	}
 }
 
-// completeProposals answers the proposals whose outcome is known. A leader never
+// complete answers the proposals whose outcome is known. A leader never
 // replaces its own entries, and abandonProposals runs before a follower applies
 // anything, so an applied index here holds the entry that was proposed.
-func (m *Machine) completeProposals() {
-	state := &m.leader
-	m.reportCommits()
-	for len(state.pending) > 0 {
-		p := state.pending[0]
-		if p.index != 0 && p.index > m.replica.applied.Index {
+func (q *proposalQueue) complete() {
+	q.reportCommits()
+	for len(q.pending) > 0 {
+		p := q.pending[0]
+		if p.index != 0 && p.index > q.local.replica.applied.Index {
 			return
 		}
-		state.pending[0] = Proposal{}
-		state.pending = state.pending[1:]
-		state.committedCount--
+		q.pending[0] = Proposal{}
+		q.pending = q.pending[1:]
+		q.committedCount--
 		if p.index == 0 {
 			p.Done(ErrNotApplied)
 		} else {

@@ -6,16 +6,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// listSmallestQuorums returns, for 1 to 9 voters, how many responses of trust R6 needs if areOthersLost or not.
-func listSmallestQuorums(trust Trust, areOthersLost bool) (sizes []int) {
+// listSmallestQuorums returns, for 1 to 9 voters, how many responses with diskStatus R6 needs if areOthersLost or not.
+func listSmallestQuorums(diskStatus DiskStatus, areOthersLost bool) (sizes []int) {
 	for voterCount := 1; voterCount <= 9; voterCount++ {
 		for responseCount := 0; responseCount <= voterCount; responseCount++ {
 			var responses tally
 			for range responseCount {
-				responses.add(trust, false)
+				responses.add(diskStatus, false)
 			}
 			for range voterCount - responseCount {
-				responses.add(trustAbsent, areOthersLost)
+				responses.add(diskAbsent, areOthersLost)
 			}
 			if responses.isQuorum() {
 				sizes = append(sizes, responseCount)
@@ -28,10 +28,10 @@ func listSmallestQuorums(trust Trust, areOthersLost bool) (sizes []int) {
 
 func TestQuorumSizes(t *testing.T) {
 	majorities, wholeLists := []int{1, 2, 2, 3, 3, 4, 4, 5, 5}, []int{1, 2, 3, 4, 5, 6, 7, 8, 9}
-	require.Equal(t, majorities, listSmallestQuorums(TrustVerified, false))
-	require.Equal(t, wholeLists, listSmallestQuorums(TrustUnverified, false))
-	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, listSmallestQuorums(TrustUnverified, true))
-	require.Equal(t, wholeLists, listSmallestQuorums(TrustFounding, true))
+	require.Equal(t, majorities, listSmallestQuorums(DiskVerified, false))
+	require.Equal(t, wholeLists, listSmallestQuorums(DiskUnverified, false))
+	require.Equal(t, []int{1, 2, 3, 4, 4, 5, 5, 6, 6}, listSmallestQuorums(DiskUnverified, true))
+	require.Equal(t, wholeLists, listSmallestQuorums(DiskFounding, true))
 }
 
 // forEachTally calls check with every tally of 1 to 9 voters.
@@ -76,15 +76,15 @@ func TestQuorumIndexCountsEachResponseWithItsOwnTrust(t *testing.T) {
 		return quorumRule{lostIDs: lostIDs}.findQuorumIndex(voters, func(p *peer) *position { return &p.acks })
 	}
 	for _, voter := range voters[:3] {
-		voter.acks.record(5, TrustVerified)
-		voter.acks.record(9, TrustUnverified)
+		voter.acks.record(5, DiskVerified)
+		voter.acks.record(9, DiskUnverified)
 	}
 	require.EqualValues(t, 5, findIndex())
-	voters[3].acks.record(8, TrustFounding)
+	voters[3].acks.record(8, DiskFounding)
 	require.EqualValues(t, 5, findIndex(5))
-	voters[3].acks.record(8, TrustUnverified)
+	voters[3].acks.record(8, DiskUnverified)
 	require.EqualValues(t, 5, findIndex())
 	require.EqualValues(t, 8, findIndex(5))
-	voters[4].acks.record(7, TrustUnverified)
+	voters[4].acks.record(7, DiskUnverified)
 	require.EqualValues(t, 7, findIndex())
 }

@@ -43,7 +43,14 @@ type readAnswer struct {
 	position EntryID
 }
 
-type readState struct {
+// readTracker confirms linearizable reads (R11).
+type readTracker struct {
+	*voterGroup
+	local    *localState
+	driver   raftDriver
+	sender   *peerSender
+	election leaderContact
+
 	rounds      []readRound // in flight, oldest first
 	sequence    uint64      // of the last request
 	retryTick   int64
@@ -52,72 +59,67 @@ type readState struct {
 	firstIndex uint64
 }
 
-// StartRead calls done with a raft index that covers every write acknowledged before this call, or with
-// a *protocol.Error: within readTicks if no quorum answers, and otherwise within readCatchUpTicks.
-func (m *Machine) StartRead(done func(raftIndex uint64, err error)) {
-	m.startRound(readRound{done: done})
+func (t *readTracker) start(done func(raftIndex uint64, err error)) {
+	t.startRound(readRound{done: done})
 }
 
-func (m *Machine) startRound(round readRound) {
-	round.sequence, round.startTick = m.reads.sequence+1, m.now
-	m.reads.rounds = append(m.reads.rounds, round)
-	m.requestReadIndex()
+func (t *readTracker) startRound(round readRound) {
+	round.sequence, round.startTick = t.sequence+1, t.now
+	t.rounds = append(t.rounds, round)
+	t.requestReadIndex()
 }
 
-// HasReads reports whether a read round is in flight.
-func (m *Machine) HasReads() bool { return len(m.reads.rounds) > 0 }
+func (t *readTracker) hasRounds() bool { return len(t.rounds) > 0 }
 
 // hasEarlyCommits reports whether the applied cluster version switches on R11 and R12.
 func (r *replica) hasEarlyCommits() bool { return r.applied.ClusterVersion >= version.V2 }
 
 // requestReadIndex sends a request whose answers count for every round in flight.
-func (m *Machine) requestReadIndex() {
-	reads, r := &m.reads, m.replica
-	reads.sequence++
-	reads.retryTick = m.now + readRetryTicks
+func (t *readTracker) requestReadIndex() {
+	r := t.local.replica
+	t.sequence++
+	t.retryTick = t.now + readRetryTicks
 	switch {
-	case m.mode != modeRaft || !m.isVerified():
-		m.failReads(m.status.ExplainUnavailable("this voter is catching up"))
+	case t.local.mode != modeRaft || !t.local.isVerified():
+		t.failRounds(t.local.status.ExplainUnavailable("this voter is catching up"))
 	case r.hasEarlyCommits():
-		m.requestPositions()
-	case r.leader == raft.None || m.isLeader() && !m.canConfirmReads():
-		reads.retryTick = m.now
+		t.requestPositions()
+	case r.leader == raft.None || t.local.isLeader() && !t.canConfirmReads():
+		t.retryTick = t.now
 	default:
-		r.raft.ReadIndex(encodeContext(reads.sequence))
-		m.processReady()
+		r.raft.ReadIndex(encodeContext(t.sequence))
+		t.driver.processReady()
 	}
 }
 
-func (m *Machine) requestPositions() {
-	reads := &m.reads
-	for _, voter := range m.voters {
+func (t *readTracker) requestPositions() {
+	for _, voter := range t.voters {
 		switch {
-		case voter == m.self:
-			m.recordPosition(voter, reads.sequence, m.replica.synced, m.classifySelf())
-		case !voter.isDistant || m.now < reads.askAllUntil:
-			m.send(&Message{Kind: KindPositionRequest, To: voter.id, Sequence: reads.sequence})
+		case voter == t.self:
+			t.recordPosition(voter, t.sequence, t.local.replica.synced, t.local.classifySelf())
+		case !voter.isDistant || t.now < t.askAllUntil:
+			t.sender.send(&Message{Kind: KindPositionRequest, To: voter.id, Sequence: t.sequence})
 		}
 	}
 }
 
 // handlePositionRequest answers with the synced position, which covers everything that this
 // voter has acknowledged. The last position would make reads wait for a stalled disk.
-func (m *Machine) handlePositionRequest(sender *peer, request *Message) {
-	synced := m.replica.synced
-	m.send(&Message{
+func (t *readTracker) handlePositionRequest(sender *peer, request *Message) {
+	synced := t.local.replica.synced
+	t.sender.send(&Message{
 		Kind: KindPositionResponse, To: sender.id, Sequence: request.Sequence, Index: synced.Index, LogTerm: synced.Term,
 	})
 }
 
 // recordPosition adds an answer to the rounds that began before the request with sequence.
-func (m *Machine) recordPosition(voter *peer, sequence uint64, position EntryID, trust Trust) {
-	reads := &m.reads
-	isForEarlierProcess := sequence > reads.sequence
-	if trust != TrustVerified || voter.isLearner || isForEarlierProcess {
+func (t *readTracker) recordPosition(voter *peer, sequence uint64, position EntryID, diskStatus DiskStatus) {
+	isForEarlierProcess := sequence > t.sequence
+	if diskStatus != DiskVerified || voter.isLearner || isForEarlierProcess {
 		return
 	}
-	for index := range reads.rounds {
-		round := &reads.rounds[index]
+	for index := range t.rounds {
+		round := &t.rounds[index]
 		hasAnswered := slices.ContainsFunc(round.answers, func(answer readAnswer) bool { return answer.voter == voter })
 		if round.sequence > sequence || hasAnswered {
 			continue
@@ -131,28 +133,27 @@ func (m *Machine) recordPosition(voter *peer, sequence uint64, position EntryID,
 }
 
 // canConfirmReads reports whether the leader may pass a read to the library.
-func (m *Machine) canConfirmReads() bool {
-	r := m.replica
+func (t *readTracker) canConfirmReads() bool {
+	r := t.local.replica
 	if r.hasEarlyCommits() {
 		return false // the sender repeats the read once it has applied the cluster version too
 	}
-	if m.classifySelf() != TrustVerified {
+	if t.local.classifySelf() != DiskVerified {
 		return false // the library counts the leader's own confirmation
 	}
 	// For a sole voter it would answer at once, with a commit index that a restart has set back.
-	return len(m.voters) > 1 || r.tail.contains(EntryID{Term: r.state.Term, Index: r.state.Commit})
+	return len(t.voters) > 1 || r.tail.contains(EntryID{Term: r.state.Term, Index: r.state.Commit})
 }
 
 // recordLeaderIndex gives the leader's answer to the rounds that began before the request with sequence.
-func (m *Machine) recordLeaderIndex(sequence, leaderIndex uint64) {
-	reads := &m.reads
-	if sequence > reads.sequence {
+func (t *readTracker) recordLeaderIndex(sequence, leaderIndex uint64) {
+	if sequence > t.sequence {
 		return // a response to an earlier process
 	}
-	for index := range reads.rounds {
-		round := &reads.rounds[index]
+	for index := range t.rounds {
+		round := &t.rounds[index]
 		if round.sequence <= sequence && round.leaderIndex == 0 {
-			round.leaderIndex, round.leaderTerm = leaderIndex, m.replica.state.Term
+			round.leaderIndex, round.leaderTerm = leaderIndex, t.local.replica.state.Term
 		}
 	}
 }
@@ -162,22 +163,21 @@ func changesQuorum(entry *raftpb.Entry) bool {
 	return isVoterChange(entry) || entry.GetType() == typeStart
 }
 
-// repeatReads discards every answer. It runs when this voter has applied a voter change, a start or the
+// repeatRounds discards every answer. It runs when this voter has applied a voter change, a start or the
 // cluster version: later writes may have been acknowledged by a quorum that the answers do not intersect.
-func (m *Machine) repeatReads() {
-	reads := &m.reads
-	for index := range reads.rounds {
-		round := &reads.rounds[index]
-		round.sequence, round.answers, round.leaderIndex = reads.sequence+1, nil, 0
+func (t *readTracker) repeatRounds() {
+	for index := range t.rounds {
+		round := &t.rounds[index]
+		round.sequence, round.answers, round.leaderIndex = t.sequence+1, nil, 0
 	}
-	if m.HasReads() {
-		m.requestReadIndex()
+	if t.hasRounds() {
+		t.requestReadIndex()
 	}
 }
 
 // findReadIndex returns the result of round, or 0 if it has none yet.
-func (m *Machine) findReadIndex(round *readRound) uint64 {
-	r := m.replica
+func (t *readTracker) findReadIndex(round *readRound) uint64 {
+	r := t.local.replica
 	if !r.hasEarlyCommits() {
 		// Only the applied state shows that the version had not risen by the leader's index.
 		// Only an entry of the leader's term shows that it is not a history that a forced recovery has lost.
@@ -186,88 +186,86 @@ func (m *Machine) findReadIndex(round *readRound) uint64 {
 		}
 		return round.leaderIndex
 	}
-	if !m.isAnswered(round) {
+	if !t.isAnswered(round) {
 		return 0
 	}
 	// A majority has nothing after required, and one of its voters holds each acknowledged write. That
 	// entry itself may never commit, but every entry of a later term follows those writes too.
-	required := round.answers[m.getMajority()-1].position
+	required := round.answers[t.getMajority()-1].position
 	committed := r.getCommitted()
 	if required.isAfter(committed) {
 		return 0
 	}
 	if slices.ContainsFunc(r.tail.getRange(r.applied.Index, committed.Index), changesQuorum) {
-		return 0 // repeatReads follows
+		return 0 // repeatRounds follows
 	}
 	return min(required.Index, committed.Index)
 }
 
 // isAnswered reports whether round only waits for this voter's own log or store.
-func (m *Machine) isAnswered(round *readRound) bool {
-	if m.mode != modeRaft {
+func (t *readTracker) isAnswered(round *readRound) bool {
+	if t.local.mode != modeRaft {
 		return false
 	}
 	// Reads continue during an election, but not for longer: followers and
 	// leaves conclude from a confirmed read that the cluster has a leader.
-	hasRecentLeader := m.replica.leader != raft.None || m.now-m.election.lastLeaderTick <= readTicks
-	hasQuorum := round.leaderIndex != 0 || len(round.answers) >= m.getMajority()
+	hasRecentLeader := t.local.replica.leader != raft.None || t.now-t.election.getLastLeaderTick() <= readTicks
+	hasQuorum := round.leaderIndex != 0 || len(round.answers) >= t.getMajority()
 	return hasRecentLeader && hasQuorum
 }
 
-// finishReads runs after each batch of events.
-func (m *Machine) finishReads() {
-	reads := &m.reads
-	for m.HasReads() && m.mode == modeRaft && m.isVerified() {
-		round := reads.rounds[0]
-		index := m.findReadIndex(&round)
+// finishRounds runs after each batch of events.
+func (t *readTracker) finishRounds() {
+	for t.hasRounds() && t.local.mode == modeRaft && t.local.isVerified() {
+		round := t.rounds[0]
+		index := t.findReadIndex(&round)
 		if index == 0 {
 			return
 		}
-		if reads.firstIndex == 0 {
-			reads.firstIndex = index
-			m.publishStatus()
+		if t.firstIndex == 0 {
+			t.firstIndex = index
+			t.driver.publishStatus()
 		}
-		reads.rounds = reads.rounds[1:]
+		t.rounds = t.rounds[1:]
 		round.done(index, nil)
 	}
 }
 
-func (m *Machine) tickReads() {
-	reads := &m.reads
-	reads.rounds = slices.DeleteFunc(reads.rounds, m.expireRound)
-	isSlow := m.HasReads() && m.now-reads.rounds[0].startTick >= slowReadTicks
-	if isSlow && m.now >= reads.askAllUntil {
-		reads.askAllUntil, reads.retryTick = m.now+askAllTicks, m.now
+func (t *readTracker) tick() {
+	t.rounds = slices.DeleteFunc(t.rounds, t.expireRound)
+	isSlow := t.hasRounds() && t.now-t.rounds[0].startTick >= slowReadTicks
+	if isSlow && t.now >= t.askAllUntil {
+		t.askAllUntil, t.retryTick = t.now+askAllTicks, t.now
 	}
-	if m.HasReads() && m.now >= reads.retryTick {
-		m.requestReadIndex()
+	if t.hasRounds() && t.now >= t.retryTick {
+		t.requestReadIndex()
 	}
-	needsFirstRound := reads.firstIndex == 0 && m.mode == modeRaft && m.isVerified()
-	if needsFirstRound && !slices.ContainsFunc(reads.rounds, func(round readRound) bool { return round.isFirst }) {
-		m.startRound(readRound{done: func(uint64, error) {}, isFirst: true})
+	needsFirstRound := t.firstIndex == 0 && t.local.mode == modeRaft && t.local.isVerified()
+	if needsFirstRound && !slices.ContainsFunc(t.rounds, func(round readRound) bool { return round.isFirst }) {
+		t.startRound(readRound{done: func(uint64, error) {}, isFirst: true})
 	}
 }
 
 // expireRound fails round if its timeout has passed.
-func (m *Machine) expireRound(round readRound) (hasFailed bool) {
-	waitedTicks := m.now - round.startTick
+func (t *readTracker) expireRound(round readRound) (hasFailed bool) {
+	waitedTicks := t.now - round.startTick
 	switch {
 	case round.isFirst || waitedTicks < readTicks:
 		return false
-	case !m.isAnswered(&round):
-		round.done(0, m.status.ExplainUnavailable("no leader confirmed the read with a quorum of voters"))
+	case !t.isAnswered(&round):
+		round.done(0, t.local.status.ExplainUnavailable("no leader confirmed the read with a quorum of voters"))
 		return true
 	case waitedTicks >= readCatchUpTicks:
-		round.done(0, m.status.ExplainUnavailable("this voter has not committed the entries that a quorum reported"))
+		round.done(0, t.local.status.ExplainUnavailable("this voter has not committed the entries that a quorum reported"))
 		return true
 	default:
 		return false
 	}
 }
 
-func (m *Machine) failReads(err error) {
-	for _, round := range m.reads.rounds {
+func (t *readTracker) failRounds(err error) {
+	for _, round := range t.rounds {
 		round.done(0, err)
 	}
-	m.reads.rounds = nil
+	t.rounds = nil
 }

@@ -23,20 +23,20 @@ func (m *Machine) handleRaftMessage(sender *peer, bootID identity.BootID, messag
 	case KindHeartbeat, KindBehind:
 		m.handleLeaderMessage(message)
 	case KindPreVote, KindVote:
-		m.handleVoteRequest(message)
+		m.election.handleVoteRequest(message)
 	case KindPreVoteResponse, KindVoteResponse:
-		m.handleVoteResponse(sender, bootID, message)
+		m.election.handleVoteResponse(sender, bootID, message)
 	case KindAppendResponse, KindHeartbeatResponse:
 		m.handleFollowerResponse(sender, message)
 	case KindTimeoutNow:
-		m.recordPredecessor(sender, message)
-		m.handleTimeoutNow(message)
+		m.placement.recordPredecessor(sender, message)
+		m.election.handleTimeoutNow(message)
 	case KindResign:
 		if message.Term == r.state.Term && message.From == r.leader {
-			m.expireLeader()
+			m.election.expireLeader()
 		}
 	case KindRead:
-		if m.isLeader() && m.canConfirmReads() {
+		if m.isLeader() && m.reads.canConfirmReads() {
 			m.step(message)
 		}
 	case KindReadResponse:
@@ -60,7 +60,7 @@ func (m *Machine) handleLeaderMessage(message *Message) {
 		return
 	}
 	if message.Term != m.election.expiredTerm {
-		m.recordLeaderContact()
+		m.election.recordLeaderContact()
 	}
 	last := r.tail.getLast()
 	switch {
@@ -146,23 +146,23 @@ func (m *Machine) handleFollowerResponse(sender *peer, response *Message) {
 		m.host.CountEvent(DropInvalid)
 		return
 	}
-	trust := m.classifyResponse(sender.id, response)
-	sender.responseTrust = trust
-	if trust == TrustVerified {
+	diskStatus := m.classifyResponse(sender.id, response)
+	sender.responseStatus = diskStatus
+	if diskStatus == DiskVerified {
 		sender.electorID = 0
 	}
 	switch {
 	case !isAck:
-		m.handleHeartbeatResponse(sender, response, trust)
+		m.handleHeartbeatResponse(sender, response, diskStatus)
 	case response.Flags.Has(FlagRejected):
 		m.step(response)
 	default:
-		m.recordAck(sender, response.Index, trust)
+		m.recordAck(sender, response.Index, diskStatus)
 		m.processReady()
 	}
 }
 
-func (m *Machine) handleHeartbeatResponse(sender *peer, response *Message, trust Trust) {
+func (m *Machine) handleHeartbeatResponse(sender *peer, response *Message, diskStatus DiskStatus) {
 	// Only a response shows that the sender can be reached, and not merely send.
 	if m.now-sender.responseTick > ElectionTicks {
 		sender.returnTick = m.now
@@ -175,7 +175,7 @@ func (m *Machine) handleHeartbeatResponse(sender *peer, response *Message, trust
 	sender.hasStalledStorage = response.Flags.Has(FlagStorageStalled)
 	sender.quorumRoundTrip = time.Duration(response.Hint)
 	converted := response.convertToRaft()
-	if trust != TrustVerified {
+	if diskStatus != DiskVerified {
 		converted.Context = nil // only verified voters confirm reads
 	}
 	m.replica.raft.deliver(converted)

@@ -11,7 +11,7 @@ import (
 // complete, what the status says, and which voters a recovery quorum may omit as lost.
 type report struct {
 	tick           int64
-	trust          Trust
+	diskStatus     DiskStatus
 	flags          Flags
 	term           uint64
 	lastTerm       uint64 // Message.LogTerm
@@ -24,17 +24,17 @@ type report struct {
 
 func (m *Machine) handleReport(sender *peer, message *Message) {
 	sender.report = report{
-		tick: m.now, trust: message.Trust, flags: message.Flags, term: message.Term, lastTerm: message.LogTerm,
+		tick: m.now, diskStatus: message.DiskStatus, flags: message.Flags, term: message.Term, lastTerm: message.LogTerm,
 		appliedIndex: message.Commit, resumeIndex: message.Hint, membersVersion: message.Sequence,
 		pollSequence: message.ElectorID, conflictCount: sender.report.conflictCount + 1,
 	}
 	if !message.Flags.Has(FlagUnhealthy) {
 		sender.healthyReportTick = m.now
 	}
-	m.checkCompletion()
+	m.change.checkCompletion()
 	m.checkReportedHistory(sender, message)
-	if message.Trust == TrustLost {
-		m.handleLossReport()
+	if message.DiskStatus == DiskLost {
+		m.election.handleLossReport()
 	}
 }
 
@@ -44,7 +44,7 @@ func (m *Machine) checkReportedHistory(sender *peer, message *Message) {
 	applied, reported := m.getApplied(), message.getEntryID()
 	isApplied := message.Commit == reported.Index && !message.Flags.Has(FlagCopying)
 	isConflict := reported.Index <= applied.Index && reported.Term >= applied.Term+record.MinForcedTermSkip
-	if !isApplied || !isConflict || !message.Flags.Has(FlagHasLeader) || m.hasLiveLeader() {
+	if !isApplied || !isConflict || !message.Flags.Has(FlagHasLeader) || m.election.hasLiveLeader() {
 		sender.report.conflictCount = 0
 	} else if sender.report.conflictCount*PollTicks > divergenceTicks {
 		m.host.Fail(fmt.Errorf("%w (another voter has applied %v, which contradicts the entries through %v)",
@@ -53,7 +53,7 @@ func (m *Machine) checkReportedHistory(sender *peer, message *Message) {
 }
 
 func (m *Machine) buildReport() *Message {
-	message := &Message{Kind: KindReport, Trust: m.trust, Sequence: m.getMembersVersion()}
+	message := &Message{Kind: KindReport, DiskStatus: m.diskStatus, Sequence: m.group.getMembersVersion()}
 	applied := m.getApplied()
 	message.Commit = applied.Index
 	var last EntryID
@@ -66,43 +66,10 @@ func (m *Machine) buildReport() *Message {
 	}
 	message.LogTerm, message.Index = last.Term, last.Index
 	message.Flags = selectFlag(FlagIsLeader, m.isLeader()) |
-		selectFlag(FlagHasLeader, m.hasLiveLeader()) |
+		selectFlag(FlagHasLeader, m.election.hasLiveLeader()) |
 		selectFlag(FlagUnhealthy, !m.isHealthy()) |
 		selectFlag(FlagCopying, m.mode == modeCopy)
 	return message
-}
-
-func (m *Machine) getApplied() Applied {
-	if m.mode == modeRaft {
-		return m.replica.applied
-	}
-	return m.copy.applied
-}
-
-func (m *Machine) hasReport(p *peer) bool { return m.now-p.report.tick <= reportTicks }
-
-// findReport returns the first peer with a recent report that satisfies predicate, or nil.
-func (m *Machine) findReport(predicate func(report) bool) *peer {
-	for _, p := range m.peers {
-		if m.hasReport(p) && predicate(p.report) {
-			return p
-		}
-	}
-	return nil
-}
-
-// findReportedLeader returns the peer that claims to lead the highest term, or nil.
-func (m *Machine) findReportedLeader() (leader *peer) {
-	for _, p := range m.peers {
-		if m.hasReport(p) && p.report.flags.Has(FlagIsLeader) && (leader == nil || p.report.term > leader.report.term) {
-			leader = p
-		}
-	}
-	return leader
-}
-
-func (m *Machine) isLeaderReported() bool {
-	return m.findReport(func(r report) bool { return r.flags.Has(FlagHasLeader) }) != nil
 }
 
 func (m *Machine) tickPolls() {
@@ -116,11 +83,12 @@ func (m *Machine) tickPolls() {
 // Poll asks every peer for a report, and the leader for a start if one is needed. Tick calls it when it is due.
 func (m *Machine) Poll() {
 	// A boot entry that is logged any earlier could arrive inside a snapshot, where it is invisible.
-	isCurrent := m.mode == modeRaft && m.hasLiveLeader() || m.mode == modeCopy && m.isNearHead()
-	flags := selectFlag(FlagNeedsStart, !m.proof.isSet && isCurrent)
-	m.polls.sequence++
-	for _, p := range m.peers {
-		m.send(&Message{Kind: KindPoll, To: p.id, Index: m.getApplied().Index, Sequence: m.polls.sequence, Flags: flags})
+	isCurrent := m.mode == modeRaft && m.election.hasLiveLeader() || m.mode == modeCopy && m.source.isNearHead()
+	flags := selectFlag(FlagNeedsStart, !m.verifiedStart.isSet && isCurrent)
+	m.losses.polls.sequence++
+	sequence := m.losses.polls.sequence
+	for _, p := range m.group.peers {
+		m.sender.send(&Message{Kind: KindPoll, To: p.id, Index: m.getApplied().Index, Sequence: sequence, Flags: flags})
 	}
 }
 
@@ -131,5 +99,5 @@ func (m *Machine) handlePoll(sender *peer, bootID identity.BootID, poll *Message
 	}
 	response := m.buildReport()
 	response.To, response.ElectorID = sender.id, poll.Sequence
-	m.send(response)
+	m.sender.send(response)
 }

@@ -38,7 +38,7 @@ func TestAnnouncementOfSupersededProcessDoesNotCount(t *testing.T) {
 	announce := func(from *coretest.Voter, startID uint64) {
 		s.Deliver(coretest.Envelope{From: from, To: follower, Message: &core.Message{
 			Kind: core.KindAnnouncement, From: uint64(from.ID), To: 2, Index: last.Index, LogTerm: last.Term,
-			Trust: core.TrustVerified, StartID: startID,
+			DiskStatus: core.DiskVerified, StartID: startID,
 		}})
 		s.Settle()
 	}

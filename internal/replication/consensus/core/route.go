@@ -72,50 +72,61 @@ func (r *route) hasLaterCongestionReport(other *route) bool {
 	return r.congestionReportTick > other.congestionReportTick+forwardTicks
 }
 
+// router chooses peer.route for each peer of a leader.
+type router struct {
+	*voterGroup
+	raft       raftView
+	monitor    *monitor
+	countEvent func(Event)
+	// reportUnreachable makes the library send the unacknowledged entries of a peer again, which is safe at any time.
+	reportUnreachable func(raftID uint64)
+
+	congestion congestionEpisode
+}
+
 // updateRoutes runs on each tick.
-func (m *Machine) updateRoutes() {
-	if !m.isLeader() {
-		m.congestion = congestionEpisode{}
-		for _, p := range m.peers {
+func (rt *router) updateRoutes() {
+	if !rt.raft.isLeader() {
+		rt.congestion = congestionEpisode{}
+		for _, p := range rt.peers {
 			p.route = route{}
 			p.link.AllowPacing(false)
 		}
 		return
 	}
-	m.observeRoutes()
-	m.updateCongestion()
-	for _, p := range m.peers {
-		m.updateForwarder(p)
+	rt.observeRoutes()
+	rt.updateCongestion()
+	for _, p := range rt.peers {
+		rt.updateForwarder(p)
 	}
-	for _, p := range m.peers {
-		p.route.duplicator = m.chooseDuplicator(p)
-		p.route.canYield = m.hasQuorumWithout(p)
+	for _, p := range rt.peers {
+		p.route.duplicator = rt.chooseDuplicator(p)
+		p.route.canYield = rt.hasQuorumWithout(p)
 		p.link.AllowPacing(p.route.canYield)
 	}
 }
 
-func (m *Machine) observeRoutes() {
-	r := m.replica
-	r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		if p := m.findPeer(id); p != nil {
-			if progress.Match != p.route.progress.Match || progress.Match == r.tail.getLast().Index {
-				p.route.progressTick = m.now
+func (rt *router) observeRoutes() {
+	rt.raft.visitProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if p := rt.findPeer(id); p != nil {
+			if progress.Match != p.route.progress.Match || progress.Match == rt.raft.getLastIndex() {
+				p.route.progressTick = rt.now
 			}
 			p.route.progress = progress
 		}
 	})
-	for _, p := range m.peers {
+	for _, p := range rt.peers {
 		p.route.link = p.link.GetState()
 	}
 }
 
 func isSameSite(p, other *peer) bool { return p != other && p.site != "" && p.site == other.site }
 
-func (m *Machine) isResponding(p *peer) bool {
-	return m.now-p.lastReceiveTick <= forwardTicks && p.route.link.IsResponsive
+func (rt *router) isResponding(p *peer) bool {
+	return rt.now-p.lastReceiveTick <= forwardTicks && p.route.link.IsResponsive
 }
 
-func (m *Machine) updateForwarder(p *peer) {
+func (rt *router) updateForwarder(p *peer) {
 	route := &p.route
 	if route.forwarder != nil {
 		route.compareWithForwarder()
@@ -123,27 +134,27 @@ func (m *Machine) updateForwarder(p *peer) {
 	if !route.isReplicating() {
 		route.switchIndex = 0 // the leader sends those entries again
 	}
-	if !m.isFollowing(p) {
-		route.backlogIndex = m.replica.tail.getLast().Index
+	if !rt.isFollowing(p) {
+		route.backlogIndex = rt.raft.getLastIndex()
 	}
-	if m.repairRoute(p) {
+	if rt.repairRoute(p) {
 		return
 	}
 	switch {
 	case route.forwarder == nil:
-		m.setForwarder(p, m.chooseForwarder(p))
-	case !m.needsForwarder(p) || !isSameSite(p, route.forwarder):
-		m.setForwarder(p, nil)
-	case m.hasWorseForwarder(p) && m.canForward(p, route.forwarder):
-		m.setForwarder(p, nil) // the two then exchange their roles
+		rt.setForwarder(p, rt.chooseForwarder(p))
+	case !rt.needsForwarder(p) || !isSameSite(p, route.forwarder):
+		rt.setForwarder(p, nil)
+	case rt.hasWorseForwarder(p) && rt.canForward(p, route.forwarder):
+		rt.setForwarder(p, nil) // the two then exchange their roles
 	}
 }
 
-func (m *Machine) hasWorseForwarder(p *peer) bool {
-	return p.route.hasSlowForwarder(m.now) || p.route.forwarder.condition.isNoisierThan(&p.condition)
+func (rt *router) hasWorseForwarder(p *peer) bool {
+	return p.route.hasSlowForwarder(rt.now) || p.route.forwarder.condition.isNoisierThan(&p.condition)
 }
 
-func (m *Machine) setForwarder(p, forwarder *peer) {
+func (rt *router) setForwarder(p, forwarder *peer) {
 	route := &p.route
 	if forwarder != route.forwarder {
 		route.forwarder, route.switchIndex = forwarder, route.progress.Next-1
@@ -152,36 +163,36 @@ func (m *Machine) setForwarder(p, forwarder *peer) {
 }
 
 // needsForwarder reports whether p's site should get fewer copies than it has voters.
-func (m *Machine) needsForwarder(p *peer) bool {
-	if m.config.ForwardAppends && p.site != m.self.site {
+func (rt *router) needsForwarder(p *peer) bool {
+	if rt.config.ForwardAppends && p.site != rt.self.site {
 		return true
 	}
 	// A voter of version 1 rejects an append that overtakes the direct ones, and these wait in the queue.
-	return m.replica.hasEarlyCommits() && slices.ContainsFunc(m.peers, func(other *peer) bool {
-		return other.site == p.site && m.now < other.route.congestionEndTick
+	return rt.raft.hasEarlyCommits() && slices.ContainsFunc(rt.peers, func(other *peer) bool {
+		return other.site == p.site && rt.now < other.route.congestionEndTick
 	})
 }
 
 // isFollowing reports whether p accepts a stream of appends.
-func (m *Machine) isFollowing(p *peer) bool { return p.route.isReplicating() && m.isResponding(p) }
+func (rt *router) isFollowing(p *peer) bool { return p.route.isReplicating() && rt.isResponding(p) }
 
-func (m *Machine) isAdvancingDirectly(p *peer) bool {
-	return p.route.forwarder == nil && m.isFollowing(p) && m.now-p.route.progressTick <= forwardTicks
+func (rt *router) isAdvancingDirectly(p *peer) bool {
+	return p.route.forwarder == nil && rt.isFollowing(p) && rt.now-p.route.progressTick <= forwardTicks
 }
 
 // canCarryAppends reports whether carrier is in the site of recipient, and gets the entries for it directly.
-func (m *Machine) canCarryAppends(carrier, recipient *peer) bool {
+func (rt *router) canCarryAppends(carrier, recipient *peer) bool {
 	hasEntries := carrier.route.progress.Next >= recipient.route.progress.Next
-	return isSameSite(carrier, recipient) && hasEntries && m.isAdvancingDirectly(carrier)
+	return isSameSite(carrier, recipient) && hasEntries && rt.isAdvancingDirectly(carrier)
 }
 
 // chooseForwarder returns another voter of p's site, or nil. A route never has two forwarders.
-func (m *Machine) chooseForwarder(p *peer) (chosen *peer) {
-	if m.now < p.route.backoff.endTick || !m.needsForwarder(p) || m.isForwarder(p) {
+func (rt *router) chooseForwarder(p *peer) (chosen *peer) {
+	if rt.now < p.route.backoff.endTick || !rt.needsForwarder(p) || rt.isForwarder(p) {
 		return nil
 	}
-	for _, other := range m.peers {
-		if m.canCarryAppends(other, p) && m.canForward(other, p) && (chosen == nil || m.isForwarder(other)) {
+	for _, other := range rt.peers {
+		if rt.canCarryAppends(other, p) && rt.canForward(other, p) && (chosen == nil || rt.isForwarder(other)) {
 			chosen = other
 		}
 	}
@@ -189,14 +200,14 @@ func (m *Machine) chooseForwarder(p *peer) (chosen *peer) {
 }
 
 // canForward reports whether forwarder is at least as fit for that role as recipient.
-func (m *Machine) canForward(forwarder, recipient *peer) bool {
+func (rt *router) canForward(forwarder, recipient *peer) bool {
 	own, other := &forwarder.route, &recipient.route
 	switch {
-	case m.now < own.backoff.endTick || !m.isFollowing(forwarder):
+	case rt.now < own.backoff.endTick || !rt.isFollowing(forwarder):
 		return false
-	case m.isForwarder(forwarder) && isSameSite(forwarder, m.self):
+	case rt.isForwarder(forwarder) && isSameSite(forwarder, rt.self):
 		return false // the leader's site may be the only one, and more recipients would only move the full uplink
-	case !m.isFollowing(recipient) || recipient.isUnhealthy && !forwarder.isUnhealthy:
+	case !rt.isFollowing(recipient) || recipient.isUnhealthy && !forwarder.isUnhealthy:
 		return true // a paused voter would otherwise get its own copy, and its backlog after that
 	case own.hasBacklog() != other.hasBacklog():
 		return other.hasBacklog() // the appends would wait behind it
@@ -210,25 +221,25 @@ func (m *Machine) canForward(forwarder, recipient *peer) bool {
 		return false
 	case other.hasLaterCongestionReport(own):
 		return true
-	case m.isForwarder(forwarder):
+	case rt.isForwarder(forwarder):
 		return true
 	default:
 		return own.progress.Match >= other.progress.Match
 	}
 }
 
-func (m *Machine) isForwarder(p *peer) bool {
-	return slices.ContainsFunc(m.peers, func(other *peer) bool { return other.route.forwarder == p })
+func (rt *router) isForwarder(p *peer) bool {
+	return slices.ContainsFunc(rt.peers, func(other *peer) bool { return other.route.forwarder == p })
 }
 
 // chooseDuplicator returns another voter of p's site, or nil. Its link carries the same entries anyway, and
 // loses other packets. A voter of version 1 would reject a duplicate that overtakes its predecessor.
-func (m *Machine) chooseDuplicator(p *peer) *peer {
-	if !p.route.link.HasStalls || !m.replica.hasEarlyCommits() || !m.isAdvancingDirectly(p) {
+func (rt *router) chooseDuplicator(p *peer) *peer {
+	if !p.route.link.HasStalls || !rt.raft.hasEarlyCommits() || !rt.isAdvancingDirectly(p) {
 		return nil
 	}
-	for _, other := range m.peers {
-		if m.canCarryAppends(other, p) && other.route.progress.Next == p.route.progress.Next {
+	for _, other := range rt.peers {
+		if rt.canCarryAppends(other, p) && other.route.progress.Next == p.route.progress.Next {
 			return other
 		}
 	}

@@ -41,11 +41,11 @@ func (b *routeBackoff) recordFailure(now int64) {
 	b.failureCount++
 }
 
-func (m *Machine) measureRouteDelay(p *peer) {
+func (rt *router) measureRouteDelay(p *peer) {
 	route, delay := &p.route, &p.route.delay
-	isRunning := route.isReplicating() && m.now-p.lastReceiveTick <= pausedTicks
+	isRunning := route.isReplicating() && rt.now-p.lastReceiveTick <= pausedTicks
 	delay.stalledTicks++
-	if !isRunning || route.progressTick == m.now {
+	if !isRunning || route.progressTick == rt.now {
 		delay.stalledTicks = 0
 	}
 	if route.forwarder == nil {
@@ -58,24 +58,24 @@ func (m *Machine) measureRouteDelay(p *peer) {
 }
 
 // repairRoute runs on each tick, and reports whether it has made the leader send p's unacknowledged entries again.
-func (m *Machine) repairRoute(p *peer) bool {
-	m.measureRouteDelay(p)
+func (rt *router) repairRoute(p *peer) bool {
+	rt.measureRouteDelay(p)
 	route, delay := &p.route, &p.route.delay
 	isLagging := route.forwarder != nil && delay.lagTicks > forwardTicks
 	isStalled := delay.stalledTicks > maxForwardTicks
-	canAddCopy := !m.congestion.hasFullUplink || !route.canYield
+	canAddCopy := !rt.congestion.hasFullUplink || !route.canYield
 	switch {
 	case !route.isRerouted():
 		return false
-	case route.forwarder != nil && !m.isFollowing(route.forwarder):
+	case route.forwarder != nil && !rt.isFollowing(route.forwarder):
 		// There is no backoff, so p can forward in its turn, and the site still gets one copy.
-		m.abandonRoute(p)
+		rt.abandonRoute(p)
 	case isStalled && (canAddCopy || !p.isUnhealthy), isLagging && canAddCopy && !route.isOnPreviousRoute():
-		route.backoff.recordFailure(m.now)
-		m.abandonRoute(p)
-	case isLagging && !canAddCopy && m.isResendUseful(p):
-		delay.nextResendTick = m.now + resendIntervalTicks
-		m.resendAppends(p)
+		route.backoff.recordFailure(rt.now)
+		rt.abandonRoute(p)
+	case isLagging && !canAddCopy && rt.isResendUseful(p):
+		delay.nextResendTick = rt.now + resendIntervalTicks
+		rt.resendAppends(p)
 	default:
 		return false
 	}
@@ -85,19 +85,19 @@ func (m *Machine) repairRoute(p *peer) bool {
 // isResendUseful reports whether the entries that p lacks should take its forwarder again. If they are cached, that
 // costs the uplink only headers, replaces what the forwarder has lost, and empties the queue of the previous route.
 // Otherwise it waits until p is so far behind that it may copy from another voter instead (redirectProbe).
-func (m *Machine) isResendUseful(p *peer) bool {
+func (rt *router) isResendUseful(p *peer) bool {
 	route := &p.route
-	isCached := m.hasCachedEntries(route.forwarder, route.progress.Match)
-	return m.now >= route.delay.nextResendTick && (isCached || route.delay.lagTicks > settleTicks)
+	isCached := rt.hasCachedEntries(route.forwarder, route.progress.Match)
+	return rt.now >= route.delay.nextResendTick && (isCached || route.delay.lagTicks > settleTicks)
 }
 
-func (m *Machine) abandonRoute(p *peer) {
+func (rt *router) abandonRoute(p *peer) {
 	p.route.forwarder = nil
-	m.host.CountEvent(EventForwardFailure)
-	m.resendAppends(p)
+	rt.countEvent(EventForwardFailure)
+	rt.resendAppends(p)
 }
 
-func (m *Machine) resendAppends(p *peer) {
-	m.replica.raft.ReportUnreachable(p.id)
-	p.route.switchIndex, p.route.progress = 0, m.replica.raft.getProgress(p.id)
+func (rt *router) resendAppends(p *peer) {
+	rt.reportUnreachable(p.id)
+	p.route.switchIndex, p.route.progress = 0, rt.raft.getProgress(p.id)
 }

@@ -42,7 +42,7 @@ import (
 //	begin, finish V                    the two halves of a read, which prints the keys up to its index
 //	upgrade                            logs the current cluster version
 //	add, promote, remove V             a voter change, through the leader
-//	status [V...]; describe V...       the trust, state, list and keys; the protocol state
+//	status [V...]; describe V...       the disk status, state, list and keys; the protocol state
 func TestScripts(t *testing.T) {
 	datadriven.Walk(t, "testdata", func(t *testing.T, path string) {
 		if !strings.HasSuffix(path, ".txt") {
@@ -389,7 +389,7 @@ func (s *script) printStatus(voters []*coretest.Voter) {
 		if state == core.StateUnverified {
 			state = "waiting"
 		}
-		s.printf("%d: %v %s voters=%s keys=%v", v.ID, v.Status.Trust, state, listVoters(v), v.ListKeys())
+		s.printf("%d: %v %s voters=%s keys=%v", v.ID, v.Status.DiskStatus, state, listVoters(v), v.ListKeys())
 		if v.Status.Problem != "" && !slices.Contains(problems, v.Status.Problem) {
 			problems = append(problems, v.Status.Problem)
 		}

@@ -66,6 +66,11 @@ type sample struct {
 
 // monitor is a voter's measurement of itself.
 type monitor struct {
+	*voterGroup
+	raft   raftView
+	matrix *roundTripMatrix
+	send   func(*Message)
+
 	samples [sampleCount]sample // oldest first
 	// takenCount counts the samples of this process.
 	takenCount int
@@ -87,106 +92,109 @@ type monitor struct {
 	probes probeState
 	pauses shareWindow
 	steal  stealMonitor
+
+	// This voter reports at least demotedSlowness and demotedPausedShare until demotionEndTick.
+	demotedSlowness    time.Duration
+	demotedPausedShare share
+	demotionEndTick    int64
+	demotionCount      int
 }
 
-func (m *Machine) getSamplePeriod() time.Duration {
+func (m *monitor) getSamplePeriod() time.Duration {
 	return max(m.config.convertTicks(ElectionTicks), minSamplePeriod)
 }
 
 // estimateWait returns what one stall adds to the mean wait of the writes that arrive in a period.
-func (m *Machine) estimateWait(stall time.Duration) time.Duration {
+func (m *monitor) estimateWait(stall time.Duration) time.Duration {
 	return time.Duration(float64(stall) * float64(stall) / float64(2*m.getSamplePeriod()))
 }
 
-// tickMonitor reports whether a period has ended. Periods follow the clock, because a starved process drops ticks.
-func (m *Machine) tickMonitor() (hasNewSample bool) {
-	state, now, cpuTime := &m.monitor, m.config.Clock.Now(), m.config.Clock.GetCPUTime()
-	if state.endTime == 0 {
-		state.tickTime, state.endTime = now, now+m.getSamplePeriod()
+// tickSamples reports whether a period has ended. Periods follow the clock, because a starved process drops ticks.
+func (m *monitor) tickSamples() (hasNewSample bool) {
+	now, cpuTime := m.config.Clock.Now(), m.config.Clock.GetCPUTime()
+	if m.endTime == 0 {
+		m.tickTime, m.endTime = now, now+m.getSamplePeriod()
 	}
-	lateness := now - state.tickTime - m.config.TickInterval
+	lateness := now - m.tickTime - m.config.TickInterval
 	// A tick that the process delays by its own work would be as late on any other leader.
-	starvation := max(0, lateness-(cpuTime-state.cpuTime))
-	state.current.pausedTime += max(0, starvation-toleratedLateness)
+	starvation := max(0, lateness-(cpuTime-m.cpuTime))
+	m.current.pausedTime += max(0, starvation-toleratedLateness)
 	if lateness >= minTickLateness {
-		state.lateTickTime = now
-		state.current.lateTickCount++
-		state.current.maxLateness = max(state.current.maxLateness, lateness)
-		state.current.starvedTime += starvation
-		state.current.slowness[CauseStarvedCPU] += schedulingWaitsPerWrite * m.estimateWait(starvation)
+		m.lateTickTime = now
+		m.current.lateTickCount++
+		m.current.maxLateness = max(m.current.maxLateness, lateness)
+		m.current.starvedTime += starvation
+		m.current.slowness[CauseStarvedCPU] += schedulingWaitsPerWrite * m.estimateWait(starvation)
 	}
-	state.tickTime, state.cpuTime = now, cpuTime
+	m.tickTime, m.cpuTime = now, cpuTime
 	m.recordStorageStall()
-	if now < state.endTime {
+	if now < m.endTime {
 		return false
 	}
 	m.finishSample()
-	state.endTime += m.getSamplePeriod()
-	if state.endTime <= now { // one stall is one sample
-		state.endTime = now + m.getSamplePeriod()
+	m.endTime += m.getSamplePeriod()
+	if m.endTime <= now { // one stall is one sample
+		m.endTime = now + m.getSamplePeriod()
 	}
 	return true
 }
 
 // hasStalledSince reports whether a tick has been late since start, or is late now.
-func (m *Machine) hasStalledSince(start time.Duration) bool {
-	lateness := m.config.Clock.Now() - m.monitor.tickTime - m.config.TickInterval
-	return lateness >= minTickLateness || m.monitor.lateTickTime > start
+func (m *monitor) hasStalledSince(start time.Duration) bool {
+	lateness := m.config.Clock.Now() - m.tickTime - m.config.TickInterval
+	return lateness >= minTickLateness || m.lateTickTime > start
 }
 
-func (m *Machine) recordStorageStall() {
-	state := &m.monitor
+func (m *monitor) recordStorageStall() {
 	var wait time.Duration
-	if m.mode == modeRaft {
-		wait = m.config.convertTicks(max(m.replica.writeWaitTicks, m.replica.applyWaitTicks))
+	if m.raft.isRunning() {
+		wait = m.config.convertTicks(m.raft.getStorageWaitTicks())
 	}
-	if wait >= state.storageStall || m.now-state.storageStallTick > storageStallTicks {
-		state.storageStall, state.storageStallTick = wait, m.now
+	if wait >= m.storageStall || m.now-m.storageStallTick > storageStallTicks {
+		m.storageStall, m.storageStallTick = wait, m.now
 	}
 }
 
 // recordSyncTime counts one sync. A write waits for the rest of the sync in progress, and then for its own.
-func (m *Machine) recordSyncTime(duration time.Duration) {
-	state := &m.monitor
+func (m *monitor) recordSyncTime(duration time.Duration) {
 	if duration == 0 {
 		return
 	}
-	state.current.slowness[CauseSlowSyncs] += m.estimateWait(duration)
-	if state.shortestSync == 0 || duration < state.shortestSync {
-		state.shortestSync = duration
+	m.current.slowness[CauseSlowSyncs] += m.estimateWait(duration)
+	if m.shortestSync == 0 || duration < m.shortestSync {
+		m.shortestSync = duration
 	}
 }
 
-func (m *Machine) finishSample() {
-	state := &m.monitor
-	finished := state.current
+func (m *monitor) finishSample() {
+	finished := m.current
 	// The leader syncs while its entries travel to a quorum.
-	syncWait := finished.slowness[CauseSlowSyncs] + state.shortestSync
+	syncWait := finished.slowness[CauseSlowSyncs] + m.shortestSync
 	finished.slowness[CauseSlowSyncs] = max(0, syncWait-m.self.quorumRoundTrip)
 	finished.slowness[CausePathDelay], finished.slowness[CausePacketLoss] = m.finishPathSamples()
-	state.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
-	if state.steal.shares.getNewest() >= severeStolenShare {
+	m.steal.addSample(m.config.Clock.ReadHostTimes(), m.getSamplePeriod())
+	if m.steal.shares.getNewest() >= severeStolenShare {
 		finished.slowness[CausePacketLoss] = 0 // a stalled processor delays some probes and not others, as loss does
 	}
-	copy(state.samples[:], state.samples[1:])
-	state.samples[sampleCount-1] = finished
-	state.takenCount++
-	state.pauses.addSample(finished.pausedTime, m.getSamplePeriod())
-	state.current, state.shortestSync = sample{}, 0
-	state.probes.surveySampleCount = max(0, state.probes.surveySampleCount-1)
-	state.meanSlowness = state.computeMeanSlowness()
+	copy(m.samples[:], m.samples[1:])
+	m.samples[sampleCount-1] = finished
+	m.takenCount++
+	m.pauses.addSample(finished.pausedTime, m.getSamplePeriod())
+	m.current, m.shortestSync = sample{}, 0
+	m.probes.surveySampleCount = max(0, m.probes.surveySampleCount-1)
+	m.meanSlowness = m.computeMeanSlowness()
 }
 
 // isMeasured reports whether the samples are real. Until then a process would seem quiet, whatever its machine.
-func (s *monitor) isMeasured() bool { return s.takenCount >= sampleCount }
+func (m *monitor) isMeasured() bool { return m.takenCount >= sampleCount }
 
-func (s *monitor) getSteadySamples() []sample { return s.samples[sampleCount-steadySampleCount:] }
+func (m *monitor) getSteadySamples() []sample { return m.samples[sampleCount-steadySampleCount:] }
 
-func (s *monitor) computeMeanSlowness() (mean time.Duration) {
-	for _, taken := range s.samples {
+func (m *monitor) computeMeanSlowness() (mean time.Duration) {
+	for _, taken := range m.samples {
 		mean += (taken.slowness[CauseSlowSyncs] + taken.slowness[CausePacketLoss]) / sampleCount
 	}
-	for _, taken := range s.getSteadySamples() {
+	for _, taken := range m.getSteadySamples() {
 		mean += (taken.slowness[CauseStarvedCPU] + taken.slowness[CausePathDelay]) / steadySampleCount
 	}
 	return mean
@@ -194,11 +202,11 @@ func (s *monitor) computeMeanSlowness() (mean time.Duration) {
 
 // computeLastingSlowness returns the part of this voter's slowness that no noise explains. It is far below twice
 // meanSlowness, so a leader that compares it with the reports of equally slow voters finds no gain.
-func (m *Machine) computeLastingSlowness() (lasting slowness) {
+func (m *monitor) computeLastingSlowness() (lasting slowness) {
 	for cause := CauseSlowSyncs; cause < handoverCauseCount; cause++ {
 		var latencies [sampleCount]time.Duration
 		for index := range latencies {
-			latencies[index] = m.monitor.samples[index].subtractLateness(cause)
+			latencies[index] = m.samples[index].subtractLateness(cause)
 		}
 		lasting[cause] = slices.Min(latencies[sampleCount-steadySampleCount:])
 		if cause == CauseSlowSyncs || cause == CausePacketLoss { // these can be intermittent
@@ -209,7 +217,7 @@ func (m *Machine) computeLastingSlowness() (lasting slowness) {
 		lasting[CausePathDelay] = 0
 	}
 	var starvedTime time.Duration
-	for _, taken := range m.monitor.getSteadySamples() {
+	for _, taken := range m.getSteadySamples() {
 		starvedTime += taken.starvedTime
 	}
 	if starvedTime < steadySampleCount*m.getSamplePeriod()*minStarvedPercent/100 {
@@ -243,4 +251,26 @@ func computeTrimmedMean(values []time.Duration) time.Duration {
 		maxRunTotal = max(maxRunTotal, runTotal)
 	}
 	return (total - maxRunTotal) / time.Duration(len(values))
+}
+
+func (m *monitor) recordDemotion() {
+	m.demotedSlowness, m.demotedPausedShare = m.meanSlowness, m.pauses.getCurrent()
+	m.demotionEndTick = m.now + demotionTicks<<min(m.demotionCount, maxDemotionDoublings)
+	m.demotionCount++
+}
+
+func (m *monitor) isDemoted() bool { return m.now < m.demotionEndTick }
+
+func (m *monitor) getReportedSlowness() time.Duration {
+	if m.isDemoted() {
+		return max(m.meanSlowness, m.demotedSlowness)
+	}
+	return m.meanSlowness
+}
+
+func (m *monitor) getReportedPausedShare() share {
+	if m.isDemoted() {
+		return max(m.pauses.getCurrent(), m.demotedPausedShare)
+	}
+	return m.pauses.getCurrent()
 }

@@ -32,7 +32,7 @@ type Status struct {
 	// Leader is zero if no leader is known.
 	Leader               identity.Key
 	IsLeader, IsVerified bool
-	Trust                Trust
+	DiskStatus           DiskStatus
 	State                string
 	CommitIndex          uint64
 	// ReadableIndex is the result of the first read round of this process, or 0.
@@ -84,22 +84,22 @@ func (s *Status) ExplainUnavailable(fallback string) error {
 
 func (m *Machine) publishStatus() {
 	status := &Status{
-		IsVerified: m.isVerified(), Trust: m.trust, ReadableIndex: m.reads.firstIndex,
-		CompletedMembersVersion: m.getCompletedVersion(), Slowness: m.monitor.meanSlowness,
+		IsVerified: m.isVerified(), DiskStatus: m.diskStatus, ReadableIndex: m.reads.firstIndex,
+		CompletedMembersVersion: m.change.getCompletedVersion(), Slowness: m.monitor.meanSlowness,
 		PausedRatio: m.monitor.pauses.getMean().getRatio(),
 	}
 	if m.mode == modeRaft {
 		m.describeReplica(status)
 	} else {
 		status.State, status.Term, status.CommitIndex = StateCatchingUp, m.copy.getTerm(), m.copy.applied.Index
-		if leader := m.findReportedLeader(); leader != nil {
+		if leader := m.group.findReportedLeader(); leader != nil {
 			status.Leader, status.Term = leader.key, leader.report.term
 		}
 	}
 	if m.now-max(m.election.lastLeaderTick, 0) > problemTicks {
 		status.Problem, status.AwaitedVoters = m.findProblem()
 	}
-	status.DeclaredLostVoters = m.listVoterNames(m.declaration.raftIDs)
+	status.DeclaredLostVoters = m.group.listVoterNames(m.losses.declaration.raftIDs)
 	if m.readWaitTicks > problemTicks {
 		status.Problem = "a read from this voter's disk has not returned"
 	}
@@ -113,21 +113,21 @@ func (m *Machine) publishStatus() {
 func (m *Machine) describeReplica(status *Status) {
 	r := m.replica
 	status.Term, status.CommitIndex = r.state.Term, r.state.Commit
-	if leader := m.findPeer(r.leader); leader != nil {
+	if leader := m.group.findPeer(r.leader); leader != nil {
 		status.Leader = leader.key
 	}
 	switch {
 	case r.role == raft.StateLeader:
-		status.State, status.IsLeader, status.Leader = StateLeader, true, m.self.key
-		if previous := m.getPredecessor(); previous.cause != CauseNone {
+		status.State, status.IsLeader, status.Leader = StateLeader, true, m.group.self.key
+		if previous := m.placement.getPredecessor(); previous.cause != CauseNone {
 			status.HandoverCause, status.Predecessor = previous.cause, previous.name
 		}
 		r.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-			if p := m.findPeer(id); p != nil {
-				isActive := m.isActive(p) && p.responseTrust == TrustVerified
+			if p := m.group.findPeer(id); p != nil {
+				isActive := m.group.isActive(p) && p.responseStatus == DiskVerified
 				status.Peers = append(status.Peers, PeerProgress{
 					Key: p.key, MatchIndex: progress.Match, IsActive: isActive, IsLearner: p.isLearner,
-					IsVerifying: m.isActive(p) && !isActive, IsStalled: m.isPeerStalled(p),
+					IsVerifying: m.group.isActive(p) && !isActive, IsStalled: m.isPeerStalled(p),
 				})
 			}
 		})

@@ -23,8 +23,6 @@ type HostTimes struct {
 type stealMonitor struct {
 	last   HostTimes
 	shares shareWindow
-	// commitIndex is that at the last sample of a leader.
-	commitIndex uint64
 }
 
 // addSample ends a period. A demand below one processor counts as that much, because the counters are coarse.
@@ -39,16 +37,16 @@ func (s *stealMonitor) addSample(current HostTimes, period time.Duration) {
 }
 
 // leaveSteal runs after each sample of a leader. One better voter is enough, because steal lasts for tens of seconds.
-func (m *Machine) leaveSteal(canStart bool) (hasStarted bool) {
-	steal, commitIndex := &m.monitor.steal, m.replica.state.Commit
-	isLoaded := commitIndex >= steal.commitIndex+minLoadedEntryCount
-	steal.commitIndex = commitIndex
+func (pl *placement) leaveSteal(canStart bool) (hasStarted bool) {
+	steal, commitIndex := &pl.monitor.steal, pl.raft.getCommitIndex()
+	isLoaded := commitIndex >= pl.sampledCommitIndex+minLoadedEntryCount
+	pl.sampledCommitIndex = commitIndex
 	lastingShare := steal.shares.getLasting()
 	if !canStart || !isLoaded || lastingShare < severeStolenShare {
 		return false
 	}
-	return m.startAutomaticHandover(func(p *peer) bool {
-		expectedShare := max(p.condition.stolenShare, m.getHold().stolenShare)
-		return m.hasRecentShares(p) && quieterFactor*expectedShare <= lastingShare && m.isAsWellPlaced(p)
+	return pl.startAutomaticHandover(func(p *peer) bool {
+		expectedShare := max(p.condition.stolenShare, pl.getHold().stolenShare)
+		return pl.hasRecentShares(p) && quieterFactor*expectedShare <= lastingShare && pl.isAsWellPlaced(p)
 	}, CauseSteal, 0)
 }

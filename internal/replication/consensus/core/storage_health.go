@@ -17,30 +17,30 @@ func (m *Machine) SetReadBlocked(isBlocked bool) {
 // recordWriteDuration runs when jobs have finished. Only a write of entries is certain to have reached the disk.
 func (r *replica) recordWriteDuration(jobs []WriteJob) {
 	if r.writeWaitTicks >= stallTicks {
-		r.disk = diskStalled
+		r.writeHealth = writesStalled
 		return
 	}
 	for _, job := range jobs {
 		if len(job.entries) > 0 {
-			r.disk, r.lastWriteTicks = diskPrompt, r.writeWaitTicks
+			r.writeHealth, r.lastWriteTicks = writesPrompt, r.writeWaitTicks
 		}
 	}
 }
 
-// diskState is what a replica's last writes have shown.
-type diskState uint8
+// writeHealth is what a replica's last writes have shown.
+type writeHealth uint8
 
 const (
-	diskUntested diskState = iota
-	diskPrompt
-	diskStalled
+	writesUntested writeHealth = iota
+	writesPrompt
+	writesStalled
 )
 
 // isStorageStalled reports whether a quorum should not depend on this voter. A learner must first show the opposite.
 func (m *Machine) isStorageStalled() bool {
 	r := m.replica
-	isUntestedLearner := r.disk == diskUntested && m.self.isLearner
-	return r.disk == diskStalled || isUntestedLearner || max(r.writeWaitTicks, r.applyWaitTicks) >= stallTicks
+	isUntestedLearner := r.writeHealth == writesUntested && m.group.self.isLearner
+	return r.writeHealth == writesStalled || isUntestedLearner || max(r.writeWaitTicks, r.applyWaitTicks) >= stallTicks
 }
 
 // isPeerStalled also covers a voter that answers heartbeats between the reopenings of a full disk.
@@ -53,12 +53,12 @@ func (m *Machine) isPeerStalled(p *peer) bool {
 func (m *Machine) probeStalledStorage() {
 	r := m.replica
 	lastIndex := r.tail.getLast().Index
-	if m.handover != nil || r.applied.Index < lastIndex {
+	if m.handover.isRunning() || r.applied.Index < lastIndex {
 		return
 	}
-	for _, p := range m.peers {
-		if p.hasStalledStorage && m.isActive(p) && p.acks.getHighest() == lastIndex {
-			m.proposeEntries([]*raftpb.Entry{{}})
+	for _, p := range m.group.peers {
+		if p.hasStalledStorage && m.group.isActive(p) && p.acks.getHighest() == lastIndex {
+			m.proposals.proposeEntries([]*raftpb.Entry{{}})
 			return
 		}
 	}

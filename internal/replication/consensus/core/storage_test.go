@@ -23,10 +23,10 @@ func startOnDisk(state wal.HardState, marker *wal.Marker, entries ...wal.Entry) 
 }
 
 func TestCompareWithMarker(t *testing.T) {
-	const verified, unverified, lost = core.TrustVerified, core.TrustUnverified, core.TrustLost
+	const verified, unverified, lost = core.DiskVerified, core.DiskUnverified, core.DiskLost
 	for name, test := range map[string]struct {
 		marker   wal.Marker
-		expected core.Trust
+		expected core.DiskStatus
 	}{
 		"equal":              {wal.Marker{Term: 4, Vote: 1, LastIndex: 3, LastTerm: 3, Commit: 2}, verified},
 		"before a sync":      {wal.Marker{Term: 3, Vote: 2, LastIndex: 1, LastTerm: 1}, verified},
@@ -46,7 +46,7 @@ func TestCompareWithMarker(t *testing.T) {
 	} {
 		v := startOnDisk(wal.HardState{Term: 4, Vote: 1, Commit: 2}, &test.marker,
 			wal.Entry{Index: 1, Term: 1}, wal.Entry{Index: 2, Term: 2}, wal.Entry{Index: 3, Term: 3})
-		require.Equal(t, test.expected, v.Status.Trust, name)
+		require.Equal(t, test.expected, v.Status.DiskStatus, name)
 		require.Equal(t, test.expected == verified, v.Marker != nil, name)
 		require.Equal(t, test.expected == lost, v.Record == lost, name)
 	}
@@ -61,6 +61,6 @@ func TestLoadRepairsTermAndCommitIndex(t *testing.T) {
 
 func TestPartialCopyOfVersion1IsLost(t *testing.T) {
 	v := startOnDisk(wal.HardState{Commit: 1}, nil, wal.Entry{Index: 1, Term: 3})
-	require.Equal(t, core.TrustLost, v.Status.Trust)
-	require.Equal(t, core.TrustLost, v.Record)
+	require.Equal(t, core.DiskLost, v.Status.DiskStatus)
+	require.Equal(t, core.DiskLost, v.Record)
 }

@@ -24,6 +24,8 @@ type tail struct {
 
 func newTail(base EntryID) *tail { return &tail{base: base, offsets: []int{0}} }
 
+func (t *tail) getBaseIndex() uint64 { return t.base.Index }
+
 func (t *tail) getLast() EntryID {
 	if len(t.entries) == 0 {
 		return t.base

@@ -10,39 +10,39 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// proof says that the disk has applied the start that verifies it, and which one that is.
-type proof struct {
+// verifiedStart is set once the disk has applied the start entry that verifies it (R4). startID names that entry.
+type verifiedStart struct {
 	isSet   bool
 	startID uint64
 }
 
-// advance is R4 and the second half of R5. It returns the proof of the process
+// advance is R4 and the second half of R5. It returns the verified start of the process
 // processID, once the last applied start of its key is appliedStartID.
-func (p proof) advance(appliedStartID, processID uint64, hasBootEntry bool) proof {
+func (v verifiedStart) advance(appliedStartID, processID uint64, hasBootEntry bool) verifiedStart {
 	switch {
 	case appliedStartID == processID, appliedStartID == 0 && hasBootEntry:
 		// A quorum committed the entry after this process began. So the entry follows
 		// every entry, and decides every election, that the disk may have forgotten.
-		return proof{isSet: true, startID: appliedStartID}
-	case appliedStartID != p.startID:
+		return verifiedStart{isSet: true, startID: appliedStartID}
+	case appliedStartID != v.startID:
 		// Another process of this key has started since, and the marker lacks what that one acknowledged.
-		return proof{}
+		return verifiedStart{}
 	default:
-		return p
+		return v
 	}
 }
 
-func (m *Machine) isVerified() bool { return m.trust == TrustVerified }
+func (s *localState) isVerified() bool { return s.diskStatus == DiskVerified }
 
 // isVerifying reports whether the voter is verified as soon as a queued write finishes.
-func (m *Machine) isVerifying() bool { return m.proof.isSet && !m.isVerified() }
+func (s *localState) isVerifying() bool { return s.verifiedStart.isSet && !s.isVerified() }
 
 // getStartID returns the start ID that this voter's responses carry.
-func (m *Machine) getStartID() uint64 {
-	if m.isVerified() {
-		return m.proof.startID
+func (s *localState) getStartID() uint64 {
+	if s.isVerified() {
+		return s.verifiedStart.startID
 	}
-	return m.processID
+	return s.processID
 }
 
 // recordBootEntry looks for this process's boot entry among applied entries.
@@ -54,51 +54,51 @@ func (m *Machine) recordBootEntry(entries []*raftpb.Entry) {
 	}
 }
 
-// updateProof runs after entries were applied. A lost proof takes effect at once,
-// and a new one in confirmProof.
-func (m *Machine) updateProof() {
+// updateVerifiedStart runs after entries were applied. The voter is unverified as soon as its verifiedStart is
+// cleared, and verified only once confirmVerifiedStart has seen the new value on the disk.
+func (m *Machine) updateVerifiedStart() {
 	r := m.replica
-	next := m.proof.advance(r.starts.applied[r.raft.id], m.processID, m.hasBootEntry)
-	if next == m.proof {
+	next := m.verifiedStart.advance(r.starts.applied[r.raft.id], m.processID, m.hasBootEntry)
+	if next == m.verifiedStart {
 		return
 	}
 	if !next.isSet {
 		m.config.Logger.Warn("no longer verified: another process has started with this voter's key")
-		m.trust = TrustUnverified
+		m.diskStatus = DiskUnverified
 		m.publishStatus()
 	}
-	m.proof = next
+	m.verifiedStart = next
 	m.queueWrite(WriteJob{needsSync: true})
 }
 
-// confirmProof runs once a write with written has finished.
-func (m *Machine) confirmProof(written proof) {
-	if !m.isVerifying() || written != m.proof {
+// confirmVerifiedStart runs once a write with written has finished.
+func (m *Machine) confirmVerifiedStart(written verifiedStart) {
+	if !m.isVerifying() || written != m.verifiedStart {
 		return
 	}
-	m.config.Logger.Info("verified", "raft_index", m.replica.applied.Index, "was", m.trust.String())
-	m.trust = TrustVerified
+	m.config.Logger.Info("verified", "raft_index", m.replica.applied.Index, "was", m.diskStatus.String())
+	m.diskStatus = DiskVerified
 	if m.isLeader() {
 		// No later entry may come to repeat the leader's own acknowledgement.
-		m.recordAck(m.self, m.self.acks.getHighest(), m.classifySelf())
+		m.recordAck(m.group.self, m.group.self.acks.getHighest(), m.classifySelf())
 	}
 	m.publishStatus()
 }
 
 // canFollow reports whether this process may take message from its leader. The library's
 // match index never falls, so the leader must have none from a disk that has since lost entries.
-func (m *Machine) canFollow(message *Message) bool {
-	if m.trust != TrustLost && message.ElectorID == m.processID {
+func (s *localState) canFollow(message *Message) bool {
+	if s.diskStatus != DiskLost && message.ElectorID == s.processID {
 		return true // this process voted before the leader had any match index
 	}
 	// The voter has applied its last start, which follows everything that earlier processes acknowledged.
-	return m.isVerified() && message.StartID == m.proof.startID
+	return s.isVerified() && message.StartID == s.verifiedStart.startID
 }
 
 // handleStartRequest logs the start of the process bootID of sender. If that fails, the voter asks again.
 func (m *Machine) handleStartRequest(sender *peer, bootID identity.BootID) {
 	switch {
-	case !m.isLeader() || m.handover != nil:
+	case !m.isLeader() || m.handover.isRunning():
 	case sender.link.GetState().BootID != bootID:
 		// The process has ended, and its start would supersede that of the running one.
 	case m.replica.starts.findLast(sender.id) == deriveStartID(bootID):
@@ -121,7 +121,7 @@ func (m *Machine) proposeStarts(voters []*peer, boundaries []record.TermBoundary
 	}
 	for _, voter := range voters {
 		voter.startTick = m.now
-		voter.responseTrust = min(voter.responseTrust, TrustUnverified)
+		voter.responseStatus = min(voter.responseStatus, DiskUnverified)
 		if r.applied.ClusterVersion < version.V2 {
 			entries = append(entries, &raftpb.Entry{Type: typeBoot.Enum(), Data: encodeBootControl(voter.startBootID)})
 		} else {

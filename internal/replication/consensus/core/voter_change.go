@@ -2,7 +2,6 @@ package core
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -23,6 +22,10 @@ func (p PeerProgress) IsCaughtUp(commitIndex uint64) bool {
 
 // voterChange tracks the completion of the last applied voter change (R10), and this voter's removal.
 type voterChange struct {
+	*voterGroup
+	publishStatus func()
+	fail          func(error)
+
 	// pendingVersion is a member list version that a majority of the applied list may not have applied, or 0.
 	pendingVersion uint64
 	completionTick int64
@@ -30,75 +33,58 @@ type voterChange struct {
 	refusedTicks   int64 // for how long a majority has refused this voter's key
 }
 
-func (m *Machine) beginVoterChange() { m.change.pendingVersion = m.members.Version() }
+func (c *voterChange) begin() { c.pendingVersion = c.members.Version() }
 
 // getCompletedVersion returns the highest member list version that waits for no voter change.
-func (m *Machine) getCompletedVersion() uint64 {
-	if m.change.pendingVersion != 0 {
-		return m.change.pendingVersion - 1
+func (c *voterChange) getCompletedVersion() uint64 {
+	if c.pendingVersion != 0 {
+		return c.pendingVersion - 1
 	}
-	return m.getMembersVersion()
-}
-
-func (m *Machine) getMembersVersion() uint64 {
-	if m.members == nil {
-		return 0
-	}
-	return m.members.Version()
+	return c.getMembersVersion()
 }
 
 // checkCompletion ends a pending change once a majority of the new list has applied it, which
 // a voter does only after it has synced the commit index.
-func (m *Machine) checkCompletion() {
-	change := &m.change
-	if change.pendingVersion == 0 {
+func (c *voterChange) checkCompletion() {
+	if c.pendingVersion == 0 {
 		return
 	}
-	appliedCount := m.countOtherVoters(func(p *peer) bool {
+	appliedCount := c.countOtherVoters(func(p *peer) bool {
 		// A voter that has applied this voter's removal no longer answers it.
-		return p.report.membersVersion >= change.pendingVersion || change.isRemoved && p.link.GetState().IsRefused
+		return p.report.membersVersion >= c.pendingVersion || c.isRemoved && p.link.GetState().IsRefused
 	})
-	if m.isVoter() {
+	if c.isVoter() {
 		appliedCount++
 	}
-	if appliedCount >= m.getMajority() {
-		change.pendingVersion, change.completionTick = 0, m.now
-		m.publishStatus()
+	if appliedCount >= c.getMajority() {
+		c.pendingVersion, c.completionTick = 0, c.now
+		c.publishStatus()
 	}
 }
 
-// tickVoterChange stops a voter whose removal is complete, or that missed it: the other voters then refuse its key.
-func (m *Machine) tickVoterChange() {
-	change := &m.change
-	m.checkCompletion()
+// tick stops a voter whose removal is complete, or that missed it: the other voters then refuse its key.
+func (c *voterChange) tick() {
+	c.checkCompletion()
 	// PollTicks lets the last responses leave.
-	isComplete := change.pendingVersion == 0 && m.now-change.completionTick >= PollTicks
-	if change.isRemoved && isComplete && !m.isListedAgain() {
-		m.host.Fail(ErrRemoved)
+	isComplete := c.pendingVersion == 0 && c.now-c.completionTick >= PollTicks
+	if c.isRemoved && isComplete && !c.isListedAgain() {
+		c.fail(ErrRemoved)
 		return
 	}
-	refusalCount := m.countOtherVoters(func(p *peer) bool { return p.link.GetState().IsRefused })
-	otherCount := m.countOtherVoters(func(*peer) bool { return true })
+	refusalCount := c.countOtherVoters(func(p *peer) bool { return p.link.GetState().IsRefused })
+	otherCount := c.countOtherVoters(func(*peer) bool { return true })
 	// The refusing voters may lack a later addition, which this voter can copy from the one that has it.
-	canCopyNewerList := m.findReport(m.hasNewerList) != nil
-	if refusalCount == 0 || refusalCount < min(m.getMajority(), otherCount) || canCopyNewerList {
-		change.refusedTicks = 0
+	canCopyNewerList := c.findReport(c.hasNewerList) != nil
+	if refusalCount == 0 || refusalCount < min(c.getMajority(), otherCount) || canCopyNewerList {
+		c.refusedTicks = 0
 		return
 	}
-	change.refusedTicks++
-	if change.refusedTicks > refusalTicks {
-		m.host.Fail(fmt.Errorf("%w: %d of the %d voters in its member list refuse its key",
-			ErrRemoved, refusalCount, len(m.voters)))
+	c.refusedTicks++
+	if c.refusedTicks > refusalTicks {
+		c.fail(fmt.Errorf("%w: %d of the %d voters in its member list refuse its key",
+			ErrRemoved, refusalCount, len(c.voters)))
 	}
 }
-
-// isListedAgain reports whether a later list reverses the removal or demotion that this voter has applied.
-// A voter reports only to the keys in its list.
-func (m *Machine) isListedAgain() bool {
-	return slices.ContainsFunc(m.peers, func(p *peer) bool { return m.hasNewerList(p.report) })
-}
-
-func (m *Machine) hasNewerList(r report) bool { return r.membersVersion > m.getMembersVersion() }
 
 // buildGroup returns the Raft configuration that members describes.
 func buildGroup(members *membership.List) *raftpb.ConfState {
@@ -184,18 +170,6 @@ func hasReassignedID(previous, next *membership.List) bool {
 				return true
 			}
 			keys[voter.RaftID] = voter.Key
-		}
-	}
-	return false
-}
-
-// promotesUnverifiedLearner reports whether next gives a vote to a learner that does not count as verified.
-func (m *Machine) promotesUnverifiedLearner(next *membership.List) bool {
-	for _, p := range m.peers {
-		member := next.FindByKey(p.key)
-		isPromoted := p.isLearner && member != nil && member.Role == membership.RoleVoter && !member.Learner
-		if isPromoted && p.responseTrust != TrustVerified {
-			return true
 		}
 	}
 	return false

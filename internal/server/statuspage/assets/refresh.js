@@ -34,6 +34,32 @@ function setDisconnected(value) {
   }
 }
 
+/**
+ * Makes current equal to next. It keeps each node whose name and ID match, and so its focus and scroll position.
+ * @param {ChildNode} current
+ * @param {ChildNode} next
+ * @returns {void}
+ */
+function updateNode(current, next) {
+  if (current.isEqualNode(next)) {
+    return;
+  }
+  if (!(current instanceof Element && next instanceof Element) || current.tagName !== next.tagName || current.id !== next.id) {
+    current.replaceWith(next);
+    return;
+  }
+  for (const name of current.getAttributeNames().filter((name) => !next.hasAttribute(name))) {
+    current.removeAttribute(name);
+  }
+  for (const { name, value } of next.attributes) {
+    current.setAttribute(name, value);
+  }
+  const children = [...current.childNodes];
+  const nextChildren = [...next.childNodes];
+  nextChildren.forEach((child, index) => (index < children.length ? updateNode(children[index], child) : current.append(child)));
+  children.slice(nextChildren.length).forEach((child) => child.remove());
+}
+
 /** @returns {Promise<void>} */
 async function refreshPage() {
   const url = location.href;
@@ -48,8 +74,9 @@ async function refreshPage() {
       return; // the filter has changed since the request
     }
     for (const part of next.querySelectorAll("[data-refreshed]")) {
-      document.getElementById(part.id)?.replaceChildren(...part.childNodes);
+      updateNode(/** @type {Element} */ (document.getElementById(part.id)), part);
     }
+    document.title = next.title;
     updateTime = new Date();
     setDisconnected(false);
   } catch (error) {
@@ -61,19 +88,19 @@ async function refreshPage() {
 }
 
 /**
- * A refresh would discard selected text and the keyboard focus.
+ * A refresh would discard selected text that has changed.
  * @returns {boolean}
  */
-function isUserInteracting() {
-  return getSelection()?.isCollapsed === false || document.querySelector("[data-refreshed] :focus-visible") !== null;
+function isTextSelected() {
+  return getSelection()?.isCollapsed === false;
 }
 
 /** @returns {Promise<void>} */
 async function pollPage() {
-  if (!document.hidden && (!isUserInteracting() || Date.now() - updateTime.getTime() > maxPauseMs)) {
+  if (!document.hidden && (!isTextSelected() || Date.now() - updateTime.getTime() > maxPauseMs)) {
     await refreshPage();
   } else if (!isDisconnected) {
-    showOutdatedNotice(`Updates are paused while ${document.hidden ? "the tab is hidden" : "text is selected or a link has the focus"}`);
+    showOutdatedNotice(`Updates are paused while ${document.hidden ? "the tab is hidden" : "text is selected"}`);
   }
   setTimeout(pollPage, refreshIntervalMs);
 }

@@ -69,20 +69,21 @@ func startBrowser(t *testing.T) context.Context {
 	return tab
 }
 
+func waitForValue(t *testing.T, tab context.Context, expression, pattern string) {
+	t.Helper()
+	require.EventuallyWithT(t, func(attempt *assert.CollectT) {
+		value, err := chromedp.Run(tab, chromedp.Evaluate[string]("String("+expression+")"))
+		require.NoError(attempt, err)
+		require.Regexp(attempt, pattern, value)
+	}, time.Minute, 100*time.Millisecond)
+}
+
 func TestStatusPageFollowsTheCluster(t *testing.T) {
 	nodes := startCluster(t, "--voters", "1", "--followers", "1", "--leaves", "2", "--relays", "1") // leaf-2 is relay-only
 	tab := startBrowser(t)
-	waitForValue := func(expression, pattern string) {
-		t.Helper()
-		require.EventuallyWithT(t, func(attempt *assert.CollectT) {
-			value, err := chromedp.Run(tab, chromedp.Evaluate[string]("String("+expression+")"))
-			require.NoError(attempt, err)
-			require.Regexp(attempt, pattern, value)
-		}, time.Minute, 100*time.Millisecond)
-	}
 	waitForText := func(selector, pattern string) {
 		t.Helper()
-		waitForValue(fmt.Sprintf("document.querySelector(%q).innerText", selector), pattern)
+		waitForValue(t, tab, fmt.Sprintf("document.querySelector(%q).innerText", selector), pattern)
 	}
 
 	require.NoError(t, chromedp.Do(tab, chromedp.Navigate("http://"+nodes["leaf-1"].HTTPAddress)))
@@ -92,26 +93,27 @@ func TestStatusPageFollowsTheCluster(t *testing.T) {
 		chromedp.Navigate("http://"+nodes["follower-1"].HTTPAddress)))
 	waitForText("#leader", "voter-1")
 	waitForText("#problems", "Every node is healthy")
-	waitForValue(`document.querySelector("#tree .mark.relayed").title`, "^leaf-2: live, lag 0, path relay-1")
-	waitForValue(`getComputedStyle(document.querySelector(".tiles")).display`, "grid")
-	waitForValue("document.documentElement.scrollWidth <= innerWidth", "true")
+	waitForValue(t, tab, `document.querySelector("#tree .mark.relayed").title`, "^leaf-2: live, lag 0, path relay-1")
+	waitForValue(t, tab, `getComputedStyle(document.querySelector(".tiles")).display`, "grid")
+	waitForValue(t, tab, "document.documentElement.scrollWidth <= innerWidth", "true")
 
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#filter"), "leaf relayed")))
 	waitForText("#matches", `(?s)leaf-2.*relay-1.*1 of 5 nodes`)
 	require.NoError(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#filter"), `"><img src=x>`), chromedp.Reload()))
-	waitForValue(`document.querySelector("#filter").value + document.images.length`, `^leaf relayed"><img src=x>0$`)
+	waitForValue(t, tab, `document.querySelector("#filter").value + document.images.length`,
+		`^leaf relayed"><img src=x>0$`)
 
-	waitForValue(`(getSelection().selectAllChildren(document.querySelector("#leader")),
+	waitForValue(t, tab, `(getSelection().selectAllChildren(document.querySelector("#leader")),
 		document.querySelector("#disconnected:not([hidden])")?.innerText)`, "Updates are paused")
-	waitForValue(`(getSelection().removeAllRanges(), document.querySelector("#disconnected").hidden)`, "true")
+	waitForValue(t, tab, `(getSelection().removeAllRanges(), document.querySelector("#disconnected").hidden)`, "true")
 
 	killNode(t, nodes["leaf-2"])
 	waitForText("#problems", `leaf-2\s+leaf\s+B\s+offline`)
-	waitForValue(`[...new Set(performance.getEntriesByType("resource").map(entry => new URL(entry.name).host))]`,
+	waitForValue(t, tab, `[...new Set(performance.getEntriesByType("resource").map(entry => new URL(entry.name).host))]`,
 		"^"+nodes["follower-1"].HTTPAddress+"$")
 	killNode(t, nodes["follower-1"])
 	waitForText("#disconnected:not([hidden])", "^This node does not answer, so")
-	waitForValue(`document.querySelector("#filter").readOnly`, "true")
-	waitForValue(`document.querySelector("nav a").dispatchEvent(
+	waitForValue(t, tab, `document.querySelector("#filter").readOnly`, "true")
+	waitForValue(t, tab, `document.querySelector("nav a").dispatchEvent(
 		new MouseEvent("click", {bubbles: true, cancelable: true}))`, "false")
 }

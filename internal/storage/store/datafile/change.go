@@ -1,6 +1,7 @@
 package datafile
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 
@@ -59,6 +60,14 @@ func (l Location) Slice(content []byte) ([]byte, error) {
 		return nil, fmt.Errorf("%s: %w", l.Source, MarkCorruption(err))
 	}
 	return value, nil
+}
+
+// CompareBlocks orders locations by the position of their blocks. It returns 0 for two values of one block.
+func CompareBlocks(first, second *Location) int {
+	if first.Source != second.Source {
+		return cmp.Compare(first.Source, second.Source)
+	}
+	return cmp.Compare(first.BlockOffset, second.BlockOffset)
 }
 
 // Change is a put or a delete whose value is stored apart from it.

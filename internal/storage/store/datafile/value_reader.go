@@ -1,7 +1,6 @@
 package datafile
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -73,7 +72,10 @@ func (r *ValueReader) Close() {
 }
 
 // Read returns the value at location in a new slice, or nil if it is empty.
-func (r *ValueReader) Read(location Location) ([]byte, error) {
+func (r *ValueReader) Read(location Location) ([]byte, error) { return r.ReadInto(nil, location) }
+
+// ReadInto is Read, except that the result may use the capacity of buffer.
+func (r *ValueReader) ReadInto(buffer []byte, location Location) ([]byte, error) {
 	if location.Length == 0 {
 		return nil, nil
 	}
@@ -105,7 +107,33 @@ func (r *ValueReader) Read(location Location) ([]byte, error) {
 		}
 	}
 	value, err := location.Slice(slot.content)
-	return bytes.Clone(value), err
+	if err != nil {
+		return nil, err
+	}
+	return append(buffer[:0], value...), nil
+}
+
+// ValueBuffer holds the values of one step of a scan, so that a scan of the whole store leaves no garbage.
+type ValueBuffer struct{ content []byte }
+
+// maxValueBufferBytes exceeds the values of a step, except for a large value at its end.
+const maxValueBufferBytes = 2 << 20
+
+// Reset invalidates the results of Reserve.
+func (b *ValueBuffer) Reset() { b.content = b.content[:0] }
+
+// Reserve returns the argument of ReadInto for the value at location.
+func (b *ValueBuffer) Reserve(location Location) []byte {
+	length := int(location.Length)
+	if length > maxCachedBlockBytes {
+		return nil
+	}
+	if len(b.content)+length > cap(b.content) {
+		b.content = make([]byte, 0, min(2*cap(b.content)+length, maxValueBufferBytes))
+	}
+	start := len(b.content)
+	b.content = b.content[:start+length]
+	return b.content[start : start : start+length]
 }
 
 func (r *ValueReader) readBlock(location Location, stored, scratch []byte) (content []byte, err error) {

@@ -146,7 +146,8 @@ func (e *indexEngine) writeKeyFiles(ctx context.Context) (files []datafile.File,
 		}
 	}()
 	for _, space := range []engine.Space{engine.SpaceUser, engine.SpaceSystem} {
-		request := engine.PageRequest{Query: engine.Query{Space: space, KeysOnly: true}, MaxItems: stepSize, MaxBytes: 1 << 20}
+		query := engine.Query{Space: space, KeysOnly: true, ReusesKeys: true}
+		request := engine.PageRequest{Query: query, MaxItems: stepSize, MaxBytes: 1 << 20}
 		for hasMore := true; hasMore; {
 			page, err := e.ReadPage(request)
 			if err == nil {

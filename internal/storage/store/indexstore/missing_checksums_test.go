@@ -74,7 +74,7 @@ func newVersion1Store(t *testing.T) *version1Store {
 	require.NoError(t, directory.WriteManifest(ManifestName, stored.encode()))
 	s.options = engine.Options{
 		Directory: directory, Log: log, HistoryChanges: 1, Budget: background.NewBudget(func() bool { return true }),
-		GetCleaningUrgency: func() background.Urgency { return background.Overdue },
+		GetCleaningPriority: func() background.Priority { return background.PriorityHigh },
 	}
 	return s
 }

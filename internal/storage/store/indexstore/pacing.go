@@ -19,24 +19,24 @@ type pacing struct {
 	exclusiveDuration time.Duration // since the last exclusivePause
 }
 
-// getUrgency is the higher of two: that of the log's size, and that of the replay at a restart,
+// getPriority is the higher of two: that of the log's size, and that of the replay at a restart,
 // which is overdue at maxReplayFactor times the cost at which a checkpoint is due.
-func (e *indexEngine) getUrgency() background.Urgency {
+func (e *indexEngine) getPriority() background.Priority {
 	e.mutex.RLock()
 	replayFactor := float64(e.replayCost) / float64(e.getDueReplayCostLocked())
 	e.mutex.RUnlock()
-	return max(e.GetCleaningUrgency(), background.Urgency((replayFactor-1)/(maxReplayFactor-1)))
+	return max(e.GetCleaningPriority(), background.Priority((replayFactor-1)/(maxReplayFactor-1)))
 }
 
 // pause ends a step of Maintain, which must hold no mutex of the engine.
 func (e *indexEngine) pause(ctx context.Context) error {
-	err := e.Budget.Pause(ctx, e.getUrgency(), e.pacing.stepStartTime)
+	err := e.Budget.Pause(ctx, e.getPriority(), e.pacing.stepStartTime)
 	e.pacing.stepStartTime = time.Now()
 	return err
 }
 
 // runExclusively calls step with the mutex held. Between consecutive calls of Lock, sync.RWMutex admits each
-// waiting reader only once, so the leader would evaluate one key per step. The sleep applies at any urgency.
+// waiting reader only once, so the leader would evaluate one key per step. The sleep applies at any priority.
 func (e *indexEngine) runExclusively(step func()) {
 	e.mutex.Lock()
 	startTime := time.Now()

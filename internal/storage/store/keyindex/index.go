@@ -246,9 +246,9 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 	t := &x.tables[request.Space]
 	var stackIDs [1024]slotID // most pages need no allocation
 	ids := slices.Grow(stackIDs[:0], request.MaxItems)[:0:request.MaxItems]
-	ids, hasMore := t.order.collect(ids, request.Start, request.End, request.Descending)
-	if atIndex < x.archive.newestIndex {
-		ids, hasMore = x.mergeArchived(ids, hasMore, request)
+	ids, hasMore, err := x.collectPage(ids, request, atIndex)
+	if err != nil {
+		return page, err
 	}
 	var sum uint64
 	for _, id := range ids {
@@ -277,12 +277,41 @@ func (x *Index) ReadPage(request *engine.PageRequest) (page engine.Page, err err
 			page.SkippedCount++
 		}
 		if isLast := index == len(ids)-1; (isLast && hasMore) || (!isLast && byteCount >= request.MaxBytes) {
-			page.LastKey = bytes.Clone(s.getKey())
+			if page.LastKey = bytes.Clone(s.getKey()); request.AllowsAnyOrder {
+				page.Cursor = slotCursor{seed: x.seed, last: id}
+			}
 			break
 		}
 	}
 	page.Keys = keys
 	return page, nil
+}
+
+// slotCursor continues a scan in the order of the slots, which needs no random access.
+type slotCursor struct {
+	seed maphash.Seed // identifies the index, because last may not be a slot of another
+	last slotID
+}
+
+// collectPage fills ids, up to its capacity, with the next slots of a scan.
+func (x *Index) collectPage(ids []slotID, request *engine.PageRequest, atIndex uint64) ([]slotID, bool, error) {
+	t := &x.tables[request.Space]
+	if !request.AllowsAnyOrder {
+		ids, hasMore := t.order.collect(ids, request.Start, request.End, request.Descending)
+		if atIndex < x.archive.newestIndex {
+			ids, hasMore = x.mergeArchived(ids, hasMore, request)
+		}
+		return ids, hasMore, nil
+	}
+	cursor, isContinued := request.Cursor.(slotCursor)
+	if isContinued && cursor.seed != x.seed {
+		return nil, false, protocol.Errorf(protocol.CodeUnavailable, "a snapshot was installed during the scan")
+	}
+	id := t.slots.getNext(cursor.last)
+	for ; id != 0 && len(ids) < cap(ids); id = t.slots.getNext(id) {
+		ids = append(ids, id)
+	}
+	return ids, id != 0, nil
 }
 
 // EstimateBytes estimates, from a sample, the encoded size of the keys in

@@ -26,7 +26,7 @@ type Image struct {
 	// CheckpointIndex is what the store has durably applied. It can exceed State.Commit.
 	CheckpointIndex uint64
 	State           wal.HardState
-	Record          core.Trust
+	Record          core.DiskStatus
 	// Initial is the state at index 0. It has members if the image came from a permit or a copy.
 	Initial core.Applied
 	// IsFollower and RoleVersion are the role record of package node.
@@ -36,7 +36,7 @@ type Image struct {
 
 // NewEmptyImage returns a new data directory.
 func NewEmptyImage() Image {
-	return Image{Record: core.TrustUnverified, Initial: core.Applied{LogIndex: record.InitialLogIndex}}
+	return Image{Record: core.DiskUnverified, Initial: core.Applied{LogIndex: record.InitialLogIndex}}
 }
 
 // Disk implements core.Disk. Assigning it makes an independent copy.
@@ -152,10 +152,10 @@ func (d *Disk) write(operation string, change func()) error {
 
 // The methods below implement core.Disk.
 
-func (d *Disk) HardState() wal.HardState             { return d.State }
-func (d *Disk) Sync() error                          { return d.write("sync", func() {}) }
-func (d *Disk) ReadTrustRecord() (core.Trust, error) { return d.Record, nil }
-func (d *Disk) RemoveMarker() error                  { return d.write("remove marker", func() { d.Marker = nil }) }
+func (d *Disk) HardState() wal.HardState                 { return d.State }
+func (d *Disk) Sync() error                              { return d.write("sync", func() {}) }
+func (d *Disk) ReadDiskStatus() (core.DiskStatus, error) { return d.Record, nil }
+func (d *Disk) RemoveMarker() error                      { return d.write("remove marker", func() { d.Marker = nil }) }
 
 func (d *Disk) Base() (index, term uint64) {
 	term, _ = d.Term(d.BaseIndex)
@@ -206,8 +206,8 @@ func (d *Disk) ReadApplied() (core.Applied, error) {
 	return applied, nil
 }
 
-func (d *Disk) WriteTrustRecord(trust core.Trust) error {
-	return d.write("record "+trust.String(), func() { d.Record = trust })
+func (d *Disk) WriteDiskStatus(diskStatus core.DiskStatus) error {
+	return d.write("record "+diskStatus.String(), func() { d.Record = diskStatus })
 }
 
 func (d *Disk) ReadMarker() (wal.Marker, bool) {

@@ -1,0 +1,36 @@
+package client
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+type ttlOption time.Duration
+
+func (o ttlOption) apply(target *options) { target.ttl = new(time.Duration(o)) }
+func (ttlOption) isPutOption()            {}
+
+// WithTTL deletes the key once ttl has passed, unless a later write has replaced it. The put grants a lease of its
+// own in the same write. That lease counts toward the member's quota until it ends.
+func WithTTL(ttl time.Duration) PutOption { return ttlOption(ttl) }
+
+// chooseTTLLease sets the lease of a put with [WithTTL]. The lease is a function of the request ID, if there is one,
+// because a repetition by another process must be the same request.
+func (c *Client) chooseTTLLease(key string, options *options) error {
+	if options.lease != 0 || options.keepsLease {
+		err := protocol.Errorf(protocol.CodeInvalidArgument, "WithTTL excludes WithLease and KeepLease")
+		return convertError(err, true)
+	}
+	number := rand.Uint64()
+	if options.requestID != "" {
+		member := c.transport.GetFirstKey()
+		hash := sha256.Sum256([]byte(member.String() + options.requestID + "\x00" + key))
+		number = binary.BigEndian.Uint64(hash[:])
+	}
+	options.lease = LeaseID(int64(number>>1) | protocol.MinRandomLeaseID)
+	return checkTTL(*options.ttl)
+}
