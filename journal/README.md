@@ -468,6 +468,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A restore misjudged which events a file adds](bug-events-from-coverage.md)
 - [`restore --events-from` dropped events that the survivor held](bug-events-from-drops-events.md)
 - [A restore accepted a gap in the events that began before the last restore](bug-events-from-gap-before-restore.md)
+- [A follower that founded a successor deleted the only copy of the events](bug-founding-follower-runs-retention.md)
 - [The import from etcd refused a lease with over 10,000 keys](bug-import-large-lease.md)
 - [An imported value above 20 MiB broke every backup](bug-import-large-value.md)
 - [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)

@@ -42,11 +42,22 @@ type retentionManager struct {
 
 	configuredBytes int64 // Options.RetentionBytes
 	keepsWholeLog   bool
-	floor           floorState
+	// retainedTerm is Options.RetainsLogThroughTerm, or 0 once an import has passed it.
+	retainedTerm atomic.Uint64
+	floor        floorState
+}
+
+// isLogRetained reports whether Options.RetainsLogThroughTerm still applies.
+func (s *retentionManager) isLogRetained() bool {
+	retainedTerm := s.retainedTerm.Load()
+	return retainedTerm != 0 && s.Position().Term <= retainedTerm
 }
 
 // getDeletableIndex returns the Raft index through which retention may delete the log.
 func (s *retentionManager) getDeletableIndex() uint64 {
+	if s.isLogRetained() {
+		return 0
+	}
 	if !s.floor.isVoter {
 		return math.MaxUint64
 	}

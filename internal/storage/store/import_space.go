@@ -8,6 +8,9 @@ import (
 // reserveImportSpace makes retention free the space for the rest of the snapshot at next. It fails with ENOSPC if
 // the import would take the working space, without which cleaning could never release the log that is due.
 func (s *Store) reserveImportSpace(next progress, chunkBytes int) error {
+	if next.state.Term > s.retainedTerm.Load() {
+		s.retainedTerm.Store(0)
+	}
 	space := s.GetDiskSpace()
 	if space.logSpace != nil { // the log frees nothing for the state
 		return nil

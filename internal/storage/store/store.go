@@ -76,6 +76,8 @@ type Options struct {
 	IsVoter bool
 	// DisablesRetention keeps the whole log, whatever RetentionBytes and the free space are.
 	DisablesRetention bool
+	// RetainsLogThroughTerm, unless it is 0, keeps the whole log until the store applies or imports a later term.
+	RetainsLogThroughTerm uint64
 	// DefersMaintenance leaves every checkpoint, cleaning and retention until the caller calls StartMaintenance.
 	DefersMaintenance bool
 	// HistoryChanges is how many puts and deletes back a read at a past index can go.
@@ -176,6 +178,7 @@ func Open(options Options) (*Store, error) {
 	s.createParts()
 	s.configuredBytes = cmp.Or(options.RetentionBytes, DefaultRetentionBytes)
 	s.keepsWholeLog = options.DisablesRetention
+	s.retainedTerm.Store(options.RetainsLogThroughTerm)
 	s.floor.isVoter = options.IsVoter
 	s.hashSumSlots = semaphore.NewWeighted(maxConcurrentHashSums)
 	s.maintenance.hasAdoptedLog = make(chan struct{}, 1)
