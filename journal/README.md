@@ -473,6 +473,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An imported value above 20 MiB broke every backup](bug-import-large-value.md)
 - [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)
 - [`backup --local` on a full disk omitted a whole damaged segment](bug-local-backup-omits-segment.md)
+- [A backup by an older command lost the state that it did not know](bug-old-command-takes-backup.md)
 - [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)
 - [A restore took a conditional put for a lock](bug-restore-deletes-conditional-put.md)
 - [A restore deleted an empty key of a small lease](bug-restore-deletes-empty-key.md)
@@ -582,6 +583,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [SIGHUP ended a node that was starting](bug-early-sighup.md)
 - [The Go client's errors lacked their cause, or matched a wrong one](bug-error-causes.md)
 - [Another local user could prevent a node's start](bug-foreign-marker-directory.md)
+- [Formats of version 3 changed after that version had been released](bug-formats-changed-after-release.md)
 - [With the generated files, a truck's application could not read its leaf offline](bug-generated-truck-offline.md)
 - [The HTTP listener answered to any name](bug-http-host.md)
 - [A repeated deploy left data that root owned](bug-interrupted-deploy-owner.md)

@@ -79,7 +79,9 @@ Each scenario ends with one line of JSON. Exit codes: 0 every promise and limit 
 	flags.StringVar(&options.Directory, "dir", "", "existing directory for the run's files (default: the temporary directory)")
 	flags.StringVar(&options.Peerlog, "peerlog", findSiblingPeerlog(), "peerlog executable for operator commands; if empty, it is built from the module in the current directory")
 	flags.StringVar(&options.ReleasedPeerlog, "released-peerlog", "",
-		"peerlog executable of the latest release; if empty, it is built from the repository")
+		"peerlog executable of version 2; if empty, it is built from the repository")
+	flags.StringVar(&options.Version3Peerlog, "version-3-peerlog", "",
+		"peerlog executable of version 3; if empty, it is built from the repository")
 	flags.StringVar(&options.FirstReleasePeerlog, "first-release-peerlog", "",
 		"peerlog executable of the first release; if empty, it is built from the repository")
 	flags.BoolVar(&allowsHostStalls, "allow-host-stalls", false, "exit with 0 instead of 3")

@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"testing"
 
@@ -108,8 +109,20 @@ func (f releaseFixture) requireRequestResult() {
 	require.Contains(f.t, output, f.readExpected("request-result"))
 }
 
+// requireOutboxOfVersion3 expects the fixture's pending writes to apply once, and its rejected write to stay listed.
+func (f releaseFixture) requireOutboxOfVersion3() {
+	f.t.Helper()
+	listed, _ := f.run(0, "outbox", "list", "--node=leaf-1")
+	require.Regexp(f.t, `truck/7/refused\trejected`, listed)
+	f.run(0, "outbox", "dismiss", regexp.MustCompile(`\d+\.\d+`).FindString(listed), "--node=leaf-1")
+	f.run(0, "log", "append", "truck/7/queued", "upgraded", "--queue", "--node=leaf-1")
+	f.run(0, "outbox", "flush", "--node=leaf-1")
+	output, _ := f.run(0, "log", "read", "truck/7/queued")
+	require.Regexp(f.t, `^.*\tuploaded\t.*\n.*\tfirst-pending\t.*\n.*\tsecond-pending\t.*\n.*\tupgraded\t.*\n$`, output)
+}
+
 func TestDataDirectoriesOfEachReleaseOpenWhole(t *testing.T) {
-	for _, commit := range []string{"96579a4", "5ff527e"} {
+	for _, commit := range []string{"96579a4", "5ff527e", "186963a6"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			f := unpackRelease(t, commit)
@@ -136,6 +149,9 @@ func TestDataDirectoriesOfEachReleaseOpenWhole(t *testing.T) {
 			require.Contains(t, lease, "truck/7/online")
 			f.run(exitNotApplied, "lock", "dock/3", "--try", "--", "true")
 			f.run(0, "put", "dock-state/3", "loading", "--guard", f.readExpected("lock-guard"))
+			if commit == "186963a6" {
+				f.requireOutboxOfVersion3()
+			}
 			f.run(0, "verify")
 			f.waitForOutput(`relay-1 +relay +- +live`, "status")
 		})
@@ -150,6 +166,8 @@ func TestBackupsOfEachReleaseRestoreWhole(t *testing.T) {
 		{commit: "96579a4", fileName: "default.backup"},
 		{commit: "5ff527e", fileName: "no-events.backup"},
 		{commit: "5ff527e", fileName: "default.backup", hasEvents: true},
+		{commit: "186963a6", fileName: "no-events.backup"},
+		{commit: "186963a6", fileName: "default.backup", hasEvents: true},
 	} {
 		t.Run(test.commit+"/"+test.fileName, func(t *testing.T) {
 			t.Parallel()

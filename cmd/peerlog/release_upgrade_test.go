@@ -97,7 +97,7 @@ func TestNewBackupsHaveAFormatThatEarlierReleasesRefuse(t *testing.T) {
 		c.run(0, "backup", flag, path)
 		content, err := os.ReadFile(path)
 		require.NoError(t, err)
-		require.NotContains(t, []byte{1, 2}, content[len("peerlog backup\n")], flag)
+		require.NotContains(t, []byte{1, 2, 3}, content[len("peerlog backup\n")]&0x3f, flag)
 	}
 }
 
@@ -135,7 +135,7 @@ func TestRecoveryAtAnUpgradeOmitsForeignFiles(t *testing.T) {
 }
 
 func TestSoleSurvivorOfAnEarlierReleaseRecovers(t *testing.T) {
-	for _, commit := range []string{"96579a4", "5ff527e"} {
+	for _, commit := range []string{"96579a4", "5ff527e", "186963a6"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			f := unpackRelease(t, commit)

@@ -75,9 +75,9 @@ func TestDataDirectoryHasOneOwnerAndOneUser(t *testing.T) {
 	require.ErrorContains(t, err, "belongs to a voter")
 
 	ownerPath := filepath.Join(config.DataDirectory, ownerFileName)
-	require.NoError(t, os.WriteFile(ownerPath, []byte(`{"format_version": 4}`), 0o600))
+	require.NoError(t, os.WriteFile(ownerPath, []byte(`{"format_version": 99}`), 0o600))
 	_, err = OpenDataDirectory(vfs.Default, &config, key)
-	require.ErrorContains(t, err, "format version 4")
+	require.ErrorContains(t, err, "format version 99")
 }
 
 func TestRunRefusesAMarkerFileThatCannotBeCreated(t *testing.T) {

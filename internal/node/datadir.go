@@ -57,6 +57,8 @@ type owner struct {
 	Role          membership.Role    `json:"role"`
 	// ExcludesVersion2 lengthens the file, so that repairOwner of version 2 does not take the 3 for a damaged 2.
 	ExcludesVersion2 bool `json:"excludes_version_2,omitempty"`
+	// ExcludesVersion3 does the same for repairOwner of version 3.
+	ExcludesVersion3 bool `json:"excludes_version_3,omitempty"`
 }
 
 func newOwner(config *Config, key identity.Key) owner {
@@ -65,6 +67,7 @@ func newOwner(config *Config, key identity.Key) owner {
 
 func (o owner) encode() []byte {
 	o.ExcludesVersion2 = o.FormatVersion >= version.V3
+	o.ExcludesVersion3 = o.FormatVersion >= version.V4
 	content, err := json.MarshalIndent(o, "", "  ")
 	if err != nil {
 		panic(err) // each field has a text form

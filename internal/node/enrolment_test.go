@@ -47,7 +47,7 @@ func runEnrolmentTest(t *testing.T, test func(*testing.T, *enrolmentTest)) {
 		e.startNode("relay")
 		c.waitForLeader(c.voters)
 		for _, voter := range c.voters {
-			c.waitForStatus([]*testVoter{voter}, func(status Status) bool { return status.ClusterVersion == version.V3 })
+			c.waitForStatus([]*testVoter{voter}, func(status Status) bool { return status.ClusterVersion == version.Current })
 		}
 		e.admin = e.openClient("operator", "")
 		test(t, e)

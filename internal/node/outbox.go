@@ -4,6 +4,7 @@ import (
 	"math/rand/v2"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/outbox"
@@ -23,6 +24,7 @@ func (i *instance) startOutbox() error {
 	}
 	store, err := outbox.OpenStore(outbox.StoreOptions{
 		FS: i.directory.fs, Directory: i.directory.join(outboxName), LimitBytes: i.config.OutboxBytes, Logger: i.logger,
+		RaiseFormatVersion: func() error { return i.directory.RaiseFormatVersion(version.V4) },
 	})
 	if err != nil {
 		return storageError{err}

@@ -2,9 +2,12 @@ package node
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/replication/replacement"
+	"github.com/delvane/peerlog/internal/replication/retention"
 )
 
 // startReplacement runs on a voter, and must precede the front ends.
@@ -16,7 +19,7 @@ func (i *instance) startReplacement() {
 		Delay:       cmp.Or(i.config.ReplacementDelay.Duration, replacement.DefaultDelay),
 		GetLeader:   func() identity.Key { return i.consensus.GetStatus().Leader },
 		IsUp:        i.isVoterUp,
-		QueryReport: i.queryRetentionReport,
+		QueryReport: i.queryCandidateReport,
 		Logger:      i.logger,
 		Registerer:  i.registry,
 	})
@@ -36,4 +39,15 @@ func (i *instance) isVoterUp(key identity.Key) bool {
 		}
 	}
 	return false
+}
+
+// queryCandidateReport refuses a follower below the cluster version, which would exit as soon as it became a learner.
+func (i *instance) queryCandidateReport(
+	ctx context.Context, follower identity.Key, minRaftIndex uint64,
+) (retention.Report, error) {
+	report, err := i.queryRetentionReport(ctx, follower, minRaftIndex)
+	if peerVersion := i.transport.GetPeerVersion(follower); err == nil && peerVersion < i.store.ClusterVersion() {
+		return retention.Report{}, fmt.Errorf("the follower has version %d, which is below the cluster version", peerVersion)
+	}
+	return report, err
 }

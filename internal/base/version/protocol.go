@@ -9,9 +9,10 @@ const (
 	V1 Protocol = iota + 1
 	V2
 	V3
+	V4
 
 	// Current is the highest version of this build.
-	Current = V3
+	Current = V4
 	// OldestPeer is the lowest version of a running node or client that this build accepts. It reads the data of all.
 	OldestPeer = V2
 )

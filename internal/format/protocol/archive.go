@@ -2,7 +2,7 @@ package protocol
 
 import "github.com/delvane/peerlog/internal/base/wire"
 
-// The requests of version 3 that change the archives. Name is that of the archive.
+// The requests of version 4 that change the archives. Name is that of the archive.
 const (
 	// KindRegisterArchive lets the member named Prefixes[0] write the archive, and makes it hold the retention floor.
 	KindRegisterArchive RequestKind = iota + 40

@@ -35,8 +35,8 @@ const (
 	headerMaxWait
 	headerSessionTime
 	headerFence
-	headerLeaf // version 3 from here on
-	headerSentAfter
+	headerLeaf      // version 3
+	headerSentAfter // version 4
 	headerFieldsEnd
 )
 

@@ -50,7 +50,7 @@ const (
 	errorLeader = 1 << iota
 	errorIndex
 	errorPosition    // version 2
-	errorClusterTime // version 3
+	errorClusterTime // version 4
 	errorFieldsEnd
 )
 

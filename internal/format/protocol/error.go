@@ -52,7 +52,7 @@ type Error struct {
 	Index   uint64       // with CodeCompacted, and the minimum log index with CodeBehind; see also NewFencedError
 	// LogIndex and RaftIndex, of version 2, are the node's, with CodeBehind or a code that ReportsAbsence.
 	LogIndex, RaftIndex uint64
-	// ClusterTime, of version 3, is set only by CheckAttemptAge.
+	// ClusterTime, of version 4, is set only by CheckAttemptAge.
 	ClusterTime time.Duration
 }
 

@@ -156,7 +156,7 @@ type RequestID struct {
 	// Fence is set for each attempt of a write that has a session or a name.
 	Fence Fence
 
-	// SentAfter, of version 3, is a committed cluster time from before this attempt was sent, or 0. A leaf sets it for
+	// SentAfter, of version 4, is a committed cluster time from before this attempt was sent, or 0. A leaf sets it for
 	// an attempt with a Name that passes a gateway. See GetMaxAttemptAge.
 	SentAfter time.Duration
 }

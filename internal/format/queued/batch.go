@@ -85,6 +85,9 @@ type Write struct {
 	Signature []byte
 	// Lineage is that of the epoch before this write. The leaf sets it, and the signer does not cover it.
 	Lineage Lineage
+	// HasLineage is false for a write that a caller sends, or that a leaf of version 3 has stored or uploads.
+	// All writes of a batch have the same value.
+	HasLineage bool
 }
 
 // NewWrite returns the unsigned write of a transaction.
@@ -126,9 +129,10 @@ func CheckSize(writes []Write) error {
 
 // Batch has writes of one epoch with consecutive sequence numbers.
 //
-//	batch: cluster ID (16) | outbox | epoch number | nonce | first sequence | count | write...
-//	write: is linked | [signer (32) | previous digest (32)] | time | request name | body | signature or nothing |
-//	       lineage
+//	batch: cluster ID (16) | outbox | epoch number | nonce | first sequence | count | write... | [lineage...]
+//	write: is linked | [signer (32) | previous digest (32)] | time | request name | body | signature or nothing
+//
+// The lineages, one for each write, are of version 4. They are optional, so a batch must end its message.
 type Batch struct {
 	Epoch         Epoch
 	FirstSequence uint64
@@ -170,7 +174,11 @@ func (b *Batch) Append(buffer []byte) []byte {
 		}
 		buffer = wire.AppendBytes(wire.AppendInt(buffer, write.QueuedUnixMillis), write.RequestName)
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, write.Body), write.Signature)
-		buffer = wire.AppendUint(buffer, uint64(write.Lineage))
+	}
+	if b.HasLineages() {
+		for index := range b.Writes {
+			buffer = wire.AppendUint(buffer, uint64(b.Writes[index].Lineage))
+		}
 	}
 	return buffer
 }
@@ -216,9 +224,13 @@ func readBatch(decoder *wire.Decoder) (batch Batch) {
 		}
 		write.QueuedUnixMillis, write.RequestName = decoder.ReadInt(), decoder.ReadString()
 		write.Body, write.Signature = decoder.ReadBytes(), decoder.ReadBytes()
-		write.Lineage = Lineage(decoder.ReadUint())
 		if size := len(write.Signature); size != 0 && size != ed25519.SignatureSize {
 			decoder.Failf("write %d has a signature of %d bytes", index, size)
+		}
+	}
+	if decoder.Len() > 0 {
+		for index := range batch.Writes {
+			batch.Writes[index].Lineage, batch.Writes[index].HasLineage = Lineage(decoder.ReadUint()), true
 		}
 	}
 	return batch

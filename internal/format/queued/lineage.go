@@ -26,10 +26,23 @@ func (w *Write) ComputeNextLineage() Lineage {
 func (b *Batch) SetLineages(first Lineage) (next Lineage) {
 	next = first
 	for index := range b.Writes {
-		b.Writes[index].Lineage = next
+		b.Writes[index].Lineage, b.Writes[index].HasLineage = next, true
 		next = b.Writes[index].ComputeNextLineage()
 	}
 	return next
+}
+
+// HasLineages reports whether the writes of b have lineages.
+func (b *Batch) HasLineages() bool { return len(b.Writes) > 0 && b.Writes[0].HasLineage }
+
+// OmitLineages returns b in the form that version 3 can decode.
+func (b *Batch) OmitLineages() Batch {
+	result := *b
+	result.Writes = slices.Clone(b.Writes)
+	for index := range result.Writes {
+		result.Writes[index].Lineage, result.Writes[index].HasLineage = 0, false
+	}
+	return result
 }
 
 // Frontier describes the writes of one epoch that the cluster has evaluated.
@@ -61,6 +74,10 @@ func (f *Frontier) RecordTime(queuedUnixMillis int64, sequence uint64) {
 // Advance raises Sequence by 1, past write.
 func (f *Frontier) Advance(write *Write) {
 	f.Sequence++
+	if !write.HasLineage {
+		f.Lineages = nil
+		return
+	}
 	f.Lineages = append(f.Lineages[max(len(f.Lineages)-(maxLineageCount-1), 0):], write.ComputeNextLineage())
 }
 
@@ -84,7 +101,11 @@ func (f *Frontier) Clone() Frontier {
 
 // Append appends the encoding of f.
 func (f *Frontier) Append(buffer []byte) []byte {
-	buffer = wire.AppendInt(wire.AppendUint(buffer, f.Sequence), f.LatestUnixMillis)
+	return f.AppendLineages(wire.AppendInt(wire.AppendUint(buffer, f.Sequence), f.LatestUnixMillis))
+}
+
+// AppendLineages appends LatestSequence and Lineages, which are the fields that a mark of version 3 lacks.
+func (f *Frontier) AppendLineages(buffer []byte) []byte {
 	buffer = wire.AppendUint(wire.AppendUint(buffer, f.LatestSequence), uint64(len(f.Lineages)))
 	for _, lineage := range f.Lineages {
 		buffer = wire.AppendUint(buffer, uint64(lineage))
@@ -94,14 +115,18 @@ func (f *Frontier) Append(buffer []byte) []byte {
 
 // ReadFrontier decodes the output of Frontier.Append.
 func ReadFrontier(decoder *wire.Decoder) Frontier {
-	frontier := Frontier{
-		Sequence: decoder.ReadUint(), LatestUnixMillis: decoder.ReadInt(), LatestSequence: decoder.ReadUint(),
-	}
-	for range decoder.ReadCount(1) {
-		frontier.Lineages = append(frontier.Lineages, Lineage(decoder.ReadUint()))
-	}
-	if uint64(len(frontier.Lineages)) > frontier.Sequence {
-		decoder.Failf("a frontier at sequence %d has %d lineages", frontier.Sequence, len(frontier.Lineages))
-	}
+	frontier := Frontier{Sequence: decoder.ReadUint(), LatestUnixMillis: decoder.ReadInt()}
+	frontier.ReadLineages(decoder)
 	return frontier
+}
+
+// ReadLineages decodes the output of AppendLineages into f, whose Sequence must be set.
+func (f *Frontier) ReadLineages(decoder *wire.Decoder) {
+	f.LatestSequence = decoder.ReadUint()
+	for range decoder.ReadCount(1) {
+		f.Lineages = append(f.Lineages, Lineage(decoder.ReadUint()))
+	}
+	if uint64(len(f.Lineages)) > f.Sequence {
+		decoder.Failf("a frontier at sequence %d has %d lineages", f.Sequence, len(f.Lineages))
+	}
 }

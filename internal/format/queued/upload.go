@@ -12,7 +12,7 @@ import (
 // The leaf signs an upload, so that the follower which passes it on cannot move the mark of any outbox.
 //
 //	upload:  leaf key (32) | batch | signature (64) of the SHA-256 of both
-//	result:  log index | highest epoch number | resolved count | count | (index | refusal)... | delay | frontier
+//	result:  log index | highest epoch number | resolved count | count | (index | refusal)... | delay | [frontier]
 //	refusal: code | message
 
 // EncodeUpload returns the upload of batch, which has no links.
@@ -78,8 +78,9 @@ type Result struct {
 	Refusals      []IndexedRefusal // in ascending order
 	// Delay, if not empty, is the passing refusal for which the next write must wait.
 	Delay string
-	// Frontier is that before the upload, or zero if the upload began above it. The result for a write that is within it
-	// and not its latest is that of the write which was evaluated at that position. The leaf must compare the lineages.
+	// Frontier is that before the upload, or zero if the upload began above it or either has no lineages. The result for
+	// a write that is within it and not its latest is that of the write which was evaluated at that position. The leaf
+	// must compare the lineages. A leaf of version 3 cannot decode it.
 	Frontier Frontier
 }
 
@@ -90,7 +91,11 @@ func (r *Result) Append(buffer []byte) []byte {
 	for _, refusal := range r.Refusals {
 		buffer = refusal.append(wire.AppendUint(buffer, uint64(refusal.Index)))
 	}
-	return r.Frontier.Append(wire.AppendBytes(buffer, r.Delay))
+	buffer = wire.AppendBytes(buffer, r.Delay)
+	if r.Frontier.Sequence == 0 {
+		return buffer
+	}
+	return r.Frontier.Append(buffer)
 }
 
 // DecodeResult decodes the result of an upload of writeCount writes.
@@ -114,6 +119,8 @@ func DecodeResult(encoded []byte, writeCount int) (Result, error) {
 		minIndex = index + 1
 		result.Refusals = append(result.Refusals, IndexedRefusal{Index: int(index), Refusal: refusal})
 	}
-	result.Delay, result.Frontier = decoder.ReadString(), ReadFrontier(decoder)
+	if result.Delay = decoder.ReadString(); decoder.Len() > 0 {
+		result.Frontier = ReadFrontier(decoder)
+	}
 	return result, finishDecoding(decoder, "the result of an upload")
 }

@@ -64,6 +64,9 @@ func (g *gatewayTracker) getSentAfter(write *call, link *link) time.Duration {
 	if write.effect != effectOnce || write.id.Name == "" || !g.isGateway(link) {
 		return write.id.SentAfter // that of another client, for purposePassOn
 	}
+	if min(link.version, link.view.ClusterVersion) < version.V4 { // the gateway or the leader may lack the field
+		return 0
+	}
 	return max(g.clusterTime, time.Nanosecond)
 }
 

@@ -67,22 +67,27 @@ func (c *fakeCluster) startGateway(forwarder nativeapi.Forwarder) *rpc.Client {
 }
 
 func TestEachNamedAttemptThroughAGatewayHasAClusterTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		cluster := startFakeCluster(t)
-		cluster.update(func() { cluster.clusterVersion = version.V3 })
-		forwarder := &recordingForwarder{clusterTime: time.Hour, ids: make(chan protocol.RequestID, 100)}
-		client := cluster.startGateway(forwarder)
-		for _, name := range []string{"peerlog:window:30s:scan-1", "scan-2", ""} {
-			put := newPut("app/scan")
-			put.ID.Name = name
-			requireSuccess(t, client, put)
-		}
-		var times []time.Duration
-		for range len(forwarder.ids) {
-			times = append(times, (<-forwarder.ids).SentAfter)
-		}
-		require.Equal(t, []time.Duration{time.Nanosecond, time.Hour, time.Hour, 0}, times)
-	})
+	for clusterVersion, expected := range map[version.Protocol][]time.Duration{
+		version.V3: {0, 0, 0}, // such a leader refuses the field
+		version.V4: {time.Nanosecond, time.Hour, time.Hour, 0},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			cluster := startFakeCluster(t)
+			cluster.update(func() { cluster.clusterVersion = clusterVersion })
+			forwarder := &recordingForwarder{clusterTime: time.Hour, ids: make(chan protocol.RequestID, 100)}
+			client := cluster.startGateway(forwarder)
+			for _, name := range []string{"peerlog:window:30s:scan-1", "scan-2", ""} {
+				put := newPut("app/scan")
+				put.ID.Name = name
+				requireSuccess(t, client, put)
+			}
+			var times []time.Duration
+			for range len(forwarder.ids) {
+				times = append(times, (<-forwarder.ids).SentAfter)
+			}
+			require.Equal(t, expected, times)
+		})
+	}
 }
 
 func TestPassedAttemptKeepsItsClusterTime(t *testing.T) {

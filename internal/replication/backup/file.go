@@ -22,7 +22,7 @@ import (
 
 // File format. Integers are little-endian. Version 1 has no events section, and version 2 has one. Version 3
 // has one unless omitsEventsFlag is set; it keeps earlier releases from restoring a state that they would misread.
-// With hasTailFlag it also has a tail section; see tail.go.
+// With hasTailFlag it also has a tail section; see tail.go. Version 4 differs from 3 only in what the state may hold.
 //
 //	file:    header | chunks section | events section | tail section | SHA-256 of all before it
 //	header:  "peerlog backup\n" | version (1 byte) | cluster ID (16 bytes) | creation time (8 bytes, Unix seconds)
@@ -34,7 +34,8 @@ const (
 	fileMagic            = "peerlog backup\n"
 	versionWithoutEvents = 1
 	versionWithEvents    = 2
-	currentFileVersion   = 3
+	versionWithFlags     = 3
+	currentFileVersion   = 4
 	omitsEventsFlag      = 0x80
 	hasTailFlag          = 0x40
 	headerBytes          = len(fileMagic) + 1 + len(identity.ClusterID{}) + 8
@@ -245,10 +246,10 @@ func (r *fileReader) readHeader() error {
 		return err
 	}
 	switch fields[0] {
-	case versionWithoutEvents, currentFileVersion | omitsEventsFlag:
-	case versionWithEvents, currentFileVersion:
+	case versionWithoutEvents, versionWithFlags | omitsEventsFlag, currentFileVersion | omitsEventsFlag:
+	case versionWithEvents, versionWithFlags, currentFileVersion:
 		r.hasEvents = true
-	case currentFileVersion | hasTailFlag:
+	case versionWithFlags | hasTailFlag, currentFileVersion | hasTailFlag:
 		r.hasEvents, r.hasTail = true, true
 	default:
 		return fmt.Errorf("%w: the file has format version %d; this release reads versions 1 to %d",

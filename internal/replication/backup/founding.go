@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -127,7 +128,11 @@ func (r *Replica) stageFounding(ctx context.Context, founding *Founding) (_ []by
 	if err := staged.commitEntries(separator); err != nil {
 		return nil, err
 	}
-	step := rebaseStep{members: founding.Members, logIndex: plan.LogIndex, term: plan.Term, unixMillis: plan.UnixMillis}
+	step := rebaseStep{
+		members: founding.Members, logIndex: plan.LogIndex, term: plan.Term, unixMillis: plan.UnixMillis,
+		// During an upgrade, voters of version 3 take part. The successor's leader raises the version once it can.
+		clusterVersion: max(staged.Store.ClusterVersion(), version.V3),
+	}
 	if err := staged.commitRebase(step, changes); err != nil {
 		return nil, err
 	}

@@ -264,7 +264,10 @@ func (r *Replica) Rebase(members *membership.List, logIndex uint64) error {
 		releases = append(releases, kv.NewOriginChange(r.OriginClusterID))
 	}
 	term := r.Store.Position().Term + 1
-	step := rebaseStep{members: members, logIndex: logIndex, term: term, unixMillis: time.Now().UnixMilli()}
+	step := rebaseStep{
+		members: members, logIndex: logIndex, term: term, unixMillis: time.Now().UnixMilli(),
+		clusterVersion: version.Current,
+	}
 	return r.commitRebase(step, releases)
 }
 
@@ -273,6 +276,7 @@ type rebaseStep struct {
 	members        *membership.List
 	logIndex, term uint64
 	unixMillis     int64
+	clusterVersion version.Protocol
 }
 
 // commitRebase applies the entries of step, which hold releases.
@@ -292,7 +296,7 @@ func (r *Replica) commitRebase(step rebaseStep, releases []record.Change) error 
 		}
 		if partIndex == 0 {
 			batch.Members = step.members
-			batch.Changes = append(batch.Changes, store.NewClusterVersionChange(version.Current, foundingIndex))
+			batch.Changes = append(batch.Changes, store.NewClusterVersionChange(step.clusterVersion, foundingIndex))
 		}
 		entry := wal.Entry{Index: previous.RaftIndex + 1, Term: step.term, Data: batch.Encode()}
 		span := record.Span{Stamp: stamp, LastIndex: batch.LastLogIndex, ClockRunBase: logIndex - 1}

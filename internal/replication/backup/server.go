@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -25,7 +26,7 @@ import (
 //	client: request = 1 | minimum log index, or
 //	        events request = 1 | Raft index | term | accepts gaps | voters' oldest log index, or
 //	        members request = 1 (both from protocol version 2), or
-//	        log request, from protocol version 3; see log_stream.go
+//	        log request, from protocol version 4; see log_stream.go
 //	node:   record..., and then end (empty) or error = code (1 byte) | text
 //
 // The one record that answers a members request is the version of the last member list in the log.
@@ -85,7 +86,7 @@ func (s *Server) handleStream(ctx context.Context, stream *transport.Stream) {
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	conn := fragment.NewConn(stream)
 	// A failure to send either message shows at the client as a truncated stream.
-	if err := s.serveRequest(ctx, conn, stream.Peer()); err == nil {
+	if err := s.serveRequest(ctx, conn, stream.Peer(), stream.Version()); err == nil {
 		_ = conn.WriteMessage(messageEnd)
 	} else {
 		code := protocol.GetCode(err)
@@ -132,7 +133,9 @@ func readRequest(conn *fragment.Conn) (transferRequest, error) {
 	return request, nil
 }
 
-func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer identity.Key) error {
+func (s *Server) serveRequest(
+	ctx context.Context, conn *fragment.Conn, peer identity.Key, peerVersion version.Protocol,
+) error {
 	request, err := readRequest(conn)
 	if err != nil {
 		return err
@@ -145,6 +148,12 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	}
 	if err := checkCopyGrant(s.source.Store, peer, request.log.Prefixes); err != nil {
 		return err
+	}
+	// An older command labels the file with its own format version, and its restore then misreads or drops newer state.
+	if clusterVersion := s.source.Store.ClusterVersion(); peerVersion < clusterVersion {
+		return protocol.Errorf(protocol.CodeInvalidArgument,
+			"the cluster is at version %d, and this command has version %d; upgrade it to take a backup",
+			clusterVersion, peerVersion)
 	}
 	sendRecord := func(content []byte) error {
 		if err := checkCopyGrant(s.source.Store, peer, request.log.Prefixes); err != nil {

@@ -13,7 +13,7 @@ import (
 //
 //	applied index | is complete | oldest index | policy bytes | applied floor | implied floor |
 //	count | (floor | through index)... |
-//	configured bytes | log bytes | free bytes | reserve bytes | growth bytes | device | room floor
+//	configured bytes | log bytes | free bytes | reserve bytes | growth bytes | device | [room floor]
 type Report struct {
 	// AppliedIndex is a Raft index.
 	AppliedIndex uint64
@@ -28,8 +28,8 @@ type Report struct {
 	AppliedFloor store.Floor
 	// ImpliedFloor is the floor for PolicyBytes by the voter's own log, or that of the oldest archive if lower.
 	ImpliedFloor store.Floor
-	// RoomFloor is set if an archive is registered. It is the lowest floor that the voter's disk has room for,
-	// and never above the floor for PolicyBytes.
+	// RoomFloor is set if an archive is registered, which needs cluster version 4. It is the lowest floor that the
+	// voter's disk has room for, and never above the floor for PolicyBytes.
 	RoomFloor store.Floor
 	// Ranges is what the voter holds. It is set only while the policy is not settled.
 	Ranges []store.HeldRange
@@ -108,12 +108,16 @@ func (r *Report) Encode() []byte {
 	for _, byteCount := range sizes {
 		buffer = wire.AppendInt(buffer, byteCount)
 	}
-	return r.RoomFloor.Append(wire.AppendBytes(buffer, space.Device))
+	buffer = wire.AppendBytes(buffer, space.Device)
+	if r.RoomFloor == (store.Floor{}) {
+		return buffer
+	}
+	return r.RoomFloor.Append(buffer)
 }
 
 // ReadReport decodes the output of Report.Encode.
 func ReadReport(decoder *wire.Decoder) Report {
-	return Report{
+	report := Report{
 		AppliedIndex:    decoder.ReadUint(),
 		IsComplete:      decoder.ReadBool(),
 		OldestIndex:     decoder.ReadUint(),
@@ -129,8 +133,11 @@ func ReadReport(decoder *wire.Decoder) Report {
 			GrowthBytes:  decoder.ReadInt(),
 			Device:       string(decoder.ReadBytes()),
 		},
-		RoomFloor: store.ReadFloor(decoder),
 	}
+	if decoder.Len() > 0 {
+		report.RoomFloor = store.ReadFloor(decoder)
+	}
+	return report
 }
 
 func readRanges(decoder *wire.Decoder) (ranges []store.HeldRange) {

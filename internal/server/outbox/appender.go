@@ -144,6 +144,9 @@ func generateNonce() uint64 {
 
 func (a *appender) createSegment() error {
 	s := a.store
+	if err := s.raiseFormatVersion(); err != nil {
+		return err
+	}
 	if a.nextSequence == 1 {
 		if err := disk.CreateDirectory(s.options.FS, s.options.Directory); err != nil {
 			return err

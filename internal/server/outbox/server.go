@@ -94,7 +94,9 @@ func (o *Outbox) serveList(stream *transport.Stream, caller *membership.Member) 
 		if !canSee(caller, entry) {
 			return nil
 		}
-		buffer = entry.Append(buffer[:0])
+		listed := *entry
+		listed.Batch = entry.OmitLineages()
+		buffer = listed.Append(buffer[:0])
 		return stream.WriteFrame(queued.FrameEntry, buffer)
 	})
 }

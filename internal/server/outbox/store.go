@@ -39,7 +39,9 @@ type StoreOptions struct {
 	LimitBytes int64
 	// SegmentBytes defaults to defaultSegmentBytes.
 	SegmentBytes int64
-	Logger       *slog.Logger
+	// RaiseFormatVersion, if not nil, precedes each new segment and progress file, which version 3 would misread.
+	RaiseFormatVersion func() error
+	Logger             *slog.Logger
 }
 
 // progress is the content of the progress file. Losing it repeats no write, because the cluster evaluates none twice.
@@ -221,7 +223,9 @@ func (s *Store) loadProgress() error {
 	decoder := wire.NewDecoder(encoded)
 	s.progress.resolved = queued.Position{EpochNumber: decoder.ReadUint(), Sequence: decoder.ReadUint()}
 	s.progress.highestEpochNumber = decoder.ReadUint()
-	s.progress.logIndex = decoder.ReadUint()
+	if decoder.Len() > 0 { // version 3 stores no log index
+		s.progress.logIndex = decoder.ReadUint()
+	}
 	s.savedProgress = s.progress
 	return decoder.Finish()
 }
@@ -237,6 +241,9 @@ func (s *Store) saveProgressLocked() error {
 	if s.progress.resolved == s.savedProgress.resolved && s.progress.logIndex == s.savedProgress.logIndex {
 		return nil
 	}
+	if err := s.raiseFormatVersion(); err != nil {
+		return err
+	}
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
 	encoded = wire.AppendChecksum(encoded, 0)
@@ -245,6 +252,13 @@ func (s *Store) saveProgressLocked() error {
 	}
 	s.savedProgress = s.progress
 	return nil
+}
+
+func (s *Store) raiseFormatVersion() error {
+	if s.options.RaiseFormatVersion == nil {
+		return nil
+	}
+	return s.options.RaiseFormatVersion()
 }
 
 // setLogIndex precedes the Resolve of the writes that logIndex covers. A logIndex of 0 changes nothing.

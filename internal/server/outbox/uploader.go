@@ -12,6 +12,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
 )
 
@@ -48,11 +49,16 @@ type UploaderStatus struct {
 	Delay string
 }
 
+// lineageRetryInterval limits the uploads that a leaf sends twice during an upgrade from version 3.
+const lineageRetryInterval = time.Minute
+
 // Uploader sends one upload at a time. Only the outcome of a single write is final: after any failure of a whole
 // upload, the same writes are sent again.
 type Uploader struct {
 	config UploaderConfig
 	wake   chan struct{}
+	// lineageRefusalTime is when a leader of version 3 last refused an upload. Only UploadNext uses it.
+	lineageRefusalTime time.Time
 
 	mutex  sync.Mutex
 	status UploaderStatus
@@ -151,7 +157,7 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 		batch.Writes = append(batch.Writes, writes[index].Writes[0])
 	}
 	u.replaceFormerSignatures(&batch)
-	encoded, err := u.config.Upload(ctx, queued.EncodeUpload(&batch, u.config.LeafKey))
+	encoded, err := u.sendBatch(ctx, &batch)
 	if err != nil {
 		return nil, queued.Result{}, err
 	}
@@ -160,6 +166,19 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 		return nil, queued.Result{}, err
 	}
 	return writes, result, nil
+}
+
+// sendBatch returns the encoded result of batch. A leaf does not know the cluster version, and a leader of version 3
+// refuses an upload with lineages as malformed, without evaluating it.
+func (u *Uploader) sendBatch(ctx context.Context, batch *queued.Batch) ([]byte, error) {
+	if batch.HasLineages() && time.Since(u.lineageRefusalTime) >= lineageRetryInterval {
+		encoded, err := u.config.Upload(ctx, queued.EncodeUpload(batch, u.config.LeafKey))
+		if protocol.GetCode(err) != protocol.CodeInvalidArgument {
+			return encoded, err
+		}
+		u.lineageRefusalTime = time.Now()
+	}
+	return u.config.Upload(ctx, queued.EncodeUpload(new(batch.OmitLineages()), u.config.LeafKey))
 }
 
 // replaceFormerSignatures signs again what the leaf itself has signed before a rotation of its key. The positions

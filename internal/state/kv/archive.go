@@ -5,6 +5,7 @@ import (
 	"regexp"
 	"slices"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -27,7 +28,7 @@ type archiveTable struct {
 }
 
 func (e *Evaluator) changeArchives(request *protocol.Request, access *Access) error {
-	if err := e.requireVersion3("an archive"); err != nil {
+	if err := e.requireVersion(version.V4, "an archive"); err != nil {
 		return err
 	}
 	if len(request.Name) > maxArchiveNameBytes || !archiveNamePattern.MatchString(request.Name) {

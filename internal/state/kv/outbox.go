@@ -83,6 +83,9 @@ func (e *Evaluator) evaluateUpload(upload *Upload) (*protocol.Response, error) {
 	if err := e.checkUploader(upload); err != nil {
 		return nil, err
 	}
+	if e.ClusterVersion() < version.V4 { // a leader of version 3 could not decode a mark with lineages
+		upload.batch = upload.batch.OmitLineages()
+	}
 	name := upload.batch.Epoch.Outbox
 	stored, state, err := e.loadOutbox(name)
 	if err != nil {
@@ -191,7 +194,8 @@ type uploadEvaluation struct {
 
 func (u *uploadEvaluation) run() {
 	e, mark, batch := u.evaluator, &u.state.current, &u.upload.batch
-	if batch.FirstSequence <= mark.Sequence {
+	isComparable := batch.HasLineages() && len(mark.Lineages) > 0
+	if isComparable && batch.FirstSequence <= mark.Sequence {
 		u.result.Frontier = mark.Clone()
 	}
 	maxWork, startSize := e.GetWork()+maxUploadWork, e.size
@@ -203,7 +207,7 @@ func (u *uploadEvaluation) run() {
 			mark.follow(sequence, write)
 		}
 		// A second copy of the leaf has given this write a used position. A forgotten one may be reported as unknown.
-		isOfCopy := !isAboveMark && sequence > mark.forgottenSequence &&
+		isOfCopy := isComparable && !isAboveMark && sequence > mark.forgottenSequence &&
 			u.result.Frontier.IsLatest(write.QueuedUnixMillis, sequence)
 		var refusal queued.Refusal
 		switch {

@@ -14,6 +14,8 @@ const (
 	maxFormerMarks = 64
 	// maxRefusedRanges bounds the size of a mark.
 	maxRefusedRanges = 32
+	// hasLineagesFlag is added to the count of ranges in a mark that only version 4 can decode.
+	hasLineagesFlag = 2 * maxRefusedRanges
 )
 
 // refusedRange has consecutive sequences that were refused with one code.
@@ -24,7 +26,8 @@ type refusedRange struct {
 
 // epochMark is the high-water mark of one epoch of an outbox.
 //
-//	mark: number | nonce | frontier | forgotten sequence | count | (first | last | code)...
+//	mark: number | nonce | sequence | latest time | forgotten sequence | count and flag | (first | last | code)... |
+//	      [latest sequence | count | lineage...]
 type epochMark struct {
 	number, nonce uint64
 	// No write through Sequence is evaluated, unless it is the latest.
@@ -39,25 +42,36 @@ func (m *epochMark) isOf(epoch *queued.Epoch) bool {
 }
 
 func (m *epochMark) append(buffer []byte) []byte {
-	buffer = wire.AppendUint(wire.AppendUint(buffer, m.number), m.nonce)
-	buffer = wire.AppendUint(m.Append(buffer), m.forgottenSequence)
-	buffer = wire.AppendUint(buffer, uint64(len(m.refusals)))
+	buffer = wire.AppendUint(wire.AppendUint(wire.AppendUint(buffer, m.number), m.nonce), m.Sequence)
+	buffer = wire.AppendUint(wire.AppendInt(buffer, m.LatestUnixMillis), m.forgottenSequence)
+	countAndFlag := uint8(len(m.refusals))
+	if len(m.Lineages) > 0 {
+		countAndFlag |= hasLineagesFlag
+	}
+	buffer = append(buffer, countAndFlag)
 	for _, refused := range m.refusals {
 		buffer = append(wire.AppendUint(wire.AppendUint(buffer, refused.first), refused.last), byte(refused.code))
 	}
-	return buffer
+	if len(m.Lineages) == 0 {
+		return buffer
+	}
+	return m.AppendLineages(buffer)
 }
 
 func readEpochMark(decoder *wire.Decoder) epochMark {
-	const minRangeBytes = 3
-	mark := epochMark{
-		number: decoder.ReadUint(), nonce: decoder.ReadUint(), Frontier: queued.ReadFrontier(decoder),
-		forgottenSequence: decoder.ReadUint(),
-	}
-	for range decoder.ReadCount(minRangeBytes) {
+	mark := epochMark{number: decoder.ReadUint(), nonce: decoder.ReadUint()}
+	mark.Sequence, mark.LatestUnixMillis = decoder.ReadUint(), decoder.ReadInt()
+	mark.forgottenSequence = decoder.ReadUint()
+	countAndFlag := decoder.ReadUint8()
+	for range countAndFlag &^ hasLineagesFlag {
 		mark.refusals = append(mark.refusals, refusedRange{
 			first: decoder.ReadUint(), last: decoder.ReadUint(), code: protocol.Code(decoder.ReadUint8()),
 		})
+	}
+	if countAndFlag&hasLineagesFlag != 0 {
+		mark.ReadLineages(decoder)
+	} else {
+		mark.LatestSequence = mark.Sequence // the upper bound, so that no evaluated write counts as the latest
 	}
 	return mark
 }
@@ -94,9 +108,15 @@ func (m *epochMark) reserveRange(firstSequence uint64) bool {
 // has another lineage, then the outcomes so far are not known to be those of its predecessors, and are forgotten.
 func (m *epochMark) follow(sequence uint64, write *queued.Write) {
 	invariants.Assert(sequence > m.Sequence, "the mark of an outbox does not rise")
-	if previous := sequence - 1; !m.HasLineage(previous, write.Lineage) && previous > 0 {
-		m.Sequence, m.forgottenSequence = previous, previous
-		m.Lineages, m.refusals = []queued.Lineage{write.Lineage}, nil
+	previous := sequence - 1
+	isComparable := write.HasLineage && len(m.Lineages) > 0
+	if previous == m.Sequence && (!isComparable || m.HasLineage(previous, write.Lineage)) {
+		return
+	}
+	m.Sequence, m.forgottenSequence = previous, previous
+	m.Lineages, m.refusals = nil, nil
+	if write.HasLineage {
+		m.Lineages = []queued.Lineage{write.Lineage}
 	}
 }
 

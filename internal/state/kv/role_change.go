@@ -111,9 +111,13 @@ func (e *Evaluator) holdReplacement(milliseconds uint64) error {
 }
 
 func (b *batchBuilder) requireVersion3(feature string) error {
-	if b.ClusterVersion() >= version.V3 {
+	return b.requireVersion(version.V3, feature)
+}
+
+func (b *batchBuilder) requireVersion(required version.Protocol, feature string) error {
+	if b.ClusterVersion() >= required {
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeUnsupported, "the cluster is at version %d, and %s needs version %d; "+
-		"upgrade every voter", b.ClusterVersion(), feature, version.V3)
+		"upgrade every voter", b.ClusterVersion(), feature, required)
 }

@@ -58,9 +58,11 @@
 //   - shutdown-race: With 5,000 writes in flight: SIGTERM of the leader, a non-leader or all voters, also with a stuck
 //     disk, peers and relays; a handover; a deposed leader. Then syncs hang and all voters lose power. Writes may fail.
 //     Exit in 2 s, or 10 s if something is stuck.
-//   - release-upgrade: A cluster of the latest release is upgraded node by node, with a hold, a rollback and a voter
+//   - release-upgrade: A cluster of version 2 is upgraded node by node, with a hold, a rollback and a voter
 //     replacement. That release's CLI writes throughout, and four of its read-only nodes and relays stay until the end.
 //     Gap: 300 ms. No failed write. Leases, request IDs and events survive.
+//   - version-3-upgrade: The same from version 3. After each step, the commands of both versions queue a write on a
+//     leaf of each version, and each write applies once.
 //   - first-release-upgrade: Six voters of the first release stop, and four start with this build. The other nodes
 //     follow under load, and a voter is replaced. The same, once writes have resumed. Each build refuses the other's
 //     client.

@@ -15,11 +15,13 @@ import (
 )
 
 const (
-	firstReleaseCommit  = "96579a4" // version 1 of every format
-	latestReleaseCommit = "5ff527e" // version 2
+	firstReleaseCommit = "96579a4" // version 1 of every format
+	version2Commit     = "5ff527e"
+	version3Commit     = "186963a6"
 	// upgradeRetentionBytes keeps every event of the scenario within retention.
 	upgradeRetentionBytes = 8 << 30
 	upgradeEventKey       = "upgrade/event"
+	upgradeQueuedPrefix   = "upgrade/queued/"
 )
 
 // releaseUpgrade is the state of a scenario that starts with the cluster of an earlier release.
@@ -34,6 +36,9 @@ type releaseUpgrade struct {
 	// firstResult is the output of the write with a request ID, which each retry must repeat.
 	firstResult string
 	eventCount  int // of the acknowledged appends
+	// queueingLeaves get two queued writes in each restart, and queuedCount is the number for each.
+	queueingLeaves []*Node
+	queuedCount    int
 }
 
 // newReleaseUpgrade builds commit from the repository of the current directory, if executable is empty.
@@ -75,9 +80,13 @@ func (u *releaseUpgrade) newClusterOptions() ClusterOptions {
 
 // runClient runs a command of clientExecutable, which is also that build's Go client, and returns its output.
 func (u *releaseUpgrade) runClient(arguments ...string) string {
-	result := u.tryExecutable(u.clientExecutable, arguments...)
+	return u.runBuild(u.clientExecutable, arguments...)
+}
+
+func (u *releaseUpgrade) runBuild(executable string, arguments ...string) string {
+	result := u.tryExecutable(executable, arguments...)
 	if result.exitCode != 0 {
-		u.Must(fmt.Errorf("%s %s: %v", u.clientExecutable, strings.Join(arguments, " "), result))
+		u.Must(fmt.Errorf("%s %s: %v", executable, strings.Join(arguments, " "), result))
 	}
 	return strings.TrimSpace(result.stdout)
 }
@@ -113,7 +122,21 @@ func (u *releaseUpgrade) restart(n *Node, executable string, holdsVersion bool) 
 		u.appendEvent()
 		u.RunCommand(0, "wait")
 		u.WaitForCatchUp(n)
+		u.queueEvents()
 	})
+}
+
+// queueEvents queues one event on each of queueingLeaves with the command of each build, and waits for their upload.
+func (u *releaseUpgrade) queueEvents() {
+	for _, executable := range []string{u.released, u.options.Peerlog} {
+		for _, leaf := range u.queueingLeaves {
+			u.runBuild(executable, "log", "append", upgradeQueuedPrefix+leaf.Name, fmt.Sprint("event-", u.queuedCount),
+				"--queue", "--node", leaf.Name)
+			u.runBuild(executable, "outbox", "list", "--node", leaf.Name)
+			u.runBuild(executable, "outbox", "flush", "--node", leaf.Name)
+		}
+		u.queuedCount++
+	}
 }
 
 func (u *releaseUpgrade) waitForClusterVersion(expected version.Protocol, voters ...*Node) {
@@ -137,7 +160,8 @@ func (u *releaseUpgrade) checkRollbackIsRefused(voter *Node) {
 	u.RunPhase(Phase{Name: "refuse a late rollback of " + voter.Name, AckGap: upgradeAckGap}, func() {
 		stopNode(u.Run, voter, normalShutdown)
 		result := u.tryExecutable(u.released, "node", "--config", voter.ConfigPath)
-		if result.exitCode != exitFailure || !strings.Contains(result.stderr, "format version 3") {
+		expected := fmt.Sprint("format version ", version.Current)
+		if result.exitCode != exitFailure || !strings.Contains(result.stderr, expected) {
 			u.Failf("cluster-version", "the released executable did not refuse the data of %s: %v", voter.Name, result)
 		}
 		u.Must(voter.StartExecutable(u.options.Peerlog))
@@ -179,18 +203,25 @@ func (u *releaseUpgrade) checkReleasedData() {
 
 // checkEvents reads every event from each voter, with clientExecutable and with this build.
 func (u *releaseUpgrade) checkEvents() {
+	u.checkTopic(upgradeEventKey, u.eventCount)
+	for _, leaf := range u.queueingLeaves {
+		u.checkTopic(upgradeQueuedPrefix+leaf.Name, u.queuedCount)
+	}
+}
+
+func (u *releaseUpgrade) checkTopic(topic string, eventCount int) {
 	var expected []string
-	for number := range u.eventCount {
+	for number := range eventCount {
 		expected = append(expected, fmt.Sprint("event-", number))
 	}
 	for _, voter := range u.GetVoters() {
-		arguments := []string{"log", "read", upgradeEventKey, "--node", voter.Name}
+		arguments := []string{"log", "read", topic, "--node", voter.Name}
 		for _, output := range []string{u.runClient(arguments...), u.RunCommand(0, arguments...).stdout} {
 			actual := slices.DeleteFunc(strings.Fields(output), func(field string) bool {
 				return !strings.HasPrefix(field, "event-")
 			})
 			if !slices.Equal(actual, expected) {
-				u.Failf("events", "%s has the events %q, expected %q", voter.Name, actual, expected)
+				u.Failf("events", "%s has the events %q of %s, expected %q", voter.Name, actual, topic, expected)
 			}
 		}
 	}

@@ -84,9 +84,9 @@ type Options struct {
 	Executable string
 	// Peerlog is the executable for operator commands. By default it is built with `go build`.
 	Peerlog string
-	// ReleasedPeerlog and FirstReleasePeerlog are the executables of the latest and of the first release.
+	// FirstReleasePeerlog, ReleasedPeerlog and Version3Peerlog are the executables of versions 1, 2 and 3.
 	// By default they are built from the repository.
-	ReleasedPeerlog, FirstReleasePeerlog string
+	FirstReleasePeerlog, ReleasedPeerlog, Version3Peerlog string
 	// Progress receives one line for each step.
 	Progress io.Writer
 }

@@ -7,14 +7,28 @@ import (
 func init() {
 	register(Scenario{
 		Name:        "release-upgrade",
-		Description: "upgrade a cluster of the latest release node by node under load, with a rollback and its clients",
-		Run:         runReleaseUpgrade,
+		Description: "upgrade a cluster of version 2 node by node under load, with a rollback and its clients",
+		Run: func(r *Run) {
+			runReleaseUpgrade(newReleaseUpgrade(r, version2Commit, r.options.ReleasedPeerlog), version.V2)
+		},
+	})
+	register(Scenario{
+		Name:        "version-3-upgrade",
+		Description: "release-upgrade from version 3, while leaves of both versions upload queued writes",
+		Run: func(r *Run) {
+			runReleaseUpgrade(newReleaseUpgrade(r, version3Commit, r.options.Version3Peerlog), version.V3)
+		},
 	})
 }
 
-func runReleaseUpgrade(r *Run) {
-	u := newReleaseUpgrade(r, latestReleaseCommit, r.options.ReleasedPeerlog)
-	r.StartCluster(u.newClusterOptions())
+func runReleaseUpgrade(u *releaseUpgrade, releasedVersion version.Protocol) {
+	r := u.Run
+	options := u.newClusterOptions()
+	hasOutboxes := releasedVersion >= version.V3
+	if hasOutboxes {
+		options.Leaves += 2
+	}
+	r.StartCluster(options)
 	u.writeReleasedData()
 	r.StartLoad(r.Size.WriteRate)
 
@@ -26,13 +40,21 @@ func runReleaseUpgrade(r *Run) {
 	r.KillNodes(offlineLeaf)
 	voters := Shuffle(r, r.GetVoters())
 	holder := voters[0]
-	for _, n := range Shuffle(r, Exclude(r.Cluster.Nodes, lateNodes...)) {
+	nodes := Shuffle(r, Exclude(r.Cluster.Nodes, lateNodes...))
+	if hasOutboxes {
+		// The first of these leaves is upgraded before any voter, and the second after the rise of the cluster version.
+		earlyLeaf := r.Cluster.FindByName("leaf-3")
+		u.queueingLeaves = []*Node{earlyLeaf, r.Cluster.FindByName("leaf-2")}
+		u.queueEvents()
+		nodes = append([]*Node{earlyLeaf}, Exclude(nodes, earlyLeaf)...)
+	}
+	for _, n := range nodes {
 		u.restart(n, r.options.Peerlog, n == holder)
 	}
-	u.checkVersionStays(version.V2, voters...)
+	u.checkVersionStays(releasedVersion, voters...)
 	u.restart(voters[1], u.released, false)
 	u.restart(holder, r.options.Peerlog, false)
-	u.checkVersionStays(version.V2, voters...)
+	u.checkVersionStays(releasedVersion, voters...)
 	u.restart(voters[1], r.options.Peerlog, false)
 	u.waitForClusterVersion(version.Current, voters...)
 	u.checkRollbackIsRefused(r.DrawNonLeaders()[0])

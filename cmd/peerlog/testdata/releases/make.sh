@@ -53,6 +53,13 @@ mkdir expected
 "$peerlog" lock dock/3 --ttl 1h -- sh -c 'echo "$PEERLOG_LOCK_GUARD" >expected/lock-guard; kill -KILL "$(cat holder)"' &
 echo $! >holder
 wait $! || [ -s expected/lock-guard ]
+has_outbox=false
+if "$peerlog" help | grep -q '^ *outbox'; then
+	has_outbox=true
+	"$peerlog" log append truck/7/queued uploaded --queue --node leaf-1
+	"$peerlog" put truck/7/refused yes --if-value no --queue --node leaf-1
+	"$peerlog" outbox flush --node leaf-1 || "$peerlog" outbox list --node leaf-1 | grep -q rejected
+fi
 
 "$peerlog" backup default.backup
 if "$peerlog" backup --help | grep -q -- --no-events; then
@@ -60,6 +67,19 @@ if "$peerlog" backup --help | grep -q -- --no-events; then
 fi
 "$peerlog" wait voter-{1..3} follower-1 leaf-1
 "$peerlog" verify
+if $has_outbox; then
+	# The leaf keeps two writes that it cannot upload.
+	kill "${node_processes[@]:0:4}"
+	wait "${node_processes[@]:0:4}"
+	node_processes=("${node_processes[@]:4}")
+	cp cluster/admin/client.toml cluster/admin/offline.toml
+	printf '[nodes.leaf-1]\nrole = "leaf"\nkey = "%s"\naddresses = ["127.77.0.5:4"]\n' \
+		"$("$peerlog" keygen --show cluster/leaf-1/key.pem)" >>cluster/admin/offline.toml
+	for event in first-pending second-pending; do
+		"$peerlog" log append truck/7/queued "$event" --queue --node leaf-1 --config cluster/admin/offline.toml
+	done
+	rm cluster/admin/offline.toml
+fi
 kill "${node_processes[@]}"
 for process in "${node_processes[@]}"; do
 	wait "$process"
