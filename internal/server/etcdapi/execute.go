@@ -7,9 +7,7 @@ import (
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/metadata"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -19,9 +17,7 @@ import (
 )
 
 const (
-	// requestIDKey is the metadata key that carries a write's request ID.
-	requestIDKey = "request-id"
-	// replayKey is the header that marks the result of an earlier call with that ID.
+	// replayKey is the header that marks the result of an earlier call with the same request ID.
 	replayKey = "request-id-replay"
 	// shutdownApplyTimeout leaves a reply time to be sent before the node closes its connections.
 	shutdownApplyTimeout = 500 * time.Millisecond
@@ -121,27 +117,6 @@ func (s *Server) prepare(ctx context.Context, request *protocol.Request) (servic
 	}
 	request.ID.Name, err = s.getRequestID(ctx)
 	return caller, err
-}
-
-// getRequestID returns the request ID of the call, or "" if it has none.
-func (s *Server) getRequestID(ctx context.Context) (string, error) {
-	switch ids := metadata.ValueFromIncomingContext(ctx, requestIDKey); {
-	case len(ids) == 0:
-		return "", nil
-	case len(ids) > 1 || ids[0] == "":
-		return "", status.Errorf(codes.InvalidArgument,
-			"peerlog: metadata %q has the values %q, expected one that is not empty", requestIDKey, ids)
-	default:
-		return ids[0], convertError(s.checkScopeOfCaller(ids[0]))
-	}
-}
-
-func (s *Server) checkScopeOfCaller(requestID string) error {
-	self := s.service.Members().FindByKey(s.service.Self())
-	if self == nil || s.usesTLS() { // the ID of a caller with a certificate has that caller's scope
-		return nil
-	}
-	return kv.CheckScopeOfSender(requestID, self)
 }
 
 func markReplay(ctx context.Context) {

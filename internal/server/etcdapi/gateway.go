@@ -55,6 +55,8 @@ func newGateway(server *Server, address net.Addr) (*gateway, error) {
 		}}),
 		runtime.WithForwardResponseOption(g.holdResponse),
 		runtime.WithErrorHandler(handleCallError),
+		runtime.WithIncomingHeaderMatcher(matchGatewayHeader),
+		runtime.WithMetadata(convertRequestIDHeaders),
 	)
 	ctx, router := context.Background(), callRouter{}
 	err := errors.Join(

@@ -103,31 +103,16 @@ func bindPost[Body any, Pointer interface {
 	}
 }
 
-// selectRequestID also takes the headers, because an ID that is ignored would let a retry apply twice.
 func (c *apiCall) selectRequestID(fromBody *string) (string, error) {
-	headers := c.request.Header
-	ids := append(headers.Values("Request-Id"), headers.Values("Grpc-Metadata-Request-Id")...)
+	ids := listHeaderRequestIDs(c.request.Header)
 	if fromBody != nil {
 		ids = append(ids, *fromBody)
 	}
-	switch {
-	case len(ids) == 0:
-		return "", nil
-	case len(ids) > 1 || ids[0] == "":
-		return "", protocol.Errorf(protocol.CodeInvalidArgument,
-			"the request IDs are %q, expected one that is not empty", ids)
-	default:
-		return ids[0], nil
-	}
+	return c.server.resolveRequestID(ids)
 }
 
 // Execute runs a write.
 func (c *apiCall) Execute(ctx context.Context, request *protocol.Request) (*protocol.Response, error) {
-	if request.ID.Name != "" {
-		if err := c.server.checkScopeOfCaller(request.ID.Name); err != nil {
-			return nil, err
-		}
-	}
 	response, err := c.server.service.Execute(ctx, c.caller, request)
 	if err != nil {
 		return nil, err

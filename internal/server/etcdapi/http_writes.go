@@ -9,6 +9,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/jobqueue"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 const defaultClaimTTL = time.Minute
@@ -119,6 +120,11 @@ func (c *apiCall) enqueueTxn(body *enqueueBody, requestID string) (apiResult, er
 	case c.server.usesTLS(): // the leaf would sign the write with its own key, and so lend its grants
 		return apiResult{}, protocol.Errorf(protocol.CodePermissionDenied,
 			"on a leaf, a caller with a certificate can only read")
+	}
+	if leaf := c.server.service.Members().FindByKey(c.server.service.Self()); leaf != nil { // or QueueWrite refuses
+		if err := kv.CheckQueuedScope(requestID, leaf); err != nil {
+			return apiResult{}, err
+		}
 	}
 	id, err := c.server.config.QueueWrite(c.request.Context(), txn, requestID)
 	return apiResult{http.StatusAccepted, map[string]string{"id": id.String()}}, err

@@ -14,6 +14,8 @@ import (
 //	etcd, no certificate    NAME;scope=LEAF LEAF's first key         LEAF, voters and followers
 //	etcd, no certificate    NAME            shared (the zero key)    voters and followers
 //
+// A leaf signs the queued writes of its etcd callers with its own key, so their names are resolved as in the second row.
+//
 // A leaf is not trusted, so it can neither read, block nor evict the outcomes of another scope. Below cluster version
 // 3 the route decides instead, as it does under a leader of version 2: a leaf's callers have that leaf's scope,
 // and movedRetryChecker searches the other scopes.
@@ -34,6 +36,10 @@ func (n *namedRequests) resolveName(write *Write, keys *firstKeys) (scopedName, 
 	resolved := scopedName{name: name, timedName: name}
 	if !write.Access.Caller.IsZero() {
 		resolved.scope = keys.getFirstKey(write.Access.Caller)
+		unscoped, leafName, _ := protocol.CutRequestScope(name)
+		if caller := write.Access.Principal; caller.Role == membership.RoleLeaf && caller.Name == leafName {
+			resolved.timedName = unscoped
+		}
 		return resolved, nil
 	}
 	isThroughLeaf := !sender.Role.IsFullReplica()
@@ -81,11 +87,22 @@ func (n *namedRequests) replayWithoutScope(write *Write, resolved scopedName) (*
 	if response, isFound, err := n.replayNamed(key, write); isFound || err != nil {
 		return response, err
 	}
-	leafName := write.Access.Sender.Name
-	return nil, protocol.Errorf(protocol.CodeInvalidArgument,
+	return nil, newMissingScopeError(resolved.name, write.Access.Sender.Name)
+}
+
+// CheckQueuedScope refuses the name of a write that leaf queues for an etcd caller, unless it has the scope of leaf.
+func CheckQueuedScope(name string, leaf *membership.Member) error {
+	if _, _, hasScope := protocol.CutRequestScope(name); !hasScope && name != "" {
+		return newMissingScopeError(name, leaf.Name)
+	}
+	return CheckScopeOfSender(name, leaf)
+}
+
+func newMissingScopeError(name, leafName string) error {
+	return protocol.Errorf(protocol.CodeInvalidArgument,
 		"request ID %q is in the scope of the voters and followers, which leaf %q may not use; "+
 			"give each write through this leaf a request-id of the form %q",
-		resolved.name, leafName, protocol.FormatScopedName("ID", leafName))
+		name, leafName, protocol.FormatScopedName("ID", leafName))
 }
 
 // replayOfVersion1 returns the outcome that cluster version 1 has stored for a leaf's caller, in the shared scope.
