@@ -71,6 +71,7 @@ func New(config Config) (*Client, error) {
 	if fences != nil {
 		rpcConfig.InheritedFences = fences.loaded
 		rpcConfig.HasLinkedFence = true
+		rpcConfig.PrepareWrite = fences.own.prepareWrite
 	}
 	for _, seed := range config.Seeds {
 		transportConfig.Seeds = append(transportConfig.Seeds, transport.Seed(seed))
@@ -93,6 +94,9 @@ func New(config Config) (*Client, error) {
 	}
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
 	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFiles: fences}
+	if fences != nil {
+		fences.own.path = fences.getProcessFencePath(c.rpc.GetFence().ID)
+	}
 	c.spare = rpc.NewSpare(c.rpc)
 	c.outbox = newOutboxLink(c, &config, privateKey)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())

@@ -105,7 +105,7 @@ type Config struct {
 	Dial func(ctx context.Context, address string) (net.Conn, error) `toml:"-"`
 	// SharesWriteFence is for short processes that run one after another, as the commands of a script do. A write with an
 	// unknown outcome then also applies before those of each such client that is opened after [Client.Close], or never.
-	// Close records it in a file beside PeerCacheFile.
+	// So does the write of a killed process. Both need a file beside PeerCacheFile, which the first write syncs.
 	SharesWriteFence bool `toml:"-"`
 	// Logger receives connection events. The default discards them.
 	Logger *slog.Logger `toml:"-"`

@@ -19,10 +19,12 @@ const fenceFormat = ".fence-%x-%d"
 
 // fenceFiles passes write fences between processes. One that ends after an unknown outcome leaves an empty file beside
 // the peer cache. The next raises that fence, which no live process uses, and deletes the file.
+// A killed process leaves its processFenceFile instead.
 type fenceFiles struct {
 	cachePath string
 	shared    sharedFenceFile
 	loaded    []protocol.Fence
+	own       processFenceFile
 }
 
 // loadFenceFiles lists the fences beside cachePath, and deletes those that are too old for any attempt to survive.
@@ -32,6 +34,10 @@ func loadFenceFiles(cachePath string) *fenceFiles {
 	for _, entry := range entries {
 		suffix, hasPrefix := strings.CutPrefix(entry.Name(), filepath.Base(cachePath))
 		if !hasPrefix {
+			continue
+		}
+		if fence, isKilled := readProcessFence(cachePath, suffix); isKilled {
+			files.loaded = append(files.loaded, fence)
 			continue
 		}
 		fence, err := files.readFence(suffix)
@@ -68,7 +74,9 @@ func (f *fenceFiles) mirrorEpochs(minEpoch uint64) error {
 			return err
 		}
 		for _, fence := range loadFenceFiles(f.cachePath).loaded {
-			minEpoch = max(minEpoch, fence.Epoch)
+			if fence.Epoch != protocol.FinalFenceEpoch { // which would leave no higher epoch to any linked fence
+				minEpoch = max(minEpoch, fence.Epoch)
+			}
 		}
 		if epoch, _ := f.shared.readEpoch(); epoch >= minEpoch {
 			return nil
@@ -81,7 +89,14 @@ func (f *fenceFiles) getPath(fence protocol.Fence) string {
 	if fence.ID == protocol.SharedFenceID {
 		return string(f.shared)
 	}
+	if fence.Epoch == protocol.FinalFenceEpoch {
+		return f.getProcessFencePath(fence.ID)
+	}
 	return f.cachePath + fmt.Sprintf(fenceFormat, fence.ID, fence.Epoch)
+}
+
+func (f *fenceFiles) getProcessFencePath(id uint64) string {
+	return f.cachePath + fmt.Sprintf(processFenceFormat, id)
 }
 
 // save discards each loaded fence that is not in unrecorded, and creates the files of the new ones.
@@ -112,7 +127,9 @@ func (c *Client) saveFences() error {
 	if c.fenceFiles == nil {
 		return nil
 	}
-	return c.fenceFiles.save(c.rpc.ListUnrecordedFences())
+	err := c.fenceFiles.save(c.rpc.ListUnrecordedFences())
+	c.fenceFiles.own.close(err == nil)
+	return err
 }
 
 // FenceAbandonedWrites returns once each earlier write with an unknown outcome has applied or can no longer apply.

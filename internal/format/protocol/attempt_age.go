@@ -32,3 +32,13 @@ func (id *RequestID) CheckAttemptAge(clusterTime time.Duration) error {
 	err.ClusterTime = clusterTime
 	return err
 }
+
+// CheckInputAge refuses an attempt with name that may have waited for inputAge in a paused node. Its caller may have
+// repeated it elsewhere, and the cluster may have forgotten that outcome since. An empty name passes.
+func CheckInputAge(name string, inputAge time.Duration) *Error {
+	if name == "" || inputAge == 0 || inputAge < GetMaxAttemptAge(name) {
+		return nil
+	}
+	return Errorf(CodeUnavailable, "the node was paused %v ago, and request ID %q allows a delay of %v; repeat the call",
+		inputAge.Round(time.Second), name, GetMaxAttemptAge(name))
+}

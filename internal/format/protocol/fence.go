@@ -1,6 +1,9 @@
 package protocol
 
-import "time"
+import (
+	"math/rand/v2"
+	"time"
+)
 
 // FenceRetention is how long the cluster remembers an epoch. It is far above the lifetime of a stalled connection.
 const FenceRetention = time.Hour
@@ -23,6 +26,12 @@ const (
 	aliasFencePrefix = 0xfe9d
 	linkedFenceShift = 48
 )
+
+// FinalFenceEpoch excludes every attempt of a process that has ended with an unknown epoch.
+const FinalFenceEpoch = 1 << 62
+
+// NewFenceID returns a random ID that is neither linked nor an alias, whose prefixes have the top bit.
+func NewFenceID() uint64 { return rand.Uint64()>>1 | 1 }
 
 // LinkFenceID turns a random ID into that of a linked fence.
 func LinkFenceID(id uint64) uint64 {

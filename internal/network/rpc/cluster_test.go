@@ -59,6 +59,7 @@ type fakeNode struct {
 	name       string
 	key        identity.Key
 	transport  *transport.Transport
+	server     *nativeapi.Server
 	ownMembers atomic.Pointer[membership.List] // replaces the list of the cluster
 	// projections, if set, has followed the lists up to ownMembers.
 	projections atomic.Pointer[projection.Tracker]
@@ -106,10 +107,10 @@ func startFakeCluster(t *testing.T) *fakeCluster {
 	c.elect(c.voters[0], c.voters...)
 	for _, node := range nodes {
 		node.transport.SetMembers(c.members)
-		server := nativeapi.Register(node.transport, node)
+		node.server = nativeapi.Register(node.transport, node)
 		require.NoError(t, node.transport.Start())
 		t.Cleanup(func() {
-			server.Close()
+			node.server.Close()
 			node.transport.Close()
 		})
 	}

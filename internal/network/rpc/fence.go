@@ -2,7 +2,6 @@ package rpc
 
 import (
 	"errors"
-	"math/rand/v2"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/version"
@@ -35,15 +34,19 @@ type writeFence struct {
 }
 
 func newWriteFence(inherited []protocol.Fence, isLinked bool) writeFence {
-	id := rand.Uint64() | 1
-	id &^= 1 << 63 // which the prefixes of linked fences and of aliases have
+	id := protocol.NewFenceID()
 	if isLinked {
 		id = protocol.LinkFenceID(id)
 	}
 	return writeFence{current: protocol.Fence{ID: id}, inherited: slices.Clone(inherited)}
 }
 
-// adopt takes the epoch of a refusal. It is above the current one only if the fence is linked.
+// resume replaces the new fence by that of an ended process, which may have abandoned a revocation too.
+func (f *writeFence) resume(continued protocol.Fence) {
+	f.current, f.revocationEpoch = continued, continued.Epoch
+}
+
+// adopt takes the epoch of a refusal. It is above the current one only if the fence is linked or resumed.
 func (f *writeFence) adopt(epoch uint64) {
 	if epoch > f.current.Epoch {
 		f.current.Epoch = epoch - 1
@@ -178,6 +181,13 @@ func (c *Client) RaiseFence() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.fence.raise()
+}
+
+// GetFence returns the fence of the next attempt.
+func (c *Client) GetFence() protocol.Fence {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.fence.current
 }
 
 // ListUnrecordedFences returns the fences, inherited or of c, below which an abandoned write may still apply.

@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/projection"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -41,7 +42,8 @@ type Server struct {
 	transport        *transport.Transport
 	handlers         *transport.HandlerGroup
 	lastStreamNumber atomic.Uint64
-	gateway          *Server // serves the leaves; nil without EnableGateway
+	gateway          *Server               // serves the leaves; nil without EnableGateway
+	pauses           *suspend.PauseMonitor // nil without SetPauseMonitor
 
 	mutex     sync.Mutex // guards the fields below
 	streams   map[*requestStream]struct{}

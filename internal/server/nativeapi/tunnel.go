@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -48,8 +49,8 @@ func (s *Server) serveTunnel(ctx context.Context, entry *transport.Stream) {
 		return
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return copyFrames(exit, entry) })
-	group.Go(func() error { return copyFrames(entry, exit) })
+	group.Go(func() error { return s.copyFrames(exit, entry) })
+	group.Go(func() error { return s.copyFrames(entry, exit) })
 	select {
 	case <-ctx.Done():
 	case <-exit.Draining(): // the next tunnel gets the better connection
@@ -59,11 +60,18 @@ func (s *Server) serveTunnel(ctx context.Context, entry *transport.Stream) {
 	_ = group.Wait()
 }
 
-func copyFrames(destination, source *transport.Stream) error {
+// SetPauseMonitor makes s end its tunnels after a pause. It must precede the first tunnel.
+func (s *Server) SetPauseMonitor(pauses *suspend.PauseMonitor) { s.pauses = pauses }
+
+// copyFrames does not see the request IDs, so it takes each frame for an attempt with the shortest window.
+func (s *Server) copyFrames(destination, source *transport.Stream) error {
 	for {
 		frameType, payload, err := source.ReadFrame()
 		if err != nil {
 			return err
+		}
+		if age := s.pauses.GetInputAge(); age >= protocol.MinRequestWindow/protocol.TransitDivisor {
+			return fmt.Errorf("a frame of the tunnel may have waited for %v while the node was paused", age)
 		}
 		if err := destination.WriteFrame(frameType, payload); err != nil {
 			return err

@@ -12,6 +12,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/share"
+	"github.com/delvane/peerlog/internal/base/suspend"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -95,6 +96,8 @@ type Config struct {
 	// GetStatus returns the node's status as JSON, as far as caller may see it.
 	GetStatus func(caller Caller) []byte
 
+	// Pauses may be nil.
+	Pauses *suspend.PauseMonitor
 	// MemoryBytes is the memory that the node plans with, of which the limits on reads and watches are fractions.
 	MemoryBytes int64
 	// Limits reports the use of each limit. It may be nil.
