@@ -226,6 +226,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A timed-out write made other writes of its client fail](bug-fenced-write-gives-up.md)
 - [A follower refused etcd writes within the voters' limit](bug-follower-request-limit.md)
 - [One in 64 hexadecimal request IDs was refused](bug-hex-request-id.md)
+- [A killed command left no fence](bug-killed-command-leaves-no-fence.md)
 - [A timed-out write overwrote the next write of its client](bug-late-write.md)
 - [An interrupted grant overtook a later revocation](bug-no-op-command-sends-no-fence.md)
 - [An order with a very long backlog stalls](bug-order-backlog-stalls.md)
@@ -267,6 +268,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A log consumer skipped the rest of a transaction](bug-consumer-skips-rest-of-transaction.md)
 - [A range delete of long keys was refused below its limit](bug-delete-spends-read-budget.md)
 - [A cancelled etcd read sometimes kept the memory of its response](bug-dropped-response-memory.md)
+- [`/v1/enqueue` ignored the scope of a request ID](bug-enqueue-ignores-scope.md)
 - [A lagging voter refused an etcd read as an internal error](bug-etcd-lagging-read-internal.md)
 - [The etcd API replied before its own node had the write](bug-etcd-reply-before-apply.md)
 - [etcd's `Status` reported an error on a healthy leaf](bug-etcd-status-hidden-on-leaf.md)
@@ -276,6 +278,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
 - [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
 - [A node that lagged called a committed revision a future one](bug-future-revision-on-lagging-node.md)
+- [The JSON gateway made a call without its request ID](bug-gateway-drops-request-id.md)
 - [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
 - [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
 - [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)

@@ -14,7 +14,7 @@ import (
 //	etcd, no certificate    NAME;scope=LEAF LEAF's first key         LEAF, voters and followers
 //	etcd, no certificate    NAME            shared (the zero key)    voters and followers
 //
-// A leaf signs the queued writes of its etcd callers with its own key, so their names are resolved as in the second row.
+// A leaf signs the queued writes of its etcd callers with its own key. Their names are resolved as in the second row.
 //
 // A leaf is not trusted, so it can neither read, block nor evict the outcomes of another scope. Below cluster version
 // 3 the route decides instead, as it does under a leader of version 2: a leaf's callers have that leaf's scope,
