@@ -109,6 +109,13 @@ func (c *Client) claimJob(
 	if request.Interrupt == nil {
 		request.Interrupt = c.ctx
 	}
+	ranges := []Range{Prefix(request.QueuePrefix), Prefix(request.ClaimPrefix)}
+	if request.DeadLetterPrefix != "" {
+		ranges = append(ranges, Prefix(request.DeadLetterPrefix))
+	}
+	if err := c.committers.waitForRanges(ctx, ranges...); err != nil {
+		return nil, convertError(err, true)
+	}
 	job, err := jobqueue.Claim(ctx, c.rpc, request)
 	return job, convertError(err, true)
 }
@@ -162,6 +169,9 @@ func (c *Claim) Retry(ctx context.Context, delay time.Duration) error {
 func (c *Client) RetryClaim(
 	ctx context.Context, claimedKey string, createIndex uint64, delay time.Duration, id ...RequestID,
 ) (DelayResult, error) {
+	if err := c.committers.waitForAllEffects(ctx); err != nil {
+		return convertDelayResult(nil, err)
+	}
 	return convertDelayResult(jobqueue.Retry(ctx, c.rpc, claimedKey, createIndex, delay, getRequestID(id).Name))
 }
 
@@ -172,6 +182,9 @@ func (c *Client) RetryClaim(
 func (c *Client) PutDelayed(
 	ctx context.Context, key string, value []byte, delay time.Duration, id ...RequestID,
 ) (DelayResult, error) {
+	if err := c.committers.waitForRanges(ctx, Key(key), Key(protocol.DelayedJobPrefix+key)); err != nil {
+		return convertDelayResult(nil, err)
+	}
 	return convertDelayResult(jobqueue.PutDelayed(ctx, c.rpc, key, value, delay, getRequestID(id).Name))
 }
 

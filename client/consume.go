@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,8 @@ import (
 const (
 	// idleCursorInterval is how often a consumer with no events moves its cursor, so that retention does not pass it.
 	idleCursorInterval = time.Minute
+	// positionSaveInterval is how often a consumer saves its position within a batch of events that have no operations.
+	positionSaveInterval = 100 * time.Millisecond
 	// maxUncommittedBytes bounds the operations of one consumer, or of one member of a group, that await their commit.
 	maxUncommittedBytes = 32 << 20
 )
@@ -23,9 +26,8 @@ const (
 // they say, or else at the beginning of the log.
 //
 // The operations that handle returns commit together with the cursor, so they apply exactly once for each event.
-// Any other effect of handle can be repeated after a crash. The operations of many events share a transaction, which
-// commits while handle gets the next events. A blocking call of this Client that reads or writes one of their keys
-// waits for that commit, so handle reads the effects of all earlier events.
+// Any other effect of handle can be repeated after a crash. The operations commit before handle gets the next event,
+// so each event that has some costs one write. See [WithBatchedCommits] for more throughput.
 //
 // It runs until ctx ends or there is an error, and a new call continues from the stored cursor. The error is
 // [ErrCompareFailed] if another consumer has moved the cursor, and [ErrCompacted] if the log has lost the next event.
@@ -43,7 +45,23 @@ func (c *Client) ConsumeLog(
 		handle:  handle,
 		target:  commitTarget{client: c, order: order, cursorKey: cursorKey, maxPendingBytes: maxUncommittedBytes},
 	}
+	if collectWatchOptions(keys, options).batchesCommits {
+		reader.target.cursorSuffix = runIDSeparator + rand.Text()
+	}
 	return reader.run(ctx, ctx)
+}
+
+// WithBatchedCommits makes [Client.ConsumeLog] and [Client.ConsumeGroup] commit the operations of many events together,
+// while the handler gets the next events. It has no effect on a watch.
+//
+// The handler must then use the cluster only through blocking calls of the consumer's own Client. Each waits for the
+// uncommitted operations that conflict with it, and fails with [ErrUnavailable] if their commit has failed. Another
+// Client, a [Mirror] and [Client.TxnAsync] do not wait, so they can miss or overtake the effects of earlier events.
+//
+// It is off by default for that reason. Over round trips of 20 to 45 ms it raises about 40 events/s for each
+// partition to tens of thousands; see journal/consumer-commit-default.md.
+func WithBatchedCommits() WatchOption {
+	return func(request *watchOptions) { request.batchesCommits = true }
 }
 
 // checkNotSelected refuses a consumer that would get an event for each update of its own cursorKey.
@@ -67,8 +85,12 @@ type consumer struct {
 	handle  func(Event) ([]Op, error)
 	target  commitTarget
 
-	// position is after the last event that the committer has got.
-	position Cursor
+	// position is after the last handled event. hasUnsavedEvents is set if it has moved since savedAt.
+	position         Cursor
+	hasUnsavedEvents bool
+	savedAt          time.Time
+	// isBeforeStartTime is set while the log may still get events before the time of Since.
+	isBeforeStartTime bool
 }
 
 // run reads events until readCtx ends, and commits their effects until commitCtx ends. readCtx must end no later.
@@ -77,10 +99,22 @@ func (c *consumer) run(readCtx, commitCtx context.Context) error {
 	if err != nil {
 		return err
 	}
+	request := collectWatchOptions(c.keys, c.options)
+	if modIndex == 0 && request.SinceUnixMillis != 0 {
+		isReached, err := c.target.client.waitForStartTime(readCtx, request)
+		if err != nil {
+			return err
+		}
+		c.isBeforeStartTime = !isReached
+	}
+	c.target.batchesCommits = request.batchesCommits
 	readCtx, stopReading := context.WithCancel(readCtx)
 	defer stopReading()
 	effects := startCommitter(commitCtx, c.target, modIndex, stopReading)
 	err = c.readEvents(readCtx, effects, modIndex != 0)
+	if c.hasUnsavedEvents && commitCtx.Err() == nil {
+		_ = c.savePosition(effects, nil) // finish returns the error
+	}
 	return cmp.Or(effects.finish(), err)
 }
 
@@ -129,10 +163,10 @@ func (c *consumer) selectStart(request *watchOptions, isCursorStored bool) {
 }
 
 func (c *consumer) consumeBatch(ctx context.Context, batch Batch, effects *committer) error {
-	if len(batch.Events) == 0 && batch.LogIndex >= c.position.LogIndex() {
+	if len(batch.Events) == 0 && batch.LogIndex >= c.position.LogIndex() && !c.isBeforeStartTime {
 		// The first batch is empty. Its commit fixes the start, and finds a missing grant before any event is handled.
 		c.position = cursor.NewAfterIndex(batch.LogIndex)
-		return cmp.Or(effects.add(c.position, nil), effects.flush())
+		return cmp.Or(c.savePosition(effects, nil), effects.flush())
 	}
 	for index, event := range batch.Events {
 		if err := ctx.Err(); err != nil {
@@ -142,13 +176,22 @@ func (c *consumer) consumeBatch(ctx context.Context, batch Batch, effects *commi
 		if err != nil {
 			return err
 		}
-		if len(operations) == 0 && index < len(batch.Events)-1 {
+		c.position, c.hasUnsavedEvents, c.isBeforeStartTime = event.Cursor, true, false
+		if len(operations) == 0 && index < len(batch.Events)-1 && time.Since(c.savedAt) < positionSaveInterval {
 			continue
 		}
-		c.position = event.Cursor
-		if err := effects.add(c.position, operations); err != nil {
+		if err := c.savePosition(effects, operations); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+// savePosition commits the position with the operations of its event. Without batched commits, it waits for them.
+func (c *consumer) savePosition(effects *committer, operations []Op) error {
+	c.hasUnsavedEvents, c.savedAt = false, time.Now()
+	if err := effects.add(c.position, operations); err != nil || len(operations) == 0 || c.target.batchesCommits {
+		return err
+	}
+	return effects.flush()
 }

@@ -38,7 +38,7 @@ func consumeIndex(
 	t *testing.T, c *client.Client, prefix string, logIndex uint64, handle func(client.Event) ([]client.Op, error),
 ) error {
 	return c.ConsumeLog(t.Context(), prefix+"cursor", client.Key(prefix+"in"), handle,
-		client.FromIndex(logIndex), client.ThroughIndex(logIndex))
+		client.FromIndex(logIndex), client.ThroughIndex(logIndex), client.WithBatchedCommits())
 }
 
 func TestConsumerCommitsManyEventsTogetherAndCopiesTheirValues(t *testing.T) {

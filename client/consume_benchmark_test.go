@@ -56,7 +56,7 @@ func (b consumerBenchmark) produceEvents(eventsPerSecond int) {
 }
 
 // measure runs memberCount calls of consume until every invoice exists, and verifies that each was put once.
-func (b consumerBenchmark) measure(memberCount int, consume func(context.Context, *client.Client, eventHandler) error) {
+func (b consumerBenchmark) measure(memberCount int, consume consumeFunc) {
 	ctx, cancel := context.WithCancel(b.Context())
 	var members sync.WaitGroup
 	defer members.Wait()
@@ -91,23 +91,36 @@ func (b consumerBenchmark) measure(memberCount int, consume func(context.Context
 	}
 }
 
-func BenchmarkConsumerBacklog(b *testing.B) {
-	benchmark := startConsumerBenchmark(b)
-	benchmark.produceEvents(50_000)
-	benchmark.measure(1, func(ctx context.Context, member *client.Client, handle eventHandler) error {
-		return member.ConsumeLog(ctx, "cursor", client.Prefix("truck/"), handle)
-	})
+type consumeFunc = func(context.Context, *client.Client, eventHandler) error
+
+func newLogConsumer(options ...client.WatchOption) consumeFunc {
+	return func(ctx context.Context, member *client.Client, handle eventHandler) error {
+		return member.ConsumeLog(ctx, "cursor", client.Prefix("truck/"), handle, options...)
+	}
 }
 
-func consumeAsGroup(ctx context.Context, member *client.Client, handle eventHandler) error {
-	return member.ConsumeGroup(ctx, client.Group{Name: "billing"}, client.Prefix("truck/"), handle,
-		client.Match("truck/*/done/"))
+func newGroupConsumer(options ...client.WatchOption) consumeFunc {
+	options = append(options, client.Match("truck/*/done/"))
+	return func(ctx context.Context, member *client.Client, handle eventHandler) error {
+		return member.ConsumeGroup(ctx, client.Group{Name: "billing"}, client.Prefix("truck/"), handle, options...)
+	}
+}
+
+func measureBacklog(b *testing.B, memberCount int, consume consumeFunc) {
+	benchmark := startConsumerBenchmark(b)
+	benchmark.produceEvents(50_000)
+	benchmark.measure(memberCount, consume)
+}
+
+func BenchmarkUnbatchedLog(b *testing.B)   { measureBacklog(b, 1, newLogConsumer()) }
+func BenchmarkUnbatchedGroup(b *testing.B) { measureBacklog(b, 3, newGroupConsumer()) }
+
+func BenchmarkConsumerBacklog(b *testing.B) {
+	measureBacklog(b, 1, newLogConsumer(client.WithBatchedCommits()))
 }
 
 func BenchmarkGroupBacklog(b *testing.B) {
-	benchmark := startConsumerBenchmark(b)
-	benchmark.produceEvents(50_000)
-	benchmark.measure(3, consumeAsGroup)
+	measureBacklog(b, 3, newGroupConsumer(client.WithBatchedCommits()))
 }
 
 // BenchmarkGroupLive reports just under 30,000 events/s if the group keeps up with its producer.
@@ -116,5 +129,5 @@ func BenchmarkGroupLive(b *testing.B) {
 	var producer sync.WaitGroup
 	defer producer.Wait()
 	producer.Go(func() { benchmark.produceEvents(30_000) })
-	benchmark.measure(3, consumeAsGroup)
+	benchmark.measure(3, newGroupConsumer(client.WithBatchedCommits()))
 }

@@ -7,7 +7,6 @@ import (
 	"math"
 	"slices"
 	"sync"
-	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/base/syncutil"
@@ -22,12 +21,18 @@ type commitTarget struct {
 	// guards must hold for each commit. There is at most one.
 	guards          []Compare
 	maxPendingBytes int
+	// batchesCommits lets several transactions be in flight. Then guards or cursorSuffix must exclude other consumers.
+	batchesCommits bool
+	// cursorSuffix follows the cursor in the value of cursorKey.
+	cursorSuffix string
 }
 
-// committer commits effects together with their cursor, in order, with many transactions in flight.
+// committer commits effects together with their cursor, in order.
 //
-// Each transaction requires the cursor that its predecessor saves. So after one that fails, the later ones change
-// nothing, and the effects of an event apply only in the write that moves the cursor across that event.
+// Each transaction requires the cursor key as its predecessor leaves it: by the mod index, or by the value if that
+// predecessor is still in flight. The position alone would not do, because another consumer saves the same one. So
+// after a transaction that fails, the later ones change nothing, and the effects of an event apply only in the write
+// that moves the cursor across that event.
 type committer struct {
 	commitTarget
 	// wakeups tells run that commits or isFinishing has changed.
@@ -36,9 +41,10 @@ type committer struct {
 
 	mutex sync.Mutex // guards the fields below
 	// commits has the uncommitted effects. The first sentCount of them are in flight.
-	commits        []*commit
-	sentCount      int
-	writes         writeIndex
+	commits   []*commit
+	sentCount int
+	// writes has the keys that those effects put or delete, and uses the other keys and the topics that they name.
+	writes, uses   effectIndex
 	pendingBytes   int
 	maxEffectCount int
 	// expectedCursor holds while the cursor key is as the last successful commit has left it.
@@ -57,15 +63,17 @@ func startCommitter(ctx context.Context, target commitTarget, modIndex uint64, o
 		commitTarget:   target,
 		wakeups:        make(chan struct{}, 1),
 		stopped:        make(chan struct{}),
-		writes:         writeIndex{latestByKey: map[string]uint64{}},
+		writes:         effectIndex{latestByKey: map[string]uint64{}},
+		uses:           effectIndex{latestByKey: map[string]uint64{}},
 		maxEffectCount: math.MaxInt,
 		expectedCursor: ModIndex(target.cursorKey).Equal(modIndex),
 		progressed:     make(chan struct{}),
 	}
-	target.client.committers.add(c)
+	if target.batchesCommits {
+		target.client.committers.add(c)
+	}
 	go func() {
 		defer close(c.stopped)
-		defer target.client.committers.remove(c)
 		if err := c.run(ctx); err != nil {
 			onFailure()
 		}
@@ -84,8 +92,13 @@ func (c *committer) add(position Cursor, operations []Op) error {
 	}
 	c.addedCount++
 	added.number = c.addedCount
-	added.dependency = c.writes.findDependency(&protocol.Txn{Then: added.operations})
-	c.writes.addEffect(added)
+	visitKeys(&protocol.Txn{Then: added.operations}, func(keys protocol.KeyRange, access keyAccess) {
+		if access != accessAppend {
+			added.dependency = max(added.dependency, c.writes.findLatest(keys))
+		}
+	})
+	c.writes.addRanges(added.writes, added.number)
+	c.uses.addRanges(added.uses, added.number)
 	c.pendingBytes += added.sizeBytes
 	c.assignCommitLocked(added)
 	return nil
@@ -114,15 +127,38 @@ func (c *committer) finish() error {
 	c.mutex.Unlock()
 	syncutil.Notify(c.wakeups)
 	<-c.stopped
+	c.client.committers.remove(c) // no earlier, because after a failure the handler may still make calls
 	return c.err
 }
 
-// waitForEffects waits until no uncommitted effect writes a key that txn uses.
+// findConflictLocked returns the number of the latest uncommitted effect that writes a key which txn uses, or uses a
+// key or topic which txn writes. With a nil txn, it returns that of the latest effect.
+func (c *committer) findConflictLocked(txn *protocol.Txn) (number uint64) {
+	if txn == nil {
+		return c.addedCount
+	}
+	visitKeys(txn, func(keys protocol.KeyRange, access keyAccess) {
+		number = max(number, c.writes.findLatest(keys))
+		if access != accessRead {
+			number = max(number, c.uses.findLatest(keys))
+		}
+	})
+	return number
+}
+
+// waitForEffects implements the method of committerSet for this committer.
 func (c *committer) waitForEffects(ctx context.Context, txn *protocol.Txn) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	number := c.writes.findDependency(txn)
-	return c.waitUntilLocked(ctx, func() bool { return c.committedCount >= number })
+	number := c.findConflictLocked(txn)
+	isCommitted := func() bool { return c.committedCount >= number }
+	if err := c.waitUntilLocked(ctx, isCommitted); err != nil || isCommitted() {
+		return err
+	}
+	// c.err is not wrapped, because the caller would take a cause such as ErrKeyNotFound for the result of its own call.
+	return protocol.Errorf(protocol.CodeUnavailable,
+		"the call depends on operations of the consumer with the cursor key %q, whose commit has failed: %v",
+		c.cursorKey, c.err)
 }
 
 // waitUntilLocked also returns nil once the committer has failed. Its only error is that of ctx.
@@ -156,7 +192,7 @@ func (c *committer) run(ctx context.Context) error {
 				if err == nil && !outcome.Succeeded {
 					err = fmt.Errorf("%w: another consumer has changed the cursor key %q", ErrCompareFailed, c.cursorKey)
 				}
-				result <- err
+				result <- commitResult{logIndex: outcome.LogIndex, err: err}
 			}, InOrder(c.order))
 		}
 		oldestResult, isFinished := c.getOldestResult()
@@ -165,8 +201,8 @@ func (c *committer) run(ctx context.Context) error {
 		}
 		select {
 		case <-c.wakeups:
-		case err := <-oldestResult:
-			if err := c.recordResult(err); err != nil {
+		case result := <-oldestResult:
+			if err := c.recordResult(result); err != nil {
 				return err
 			}
 		}
@@ -174,20 +210,21 @@ func (c *committer) run(ctx context.Context) error {
 }
 
 // takeNextTxn returns a nil result if none is due. The last commit can still grow, so it waits for the others.
-func (c *committer) takeNextTxn() (txn Txn, result chan<- error) {
+func (c *committer) takeNextTxn() (txn Txn, result chan<- commitResult) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if unsentCount := len(c.commits) - c.sentCount; unsentCount == 0 || (unsentCount == 1 && c.sentCount > 0) {
+	unsentCount := len(c.commits) - c.sentCount
+	if unsentCount == 0 || (c.sentCount > 0 && (unsentCount == 1 || !c.batchesCommits)) {
 		return Txn{}, nil
 	}
 	next, expectedCursor := c.commits[c.sentCount], c.expectedCursor
 	if c.sentCount > 0 {
-		expectedCursor = Value(c.cursorKey).Equal(c.commits[c.sentCount-1].encodeCursor())
+		expectedCursor = Value(c.cursorKey).Equal(c.encodeCursor(c.commits[c.sentCount-1]))
 	}
 	c.sentCount++
-	next.result = make(chan error, 1)
+	next.result = make(chan commitResult, 1)
 	txn.If = slices.Concat(c.guards, []Compare{expectedCursor, newCursorMarker(c.cursorKey)})
-	txn.Then = append(make([]Op, 0, 1+next.elementCount), OpPut(c.cursorKey, next.encodeCursor()))
+	txn.Then = append(make([]Op, 0, 1+next.elementCount), OpPut(c.cursorKey, c.encodeCursor(next)))
 	for _, committed := range next.effects {
 		for _, operation := range committed.operations {
 			txn.Then = append(txn.Then, Op{operation})
@@ -196,11 +233,16 @@ func (c *committer) takeNextTxn() (txn Txn, result chan<- error) {
 	return txn, next.result
 }
 
+// encodeCursor returns the value that saved gives the cursor key.
+func (c *committer) encodeCursor(saved *commit) []byte {
+	return []byte(saved.effects[len(saved.effects)-1].cursor.String() + c.cursorSuffix)
+}
+
 // newCursorMarker returns the last compare of a write whose put of key undo must not revert.
 func newCursorMarker(key string) Compare { return Version(key).Less(protocol.CursorBound) }
 
 // getOldestResult returns a nil channel if no transaction is in flight.
-func (c *committer) getOldestResult() (result <-chan error, isFinished bool) {
+func (c *committer) getOldestResult() (result <-chan commitResult, isFinished bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.commits) == 0 {
@@ -210,17 +252,18 @@ func (c *committer) getOldestResult() (result <-chan error, isFinished bool) {
 }
 
 // recordResult takes the result of the oldest commit, and returns the error that ends the committer.
-func (c *committer) recordResult(err error) error {
+func (c *committer) recordResult(result commitResult) error {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	oldest := c.commits[0]
-	switch {
+	switch err := result.err; {
 	case err == nil:
 		invariants.Assert(oldest.effects[0].number == c.committedCount+1, "effects have committed out of order")
 		for _, committed := range oldest.effects {
-			c.writes.removeEffect(committed)
+			c.writes.removeRanges(committed.writes, committed.number)
+			c.uses.removeRanges(committed.uses, committed.number)
 		}
-		c.expectedCursor = Value(c.cursorKey).Equal(oldest.encodeCursor())
+		c.expectedCursor = ModIndex(c.cursorKey).Equal(result.logIndex)
 		c.committedCount += uint64(len(oldest.effects))
 		c.pendingBytes -= oldest.sizeBytes
 		c.commits[0], c.commits = nil, c.commits[1:]
@@ -250,33 +293,4 @@ func isRefusalOfContent(err error) bool {
 
 func matchesAny(err error, causes ...error) bool {
 	return slices.ContainsFunc(causes, func(cause error) bool { return errors.Is(err, cause) })
-}
-
-// committerSet has the running committers of a client.
-type committerSet struct {
-	count      atomic.Int64
-	committers sync.Map
-}
-
-func (s *committerSet) add(added *committer) {
-	s.count.Add(1)
-	s.committers.Store(added, nil)
-}
-
-func (s *committerSet) remove(removed *committer) {
-	s.committers.Delete(removed)
-	s.count.Add(-1)
-}
-
-// waitForEffects keeps a handler from reading a value that the effect of an earlier event replaces.
-func (s *committerSet) waitForEffects(ctx context.Context, txn *protocol.Txn) error {
-	if s.count.Load() == 0 {
-		return nil
-	}
-	for running := range s.committers.Range {
-		if err := running.(*committer).waitForEffects(ctx, txn); err != nil {
-			return err
-		}
-	}
-	return nil
 }

@@ -25,7 +25,8 @@ type effect struct {
 	// elementCount counts the operations and compares, nested ones included.
 	elementCount int
 	sizeBytes    int
-	writes       []protocol.KeyRange
+	// writes has the keys that it puts or deletes, and uses the keys that it compares or reads, and its topics.
+	writes, uses []protocol.KeyRange
 	// dependency is the number of the latest earlier effect that writes a key which this one uses, or 0. The two cannot
 	// share a transaction, which writes each key once and evaluates all of its compares first.
 	dependency uint64
@@ -37,9 +38,11 @@ func newEffect(position Cursor, operations []Op) *effect {
 	created := &effect{cursor: position, operations: txn.Then}
 	created.elementCount = detachValues(&txn)
 	created.sizeBytes = txn.GetSize() + effectOverheadBytes*(1+created.elementCount)
-	visitKeys(&txn, func(keys protocol.KeyRange, isWrite bool) {
-		if isWrite {
+	visitKeys(&txn, func(keys protocol.KeyRange, access keyAccess) {
+		if access == accessWrite {
 			created.writes = append(created.writes, keys)
+		} else {
+			created.uses = append(created.uses, keys)
 		}
 	})
 	return created
@@ -67,10 +70,19 @@ func detachValues(txn *protocol.Txn) (elementCount int) {
 	return elementCount + len(txn.Compares) + len(txn.Then) + len(txn.Else)
 }
 
-// visitKeys passes each range of keys that txn can compare, read or write to visit. An append uses no key.
-func visitKeys(txn *protocol.Txn, visit func(keys protocol.KeyRange, isWrite bool)) {
+// keyAccess is the way in which a transaction uses a range of keys.
+type keyAccess uint8
+
+const (
+	accessRead   keyAccess = iota // a compare or a read
+	accessWrite                   // a put or a delete
+	accessAppend                  // an append to the topic, which changes no key
+)
+
+// visitKeys passes each range of keys and each topic that txn can use to visit.
+func visitKeys(txn *protocol.Txn, visit func(protocol.KeyRange, keyAccess)) {
 	for index := range txn.Compares {
-		visit(txn.Compares[index].KeyRange, false)
+		visit(txn.Compares[index].KeyRange, accessRead)
 	}
 	for _, branch := range [...][]protocol.Operation{txn.Then, txn.Else} {
 		for index := range branch {
@@ -78,65 +90,65 @@ func visitKeys(txn *protocol.Txn, visit func(keys protocol.KeyRange, isWrite boo
 			case protocol.OperationTxn:
 				visitKeys(operation.Txn, visit)
 			case protocol.OperationRange:
-				visit(operation.KeyRange, false)
+				visit(operation.KeyRange, accessRead)
 			case protocol.OperationPut, protocol.OperationDelete:
-				visit(operation.KeyRange, true)
+				visit(operation.KeyRange, accessWrite)
+			case protocol.OperationAppend:
+				visit(operation.KeyRange, accessAppend)
 			}
 		}
 	}
 }
 
-// writeIndex finds the uncommitted effects that write a key.
-type writeIndex struct {
+// effectIndex finds the uncommitted effects that have a key.
+type effectIndex struct {
 	latestByKey map[string]uint64
-	// rangeDeletes is ordered by number.
-	rangeDeletes []rangeDelete
+	// ranges has those of several keys, and is ordered by number.
+	ranges []effectRange
 }
 
-type rangeDelete struct {
+type effectRange struct {
 	keys   protocol.KeyRange
 	number uint64
 }
 
-func (w *writeIndex) addEffect(added *effect) {
-	for _, keys := range added.writes {
+// addRanges takes the ranges of the newest effect, and its number.
+func (i *effectIndex) addRanges(ranges []protocol.KeyRange, number uint64) {
+	for _, keys := range ranges {
 		if keys.IsSingleKey() {
-			w.latestByKey[string(keys.Key)] = added.number
+			i.latestByKey[string(keys.Key)] = number
 		} else {
-			w.rangeDeletes = append(w.rangeDeletes, rangeDelete{keys: keys, number: added.number})
+			i.ranges = append(i.ranges, effectRange{keys: keys, number: number})
 		}
 	}
 }
 
-// removeEffect takes the oldest effect.
-func (w *writeIndex) removeEffect(removed *effect) {
-	for _, keys := range removed.writes {
+// removeRanges takes the ranges of the oldest effect, and its number.
+func (i *effectIndex) removeRanges(ranges []protocol.KeyRange, number uint64) {
+	for _, keys := range ranges {
 		if !keys.IsSingleKey() {
-			w.rangeDeletes = w.rangeDeletes[1:]
-		} else if w.latestByKey[string(keys.Key)] == removed.number {
-			delete(w.latestByKey, string(keys.Key))
+			i.ranges = i.ranges[1:]
+		} else if i.latestByKey[string(keys.Key)] == number {
+			delete(i.latestByKey, string(keys.Key))
 		}
 	}
 }
 
-// findDependency returns the number of the latest effect that writes a key which txn uses, or 0.
-func (w *writeIndex) findDependency(txn *protocol.Txn) (number uint64) {
-	visitKeys(txn, func(keys protocol.KeyRange, _ bool) {
-		for _, deleted := range w.rangeDeletes {
-			if deleted.keys.Overlaps(keys) {
-				number = max(number, deleted.number)
-			}
+// findLatest returns the number of the latest effect that has one of keys, or 0.
+func (i *effectIndex) findLatest(keys protocol.KeyRange) (number uint64) {
+	for _, indexed := range i.ranges {
+		if indexed.keys.Overlaps(keys) {
+			number = indexed.number
 		}
-		if keys.IsSingleKey() {
-			number = max(number, w.latestByKey[string(keys.Key)])
-			return
+	}
+	if keys.IsSingleKey() {
+		return max(number, i.latestByKey[string(keys.Key)])
+	}
+	for key, latest := range i.latestByKey {
+		if keys.Contains([]byte(key)) {
+			number = max(number, latest)
 		}
-		for key, latest := range w.latestByKey {
-			if keys.Contains([]byte(key)) {
-				number = max(number, latest)
-			}
-		}
-	})
+	}
 	return number
 }
 
@@ -146,7 +158,12 @@ type commit struct {
 	elementCount int
 	sizeBytes    int
 	// result is nil until the transaction is sent.
-	result chan error
+	result chan commitResult
+}
+
+type commitResult struct {
+	logIndex uint64
+	err      error
 }
 
 // canAdd reports whether next can join the commit, if that may have maxEffectCount effects.
@@ -160,5 +177,3 @@ func (c *commit) addEffect(next *effect) {
 	c.elementCount += next.elementCount
 	c.sizeBytes += next.sizeBytes
 }
-
-func (c *commit) encodeCursor() []byte { return []byte(c.effects[len(c.effects)-1].cursor.String()) }

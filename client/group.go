@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/consumergroup"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/lock"
 )
 
 const (
@@ -41,8 +42,9 @@ type Group struct {
 // All members must select the same events, with the same PartitionCount and KeySegmentCount. options set the start
 // only of a partition that has no cursor yet, and cannot set an end.
 //
-// A member joins again after an outage or the loss of its lease. It runs until ctx ends, handle fails, or there is
-// an error that time does not resolve, such as [ErrCompacted]. Then its partitions pass to the other members.
+// A member leaves while the node that it reads from is down or cut off. It joins again after an outage, a lack of space
+// or the loss of its lease. It runs until ctx ends, handle fails, or there is an error that time does not resolve, such
+// as [ErrCompacted]. Then its partitions pass to the other members.
 func (c *Client) ConsumeGroup(
 	ctx context.Context, group Group, keys Range, handle func(Event) ([]Op, error), options ...WatchOption,
 ) error {
@@ -57,12 +59,15 @@ func (c *Client) ConsumeGroup(
 	}
 	order := c.NewOrder()
 	defer order.closeInBackground()
+	configKey := consumergroup.MakePrefix(group.Name, consumergroup.KindConfig)
+	monitor := c.startReadNodeMonitor(ctx, configKey, group.TTL)
+	defer func() { monitor.cancel(nil) }()
 	for {
 		member := groupMember{
 			client: c, group: group, configIndex: configIndex, order: order, keys: keys, options: options,
-			handle: markHandlerErrors(handle),
+			handle: monitor.wrapHandler(markHandlerErrors(handle)),
 		}
-		err := member.run(ctx)
+		err := member.run(monitor.ctx)
 		if failure, isFromHandler := errors.AsType[handlerError](err); isFromHandler {
 			return failure.error
 		}
@@ -71,6 +76,9 @@ func (c *Client) ConsumeGroup(
 		}
 		if err := syncutil.Sleep(ctx, rejoinDelay); err != nil {
 			return err
+		}
+		if monitor.ctx.Err() != nil {
+			monitor = c.startReadNodeMonitor(ctx, configKey, group.TTL)
 		}
 	}
 }
@@ -90,7 +98,12 @@ func markHandlerErrors(handle func(Event) ([]Op, error)) func(Event) ([]Op, erro
 
 func isResolvedByRejoining(err error) bool {
 	return !errors.Is(err, ErrClosed) &&
-		matchesAny(err, errMembershipLost, ErrCompareFailed, ErrUnavailable, ErrUnknownOutcome, ErrOverloaded, ErrLocked)
+		(isTemporary(err) || matchesAny(err, errMembershipLost, ErrCompareFailed, ErrLocked))
+}
+
+// isTemporary reports whether time resolves err, by the table that locks and waiting claims use too.
+func isTemporary(err error) bool {
+	return lock.IsTransient(err)
 }
 
 func (g *Group) validate(keys Range, options []WatchOption) error {

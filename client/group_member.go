@@ -38,12 +38,15 @@ type groupMember struct {
 
 // run always returns an error.
 func (m *groupMember) run(parent context.Context) (err error) {
+	if parent.Err() != nil {
+		return context.Cause(parent)
+	}
 	m.lease, err = m.client.NewLease(parent, m.group.TTL)
 	if errors.Is(err, ErrLeaseNotFound) { // it expired before the result of the grant arrived
 		return errMembershipLost
 	}
 	if err != nil {
-		return err
+		return cmp.Or(context.Cause(parent), err)
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer func() {
@@ -146,19 +149,20 @@ func (m *groupMember) rebalance(ctx context.Context, fail context.CancelCauseFun
 func (m *groupMember) ownPartition(readCtx, ctx context.Context, partition int) error {
 	ownerKey := consumergroup.MakeKey(m.group.Name, consumergroup.KindOwner, partition)
 	acquired, err := m.client.Txn(ctx, Txn{
-		If:   []Compare{Missing(ownerKey), Exists(m.makeMemberKey())},
+		// A key with no lease, as after an import, has no owner.
+		If:   []Compare{LeaseOf(ownerKey).Equal(0), Exists(m.makeMemberKey())},
 		Then: []Op{OpPut(ownerKey, nil).WithLease(m.lease.ID())},
 		Else: []Op{OpGet(ownerKey)},
 	})
 	switch {
 	case err != nil:
 		return err
-	case !acquired.Succeeded && len(acquired.Results[0].KeyValues) == 0:
+	case !acquired.Succeeded && (len(acquired.Results[0].KeyValues) == 0 || acquired.Results[0].KeyValues[0].Lease == 0):
 		return errMembershipLost
 	case !acquired.Succeeded:
 		return m.view.WaitForIndex(ctx, acquired.Results[0].KeyValues[0].ModIndex)
 	}
-	guard := CreateIndex(ownerKey).Equal(acquired.LogIndex)
+	guard := ModIndex(ownerKey).Equal(acquired.LogIndex)
 	err = m.newConsumer(partition, guard).run(readCtx, ctx)
 	if isStopped := readCtx.Err() != nil && errors.Is(err, context.Canceled); !isStopped {
 		return err

@@ -101,12 +101,18 @@ func (c *Client) RenewLease(ctx context.Context, lease LeaseID) (LeaseInfo, erro
 
 // RevokeLease ends a lease and deletes its keys.
 func (c *Client) RevokeLease(ctx context.Context, lease LeaseID, id ...RequestID) error {
+	if err := c.committers.waitForAllEffects(ctx); err != nil {
+		return convertError(err, true)
+	}
 	_, err := c.execute(ctx, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: int64(lease), ID: getRequestID(id)})
 	return err
 }
 
 // GetLease describes a lease and lists its keys.
 func (c *Client) GetLease(ctx context.Context, lease LeaseID, options ...ConsistencyOption) (LeaseInfo, error) {
+	if err := c.committers.waitForAllEffects(ctx); err != nil {
+		return LeaseInfo{}, convertError(err, false)
+	}
 	return c.executeLease(ctx, &protocol.Request{Kind: protocol.KindGetLease, Lease: int64(lease), IncludeKeys: true, Read: collectOptions(options).read})
 }
 
@@ -225,6 +231,7 @@ func (l *Lease) Err() error {
 // It works with a context that has already ended, and then waits for at most 2 s. After [ErrUnknownOutcome], the
 // client repeats the revocation until it succeeds or the client is closed.
 func (l *Lease) Revoke(ctx context.Context) error {
+	_ = l.client.committers.waitForAllEffects(ctx) // a failed commit must not prevent the revocation
 	l.cancelHolder(ErrLeaseRevoked)
 	l.startRevocation()
 	isFinished, err := l.revocation.wait(ctx, l.client)

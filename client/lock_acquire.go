@@ -72,6 +72,9 @@ func (l *Lease) TryLock(ctx context.Context, name string, options ...LockOption)
 // GetLockHolder returns the key that holds the lock name. Its CreateIndex is the holder's token. If the lock is
 // free, the error is [ErrKeyNotFound].
 func (c *Client) GetLockHolder(ctx context.Context, name string) (GetResult, error) {
+	if err := c.committers.waitForRanges(ctx, Prefix(name+"/")); err != nil {
+		return GetResult{}, convertError(err, false)
+	}
 	holder, logIndex, err := lock.GetLockHolder(ctx, c.getLockBackend(), []byte(name))
 	if err != nil {
 		return GetResult{}, convertError(err, false)
@@ -109,6 +112,9 @@ func (c *Client) getLockBackend() lock.Backend { return c.rpc.OnNearestVoter() }
 func (l *Lease) acquireLock(parent context.Context, request lock.Request, granting *grantingBackend) (*Lock, error) {
 	if len(request.Name) == 0 {
 		return nil, convertError(protocol.Errorf(protocol.CodeInvalidArgument, "lock name is empty"), true)
+	}
+	if err := l.client.committers.waitForRanges(parent, Prefix(string(request.Name)+"/")); err != nil {
+		return nil, convertAcquireError(parent, err)
 	}
 	ctx, cancel := context.WithCancelCause(parent)
 	defer cancel(nil)

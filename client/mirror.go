@@ -130,7 +130,7 @@ func (m *Mirror) follow(ctx context.Context) error {
 }
 
 func needsReload(err error) bool {
-	return matchesAny(err, ErrCompacted, ErrTooLarge, ErrUnavailable, ErrOverloaded, ErrQuotaExceeded)
+	return isTemporary(err) || matchesAny(err, ErrCompacted, ErrTooLarge)
 }
 
 // Only one goroutine at a time runs load or applyChanges, so they read logIndex without the mutex.

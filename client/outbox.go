@@ -69,6 +69,9 @@ func (o Outbox) queueWrites(ctx context.Context, writes []queued.Write) (ids []s
 	if err := queued.CheckSize(writes); err != nil {
 		return nil, convertError(err, true)
 	}
+	if err := o.link.client.committers.waitForAllEffects(ctx); err != nil {
+		return nil, convertError(err, true)
+	}
 	batch, isSigned := queued.Batch{Writes: writes}, false
 	err = o.link.converse(ctx, func() bool { return !isSigned }, func(stream *transport.Stream) error {
 		if err := o.requestPositions(stream, &batch); err != nil {

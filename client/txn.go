@@ -259,7 +259,7 @@ func (c *Client) executeTxn(ctx context.Context, txn Txn, options options) (TxnR
 	request := newTxnRequest(txn, options)
 	target, err := c.getTarget(request, &options)
 	if err == nil {
-		err = c.committers.waitForEffects(ctx, request.Txn)
+		err = c.committers.waitBeforeTxn(ctx, request.Txn)
 	}
 	var response *protocol.Response
 	if err == nil {

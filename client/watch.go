@@ -91,6 +91,8 @@ type watchOptions struct {
 	hasEnd bool
 	// yieldsPartial passes on the parts of a large transaction, instead of joining them.
 	yieldsPartial bool
+	// batchesCommits is the result of WithBatchedCommits.
+	batchesCommits bool
 }
 
 func collectWatchOptions(keys Range, options []WatchOption) *watchOptions {

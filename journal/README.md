@@ -61,6 +61,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Copies of writes under packet loss](client-loss.md)
 - [The order of what one client observes and writes](client-order.md)
 - [Tunnels to the leader](client-paths.md)
+- [A consumer commits each effect before the next event, unless it asks for batches](consumer-commit-default.md)
 - [Consumers commit in a pipeline, and a group is one consumer for each partition](consumer-groups.md)
 - [The etcd front end: a translation on grpc-go](etcd-api.md)
 - [Measuring a light user beside heavy ones, and the memory of incomplete requests](heavy-use.md)
@@ -265,7 +266,12 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An etcd watch returned a compacted `prev_kv`](bug-compacted-previous-value.md)
 - [A sole `ConsumeLog` reported another consumer](bug-consumer-conflicts-with-itself.md)
 - [`ConsumeLog` repeated the events before its start cursor](bug-consumer-forgets-start-cursor.md)
+- [After a failed commit, a handler read a value without the earlier effects](bug-consumer-reads-after-failed-commit.md)
+- [A group handled events from before `Since`](bug-consumer-saves-cursor-before-since.md)
+- [A handler that read through a second client lost four of five updates](bug-consumer-second-client.md)
 - [A log consumer skipped the rest of a transaction](bug-consumer-skips-rest-of-transaction.md)
+- [A handler with no operations that sometimes failed never advanced](bug-consumer-without-operations-stalls.md)
+- [Two consumers with one cursor lost updates, or both ended](bug-consumers-share-cursor.md)
 - [A range delete of long keys was refused below its limit](bug-delete-spends-read-budget.md)
 - [A cancelled etcd read sometimes kept the memory of its response](bug-dropped-response-memory.md)
 - [`/v1/enqueue` ignored the scope of a request ID](bug-enqueue-ignores-scope.md)
@@ -279,6 +285,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
 - [A node that lagged called a committed revision a future one](bug-future-revision-on-lagging-node.md)
 - [The JSON gateway made a call without its request ID](bug-gateway-drops-request-id.md)
+- [Members of a group exited on a short lack of space, or kept partitions that they could not serve](bug-group-member-stalls-or-exits.md)
+- [A handler's call overtook the effect of an earlier event](bug-handler-call-overtakes-effect.md)
 - [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
 - [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
 - [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)

@@ -8,6 +8,8 @@ A second instance ended with `ErrCompareFailed`. Eight hand-made partitions reac
 
 ## Commits
 
+The pipeline [is now an option](consumer-commit-default.md), and [its commits compare a run ID](bug-consumers-share-cursor.md).
+
 `go test ./client -run xxx -bench 'ConsumerBacklog|Group' -benchtime 200000x` has seven voters in three sites, with round trips of 20, 30 and 45 ms, on one machine with 32 cores.
 Each event of 1 KB causes a put of 1 KB, and the benchmark checks that every key has version 1. The old and the new code ran alternately.
 

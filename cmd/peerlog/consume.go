@@ -25,8 +25,10 @@ func newConsumeCommand() *cobra.Command {
 		Long: `Handle the events of PREFIX as a member of a consumer group, until interrupted.
 
 COMMAND gets each event as one line of JSON, and answers it with one line: a transaction as for "peerlog txn",
-or {} for none. That transaction applies exactly once, together with the group's cursor. It may commit after
-COMMAND has got later events. Without COMMAND, the events are printed, and some are repeated after a crash.`,
+or {} for none. That transaction applies exactly once, together with the group's cursor. It commits before
+COMMAND gets the next event of that partition. With --batch-commits it may commit later, which is much faster, but
+COMMAND must then not read or write the keys of its replies by other means.
+Without COMMAND, the events are printed, and some are repeated after a crash.`,
 		Example: `  peerlog consume billing 'truck/*/done/' --match --from-oldest -- \
       jq -c --unbuffered '{then: [{op: "append", key: "invoice", value: .value}]}'`,
 		Args: func(command *cobra.Command, arguments []string) error {
@@ -44,6 +46,7 @@ COMMAND has got later events. Without COMMAND, the events are printed, and some 
 	flags.DurationVar(&group.TTL, "ttl", 10*time.Second, "the time after which the others take over from this member")
 	fromIndex := flags.Uint64("from-index", 1, "the log `index` at which a new group starts")
 	startsAtOldest := flags.Bool("from-oldest", false, "start a new group at the oldest event that the log retains")
+	batchesCommits := flags.Bool("batch-commits", false, "pass later events to COMMAND while its replies commit")
 	command.MarkFlagsMutuallyExclusive("from-index", "from-oldest")
 	pattern, kinds := addPatternFlag(command), addKindFlag(command)
 	return bindClient(command, 0, func(ctx context.Context, in *invocation, arguments []string) error {
@@ -54,6 +57,9 @@ COMMAND has got later events. Without COMMAND, the events are printed, and some 
 		options := []client.WatchOption{match, kinds.getOption(), client.FromIndex(*fromIndex)}
 		if *startsAtOldest {
 			options = append(options, client.FromOldest())
+		}
+		if *batchesCommits {
+			options = append(options, client.WithBatchedCommits())
 		}
 		group.Name = arguments[0]
 		err = consumeEvents(ctx, in, arguments[2:], func(ctx context.Context, handle eventHandler) error {

@@ -3,7 +3,7 @@
 //	peerlog-group/NAME/config             Config as JSON; the first member creates it
 //	peerlog-group/NAME/cursors/PARTITION  the cursor of the partition, once its first owner has started
 //	peerlog-group/NAME/members/LEASE      (empty), on the member's lease
-//	peerlog-group/NAME/owners/PARTITION   (empty), on the owner's lease; its create index guards each commit
+//	peerlog-group/NAME/owners/PARTITION   (empty), on the owner's lease; its mod index guards each commit
 package consumergroup
 
 import (
