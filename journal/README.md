@@ -336,12 +336,16 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A superseded job returned once its successor was gone](bug-cancelled-job-returns.md)
 - [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
 - [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
+- [A new dead letter destroyed an earlier one that was claimed or delayed](bug-dead-letter-replaces-held-one.md)
+- [One delayed job made `recover` refuse every lock and claim for the whole delay](bug-delay-lengthens-embargo.md)
+- [A delayed job ignored a confirmed put of its key](bug-delayed-job-ignores-put.md)
 - [A holder did not notice the deletion of its lock's key](bug-deleted-lock-key.md)
 - [`Unlock` and `Revoke` freed a lock before they closed `Done`](bug-done-after-release.md)
 - [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
 - [An upload through a leaf cost its etcd callers their leases](bug-forwarded-renewal-behind-upload.md)
 - [A replayed JSON `Lock` looked like a new hold](bug-json-lock-replay-unmarked.md)
 - [A job above 6 MiB blocked its queue](bug-large-job-blocks-queue.md)
+- [A job above 4 MB could be claimed, but not retried](bug-large-job-cannot-be-retried.md)
 - [A failed or duplicate etcd lock call changed what a later call had established](bug-late-lock-attempt.md)
 - [A timed-out revocation ended a lease after a later confirmed renewal](bug-late-revocation.md)
 - [A timed-out etcd `Unlock` freed the next `Lock` of its lease](bug-late-unlock.md)
@@ -360,6 +364,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Ctrl-C aborted the cleanup of a `peerlog lock` command, and Ctrl-Z hung the terminal](bug-lock-terminal-signals.md)
 - [A timed-out etcd Lock deleted the key of a waiting Election](bug-lock-withdraws-election-key.md)
 - [One long job key blocked its queue](bug-long-job-key-blocks-queue.md)
+- [A guarded delete in a nested transaction cancelled the claimed job](bug-nested-guard-cancels-job.md)
 - [`Observe` skipped leaders across a snapshot install](bug-observe-skips-leaders.md)
 - [npm `etcd3`'s lock and `peerlog lock` had one holder each](bug-plain-key-lock.md)
 - [A put on a lock's key made the lock permanent](bug-put-drops-lease.md)

@@ -56,16 +56,16 @@ func (t *txnExecution) moveDeadJobs(request *protocol.Request) (*protocol.Respon
 	return t.run(&protocol.Txn{})
 }
 
-// moveDeadJob appends a suffix to deadKey if that exists, so that no earlier dead letter is lost.
+// moveDeadJob appends a suffix to deadKey if an earlier dead letter has that key, even while it is claimed or delayed.
 func (t *txnExecution) moveDeadJob(job *record.KeyValue, deadKey []byte) error {
 	base := deadKey[:min(len(deadKey), maxDeadKeyBytes)]
 	deadKey = base
 	for number := t.baseIndex + 1; ; number++ {
-		exists, err := keyExists(t.source, deadKey)
+		state, err := t.evaluator.claims.getJobState(deadKey)
 		if err != nil {
 			return err
 		}
-		if !exists {
+		if state == jobAbsent {
 			break
 		}
 		deadKey = fmt.Appendf(nil, "%s.%d", base, number)

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"bytes"
 	"cmp"
 
 	"github.com/delvane/peerlog/internal/base/version"
@@ -9,8 +10,8 @@ import (
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// A delayed job is a claim whose lease nobody renews. So it enters its queue as a claimed job returns, and quotas,
-// backups and undo need no further rule.
+// A delayed job is a claim whose lease nobody renews. So it enters its queue as a claimed job returns, and quotas and
+// backups need no further rule. But its TTL is not that of a lock, and a put of its key changes the job.
 
 func validateDelay(request *protocol.Request) error {
 	txn := request.Txn
@@ -98,12 +99,8 @@ func (t *txnExecution) canDelay(request *protocol.Request, key []byte) (bool, er
 
 // canAddDelayedJob reports false only if jobKey is queued, or will be. holder is the key that would hold it.
 func (t *txnExecution) canAddDelayedJob(jobKey []byte, holder *record.KeyValue, hasHolder bool) (bool, error) {
-	isQueued, err := keyExists(t.source, jobKey)
-	if isQueued || err != nil {
-		return false, err
-	}
-	latest, err := t.evaluator.claims.loadLatestClaim(jobKey)
-	if err != nil || (latest.isDelayed && latest.supersededIndex == 0) {
+	state, err := t.evaluator.claims.getJobState(jobKey)
+	if err != nil || state == jobQueued || state == jobDelayed {
 		return false, err
 	}
 	if !hasHolder {
@@ -120,6 +117,33 @@ func (t *txnExecution) canAddDelayedJob(jobKey []byte, holder *record.KeyValue, 
 	}
 	return false, protocol.Errorf(protocol.CodeInvalidArgument,
 		"the key %q exists and holds no delayed job; delete it first", protocol.DelayedJobPrefix+string(jobKey))
+}
+
+// updateDelayedJob follows the put of holder. If that key holds a job which no worker has had, the job gets its value.
+func (t *txnExecution) updateDelayedJob(holder *record.KeyValue) error {
+	if holder.Lease == 0 || !bytes.HasPrefix(holder.Key, []byte(protocol.DelayedJobPrefix)) {
+		return nil
+	}
+	claims := t.evaluator.claims
+	defer claims.overlay.work.suspendBudget()() // the limit on the bytes of a lease bounds these reads
+	jobKey, latest, err := claims.findClaimedJob(holder.Lease, holder.Key)
+	if jobKey == nil || latest.attemptCount > 0 || err != nil {
+		return err
+	}
+	if err := t.access.checkWrite(protocol.KeyRange{Key: jobKey}); err != nil {
+		return err
+	}
+	stored, _, err := claims.overlay.Get(latest.recordKey, systemQuery)
+	if err != nil {
+		return err
+	}
+	delay, err := loadLease(claims.overlay, holder.Lease, nil)
+	if err != nil {
+		return err
+	}
+	delay.attachedBytes -= getReturnBytes(holder.Key, stored.Value)
+	claims.leases.putLease(delay)
+	return claims.recordClaim(holder.Lease, holder.Key, record.KeyValue{Key: jobKey, Value: holder.Value}, latest)
 }
 
 // findClaimedJob returns a nil jobKey unless claimedKey is on the lease id, and is the latest claim of a job.

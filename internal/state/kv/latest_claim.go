@@ -93,11 +93,9 @@ func (c *claimTable) forgetAttempts(previous *record.KeyValue) error {
 		return nil
 	}
 	// The limits on changes bound these lookups, so they must not use up the transaction's budget for reads.
-	work := &c.overlay.work
-	remainingWork := work.limit - work.total
-	work.endBudget()
+	resumeBudget := c.overlay.work.suspendBudget()
 	latest, err := c.loadLatestClaim(previous.Key)
-	work.limit = work.total + remainingWork
+	resumeBudget()
 	if latest.isReturned() {
 		c.deleteSystem(makeLatestClaimKey(previous.Key))
 	}

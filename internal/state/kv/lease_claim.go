@@ -217,6 +217,9 @@ func (c *claimTable) moveClaim(holder *lease, key []byte, targetID int64) error 
 	if holder.attachedBytes == 0 { // a record counts toward it
 		return nil
 	}
+	if targetID != 0 { // the record is written again, so the limits on changes bound this read
+		defer c.overlay.work.suspendBudget()()
+	}
 	stored, isFound, err := c.overlay.Get(makeClaimKey(holder.id, key), systemQuery)
 	if !isFound {
 		return err

@@ -102,9 +102,23 @@ func (lt *leaseTable) findLongestLockTTL() (time.Duration, error) {
 		if err != nil {
 			return 0, err
 		}
-		longestTTL = max(longestTTL, holder.ttl)
+		if longestTTL, err = lt.raiseLockTTL(longestTTL, holder); err != nil {
+			return 0, err
+		}
 	}
 	return longestTTL, nil
+}
+
+// raiseLockTTL returns the TTL of holder if that is above longestTTL, unless it only measures the delay of a job.
+func (lt *leaseTable) raiseLockTTL(longestTTL time.Duration, holder *lease) (time.Duration, error) {
+	if holder.ttl <= longestTTL {
+		return longestTTL, nil
+	}
+	defer lt.overlay.work.suspendBudget()() // the limits of a lease bound these reads
+	if isDelay, err := lt.claims.isDelayLease(holder.id); isDelay || err != nil {
+		return longestTTL, err
+	}
+	return holder.ttl, nil
 }
 
 // listLockLeases appends the lease of each put in txn that may take a lock: a leased put of a key that a compare of
@@ -169,8 +183,12 @@ func (lt *leaseTable) recordLockTTLs(ids ...int64) error {
 		if err != nil {
 			return err
 		}
-		if uint64(used.ttl) > longestTTL {
-			lt.putSystemNumber(uint64(used.ttl), tagLongestLockTTL)
+		ttl, err := lt.raiseLockTTL(time.Duration(longestTTL), &used)
+		if err != nil {
+			return err
+		}
+		if uint64(ttl) > longestTTL {
+			lt.putSystemNumber(uint64(ttl), tagLongestLockTTL)
 		}
 	}
 	return nil

@@ -30,38 +30,87 @@ func (c *claimTable) supersedeClaim(key []byte, logIndex uint64) error {
 	return err
 }
 
-// reinstateClaims follows the Then branch of txn. It lets each job whose key txn deletes under the guard of its claim
+// reinstateClaims follows the execution of txn. It lets each job whose key txn has deleted under the guard of its claim
 // return again.
-func (c *claimTable) reinstateClaims(txn *protocol.Txn) error {
-	for index := range txn.Then {
-		operation := &txn.Then[index]
-		if len(txn.Compares) == 0 || operation.Kind != protocol.OperationDelete || !operation.IsSingleKey() {
-			continue
+func (c *claimTable) reinstateClaims(txn *protocol.Txn, result *protocol.TxnResult) error {
+	scope := deleteScope{}
+	if result.Succeeded {
+		scope.undoIndex = protocol.DecodeUndoMarker(txn)
+	}
+	return c.reinstateInBranch(txn, result, scope)
+}
+
+// deleteScope has the conditions that held for the deletes of one branch.
+type deleteScope struct {
+	// guardedKeys exist with a required create index.
+	guardedKeys [][]byte
+	// undoIndex is the first index that a write of undo reverts, or 0.
+	undoIndex uint64
+}
+
+func (c *claimTable) reinstateInBranch(txn *protocol.Txn, result *protocol.TxnResult, scope deleteScope) error {
+	for index := 0; result.Succeeded && index < len(txn.Compares); index++ {
+		if compare := &txn.Compares[index]; isGuard(compare) {
+			scope.guardedKeys = append(scope.guardedKeys, compare.Key) // the enclosing scope keeps its length
 		}
-		latest, err := c.loadLatestClaim(operation.Key)
+	}
+	branch := getBranch(txn, result.Succeeded)
+	for index := range branch {
+		var err error
+		switch operation := &branch[index]; {
+		case operation.Kind == protocol.OperationTxn:
+			err = c.reinstateInBranch(operation.Txn, result.Results[index].Txn, scope)
+		case operation.Kind != protocol.OperationDelete || (len(scope.guardedKeys) == 0 && scope.undoIndex == 0):
+		case operation.IsSingleKey():
+			err = c.reinstateJob(operation.Key, scope)
+		default:
+			err = c.reinstateJobsInRange(operation.KeyRange, scope)
+		}
 		if err != nil {
 			return err
-		}
-		if latest.supersededIndex != 0 && latest.isReinstatedBy(txn) {
-			latest.supersededIndex = 0
-			c.putLatestClaim(operation.Key, latest)
 		}
 	}
 	return nil
 }
 
-// isReinstatedBy takes a transaction that deletes the key of the superseded job.
-func (c latestClaim) isReinstatedBy(txn *protocol.Txn) bool {
-	if firstIndex := protocol.DecodeUndoMarker(txn); firstIndex != 0 {
-		return c.supersededIndex >= firstIndex // otherwise the job was cancelled before the reverted writes
+// reinstateJobsInRange starts from the guards, because deleted may have the keys of any number of claimed jobs.
+func (c *claimTable) reinstateJobsInRange(deleted protocol.KeyRange, scope deleteScope) error {
+	for _, key := range scope.guardedKeys {
+		claimed, _, err := c.overlay.Get(key, userKeysQuery)
+		var jobKey []byte
+		if err == nil && claimed.Lease != 0 {
+			jobKey, _, err = c.findClaimedJob(claimed.Lease, key)
+		}
+		if err == nil && jobKey != nil && deleted.Contains(jobKey) {
+			err = c.reinstateJob(jobKey, scope)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return hasGuard(txn, c.recordKey[taggedKeyBytes:])
+	return nil
 }
 
-// hasGuard reports whether txn requires key to exist with a certain create index.
-func hasGuard(txn *protocol.Txn, key []byte) bool {
-	return slices.ContainsFunc(txn.Compares, func(compare protocol.Compare) bool {
-		isGuard := compare.Field == protocol.FieldCreateIndex && compare.Relation == protocol.RelationEqual
-		return isGuard && compare.Number != 0 && compare.IsSingleKey() && bytes.Equal(compare.Key, key)
-	})
+func (c *claimTable) reinstateJob(jobKey []byte, scope deleteScope) error {
+	latest, err := c.loadLatestClaim(jobKey)
+	if latest.getHeldState() == jobSuperseded && latest.isReinstatedIn(scope) {
+		latest.supersededIndex = 0
+		c.putLatestClaim(jobKey, latest)
+	}
+	return err
+}
+
+// isReinstatedIn takes the scope of a delete of the superseded job's key.
+func (c latestClaim) isReinstatedIn(scope deleteScope) bool {
+	if scope.undoIndex != 0 {
+		return c.supersededIndex >= scope.undoIndex // otherwise the job was cancelled before the reverted writes
+	}
+	isClaimedKey := func(key []byte) bool { return bytes.Equal(key, c.recordKey[taggedKeyBytes:]) }
+	return slices.ContainsFunc(scope.guardedKeys, isClaimedKey)
+}
+
+// isGuard reports whether compare requires one key to exist with a certain create index.
+func isGuard(compare *protocol.Compare) bool {
+	isEqualIndex := compare.Field == protocol.FieldCreateIndex && compare.Relation == protocol.RelationEqual
+	return isEqualIndex && compare.Number != 0 && compare.IsSingleKey()
 }

@@ -77,8 +77,10 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	if err == nil && t.logIndex != t.baseIndex {
 		err = t.evaluator.leases.recordLockTTLs(lockLeases...)
 	}
+	if err == nil && t.evaluator != nil {
+		err = t.evaluator.claims.reinstateClaims(txn, result)
+	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
-		err = t.evaluator.claims.reinstateClaims(txn)
 		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {
 			t.evaluator.attributor.annotate(cursorKey, record.Annotation{Purpose: record.PurposeCursor})
 		} else if txn.MayBeCursor {
@@ -273,7 +275,10 @@ func (t *txnExecution) executePut(operation *protocol.Operation, result *protoco
 		return err
 	}
 	t.addChange(record.KindPut, next)
-	if exists && operation.PreviousValue {
+	if exists {
+		err = t.updateDelayedJob(&next)
+	}
+	if err == nil && exists && operation.PreviousValue {
 		err = t.addPrevious(result, previous)
 	}
 	return cmp.Or(err, t.evaluator.checkEffectSize(0))

@@ -95,6 +95,13 @@ const noWorkLimit = math.MaxInt64 / 2
 func (m *workMeter) startBudget() { m.limit = m.total + maxReadWork }
 func (m *workMeter) endBudget()   { m.limit = noWorkLimit }
 
+// suspendBudget exempts the reads until resume, which another limit must bound.
+func (m *workMeter) suspendBudget() (resume func()) {
+	remainingWork := m.limit - m.total
+	m.endBudget()
+	return func() { m.limit = m.total + remainingWork }
+}
+
 func (m *workMeter) chargeRead(work int) error {
 	m.total += int64(work)
 	if m.total > m.limit {
