@@ -199,6 +199,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A node with an outdated member list never returned](bug-outdated-member-list.md)
 - [A partly repaired disk counted as data after a reboot](bug-partly-repaired-disk.md)
 - [`peerlog recover` assumed that only an admin changes the voters](bug-recover-after-replacement.md)
+- [`recover` chose the wrong voters to declare lost](bug-recover-declares-wrong-voters.md)
+- [`recover --members-from` made a removed key a voter again](bug-recover-readmits-removed-voter.md)
 - [Recovery waited for ever for a best log that could not win](bug-recovery-waits-for-best-log.md)
 - [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
 - [A repeated handover was refused while the first one went on](bug-repeated-handover.md)
@@ -213,6 +215,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Healthy nodes installed a lost history, or exited in place of its holder](bug-snapshot-of-lost-history.md)
 - [Voter changes counted voters with stalled storage](bug-stalled-voter-in-quorum.md)
 - [A starved leader took its links for full](bug-starvation-taken-for-congestion.md)
+- [`recover --supersede` said that no write was lost](bug-supersede-denies-loss.md)
 - [Two old disks and a partition lose writes](bug-two-old-disks.md)
 - [A voter change was refused just after the voters had started](bug-voter-change-refused-after-start.md)
 - [A majority does not resume if its last voter returns over 128 kbit/s](bug-voter-on-truck-link.md)
@@ -380,6 +383,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A client's own small writes cost it its lock on a slow link](bug-small-messages-cost-lock.md)
 - [A busy client did not notice that its lease was revoked](bug-spare-renewal-ignores-refusal.md)
 - [An abandoned revocation ended a lease after a later renewal](bug-spare-renewal-lacks-fence.md)
+- [A restore soon after two successions issued lower fencing tokens](bug-succession-ahead-of-clock.md)
 - [An ended claim returned an old job over its successor](bug-superseded-job-returns.md)
 - [A backward step of the wall clock could hide a suspend](bug-suspend-hidden-by-clock-step.md)
 - [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)
@@ -490,6 +494,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)
 - [`backup --local` on a full disk omitted a whole damaged segment](bug-local-backup-omits-segment.md)
 - [A backup by an older command lost the state that it did not know](bug-old-command-takes-backup.md)
+- [`recover --from` dropped events that a running node held](bug-recover-from-backup-drops-events.md)
+- [`recover` retired a cluster that lacked the space to continue](bug-recover-without-space.md)
 - [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)
 - [A restore took a conditional put for a lock](bug-restore-deletes-conditional-put.md)
 - [A restore deleted an empty key of a small lease](bug-restore-deletes-empty-key.md)
@@ -509,6 +515,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The generation of a volume does not follow its files](bug-restore-of-volume-files.md)
 - [A restore that was copied over old data left every voter waiting](bug-restore-over-old-data.md)
 - [`restore --from` readmitted a key whose revocation a running node held](bug-restore-overlooks-newer-members.md)
+- [`restore --from` overlooked a retired voter](bug-restore-overlooks-retired-voter.md)
 - [A restore turned a learner into a voter](bug-restore-promotes-learner.md)
 - [A restore readmitted keys that were revoked after the backup](bug-restore-readmits-revoked-keys.md)
 - [A restore ran retention on the survivor](bug-restore-runs-retention.md)

@@ -62,8 +62,12 @@ It refuses in these cases:
   - No node has a member list, because voters with empty disks know no follower. Add a surviving follower to
     the seeds of the client configuration, with "role = 'follower'". Without one, use a backup.
   - The key lacks the recover grant, or a node knows it to be removed. Use another key.
-  - The node with the newest log lacks space in data_dir for a copy of the live data, or every voter lacks it
-    for twice the backup. Free that space.
+  - The backup lacks retained events that the successor cannot copy from a running node. Omit --from, or pass
+    --ignore-other-survivors.
+  - The node with the newest log lacks space for two copies of the live data, or every voter lacks it for three
+    times the backup. Each other voter needs space for one copy, and for the log that it lacks. Free that space.
+  - The successor's voters cannot reach each other, or a follower that they copy from. Repair the path, or stop
+    the node that is cut off.
   - A running voter has version 2. Upgrade it or stop it.
 
 A voter that waits for a repair counts as absent. To keep it as a voter, move its data directory aside and
@@ -183,6 +187,11 @@ func runSuccession(
 	} else if err != nil {
 		return err
 	}
+	if !options.isDryRun || options.newVotersPath == "" { // the new voters need not run for a dry run
+		if err := proposal.CheckConnected(ctx, config); err != nil {
+			return err
+		}
+	}
 	if options.isDryRun {
 		return printSummary(output, options.isJSON, proposal, "%s", formatProposal(proposal))
 	}
@@ -257,7 +266,7 @@ func takeSurvey(
 		}
 	}
 	progress.setStage("asking the voters, followers and relays")
-	return recoverer.TakeSurvey(ctx, config)
+	return recoverer.TakeSurvey(ctx, config, options.Backup)
 }
 
 func proposeSuccessor(
@@ -302,10 +311,16 @@ func formatProposal(proposal *recoverer.Proposal) string {
 	addLine(proposal.RemovedVoters, "These voters are removed for good: %s.")
 	fmt.Fprintf(&text, "The other members are version %d of the list, from %s.\n",
 		proposal.OldMembersVersion, proposal.MembersOrigin)
-	if proposal.MayLoseWrites {
+	if !proposal.HasEveryParentWrite() {
 		fmt.Fprintf(&text,
 			"ANY ACKNOWLEDGED WRITE AFTER LOG INDEX %d MAY BE LOST, and so may any later revocation of a key.\n",
 			proposal.CommittedLogIndex)
+	}
+	for _, id := range proposal.Superseded {
+		fmt.Fprintf(&text, "EVERY WRITE THAT SUCCESSOR %s HAS ACKNOWLEDGED IS LOST, and so is each of its revocations "+
+			"of a key.\n", id)
+	}
+	if proposal.MayLoseWrites {
 		fmt.Fprintf(&text, "No lock or claim is granted for %g s, or for the longest TTL of an earlier one. "+
 			"If a lost one may have a longer TTL, pass it as --lock-ttl.\n", proposal.MinLockEmbargoSeconds)
 	} else {
@@ -313,6 +328,7 @@ func formatProposal(proposal *recoverer.Proposal) string {
 	}
 	text.WriteString("Discard every earlier image of a voter's disk, which would start the old cluster again.\n")
 	addLine(proposal.NewerNodes, "These nodes have newer data, which they keep aside: %s.")
+	addLine(proposal.OlderEventNodes, "THE SUCCESSOR LACKS OLDER EVENTS that these nodes hold: %s.")
 	addLine(proposal.SilentFollowers, "These followers did not answer, and may have newer data: %s.")
 	addLine(proposal.OutdatedNodes, "These nodes cannot adopt the successor until they are upgraded: %s.")
 	text.WriteString("Every lease, lock and watch ends. Clients of version 2 cannot connect until they are upgraded.\n")

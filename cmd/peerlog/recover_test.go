@@ -334,12 +334,16 @@ func TestSupersedeEndsASecondSuccessor(t *testing.T) {
 	other.requireOutput("first\n", "get", "owner")
 }
 
-func TestInterruptedRecoveryIsRepeated(t *testing.T) {
-	c := startCommandLine(t, devcluster.Options{Voters: 5})
-	c.run(0, "put", "route", "Turin")
-	c.run(0, "wait", "voter-4", "voter-5")
+func isRetired(status node.Status) bool {
+	return strings.Contains(status.Problem, "has retired its cluster")
+}
+
+// interruptRecovery kills the first three of five voters, and runs `peerlog recover` until voter-4 has retired.
+// voter-5 is killed before it can.
+func (c commandLine) interruptRecovery() (arguments []string) {
+	t := c.t
 	c.killNodes("voter-1", "voter-2", "voter-3")
-	arguments := []string{"recover", "--stopped=voter-1,voter-2,voter-3"}
+	arguments = []string{"recover", "--stopped=voter-1,voter-2,voter-3"}
 	interrupted := c.newCommand(t.Context(), arguments...)
 	interrupted.Stdin = nil
 	answer, err := interrupted.StdinPipe()
@@ -352,11 +356,17 @@ func TestInterruptedRecoveryIsRepeated(t *testing.T) {
 	c.cluster.FindByName("voter-5").Kill()
 	_, err = io.WriteString(answer, "recover\n")
 	require.NoError(t, err)
-	retired := c.cluster.FindByName("voter-4")
-	isRetired := func(status node.Status) bool { return strings.Contains(status.Problem, "has retired its cluster") }
-	waitForNodeStatus(t, retired, isRetired)
+	waitForNodeStatus(t, c.cluster.FindByName("voter-4"), isRetired)
 	require.NoError(t, interrupted.Process.Kill())
 	require.Error(t, interrupted.Wait())
+	return arguments
+}
+
+func TestInterruptedRecoveryIsRepeated(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 5})
+	c.run(0, "put", "route", "Turin")
+	c.run(0, "wait", "voter-4", "voter-5")
+	arguments, retired := c.interruptRecovery(), c.cluster.FindByName("voter-4")
 
 	retired.Kill()
 	c.startNodes("voter-4", "voter-5")

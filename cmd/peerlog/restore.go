@@ -218,7 +218,7 @@ func restoreCluster(ctx context.Context, options *restoreOptions, progress *prog
 		go func() { versionErr <- checkBackupSurvivorVersions(ctx, options, oldClusterID, source.Store.Members()) }()
 		var writesErr error
 		if options.limit.IsZero() { // otherwise the later writes are meant to be lost
-			writesErr = checkNoNewerWrites(ctx, options, oldClusterID, source)
+			result.Survivors, writesErr = checkNoNewerWrites(ctx, options, oldClusterID, source)
 		}
 		if err := errors.Join(writesErr, <-versionErr); err != nil {
 			return result, err

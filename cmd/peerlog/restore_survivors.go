@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/node"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
 
@@ -28,7 +29,7 @@ type logEnd struct {
 	isLowerBound bool
 	// oldestLogIndex begins the log, or is 0 if the node does not report it.
 	oldestLogIndex uint64
-	// logIndex ends the log. It is 0 unless the node is readable and has applied its whole log.
+	// logIndex ends the log. It is 0 if that is unknown.
 	logIndex uint64
 }
 
@@ -194,14 +195,37 @@ func isCompactedOnNode(ctx context.Context, config client.Config, key identity.K
 	return protocol.GetCode(err) == protocol.CodeCompacted
 }
 
-// queryLogEnd returns nil if the node does not answer.
-func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membership.List, seed client.Seed) *logEnd {
+// queryStatusLogEnd returns nil if the node serves no status.
+func queryStatusLogEnd(
+	ctx context.Context, keyed *transport.Transport, members *membership.List, seed client.Seed,
+) *logEnd {
 	response, err := queryOldNode(ctx, keyed, seed.Key, &protocol.Request{Kind: protocol.KindGetStatus})
 	var status node.Status
 	if err != nil || json.Unmarshal(response.Status, &status) != nil {
 		return nil
 	}
 	return newLogEnd(fleet.GetName(members, seed.Key), &status)
+}
+
+// queryLogEnd returns nil if the node does not answer. A node that has retired or is founding a successor serves only
+// the report for `peerlog recover`, and a node of protocol version 2 serves only its status.
+func queryLogEnd(ctx context.Context, keyed *transport.Transport, members *membership.List, seed client.Seed) *logEnd {
+	ctx, cancel := context.WithTimeout(ctx, memberQueryTimeout)
+	defer cancel()
+	reports := make(chan *recovery.Report, 1)
+	go func() {
+		report, _ := recovery.QueryReport(ctx, keyed, seed.Key, recovery.Query{}) // nil after an error
+		reports <- report
+	}()
+	if end := queryStatusLogEnd(ctx, keyed, members, seed); end != nil {
+		return end
+	}
+	report := <-reports
+	if report == nil {
+		return nil
+	}
+	name := fleet.GetName(members, seed.Key)
+	return &logEnd{nodeName: name, term: report.LogEnd.Term, index: report.LogEnd.RaftIndex, logIndex: report.LogIndex}
 }
 
 func newLogEnd(name string, status *node.Status) *logEnd {
@@ -246,28 +270,29 @@ func queryRelayMembers(ctx context.Context, config client.Config, known *members
 // checkNoNewerWrites fails if a voter or follower that options lead to has writes after restored, a backup's position.
 func checkNoNewerWrites(
 	ctx context.Context, options *restoreOptions, clusterID identity.ClusterID, restored *backup.Replica,
-) error {
+) (*survivorComparison, error) {
 	configs, err := options.loadClientConfigs(clusterID)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	position := restored.Store.Position()
 	own := logEnd{nodeName: "the backup", term: position.Term, index: position.RaftIndex, logIndex: position.LogIndex}
 	var ends []*logEnd
+	var askedNames []string
 	for _, config := range configs {
 		if _, err := identity.LoadPrivateKey(config.KeyFile); err != nil && len(configs) > 1 {
 			continue // the other key asks the same nodes
 		}
-		running, err := queryLogEnds(ctx, config, restored.Store.Members())
+		running, names, err := queryLogEnds(ctx, config, restored.Store.Members())
 		if err != nil {
-			return err
+			return nil, err
 		}
-		ends = append(ends, running...)
+		ends, askedNames = append(ends, running...), append(askedNames, names...)
 	}
 	if options.membersNodeConfigPath != "" {
 		stopped, err := readStoppedLogEnd(options.membersNodeConfigPath)
 		if err != nil {
-			return err
+			return nil, err
 		}
 		ends = append(ends, stopped)
 	}
@@ -279,35 +304,50 @@ func checkNoNewerWrites(
 			newest = *end
 		}
 	}
-	if newest == own {
-		return ctx.Err()
+	if newest != own {
+		return nil, fmt.Errorf("%v has a newer log than %v. Run `peerlog recover`, or stop that node and pass its "+
+			"configuration as --from-node, or pass --ignore-other-survivors to lose its later writes", newest, own)
 	}
-	return fmt.Errorf("%v has a newer log than %v. Run `peerlog recover`, or stop that node and pass its "+
-		"configuration as --from-node, or pass --ignore-other-survivors to lose its later writes", newest, own)
+	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}}
+	for _, name := range slices.Compact(slices.Sorted(slices.Values(askedNames))) {
+		if slices.ContainsFunc(ends, func(end *logEnd) bool { return end != nil && end.nodeName == name }) {
+			comparison.Compared = append(comparison.Compared, name)
+		} else {
+			comparison.NotCompared = append(comparison.NotCompared, name)
+		}
+	}
+	return comparison, ctx.Err()
 }
 
 // queryLogEnds asks the voters and followers of config, of known and of the relays' lists. A silent one yields nil.
-func queryLogEnds(ctx context.Context, config client.Config, known *membership.List) ([]*logEnd, error) {
+// It also returns the names of the members that it has asked.
+func queryLogEnds(
+	ctx context.Context, config client.Config, known *membership.List,
+) (ends []*logEnd, askedNames []string, err error) {
 	addKnownSeeds(&config, known)
 	members, err := queryRelayMembers(ctx, config, known)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	addKnownSeeds(&config, members)
 	keyed, _, err := startClientTransport(config)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	defer keyed.Close()
-	ends := make([]*logEnd, len(config.Seeds))
+	ends = make([]*logEnd, len(config.Seeds))
 	var queries sync.WaitGroup
 	for index, seed := range config.Seeds {
-		if seed.Role.IsFullReplica() {
-			queries.Go(func() { ends[index] = queryLogEnd(ctx, keyed, members, seed) })
+		if !seed.Role.IsFullReplica() {
+			continue
+		}
+		queries.Go(func() { ends[index] = queryLogEnd(ctx, keyed, members, seed) })
+		if member := members.FindByKey(seed.Key); member != nil {
+			askedNames = append(askedNames, member.Name)
 		}
 	}
 	queries.Wait()
-	return ends, nil
+	return ends, askedNames, nil
 }
 
 func readStoppedLogEnd(configPath string) (*logEnd, error) {

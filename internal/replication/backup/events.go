@@ -134,12 +134,19 @@ func (e *eventExport) addEntries(entries []wal.Entry) error {
 			if err != nil {
 				return fmt.Errorf("decode entry %d: %w", entry.Index, err)
 			}
-			if header.BaseLogIndex != e.logIndex { // one batch must not span a gap
-				if err := e.flush(); err != nil {
-					return err
-				}
+			switch {
+			case header.BaseLogIndex > e.logIndex: // one batch must not span a gap
+				err = e.flush()
+			case header.BaseLogIndex == e.logIndex:
+			case header.LastLogIndex > e.logIndex: // an events-only entry may repeat the entries before its range
+				entry.Data, err = leaffilter.TrimBatch(entry.Data, e.logIndex)
+			default:
+				entry.Data = nil
 			}
-			e.logIndex = header.LastLogIndex
+			if err != nil {
+				return err
+			}
+			e.logIndex = max(e.logIndex, header.LastLogIndex)
 		}
 		e.addedIndex = entry.Index
 		if err := e.filter.AddEntries(&cache, []wal.Entry{entry}, e.sendEntries); err != nil {

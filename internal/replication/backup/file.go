@@ -62,7 +62,12 @@ type Summary struct {
 	end           succession.EntryID
 	members       *membership.List
 	foundingIndex uint64
+	// eventsOffset is the size of the file before its events section, or 0 if it has none.
+	eventsOffset int64
 }
+
+// GetStateBytes returns the part of Bytes that holds the state.
+func (s Summary) GetStateBytes() int64 { return cmp.Or(s.eventsOffset, s.Bytes) }
 
 // GetFoundingIndex returns the result of Store.FoundingIndex in the backup, which a restore or a succession changes.
 func (s Summary) GetFoundingIndex() uint64 { return s.foundingIndex }
@@ -109,7 +114,7 @@ func (c *fileContent) addBytes(content []byte) {
 
 func (c *fileContent) endChunks() error {
 	position, err := c.chunks.finish()
-	c.events = newEventSequence(position)
+	c.events, c.summary.eventsOffset = newEventSequence(position), c.summary.Bytes
 	return err
 }
 

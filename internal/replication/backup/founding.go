@@ -74,7 +74,12 @@ func (r *Replica) Found(ctx context.Context, founding *Founding) (err error) {
 	if afterIndex := r.FindHistoryEnd(); founding.BackupPath != "" && afterIndex < founding.Base.RaftIndex {
 		base := store.Position{RaftIndex: founding.Base.RaftIndex, Term: founding.Base.Term}
 		events := func(add func(wal.Entry) error) error { return staged.exportEvents(ctx, afterIndex, base, add) }
-		if err := r.writeHistory(ctx, afterIndex, true, events); err != nil {
+		if len(founding.Plan.HistoryHolders) > 0 {
+			err = r.writeEventsWithGaps(afterIndex, entries[0], events)
+		} else {
+			err = r.writeHistory(ctx, afterIndex, true, events)
+		}
+		if err != nil {
 			return err
 		}
 	}

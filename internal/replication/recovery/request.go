@@ -18,7 +18,7 @@ import (
 
 // A recovery stream carries one request. Each may also be answered with a refusal, which is text.
 //
-//	report ->                             <- result: a Report as JSON
+//	report: a Query as JSON ->            <- result: a Report as JSON
 //	members ->                            <- result: the member list
 //	chain ->                              <- result: the adopted successions
 //	retire: plan | members ->             <- retry, or result: an endorsement, or
@@ -66,6 +66,10 @@ type Report struct {
 	// MembersVersion is that of the list at the end of the log, or 0.
 	MembersVersion uint64 `json:"members_version"`
 	HasLeader      bool   `json:"has_leader"`
+	// AppliedVoters are the voting members of the applied list, which decides the quorums, and AppliedMembersVersion is
+	// that list's. A node of protocol version 3 reports neither.
+	AppliedVoters         []membership.Member `json:"applied_voters"`
+	AppliedMembersVersion uint64              `json:"applied_members_version"`
 	// HasData is set on a voter that replicates, and is verified or unverified. AwaitedVoters are those of its status.
 	HasData       bool     `json:"has_data"`
 	AwaitedVoters []string `json:"awaited_voters"`
@@ -80,6 +84,11 @@ type Report struct {
 	RetiredNumber uint64             `json:"retired_number"`
 	// OutdatedKeys are the nodes that have last connected to this one with a version that knows no successions.
 	OutdatedKeys []identity.Key `json:"outdated_keys"`
+
+	// Storage is nil unless the Query asks for it.
+	Storage *Storage `json:"storage"`
+	// IsReachable has each of Query.Peers for which the node can tell.
+	IsReachable map[identity.Key]bool `json:"is_reachable"`
 }
 
 // RefusalError is a node's final refusal of a request.
@@ -134,8 +143,10 @@ func newUnexpectedMessageError(messageType uint8) error {
 	return fmt.Errorf("%w: unexpected recovery message of type %d", wire.ErrMalformed, messageType)
 }
 
-func queryResult(ctx context.Context, t *transport.Transport, node identity.Key, requestType uint8) ([]byte, error) {
-	e, err := sendRequest(ctx, t, node, requestType, nil)
+func queryResult(
+	ctx context.Context, t *transport.Transport, node identity.Key, requestType uint8, request []byte,
+) ([]byte, error) {
+	e, err := sendRequest(ctx, t, node, requestType, request)
 	if err != nil {
 		return nil, err
 	}
@@ -148,8 +159,12 @@ func queryResult(ctx context.Context, t *transport.Transport, node identity.Key,
 }
 
 // QueryReport needs no quorum, and changes nothing.
-func QueryReport(ctx context.Context, t *transport.Transport, node identity.Key) (*Report, error) {
-	payload, err := queryResult(ctx, t, node, messageReport)
+func QueryReport(ctx context.Context, t *transport.Transport, node identity.Key, query Query) (*Report, error) {
+	request, err := json.Marshal(query)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := queryResult(ctx, t, node, messageReport, request)
 	if err != nil {
 		return nil, err
 	}
@@ -163,7 +178,7 @@ func QueryReport(ctx context.Context, t *transport.Transport, node identity.Key)
 
 // QueryMembers returns the list of Report.MembersVersion.
 func QueryMembers(ctx context.Context, t *transport.Transport, node identity.Key) (*membership.List, error) {
-	payload, err := queryResult(ctx, t, node, messageMembers)
+	payload, err := queryResult(ctx, t, node, messageMembers, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -172,7 +187,7 @@ func QueryMembers(ctx context.Context, t *transport.Transport, node identity.Key
 
 // QueryChain returns the successions that node has adopted.
 func QueryChain(ctx context.Context, t *transport.Transport, node identity.Key) (succession.Chain, error) {
-	payload, err := queryResult(ctx, t, node, messageChain)
+	payload, err := queryResult(ctx, t, node, messageChain, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -108,7 +108,7 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	case err != nil:
 		return nil, err
 	case messageType == messageReport:
-		return json.Marshal(s.createReport(members, logIndex))
+		return s.answerQuery(ctx, payload, s.createReport(members, logIndex))
 	case messageType == messageMembers && members != nil:
 		return members.Append(nil), nil
 	case messageType == messageChain:
@@ -118,6 +118,28 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 	default:
 		return nil, newUnexpectedMessageError(messageType)
 	}
+}
+
+// answerQuery returns the encoding of report, with the parts that the Query in payload asks for.
+func (s *Server) answerQuery(ctx context.Context, payload []byte, report Report) (_ []byte, err error) {
+	var query Query
+	if len(payload) > 0 { // a command of protocol version 3 sends none
+		if err := json.Unmarshal(payload, &query); err != nil {
+			return nil, fmt.Errorf("decode the query: %w", err)
+		}
+	}
+	if !s.node.Role.IsFullReplica() {
+		return json.Marshal(report)
+	}
+	if query.IncludesStorage {
+		if report.Storage, err = s.node.measureStorage(query.MissingEvents); err != nil {
+			return nil, err
+		}
+	}
+	if len(query.Peers) > 0 {
+		report.IsReachable = s.node.probePeers(ctx, query.Peers)
+	}
+	return json.Marshal(report)
 }
 
 func (s *Server) checkGrant(peer identity.Key) error {
@@ -160,10 +182,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	report := Report{Role: node.Role, LogEnd: node.getLogEnd(), LogIndex: logIndex, HasLeader: node.hasLeader()}
 	report.Term = max(node.Replica.Log.HardState().Term, report.LogEnd.Term)
 	report.AppliedLogIndex = min(node.Replica.Store.Position().LogIndex, logIndex)
-	report.FreeBytes = -1
-	if usage, err := node.Directory.FS.GetDiskUsage(node.Directory.Path); err == nil {
-		report.FreeBytes = int64(usage.AvailBytes)
-	}
+	report.FreeBytes = measureVolume(node.Directory.FS, node.Directory.Path).FreeBytes
 	if node.Role.IsFullReplica() {
 		report.SnapshotBytes = node.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
 		policy, _ := node.Replica.Store.GetRetentionPolicy()
@@ -177,6 +196,9 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 		raft := node.GetRaftStatus()
 		report.HasData = raft.DiskStatus == core.DiskVerified || raft.DiskStatus == core.DiskUnverified
 		report.AwaitedVoters = raft.AwaitedVoters
+		if applied := node.Replica.Store.Members(); applied != nil {
+			report.AppliedVoters, report.AppliedMembersVersion = ListVotingMembers(applied), applied.Version()
+		}
 	}
 	if plan := node.Record.RetiredFor; plan != nil {
 		report.RetiredFor, report.RetiredNumber = plan.ID(), plan.Number

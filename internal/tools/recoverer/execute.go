@@ -38,6 +38,9 @@ type Execution struct {
 // Run returns once every voter of the successor is ready. After an error or an interruption the nodes keep their
 // progress: a new survey then finds either the successor, or participants whose plan the next proposal supersedes.
 func (e *Execution) Run(ctx context.Context, proposal *Proposal) error {
+	if err := e.waitForClock(ctx, proposal.LogIndex); err != nil {
+		return err
+	}
 	chain, err := e.retireParent(ctx, proposal)
 	if err != nil {
 		return err
@@ -46,6 +49,19 @@ func (e *Execution) Run(ctx context.Context, proposal *Proposal) error {
 	defer notification.Wait()
 	notification.Go(func() { e.notifySeeds(ctx, chain) })
 	return e.waitForSuccessor(ctx, proposal, chain)
+}
+
+// waitForClock keeps the successor's log index from running ahead of the Unix time in microseconds, from which a later
+// restore or succession takes its own first index. The skip causes that only soon after the parent's first start.
+// An index that is further ahead is the operator's choice, or shows that this clock is behind.
+func (e *Execution) waitForClock(ctx context.Context, logIndex uint64) error {
+	const maxDelay = 2 * minLogIndexSkip * time.Microsecond
+	delay := time.Until(time.UnixMicro(int64(logIndex)))
+	if delay <= 0 || delay > maxDelay {
+		return nil
+	}
+	e.SetStage("waiting %v for the clock to pass the successor's first log index", delay.Round(time.Second))
+	return syncutil.Sleep(ctx, delay)
 }
 
 // notifySeeds gives chain, in a handshake, to each seed that is in another cluster. The successor dials none of
@@ -153,7 +169,7 @@ func (e *Execution) waitForSuccessor(ctx context.Context, proposal *Proposal, ch
 func findProblem(ctx context.Context, t *transport.Transport, voter identity.Key) string {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	report, err := recovery.QueryReport(ctx, t, voter)
+	report, err := recovery.QueryReport(ctx, t, voter, recovery.Query{})
 	if err != nil {
 		return err.Error()
 	}

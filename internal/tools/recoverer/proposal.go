@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
-	"github.com/delvane/peerlog/internal/base/units"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/format/succession"
@@ -70,6 +69,10 @@ type Proposal struct {
 	RemovedVoters []string `json:"removed_voters"`
 	// MayLoseWrites is set unless the source is known to have every acknowledged write.
 	MayLoseWrites bool `json:"may_lose_writes"`
+	// Superseded are the successors whose writes, locks and revocations are lost, whatever their log indexes are.
+	Superseded []identity.ClusterID `json:"superseded"`
+	// OlderEventNodes hold retained events that the backup lacks, and that the successor cannot copy.
+	OlderEventNodes []string `json:"older_event_nodes"`
 	// MinLockEmbargoSeconds is the least time for which the successor grants no lock.
 	MinLockEmbargoSeconds float64 `json:"min_lock_embargo_seconds"`
 	// NewerNodes have writes that the successor lacks. SilentFollowers may have some.
@@ -81,6 +84,14 @@ type Proposal struct {
 	plan    succession.Plan
 	members *membership.List
 	survey  *Survey
+	// sourceKey is the participant that writes the successor's first entries, unless a log grows before it retires.
+	sourceKey identity.Key
+	newVoters []identity.Key
+}
+
+// HasEveryParentWrite reports whether only the writes of the Superseded successors can be lost.
+func (p *Proposal) HasEveryParentWrite() bool {
+	return p.Source != "" && p.survey.Reports[p.sourceKey].HasLeader
 }
 
 // proposer derives a Proposal in steps, each of which may refuse.
@@ -95,17 +106,20 @@ type proposer struct {
 	survivors, absent []membership.Member
 	// newestMembers is the list of the newest log, or nil.
 	newestMembers *membership.List
+	// base is the entry that the successor continues.
+	base succession.EntryID
 }
 
 // Propose applies every check that precedes a succession. It has no side effect.
 func Propose(survey *Survey, options *Options) (*Proposal, error) {
 	p := &proposer{options: options, Proposal: &Proposal{
 		RemovedVoters: []string{}, NewerNodes: []string{}, SilentFollowers: []string{}, OutdatedNodes: []string{},
+		OlderEventNodes: []string{}, Superseded: append([]identity.ClusterID{}, options.Superseded...),
 		survey: survey,
 	}}
 	for _, step := range []func() error{
 		p.chooseMembers, p.checkSigner, p.classifyVoters, p.checkNoLeader, p.checkAbsentVoters,
-		p.chooseSource, p.checkNoNewerData, p.chooseIndexes, p.createPlan,
+		p.chooseSource, p.checkNoNewerData, p.chooseHistoryHolders, p.checkSpace, p.chooseIndexes, p.createPlan,
 	} {
 		if err := step(); err != nil {
 			return nil, err
@@ -122,17 +136,15 @@ func (p *proposer) chooseSource() error {
 			return fmt.Errorf("the backup is of cluster %s, and the nodes are in %s",
 				summary.ClusterID, survey.ClusterID)
 		}
-		p.plan.Backup = summary.GetEnd()
-		p.plan.BackupHolder = slices.MaxFunc(p.plan.Participants, func(a, b identity.Key) int {
-			return cmp.Compare(survey.Reports[a].FreeBytes, survey.Reports[b].FreeBytes)
-		})
-		p.OldLogIndex, p.CommittedLogIndex, p.MayLoseWrites = summary.LogIndex, summary.LogIndex, true
-		return p.checkFreeSpace(p.plan.BackupHolder, 2*summary.Bytes) // the file, and its content
+		p.plan.Backup, p.plan.BackupHolder = summary.GetEnd(), p.chooseBackupHolder()
+		p.sourceKey, p.base = p.plan.BackupHolder, p.plan.Backup
+		p.OldLogIndex, p.CommittedLogIndex, p.MayLoseWrites = summary.LogIndex, summary.CommittedLogIndex, true
+		return nil
 	}
 	for _, key := range survey.listByAge() {
 		report := survey.Reports[key]
 		isParticipant := p.plan.Participants.Contains(key)
-		if !isParticipant && report.Role != membership.RoleFollower {
+		if !isParticipant && !p.isFollower(key) {
 			continue
 		}
 		if report.LogEnd.RaftIndex == 0 {
@@ -141,13 +153,31 @@ func (p *proposer) chooseSource() error {
 		if !isParticipant {
 			p.plan.Participants = append(p.plan.Participants, key)
 		}
+		p.sourceKey, p.base = key, report.LogEnd
 		// After a leader was seen, every voter takes part. Otherwise one that answers may have an old disk.
-		p.Source, p.OldLogIndex, p.MayLoseWrites = survey.getName(key), report.LogIndex, !report.HasLeader
+		p.MayLoseWrites = !report.HasLeader || len(p.Superseded) > 0
+		p.Source, p.OldLogIndex = survey.getName(key), report.LogIndex
 		p.CommittedLogIndex = p.findCommittedLogIndex(report)
-		p.chooseHistoryHolders(report)
-		return p.checkSourceSpace(report.LogEnd)
+		return nil
 	}
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
+}
+
+// chooseBackupHolder returns the participant with the most space. The holder moves its own replica aside, so one that
+// has none of the events which the backup lacks is preferred, if it has room.
+func (p *proposer) chooseBackupHolder() identity.Key {
+	isPreferred := func(key identity.Key) bool {
+		return !p.holdsMissingEvents(key) && p.checkFreeSpace(key, p.estimateBackupPeak()) == nil
+	}
+	candidates := slices.DeleteFunc(slices.Clone(p.plan.Participants), func(key identity.Key) bool {
+		return !isPreferred(key)
+	})
+	if len(candidates) == 0 {
+		candidates = p.plan.Participants
+	}
+	return slices.MaxFunc(candidates, func(a, b identity.Key) int {
+		return cmp.Compare(p.survey.Reports[a].FreeBytes, p.survey.Reports[b].FreeBytes)
+	})
 }
 
 // findCommittedLogIndex trusts each full replica whose log ends in the term of source's, and so is a prefix of it.
@@ -160,30 +190,10 @@ func (p *proposer) findCommittedLogIndex(source *recovery.Report) (logIndex uint
 	return logIndex
 }
 
-// checkSourceSpace covers each participant whose log may be the newest once all have retired.
-func (p *proposer) checkSourceSpace(newest succession.EntryID) error {
-	for _, key := range p.plan.Participants {
-		if report := p.survey.Reports[key]; report.LogEnd == newest || report.HasLeader {
-			if err := p.checkFreeSpace(key, report.SnapshotBytes); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// checkFreeSpace precedes the retirement, after which a source without space would keep the successor from starting.
-func (p *proposer) checkFreeSpace(node identity.Key, neededBytes int64) error {
-	if freeBytes := p.survey.Reports[node].FreeBytes; freeBytes >= 0 && freeBytes < neededBytes {
-		return fmt.Errorf("%s needs about %s of free space in its data_dir for the successor's first state, and has %s",
-			p.survey.getName(node), units.FormatBytes(float64(neededBytes)), units.FormatBytes(float64(freeBytes)))
-	}
-	return nil
-}
-
-// checkNoNewerData finds the nodes that are ahead of a backup, and the leaves that are ahead of every log.
+// checkNoNewerData finds the nodes that are ahead of a backup, and the leaves and former members that are ahead of
+// the source.
 func (p *proposer) checkNoNewerData() error {
-	if !p.MayLoseWrites {
+	if p.HasEveryParentWrite() {
 		return nil
 	}
 	logIndexes := map[string]uint64{}
@@ -197,8 +207,8 @@ func (p *proposer) checkNoNewerData() error {
 	}
 	for key, report := range p.survey.Reports {
 		delete(logIndexes, p.survey.getName(key))
-		// An older log may end with entries that never committed. So only a backup can lack a write of a report.
-		if p.options.Backup != nil && report.Role.IsFullReplica() && report.LogEnd.Compare(p.plan.Backup) > 0 {
+		// An older log may end with entries that never committed, so its log index proves nothing.
+		if report.Role.IsFullReplica() && report.LogEnd.Compare(p.base) > 0 {
 			logIndexes[p.survey.getName(key)] = report.LogIndex
 		}
 	}
@@ -259,6 +269,9 @@ func (p *proposer) createPlan() error {
 		voter.Learner, voter.Demoted, voter.RaftID = false, false, 0
 		members = append(members, voter)
 		p.Voters = append(p.Voters, voter.Name)
+	}
+	for _, voter := range p.options.NewVoters {
+		p.newVoters = append(p.newVoters, voter.Key)
 	}
 	list, err := p.parentMembers.Replace(append(members, p.listOtherMembers()...))
 	if err != nil {

@@ -158,17 +158,6 @@ func TestProposalCombinesListsFromBeforeAndAfterAReplacement(t *testing.T) {
 	}
 }
 
-func TestProposalRefusesASourceWithoutSpace(t *testing.T) {
-	survey, options := newSurvey(t, 3)
-	report := survey.Reports[identity.Key{3}]
-	report.SnapshotBytes, report.FreeBytes = 2000, 1000
-	_, err := Propose(survey, options)
-	require.ErrorContains(t, err, "voter-3 needs about")
-	report.LogEnd.RaftIndex--
-	_, err = Propose(survey, options)
-	require.NoError(t, err)
-}
-
 // voter-1 led term 2 in a minority. The absent voters may have acknowledged other writes at the indexes of its tail.
 func TestProposalDoesNotCountAnUncommittedTailAsKept(t *testing.T) {
 	survey, options := newSurvey(t, 3)

@@ -21,6 +21,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
+	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -47,6 +48,10 @@ type Survey struct {
 	OutdatedLogIndexes map[identity.Key]uint64
 	// View has the last reports of the leaves. It is nil if no node has supplied one.
 	View *fleet.View
+
+	// connectivity is that between the voters that have answered. It is empty if one has a leader.
+	connectivity connectivity
+	query        recovery.Query
 }
 
 // readOnlyCache keeps a member list that was never committed out of the client's cache.
@@ -70,7 +75,9 @@ func startTransport(config transport.Config, chain succession.Chain) (*transport
 }
 
 // TakeSurvey asks the nodes of config, which describes a client, and those of every member list that they have.
-func TakeSurvey(ctx context.Context, config transport.Config) (*Survey, error) {
+// summary is Options.Backup.
+func TakeSurvey(ctx context.Context, config transport.Config, summary *backup.Summary) (*Survey, error) {
+	query := recovery.Query{IncludesStorage: true, MissingEvents: listMissingEvents(summary)}
 	t, err := startTransport(config, nil)
 	if err != nil {
 		return nil, err
@@ -78,7 +85,7 @@ func TakeSurvey(ctx context.Context, config transport.Config) (*Survey, error) {
 	defer t.Close()
 	var survey *Survey
 	for waitCount := 0; ; waitCount++ {
-		survey = queryNodes(ctx, t, config.Seeds)
+		survey = queryNodes(ctx, t, config.Seeds, query)
 		isChanging := func(err error) bool { return errors.Is(err, transport.ErrOtherSuccession) }
 		hasChanged := survey.ClusterID != t.GetClusterID()
 		if !hasChanged && !slices.ContainsFunc(slices.Collect(maps.Values(survey.Failures)), isChanging) {
@@ -98,6 +105,7 @@ func TakeSurvey(ctx context.Context, config transport.Config) (*Survey, error) {
 		return nil, err
 	}
 	survey.queryOutdatedNodes(ctx, t)
+	survey.connectivity = queryConnectivity(ctx, t, survey.listRecoveringVoters(), survey)
 	viewCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	survey.View, _ = fleet.Collect(viewCtx, t, slices.Collect(maps.Keys(survey.Reports))) // retired nodes serve none
@@ -105,13 +113,14 @@ func TakeSurvey(ctx context.Context, config transport.Config) (*Survey, error) {
 }
 
 // queryNodes repeats its queries while they lead to a newer member list, which may name further nodes.
-func queryNodes(ctx context.Context, t *transport.Transport, seeds []transport.Seed) *Survey {
+func queryNodes(ctx context.Context, t *transport.Transport, seeds []transport.Seed, query recovery.Query) *Survey {
 	survey := &Survey{
 		ClusterID: t.GetClusterID(),
 		Chain:     t.GetSuccessions(),
 		Reports:   map[identity.Key]*recovery.Report{},
 		Failures:  map[identity.Key]error{},
 		Lists:     map[identity.Key]*membership.List{},
+		query:     query,
 	}
 	for known := t.Members(); ctx.Err() == nil; known = t.Members() {
 		survey.queryReports(ctx, t, survey.listUnanswered(t, seeds))
@@ -165,7 +174,7 @@ func (s *Survey) queryReports(ctx context.Context, t *transport.Transport, keys 
 	var queries sync.WaitGroup
 	for _, key := range keys {
 		queries.Go(func() {
-			report, err := recovery.QueryReport(ctx, t, key)
+			report, err := recovery.QueryReport(ctx, t, key, s.query)
 			mutex.Lock()
 			defer mutex.Unlock()
 			if s.Failures[key] = err; err == nil {

@@ -23,11 +23,15 @@ func (p *proposer) classifyVoters() error {
 			continue
 		}
 		isClassified[voter.Key] = true
-		switch failure := p.survey.Failures[voter.Key]; {
-		case errors.Is(failure, transport.ErrVersion):
+		switch current := p.findCurrentEntry(voter); {
+		case current == nil:
+			p.absent = append(p.absent, *voter)
+			p.RemovedVoters = append(p.RemovedVoters, voter.Name)
+		case current.Role != membership.RoleVoter: // it stays in the role that an admin has given it
+		case p.survey.isOutdated(voter.Key):
 			return fmt.Errorf("%s runs a release that cannot retire its cluster; upgrade it or stop it", voter.Name)
 		case p.survey.isRunning(voter.Key): // the other voters will tell one that has refused this key
-			p.survivors = append(p.survivors, *voter)
+			p.survivors = append(p.survivors, *current)
 		default:
 			p.absent = append(p.absent, *voter)
 			p.RemovedVoters = append(p.RemovedVoters, voter.Name)
@@ -42,6 +46,36 @@ func (p *proposer) classifyVoters() error {
 		return errors.New("no voter has answered; start one, and if it has lost its data, pass --as-voter")
 	}
 	return nil
+}
+
+// findCurrentEntry returns voter with the changes of a chosen list that is newer than the newest log's, or nil if that
+// list has revoked its key. A voter that the leader has demoted since may still vote.
+func (p *proposer) findCurrentEntry(voter *membership.Member) *membership.Member {
+	last, version := p.survey.Chain.GetLast(), p.parentMembers.Version()
+	if p.newestMembers == nil || version <= p.newestMembers.Version() || last != nil && version < last.Term {
+		return voter
+	}
+	chosen := p.parentMembers.FindByKey(voter.Key)
+	if chosen == nil || !chosen.IsCandidate() {
+		return chosen
+	}
+	promoted := *chosen
+	promoted.Role, promoted.FeedServer = membership.RoleVoter, false
+	return &promoted
+}
+
+// isFollower reports whether node has answered, and is a follower of the successor. A demoted voter reports the role
+// of a voter until a majority has confirmed its demotion, so the member lists decide.
+func (p *proposer) isFollower(node identity.Key) bool {
+	report, member := p.survey.Reports[node], p.parentMembers.FindByKey(node)
+	if report == nil || member == nil || p.isListedAsVoter(node) {
+		return false
+	}
+	if report.Role == membership.RoleFollower {
+		return member.Role.IsFullReplica()
+	}
+	// Only a candidate continues as a follower if it has last run as a voter.
+	return report.Role == membership.RoleVoter && member.IsCandidate()
 }
 
 func (p *proposer) isListedAsVoter(key identity.Key) bool {
@@ -108,10 +142,14 @@ func (p *proposer) checkNoLeader() error {
 // checkAbsentVoters counts half of a list as a quorum, because the last voter change may not have committed.
 // Such a quorum may also have promoted any candidate, in changes that no reachable node has seen.
 func (p *proposer) checkAbsentVoters() error {
-	var absentNames []string
+	var absentNames, revokedNames []string
 	var details strings.Builder
 	for _, member := range slices.Concat(p.absent, p.listAbsentCandidates()) {
 		absentNames = append(absentNames, member.Name)
+		if p.survey.isRunning(member.Key) { // its key is revoked, so it takes part in no newer quorum
+			revokedNames = append(revokedNames, member.Name)
+			continue
+		}
 		fmt.Fprintf(&details, "\n  %s (%s): %v", member.Name, member.FormatRole(), p.survey.Failures[member.Key])
 	}
 	for _, name := range p.options.StoppedNames {
@@ -121,6 +159,7 @@ func (p *proposer) checkAbsentVoters() error {
 		}
 	}
 	outsiderCount, voterCount := p.countOutsiders()
+	absentNames = slices.DeleteFunc(absentNames, func(name string) bool { return slices.Contains(revokedNames, name) })
 	unnamed := slices.DeleteFunc(slices.Clone(absentNames), func(name string) bool {
 		return slices.Contains(p.options.StoppedNames, name)
 	})
