@@ -62,6 +62,7 @@ type testNode struct {
 	maxVersion version.Protocol
 	isLeader   atomic.Bool
 	isUnready  atomic.Bool
+	isBehind   atomic.Bool // keeps the Filler from copying
 	upstream   identity.Key
 
 	transport *transport.Transport
@@ -139,7 +140,6 @@ func (n *testNode) installFrom(source *testNode) {
 }
 
 func (c *testCluster) startNodes(nodes ...*testNode) {
-	isTrue := func() bool { return true }
 	for _, n := range nodes {
 		var err error
 		n.transport, err = transport.New(transport.Config{
@@ -154,7 +154,8 @@ func (c *testCluster) startNodes(nodes ...*testNode) {
 	// A Filler dials at once, which must not race with the start of the other nodes.
 	for _, n := range nodes {
 		config := Config{
-			Transport: n.transport, Store: n.Store, IsCurrent: isTrue, Logger: quietLogger,
+			Transport: n.transport, Store: n.Store, Logger: quietLogger,
+			IsCurrent:   func() bool { return !n.isBehind.Load() },
 			GetUpstream: func() identity.Key { return n.upstream },
 		}
 		n.filler = Start(config)

@@ -9,7 +9,8 @@
 //   - A node copies nothing until it is current, and a copy yields to other work:
 //     its stream is paced, and each end works for at most half of the time.
 //   - A source sends only what its current member list grants the requester.
-//   - A voter copies only from voters. The leader is a source only if no other peer has the entries.
+//   - A voter copies from a follower only what a majority of the voters lacks above the floor, and never drops an entry
+//     for it. The leader is a source only if no other peer has the entries.
 //   - A copy continues the requester's history: the terms and the log indexes agree at both ends.
 //   - A voter never gives up a gap above the floor, and without a floor only one that every voter has denied having.
 //   - Any other node gives up a gap only after a majority of the voters, one of them complete, has denied having it.

@@ -100,6 +100,7 @@ func (f *Filler) run(ctx context.Context) {
 	for ctx.Err() == nil {
 		changed := f.config.Store.HistoryChanged()
 		var retryDue <-chan time.Time
+		_ = f.config.Store.ConfirmSuffixes() // fillGap repeats it before it gives up a gap
 		gaps, err := f.config.Store.ListGaps()
 		f.updateProgress(func(current *progress) {
 			current.isComplete, current.gapCount, current.changed = err == nil && len(gaps) == 0, len(gaps), changed
@@ -158,7 +159,16 @@ func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
 		return err
 	}
 	if planned.best == nil {
-		return f.markUnavailable(planned)
+		changed := f.config.Store.HistoryChanged()
+		if err := f.config.Store.ConfirmSuffixes(planned.listCommittedBounds()...); err != nil {
+			return err
+		}
+		select {
+		case <-changed:
+			return nil
+		default:
+			return f.markUnavailable(planned)
+		}
 	}
 	if f.config.Store.ObeysFloor() && f.config.Store.GetHistoryBudget() == 0 {
 		return errNoSpace
@@ -196,6 +206,7 @@ func (f *Filler) adjustStep(entryCount uint64, byteCount int64) {
 }
 
 // queryGapRanges asks the preferred source about gap, and all voters unless that one is ideal.
+// Above the floor, it asks the followers if the voters lack the gap.
 func (f *Filler) queryGapRanges(ctx context.Context, gap store.Gap) (*plan, error) {
 	t, members := f.config.Transport, f.config.Store.Members()
 	self := members.FindByKey(t.Self())
@@ -222,6 +233,9 @@ func (f *Filler) queryGapRanges(ctx context.Context, gap store.Gap) (*plan, erro
 			break
 		}
 	}
+	if planned.best == nil && f.config.Store.ObeysFloor() && planned.isDeniedByMajority() {
+		f.queryFollowerRanges(ctx, planned)
+	}
 	return planned, ctx.Err()
 }
 
@@ -230,7 +244,7 @@ func (f *Filler) choosePreferredSource(members *membership.List, self *membershi
 	if self.Role != membership.RoleVoter {
 		return f.config.GetUpstream()
 	}
-	if members.FindByKey(f.lastSource) == nil {
+	if source := members.FindByKey(f.lastSource); source == nil || source.Role != membership.RoleVoter {
 		return identity.Key{}
 	}
 	return f.lastSource
@@ -247,8 +261,7 @@ func (f *Filler) markUnavailable(planned *plan) error {
 			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
 		return recordLostRange(f.config.Store, gap)
 	case f.config.Store.ObeysFloor():
-		return fmt.Errorf("no voter has the log before index %d; if no disk with it will return, accept the loss with "+
-			"`peerlog retention expire %d`", gap.Through.LogIndex+1, gap.Through.LogIndex)
+		return planned.describeLoss()
 	case result == verdictUnavailable:
 		f.recheckedGaps[gap], f.recheckDelay = struct{}{}, minRecheckDelay
 	}

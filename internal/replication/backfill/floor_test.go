@@ -104,13 +104,7 @@ func TestEveryVoterCopiesTheEventsBeforeALostRange(t *testing.T) {
 		c.appendEvents(10, c.follower, lagging)
 		olderEvents := lagging.listEvents()
 		c.appendEvents(20, c.follower)
-		foundingIndex := uint64(len(c.entries) + 1)
-		batch := record.Batch{BaseLogIndex: c.logIndex, LastLogIndex: c.logIndex, Changes: []record.Change{
-			store.NewClusterVersionChange(version.Current, foundingIndex),
-			store.NewRetentionPolicyChange(store.RetentionPolicy{Bytes: 1 << 30}, foundingIndex),
-		}}
-		c.entries = append(c.entries, wal.Entry{Index: foundingIndex, Term: c.term, Data: batch.Encode()})
-		c.appendEvents(0, c.follower)
+		c.logFounding(c.follower)
 		for _, voter := range c.voters {
 			voter.installFrom(c.follower)
 		}

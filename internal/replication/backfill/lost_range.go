@@ -16,9 +16,10 @@ func isLostWithParent(local *store.Store, planned *plan) bool {
 	if policy.IsSettled || gap.IsOldest || gap.Through.RaftIndex > local.FoundingIndex() {
 		return false
 	}
-	for _, reply := range planned.answers {
-		// findOffer may have rejected these entries for their terms, which is no loss.
-		if slices.ContainsFunc(reply.pieces, func(held piece) bool { return !held.isEventsOnly }) {
+	hasAllChanges := func(held piece) bool { return !held.isEventsOnly }
+	for source, reply := range planned.answers {
+		// findOffer may have rejected a voter's entries for their terms, which is no loss.
+		if planned.isVoter(source) && slices.ContainsFunc(reply.pieces, hasAllChanges) {
 			return false
 		}
 	}

@@ -105,8 +105,13 @@ func isConflict(term, otherTerm uint64) bool { return term != 0 && otherTerm != 
 // findOffer returns nil if the source has nothing that continues the requester's history.
 func (p *plan) findOffer(reply answer) *offer {
 	gap := p.getRangeQuery().span
+	// A follower may have a history that the cluster has lost. Above the floor it never overrules the requester's
+	// entries, and supplies only a piece that can be compared with them.
+	isUntrusted := p.self.ObeysFloor() && !p.isVoter(reply.source)
 	pieces := slices.DeleteFunc(slices.Clone(reply.pieces), func(held piece) bool {
-		isUsable := !held.isEventsOnly || p.self.Role.IsFullReplica()
+		continuesStart := held.afterIndex == gap.afterIndex && p.gap.After.Term != 0
+		isComparable := continuesStart || held.throughIndex == gap.throughIndex
+		isUsable := (!held.isEventsOnly || p.self.Role.IsFullReplica()) && (isComparable || !isUntrusted)
 		return held.isEmpty() || held.intersect(gap) != held.span || !isUsable
 	})
 	if reply.err != nil || len(pieces) == 0 || isConflict(reply.throughTerm, p.gap.Through.Term) {
@@ -121,11 +126,26 @@ func (p *plan) findOffer(reply answer) *offer {
 		offered.distance = offered.afterIndex - gap.afterIndex
 	}
 	offered.isAnchored = offered.throughIndex == gap.throughIndex && reply.throughTerm != 0 &&
-		reply.throughTerm == p.gap.Through.Term
+		reply.throughTerm == p.gap.Through.Term && !isUntrusted
 	if isConflict(reply.afterTerm, p.gap.After.Term) && !offered.isAnchored {
 		return nil // nothing shows which of the two histories is the cluster's
 	}
 	return offered
+}
+
+func (p *plan) isVoter(key identity.Key) bool {
+	member := p.members.FindByKey(key)
+	return member != nil && member.Role == membership.RoleVoter
+}
+
+// listCommittedBounds returns the terms that the sources have at the end of the gap.
+func (p *plan) listCommittedBounds() (bounds []store.HistoryBound) {
+	for _, reply := range p.answers {
+		if reply.err == nil && reply.throughTerm != 0 && !isConflict(reply.throughTerm, p.gap.Through.Term) {
+			bounds = append(bounds, store.HistoryBound{RaftIndex: p.gap.Through.RaftIndex, Term: reply.throughTerm})
+		}
+	}
+	return bounds
 }
 
 // verdict says what follows if no source offers any of a gap.
@@ -135,15 +155,14 @@ const (
 	// verdictUnknown means that a silent voter may have the gap.
 	verdictUnknown verdict = iota
 	// verdictUnavailable is for a follower or a leaf. A majority lacks the gap, and one of it is complete, so the gap
-	// is below the floor. A silent voter may still offer it later.
+	// is below the floor. A silent voter may still offer it later. So may voters that all lack it and are incomplete.
 	verdictUnavailable
 	// verdictPermanent means that every voter lacks the gap.
 	verdictPermanent
 )
 
-func (p *plan) getVerdict() verdict {
-	voterCount, denialCount := 0, 0
-	hasComplete := false
+// countDenials needs a plan with no offer. hasComplete means that one voter that denies the gap has nothing to copy.
+func (p *plan) countDenials() (denialCount, voterCount int, hasComplete bool) {
 	for _, voter := range p.members.FilterByRole(membership.RoleVoter) {
 		if voter.Learner {
 			continue
@@ -158,7 +177,18 @@ func (p *plan) getVerdict() verdict {
 			hasComplete = hasComplete || reply.isComplete
 		}
 	}
-	switch {
+	return denialCount, voterCount, hasComplete
+}
+
+func (p *plan) isDeniedByMajority() bool {
+	denialCount, voterCount, _ := p.countDenials()
+	return denialCount > voterCount/2
+}
+
+func (p *plan) getVerdict() verdict {
+	switch denialCount, voterCount, hasComplete := p.countDenials(); {
+	case denialCount == voterCount && !hasComplete && !p.self.ObeysFloor():
+		return verdictUnavailable
 	case denialCount == voterCount:
 		return verdictPermanent
 	case denialCount > voterCount/2 && hasComplete && !p.self.ObeysFloor():

@@ -114,9 +114,17 @@ func (s *Server) serveRequest(
 		if err != nil {
 			return err
 		}
+		confirmErr := s.config.Store.ConfirmSuffixes()
+		// A requester that obeys the floor has the entries after the span, and offers them to this node.
+		if confirmErr == nil && requester.ObeysFloor() {
+			confirmErr = s.config.Store.CheckSuffixesCompared(request.afterIndex, request.throughIndex)
+		}
 		reply, err := s.buildRangeList(ctx, request)
 		if err != nil {
 			return err
+		}
+		if len(reply.pieces) == 0 && confirmErr != nil {
+			return confirmErr
 		}
 		return conn.WriteMessage(messageRangeList, reply.encode())
 	case messageFetch:

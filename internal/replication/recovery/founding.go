@@ -93,7 +93,7 @@ func (n *Node) CopyFounding(ctx context.Context, report func(error)) error {
 	if last.HasVoter(source) {
 		return nil // the backfill copies the log
 	}
-	// The backfill of a voter asks only voters, so the newest events would stay on the follower alone.
+	// The first floor counts only what voters hold, and the follower's retention may drop the rest.
 	if err := n.repeatCopy(ctx, source, n.copyHistory, report); err != nil {
 		return err
 	}
@@ -224,10 +224,14 @@ func (n *Node) checkCopy(peer identity.Key, isHistory bool) error {
 	}
 }
 
-// copyHistory adds the entries of peer between the replica's own and the state that it has installed.
+// copyHistory adds the entries of peer between the replica's own and the state that it has installed, and then those
+// in the replica's older gaps.
 func (n *Node) copyHistory(ctx context.Context, peer identity.Key) error {
 	missing := IndexRange{AfterIndex: n.Replica.FindHistoryEnd(), ThroughIndex: n.Replica.Store.Position().RaftIndex}
-	return n.copyRange(ctx, peer, missing)
+	if err := n.copyRange(ctx, peer, missing); err != nil {
+		return err
+	}
+	return n.fillGaps(ctx, peer)
 }
 
 // copyRange adds the entries of missing that peer holds.

@@ -40,7 +40,7 @@ func (n *Node) listHeldRanges() (ranges []IndexRange) {
 // CopyOlderHistory fills the gaps of a founding voter from the plan's HistoryHolders. It retries as CopyFounding does.
 //
 // The newest log may be that of a follower which joined late. The successor's first floor would then rise above the
-// older events, because it counts only what voters hold, and the backfill of a voter asks only voters.
+// older events, because it counts only what voters hold.
 func (n *Node) CopyOlderHistory(ctx context.Context, report func(error)) error {
 	for _, holder := range n.Record.Adopted.GetLast().HistoryHolders {
 		if err := n.repeatCopy(ctx, holder, n.fillGaps, report); err != nil {

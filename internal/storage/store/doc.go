@@ -26,6 +26,8 @@
 //   - <number>.data (datafile/directory.go, datafile/change.go, datafile/frame_trailer.go): An immutable file of about
 //     64 MiB or less. A key file holds keys, metadata and value locations; a value file holds 8 KiB blocks of values.
 //     One that no manifest lists is removed.
+//   - UNCONFIRMED (unconfirmed.go): The entries that were above the commit index at an install, until the history has
+//     their range.
 //   - RETENTION (interim_retention.go): The size of a voter's log before the cluster has a floor.
 //   - RESERVE (disk_space.go): Space that the node gives up when its disk is full.
 //

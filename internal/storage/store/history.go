@@ -27,7 +27,8 @@ type historyManager struct {
 	space     *spaceManager
 	retention *retentionManager
 
-	backfill backfillState
+	backfill    backfillState
+	unconfirmed unconfirmedState
 }
 
 // ListRanges returns the Raft indexes that the history and the applied log hold; see wal.Log.ListRanges.

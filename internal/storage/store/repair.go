@@ -82,7 +82,8 @@ func moveStateFiles(fileSystem vfs.FS, directory, formerPath string) error {
 }
 
 func isStateFile(name string) bool {
-	return name == indexstore.ManifestName || name == importManifestName || datafile.IsDataFile(name)
+	isManifest := name == indexstore.ManifestName || name == importManifestName || name == unconfirmedManifestName
+	return isManifest || datafile.IsDataFile(name)
 }
 
 // readLogFilter returns the encoded filter of the log that belongs to the state in directory, or nil if that is
