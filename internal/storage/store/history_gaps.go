@@ -243,7 +243,9 @@ func (s *historyManager) listPendingGaps(ranges []wal.Range) (gaps []Gap, isLimi
 		return listGapsAbove(ranges, policy.Floor.RaftIndex), false
 	}
 	level := getBudgetLevel(budget, limit)
-	needsOldest := level >= budgetForOldest && !state.hasReachedLimit && (state.copiesOldest || !s.log.HasHistory())
+	baseIndex, _ := s.log.Base()
+	hasHistory := ranges[0].AfterIndex < baseIndex // the log itself may have gained some since ranges was listed
+	needsOldest := level >= budgetForOldest && !state.hasReachedLimit && (state.copiesOldest || !hasHistory)
 	isLimited = !state.copiesOldest
 	var after HistoryBound
 	hasLostOldest := state.joinIndex > 0 && state.joinIndex < ranges[0].AfterIndex
