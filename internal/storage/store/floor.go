@@ -155,7 +155,7 @@ func (s *historyManager) FindImpliedFloor(retentionBytes int64) (Floor, error) {
 	cutIndex := min(findCut(s.retention.listAllSegments(), retentionBytes), s.Position().RaftIndex)
 	// Segments count with their allocated size. After a decrease of retentionBytes, a nearly empty
 	// one can exceed it alone, and must not expire all entries before it.
-	keepsTooLittle := func(raftIndex int) bool { return s.log.EstimateBytesAfter(uint64(raftIndex)) < retentionBytes/2 }
+	keepsTooLittle := func(raftIndex int) bool { return s.log.MeasureBytesAfter(uint64(raftIndex)) < retentionBytes/2 }
 	if keepsTooLittle(int(cutIndex)) {
 		cutIndex = uint64(max(sort.Search(int(cutIndex), keepsTooLittle)-1, 0))
 	}
