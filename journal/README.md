@@ -283,6 +283,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [etcd's `Status` reported an error on a healthy leaf](bug-etcd-status-hidden-on-leaf.md)
 - [etcd watches of the npm package and of clientv3 went silent](bug-etcd-watch-clients.md)
 - [A snapshot turned a committed etcd write into a timeout](bug-etcd-write-during-snapshot.md)
+- [A watch ended as compacted while the backfill added its start](bug-false-compaction-during-backfill.md)
 - [A distant client reported a minority while the majority was healthy](bug-false-minority.md)
 - [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
 - [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
@@ -417,6 +418,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A failed sync went unreported](bug-ignored-sync-failure.md)
 - [A read during a snapshot's install ignored its deadline](bug-install-blocks-reads.md)
 - [The install of a snapshot deadlocked a node](bug-install-deadlock.md)
+- [A snapshot install deleted the last copy of acknowledged events](bug-install-drops-last-copy.md)
 - [A snapshot install on a full log volume stopped the voter](bug-install-on-full-log-volume.md)
 - [A follower that was killed during an install was unreadable offline](bug-killed-during-install.md)
 - [A late mount still made a repair delete an intact volume](bug-late-mount-over-old-files.md)
@@ -427,6 +429,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [With the log on its own mount, retention and the disk guard measured the wrong disk](bug-log-on-own-mount.md)
 - [During an upgrade, a log that only old voters held was taken for lost](bug-log-withheld-in-upgrade.md)
 - [A low state disk stopped all cleaning of a log on its own file system](bug-low-state-disk-stops-cleaning.md)
+- [A lower retention kept an eighth of its size](bug-lower-retention-keeps-too-little.md)
 - [A misplaced block was served as another key's value](bug-misplaced-block.md)
 - [A mount point stopped a repair and `--replace-data`](bug-mounted-log.md)
 - [A voter waits after its log is moved back to a former volume](bug-move-back-to-volume.md)
@@ -469,6 +472,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [One unreadable sector took a node out for good](bug-unreadable-sector.md)
 - [A node needed to sync the parent of `data_dir`](bug-unsyncable-parent.md)
 - [Replacing the voters erased every appended event](bug-voter-replacement-erases-events.md)
+- [Voters gave up events that a running follower held](bug-voters-ignore-followers-log.md)
 - [A repair deleted the files of a wrong volume](bug-wrong-volume-deleted.md)
 
 ### Backup, restore and undo

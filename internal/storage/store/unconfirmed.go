@@ -211,7 +211,9 @@ func (s *historyManager) CheckSuffixesCompared(afterIndex, throughIndex uint64) 
 	isInSpan := func(suffix unconfirmedSuffix) bool {
 		return max(afterIndex, suffix.getAfterIndex()) < min(throughIndex, suffix.getLastIndex())
 	}
-	reachesSpan := func(held wal.Range) bool { return held.AfterIndex <= throughIndex && throughIndex <= held.ThroughIndex }
+	reachesSpan := func(held wal.Range) bool {
+		return held.AfterIndex <= throughIndex && throughIndex <= held.ThroughIndex
+	}
 	if !slices.ContainsFunc(s.unconfirmed.suffixes, isInSpan) || slices.ContainsFunc(s.ListRanges(), reachesSpan) {
 		return nil
 	}

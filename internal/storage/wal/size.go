@@ -29,7 +29,8 @@ func (l *Log) pinSealedView(index uint64) (_ view, isFound bool) {
 		return view{}, false
 	}
 	tryPin := func(candidate *view) bool {
-		if candidate.slotsOffset == 0 || candidate.count == 0 || index < candidate.firstIndex || index >= candidate.last.index {
+		hasIndex := candidate.count > 0 && candidate.firstIndex <= index && index < candidate.last.index
+		if candidate.slotsOffset == 0 || !hasIndex {
 			return false
 		}
 		candidate.readers.Add(1)
