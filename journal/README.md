@@ -440,6 +440,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A past full disk blocked backups and the removal of a dead voter](bug-past-full-disk-blocks-removal.md)
 - [Raising the retention blocked the removal of a dead voter](bug-raised-retention-blocks-removal.md)
 - [An outage of reads deleted events, or stopped the cluster for good](bug-read-outage-deletes-history.md)
+- [Writes that change nothing fill the voters' disks](bug-refused-writes-fill-disks.md)
 - [The only voter with the oldest events could be removed after the other disks were full](bug-removal-after-full-disks.md)
 - [A raised retention lets a dead voter with the longest log be removed](bug-removal-after-raised-retention.md)
 - [The longest log could be removed during its repair](bug-removal-during-repair.md)

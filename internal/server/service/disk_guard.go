@@ -12,6 +12,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
@@ -22,6 +23,15 @@ const (
 	roomyHeadroomBytes = 4 << 30
 	roomyPollInterval  = 2 * time.Second
 	diskQueryTimeout   = time.Second
+
+	// Writes that free nothing may use 1/neutralSpaceDivisor of the working space.
+	neutralSpaceDivisor = 8
+	// Once half of the working space is used, kv.PriorityCleanup may log 1/cleanupSpaceDivisor of the rest, and
+	// kv.PriorityAdminCleanup as much again. minCleanupBytes fits twice into the reserve file of a disk with no rest.
+	cleanupSpaceDivisor = 4
+	minCleanupBytes     = 256 << 10
+	// entryOverheadBytes is an upper bound for the header of an entry and the commit record that follows it.
+	entryOverheadBytes = 64
 )
 
 var errDiskUnmeasured = protocol.Errorf(protocol.CodeOverloaded,
@@ -38,29 +48,63 @@ type diskMeasurement struct {
 
 // growthLimit is the measurement that decides: a majority of voters has at least its room.
 type growthLimit struct {
-	limitBytes int64
-	refusal    error
+	limitBytes    int64
+	headroomBytes int64
+	refusal       error
 }
 
 // diskGuard refuses growing writes unless a majority of voters has room for them. So equal disks never fill, and
-// one voter's small or full disk stops no write. See journal/disk-space.md.
+// one voter's small or full disk stops no write. As the room shrinks further, it refuses each kv.SpacePriority in turn.
+// See journal/disk-space.md.
 type diskGuard struct {
 	// appliedBytes sums the batches of all leaderships of this node, before compression.
 	appliedBytes atomic.Int64
 	limit        atomic.Pointer[growthLimit] // nil while nothing is measured
+	// workingBytes estimates the working space of a voter that is full.
+	workingBytes atomic.Int64
+	// cleanupBytes sums the entries since half of the working space is used, or since the floor last rose. The free
+	// space alone cannot bound them, because deletes must also work on a disk that another program has filled.
+	cleanupBytes atomic.Int64
 
 	mutex        sync.Mutex // guards the fields below
 	measurements map[identity.Key]diskMeasurement
 	isQuerying   map[identity.Key]bool
 }
 
-// getRefusal returns the error for a write that grows the data after inFlightBytes, or nil.
-func (g *diskGuard) getRefusal(inFlightBytes int) error {
+// getMinPriority returns the lowest priority of a write that may be logged after inFlightBytes,
+// and the error for the other writes.
+func (g *diskGuard) getMinPriority(inFlightBytes int) (kv.SpacePriority, error) {
 	limit := g.limit.Load()
-	if limit == nil || g.appliedBytes.Load()+int64(inFlightBytes) < limit.limitBytes {
-		return nil
+	if limit == nil {
+		return kv.PriorityGrowth, nil
 	}
-	return limit.refusal
+	excessBytes := g.appliedBytes.Load() + int64(inFlightBytes) - limit.limitBytes
+	workingBytes, cleanupBytes := g.workingBytes.Load(), g.cleanupBytes.Load()
+	allowedBytes := max((workingBytes+limit.headroomBytes)/cleanupSpaceDivisor, minCleanupBytes)
+	switch {
+	case excessBytes < 0:
+		return kv.PriorityGrowth, nil
+	case excessBytes < workingBytes/neutralSpaceDivisor:
+		return kv.PriorityNeutral, limit.refusal
+	case cleanupBytes < allowedBytes:
+		return kv.PriorityCleanup, limit.refusal
+	case cleanupBytes < 2*allowedBytes:
+		return kv.PriorityAdminCleanup, limit.refusal
+	default:
+		return kv.PriorityControl, limit.refusal
+	}
+}
+
+// recordEntry counts a proposed entry with dataBytes toward cleanupBytes.
+func (g *diskGuard) recordEntry(dataBytes int) {
+	if g.isHalfOfWorkingSpaceUsed() {
+		g.cleanupBytes.Add(int64(dataBytes) + entryOverheadBytes)
+	}
+}
+
+func (g *diskGuard) isHalfOfWorkingSpaceUsed() bool {
+	limit := g.limit.Load()
+	return limit != nil && limit.headroomBytes < -g.workingBytes.Load()/2
 }
 
 // run measures this node's disk, and on a leader those of the other voters, until ctx ends.
@@ -70,14 +114,22 @@ func (g *diskGuard) run(ctx context.Context, config *Config) {
 	defer queries.Wait()
 	query := func(ctx context.Context, voter identity.Key) (int64, error) {
 		if voter == config.Self {
-			return config.Store.GetDiskSpace().GetHeadroomBytes(), nil
+			space := config.Store.GetDiskSpace()
+			g.workingBytes.Store(space.EstimatePeerWorkingBytes())
+			return space.GetHeadroomBytes(), nil
 		}
 		return config.QueryDiskHeadroom(ctx, voter)
 	}
 	if config.QueryDiskHeadroom == nil || config.Store.GetDiskSpace().CapacityBytes == store.UnlimitedBytes {
 		return
 	}
+	var lastFloor store.Floor
 	for syncutil.Sleep(ctx, diskPollInterval) == nil {
+		// A rising floor frees as much of the log as the entries add.
+		if policy, _ := config.Store.GetRetentionPolicy(); policy.Floor != lastFloor || !g.isHalfOfWorkingSpaceUsed() {
+			lastFloor = policy.Floor
+			g.cleanupBytes.Store(0)
+		}
 		voters := config.Store.Members().FilterByRole(membership.RoleVoter)
 		voters = slices.DeleteFunc(slices.Clone(voters), func(voter *membership.Member) bool { return voter.Learner })
 		isLeader := config.Consensus.GetStatus().IsLeader
@@ -147,7 +199,9 @@ func computeGrowthLimit(known []diskMeasurement, voterCount int) *growthLimit {
 	slices.SortFunc(known, func(a, b diskMeasurement) int { return cmp.Compare(b.limitBytes, a.limitBytes) })
 	majority := voterCount/2 + 1
 	deciding := known[min(majority, len(known))-1]
-	limit := &growthLimit{limitBytes: deciding.limitBytes, refusal: errDiskUnmeasured}
+	limit := &growthLimit{
+		limitBytes: deciding.limitBytes, headroomBytes: deciding.headroomBytes, refusal: errDiskUnmeasured,
+	}
 	if deciding.headroomBytes <= 0 && len(known) >= majority {
 		limit.refusal = protocol.NewDiskFullError(deciding.name)
 	}

@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/kv"
 )
 
 func TestGrowthNeedsRoomOnAMajorityOfVoters(t *testing.T) {
@@ -29,6 +30,37 @@ func TestGrowthNeedsRoomOnAMajorityOfVoters(t *testing.T) {
 		}
 		var guard diskGuard
 		guard.limit.Store(computeGrowthLimit(known, 3))
-		require.Equal(t, test.expected, protocol.GetCode(guard.getRefusal(test.inFlightBytes)), test.name)
+		_, refusal := guard.getMinPriority(test.inFlightBytes)
+		require.Equal(t, test.expected, protocol.GetCode(refusal), test.name)
 	}
+}
+
+func TestEachPriorityHasABoundedPartOfTheWorkingSpace(t *testing.T) {
+	const workingBytes, entryBytes = 64 << 20, 64 << 10
+	var guard diskGuard
+	guard.workingBytes.Store(workingBytes)
+	var usedBytes [kv.PriorityControl]int64
+	for headroomBytes := int64(0); ; headroomBytes -= entryBytes {
+		guard.limit.Store(computeGrowthLimit([]diskMeasurement{{headroomBytes: headroomBytes, limitBytes: headroomBytes}}, 1))
+		minPriority, refusal := guard.getMinPriority(0)
+		require.Equal(t, protocol.CodeQuotaExceeded, protocol.GetCode(refusal))
+		require.Greater(t, headroomBytes, int64(-workingBytes*3/4))
+		if minPriority == kv.PriorityControl {
+			break
+		}
+		usedBytes[minPriority] += entryBytes
+		guard.recordEntry(entryBytes)
+	}
+	for _, byteCount := range usedBytes[kv.PriorityNeutral:] {
+		require.Greater(t, byteCount, int64(workingBytes/32))
+	}
+}
+
+func TestDeletesAreLoggedOnADiskThatAnotherProgramHasFilled(t *testing.T) {
+	const workingBytes = 64 << 20
+	var guard diskGuard
+	guard.workingBytes.Store(workingBytes)
+	guard.limit.Store(computeGrowthLimit([]diskMeasurement{{headroomBytes: -workingBytes, limitBytes: -workingBytes}}, 1))
+	minPriority, _ := guard.getMinPriority(0)
+	require.Equal(t, kv.PriorityCleanup, minPriority)
 }

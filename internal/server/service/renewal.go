@@ -33,11 +33,7 @@ func (l *leader) confirmRenewals(ctx context.Context) {
 	l.confirmingCount.Add(int64(len(renewals)))
 	l.running.Go(func() {
 		defer l.confirmingCount.Add(-int64(len(renewals)))
-		err := waitForAcknowledgedWrites(ctx, l.config)
-		position := l.config.Store.Position()
-		if err == nil && position.Term != l.leadership.Term() {
-			err = newNotLeaderError(l.config)
-		}
+		position, err := l.confirmLeadership(ctx)
 		if err != nil {
 			refuseReplies(renewals, err)
 			return

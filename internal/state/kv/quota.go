@@ -56,8 +56,7 @@ type quotaState struct {
 	sessionOutcomes *share.Pool
 	// isMigrated spares a search, for each tag whose migration this leader has found complete.
 	isMigrated [256]bool
-	// growthRefusal, unless it is nil, is the error of every put and append.
-	growthRefusal error
+	space      spaceLimit
 }
 
 func newQuotaState(maxNamedRequests int) quotaState {

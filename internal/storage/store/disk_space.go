@@ -61,6 +61,18 @@ func (d DiskSpace) GetHeadroomBytes() int64 {
 	return min(d.getOwnHeadroomBytes()-d.unreleasedBytes, d.getLogSpace().getOwnHeadroomBytes())
 }
 
+// computeWorkingBytes returns the working space of a store with capacityBytes, without the part for a checkpoint.
+func computeWorkingBytes(capacityBytes int64) int64 {
+	return min(max(capacityBytes/capacityToWorkingSpaceRatio, min(minWorkingBytes, capacityBytes/8)), maxWorkingBytes)
+}
+
+// EstimatePeerWorkingBytes returns the working space of a replica whose disk the same data has filled.
+func (d DiskSpace) EstimatePeerWorkingBytes() int64 {
+	logSpace := d.getLogSpace()
+	fileBytes := min(d.CapacityBytes-d.FreeBytes, logSpace.CapacityBytes-logSpace.FreeBytes)
+	return max(computeWorkingBytes(fileBytes), reserveSlackBytes)
+}
+
 func (d DiskSpace) getOwnHeadroomBytes() int64 { return d.FreeBytes - d.WorkingBytes }
 
 // hasSeparateLogHeadroom reports whether the log has its own file system, and that one has its working space free.
@@ -143,8 +155,7 @@ func (s *spaceManager) GetDiskSpace() DiskSpace {
 			d.totalBytes, d.FreeBytes = quotaBytes, min(d.FreeBytes, max(quotaBytes-d.usedBytes, 0))
 		}
 		d.CapacityBytes = fileBytes + d.FreeBytes
-		cleaningBytes := max(d.CapacityBytes/capacityToWorkingSpaceRatio, min(minWorkingBytes, d.CapacityBytes/8))
-		d.WorkingBytes = min(cleaningBytes, maxWorkingBytes)
+		d.WorkingBytes = computeWorkingBytes(d.CapacityBytes)
 		return d
 	}
 	if isLogSeparate {

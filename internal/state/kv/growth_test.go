@@ -1,0 +1,79 @@
+package kv
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+func makeKeyDeletion(key string, returnsValue bool) *protocol.Request {
+	return makeTxn(protocol.Operation{Kind: protocol.OperationDelete, KeyRange: makeKey(key), PreviousValue: returnsValue})
+}
+
+func TestWriteBelowTheSpaceLimitLogsNothingAndKeepsItsID(t *testing.T) {
+	opening := protocol.RequestID{
+		Session: 5, Sequence: 1, FirstPending: 1, SessionTime: uint64(time.Now().UnixMilli()),
+		Fence: protocol.Fence{ID: 3, Epoch: 1},
+	}
+	named := protocol.RequestID{Name: "name", Fence: opening.Fence}
+	for _, test := range []struct {
+		name     string
+		caller   identity.Key
+		request  *protocol.Request
+		priority SpacePriority
+	}{
+		{"put", adminKey, makeTxn(makePut("inbox/new", "1")), PriorityGrowth},
+		{"delete with a large result", adminKey, makeKeyDeletion("inbox/large", true), PriorityGrowth},
+		{"delete of a missing key", adminKey, makeKeyDeletion("inbox/missing", false), PriorityNeutral},
+		{"grant", adminKey, &protocol.Request{Kind: protocol.KindGrantLease, TTL: time.Minute}, PriorityNeutral},
+		{"delete", truckKey, makeKeyDeletion("inbox/large", false), PriorityCleanup},
+		{"delete by an admin", adminKey, makeKeyDeletion("inbox/large", false), PriorityAdminCleanup},
+		{"retention", adminKey, &protocol.Request{Kind: protocol.KindSetRetention, Index: 1 << 20}, PriorityControl},
+	} {
+		for _, id := range []protocol.RequestID{opening, named} {
+			f := newFixture(t)
+			f.mustEvaluate(makeTxn(makePut("inbox/large", string(make([]byte, 2*maxStoredResultBytes)))))
+			f.commit()
+			refusal, request := protocol.NewDiskFullError("voter1"), withID(id, test.request)
+			for minPriority := PriorityControl; minPriority > test.priority; minPriority-- {
+				f.evaluator.RefuseBelow(minPriority, refusal)
+				_, err := f.evaluateAs(test.caller, request)
+				require.ErrorIs(t, err, refusal, test.name)
+				require.False(t, f.evaluator.HasChanges(), test.name)
+			}
+			f.evaluator.RefuseBelow(test.priority, refusal)
+			first, err := f.evaluateAs(test.caller, request)
+			require.NoError(t, err, test.name)
+			f.commit()
+
+			// The retry finds its session, outcome and fence in the log, whatever the limit is.
+			f.changeLeader()
+			f.evaluator.RefuseBelow(PriorityControl, refusal)
+			retried, err := f.evaluateAs(test.caller, request)
+			require.NoError(t, err, test.name)
+			require.Equal(t, first.LogIndex, retried.LogIndex, test.name)
+			require.False(t, f.evaluator.HasChanges(), test.name)
+		}
+	}
+}
+
+func TestOrderedWriteFollowsOneThatWasRefusedForSpace(t *testing.T) {
+	f := newFixture(t)
+	f.mustEvaluate(makeTxn(makePut("key", "1")))
+	session := f.mustEvaluate(&protocol.Request{Kind: protocol.KindOpenSession}).Session
+	makeID := func(sequence uint64) protocol.RequestID {
+		return protocol.RequestID{
+			Session: session, Sequence: sequence, FirstPending: 1, IsOrdered: true, Predecessor: sequence - 1,
+		}
+	}
+	f.evaluator.RefuseGrowth(protocol.NewDiskFullError("voter1"))
+	put := withID(makeID(1), makeTxn(makePut("key", "2")))
+	f.requireRefusal(protocol.CodeQuotaExceeded, put)
+	f.mustEvaluate(withID(makeID(2), makeKeyDeletion("key", false)))
+	f.evaluator.RefuseGrowth(nil)
+	f.requireRefusal(protocol.CodeRequestIDExpired, put)
+}
