@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -35,7 +36,7 @@ func listMembersBeforeChange(ctx context.Context, in *invocation) (client.Member
 // diffMember compares the fields that an admin sets.
 func diffMember(before, after client.Member) (diff membership.Diff, isChanged bool) {
 	after = after.AdoptClusterState(&before)
-	isChanged = !slices.Equal(listMemberFields(before), listMemberFields(after))
+	isChanged = !bytes.Equal(before.Append(nil), after.Append(nil))
 	return membership.Diff{Before: &before, After: &after}, isChanged
 }
 

@@ -53,6 +53,19 @@ func (x *HolderIndex) findAncestor(previous int, prefix string) int {
 	return previous
 }
 
+// CountOverlappingHolders returns, for each group, the sum of the holders of all groups that overlap it.
+func (x *HolderIndex) CountOverlappingHolders() []int {
+	counts := make([]int, len(x.Groups))
+	for index, group := range x.Groups {
+		counts[index] += len(group.Leaves)
+		for parent := x.parents[index]; parent >= 0; parent = x.parents[parent] {
+			counts[index] += len(x.Groups[parent].Leaves)
+			counts[parent] += len(group.Leaves)
+		}
+	}
+	return counts
+}
+
 // FindOverlapping iterates over the indexes of the groups that match a key which prefixes match. They may repeat.
 func (x *HolderIndex) FindOverlapping(prefixes Prefixes) iter.Seq[int] {
 	return func(yield func(int) bool) {

@@ -17,9 +17,27 @@ func (l *List) MayLocate(requester, target identity.Key) bool {
 		return false
 	case member.IsAdmin() || member.Role.IsFullReplica() || member.Role == RoleRelay:
 		return true
+	case member.Role != RoleClient:
+		return false
+	case l.IsServedByOwnLeaf(member) && !slices.Contains(slices.Collect(ListNameStems(member.Name)), leaf.Name):
+		return false
 	default:
-		return member.Role == RoleClient && l.isUsefulLeaf(leaf, member.Read)
+		return l.isUsefulLeaf(leaf, member.Read)
 	}
+}
+
+// IsServedByOwnLeaf reports whether client is named after a leaf that holds every key that client may read, as
+// truck-7-app is after truck-7. Such a client learns of no other leaf, whatever the prefixes of that leaf are.
+func (l *List) IsServedByOwnLeaf(client *Member) bool {
+	if client.GetsWholeList() {
+		return false
+	}
+	for name := range ListNameStems(client.Name) {
+		if leaf := l.FindByName(name); leaf != nil && leaf.Role == RoleLeaf && leaf.Read.covers(client.Read) {
+			return true
+		}
+	}
+	return false
 }
 
 // isUsefulLeaf reports whether a client that may read granted has a reason to read from leaf.

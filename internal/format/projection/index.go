@@ -76,7 +76,9 @@ func newIndex(list *membership.List) *index {
 	reads := newPrefixRelation(x, leaves, (*membership.Member).GetReadPrefixes)
 	var writes *prefixRelation
 	for _, client := range narrowClients {
-		client.related = reads.addClient(client)
+		if !list.IsServedByOwnLeaf(client.member) {
+			client.related = reads.addClient(client)
+		}
 		x.relateByName(client)
 		// A leaf's etcd listener forwards writes. A client that reads from some leaf would use that one.
 		if len(client.related) == 0 && len(client.member.Write) > 0 {

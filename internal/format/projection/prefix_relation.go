@@ -3,17 +3,23 @@ package projection
 import (
 	"cmp"
 	"slices"
+	"strings"
 
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
+// maxExaminedHolders of a prefix stand for all, or one with many holders and clients would take quadratic time.
+const maxExaminedHolders = 16
+
 // prefixRelation relates clients to the leaves whose prefixes overlap theirs, with one exception. Every truck may hold
-// maps/ and every truck's application may read it, which would relate them all. So a client skips a prefix if the
-// leaf that it gets through a rarer one holds that prefix too. It keeps the leaves that have no rarer prefix.
+// maps/ and every truck's application may read it, which would relate them all. So a client skips a prefix if a
+// leaf that it gets through a rarer one holds its part of that prefix too. It keeps the leaves that have no rarer
+// prefix. Rarity counts the holders of every overlapping prefix, so maps/north/ is as common as maps/.
 type prefixRelation struct {
-	getPrefixes func(*membership.Member) membership.Prefixes
-	holders     *membership.HolderIndex
-	groups      []prefixGroup // parallel to holders.Groups
+	getPrefixes  func(*membership.Member) membership.Prefixes
+	holders      *membership.HolderIndex
+	groups       []prefixGroup // parallel to holders.Groups
+	holderCounts []int         // of the overlapping prefixes, also parallel
 
 	// Scratch space of addClient.
 	overlapping []int
@@ -34,6 +40,7 @@ func newPrefixRelation(
 ) *prefixRelation {
 	r := &prefixRelation{getPrefixes: getPrefixes, holders: membership.NewHolderIndex(leaves, getPrefixes)}
 	r.groups = make([]prefixGroup, len(r.holders.Groups))
+	r.holderCounts = r.holders.CountOverlappingHolders()
 	lowestCounts := make([]int, x.list.Len()) // by entry.listIndex
 	for index, holders := range r.holders.Groups {
 		group := &r.groups[index]
@@ -41,15 +48,15 @@ func newPrefixRelation(
 			leaf := x.entries[member.Key]
 			group.allLeaves.add(leaf)
 			leaf.related = append(leaf.related, &group.keepingClients)
-			if lowest := &lowestCounts[leaf.listIndex]; *lowest == 0 || len(holders.Leaves) < *lowest {
-				*lowest = len(holders.Leaves)
+			if lowest := &lowestCounts[leaf.listIndex]; *lowest == 0 || r.holderCounts[index] < *lowest {
+				*lowest = r.holderCounts[index]
 			}
 		}
 	}
 	for index := range r.groups {
 		group := &r.groups[index]
 		for _, leaf := range group.allLeaves.entries {
-			if lowestCounts[leaf.listIndex] == len(group.allLeaves.entries) {
+			if lowestCounts[leaf.listIndex] == r.holderCounts[index] {
 				group.rarestLeaves.add(leaf)
 				leaf.related = append(leaf.related, &group.skippingClients)
 			}
@@ -60,7 +67,7 @@ func newPrefixRelation(
 
 // addClient adds client to the projections of its leaves, and returns those leaves.
 func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
-	countHolders := func(index int) int { return len(r.holders.Groups[index].Leaves) }
+	countHolders := func(index int) int { return r.holderCounts[index] }
 	r.overlapping = slices.AppendSeq(r.overlapping[:0], r.holders.FindOverlapping(r.getPrefixes(client.member)))
 	slices.SortFunc(r.overlapping, func(a, b int) int { return cmp.Or(countHolders(a)-countHolders(b), a-b) })
 	r.overlapping = slices.Compact(r.overlapping)
@@ -70,19 +77,39 @@ func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
 	clear(r.servedCounts)
 	for _, index := range r.overlapping {
 		holders, group := &r.holders.Groups[index], &r.groups[index]
-		if count, isServed := r.servedCounts[holders.Prefix]; isServed && count < len(holders.Leaves) {
+		if r.isServed(r.getPrefixes(client.member), index) {
 			group.skippingClients.add(client)
 			leafSets = append(leafSets, &group.rarestLeaves)
 			continue
 		}
 		group.keepingClients.add(client)
 		leafSets = append(leafSets, &group.allLeaves)
-		// The first holder stands for all, or a prefix with many holders and clients would take quadratic time.
-		for _, prefix := range r.getPrefixes(holders.Leaves[0]) {
-			if _, isServed := r.servedCounts[prefix]; !isServed && prefix != holders.Prefix {
-				r.servedCounts[prefix] = len(holders.Leaves)
+		for _, leaf := range holders.Leaves[:min(len(holders.Leaves), maxExaminedHolders)] {
+			for _, prefix := range r.getPrefixes(leaf) {
+				if _, isServed := r.servedCounts[prefix]; !isServed && prefix != holders.Prefix {
+					r.servedCounts[prefix] = r.holderCounts[index]
+				}
 			}
 		}
 	}
 	return leafSets
+}
+
+// isServed reports whether the leaves of rarer prefixes hold every key of granted that the group at index matches.
+func (r *prefixRelation) isServed(granted membership.Prefixes, index int) bool {
+	isPartServed := func(part string) bool {
+		for length := range len(part) + 1 {
+			if count, isFound := r.servedCounts[part[:length]]; isFound && count < r.holderCounts[index] {
+				return true
+			}
+		}
+		return false
+	}
+	groupPrefix := r.holders.Groups[index].Prefix
+	if granted.ContainsKey([]byte(groupPrefix)) {
+		return isPartServed(groupPrefix)
+	}
+	return !slices.ContainsFunc(granted, func(prefix string) bool {
+		return strings.HasPrefix(prefix, groupPrefix) && !isPartServed(prefix)
+	})
 }

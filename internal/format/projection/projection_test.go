@@ -180,3 +180,41 @@ func BenchmarkNewIndex(b *testing.B) {
 		newIndex(list).setChangeVersions(previous)
 	}
 }
+
+func TestApplicationOfATruckLearnsOfNoOtherTruck(t *testing.T) {
+	for name, test := range map[string]struct {
+		sharedOf7, sharedOfOthers string
+		hasDisplay                bool
+	}{
+		"narrower shared prefix": {sharedOf7: "maps/north/", sharedOfOthers: "maps/"},
+		"wider shared prefix":    {sharedOf7: "maps/", sharedOfOthers: "maps/north/"},
+		"earlier second holder":  {sharedOf7: "maps/", sharedOfOthers: "maps/", hasDisplay: true},
+	} {
+		// With two trucks and a display no prefix is rarer than another, so only the names tell whose a client is.
+		for applicationFormat, truckCount := range map[string]int{"truck-%d-app": 2, "app-%d": 5} {
+			var members []membership.Member
+			if test.hasDisplay {
+				members = append(members, newMember("display", membership.RoleLeaf, "truck/7/"))
+			}
+			for number := 7; number < 7+truckCount; number++ {
+				read := []string{fmt.Sprintf("truck/%d/", number), test.sharedOfOthers}
+				if number == 7 {
+					read[1] = test.sharedOf7
+				}
+				members = append(members, newMember(fmt.Sprint("truck-", number), membership.RoleLeaf, read...),
+					newMember(fmt.Sprintf(applicationFormat, number), membership.RoleClient, read...))
+			}
+			list := newFleet(t, 0, members...)
+			for own := 7; own < 7+truckCount; own++ {
+				application := getKey(fmt.Sprintf(applicationFormat, own))
+				for number := 7; number < 7+truckCount; number++ {
+					truck, isOwn := getKey(fmt.Sprint("truck-", number)), number == own
+					label := fmt.Sprintf("%s: "+applicationFormat+" and truck-%d", name, own, number)
+					require.Equal(t, isOwn, Project(list, application).FindByKey(truck) != nil, label)
+					require.Equal(t, isOwn, Project(list, truck).MayLocate(application, truck), label)
+					require.Equal(t, isOwn, list.MayLocate(application, truck), label)
+				}
+			}
+		}
+	}
+}

@@ -140,18 +140,25 @@ func (a *Access) Authorize(request *protocol.Request) error {
 				return err
 			}
 		}
-	case protocol.KindCompact, protocol.KindChangeMembers, protocol.KindTransferLeader, protocol.KindDeclareLost,
+	case protocol.KindChangeMembers:
+		return a.authorizeMemberChange(request.MemberChange)
+	case protocol.KindCompact, protocol.KindTransferLeader, protocol.KindDeclareLost,
 		protocol.KindCreateToken, protocol.KindRevokeToken, protocol.KindListTokens,
 		protocol.KindRegisterArchive, protocol.KindDropArchive,
 		protocol.KindSetRetention, protocol.KindRaiseFloor, protocol.KindHoldVoters:
-		if denied := a.findDenied((*membership.Member).IsAdmin); denied != nil {
-			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q is not an admin", denied.Role, denied.Name)
-		}
+		return a.checkAdmin()
 	case protocol.KindOpenSession, protocol.KindCloseSession, protocol.KindGrantLease, protocol.KindRenewLease, protocol.KindRevokeLease:
 		isWriter := func(member *membership.Member) bool { return member.IsAdmin() || len(member.Write) > 0 }
 		if denied := a.findDenied(isWriter); denied != nil {
 			return protocol.Errorf(protocol.CodePermissionDenied, "%s %q has no write grant", denied.Role, denied.Name)
 		}
+	}
+	return nil
+}
+
+func (a *Access) checkAdmin() error {
+	if denied := a.findDenied((*membership.Member).IsAdmin); denied != nil {
+		return protocol.Errorf(protocol.CodePermissionDenied, "%s %q is not an admin", denied.Role, denied.Name)
 	}
 	return nil
 }

@@ -113,6 +113,10 @@ func applyMemberChange(current *membership.List, change *protocol.MemberChange) 
 				"add a voter with the new key, then remove this one", member.Name)
 		case member.Role == membership.RoleVoter && updated.StandbyVoter && !member.StandbyVoter:
 			return nil, fmt.Errorf("voter %q cannot become a standby; only a feed server can", member.Name)
+		case member.Role == membership.RoleVoter && member.StandbyVoter && !updated.StandbyVoter:
+			// Without the mark its configured role would be that of a voter, which has every grant.
+			return nil, fmt.Errorf("standby %q is a %s now, and keeps its mark until it has returned its seat; "+
+				"start or replace the voter that it stands in for, or remove the standby", member.Name, member.FormatRole())
 		}
 	}
 	for index := range additions {

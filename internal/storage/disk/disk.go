@@ -10,9 +10,12 @@ import (
 	"io"
 	"io/fs"
 	"syscall"
+	"path/filepath"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/delvane/peerlog/internal/base/syncutil"
 )
 
 // TemporarySuffix marks the file that ReplaceFile renames. A crash may leave one.
@@ -148,6 +151,30 @@ func RemoveInSteps(ctx context.Context, fileSystem vfs.FS, path string) error {
 		return fmt.Errorf("remove %s: %w", path, err)
 	}
 	return nil
+}
+
+// RemoveAllInSteps is RemoveAll with RemoveInSteps for each file, which must have no reader. It follows no symbolic link.
+func RemoveAllInSteps(ctx context.Context, fileSystem vfs.FS, path string) error {
+	// The walk reads the operating system's directory, because vfs.FS cannot tell a link from its target.
+	// It only paces the removal that follows anyway, so it ignores errors.
+	var unpacedBytes int64
+	_ = filepath.WalkDir(path, func(filePath string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.Type().IsRegular() {
+			return nil
+		}
+		if info, err := entry.Info(); err == nil {
+			unpacedBytes += min(info.Size(), minRemoveStepBytes)
+		}
+		if err := RemoveInSteps(ctx, fileSystem, filePath); err != nil {
+			return err
+		}
+		if unpacedBytes >= minRemoveStepBytes {
+			unpacedBytes = 0
+			return syncutil.Sleep(ctx, removeStepPause)
+		}
+		return nil
+	})
+	return fileSystem.RemoveAll(path)
 }
 
 // shrinkInSteps ignores errors: it only paces a removal that follows anyway.

@@ -97,3 +97,28 @@ func TestRemoveInStepsTruncatesLargeFile(t *testing.T) {
 		})
 	}
 }
+
+func TestRemoveAllInStepsTruncatesEachLargeFileAndFollowsNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		root, truncationCounts := filepath.Join(t.TempDir(), "data"), map[string]int{}
+		countTruncation := func(operation faultfs.Operation, path string) error {
+			if operation == faultfs.OperationTruncate {
+				truncationCounts[filepath.Base(path)]++
+			}
+			return nil
+		}
+		fileSystem, err := faultfs.New(faultfs.Options{Root: root, BeforeOperation: countTruncation})
+		require.NoError(t, err)
+		defer fileSystem.Close()
+		removed, kept := filepath.Join(root, "removed"), filepath.Join(root, "kept")
+		require.NoError(t, os.MkdirAll(filepath.Join(removed, "nested"), 0o700))
+		for _, path := range []string{filepath.Join(removed, "first"), filepath.Join(removed, "nested/second"), kept} {
+			require.NoError(t, errors.Join(os.WriteFile(path, nil, 0o600), os.Truncate(path, 14<<20)))
+		}
+		require.NoError(t, os.Symlink(kept, filepath.Join(removed, "link")))
+		require.NoError(t, disk.RemoveAllInSteps(t.Context(), fileSystem, removed))
+		require.Equal(t, map[string]int{"first": 3, "second": 3}, truncationCounts)
+		require.NoDirExists(t, removed)
+		require.FileExists(t, kept)
+	})
+}

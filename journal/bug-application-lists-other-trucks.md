@@ -1,0 +1,17 @@
+# One truck's application listed and reached the other trucks
+Area: transport
+
+**Found by** an independent model tester. If truck 7 held `maps/north/` and the others `maps/`, or if an earlier leaf held only `truck/7/`, `truck-7-app` got every truck's key, prefixes and address, and could connect to them.
+
+**Cause.** A shared prefix counted as served only if the client's leaf had exactly the same string, and only the first holder of the client's own prefix was examined.
+Each leaf then checked the client against its partial list, which lacks the client's own truck.
+
+**Fix.** A client that is named after a leaf which holds all that it may read gets no other leaf, in the projection and in `MayLocate`. That rule does not depend on any other leaf's prefixes.
+For other clients, a prefix is served if a rarer leaf covers the client's part of it, the first 16 holders are examined, and rarity counts the holders of overlapping prefixes too.
+Without that last change, `maps/north/` was as rare as `truck/7/`, and every other application listed truck 7.
+
+**Limit.** An application with another name is told from a dispatcher only by rarity, which ties in a fleet of two trucks. The application of a removed truck has no leaf, and is still listed by every leaf with a shared prefix.
+
+**Cost.** An application that is named after its leaf can no longer read from a second leaf with `--node`. A client with another name can.
+
+**Test.** `TestApplicationOfATruckLearnsOfNoOtherTruck`.
