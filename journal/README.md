@@ -474,6 +474,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A node needed to sync the parent of `data_dir`](bug-unsyncable-parent.md)
 - [Replacing the voters erased every appended event](bug-voter-replacement-erases-events.md)
 - [Voters gave up events that a running follower held](bug-voters-ignore-followers-log.md)
+- [A whole replica was deleted at once](bug-whole-state-deleted-at-once.md)
 - [A repair deleted the files of a wrong volume](bug-wrong-volume-deleted.md)
 
 ### Backup, restore and undo
@@ -577,6 +578,7 @@ An entry describes the code of its time, and names any later entry that has repl
 
 ### The transport
 
+- [One truck's application listed and reached the other trucks](bug-application-lists-other-trucks.md)
 - [A transfer fails on a slow link that is alive](bug-burst-on-slow-link.md)
 - [Jitter kept a follower from catching up](bug-jitter-starves-catch-up.md)
 - [A leaf's key could track other trucks](bug-leaf-locates-other-leaves.md)
@@ -595,6 +597,7 @@ An entry describes the code of its time, and names any later entry that has repl
 
 ### Operation
 
+- [Any admin could give itself the recover grant](bug-admin-takes-recover-grant.md)
 - [Ambiguous input was accepted in silence](bug-ambiguous-input.md)
 - [A full log pipe stopped elections and shutdown](bug-blocked-standard-error.md)
 - [Wrong exit codes and misread arguments in the CLI](bug-cli-exit-codes-and-parsing.md)
@@ -633,6 +636,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`/status` understated the staleness](bug-status-staleness-order.md)
 - [Revoking a truck left its application's key valid](bug-truck-application-key.md)
 - [One member or local user could take every descriptor](bug-unbounded-connections.md)
+- [An update that dropped a promoted standby's mark gave it every grant](bug-unmarked-standby-becomes-admin.md)
 - [A power loss emptied new configuration files and the installed executable](bug-unsynced-configuration.md)
 - [`verify` caused a series of elections](bug-verify-causes-elections.md)
 - [`verify` and `wait` missed the nodes beyond a relay's circuit limit](bug-verify-exceeds-circuits.md)
@@ -649,4 +653,5 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`random-faults` could not compare the final state hash](bug-final-hash-compacted.md)
 - [The simulated disk delayed the writes that it measured](bug-simulated-disk-delays-writes.md)
 - [The fault tests excused stalls that the product could cause](bug-stalls-excuse-themselves.md)
+- [Three tests failed now and then](bug-tests-with-races.md)
 - [The fault tests omitted the faults that lost writes](bug-uncombined-faults.md)

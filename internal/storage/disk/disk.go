@@ -9,8 +9,8 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"syscall"
 	"path/filepath"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -153,7 +153,7 @@ func RemoveInSteps(ctx context.Context, fileSystem vfs.FS, path string) error {
 	return nil
 }
 
-// RemoveAllInSteps is RemoveAll with RemoveInSteps for each file, which must have no reader. It follows no symbolic link.
+// RemoveAllInSteps is RemoveAll with RemoveInSteps for each file. It follows no symbolic link.
 func RemoveAllInSteps(ctx context.Context, fileSystem vfs.FS, path string) error {
 	// The walk reads the operating system's directory, because vfs.FS cannot tell a link from its target.
 	// It only paces the removal that follows anyway, so it ignores errors.
