@@ -227,6 +227,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A request ID conflict matched neither outcome](bug-conflict-without-outcome.md)
 - [A leaf's denied write blocked the same write of a voter's caller](bug-denied-write-blocks-id.md)
 - [A timed-out etcd write applied after the next call of the same connection](bug-fence-handler-race.md)
+- [The etcd callers of one node did not share its fence](bug-fence-of-each-certificate.md)
 - [A timed-out write made other writes of its client fail](bug-fenced-write-gives-up.md)
 - [A follower refused etcd writes within the voters' limit](bug-follower-request-limit.md)
 - [One in 64 hexadecimal request IDs was refused](bug-hex-request-id.md)
@@ -237,6 +238,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Ordered writes applied after `Order.Close`](bug-order-close.md)
 - [An overloaded ordered stream drained the leader's queue after each refusal](bug-ordered-stream-drains-queue.md)
 - [Nothing was acknowledged under overload](bug-overload-collapse.md)
+- [A paused node applied a write again after the window of its request ID](bug-paused-node-repeats-window-id.md)
 - [Two payloads with one hash crashed every voter](bug-payload-hash-collision.md)
 - [A put could name another member's lease, or probe a key that it may not read](bug-put-bypasses-grants.md)
 - [The garbage of range compares delayed other writes](bug-range-compare-garbage.md)
@@ -245,6 +247,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Wall clocks blocked UUIDv7 request IDs](bug-request-id-clock.md)
 - [A reused request ID was "safe to try again"](bug-request-id-conflict.md)
 - [A truck shared its request IDs with every etcd caller](bug-request-id-scope-of-leaves.md)
+- [A restarted node did not exclude its abandoned writes](bug-restarted-node-forgets-fence.md)
 - [A request ID applied twice when its retry moved between a leaf and a voter](bug-retry-across-leaf-scope.md)
 - [A second handover failed every write that was pending at the first](bug-retry-timeout-of-a-backlog.md)
 - [A range in a write transaction stopped all writes](bug-scan-in-write.md)

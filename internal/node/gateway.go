@@ -13,7 +13,7 @@ func (i *instance) startGateway(native *nativeapi.Server) {
 	}
 	forwarder := rpc.New(rpc.Config{
 		Transport: i.transport, Seeds: i.listReplicaSeeds(), GetMembers: i.store.Members,
-		LossRemedy: rpc.LossIgnore, Logger: i.logger,
+		LossRemedy: rpc.LossIgnore, Pauses: i.pauses, Logger: i.logger,
 	})
 	i.onStop(forwarder.Close)
 	native.EnableGateway(forwarder)

@@ -7,6 +7,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -84,4 +86,20 @@ func TestLinkedFenceOutlastsTheSharedOneThatItReliesOn(t *testing.T) {
 	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 1)) // which its sender takes for a raised fence
 	f.advanceClock(protocol.FenceRetention + time.Minute)
 	f.requireRefusal(protocol.CodeUnavailable, makeFencedPut(linkedID, 0))
+}
+
+func TestEtcdCallersOfOneNodeShareItsFence(t *testing.T) {
+	for _, clusterVersion := range []version.Protocol{version.V3, version.V4} {
+		f := newFixtureAtVersion(t, clusterVersion)
+		evaluateForwarded := func(caller identity.Key, epoch uint64) error {
+			access, err := NewListenerAccess(f.replica.Members(), identity.Key{1}, caller)
+			require.NoError(t, err)
+			put := withID(protocol.RequestID{Fence: protocol.Fence{ID: 5, Epoch: epoch}}, makeTxn(makePut("inbox/a", "")))
+			_, err = f.evaluator.Evaluate(&Write{Request: put, Access: access})
+			return err
+		}
+		require.NoError(t, evaluateForwarded(adminKey, 1))
+		require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(evaluateForwarded(truckKey, 0)))
+		require.NoError(t, evaluateForwarded(truckKey, 1))
+	}
 }
