@@ -6,12 +6,14 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 
 	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/tools/undo"
@@ -245,7 +247,11 @@ func newLeaseBoundError(step *undo.Step) error {
 			"--dry-run lists all such keys, and --skip-changed reverts the others", step.Key)
 	}
 	remedy := "which only its owner can take or release"
-	if step.Earlier != nil && step.Earlier.Lease != 0 {
+	switch {
+	case step.Earlier == nil || step.Earlier.Lease == 0:
+	case strings.HasPrefix(step.Key, protocol.DelayedJobPrefix):
+		remedy += "; to return a cancelled job, schedule it again"
+	default:
 		remedy += fmt.Sprintf("; to return the job of a deleted claim, undo the job's key with --index %d",
 			step.Earlier.CreateIndex)
 	}

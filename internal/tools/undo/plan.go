@@ -54,6 +54,8 @@ type Step struct {
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
 	wasDeleted     bool
+	// isReturned means that the first selected change is the put of a job at the end of its claim or delay.
+	isReturned bool
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
 	wasExpired bool
 	// modIndex and lease are the key's after the last selected change. Both are 0 after a delete.
@@ -110,6 +112,9 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 		firstIndex:   p.FirstIndex,
 		lastIndex:    p.LastIndex,
 		currentIndex: currentIndex,
+	}
+	if err := claims.resolveDelayedJobs(ctx, p.ListSteps()); err != nil {
+		return nil, err
 	}
 	createdSteps := slices.DeleteFunc(p.ListSteps(), func(step *Step) bool { return !isCreated(step) })
 	if err := claims.resolveSteps(ctx, createdSteps); err != nil {
@@ -181,9 +186,11 @@ func (p *Plan) addChange(event *client.Event) {
 		return
 	}
 	if step == nil && event.Type == client.EventPut && event.Writer == client.ClusterWriter {
-		// A job has returned from a claim that preceded the selection, so the job existed before it.
-		earlier := cloneKeyValue(&event.KeyValue)
-		p.steps[event.Key] = &Step{Key: event.Key, Earlier: earlier, firstIndex: event.ModIndex, modIndex: event.ModIndex}
+		// A job that has returned from a claim existed before the selection. resolveDelayedJobs corrects that for a delay.
+		p.steps[event.Key] = &Step{
+			Key: event.Key, Earlier: cloneKeyValue(&event.KeyValue), isReturned: true,
+			firstIndex: event.ModIndex, modIndex: event.ModIndex,
+		}
 		return
 	}
 	if step == nil {

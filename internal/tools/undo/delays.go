@@ -1,0 +1,76 @@
+package undo
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/protocol"
+)
+
+// resolveDelayedJobs corrects the steps whose first change is a put by the cluster. After a claim, such a job existed
+// before the selection. After a delay, it has had no earlier event of its own key, so the key that held it must tell.
+func (r *claimResolver) resolveDelayedJobs(ctx context.Context, steps []*Step) error {
+	stepsByHolder := map[string]*Step{}
+	var holders []string
+	for _, step := range steps {
+		if step.isReturned {
+			holder := protocol.DelayedJobPrefix + step.Key
+			stepsByHolder[holder] = step
+			holders = append(holders, holder)
+		}
+	}
+	for _, prefix := range r.selection.ReadablePrefixes {
+		isUnreadable := func(holder string) bool { return !strings.HasPrefix(holder, prefix) }
+		if readable := slices.DeleteFunc(slices.Clone(holders), isUnreadable); len(readable) > 0 {
+			keys := client.Between(readable[0], readable[len(readable)-1]+"\x00")
+			if err := r.readDelays(ctx, keys, stepsByHolder); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readDelays follows the selected changes of keys, which hold delayed jobs.
+func (r *claimResolver) readDelays(ctx context.Context, keys client.Range, stepsByHolder map[string]*Step) error {
+	// firstPuts has the first selected put of each delay that has not ended.
+	firstPuts := map[string]*client.Event{}
+	options := []client.WatchOption{client.FromIndex(r.firstIndex), client.ThroughIndex(r.lastIndex), client.WithPrevious()}
+	for event, err := range r.client.Watch(ctx, keys, options...) {
+		if errors.Is(err, client.ErrNotHeld) {
+			return fmt.Errorf("a selected job may have been delayed under the prefix %q; "+
+				"run undo on a node that holds all of your read prefixes: %w", protocol.DelayedJobPrefix, err)
+		}
+		if err != nil {
+			return err
+		}
+		step, firstPut := stepsByHolder[event.Key], firstPuts[event.Key]
+		switch {
+		case step == nil:
+		case event.Type == client.EventPut && firstPut == nil:
+			firstPuts[event.Key] = &event
+		case event.Type == client.EventDelete:
+			if firstPut != nil && event.ModIndex == step.firstIndex {
+				step.revertDelay(firstPut)
+			}
+			delete(firstPuts, event.Key)
+		}
+	}
+	return nil
+}
+
+// revertDelay takes the first selected put of the key that has held the job of s during its delay.
+func (s *Step) revertDelay(put *client.Event) {
+	switch {
+	case put.Version == 1:
+		s.Earlier, s.firstPurpose = nil, client.PurposePlain
+	case put.Previous != nil:
+		s.Earlier = &client.KeyValue{Key: s.Key, Value: slices.Clone(put.Previous.Value), ModIndex: put.Previous.ModIndex}
+	default:
+		s.Earlier, s.IsUnresolved = nil, true
+	}
+}
