@@ -22,7 +22,7 @@ type claimOption func(*jobqueue.ClaimRequest)
 func (o claimOption) applyToClaim(request *jobqueue.ClaimRequest) { o(request) }
 
 // Wait makes a claim wait for a job, also through an outage. A waiting claim sends no request, and each node wakes
-// one of its waiters for each job. A [RequestID] is then used up only by a claim that gets a job.
+// one of its waiters for each job. A [RequestID] is used up by the job, or by the empty result of [MaxWait].
 func Wait() ClaimOption { return MaxWait(jobqueue.Forever) }
 
 // MaxWait is [Wait] for at most timeout, after which the error is [ErrKeyNotFound]. Unlike the deadline of a context,
@@ -33,7 +33,8 @@ func MaxWait(timeout time.Duration) ClaimOption {
 
 // MaxAttempts moves each job that has been claimed attemptCount times to deadLetterPrefix, instead of claiming it
 // again. The key "jobs/7" becomes "dead/7", or gets a dot and a number if that exists. The caller needs read and
-// write grants for that prefix too.
+// write grants for that prefix too. The error of a call that has moved a job and claimed none does not match
+// [ErrNotApplied].
 func MaxAttempts(attemptCount uint64, deadLetterPrefix string) ClaimOption {
 	return claimOption(func(request *jobqueue.ClaimRequest) {
 		request.MaxAttempts, request.DeadLetterPrefix = attemptCount, deadLetterPrefix
@@ -117,7 +118,20 @@ func (c *Client) claimJob(
 		return nil, convertError(err, true)
 	}
 	job, err := jobqueue.Claim(ctx, c.rpc, request)
-	return job, convertError(err, true)
+	return job, convertClaimError(err)
+}
+
+func convertClaimError(err error) error {
+	failure, isFailure := errors.AsType[*jobqueue.ClaimError](err)
+	converted, isConverted := errors.AsType[*Error](convertError(err, true))
+	if !isFailure || !isConverted {
+		return convertError(err, true)
+	}
+	converted.IsReplay = failure.IsReplay
+	if failure.HasMovedJobs && errors.Is(converted.outcome, ErrNotApplied) {
+		converted.outcome = nil
+	}
+	return converted
 }
 
 func newClaim(job *jobqueue.Job, lease *Lease) *Claim {
@@ -139,29 +153,34 @@ func (c *Claim) Guard() Compare { return CreateIndex(c.Key).Equal(c.CreateIndex)
 
 // Complete deletes the claimed key, so that the job does not return, and runs operations in the same transaction.
 // If the claim has already ended, nothing changes and the error is [ErrCompareFailed]. Once the claim is known to have
-// ended, the client revokes a lease that [Client.Claim] has granted.
+// ended, the client revokes a lease that [Client.Claim] has granted. After any other error it stops renewing that
+// lease, so the job returns unless the call is repeated within the remaining TTL.
 func (c *Claim) Complete(ctx context.Context, operations ...Op) error {
 	completion := jobqueue.NewCompletion(c.Guard().compare, appendOps(nil, operations))
 	result, err := c.lease.client.Txn(ctx, wrapTxn(completion))
-	if err != nil {
-		return err
+	if err == nil && !result.Succeeded {
+		err = errCompareFailed
 	}
-	if c.ownsLease {
+	c.releaseLease(err)
+	return err
+}
+
+// releaseLease takes the result of a call that ends the claim.
+func (c *Claim) releaseLease(err error) {
+	switch {
+	case !c.ownsLease:
+	case err == nil || errors.Is(err, ErrCompareFailed):
 		c.lease.discard()
+	default:
+		c.lease.isAbandoned.Store(true)
 	}
-	if !result.Succeeded {
-		return errCompareFailed
-	}
-	return nil
 }
 
 // Retry returns the job to its queue after delay, or at once if that is 0. It keeps its count of attempts. Meanwhile
-// the claimed key has a lease of its own. If the claim has already ended, the error is [ErrCompareFailed].
+// the claimed key has a lease of its own. Errors are as for [Claim.Complete].
 func (c *Claim) Retry(ctx context.Context, delay time.Duration) error {
 	_, err := c.lease.client.RetryClaim(ctx, c.Key, c.CreateIndex, delay)
-	if c.ownsLease && (err == nil || errors.Is(err, ErrCompareFailed)) {
-		c.lease.discard()
-	}
+	c.releaseLease(err)
 	return err
 }
 

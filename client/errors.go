@@ -8,7 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
-// The error of a write matches exactly one of these, with [errors.Is].
+// The error of a write matches exactly one of these, with [errors.Is]. [MaxAttempts] has the only exception.
 var (
 	// ErrNotApplied means that this call changed nothing and never will.
 	ErrNotApplied = errors.New("not applied")
@@ -83,6 +83,9 @@ type Error struct {
 	OldestIndex uint64
 	// MinIndex is the log index that the read needed, and NodeIndex that of the node, with [ErrBehind].
 	MinIndex, NodeIndex uint64
+	// IsReplay is set with the [ErrKeyNotFound] of a claim, if that is the result of an earlier call with the same
+	// [RequestID]. The queue may have a job by now.
+	IsReplay bool
 
 	outcome error // nil for a read
 	cause   error

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
@@ -141,6 +142,8 @@ type Lease struct {
 	cancelHolder context.CancelCauseFunc
 
 	revocation *release
+	// isAbandoned stops the renewals. The lease and its context last for the rest of the TTL.
+	isAbandoned atomic.Bool
 
 	mutex sync.Mutex
 	// lockClaims has, by lock name, the claims in order of arrival. Only the first may use the cluster's queue.
@@ -314,7 +317,7 @@ func (l *Lease) renewUntilDone() {
 		delay := min(l.getSafeLifetime()-age, leaseCheckInterval)
 		if untilDue := max(l.ttl/3-age, renewRetryInterval-time.Since(sentAt)); !isRenewing && untilDue > 0 {
 			delay = min(delay, untilDue)
-		} else if !isRenewing {
+		} else if !isRenewing && !l.isAbandoned.Load() {
 			isRenewing, sentAt = true, suspend.Now()
 			l.client.spare.SubmitRenewal(l.ctx, protocol.Request{Kind: protocol.KindRenewLease, Lease: int64(l.id)},
 				func(_ *protocol.Response, err error) { results <- err })

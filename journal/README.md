@@ -342,14 +342,19 @@ An entry describes the code of its time, and names any later entry that has repl
 
 - [A superseded job returned once its successor was gone](bug-cancelled-job-returns.md)
 - [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
+- [A claim reported "not applied" after it had moved dead letters](bug-claim-not-applied-after-dead-letters.md)
 - [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
 - [A new dead letter destroyed an earlier one that was claimed or delayed](bug-dead-letter-replaces-held-one.md)
 - [One delayed job made `recover` refuse every lock and claim for the whole delay](bug-delay-lengthens-embargo.md)
 - [A delayed job ignored a confirmed put of its key](bug-delayed-job-ignores-put.md)
 - [A holder did not notice the deletion of its lock's key](bug-deleted-lock-key.md)
 - [`Unlock` and `Revoke` freed a lock before they closed `Done`](bug-done-after-release.md)
+- [A claim that returned "no job" took one later, and its replay had no mark](bug-empty-claim-takes-job-later.md)
 - [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
+- [A failed `Complete` or `Retry` kept its job claimed for ever](bug-failed-completion-keeps-claim.md)
 - [An upload through a leaf cost its etcd callers their leases](bug-forwarded-renewal-behind-upload.md)
+- [Under a leader of version 2, valid job calls were refused as invalid](bug-job-calls-invalid-on-older-leader.md)
+- [A node's reads missed the claim, retry or delayed put that it had just answered](bug-job-writes-not-visible.md)
 - [A replayed JSON `Lock` looked like a new hold](bug-json-lock-replay-unmarked.md)
 - [A job above 6 MiB blocked its queue](bug-large-job-blocks-queue.md)
 - [A job above 4 MB could be claimed, but not retried](bug-large-job-cannot-be-retried.md)
@@ -384,6 +389,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A repeated etcd `Unlock` frees its lease's later hold](bug-repeated-unlock.md)
 - [Two processes on one lease held one lock with one token](bug-resumed-lease-shares-lock.md)
 - [SIGTERM sent a node's etcd lock waiters to the back of the queue](bug-shutdown-reorders-lock-waiters.md)
+- [1,024 skipped jobs blocked a queue](bug-skipped-jobs-block-queue.md)
 - [A client's own small writes cost it its lock on a slow link](bug-small-messages-cost-lock.md)
 - [A busy client did not notice that its lease was revoked](bug-spare-renewal-ignores-refusal.md)
 - [An abandoned revocation ended a lease after a later renewal](bug-spare-renewal-lacks-fence.md)
@@ -393,6 +399,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)
 - [Reads of leases saw half of a transaction](bug-torn-lease-read.md)
 - [A lock waited behind an ordinary leased key in silence](bug-unnamed-lock-blocker.md)
+- [A waiting claim reported an empty queue that had a job, or failed at the start of an outage](bug-waiting-claim-misses-job.md)
 
 ### Storage and retention
 
@@ -544,6 +551,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`undo` takes an ordinary transaction for a claim](bug-undo-false-claim.md)
 - [`undo` with `node_only` lost a job](bug-undo-ignores-node-only.md)
 - [`undo` reported success for a wrong job that then returned](bug-undo-keeps-claimed-wrong-job.md)
+- [`undo` of a `schedule` kept the job, or queued a completed one again](bug-undo-keeps-scheduled-job.md)
 - [`undo` lost a claimed job, and reported success](bug-undo-loses-claimed-job.md)
 - [`undo --node LEAF` missed a claim, and lost its job](bug-undo-on-leaf-misses-claim.md)
 - [`undo --node` on a new follower lost a job](bug-undo-on-new-follower.md)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -64,6 +65,8 @@ With --json it also prints the attempt, which counts the claims of the job.`,
 			claim, err = claimJob(id)
 			if err == nil {
 				in.isReplay = &claim.IsReplay
+			} else if failure, isTyped := errors.AsType[*client.Error](err); isTyped {
+				in.isReplay = &failure.IsReplay
 			}
 			return err
 		}

@@ -51,7 +51,8 @@ const (
 	bodyMemberChange
 	bodyForce // version 2 from here on
 	bodyConditional
-	bodyUpload // version 3
+	bodyUpload    // version 3
+	bodyClaimStep // version 4
 	bodyFieldsEnd
 )
 
@@ -165,6 +166,7 @@ func AppendRequestBody(buffer []byte, request *Request) []byte {
 		bitIf(request.TTL != 0, bodyTTL)|bitIf(request.IncludeKeys, bodyIncludeKeys)|bitIf(request.Name != "", bodyName)|
 		bitIf(request.Index != 0, bodyIndex)|bitIf(len(request.Prefixes) > 0, bodyPrefixes)|
 		bitIf(request.IsConditional, bodyConditional)|bitIf(len(request.Upload) > 0, bodyUpload)|
+		bitIf(request.IsClaimStep(), bodyClaimStep)|
 		bitIf(request.isForced(), bodyForce)|bitIf(request.MemberChange != nil, bodyMemberChange))
 	if request.Txn != nil {
 		buffer = AppendTxn(buffer, request.Txn)

@@ -119,11 +119,27 @@ func (c *apiCall) Execute(ctx context.Context, request *protocol.Request) (*prot
 	}
 	memory := c.server.service.GetMemory()
 	c.client.replaceHold(memory.HoldResponse(c.caller.Key, response, c.client.conn.disconnect))
-	// A wait for the node's own copy would use up the TTL of a claim or a renewal.
-	if request.Kind == protocol.KindTxn && c.server.makeVisible(ctx, response.LogIndex) != nil {
+	if response.IsReplay {
+		c.writer.Header().Set(replayKey, "true") // an empty claim and a failed guard have no field for it
+	}
+	if c.makeVisible(ctx, request, response) != nil {
 		return nil, protocol.Errorf(protocol.CodeUnknownOutcome, "this node has not applied the write in time")
 	}
 	return response, nil
+}
+
+// makeVisible ensures that the node's later reads reflect the changes of request, or fail.
+func (c *apiCall) makeVisible(ctx context.Context, request *protocol.Request, response *protocol.Response) error {
+	hasJob := response.Txn != nil && response.Txn.Succeeded && len(response.Txn.Results) > 0
+	switch {
+	case request.Kind == protocol.KindRenewLease: // it changes no key, and a wait would use up its TTL
+	case request.Kind == protocol.KindClaim && !hasJob:
+	case request.Kind == protocol.KindClaim || request.Kind == protocol.KindMoveDeadJobs:
+		c.server.service.MakeClaimVisible(ctx, response.LogIndex)
+	default:
+		return c.server.makeVisible(ctx, response.LogIndex)
+	}
+	return nil
 }
 
 var errStaleNode = protocol.Errorf(protocol.CodeUnavailable, "this node lags or is offline, so it may not see a job")

@@ -5,6 +5,7 @@ import (
 	"net/http"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/state/jobqueue"
 )
 
 // errorClass is how the HTTP API reports a kind of error. Programs depend on both fields.
@@ -73,6 +74,9 @@ func describeAPIError(err error) (statusCode int, described errorJSON) {
 	}
 	described = errorJSON{Error: err.Error(), Code: class.name}
 	described.MayHaveApplied = code == protocol.CodeUnknownOutcome || class.statusCode == http.StatusConflict
+	if failure, isClaim := errors.AsType[*jobqueue.ClaimError](err); isClaim && failure.HasMovedJobs {
+		described.MayHaveApplied = true
+	}
 	if code == protocol.CodeCompacted {
 		described.OldestIndex = protocol.ConvertError(err, code).Index
 	}

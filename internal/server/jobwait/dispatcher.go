@@ -6,6 +6,7 @@
 package jobwait
 
 import (
+	"cmp"
 	"container/list"
 	"context"
 	"maps"
@@ -26,7 +27,7 @@ const (
 	idleScanInterval = 2 * time.Second
 	// scanPause lets one scan cover the changes of several batches.
 	scanPause = 2 * time.Millisecond
-	// maxSkippedKeys is the number of claimed keys after which a claim fails too.
+	// maxSkippedKeys is the number of claimed keys after which a scan pauses.
 	maxSkippedKeys = 1024
 )
 
@@ -145,7 +146,10 @@ func (q *queue) offerJobs(ctx context.Context) {
 			return
 		}
 		maps.DeleteFunc(offerTimes, func(_ jobID, offeredAt time.Time) bool { return time.Since(offeredAt) >= offerTimeout })
-		err := q.offerAvailableJobs(offerTimes)
+		nextKey, err := q.offerAvailableJobs([]byte(q.Queue), offerTimes)
+		for nextKey != nil && syncutil.Sleep(ctx, scanPause) == nil {
+			nextKey, err = q.offerAvailableJobs(nextKey, offerTimes)
+		}
 		if len(offerTimes) > 0 || err != nil {
 			recheck.Reset(offerTimeout / 4)
 		} else {
@@ -155,21 +159,26 @@ func (q *queue) offerJobs(ctx context.Context) {
 	}
 }
 
-// offerAvailableJobs wakes a waiter for each job that is not in offerTimes, and adds that job.
-func (q *queue) offerAvailableJobs(offerTimes map[jobID]time.Time) error {
+// offerAvailableJobs wakes a waiter for each job from start on that is not in offerTimes, and adds that job.
+// nextKey is nil unless the scan has stopped after maxSkippedKeys.
+func (q *queue) offerAvailableJobs(start []byte, offerTimes map[jobID]time.Time) (nextKey []byte, err error) {
 	query := store.Query{AtIndex: q.state.Position().LogIndex, KeysOnly: true}
-	start, skippedCount := []byte(q.Queue), 0
+	skippedCount := 0
 	var visitErr error
-	err := q.state.Scan(start, membership.GetPrefixEnd(start), query, func(job record.KeyValue) bool {
+	err = q.state.Scan(start, membership.GetPrefixEnd([]byte(q.Queue)), query, func(job record.KeyValue) bool {
+		if skippedCount == maxSkippedKeys {
+			nextKey = slices.Clone(job.Key)
+			return false
+		}
 		id := jobID{key: string(job.Key), createIndex: job.CreateIndex}
 		if _, isOffered := offerTimes[id]; isOffered {
 			return true
 		}
 		var isClaimed bool
-		_, isClaimed, visitErr = q.state.Get(slices.Concat([]byte(q.Claims), job.Key[len(start):]), query)
+		_, isClaimed, visitErr = q.state.Get(slices.Concat([]byte(q.Claims), job.Key[len(q.Queue):]), query)
 		if isClaimed || visitErr != nil {
 			skippedCount++
-			return visitErr == nil && skippedCount < maxSkippedKeys
+			return visitErr == nil
 		}
 		if !q.wakeOldestWaiter() {
 			return false
@@ -177,10 +186,7 @@ func (q *queue) offerAvailableJobs(offerTimes map[jobID]time.Time) error {
 		offerTimes[id] = time.Now()
 		return true
 	})
-	if err != nil {
-		return err
-	}
-	return visitErr
+	return nextKey, cmp.Or(err, visitErr)
 }
 
 func (q *queue) wakeOldestWaiter() (hasWoken bool) {

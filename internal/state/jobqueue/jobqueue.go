@@ -2,7 +2,9 @@
 package jobqueue
 
 import (
+	"cmp"
 	"context"
+	"fmt"
 	"math"
 	"strings"
 	"time"
@@ -55,83 +57,131 @@ type Job struct {
 
 var errIncompleteResponse = protocol.Errorf(protocol.CodeUnknownOutcome, "the node's response lacks the result")
 
-// Claim returns the first job of the queue. Without one, the error is CodeKeyNotFound.
-func Claim(ctx context.Context, backend Backend, request ClaimRequest) (*Job, error) {
-	waitCtx, cancel := context.WithTimeout(ctx, request.MaxWait)
-	defer cancel()
-	defer context.AfterFunc(request.Interrupt, cancel)()
-	job, emptyIndex, err := tryClaim(ctx, backend, &request)
-	if err != nil {
-		return nil, err
+// ClaimError is the error of a claim that has got no job.
+type ClaimError struct {
+	error
+	// IsReplay means that the queue was empty for an earlier call with the same request ID.
+	IsReplay bool
+	// HasMovedJobs means that the call may have changed keys nevertheless, by moving dead letters.
+	HasMovedJobs bool
+}
+
+func (e *ClaimError) Unwrap() error { return e.error }
+
+// claimCall is one call of Claim, whose requests share its request ID.
+type claimCall struct {
+	ClaimRequest
+	backend Backend
+
+	// emptyIndex is a log index at which the queue had no job.
+	emptyIndex uint64
+	// isFinal is set once the cluster has stored an empty result under the request ID.
+	isFinal bool
+	failure ClaimError
+}
+
+// Claim returns the first job of the queue. Without one, the error is CodeKeyNotFound. Each error is a *ClaimError.
+func Claim(ctx context.Context, backend Backend, request ClaimRequest) (job *Job, err error) {
+	call := claimCall{ClaimRequest: request, backend: backend}
+	if request.MaxWait > 0 {
+		job, err = call.waitAndClaim(ctx)
 	}
-	// If the wait ends during an outage, err stays set, because the queue is not known to be empty.
-	for job == nil && waitCtx.Err() == nil {
-		waitErr := waitForJob(waitCtx, backend, &request, emptyIndex)
-		if waitCtx.Err() != nil {
-			break
-		}
+	// A wait ends with this attempt too, because its watch may have been interrupted, or served by a node that lags.
+	// It also stores the empty result, so that no delayed attempt with the same ID takes a job afterwards.
+	if job == nil && err == nil && !call.isFinal {
+		job, err = call.tryClaim(ctx, true)
+	}
+	if job != nil {
+		return job, nil
+	}
+	if err == nil {
+		err = protocol.Errorf(protocol.CodeKeyNotFound,
+			"key not found: the queue %q has no job to claim", request.QueuePrefix)
+	}
+	if call.failure.HasMovedJobs {
+		err = fmt.Errorf("%w, after the move of jobs to %q", err, request.DeadLetterPrefix)
+	}
+	call.failure.error = err
+	return nil, &call.failure
+}
+
+// waitAndClaim returns neither a job nor an error once MaxWait has passed, or the result is final.
+func (c *claimCall) waitAndClaim(ctx context.Context) (*Job, error) {
+	waitCtx, cancel := context.WithTimeout(ctx, c.MaxWait)
+	defer cancel()
+	defer context.AfterFunc(c.Interrupt, cancel)()
+	for waitErr := error(nil); waitCtx.Err() == nil; {
 		if waitErr != nil && !isOutage(waitErr) {
 			return nil, waitErr
 		}
-		job, emptyIndex, err = tryClaim(ctx, backend, &request)
-		if err != nil && !isOutage(err) {
-			return nil, err
+		job, err := c.tryClaim(ctx, false)
+		if job != nil || c.isFinal || (err != nil && !isOutage(err)) {
+			return job, err
 		}
-		if job == nil && (err != nil || waitErr != nil) {
+		if err != nil || waitErr != nil {
 			_ = syncutil.Sleep(waitCtx, retryDelay) // the loop condition checks waitCtx
 		}
+		waitErr = waitForJob(waitCtx, c.backend, &c.ClaimRequest, c.emptyIndex)
 	}
-	switch {
-	case job != nil:
-		return job, nil
-	case request.MaxWait > 0 && ctx.Err() != nil:
-		return nil, ctx.Err()
-	case request.MaxWait > 0 && request.Interrupt.Err() != nil:
-		return nil, context.Cause(request.Interrupt)
-	case err != nil:
-		return nil, err
-	default:
-		return nil, protocol.Errorf(protocol.CodeKeyNotFound,
-			"key not found: the queue %q has no job to claim", request.QueuePrefix)
-	}
+	return nil, cmp.Or(ctx.Err(), context.Cause(c.Interrupt))
 }
 
-// isOutage reports whether err has changed nothing, and will pass. A worker whose first attempt has worked outlasts it.
+// isOutage reports whether err has changed nothing, and will pass.
 func isOutage(err error) bool {
-	code := protocol.GetCode(err)
-	return code.IsRetryable() && code != protocol.CodeUnknownOutcome
+	return lock.IsTransient(err) && protocol.GetCode(err) != protocol.CodeUnknownOutcome
 }
 
-// tryClaim returns the log index at which the queue was empty if it returns no job.
-func tryClaim(ctx context.Context, backend Backend, request *ClaimRequest) (_ *Job, emptyIndex uint64, _ error) {
-	prefixes := []string{request.QueuePrefix, request.ClaimPrefix}
-	if request.MaxAttempts != 0 || request.DeadLetterPrefix != "" {
-		prefixes = append(prefixes, request.DeadLetterPrefix)
+// tryClaim searches the whole queue once. If isLast is set, an empty result uses up the request ID.
+func (c *claimCall) tryClaim(ctx context.Context, isLast bool) (*Job, error) {
+	template := protocol.Request{
+		Kind: protocol.KindClaim, ID: protocol.RequestID{Name: c.RequestID},
+		Prefixes: []string{c.QueuePrefix, c.ClaimPrefix}, Index: c.MaxAttempts, Lease: c.Lease, TTL: c.TTL,
+		// Several attempts may have this ID, so only the last one, or one that gets a job, uses it up.
+		IsConditional: c.RequestID != "" && (c.MaxWait > 0 || c.MaxAttempts > 0),
 	}
+	if c.MaxAttempts != 0 || c.DeadLetterPrefix != "" {
+		template.Prefixes = append(template.Prefixes, c.DeadLetterPrefix)
+	}
+	template.SetLastAttempt(isLast && template.IsConditional)
+	var sizeErr error // the refusal that the start key avoids
 	for {
 		sentAt := suspend.Now()
-		response, err := backend.Execute(ctx, &protocol.Request{
-			Kind: protocol.KindClaim, ID: protocol.RequestID{Name: request.RequestID},
-			Prefixes: prefixes, Index: request.MaxAttempts, Lease: request.Lease, TTL: request.TTL,
-			// Several attempts may have this ID, so only the one that gets a job uses it up.
-			IsConditional: request.RequestID != "" && (request.MaxWait > 0 || request.MaxAttempts > 0),
-		})
+		response, err := c.backend.Execute(ctx, new(template))
 		switch {
+		case isRefusalOfClaimStep(err) && template.IsLastAttempt():
+			template.SetLastAttempt(false)
+		case isRefusalOfClaimStep(err) && sizeErr != nil:
+			return nil, sizeErr
+		case protocol.GetCode(err) == protocol.CodeTooLarge && sizeErr == nil:
+			sizeErr = err
+			template.SetStartKey(c.QueuePrefix)
 		case err != nil:
-			return nil, 0, err
+			return nil, convertRefusalOfVersion2(&template, err)
 		case response.Txn == nil:
-			return nil, 0, errIncompleteResponse
+			return nil, errIncompleteResponse
 		case len(response.Txn.Results) == 0:
-			return nil, response.LogIndex, nil
-		case len(response.Txn.Results[0].KeyValues) > 0:
-			job, err := newJob(request, response, sentAt)
-			return job, 0, err
-		}
-		move := &protocol.Request{Kind: protocol.KindMoveDeadJobs, Prefixes: prefixes, Index: request.MaxAttempts}
-		if _, err := backend.Execute(ctx, move); err != nil {
-			return nil, 0, err
+			c.emptyIndex, c.failure.IsReplay = response.LogIndex, response.IsReplay
+			c.isFinal = template.IsConditional && response.Txn.Succeeded
+			return nil, nil
+		case len(response.Txn.Results[0].KeyValues) == 0:
+			if err := c.moveDeadJobs(ctx, &template); err != nil {
+				return nil, err
+			}
+		case response.Txn.Results[0].More:
+			template.SetStartKey(string(response.Txn.Results[0].KeyValues[0].Key))
+		default:
+			return newJob(&c.ClaimRequest, response, sentAt)
 		}
 	}
+}
+
+// moveDeadJobs follows a claim whose first job has no attempt left.
+func (c *claimCall) moveDeadJobs(ctx context.Context, claim *protocol.Request) error {
+	move := &protocol.Request{Kind: protocol.KindMoveDeadJobs, Prefixes: claim.Prefixes, Index: claim.Index}
+	move.SetStartKey(claim.GetStartKey())
+	_, err := c.backend.Execute(ctx, move)
+	c.failure.HasMovedJobs = c.failure.HasMovedJobs || err == nil
+	return convertRefusalOfVersion2(move, err)
 }
 
 func newJob(request *ClaimRequest, response *protocol.Response, sentAt time.Time) (*Job, error) {
@@ -206,5 +256,5 @@ func executeDelay(ctx context.Context, backend Backend, request *protocol.Reques
 	if err == nil && response.Txn == nil {
 		return nil, errIncompleteResponse
 	}
-	return response, err
+	return response, convertRefusalOfVersion2(request, err)
 }

@@ -32,9 +32,9 @@ func (t *txnExecution) moveDeadJobs(request *protocol.Request) (*protocol.Respon
 	if err := t.evaluator.claims.checkJobVersion(); err != nil {
 		return nil, err
 	}
-	queue, claims, deadLetters := []byte(request.Prefixes[0]), []byte(request.Prefixes[1]), []byte(request.Prefixes[2])
+	queue, deadLetters := request.Prefixes[0], []byte(request.Prefixes[2])
 	for movedCount, movedBytes := 0, 0; movedCount < maxMovedJobs && movedBytes < maxMovedBytes; movedCount++ {
-		job, claimedKey, err := t.findFirstJob(queue, claims)
+		job, claimedKey, err := t.findFirstJob(request)
 		if claimedKey == nil && (err == nil || protocol.GetCode(err) == protocol.CodeTooLarge) {
 			break // the next claim reports the jobs that it cannot take
 		}

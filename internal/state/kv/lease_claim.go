@@ -16,7 +16,7 @@ import (
 // A claim moves a job from its queue to a key of a lease. The end of that lease deletes the key, which would lose the
 // job of a worker that crashed. So the claim also stores the job in a system key, from which it returns to the queue.
 
-// maxSkippedJobs bounds the keys at the front of a queue that a claim skips.
+// maxSkippedJobs bounds the keys of a queue that one request skips.
 const maxSkippedJobs = 1024
 
 var userKeysQuery = store.Query{KeysOnly: true}
@@ -41,6 +41,8 @@ func validateClaim(request *protocol.Request) error {
 		return protocol.Errorf(protocol.CodeInvalidArgument, "a claim needs two prefixes, and a lease or a positive TTL")
 	case hasDeadLetters != (request.Index > 0) || (!isClaim && !hasDeadLetters):
 		return protocol.Errorf(protocol.CodeInvalidArgument, "a limit on attempts and a dead-letter prefix need each other")
+	case request.GetStartKey() != "" && !strings.HasPrefix(request.GetStartKey(), prefixes[0]):
+		return protocol.Errorf(protocol.CodeInvalidArgument, "the start key is outside the queue %q", prefixes[0])
 	case hasDeadLetters && len(prefixes[2]) > maxDeadKeyBytes:
 		return protocol.Errorf(protocol.CodeTooLarge,
 			"the dead-letter prefix has %d bytes, above the limit of %d", len(prefixes[2]), maxDeadKeyBytes)
@@ -79,12 +81,17 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 			return nil, err
 		}
 	}
-	job, claimedKey, err := t.findFirstJob([]byte(request.Prefixes[0]), []byte(request.Prefixes[1]))
+	job, claimedKey, err := t.findFirstJob(request)
 	if err != nil {
 		return nil, err
 	}
+	if claimedKey == nil && job.Key != nil {
+		next := protocol.OperationResult{More: true, KeyValues: []record.KeyValue{{Key: job.Key}}}
+		return &protocol.Response{Txn: &protocol.TxnResult{Results: []protocol.OperationResult{next}}}, nil
+	}
 	if claimedKey == nil {
-		return &protocol.Response{Txn: &protocol.TxnResult{Succeeded: !request.IsConditional}}, nil
+		isFinal := !request.IsConditional || request.IsLastAttempt()
+		return &protocol.Response{Txn: &protocol.TxnResult{Succeeded: isFinal}}, nil
 	}
 	attemptCount, err := t.evaluator.claims.countAttempts(&job)
 	if err != nil {
@@ -117,10 +124,20 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
 // It also skips a job whose claimed key or value is too large, and returns that as the error if it finds no other job.
-func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, claimedKey []byte, err error) {
+// If request has a start key and skips maxSkippedJobs, claimedKey is nil, and job has the next key of the queue.
+func (t *txnExecution) findFirstJob(request *protocol.Request) (job record.KeyValue, claimedKey []byte, err error) {
+	queue, claims := []byte(request.Prefixes[0]), []byte(request.Prefixes[1])
+	keys, canResume := protocol.NewPrefixRange(queue), request.GetStartKey() != ""
+	if canResume {
+		keys.Key = []byte(request.GetStartKey())
+	}
 	var visitErr, oversizedErr error
 	skippedCount := 0
-	err = scanRange(t.source, protocol.NewPrefixRange(queue), userKeysQuery, func(queued record.KeyValue) bool {
+	err = scanRange(t.source, keys, userKeysQuery, func(queued record.KeyValue) bool {
+		if skippedCount == maxSkippedJobs {
+			job.Key, oversizedErr = bytes.Clone(queued.Key), nil
+			return false
+		}
 		candidate := slices.Concat(claims, queued.Key[len(queue):])
 		isClaimed := false
 		sizeErr := ValidateRange(protocol.KeyRange{Key: candidate})
@@ -147,7 +164,7 @@ func (t *txnExecution) findFirstJob(queue, claims []byte) (job record.KeyValue, 
 			oversizedErr = protocol.Errorf(protocol.GetCode(sizeErr),
 				"cannot claim the job whose key begins with %.100q under %q: %v", queued.Key, claims, sizeErr)
 		}
-		if skippedCount++; skippedCount == maxSkippedJobs {
+		if skippedCount++; skippedCount == maxSkippedJobs && !canResume {
 			visitErr = protocol.Errorf(protocol.CodeTooLarge,
 				"the first %d keys of the queue %q also exist under %q; a claim skips no more", skippedCount, queue, claims)
 		}

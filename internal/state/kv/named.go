@@ -160,7 +160,7 @@ func (n *namedRequests) executeNamed(key []byte, write *Write, register func() e
 		n.rollBack(start)
 		return nil, err
 	}
-	if write.Request.IsConditional && (err != nil || !response.Txn.Succeeded) {
+	if !usesUpName(write.Request, response, err) {
 		n.rollBack(start)
 		return response, err
 	}
@@ -170,6 +170,20 @@ func (n *namedRequests) executeNamed(key []byte, write *Write, register func() e
 	header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
 	n.putSystem(key, n.appendOutcome(header, response, err))
 	return response, err
+}
+
+// usesUpName reports whether an outcome of request is stored. Otherwise its caller sends the same name again.
+func usesUpName(request *protocol.Request, response *protocol.Response, err error) bool {
+	switch {
+	case request.Kind != protocol.KindClaim && !request.IsConditional:
+		return true
+	case err == nil:
+		return response.Txn.Succeeded
+	case request.IsConditional:
+		return false
+	default: // a claim that has skipped too many jobs continues with a start key
+		return protocol.GetCode(err) != protocol.CodeTooLarge || request.GetStartKey() != ""
+	}
 }
 
 // replayNamed returns the outcome at key, if there is one.

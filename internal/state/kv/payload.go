@@ -26,6 +26,12 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 		}
 		request = &unconditional
 	}
+	if request.IsClaimStep() {
+		first := *request
+		first.SetStartKey("")
+		first.SetLastAttempt(false)
+		request = &first
+	}
 	if request.IsConditional && request.Txn != nil {
 		unconditional := *request
 		unconditional.Txn = &protocol.Txn{Then: request.Txn.Then}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -118,7 +119,10 @@ func TestLateAttemptOfAnEmptyClaimTakesNoJob(t *testing.T) {
 		time.Sleep(3 * time.Second)
 		_, err := c.admin.Get(t.Context(), "jobs/1")
 		require.NoError(t, err)
-		require.NoError(t, claimJob("second"), "the empty claim has not used up its ID")
+		replayed, _ := errors.AsType[*client.Error](claimJob("second"))
+		require.ErrorIs(t, replayed, client.ErrKeyNotFound)
+		require.True(t, replayed.IsReplay)
+		require.NoError(t, claimJob("third"))
 	})
 }
 

@@ -39,7 +39,7 @@ func (r *claimResolver) resolveDelayedJobs(ctx context.Context, steps []*Step) e
 func (r *claimResolver) readDelays(ctx context.Context, keys client.Range, stepsByHolder map[string]*Step) error {
 	// firstPuts has the first selected put of each delay that has not ended.
 	firstPuts := map[string]*client.Event{}
-	options := []client.WatchOption{client.FromIndex(r.firstIndex), client.ThroughIndex(r.lastIndex), client.WithPrevious()}
+	options := []client.WatchOption{client.FromIndex(r.firstIndex), client.ThroughIndex(r.lastIndex)}
 	for event, err := range r.client.Watch(ctx, keys, options...) {
 		if errors.Is(err, client.ErrNotHeld) {
 			return fmt.Errorf("a selected job may have been delayed under the prefix %q; "+
@@ -55,7 +55,9 @@ func (r *claimResolver) readDelays(ctx context.Context, keys client.Range, steps
 			firstPuts[event.Key] = &event
 		case event.Type == client.EventDelete:
 			if firstPut != nil && event.ModIndex == step.firstIndex {
-				step.revertDelay(firstPut)
+				if err := r.revertDelay(ctx, step, firstPut); err != nil {
+					return err
+				}
 			}
 			delete(firstPuts, event.Key)
 		}
@@ -63,14 +65,24 @@ func (r *claimResolver) readDelays(ctx context.Context, keys client.Range, steps
 	return nil
 }
 
-// revertDelay takes the first selected put of the key that has held the job of s during its delay.
-func (s *Step) revertDelay(put *client.Event) {
-	switch {
-	case put.Version == 1:
-		s.Earlier, s.firstPurpose = nil, client.PurposePlain
-	case put.Previous != nil:
-		s.Earlier = &client.KeyValue{Key: s.Key, Value: slices.Clone(put.Previous.Value), ModIndex: put.Previous.ModIndex}
-	default:
-		s.Earlier, s.IsUnresolved = nil, true
+// revertDelay takes the first selected put of the key that has held the job of step during its delay.
+func (r *claimResolver) revertDelay(ctx context.Context, step *Step, put *client.Event) error {
+	step.Earlier, step.firstPurpose = nil, client.PurposePlain
+	if put.Version == 1 {
+		return nil
 	}
+	step.IsUnresolved = true
+	options := []client.WatchOption{client.FromIndex(put.CreateIndex), client.ThroughIndex(put.ModIndex - 1)}
+	for event, err := range r.client.Watch(ctx, client.Key(put.Key), options...) {
+		if errors.Is(err, client.ErrCompacted) {
+			step.Earlier, step.IsUnresolved = nil, true
+			return nil
+		}
+		if err != nil {
+			return err
+		}
+		step.Earlier = &client.KeyValue{Key: step.Key, Value: event.Value, ModIndex: event.ModIndex}
+		step.IsUnresolved = false
+	}
+	return nil
 }
