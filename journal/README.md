@@ -233,6 +233,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [One in 64 hexadecimal request IDs was refused](bug-hex-request-id.md)
 - [A killed command left no fence](bug-killed-command-leaves-no-fence.md)
 - [A timed-out write overwrote the next write of its client](bug-late-write.md)
+- [After a fleet's key rotation, each member change pauses all writes](bug-member-change-rereads-first-keys.md)
 - [An interrupted grant overtook a later revocation](bug-no-op-command-sends-no-fence.md)
 - [An order with a very long backlog stalls](bug-order-backlog-stalls.md)
 - [Ordered writes applied after `Order.Close`](bug-order-close.md)
@@ -361,6 +362,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A failed or duplicate etcd lock call changed what a later call had established](bug-late-lock-attempt.md)
 - [A timed-out revocation ended a lease after a later confirmed renewal](bug-late-revocation.md)
 - [A timed-out etcd `Unlock` freed the next `Lock` of its lease](bug-late-unlock.md)
+- [Lists, sweeps and transfers of leases cost as much as the whole cluster](bug-lease-lists-stop-voters.md)
 - [A lease could not be renewed through another follower](bug-lease-renewal-on-second-follower.md)
 - [A lease's remaining time stood still while commits stalled](bug-lease-time-stands-still.md)
 - [An etcd Lock with no lease could not be retried after 60 s](bug-leaseless-lock-retry.md)

@@ -99,9 +99,16 @@ func (s *Service) readState(
 	}
 	switch request.Kind {
 	case protocol.KindGetLease:
-		return kv.GetLease(state, request.Lease, request.IncludeKeys, &access)
+		if !request.IncludeKeys {
+			return kv.GetLease(state, request.Lease, false, &access)
+		}
+		return s.runScan(ctx, memory, func(bounded *boundedState) (*protocol.Response, error) {
+			return kv.GetLease(boundedLeaseSource{boundedState: bounded, store: state}, request.Lease, true, &access)
+		})
 	case protocol.KindListLeases:
-		return kv.ListLeases(state, &access)
+		return s.runScan(ctx, memory, func(bounded *boundedState) (*protocol.Response, error) {
+			return kv.ListLeases(boundedLeaseSource{boundedState: bounded, store: state}, &access)
+		})
 	case protocol.KindListTokens:
 		response.Status, err = s.listTokens()
 	case protocol.KindListMembers:

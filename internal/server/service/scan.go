@@ -6,7 +6,9 @@ import (
 	"errors"
 	"math"
 	"runtime"
+	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/format/protocol"
@@ -24,9 +26,17 @@ const (
 
 var errScanBudgetSpent = errors.New("read exceeds the byte budget of a small scan")
 
-// readManyKeys starts txn as a small read and restarts it if it is large, so large reads never delay small ones.
 func (s *Service) readManyKeys(ctx context.Context, txn *protocol.Txn, memory *readMemory) (*protocol.Response, error) {
-	runScan := func(slots *share.Pool, maxBytes int64) (*protocol.Response, error) {
+	return s.runScan(ctx, memory, func(bounded *boundedState) (*protocol.Response, error) {
+		return kv.ReadTxn(bounded, txn)
+	})
+}
+
+// runScan starts read as a small scan and restarts it if it is large, so large reads never delay small ones.
+func (s *Service) runScan(
+	ctx context.Context, memory *readMemory, read func(*boundedState) (*protocol.Response, error),
+) (*protocol.Response, error) {
+	runInSlot := func(slots *share.Pool, maxBytes int64) (*protocol.Response, error) {
 		if err := slots.Acquire(ctx, memory.owner, 1); err != nil {
 			return nil, err
 		}
@@ -34,11 +44,11 @@ func (s *Service) readManyKeys(ctx context.Context, txn *protocol.Txn, memory *r
 		state := s.config.Store.WithContext(ctx)
 		bounded := &boundedState{State: state, ctx: ctx, remainingBytes: maxBytes, memory: memory}
 		bounded.isScanParallel = &s.limits.isScanParallel
-		return kv.ReadTxn(bounded, txn)
+		return read(bounded)
 	}
-	response, err := runScan(s.limits.smallScans, maxSmallScanBytes)
+	response, err := runInSlot(s.limits.smallScans, maxSmallScanBytes)
 	if errors.Is(err, errScanBudgetSpent) {
-		return runScan(s.limits.largeScans, math.MaxInt64)
+		return runInSlot(s.limits.largeScans, math.MaxInt64)
 	}
 	return response, err
 }
@@ -90,4 +100,32 @@ func (b *boundedState) Scan(start, end []byte, query store.Query, visit func(rec
 		return boundErr == nil && visit(keyValue)
 	})
 	return cmp.Or(err, boundErr)
+}
+
+// boundedLeaseSource is a kv.LeaseSource with the bounds of boundedState.
+type boundedLeaseSource struct {
+	*boundedState
+	store *store.Store
+}
+
+func (b boundedLeaseSource) GetPositionAge() time.Duration { return b.store.GetPositionAge() }
+
+func (b boundedLeaseSource) ReadSystem(ranges ...store.SystemRange) ([][]record.KeyValue, store.Position, error) {
+	var memoryErr error
+	metered := slices.Clone(ranges)
+	for index, selected := range ranges {
+		metered[index].Filter = func(keyValue record.KeyValue) bool {
+			if memoryErr != nil || selected.Filter != nil && !selected.Filter(keyValue) {
+				return false
+			}
+			memoryErr = b.AddRetained(0, len(keyValue.Key)+len(keyValue.Value)+scannedKeyOverhead)
+			return true
+		}
+	}
+	scan := func(start, end []byte, query store.Query, visit func(record.KeyValue) bool) error {
+		err := b.Scan(start, end, query, func(keyValue record.KeyValue) bool { return visit(keyValue) && memoryErr == nil })
+		return cmp.Or(err, memoryErr)
+	}
+	results, position, err := b.store.ReadSystemWith(scan, metered...)
+	return results, position, cmp.Or(err, memoryErr)
 }

@@ -42,8 +42,9 @@ func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
 		return len(due) == maxExpiriesPerCall, nil
 	}
 	start := e.createSavepoint()
-	if err := cmp.Or(e.leases.sweepLeases(), e.quotas.migrateCounts()); err != nil {
+	if err := cmp.Or(e.leases.sweepLeases(), e.quotas.migrateCounts(), e.leases.buildLeaseIndex()); err != nil {
 		e.rollBack(start)
+		e.leases.discardQueues()
 		return false, err
 	}
 	return false, nil

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
@@ -16,31 +17,42 @@ import (
 //
 // A record outlasts the removal of its member, as the outcomes do, because the member may be added again.
 type firstKeys struct {
-	membersVersion uint64
-	byCurrentKey   map[identity.Key]identity.Key
-	// memberKeys maps the first key of each member that has a newer one to that key.
-	memberKeys map[identity.Key]identity.Key
+	members      *membership.List
+	byCurrentKey map[identity.Key]identity.Key
+	// currentKeys is the reverse of byCurrentKey. At most one of the keys for a first key is that of a member.
+	currentKeys map[identity.Key][]identity.Key
+	// changedVersion is the version of the member list with the latest rotation that this table has recorded.
+	changedVersion uint64
 }
 
 func makeFirstKeyKey(current identity.Key) []byte { return append([]byte{tagFirstKey}, current[:]...) }
 
 func readFirstKeys(source view, members *membership.List) (*firstKeys, error) {
 	keys := &firstKeys{
-		membersVersion: members.Version(),
-		byCurrentKey:   map[identity.Key]identity.Key{},
-		memberKeys:     map[identity.Key]identity.Key{},
+		members:      members,
+		byCurrentKey: map[identity.Key]identity.Key{},
+		currentKeys:  map[identity.Key][]identity.Key{},
 	}
 	err := scanSystemPrefix(source, []byte{tagFirstKey}, systemQuery, func(stored record.KeyValue) bool {
 		var current, first identity.Key
 		copy(current[:], stored.Key[1:])
 		copy(first[:], stored.Value)
-		keys.byCurrentKey[current] = first
-		if members.FindByKey(current) != nil {
-			keys.memberKeys[first] = current
-		}
+		keys.addRecord(current, first)
 		return true
 	})
 	return keys, err
+}
+
+func (k *firstKeys) addRecord(current, first identity.Key) {
+	k.removeRecord(current)
+	k.byCurrentKey[current], k.currentKeys[first] = first, append(k.currentKeys[first], current)
+}
+
+func (k *firstKeys) removeRecord(current identity.Key) {
+	if first, isRecorded := k.byCurrentKey[current]; isRecorded {
+		delete(k.byCurrentKey, current)
+		k.currentKeys[first] = slices.DeleteFunc(k.currentKeys[first], func(key identity.Key) bool { return key == current })
+	}
 }
 
 // getFirstKey returns current itself if it has replaced no key.
@@ -50,26 +62,39 @@ func (k *firstKeys) getFirstKey(current identity.Key) identity.Key {
 
 // getMemberKey is the reverse of getFirstKey, for a member.
 func (k *firstKeys) getMemberKey(first identity.Key) identity.Key {
-	return cmp.Or(k.memberKeys[first], first)
+	for _, current := range k.currentKeys[first] {
+		if k.members.FindByKey(current) != nil {
+			return current
+		}
+	}
+	return first
 }
 
-// loadFirstKeys reads the records once for each member list, since only a member change writes them.
+// loadFirstKeys reads the records once. recordFirstKeys, their only writer, keeps the result current.
 func (q *quotaLedger) loadFirstKeys() (*firstKeys, error) {
-	if q.firstKeys == nil || q.firstKeys.membersVersion != q.members.Version() {
+	if q.firstKeys == nil {
 		loaded, err := readFirstKeys(q.overlay, q.members)
 		if err != nil {
 			return nil, err
 		}
 		q.firstKeys = loaded
 	}
+	q.firstKeys.members = q.members
 	return q.firstKeys, nil
+}
+
+// discardFirstKeysAfter follows the rollback of a member change to the list previous.
+func (q *quotaLedger) discardFirstKeysAfter(previous *membership.List) {
+	if q.firstKeys != nil && q.firstKeys.changedVersion > previous.Version() {
+		q.firstKeys = nil
+	}
 }
 
 // recordRotations is recordFirstKeys for a member change. Below cluster version 3 it refuses a new key for a client
 // or leaf instead, because a leader of version 2 would look for the member's outcomes under that key.
 func (q *quotaLedger) recordRotations(previous *membership.List, rotations keyRotations) error {
 	if q.ClusterVersion() >= version.V3 {
-		return q.recordFirstKeys(q.members, rotations)
+		return q.recordFirstKeys(previous, q.members, rotations)
 	}
 	for _, former := range rotations.listFormerKeys() {
 		if member := previous.FindByKey(former); !member.Role.IsFullReplica() {
@@ -80,43 +105,45 @@ func (q *quotaLedger) recordRotations(previous *membership.List, rotations keyRo
 }
 
 // recordFirstKeys passes the first key of each former key of rotations on to its successor in next.
-// After an error, roll back.
-func (q *quotaLedger) recordFirstKeys(next *membership.List, rotations keyRotations) error {
-	before, err := readFirstKeys(q.overlay, next)
+// After an error, roll back and call discardFirstKeysAfter.
+func (q *quotaLedger) recordFirstKeys(previous, next *membership.List, rotations keyRotations) error {
+	keys, err := q.loadFirstKeys()
 	if err != nil {
 		return err
 	}
 	formerKeys := rotations.listFormerKeys()
+	firstByFormer := make(map[identity.Key]identity.Key, len(formerKeys))
 	for _, former := range formerKeys { // before the puts, because a former key may be another member's current one
+		firstByFormer[former], keys.changedVersion = keys.getFirstKey(former), next.Version()
+		keys.removeRecord(former)
 		q.deleteSystem(makeFirstKeyKey(former))
 	}
 	for _, former := range formerKeys {
-		first := before.getFirstKey(former)
+		first := firstByFormer[former]
+		keys.addRecord(rotations[former], first)
 		q.putSystem(makeFirstKeyKey(rotations[former]), first[:])
 	}
-	after, err := readFirstKeys(q.overlay, next)
-	if err != nil {
-		return err
-	}
-	return after.checkDistinct(next)
-}
-
-// checkDistinct refuses two members with one first key, each of which would get the outcomes of the other.
-func (k *firstKeys) checkDistinct(members *membership.List) error {
-	if len(k.memberKeys) == 0 {
-		return nil
-	}
-	names := map[identity.Key]string{}
-	for member := range members.All() {
-		first := k.getFirstKey(member.Key)
-		if _, isRecorded := k.memberKeys[first]; !isRecorded { // the current keys are distinct
+	for _, diff := range membership.ListDiffs(previous, next) {
+		if diff.After == nil {
 			continue
 		}
-		if other, isUsed := names[first]; isUsed {
-			return protocol.Errorf(protocol.CodeMembershipRefused, "members %q and %q have both had the key %s, "+
-				"so they would share their request IDs; give the newer member a key of its own", other, member.Name, first)
+		if err := keys.checkDistinct(next, diff.After); err != nil {
+			return err
 		}
-		names[first] = member.Name
+	}
+	return nil
+}
+
+// checkDistinct refuses another member with the first key of changed. Each would get the outcomes of the other.
+func (k *firstKeys) checkDistinct(members *membership.List, changed *membership.Member) error {
+	first := k.getFirstKey(changed.Key)
+	for _, key := range append([]identity.Key{first}, k.currentKeys[first]...) {
+		other := members.FindByKey(key)
+		if other == nil || key == changed.Key || k.getFirstKey(key) != first {
+			continue
+		}
+		return protocol.Errorf(protocol.CodeMembershipRefused, "members %q and %q have both had the key %s, "+
+			"so they would share their request IDs; give the newer member a key of its own", other.Name, changed.Name, first)
 	}
 	return nil
 }

@@ -134,7 +134,8 @@ func TestKeyRotationKeepsTheShareOfRequestIDs(t *testing.T) {
 	f.rotateKey("truck", secondKey)
 	_, err := f.evaluateAs(secondKey, makeNamedPut(truckKey, "d"))
 	require.Equal(t, protocol.CodeQuotaExceeded, protocol.GetCode(err))
-	usage := (&usageReporter{state: f.replica.Store, limit: f.evaluator.quotas.strings}).getUsage()
+	keys := &firstKeysCache{state: f.replica.Store}
+	usage := (&usageReporter{state: f.replica.Store, keys: keys, limit: f.evaluator.quotas.strings}).getUsage()
 	require.Equal(t, secondKey, usage.LargestOwner)
 	require.EqualValues(t, 3, usage.Used)
 }

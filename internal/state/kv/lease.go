@@ -72,6 +72,8 @@ type leaseTable struct {
 	claims *claimTable
 
 	restoreTime *time.Duration // nil until getRestoreTime has read it
+	// sweepQueue is the rest of the leaseSweep, once a step has used the index.
+	sweepQueue ownerQueue
 }
 
 func (lt *leaseTable) putLease(l *lease) {

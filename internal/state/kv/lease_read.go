@@ -1,8 +1,12 @@
 package kv
 
 import (
+	"cmp"
+	"encoding/binary"
+	"slices"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -10,6 +14,7 @@ import (
 
 // LeaseSource is the part of the store that lease reads use. Each read sees one state.
 type LeaseSource interface {
+	keyScanner
 	ReadSystem(ranges ...store.SystemRange) ([][]record.KeyValue, store.Position, error)
 	GetPositionAge() time.Duration
 }
@@ -60,30 +65,63 @@ func GetLease(source LeaseSource, id int64, includeKeys bool, access *Access) (*
 
 // ListLeases answers KindListLeases with the IDs of the leases that access may use.
 func ListLeases(source LeaseSource, access *Access) (*protocol.Response, error) {
-	mayUseAll := access.mayWriteEveryKey()
-	results, position, err := source.ReadSystem(
-		store.SystemRange{Prefix: []byte{tagLease}, KeysOnly: mayUseAll},
-		store.SystemRange{Prefix: []byte{tagLeaseTransfer}})
+	ranges, err := selectLeaseRanges(source, access)
 	if err != nil {
 		return nil, err
 	}
-	rotations, err := decodeRotations(results[1])
+	results, position, err := source.ReadSystem(ranges...)
 	if err != nil {
 		return nil, err
 	}
 	response := &protocol.Response{LogIndex: position.LogIndex}
-	for _, keyValue := range results[0] {
-		var listed lease
-		if !mayUseAll {
-			if err := decodeSystemValue(keyValue, listed.decode); err != nil {
-				return nil, err
-			}
-		}
-		if mayUseAll || access.mayUseLease(listed.owner, rotations) {
-			response.Leases = append(response.Leases, int64(getKeyNumber(keyValue.Key)))
+	for _, listed := range results {
+		response.Leases = slices.Grow(response.Leases, len(listed))
+		for index := range listed {
+			key := listed[index].Key // either kind ends with the ID
+			response.Leases = append(response.Leases, int64(binary.BigEndian.Uint64(key[len(key)-8:])))
 		}
 	}
+	slices.SortFunc(response.Leases, func(a, b int64) int { return cmp.Compare(uint64(a), uint64(b)) })
 	return response, nil
+}
+
+// selectLeaseRanges returns the ranges that have one 'l' or 'I' key for each lease that access may use.
+func selectLeaseRanges(source LeaseSource, access *Access) ([]store.SystemRange, error) {
+	if access.mayWriteEveryKey() {
+		return []store.SystemRange{{Prefix: []byte{tagLease}, KeysOnly: true}}, nil
+	}
+	// A transfer that ends after this read leaves its leases with the current key, which every result covers.
+	stored, _, err := source.ReadSystem(store.SystemRange{Prefix: []byte{tagLeaseTransfer}})
+	if err != nil {
+		return nil, err
+	}
+	rotations, err := decodeRotations(stored[0])
+	if err != nil {
+		return nil, err
+	}
+	hasIndex, err := hasCompleteLeaseIndex(source)
+	switch {
+	case err != nil:
+		return nil, err
+	case !hasIndex:
+		return []store.SystemRange{{Prefix: []byte{tagLease}, Filter: func(stored record.KeyValue) bool {
+			var owner identity.Key
+			copy(owner[:], stored.Value) // the first field of the record
+			return access.mayUseLease(owner, rotations)
+		}}}, nil
+	case access.Caller.IsZero() && access.Sender.Role.IsFullReplica(): // it may use the leases of any former node too
+		return []store.SystemRange{{Prefix: []byte{tagLeaseOwner}, KeysOnly: true, Filter: func(stored record.KeyValue) bool {
+			owner, _ := parseOwnerKey(stored.Key)
+			return access.mayUseLease(owner, rotations)
+		}}}, nil
+	}
+	ranges := []store.SystemRange{{Prefix: makeOwnerPrefix(access.Principal.Key), KeysOnly: true}}
+	for former := range rotations {
+		if former != access.Principal.Key && access.mayUseLease(former, rotations) {
+			ranges = append(ranges, store.SystemRange{Prefix: makeOwnerPrefix(former), KeysOnly: true})
+		}
+	}
+	return ranges, nil
 }
 
 // decodeRotations takes the result of a read of the leaseTransfer, which is empty if none is running.

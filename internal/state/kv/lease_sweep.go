@@ -15,10 +15,9 @@ import (
 // maxLeasesPerSweepStep keeps a sweep from delaying writes: reading one lease can decompress a block.
 const maxLeasesPerSweepStep = 256
 
-// leaseSweep ends the leases of removed members. No index leads from an owner to its leases, so the sweep visits
-// every lease, in steps. It is a system key, so the next leader continues it.
+// leaseSweep ends the leases of removed members. It is a system key, so the next leader continues it.
 type leaseSweep struct {
-	nextID uint64
+	nextID uint64 // of a sweep that visits every lease, because the index is incomplete
 	owners []identity.Key
 }
 
@@ -64,7 +63,12 @@ func (lt *leaseTable) scheduleLeaseSweep(previous, next *membership.List, rotati
 	if _, err := readSystemValue(lt.overlay, []byte{tagLeaseSweep}, unfinished.decode); err != nil {
 		return err
 	}
-	lt.putLeaseSweep(&leaseSweep{owners: slices.Concat(unfinished.owners, removed, formerKeys)})
+	added := slices.Concat(removed, formerKeys)
+	if len(lt.sweepQueue) > 0 {
+		unfinished.owners = lt.sweepQueue.listOwners()
+		lt.sweepQueue = lt.sweepQueue.addOwners(added)
+	}
+	lt.putLeaseSweep(&leaseSweep{owners: slices.Concat(unfinished.owners, added)})
 	return nil
 }
 
@@ -78,6 +82,8 @@ func (e *Evaluator) changeMembersAndLeases(request *protocol.Request) (*membersh
 	}
 	if err := e.updateOwners(previous, request); err != nil {
 		e.members, e.newMembers = previous, nil
+		e.quotas.discardFirstKeysAfter(previous)
+		e.leases.discardQueues()
 		return nil, err
 	}
 	return next, nil
@@ -108,33 +114,59 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 	return e.leases.sweepLeases()
 }
 
+// discardQueues follows the rollback of a step or of a member change. The passes then start again from their records.
+func (lt *leaseTable) discardQueues() { lt.sweepQueue, lt.quotas.transfer = nil, nil }
+
 // sweepLeases adds one step of the transfer and of the sweep, if there are any, to the current batch.
-// After an error, roll back.
+// After an error, roll back and call discardQueues.
 func (lt *leaseTable) sweepLeases() error {
 	if err := lt.transferLeases(); err != nil {
 		return err
 	}
-	var sweep leaseSweep
-	isScheduled, err := readSystemValue(lt.overlay, []byte{tagLeaseSweep}, sweep.decode)
-	if !isScheduled || err != nil {
+	if len(lt.sweepQueue) == 0 {
+		var sweep leaseSweep
+		isScheduled, err := readSystemValue(lt.overlay, []byte{tagLeaseSweep}, sweep.decode)
+		if !isScheduled || err != nil {
+			return err
+		}
+		hasIndex, err := hasCompleteLeaseIndex(lt.overlay)
+		if err != nil {
+			return err
+		}
+		if !hasIndex {
+			return lt.sweepWithoutIndex(&sweep)
+		}
+		lt.sweepQueue = lt.sweepQueue.addOwners(sweep.owners)
+	}
+	err := lt.visitOwnedLeases(&lt.sweepQueue, lt.endRemovedLease)
+	if len(lt.sweepQueue) == 0 {
+		lt.deleteSystem([]byte{tagLeaseSweep})
+	}
+	return err
+}
+
+// endRemovedLease revokes the lease id of a removed member, unless that would release a delayed job early.
+func (lt *leaseTable) endRemovedLease(id int64) error {
+	if isDelay, err := lt.claims.isDelayLease(id); isDelay || err != nil {
 		return err
 	}
+	return lt.revokeLease(id, nil)
+}
+
+func (lt *leaseTable) sweepWithoutIndex(sweep *leaseSweep) error {
 	isComplete, err := lt.visitLeases(&sweep.nextID, func(visited *lease) error {
 		// An owner that was added again may have new leases.
 		if lt.members.FindByKey(visited.owner) != nil || !slices.Contains(sweep.owners, visited.owner) {
 			return nil
 		}
-		if isDelay, err := lt.claims.isDelayLease(visited.id); isDelay || err != nil {
-			return err
-		}
-		return lt.revokeLease(visited.id, nil)
+		return lt.endRemovedLease(visited.id)
 	})
 	switch {
 	case err != nil:
 	case isComplete:
 		lt.deleteSystem([]byte{tagLeaseSweep})
 	default:
-		lt.putLeaseSweep(&sweep)
+		lt.putLeaseSweep(sweep)
 	}
 	return err
 }

@@ -38,11 +38,37 @@ func (r keyRotations) listFormerKeys() []identity.Key {
 	return slices.SortedFunc(maps.Keys(r), func(a, b identity.Key) int { return bytes.Compare(a[:], b[:]) })
 }
 
-// leaseTransfer moves the leases of rotated keys, and their counts, to the current keys. Like leaseSweep it visits
-// every lease, in steps. Meanwhile its rotations let a current key use the leases that it has not reached.
+// leaseTransfer moves the leases of rotated keys, and their counts, to the current keys. It runs in steps.
+// Meanwhile its rotations let a current key use the leases that it has not reached.
 type leaseTransfer struct {
-	nextID    uint64
+	nextID    uint64 // of a transfer that visits every lease, because the index is incomplete
 	rotations keyRotations
+}
+
+// pendingTransfer is the leader's copy of the leaseTransfer. Its maps are empty if none is running.
+type pendingTransfer struct {
+	leaseTransfer
+	isScheduled bool
+	// formerKeys is the reverse of rotations.
+	formerKeys map[identity.Key][]identity.Key
+	// queue has the former keys that may still have leases, once a step has used the index.
+	queue ownerQueue
+}
+
+func (q *quotaLedger) loadTransfer() (*pendingTransfer, error) {
+	if q.transfer != nil {
+		return q.transfer, nil
+	}
+	loaded := &pendingTransfer{formerKeys: map[identity.Key][]identity.Key{}}
+	var err error
+	if loaded.isScheduled, err = readSystemValue(q.overlay, []byte{tagLeaseTransfer}, loaded.decode); err != nil {
+		return nil, err
+	}
+	for former, current := range loaded.rotations {
+		loaded.formerKeys[current] = append(loaded.formerKeys[current], former)
+	}
+	q.transfer = loaded
+	return loaded, nil
 }
 
 func (t *leaseTransfer) decode(decoder *wire.Decoder) {
@@ -69,10 +95,16 @@ func (lt *leaseTable) putLeaseTransfer(transfer *leaseTransfer) {
 // scheduleLeaseTransfer merges added into the unfinished transfer, and starts it again. It returns the former keys of
 // the members in removed, whose leases must end with those of their current keys.
 func (lt *leaseTable) scheduleLeaseTransfer(added keyRotations, removed []identity.Key) ([]identity.Key, error) {
-	unfinished := leaseTransfer{rotations: keyRotations{}}
-	isRunning, err := readSystemValue(lt.overlay, []byte{tagLeaseTransfer}, unfinished.decode)
-	if err != nil {
+	pending, err := lt.quotas.loadTransfer()
+	if err != nil || len(added) == 0 && len(removed) == 0 {
 		return nil, err
+	}
+	unfinished := leaseTransfer{nextID: pending.nextID, rotations: keyRotations{}}
+	if len(pending.queue) == 0 {
+		maps.Copy(unfinished.rotations, pending.rotations)
+	}
+	for _, cursor := range pending.queue {
+		unfinished.rotations[cursor.owner] = pending.rotations[cursor.owner]
 	}
 	var formerKeys []identity.Key
 	for _, former := range unfinished.rotations.listFormerKeys() {
@@ -88,30 +120,54 @@ func (lt *leaseTable) scheduleLeaseTransfer(added keyRotations, removed []identi
 		maps.Copy(unfinished.rotations, added)
 		unfinished.nextID = 0
 	}
-	if isRunning || len(added) > 0 {
+	if len(added) > 0 || len(formerKeys) > 0 {
 		lt.putLeaseTransfer(&unfinished)
+		lt.quotas.transfer = nil
 	}
 	return formerKeys, nil
 }
 
-// transferLeases adds one step of the transfer, if there is one, to the current batch. After an error, roll back.
+// transferLeases adds one step of the transfer, if there is one, to the current batch.
+// After an error, roll back and call discardQueues.
 func (lt *leaseTable) transferLeases() error {
-	var transfer leaseTransfer
-	isScheduled, err := readSystemValue(lt.overlay, []byte{tagLeaseTransfer}, transfer.decode)
-	if !isScheduled || err != nil {
+	transfer, err := lt.quotas.loadTransfer()
+	if err != nil || !transfer.isScheduled {
 		return err
 	}
-	isComplete, err := lt.visitLeases(&transfer.nextID, func(visited *lease) error {
+	hasIndex, err := hasCompleteLeaseIndex(lt.overlay)
+	if err != nil {
+		return err
+	}
+	transferLease := func(visited *lease) error {
 		return lt.setLeaseOwner(visited, transfer.rotations.getCurrentKey(visited.owner, lt.members))
-	})
-	switch {
-	case err != nil:
-	case isComplete:
+	}
+	var isComplete bool
+	if hasIndex {
+		isComplete, err = lt.transferOwnedLeases(transfer, transferLease)
+	} else if isComplete, err = lt.visitLeases(&transfer.nextID, transferLease); !isComplete {
+		lt.putLeaseTransfer(&transfer.leaseTransfer)
+	}
+	if isComplete {
 		lt.deleteSystem([]byte{tagLeaseTransfer})
-	default:
-		lt.putLeaseTransfer(&transfer)
+		lt.quotas.transfer = nil
 	}
 	return err
+}
+
+func (lt *leaseTable) transferOwnedLeases(
+	transfer *pendingTransfer, transferLease func(*lease) error,
+) (isComplete bool, err error) {
+	if len(transfer.queue) == 0 {
+		transfer.queue = transfer.queue.addOwners(transfer.rotations.listFormerKeys())
+	}
+	err = lt.visitOwnedLeases(&transfer.queue, func(id int64) error {
+		visited, err := loadLease(lt.overlay, id, nil)
+		if err != nil {
+			return err
+		}
+		return transferLease(visited)
+	})
+	return len(transfer.queue) == 0, err
 }
 
 func (lt *leaseTable) setLeaseOwner(l *lease, owner identity.Key) error {

@@ -83,7 +83,8 @@ type quotaLedger struct {
 	*batchBuilder
 
 	quotaState
-	firstKeys *firstKeys // nil until loadFirstKeys has read it
+	firstKeys *firstKeys       // nil until loadFirstKeys has read it
+	transfer  *pendingTransfer // nil until loadTransfer has read it
 }
 
 // getShare returns what owner holds, and what all members hold. The keys of a removed member stay until
@@ -94,7 +95,7 @@ func (q *quotaLedger) getShare(limit quota, owner identity.Key) (held, used, tot
 	if err != nil {
 		return 0, 0, 0, err
 	}
-	held, err = readCount(q.overlay, makeHeldKey(limit.tag, owner)...)
+	held, err = q.countHeld(limit.tag, owner)
 	if err != nil {
 		return 0, 0, 0, err
 	}
@@ -108,6 +109,29 @@ func (q *quotaLedger) getShare(limit quota, owner identity.Key) (held, used, tot
 		return 0, 0, 0, err
 	}
 	return held, max(total-listed.removedCount, held), total, nil
+}
+
+// countHeld includes the leases that a transfer has yet to move from the former keys of owner.
+func (q *quotaLedger) countHeld(tag byte, owner identity.Key) (int64, error) {
+	held, err := readCount(q.overlay, makeHeldKey(tag, owner)...)
+	if tag != tagLease || err != nil {
+		return held, err
+	}
+	transfer, err := q.loadTransfer()
+	if err != nil {
+		return 0, err
+	}
+	for _, former := range transfer.formerKeys[owner] {
+		if q.members.FindByKey(former) != nil { // it has been added again, and keeps its leases
+			continue
+		}
+		count, err := readCount(q.overlay, makeHeldKey(tag, former)...)
+		if err != nil {
+			return 0, err
+		}
+		held += count
+	}
+	return held, nil
 }
 
 // checkShare refuses one more key for owner unless it is within its share, or within the reserve of an admin.
@@ -158,6 +182,11 @@ func (q *quotaLedger) release(key []byte, owner identity.Key) error {
 }
 
 func (q *quotaLedger) countKey(key []byte, owner identity.Key, delta int64) error {
+	if key[0] == tagLease {
+		if err := q.updateLeaseIndex(getKeyNumber(key), owner, delta); err != nil {
+			return err
+		}
+	}
 	isCounted, err := q.isCountedForOwner(key)
 	switch {
 	case err != nil:

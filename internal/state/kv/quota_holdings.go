@@ -49,13 +49,20 @@ type holdings struct {
 
 // readHoldings lists the owners of the keys with tag.
 func readHoldings(source view, tag byte, members *membership.List, keys *firstKeys) (*holdings, error) {
+	var transfer leaseTransfer
+	if tag == tagLease {
+		if _, err := readSystemValue(source, []byte{tagLeaseTransfer}, transfer.decode); err != nil {
+			return nil, err
+		}
+	}
 	listed := &holdings{}
 	var decodeErr error
 	err := scanSystemPrefix(source, []byte{tagHeld, tag}, systemQuery, func(keyValue record.KeyValue) bool {
 		var held holding
 		copy(held.owner[:], keyValue.Key[2:])
 		decodeErr = decodeSystemValue(keyValue, func(decoder *wire.Decoder) { held.count = int64(decoder.ReadUint()) })
-		held.isRemoved = !held.owner.IsZero() && members.FindByKey(keys.getMemberKey(held.owner)) == nil
+		memberKey := transfer.rotations.getCurrentKey(keys.getMemberKey(held.owner), members)
+		held.isRemoved = !held.owner.IsZero() && members.FindByKey(memberKey) == nil
 		listed.owners = append(listed.owners, held)
 		listed.total += held.count
 		if held.isRemoved {

@@ -54,7 +54,7 @@ func TestChangedTotalDoesNotCauseAReadOfManyOwnersEachSecond(t *testing.T) {
 func TestReportOfManyOwnersIsReusedUntilTheTotalChangesMuch(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixtureWithManyOwners(t)
-		reporter := &usageReporter{state: f.replica.Store, limit: sessionQuota}
+		reporter := &usageReporter{state: f.replica.Store, keys: &firstKeysCache{state: f.replica.Store}, limit: sessionQuota}
 		openAndReport := func(sessionCount int) share.Usage {
 			f.openSessions(truckKey, sessionCount)
 			f.commit()

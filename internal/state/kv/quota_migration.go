@@ -26,7 +26,7 @@ func (q *quotaLedger) findUncountedStart(tag byte) ([]byte, error) {
 	if isRunning || err != nil {
 		return cursor.Value, err
 	}
-	hasOwner, err := q.hasSystemPrefix(tagHeld, tag)
+	hasOwner, err := hasSystemPrefix(q.overlay, tagHeld, tag)
 	if hasOwner || err != nil {
 		return nil, err
 	}
@@ -35,14 +35,6 @@ func (q *quotaLedger) findUncountedStart(tag byte) ([]byte, error) {
 		return nil, err
 	}
 	return []byte{tag}, nil
-}
-
-func (q *quotaLedger) hasSystemPrefix(prefix ...byte) (isFound bool, err error) {
-	err = scanSystemPrefix(q.overlay, prefix, systemKeysQuery, func(record.KeyValue) bool {
-		isFound = true
-		return false
-	})
-	return isFound, err
 }
 
 func (q *quotaLedger) isCountedForOwner(key []byte) (bool, error) {

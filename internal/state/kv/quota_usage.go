@@ -44,8 +44,9 @@ func ReportSessionOutcomes(registry *share.Registry, refusals *Refusals, isLeade
 func ReportQuotas(registry *share.Registry, state State, maxNamedRequests int, refusals *Refusals) {
 	ids := newIDQuotas(maxNamedRequests)
 	limits := []quota{sessionQuota, leaseQuota, producerQuota, fenceQuota, ids.strings, ids.timed, ids.sequenced}
+	keys := &firstKeysCache{state: state}
 	for _, limit := range limits {
-		reporter := &usageReporter{state: state, limit: limit, usage: share.Usage{Limit: limit.Limit}}
+		reporter := &usageReporter{state: state, keys: keys, limit: limit, usage: share.Usage{Limit: limit.Limit}}
 		registry.Add(limit.Name, func() share.Usage {
 			usage := reporter.getUsage()
 			usage.RefusalCount = refusals.counts[limit.tag].Load()
@@ -54,9 +55,30 @@ func ReportQuotas(registry *share.Registry, state State, maxNamedRequests int, r
 	}
 }
 
+// firstKeysCache shares the first keys between the reports of all quotas. Only a member change writes them.
+type firstKeysCache struct {
+	state State
+	mutex sync.Mutex
+	keys  *firstKeys // nil before the first load
+}
+
+func (c *firstKeysCache) load(members *membership.List) (*firstKeys, error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.keys != nil && c.keys.members.Version() == members.Version() {
+		return c.keys, nil
+	}
+	keys, err := readFirstKeys(c.state, members)
+	if err == nil {
+		c.keys = keys
+	}
+	return keys, err
+}
+
 // usageReporter reports the use of one quota. Its total is current, and its owners are as of the last list.
 type usageReporter struct {
 	state State
+	keys  *firstKeysCache
 	limit quota
 
 	mutex        sync.Mutex // guards the fields below
@@ -99,7 +121,7 @@ func (r *usageReporter) updateUsage() error {
 }
 
 func (r *usageReporter) readOwners(members *membership.List, total int64) error {
-	keys, err := readFirstKeys(r.state, members)
+	keys, err := r.keys.load(members)
 	if err != nil {
 		return err
 	}

@@ -136,7 +136,7 @@ func (r *rangeReader) addResult(keyValue record.KeyValue) bool {
 	} else if !r.hasValues {
 		keyValue, _, r.err = r.source.Get(keyValue.Key, store.Query{AtIndex: r.atIndex})
 	}
-	r.result.KeyValues = appendKeyValue(r.result.KeyValues, keyValue)
+	r.result.KeyValues = record.AppendKeyValue(r.result.KeyValues, keyValue)
 	r.addRetained(&keyValue, 1)
 	if r.resultSize += getSize(&keyValue); r.resultSize > r.maxBytes {
 		r.err = newResultSizeError()
@@ -146,7 +146,7 @@ func (r *rangeReader) addResult(keyValue record.KeyValue) bool {
 
 // addCandidate keeps memory proportional to the limit, not to the range.
 func (r *rangeReader) addCandidate(keyValue record.KeyValue) {
-	r.candidates = appendKeyValue(r.candidates, keyValue)
+	r.candidates = record.AppendKeyValue(r.candidates, keyValue)
 	r.addRetained(&keyValue, 1)
 	r.bufferSize += getSize(&keyValue)
 	if limit := r.options.Limit; limit > 0 && uint64(len(r.candidates))/2 > limit {

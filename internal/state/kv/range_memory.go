@@ -1,15 +1,12 @@
 package kv
 
 import (
-	"runtime"
-	"slices"
-
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// largeKeyCount is the number of keys from which a result is measured before it is sorted, and copied in steps.
+// largeKeyCount is the number of keys from which a result is measured before it is sorted.
 const largeKeyCount = 1 << 14
 
 // MemoryMeter is a State that accounts for the keys that a read keeps in memory.
@@ -23,20 +20,6 @@ func (r *rangeReader) addRetained(keyValue *record.KeyValue, sign int) {
 	if r.meter != nil && r.err == nil {
 		r.err = r.meter.AddRetained(sign, sign*(len(keyValue.Key)+len(keyValue.Value)))
 	}
-}
-
-// appendKeyValue is append that the scheduler can interrupt. The runtime copies a growing slice in one
-// step, which for a million keys stops a collection, and with it the heartbeats, for most of a second.
-func appendKeyValue(keyValues []record.KeyValue, added record.KeyValue) []record.KeyValue {
-	if len(keyValues) == cap(keyValues) && len(keyValues) >= largeKeyCount {
-		grown := make([]record.KeyValue, 0, len(keyValues)*3/2)
-		for step := range slices.Chunk(keyValues, largeKeyCount/4) {
-			grown = append(grown, step...)
-			runtime.Gosched() // the copy has no preemption point, and a signal almost never arrives between two steps
-		}
-		keyValues = grown
-	}
-	return append(keyValues, added)
 }
 
 // checkSortedSize refuses a sorted range whose keys alone exceed the result's limit, without keeping any.

@@ -84,6 +84,11 @@ func (lt *leaseTable) reconcileLeases() (expiredKeys [][]byte, err error) {
 		lt.putLease(leases[id])
 	}
 	lt.putSystemNumber(uint64(len(leases)), tagCount, tagLease)
+	// The leader builds the index by owner again.
+	lt.deleteSystem(leaseIndexCursorKey)
+	if err := lt.replaceSystemKeys(tagLeaseOwner, nil, func([]byte) bool { return true }); err != nil {
+		return nil, err
+	}
 	return expiredKeys, lt.replaceSystemKeys(tagAttachment, attachments, func([]byte) bool { return true })
 }
 

@@ -68,7 +68,7 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	}
 	previous := e.state.Members()
 	rotations := listRotations(previous, members.Members())
-	if err := e.quotas.recordFirstKeys(members, rotations); err != nil {
+	if err := e.quotas.recordFirstKeys(previous, members, rotations); err != nil {
 		return nil, err
 	}
 	if err := e.leases.scheduleLeaseSweep(previous, members, rotations); err != nil {

@@ -17,6 +17,7 @@ import (
 //
 //	key                        value
 //	'l' lease ID               owner key | TTL | deadline | attached bytes
+//	'I' owner key | lease ID   (empty): from cluster version 4 on, the owner has that lease
 //	'a' lease ID | user key    the key is attached: 1 once a lock recipe has adopted it, and (empty) until then;
 //	                           cluster version 2 also wrote 2 and 3 for (empty), and 4 for 1
 //	'j' lease ID | user key    key | value of the job that the user key claims
@@ -38,6 +39,7 @@ import (
 //	'n' tag                    the number of keys with that tag
 //	'N' tag | owner key        the number of those that the owner holds
 //	'M' 'l' or 's'             the first such key of cluster version 1 that no 'N' key counts yet
+//	'M' 'I'                    the first 'l' key that may lack its 'I' key
 //	'h'                        the latest UUIDv7 time among the 'r' keys that expired at cluster version 1
 //	'f'                        ranges that cover the UUIDv7 times of those that expired later
 //	'w' spans                  (only ever deleted): the writers of a batch, as package record encodes them
@@ -63,6 +65,7 @@ import (
 //	'V'                        the cluster version, as package store encodes it
 const (
 	tagLease       = 'l'
+	tagLeaseOwner  = 'I'
 	tagAttachment  = 'a'
 	tagSession     = 's'
 	tagOutcomes    = 'o'

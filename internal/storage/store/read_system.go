@@ -22,7 +22,11 @@ var errSystemReadInterrupted = protocol.Errorf(protocol.CodeUnavailable,
 type SystemRange struct {
 	Prefix   []byte
 	KeysOnly bool
+	// Filter, if set, omits the keys for which it returns false.
+	Filter func(record.KeyValue) bool
 }
+
+func (r *SystemRange) includes(item record.KeyValue) bool { return r.Filter == nil || r.Filter(item) }
 
 // ReadSystem returns the keys of each range, in key order, and the one position that all of them reflect.
 //
@@ -33,6 +37,11 @@ func (s *Store) ReadSystem(ranges ...SystemRange) ([][]record.KeyValue, Position
 	return s.readSystem(ranges, s.Scan)
 }
 
+// ReadSystemWith is ReadSystem through scan, which wraps the Scan of this store to bound the read.
+func (s *Store) ReadSystemWith(scan scanFunc, ranges ...SystemRange) ([][]record.KeyValue, Position, error) {
+	return s.readSystem(ranges, scan)
+}
+
 type scanFunc func(start, end []byte, query Query, visit func(record.KeyValue) bool) error
 
 func (s *Store) readSystem(ranges []SystemRange, scan scanFunc) ([][]record.KeyValue, Position, error) {
@@ -41,7 +50,9 @@ func (s *Store) readSystem(ranges []SystemRange, scan scanFunc) ([][]record.KeyV
 	for index, selected := range ranges {
 		query := Query{Space: SpaceSystem, KeysOnly: selected.KeysOnly}
 		err := scan(selected.Prefix, membership.GetPrefixEnd(selected.Prefix), query, func(item record.KeyValue) bool {
-			results[index] = append(results[index], item)
+			if selected.includes(item) {
+				results[index] = record.AppendKeyValue(results[index], item)
+			}
 			return true
 		})
 		if err != nil {
@@ -117,6 +128,9 @@ func collectSystemChanges(data []byte, ranges []SystemRange, changes []changesBy
 			if isSelected(change) {
 				// A copy does not retain the batch.
 				change.Key, change.Value = bytes.Clone(change.Key), bytes.Clone(change.Value)
+				if change.Kind == record.KindSystemPut && !selected.includes(change.KeyValue) {
+					change.Kind = record.KindSystemDelete
+				}
 				changes[index][string(change.Key)] = change
 			}
 		}
