@@ -257,6 +257,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
 - [An error of `DeleteInSteps` lacked an outcome](bug-stepwise-delete-errors.md)
 - [A delete in steps dropped its guard, and could not be undone by the runbook](bug-stepwise-delete.md)
+- [A put with a TTL and a request ID conflicted with its own repetition](bug-ttl-put-conflicts-with-itself.md)
 - [A command repeated a write that may have applied](bug-unknown-outcome-taken-for-refusal.md)
 - [The client resent a write after the window of its request ID](bug-window-id-resent.md)
 
@@ -345,6 +346,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
 - [A claim reported "not applied" after it had moved dead letters](bug-claim-not-applied-after-dead-letters.md)
 - [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
+- [`/v1/complete` kept the lease of each finished job](bug-completed-job-keeps-lease.md)
 - [A new dead letter destroyed an earlier one that was claimed or delayed](bug-dead-letter-replaces-held-one.md)
 - [One delayed job made `recover` refuse every lock and claim for the whole delay](bug-delay-lengthens-embargo.md)
 - [A delayed job ignored a confirmed put of its key](bug-delayed-job-ignores-put.md)
@@ -400,6 +402,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backward step of the wall clock could hide a suspend](bug-suspend-hidden-by-clock-step.md)
 - [`timeout` killed `peerlog lock`](bug-timeout-kills-lock.md)
 - [Reads of leases saw half of a transaction](bug-torn-lease-read.md)
+- [One conditional put with a long TTL made `recover` refuse every lock for 30 days](bug-ttl-put-lengthens-embargo.md)
 - [A lock waited behind an ordinary leased key in silence](bug-unnamed-lock-blocker.md)
 - [A waiting claim reported an empty queue that had a job, or failed at the start of an outage](bug-waiting-claim-misses-job.md)
 
@@ -563,6 +566,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`undo` lost a job after eight deletes of its key](bug-undo-stops-claim-search.md)
 - [`undo` lost a job whose claim its caller could not read](bug-undo-unreadable-claim.md)
 - [`undo` deleted a returned job if a node of the first release served its reads](bug-undo-without-writers.md)
+- [`undo --writer` ignored that writer's delete of another member's value](bug-undo-writer-ignores-deleted-value.md)
 - [`undo` wrote the value of another key](bug-undo-writes-foreign-value.md)
 - [A new voter with a higher retention blocked backups while another voter was dead](bug-withheld-voter-blocks-backup.md)
 

@@ -11,9 +11,17 @@ func (t *txnExecution) runRequest(request *protocol.Request) (*protocol.Response
 		return t.runWithLease(request, request.Lease)
 	}
 	start := t.evaluator.createSavepoint()
-	granted, err := t.evaluator.leases.grantLease(request.Lease, request.TTL, t.access)
+	id, choosesLease := request.Lease, isTTLPut(request)
+	if choosesLease { // the caller derives id from the request ID, which it may use again while that lease lasts
+		id = 0
+	}
+	granted, err := t.evaluator.leases.grantLease(id, request.TTL, t.access)
 	if err != nil {
 		return nil, err
+	}
+	if choosesLease {
+		request = replaceLeaseOfPut(request, granted.ID)
+		t.isLongTTLPut = request.TTL > maxLockTTLOfPut
 	}
 	response, err := t.runWithLease(request, granted.ID)
 	if err != nil {

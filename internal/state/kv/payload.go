@@ -26,6 +26,9 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 		}
 		request = &unconditional
 	}
+	if isTTLPut(request) { // the leader chooses its lease
+		request = replaceLeaseOfPut(request, 0)
+	}
 	if request.IsClaimStep() {
 		first := *request
 		first.SetStartKey("")

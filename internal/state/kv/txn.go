@@ -28,6 +28,8 @@ type txnExecution struct {
 	access    *Access
 	// isEtcdWrite is set for a write that an etcd listener has forwarded.
 	isEtcdWrite bool
+	// isLongTTLPut is set for a put whose own lease outlasts maxLockTTLOfPut.
+	isLongTTLPut bool
 }
 
 // ReadTxn executes a transaction that has no write at the current log index.
@@ -52,6 +54,7 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	if t.evaluator != nil {
 		t.evaluator.overlay.work.startBudget()
 		defer t.evaluator.overlay.work.endBudget()
+		t.evaluator.claims.releasedLeases = nil
 	}
 	response := protocol.NewTxnResponse()
 	result := response.Txn
@@ -74,11 +77,14 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 		t.recordBoundCompares(txn, result)
 		err = t.evaluator.recordAdoption(txn)
 	}
-	if err == nil && t.logIndex != t.baseIndex {
+	if err == nil && t.logIndex != t.baseIndex && !t.isLongTTLPut {
 		err = t.evaluator.leases.recordLockTTLs(lockLeases...)
 	}
 	if err == nil && t.evaluator != nil {
 		err = t.evaluator.claims.reinstateClaims(txn, result)
+	}
+	if err == nil && t.evaluator != nil {
+		err = t.evaluator.claims.endReleasedLeases()
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
 		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {

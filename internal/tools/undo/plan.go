@@ -54,6 +54,9 @@ type Step struct {
 	selectionIndex uint64 // the FirstIndex of the plan
 	firstIndex     uint64 // of the first selected change
 	wasDeleted     bool
+	// hasOtherPut means that the latest change by another writer is a put, and hasReplacedOtherPut that a selected change
+	// has followed such a put.
+	hasOtherPut, hasReplacedOtherPut bool
 	// isReturned means that the first selected change is the put of a job at the end of its claim or delay.
 	isReturned bool
 	// wasExpired means that the first delete was the cluster's, so a claim has returned its job.
@@ -128,7 +131,7 @@ func NewPlan(ctx context.Context, c *client.Client, selection Selection) (*Plan,
 			return step.Earlier.ModIndex == step.modIndex // a job that has only returned
 		}
 		mayHaveJob := step.liveClaim != nil || step.ClaimProblem != NoClaimProblem
-		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob // created and deleted again
+		return !step.IsUnresolved && step.modIndex == 0 && !mayHaveJob && !step.hasReplacedOtherPut // created and deleted
 	})
 	for _, step := range p.steps {
 		step.selectionIndex = p.FirstIndex

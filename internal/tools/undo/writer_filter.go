@@ -23,12 +23,16 @@ func (f *writerFilter) addChange(event *client.Event) error {
 		return fmt.Errorf("log index %d has no recorded writer, so it may be a write of %q; select later writes",
 			event.ModIndex, f.writer)
 	case event.Writer == f.writer:
+		if step := f.plan.steps[event.Key]; step != nil && step.hasOtherPut {
+			step.hasReplacedOtherPut = true
+		}
 		f.plan.addChange(event)
 		if f.supersededKeys[event.Key] {
 			f.plan.steps[event.Key].IsChangedLater = true
 		}
 	case f.plan.steps[event.Key] != nil:
-		f.plan.steps[event.Key].IsChangedLater = true
+		step := f.plan.steps[event.Key]
+		step.IsChangedLater, step.hasOtherPut = true, event.Type == client.EventPut
 	case event.Purpose == client.PurposeSupersede || event.Purpose == client.PurposeUnknown:
 		f.supersededKeys[event.Key] = true
 	}
