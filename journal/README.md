@@ -27,6 +27,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [One copy per voter, or one per site](site-forwarding.md)
 - [A slow leader](slow-leader.md)
 - [No bare unverified majority, and no voter change into or out of a list of one or two](small-voter-lists.md)
+- [Cancelling an interrupted recovery](succession-cancellation.md)
 - [Recovery by succession](succession.md)
 - [Two routes for appends on a lossy link](two-routes.md)
 - [A recovery waits for every voter that is not known to be lost](unanimous-recovery.md)
@@ -200,6 +201,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A partly repaired disk counted as data after a reboot](bug-partly-repaired-disk.md)
 - [`peerlog recover` assumed that only an admin changes the voters](bug-recover-after-replacement.md)
 - [`recover` chose the wrong voters to declare lost](bug-recover-declares-wrong-voters.md)
+- [`recover` did not ask about voters that only the client knew](bug-recover-ignores-newer-voters.md)
+- [`recover` overlooked running nodes with newer data](bug-recover-overlooks-newer-survivors.md)
 - [`recover --members-from` made a removed key a voter again](bug-recover-readmits-removed-voter.md)
 - [Recovery waited for ever for a best log that could not win](bug-recovery-waits-for-best-log.md)
 - [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
@@ -409,6 +412,7 @@ An entry describes the code of its time, and names any later entry that has repl
 ### Storage and retention
 
 - [Raft appends filled the disk of a voter that does not lead](bug-appends-fill-voter-disk.md)
+- [After `recover --from`, a backfill never ended](bug-backfill-of-backup-range.md)
 - [After an etcd Compact, an upgrade took the log of old voters for lost](bug-compact-hides-withheld-log.md)
 - [A node ran on a copy below the mount point of its recorded volume](bug-copied-volume-label.md)
 - [One damaged byte cost a whole history segment](bug-damaged-history-segment.md)
@@ -515,6 +519,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`backup --local` from a follower needed a voter](bug-local-backup-needs-voter.md)
 - [`backup --local` on a full disk omitted a whole damaged segment](bug-local-backup-omits-segment.md)
 - [A backup by an older command lost the state that it did not know](bug-old-command-takes-backup.md)
+- [Three recoveries that ended with no working cluster](bug-recover-cannot-be-repeated.md)
 - [`recover --from` dropped events that a running node held](bug-recover-from-backup-drops-events.md)
 - [`recover` retired a cluster that lacked the space to continue](bug-recover-without-space.md)
 - [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)

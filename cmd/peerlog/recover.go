@@ -61,6 +61,8 @@ It refuses in these cases:
     file and key of one voter.
   - No node has a member list, because voters with empty disks know no follower. Add a surviving follower to
     the seeds of the client configuration, with "role = 'follower'". Without one, use a backup.
+  - The backup is of a successor that no reachable node and no peer cache knows. Start one of its nodes, or use
+    peerlog restore.
   - The key lacks the recover grant, or a node knows it to be removed. Use another key.
   - The backup lacks retained events that the successor cannot copy from a running node. Omit --from, or pass
     --ignore-other-survivors.
@@ -72,7 +74,8 @@ It refuses in these cases:
 
 A voter that waits for a repair counts as absent. To keep it as a voter, move its data directory aside and
 start it first. The successor's first start needs all of its voters, and each follower that they copy from. If
-one is lost meanwhile, run the command again.`,
+one is lost meanwhile, run the command again. If the absent voters have returned and elected a leader, that
+cancels the recovery, and the nodes that it has retired return.`,
 		Example: `  peerlog recover --stopped voter-1,voter-2,voter-3,voter-4
   peerlog recover --from monday.backup --as-voter voter-1/node.toml
   peerlog recover --add-voters new-voters.toml --dir cluster`,
@@ -139,7 +142,29 @@ func runRecover(command *cobra.Command, options *recoverOptions) error {
 			return runDeclaration(command, options, declaration)
 		}
 	}
+	if options.newVotersPath == "" && len(options.Superseded) == 0 {
+		if cancellation, err := recoverer.ProposeCancellation(survey); err != nil {
+			return err
+		} else if cancellation != nil {
+			return runCancellation(command, options, config, cancellation)
+		}
+	}
 	return runSuccession(command, options, config, survey)
+}
+
+func runCancellation(
+	command *cobra.Command, options *recoverOptions, config transport.Config, cancellation *recoverer.Cancellation,
+) error {
+	verb := "can return"
+	if !options.isDryRun {
+		if err := cancellation.Run(command.Context(), config); err != nil {
+			return err
+		}
+		verb = "have returned"
+	}
+	return printSummary(command.OutOrStdout(), options.isJSON, cancellation,
+		"the cluster has a leader, so these nodes %s from an interrupted recovery: %s\n",
+		verb, recoverer.FormatNames(cancellation.ResumedNodes))
 }
 
 func runDeclaration(command *cobra.Command, options *recoverOptions, declaration *recoverer.Declaration) error {
@@ -231,7 +256,11 @@ func (o *recoverOptions) loadTransportConfig() (transport.Config, error) {
 	if err != nil {
 		return config, err
 	}
-	config.PeerCache = nil // the client's key has signed it
+	// Voters with empty disks know no succession, and only the client's own key can read its cache.
+	if config.Succession.Adopted, err = recoverer.ReadCachedChain(config); err != nil {
+		return config, err
+	}
+	config.PeerCache = nil
 	config.Seeds = append(config.Seeds, voterConfig.Seeds...)
 	config.PrivateKey, err = identity.LoadPrivateKey(voterConfig.KeyFile)
 	return config, err
@@ -330,6 +359,7 @@ func formatProposal(proposal *recoverer.Proposal) string {
 	addLine(proposal.NewerNodes, "These nodes have newer data, which they keep aside: %s.")
 	addLine(proposal.OlderEventNodes, "THE SUCCESSOR LACKS OLDER EVENTS that these nodes hold: %s.")
 	addLine(proposal.SilentFollowers, "These followers did not answer, and may have newer data: %s.")
+	addLine(proposal.SilentLeaves, "These leaves did not answer, and may have newer data: %s.")
 	addLine(proposal.OutdatedNodes, "These nodes cannot adopt the successor until they are upgraded: %s.")
 	text.WriteString("Every lease, lock and watch ends. Clients of version 2 cannot connect until they are upgraded.\n")
 	return text.String()

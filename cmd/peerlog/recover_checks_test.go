@@ -1,6 +1,7 @@
 package main
 
 import (
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -67,4 +68,54 @@ func TestRestoreComparesTheLogOfARetiredVoter(t *testing.T) {
 	stdout, _ := c.run(0, append(arguments, newFile)...)
 	require.Contains(t, stdout, "No newer log is on voter-4.")
 	require.Contains(t, stdout, "were not compared: voter-1, voter-2, voter-3, voter-5.")
+}
+
+func TestRecoverCancelsAPlanOnceTheAbsentVotersHaveReturned(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 5})
+	c.run(0, "put", "route", "Turin")
+	c.run(0, "wait")
+	c.interruptRecovery()
+	c.startNodes("voter-1", "voter-2", "voter-3")
+	c.run(0, "wait", "voter-1", "voter-2", "voter-3")
+	c.requireFailure(1, "has retired these nodes: voter-4", "recover") // voter-5 may have retired too
+
+	c.startNodes("voter-5")
+	c.run(0, "wait", "voter-5")
+	c.waitForOutput("have returned from an interrupted recovery: voter-4", "recover")
+	c.run(0, "wait", "voter-4")
+	c.requireOutput("Turin\n", "get", "route", "--node", "voter-4")
+}
+
+func TestRecoverFromABackupContinuesTheSuccessorOfThePeerCache(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3})
+	file, voter := filepath.Join(t.TempDir(), "file.backup"), c.cluster.FindByName("voter-1")
+	c.killNodes("voter-2", "voter-3")
+	// A low first index spares the second succession its wait for the clock.
+	c.run(0, "recover", "--yes", "--stopped=voter-2,voter-3", "--log-index=100000000")
+	c.run(0, "put", "route", "Turin")
+	c.run(0, "backup", file)
+	c.eraseNode(voter.Name)
+	c.startNodes(voter.Name)
+	c.waitForStorage(voter.Name)
+
+	arguments := []string{"recover", "--yes", "--from", file, "--keep-backup-members", "--as-voter", voter.ConfigPath}
+	uninformed := c
+	uninformed.configPath = c.cluster.GetClientConfigPath("B")
+	uninformed.requireFailure(1, "the backup is of a successor cluster", arguments...)
+	stdout, _ := c.run(0, arguments...)
+	require.Contains(t, stdout, "succession 2 accepts writes")
+	c.requireOutput("Turin\n", "get", "route")
+}
+
+func TestRecoverAsksALeafThatHasNoUpstream(t *testing.T) {
+	c := startCommandLine(t, devcluster.Options{Voters: 3, Leaves: 1, ConfigureNode: listAddresses})
+	survivor := c.cluster.FindByName("voter-3")
+	require.NoError(t, survivor.Stop())
+	c.run(0, "put", "truck/1/route", "Turin")
+	c.run(0, "wait", "leaf-1")
+	c.killNodes("voter-1", "voter-2")
+	require.NoError(t, os.Remove(survivor.MarkerPath)) // a reboot, after which it feeds nobody
+	c.startNodes(survivor.Name)
+	c.waitForStorage(survivor.Name)
+	c.requireFailure(1, "newer data: leaf-1", "recover", "--dry-run", "--stopped=voter-1,voter-2")
 }

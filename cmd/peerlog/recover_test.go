@@ -141,7 +141,8 @@ func TestRecoverFromABackupKeepsNewerReplicas(t *testing.T) {
 	c.requireFailure(exitUsage, "only relay-1 has a member list", arguments...)
 	arguments = append(arguments, "--members-from=relay-1")
 	c.requireFailure(1, "pass --as-voter", arguments...)
-	c.run(0, append(arguments, "--as-voter", c.cluster.FindByName("voter-1").ConfigPath)...)
+	arguments = append(arguments, "--as-voter", c.cluster.FindByName("voter-1").ConfigPath)
+	c.run(0, append(arguments, "--ignore-other-survivors")...) // leaf-1 runs, and has the put of Turin
 
 	c.requireOutput("Bern\n", "get", "truck/1/route")
 	stdout, _ := c.run(0, "member", "list")

@@ -110,6 +110,11 @@ func ValidateFoundingMembers(members []membership.Member) error {
 
 // ValidateRestoredMembers verifies that a list which a cluster has accepted can start a new one.
 func ValidateRestoredMembers(members []membership.Member) error {
+	for _, member := range members {
+		if member.IsVacantSeat() {
+			return fmt.Errorf("%s is a vacant seat, and the first start needs every voter", member.Name)
+		}
+	}
 	if _, err := membership.NewList(addPlaceholderKeys(members)); err != nil {
 		return err
 	}

@@ -41,7 +41,7 @@ func (m *model) checkAdoption(current state, index int, cluster uint8, candidate
 		return "it chooses between two successors that conflict"
 	}
 	for other := uint8(1); int(other) < len(m.chains); other++ {
-		if current.endorsers[other]&(1<<index) != 0 && m.replaces(other, cluster) {
+		if (current.endorsers[other]&^current.resumers[other])&(1<<index) != 0 && m.replaces(other, cluster) {
 			return "it joins a successor that a plan with its endorsement replaces"
 		}
 	}
@@ -61,6 +61,12 @@ func (m *model) checkState(current state, steps []step) string {
 			continue
 		}
 		hasCompletePlan = true
+		for index, name := range processNames {
+			own := current.processes[index]
+			if current.endorsers[first]&(1<<index) != 0 && own.cluster == m.plans[first-1].parent && own.retiredFor == 0 {
+				return fmt.Sprintf("%c runs in the parent of the successor %d, which it has endorsed", name, first)
+			}
+		}
 		for second := first + 1; int(second) < len(m.chains); second++ {
 			hasCommonVoter := current.endorsers[first]&current.endorsers[second] != 0
 			if hasCommonVoter && m.isComplete(current, second) && m.conflicts(first, second) {

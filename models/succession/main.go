@@ -15,16 +15,20 @@ import (
 type variant string
 
 const (
-	variantNone              variant = ""
-	variantRetiresTwice      variant = "a participant endorses every plan"
-	variantAdoptsAnyPlan     variant = "a participant adopts a plan that its own supersedes"
-	variantNoOffer           variant = "a node does not ask its current voters"
-	variantOnlyLeaderBlocks  variant = "only a leader blocks, and a refusal does not"
-	variantVoterAwaitsLeader variant = "a voter also waits while the voters have a leader"
-	variantNoWitness         variant = "only a signer in the node's own list counts"
-	variantAnyWitness        variant = "a witness counts whatever its list version"
-	variantTakesFirst        variant = "a node adopts one of two that conflict"
-	variantVoterAwaitsChoice variant = "an old voter also waits while two conflict"
+	variantNone               variant = ""
+	variantRetiresTwice       variant = "a participant endorses every plan"
+	variantAdoptsAnyPlan      variant = "a participant adopts a plan that its own supersedes"
+	variantNoOffer            variant = "a node does not ask its current voters"
+	variantOnlyLeaderBlocks   variant = "only a leader blocks, and a refusal does not"
+	variantVoterAwaitsLeader  variant = "a voter also waits while the voters have a leader"
+	variantNoWitness          variant = "only a signer in the node's own list counts"
+	variantAnyWitness         variant = "a witness counts whatever its list version"
+	variantTakesFirst         variant = "a node adopts one of two that conflict"
+	variantVoterAwaitsChoice  variant = "an old voter also waits while two conflict"
+	variantNoRefusal          variant = "a participant resumes with no refusal"
+	variantForgetsRefusal     variant = "a participant endorses a plan that it has refused"
+	variantRetiredRefuses     variant = "a participant that has retired for another plan refuses"
+	variantResumesSuperseding variant = "a participant resumes from a plan that supersedes another"
 )
 
 // explore returns the number of states, and the first violation with the steps that lead to it.

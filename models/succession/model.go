@@ -25,6 +25,8 @@ type state struct {
 	processes [len(processNames)]process
 	// endorsers has a bit for each process that has endorsed a plan.
 	endorsers [maxPlanCount + 1]uint8
+	// refusers has a bit for each process that has signed a refusal of a plan, and resumers for each that has left it.
+	refusers, resumers [maxPlanCount + 1]uint8
 }
 
 type step struct {
@@ -166,6 +168,7 @@ func (m *model) listSteps(current state) (steps []step) {
 		}
 		for cluster := uint8(1); int(cluster) < len(m.chains); cluster++ {
 			steps = append(steps, m.listRetirements(current, index, cluster)...)
+			steps = append(steps, m.listCancellations(current, index, cluster)...)
 			own := current.processes[index]
 			isNew := own.candidates&(1<<cluster) == 0
 			mayAdopt := succession.MayAdopt(m.getPlan(own.retiredFor), m.chains[cluster]) || m.weakened == variantAdoptsAnyPlan
@@ -186,13 +189,41 @@ func (m *model) listRetirements(current state, index int, cluster uint8) []step 
 	isGranted := m.getKnowledge(name, own.cluster).Recoverers.Contains(m.getPlan(cluster).Signer)
 	mayRetire := succession.MayRetire(m.getPlan(own.retiredFor), m.getPlan(cluster)) || m.weakened == variantRetiresTwice
 	isAsked := strings.ContainsRune(spec.voters, name) && current.endorsers[cluster]&(1<<index) == 0
-	if !isAsked || own.cluster != spec.parent || !isGranted || !mayRetire {
+	hasRefused := current.refusers[cluster]&(1<<index) != 0 && m.weakened != variantForgetsRefusal
+	if !isAsked || own.cluster != spec.parent || !isGranted || !mayRetire || hasRefused {
 		return nil
 	}
 	next := current
 	next.endorsers[cluster] |= 1 << index
 	next.processes[index].retiredFor = cluster
 	return []step{{name: fmt.Sprintf("%c retires for %d", name, cluster), next: next}}
+}
+
+// listCancellations lets a process refuse a plan at any time, although a real one does so only while it has a leader.
+func (m *model) listCancellations(current state, index int, cluster uint8) []step {
+	name, own, plan := rune(processNames[index]), current.processes[index], m.getPlan(cluster)
+	if !m.allowsCancellation || own.cluster != m.plans[cluster-1].parent || !plan.Participants.Contains(getKey(name)) {
+		return nil
+	}
+	next := current
+	if own.retiredFor != cluster {
+		mayRefuse := succession.MayRefuse(m.getPlan(own.retiredFor)) || m.weakened == variantRetiredRefuses
+		if next.refusers[cluster] |= 1 << index; !mayRefuse || next == current {
+			return nil
+		}
+		return []step{{name: fmt.Sprintf("%c refuses %d", name, cluster), next: next}}
+	}
+	mayResume := m.weakened == variantNoRefusal
+	for refuserIndex, refuser := range processNames {
+		isValid := succession.MayResume(plan, getKey(refuser)) || m.weakened == variantResumesSuperseding
+		mayResume = mayResume || isValid && current.refusers[cluster]&(1<<refuserIndex) != 0
+	}
+	if !mayResume {
+		return nil
+	}
+	next.processes[index].retiredFor = 0
+	next.resumers[cluster] |= 1 << index
+	return []step{{name: fmt.Sprintf("%c resumes from %d", name, cluster), next: next}}
 }
 
 func (m *model) listCandidates(own process) (candidates []succession.Chain) {

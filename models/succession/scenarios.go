@@ -38,8 +38,10 @@ type scenario struct {
 	// finalCluster, if not 0, must be reached or stopped for by every process once its plan is complete.
 	finalCluster uint8
 	// endsOldCluster requires the first cluster to end without a quorum once any plan is complete.
-	endsOldCluster  bool
-	failingVariants []variant
+	endsOldCluster bool
+	// allowsCancellation adds the refusals of plans, and the returns to the parent cluster.
+	allowsCancellation bool
+	failingVariants    []variant
 }
 
 var scenarios = []scenario{
@@ -55,6 +57,19 @@ var scenarios = []scenario{
 			{signer: newSigner, voters: "ab", superseded: []uint8{1}},
 		},
 		failingVariants: []variant{variantAdoptsAnyPlan},
+	},
+	{
+		name: "a cancelled recovery, and another with a common survivor", voters: "abcde", allowsCancellation: true,
+		plans:           []planSpec{{signer: newSigner, voters: "ab"}, {signer: newSigner, voters: "ac"}},
+		failingVariants: []variant{variantNoRefusal, variantForgetsRefusal},
+	},
+	{
+		name: "cancellations of a recovery and of its repetition", voters: "abcde", allowsCancellation: true,
+		plans: []planSpec{
+			{signer: newSigner, voters: "ab"},
+			{signer: newSigner, voters: "bc", superseded: []uint8{1}},
+		},
+		failingVariants: []variant{variantRetiredRefuses, variantResumesSuperseding},
 	},
 	{
 		name: "two disjoint recoveries, and an old majority that returns", voters: "abcde", endsOldCluster: true,

@@ -74,7 +74,7 @@ func (t *transfer) receiveEntries(ctx context.Context, started *call, writer *st
 			return writer.Commit()
 		case err != nil:
 			return errors.Join(err, writer.Commit())
-		case len(entries) == 0 || entries[len(entries)-1].Index > t.offer.throughIndex:
+		case len(entries) == 0 || !t.isWithinSpan(entries):
 			return fmt.Errorf("%w: the source sent no entry, or one outside the span %v", wire.ErrMalformed, t.offer.span)
 		}
 		if local := t.filler.config.Store; local.ObeysFloor() && local.GetHistoryBudget() == 0 {
@@ -94,6 +94,12 @@ func (t *transfer) receiveEntries(ctx context.Context, started *call, writer *st
 			commitInterval, commitTime = min(2*commitInterval, maxCommitInterval), time.Now()
 		}
 	}
+}
+
+// isWithinSpan also admits one events-only entry that begins in the span and ends after it.
+func (t *transfer) isWithinSpan(entries []wal.Entry) bool {
+	isLastPart := t.offer.isEventsOnly && len(entries) == 1 && t.lastIndex < t.offer.throughIndex
+	return isLastPart || entries[len(entries)-1].Index <= t.offer.throughIndex
 }
 
 func (t *transfer) appendEntries(writer *store.HistoryWriter, entries []wal.Entry) error {

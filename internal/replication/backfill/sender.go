@@ -98,6 +98,10 @@ func (s *sender) sendEntries(entries []wal.Entry) error {
 func (s *sender) scanLog() ([]wal.Entry, error) {
 	local := s.server.config.Store
 	entries, isEventsOnly, err := local.ReadHistory(s.scannedIndex+1, s.request.throughIndex, maxReadBytes)
+	if err == nil && len(entries) == 0 && isEventsOnly {
+		// The span ends within a coalesced entry, which the requester cuts.
+		entries, isEventsOnly, err = local.ReadHistory(s.scannedIndex+1, local.Position().RaftIndex, 1)
+	}
 	if err != nil {
 		return nil, err
 	}

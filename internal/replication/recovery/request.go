@@ -25,6 +25,8 @@ import (
 //	                                      <- data request;  data..., end ->  <- result: an endorsement
 //	copy: applied position | cursor ->    <- data..., result;  or founded, or diverged
 //	history: after | through ->           <- data: after | is events only | entries..., result
+//	refuse: plan ->                       <- result: a refusal
+//	resume: refusal ->                    <- retry, or result
 const (
 	messageReport = iota + 1
 	messageMembers
@@ -41,6 +43,9 @@ const (
 	messageEnd
 	messageFounded
 	messageDiverged
+
+	messageRefuse
+	messageResume
 
 	maxRequestBytes = succession.MaxChainBytes + membership.MaxEncodedBytes
 	maxReplyBytes   = 64 << 20 // a snapshot chunk with the largest value
@@ -70,6 +75,8 @@ type Report struct {
 	// that list's. A node of protocol version 3 reports neither.
 	AppliedVoters         []membership.Member `json:"applied_voters"`
 	AppliedMembersVersion uint64              `json:"applied_members_version"`
+	// FormerVoters are those that the node knows to have been replaced.
+	FormerVoters []identity.Key `json:"former_voters"`
 	// HasData is set on a voter that replicates, and is verified or unverified. AwaitedVoters are those of its status.
 	HasData       bool     `json:"has_data"`
 	AwaitedVoters []string `json:"awaited_voters"`
@@ -82,6 +89,8 @@ type Report struct {
 	// RetiredFor and RetiredNumber identify the plan for which the node has retired. RetiredNumber is 0 without one.
 	RetiredFor    identity.ClusterID `json:"retired_for"`
 	RetiredNumber uint64             `json:"retired_number"`
+	// RetiredPlan is the encoding of that plan. A node of protocol version 3 omits it.
+	RetiredPlan []byte `json:"retired_plan"`
 	// OutdatedKeys are the nodes that have last connected to this one with a version that knows no successions.
 	OutdatedKeys []identity.Key `json:"outdated_keys"`
 

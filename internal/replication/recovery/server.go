@@ -65,8 +65,17 @@ func Register(node *Node) *Server {
 	return s
 }
 
-// Retired is closed once the server has stored a new retirement. The node must then start again from the record.
+// Retired is closed once the server has stored or ended a retirement. The node must then start again from the record.
 func (s *Server) Retired() <-chan struct{} { return s.retired }
+
+func (s *Server) isRestarting() bool {
+	select {
+	case <-s.retired:
+		return true
+	default:
+		return false
+	}
+}
 
 // Close returns once no request uses the replica or the directory.
 func (s *Server) Close() { s.handlers.Close() }
@@ -115,6 +124,10 @@ func (s *Server) serveRequest(ctx context.Context, conn *fragment.Conn, peer ide
 		return s.node.Record.Adopted.Append(nil), nil
 	case messageType == messageRetire:
 		return s.retire(conn, payload, members)
+	case messageType == messageRefuse:
+		return s.refuse(payload)
+	case messageType == messageResume:
+		return nil, s.resume(payload)
 	default:
 		return nil, newUnexpectedMessageError(messageType)
 	}
@@ -186,6 +199,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 	if node.Role.IsFullReplica() {
 		report.SnapshotBytes = node.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
 		policy, _ := node.Replica.Store.GetRetentionPolicy()
+		report.FormerVoters = node.Transport.ListFormerVoters()
 		report.HeldRanges, report.FloorIndex = node.listHeldRanges(), policy.Floor.RaftIndex
 	}
 	report.ChainLength = len(node.Record.Adopted)
@@ -201,7 +215,7 @@ func (s *Server) createReport(members *membership.List, logIndex uint64) Report 
 		}
 	}
 	if plan := node.Record.RetiredFor; plan != nil {
-		report.RetiredFor, report.RetiredNumber = plan.ID(), plan.Number
+		report.RetiredFor, report.RetiredNumber, report.RetiredPlan = plan.ID(), plan.Number, plan.Append(nil)
 	}
 	if members == nil {
 		return report
@@ -224,10 +238,8 @@ func (s *Server) retire(conn *fragment.Conn, payload []byte, members *membership
 	}
 	s.retireMutex.Lock()
 	defer s.retireMutex.Unlock()
-	select {
-	case <-s.retired:
+	if s.isRestarting() {
 		return nil, errRestarting
-	default:
 	}
 	node := s.node
 	knowledge := succession.NewKnowledge(members, node.Record.Adopted)
@@ -279,7 +291,7 @@ func (s *Server) checkPlan(plan *succession.Plan, nextMembers *membership.List, 
 	case !succession.MayRetire(retiredFor, plan):
 		return fmt.Errorf("the node has retired for the plan %s, which this one does not supersede", retiredFor.ID())
 	default:
-		return nil
+		return s.node.Directory.checkNotRefused(plan)
 	}
 }
 

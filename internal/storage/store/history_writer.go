@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -12,8 +14,8 @@ import (
 var ErrHistoryMismatch = errors.New("copied history does not match the log")
 
 // HistoryWriter adds consecutive committed entries below the live log, and checks that their batches form one
-// chain of log indexes with their neighbours. Only an events-only batch may precede a skip, which is a
-// permanent gap. None of its errors latches. After an error only Close is valid.
+// chain of log indexes with their neighbours. Only an events-only range may have or precede a skip, which is
+// a permanent gap. None of its errors latches. After an error only Close is valid.
 type HistoryWriter struct {
 	output       *wal.HistoryWriter
 	isEventsOnly bool
@@ -72,8 +74,15 @@ func (s *historyManager) recordHistoryFilter() error {
 func differ(first, second uint64) bool { return first != 0 && second != 0 && first != second }
 
 // Append checks and writes entries. It commits whenever a segment is full.
+// An events-only entry stands for many, so the last one may reach beyond the gap, and is then cut at its end.
 func (w *HistoryWriter) Append(entries []wal.Entry) error {
 	for _, entry := range entries {
+		if w.isEventsOnly && entry.Index > w.limit.RaftIndex {
+			var err error
+			if entry, err = cutEventsOnlyEntry(entry, w.limit); err != nil {
+				return err
+			}
+		}
 		if err := w.checkEntry(entry); err != nil {
 			return err
 		}
@@ -82,6 +91,43 @@ func (w *HistoryWriter) Append(entries []wal.Entry) error {
 		}
 	}
 	return nil
+}
+
+// cutEventsOnlyEntry returns the part of entry that ends at limit.
+func cutEventsOnlyEntry(entry wal.Entry, limit HistoryBound) (wal.Entry, error) {
+	cut := wal.Entry{Index: limit.RaftIndex, Term: cmp.Or(limit.Term, entry.Term)}
+	if len(entry.Data) == 0 {
+		return cut, nil
+	}
+	batch, err := record.Decode(entry.Data)
+	if err != nil {
+		return cut, fmt.Errorf("%w: entry %d: %w", ErrHistoryMismatch, entry.Index, err)
+	}
+	if limit.LogIndex == 0 || batch.LastLogIndex <= limit.LogIndex {
+		cut.Data = entry.Data
+		return cut, nil
+	}
+	if batch.BaseLogIndex >= limit.LogIndex {
+		return cut, nil
+	}
+	spans, err := batch.DecodeAttribution()
+	if err != nil {
+		return cut, fmt.Errorf("%w: entry %d: %w", ErrHistoryMismatch, entry.Index, err)
+	}
+	batch.LastLogIndex = limit.LogIndex
+	batch.Changes = slices.DeleteFunc(batch.Changes, func(change record.Change) bool {
+		return change.Kind.IsSystem() || change.ModIndex > limit.LogIndex
+	})
+	last := slices.IndexFunc(spans, func(span record.Span) bool { return span.LastIndex >= limit.LogIndex })
+	if last >= 0 {
+		spans = spans[:last+1]
+		if spans[last].LastIndex > limit.LogIndex {
+			spans[last].LastIndex, spans[last].Annotations = limit.LogIndex, nil
+		}
+	}
+	batch.AddAttribution(spans)
+	cut.Data = batch.Encode()
+	return cut, nil
 }
 
 func (w *HistoryWriter) checkEntry(entry wal.Entry) error {
@@ -116,7 +162,8 @@ func (w *HistoryWriter) canContinueAt(baseLogIndex uint64, isEventsOnly bool) bo
 	case !differ(baseLogIndex, w.logIndex):
 		return true
 	case baseLogIndex > w.logIndex:
-		return w.followsEventsOnly
+		// The range of a backup has no record of the Raft index at which its events begin.
+		return w.followsEventsOnly || w.isEventsOnly
 	default:
 		// An events-only batch spans many entries, and the node may hold the first of those already.
 		return isEventsOnly

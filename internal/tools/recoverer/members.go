@@ -44,11 +44,12 @@ func (p *proposer) chooseMembers() error {
 	switch {
 	case options.KeepsBackupMembers:
 		p.parentMembers, p.MembersOrigin = options.Backup.GetMembers(), "the backup"
+		p.isChosenListNewer = newest != nil && p.parentMembers.Version() > newest.Version()
 	case options.MembersFrom != "":
 		p.parentMembers, p.MembersOrigin = nil, options.MembersFrom
 		for key := range survey.Reports {
 			if survey.getName(key) == options.MembersFrom {
-				p.parentMembers = survey.getList(key)
+				p.parentMembers, p.isChosenListNewer = survey.getList(key), survey.hasNewerList(key, holder)
 			}
 		}
 		if p.parentMembers == nil {
@@ -56,7 +57,7 @@ func (p *proposer) chooseMembers() error {
 			return &MemberChoiceError{Text: text}
 		}
 	default:
-		if err := p.checkNoNewerList(); err != nil {
+		if err := p.checkNoNewerList(holder); err != nil {
 			return err
 		}
 	}
@@ -94,20 +95,34 @@ func (p *proposer) listOtherMembers() (members []membership.Member) {
 	return members
 }
 
-func (p *proposer) checkNoNewerList() error {
+// hasNewerList reports whether the list of node supersedes that of other. A version identifies a list only within a
+// term, because the log of other may end with changes that a later leader has replaced.
+func (s *Survey) hasNewerList(node, other identity.Key) bool {
+	if s.Reports[other] == nil || s.getList(node) == nil {
+		return false
+	}
+	list, otherList := s.getList(node), s.getList(other)
+	if s.Reports[node].LogEnd.Term > s.Reports[other].LogEnd.Term && len(membership.ListDiffs(otherList, list)) > 0 {
+		return true
+	}
+	return list.Version() > otherList.Version()
+}
+
+// checkNoNewerList compares each relay's list with that of holder, the node with the newest log, which may be zero.
+func (p *proposer) checkNoNewerList(holder identity.Key) error {
 	const choice = "Pass --members-from with the name of the node whose list to use"
 	used := p.parentMembers
 	for _, key := range p.survey.listByAge() {
 		list := p.survey.getList(key)
 		// A voter with an older log may end with a change that never committed.
-		if list == nil || p.survey.Reports[key].Role.IsFullReplica() || used != nil && list.Version() <= used.Version() {
+		if list == nil || p.survey.Reports[key].Role.IsFullReplica() || used != nil && !p.survey.hasNewerList(key, holder) {
 			continue
 		}
 		if used == nil {
 			return &MemberChoiceError{Text: fmt.Sprintf("only %s has a member list. %s, or --keep-backup-members",
 				p.survey.getName(key), choice)}
 		}
-		text := fmt.Sprintf("%s has version %d of the member list, and %s has only version %d. %s. The changes are:",
+		text := fmt.Sprintf("%s has a newer member list, of version %d, than %s, which has version %d. %s. The changes are:",
 			p.survey.getName(key), list.Version(), p.MembersOrigin, used.Version(), choice)
 		return &MemberChoiceError{Text: text, Diffs: membership.ListDiffs(used, list)}
 	}

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -75,9 +74,10 @@ type Proposal struct {
 	OlderEventNodes []string `json:"older_event_nodes"`
 	// MinLockEmbargoSeconds is the least time for which the successor grants no lock.
 	MinLockEmbargoSeconds float64 `json:"min_lock_embargo_seconds"`
-	// NewerNodes have writes that the successor lacks. SilentFollowers may have some.
+	// NewerNodes have writes that the successor lacks. SilentFollowers and SilentLeaves may have some.
 	NewerNodes      []string `json:"newer_nodes"`
 	SilentFollowers []string `json:"silent_followers"`
+	SilentLeaves    []string `json:"silent_leaves"`
 	// OutdatedNodes run a release that cannot adopt a succession.
 	OutdatedNodes []string `json:"outdated_nodes"`
 
@@ -106,6 +106,10 @@ type proposer struct {
 	survivors, absent []membership.Member
 	// newestMembers is the list of the newest log, or nil.
 	newestMembers *membership.List
+	// isChosenListNewer is set if the operator has chosen a list that supersedes newestMembers.
+	isChosenListNewer bool
+	// addedVoters are those of Options.NewVoters that the parent lacks.
+	addedVoters []membership.Member
 	// base is the entry that the successor continues.
 	base succession.EntryID
 }
@@ -118,7 +122,8 @@ func Propose(survey *Survey, options *Options) (*Proposal, error) {
 		survey: survey,
 	}}
 	for _, step := range []func() error{
-		p.chooseMembers, p.checkSigner, p.classifyVoters, p.checkNoLeader, p.checkAbsentVoters,
+		p.checkBackupSuccession, p.chooseMembers, p.checkSigner,
+		p.classifyVoters, p.addUnlistedVoters, p.selectAddedVoters, p.checkNoLeader, p.checkAbsentVoters,
 		p.chooseSource, p.checkNoNewerData, p.chooseHistoryHolders, p.checkSpace, p.chooseIndexes, p.createPlan,
 	} {
 		if err := step(); err != nil {
@@ -126,6 +131,7 @@ func Propose(survey *Survey, options *Options) (*Proposal, error) {
 		}
 	}
 	p.listUnaffectedNodes()
+	p.SilentLeaves = p.listSilentLeaves()
 	return p.Proposal, nil
 }
 
@@ -163,6 +169,25 @@ func (p *proposer) chooseSource() error {
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
 }
 
+// checkBackupSuccession fails if the backup is of a successor that the survey lacks. The plan would have that one's
+// parent, so none of its nodes and clients would adopt it. A backup names only the configured cluster ID, but
+// each succession raises the version of the member list by record.MinForcedTermSkip or more.
+func (p *proposer) checkBackupSuccession() error {
+	var knownVersion uint64
+	if last := p.survey.Chain.GetLast(); last != nil {
+		knownVersion = last.Term
+	}
+	for _, report := range p.survey.Reports {
+		knownVersion = max(knownVersion, report.MembersVersion)
+	}
+	if p.options.Backup == nil || p.options.Backup.GetMembers().Version() < knownVersion+record.MinForcedTermSkip {
+		return nil
+	}
+	return errors.New("the backup is of a successor cluster that neither this client nor any node that has answered " +
+		"knows, so its nodes and clients would not adopt the new one. Start one of them, or run any command of such " +
+		"a client against the voters, and run this command again. If none is left, use `peerlog restore`")
+}
+
 // chooseBackupHolder returns the participant with the most space. The holder moves its own replica aside, so one that
 // has none of the events which the backup lacks is preferred, if it has room.
 func (p *proposer) chooseBackupHolder() identity.Key {
@@ -180,49 +205,15 @@ func (p *proposer) chooseBackupHolder() identity.Key {
 	})
 }
 
-// findCommittedLogIndex trusts each full replica whose log ends in the term of source's, and so is a prefix of it.
+// findCommittedLogIndex trusts each full replica whose log ends in no later term than source's, which then has every
+// entry that the replica has applied, up to its own end.
 func (p *proposer) findCommittedLogIndex(source *recovery.Report) (logIndex uint64) {
 	for _, report := range p.survey.Reports {
-		if report.Role.IsFullReplica() && report.LogEnd.Term == source.LogEnd.Term {
+		if report.Role.IsFullReplica() && report.LogEnd.Term <= source.LogEnd.Term {
 			logIndex = max(logIndex, report.AppliedLogIndex)
 		}
 	}
-	return logIndex
-}
-
-// checkNoNewerData finds the nodes that are ahead of a backup, and the leaves and former members that are ahead of
-// the source.
-func (p *proposer) checkNoNewerData() error {
-	if p.HasEveryParentWrite() {
-		return nil
-	}
-	logIndexes := map[string]uint64{}
-	if view := p.survey.View; view != nil {
-		for _, node := range view.Nodes {
-			logIndexes[node.Name] = node.LogIndex
-		}
-	}
-	for key, logIndex := range p.survey.OutdatedLogIndexes {
-		logIndexes[p.survey.getName(key)] = logIndex
-	}
-	for key, report := range p.survey.Reports {
-		delete(logIndexes, p.survey.getName(key))
-		// An older log may end with entries that never committed, so its log index proves nothing.
-		if report.Role.IsFullReplica() && report.LogEnd.Compare(p.base) > 0 {
-			logIndexes[p.survey.getName(key)] = report.LogIndex
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(logIndexes)) {
-		if logIndexes[name] > p.OldLogIndex {
-			p.NewerNodes = append(p.NewerNodes, fmt.Sprintf("%s (log index %d)", name, logIndexes[name]))
-		}
-	}
-	if len(p.NewerNodes) == 0 || p.options.IgnoresNewerData {
-		return nil
-	}
-	return fmt.Errorf("%s ends at log index %d, and these nodes have newer data: %s. "+
-		"Pass --ignore-other-survivors to continue without it; each keeps its replica in a directory of its own",
-		cmp.Or(p.Source, "the backup"), p.OldLogIndex, FormatNames(p.NewerNodes))
+	return min(logIndex, source.LogIndex)
 }
 
 // chooseIndexes follows the wall clock, so that the term and the log index also exceed those of the lost history.
@@ -265,12 +256,12 @@ func (p *proposer) chooseIndexes() error {
 
 func (p *proposer) createPlan() error {
 	var members []membership.Member
-	for _, voter := range slices.Concat(p.survivors, p.options.NewVoters) {
+	for _, voter := range slices.Concat(p.survivors, p.addedVoters) {
 		voter.Learner, voter.Demoted, voter.RaftID = false, false, 0
 		members = append(members, voter)
 		p.Voters = append(p.Voters, voter.Name)
 	}
-	for _, voter := range p.options.NewVoters {
+	for _, voter := range p.addedVoters {
 		p.newVoters = append(p.newVoters, voter.Key)
 	}
 	list, err := p.parentMembers.Replace(append(members, p.listOtherMembers()...))
@@ -314,7 +305,7 @@ func (p *proposer) listUnaffectedNodes() {
 			p.OutdatedNodes = append(p.OutdatedNodes, member.Name)
 		}
 		isSilent := p.survey.Reports[member.Key] == nil && p.survey.OutdatedLogIndexes[member.Key] == 0
-		if member.Role == membership.RoleFollower && isSilent && p.MayLoseWrites {
+		if member.Role == membership.RoleFollower && isSilent && !p.HasEveryParentWrite() {
 			p.SilentFollowers = append(p.SilentFollowers, member.Name)
 		}
 	}

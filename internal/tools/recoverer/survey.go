@@ -19,6 +19,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/succession"
+	"github.com/delvane/peerlog/internal/format/voterchain"
 	"github.com/delvane/peerlog/internal/network/rpc"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/backup"
@@ -49,6 +50,14 @@ type Survey struct {
 	// View has the last reports of the leaves. It is nil if no node has supplied one.
 	View *fleet.View
 
+	// LeafReports has the leaves that were asked themselves, and have answered.
+	LeafReports map[identity.Key]*recovery.Report
+	// KnownVoters is the newest list of the peer cache and the nodes' voter links. SeedVoters are the configured ones.
+	KnownVoters voterchain.VoterList
+	SeedVoters  []identity.Key
+
+	// knownMembers is the newest list of the peer cache and the nodes, or nil.
+	knownMembers *membership.List
 	// connectivity is that between the voters that have answered. It is empty if one has a leader.
 	connectivity connectivity
 	query        recovery.Query
@@ -63,7 +72,9 @@ func startTransport(config transport.Config, chain succession.Chain) (*transport
 	if config.PeerCache != nil {
 		config.PeerCache = readOnlyCache{config.PeerCache}
 	}
-	config.Succession.Adopted = chain
+	if chain != nil {
+		config.Succession.Adopted = chain
+	}
 	t, err := transport.New(config)
 	if err != nil {
 		return nil, err
@@ -72,6 +83,16 @@ func startTransport(config transport.Config, chain succession.Chain) (*transport
 		return nil, errors.Join(err, t.Close())
 	}
 	return t, nil
+}
+
+// ReadCachedChain returns the successions in the peer cache of config.
+func ReadCachedChain(config transport.Config) (succession.Chain, error) {
+	t, err := startTransport(config, nil)
+	if err != nil {
+		return nil, err
+	}
+	defer t.Close()
+	return t.GetSuccessions(), nil
 }
 
 // TakeSurvey asks the nodes of config, which describes a client, and those of every member list that they have.
@@ -109,6 +130,15 @@ func TakeSurvey(ctx context.Context, config transport.Config, summary *backup.Su
 	viewCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	survey.View, _ = fleet.Collect(viewCtx, t, slices.Collect(maps.Keys(survey.Reports))) // retired nodes serve none
+	survey.KnownVoters, survey.knownMembers = t.GetVoterList(), t.Members()
+	for _, seed := range config.Seeds {
+		if seed.Role == membership.RoleVoter && !slices.Contains(survey.SeedVoters, seed.Key) {
+			survey.SeedVoters = append(survey.SeedVoters, seed.Key)
+		}
+	}
+	if !survey.hasLeader() && (summary != nil || ProposeDeclaration(survey) == nil) {
+		survey.queryLeaves(ctx, t)
+	}
 	return survey, ctx.Err()
 }
 
@@ -240,6 +270,12 @@ func (s *Survey) findSupplier(suppliers []identity.Key, node identity.Key) ident
 	return identity.Key{}
 }
 
+func (s *Survey) hasLeader() bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s.Reports)), func(report *recovery.Report) bool {
+		return report.HasLeader
+	})
+}
+
 // isRunning includes a node with an empty disk or an outdated list, which refuses this process's key.
 func (s *Survey) isRunning(node identity.Key) bool {
 	return s.Reports[node] != nil || errors.Is(s.Failures[node], transport.ErrNotMember)
@@ -287,7 +323,7 @@ func (s *Survey) describeSilence(members *membership.List) error {
 
 // getName returns the name of key in any list, or else its first digits.
 func (s *Survey) getName(key identity.Key) string {
-	for _, list := range s.Lists {
+	for _, list := range append(slices.Collect(maps.Values(s.Lists)), s.knownMembers) {
 		if member := list.FindByKey(key); member != nil {
 			return member.Name
 		}

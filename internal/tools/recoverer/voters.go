@@ -48,11 +48,63 @@ func (p *proposer) classifyVoters() error {
 	return nil
 }
 
+// addUnlistedVoters counts the voters that only this client's peer cache or seeds name. The nodes that answer may have
+// missed their addition, and then those are the voters that can be a working cluster.
+func (p *proposer) addUnlistedVoters() error {
+	survey := p.survey
+	if survey.hasLeader() {
+		return nil
+	}
+	isCacheNewer := survey.KnownVoters.Version > p.parentMembers.Version()
+	for index, keys := range [][]identity.Key{survey.KnownVoters.Keys, survey.SeedVoters} {
+		var voters []*membership.Member
+		hasUnlisted := false
+		for _, key := range keys {
+			if survey.isFormerVoter(key) && (index > 0 || !isCacheNewer) {
+				continue
+			}
+			voter := &membership.Member{Name: survey.getName(key), Key: key, Role: membership.RoleVoter}
+			voters = append(voters, voter)
+			listed := p.parentMembers.FindByKey(key)
+			if p.isListedAsVoter(key) || survey.Reports[key] != nil || listed != nil && listed.IsCandidate() {
+				continue
+			}
+			p.absent, p.RemovedVoters, hasUnlisted = append(p.absent, *voter), append(p.RemovedVoters, voter.Name), true
+		}
+		if hasUnlisted {
+			p.voterLists = append(p.voterLists, voters)
+		}
+	}
+	return nil
+}
+
+func (s *Survey) isFormerVoter(key identity.Key) bool {
+	for _, report := range s.Reports {
+		if report.Role.IsFullReplica() && slices.Contains(report.FormerVoters, key) {
+			return true
+		}
+	}
+	return s.Chain.HasRetired(key)
+}
+
+// selectAddedVoters omits the new voters that an interrupted run of the command has added already.
+func (p *proposer) selectAddedVoters() error {
+	for _, voter := range p.options.NewVoters {
+		if slices.ContainsFunc(p.absent, func(absent membership.Member) bool { return absent.Key == voter.Key }) {
+			return fmt.Errorf("the new voter %s is a voter already, and does not answer; start it, "+
+				"or remove it from the file to continue without it", voter.Name)
+		}
+		if !p.isListedAsVoter(voter.Key) {
+			p.addedVoters = append(p.addedVoters, voter)
+		}
+	}
+	return nil
+}
+
 // findCurrentEntry returns voter with the changes of a chosen list that is newer than the newest log's, or nil if that
 // list has revoked its key. A voter that the leader has demoted since may still vote.
 func (p *proposer) findCurrentEntry(voter *membership.Member) *membership.Member {
-	last, version := p.survey.Chain.GetLast(), p.parentMembers.Version()
-	if p.newestMembers == nil || version <= p.newestMembers.Version() || last != nil && version < last.Term {
+	if last := p.survey.Chain.GetLast(); !p.isChosenListNewer || last != nil && p.parentMembers.Version() < last.Term {
 		return voter
 	}
 	chosen := p.parentMembers.FindByKey(voter.Key)
@@ -124,7 +176,7 @@ func (p *proposer) checkNoLeader() error {
 		witness = cmp.Or(witness, view.Leader)
 	}
 	outsiderCount, voterCount := p.countOutsiders()
-	isGrowing := len(p.options.NewVoters) > 0 && voterCount <= maxGrownVoterCount
+	isGrowing := len(p.addedVoters) > 0 && voterCount <= maxGrownVoterCount
 	switch {
 	case witness == "":
 		return nil
@@ -146,7 +198,7 @@ func (p *proposer) checkAbsentVoters() error {
 	var details strings.Builder
 	for _, member := range slices.Concat(p.absent, p.listAbsentCandidates()) {
 		absentNames = append(absentNames, member.Name)
-		if p.survey.isRunning(member.Key) { // its key is revoked, so it takes part in no newer quorum
+		if p.survey.Reports[member.Key] != nil { // its key is revoked, so it takes part in no newer quorum
 			revokedNames = append(revokedNames, member.Name)
 			continue
 		}
