@@ -230,22 +230,47 @@ func (w *archiver) receive(ctx context.Context, receiver *collector) error {
 }
 
 func (w *archiver) upload(ctx context.Context, next *segment) error {
-	if next.after.raftIndex == 0 { // the archive may have backups from before a succession
-		checkBackups := func() error { return w.archive.checkHistory(ctx, next.clusterID, &next.foundingIndex) }
+	// The archive may have backups of another history. Before the founding index, two successors share their log.
+	if next.after.raftIndex == 0 || next.after.raftIndex < next.foundingIndex {
+		checkBackups := func() error { return w.archive.checkHistory(ctx, next.clusterID, newCatalogEntryAt(&next.header)) }
 		if err := w.retryOnStore(ctx, checkBackups); err != nil {
 			return err
 		}
 	}
 	name, encoded := getSegmentName(next.after.raftIndex), next.encode()
-	if err := w.retryOnStore(ctx, func() error { return w.archive.store.Create(ctx, name, encoded) }); err != nil {
+	if err := w.writeObject(ctx, w.archive.store.Create, name, encoded); err != nil {
 		return err
 	}
 	w.durable = next.header
 	head := (&segment{header: next.header}).encode()
-	if err := w.retryOnStore(ctx, func() error { return w.archive.store.Replace(ctx, headName, head) }); err != nil {
+	if err := w.writeObject(ctx, w.archive.store.Replace, headName, head); err != nil {
 		return err
 	}
 	return w.reportProgress(ctx)
+}
+
+// writeObject repeats write until the archive's ID is present before and after it. While the volume of a directory is
+// unmounted, a write succeeds below the mount point, and would leave a gap in the archive.
+func (w *archiver) writeObject(
+	ctx context.Context, write func(context.Context, string, []byte) error, name string, content []byte,
+) error {
+	return w.retryOnStore(ctx, func() error {
+		if err := w.checkID(ctx); err != nil {
+			return err
+		}
+		if err := write(ctx, name, content); err != nil {
+			return err
+		}
+		return w.checkID(ctx)
+	})
+}
+
+func (w *archiver) checkID(ctx context.Context) error {
+	id, err := objectstore.Read(ctx, w.archive.store, idName)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && string(id) != w.archiveID {
+		return fmt.Errorf("the archive's object %q is missing or has changed; its volume may be unmounted", idName)
+	}
+	return err
 }
 
 // reportProgress fails only if the cluster refuses the report. After another failure the voters keep more of the log.

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/objectstore"
 )
@@ -25,10 +26,26 @@ type catalogEntry struct {
 	ClusterID     identity.ClusterID `json:"cluster_id"`
 	FoundingIndex uint64             `json:"founding_index"`
 	RaftIndex     uint64             `json:"raft_index"`
+	Term          uint64             `json:"term"`
 	LogIndex      uint64             `json:"log_index"`
 	Checksum      string             `json:"checksum"`
 
 	backupName string
+}
+
+func newCatalogEntryAt(end *header) *catalogEntry {
+	return &catalogEntry{
+		ClusterID: end.clusterID, FoundingIndex: end.foundingIndex,
+		RaftIndex: end.through.raftIndex, Term: end.through.term,
+	}
+}
+
+// isOfOtherHistory reports whether a restore or a succession separates the two positions. Two successors of one base
+// have the same founding index, and differ in their first term, which comes from the clock.
+func (e *catalogEntry) isOfOtherHistory(other *catalogEntry) bool {
+	isAfterFounding := e.FoundingIndex > 0 && min(e.RaftIndex, other.RaftIndex) >= e.FoundingIndex
+	return e.FoundingIndex != other.FoundingIndex ||
+		isAfterFounding && membership.IsRecoveryBetween(min(e.Term, other.Term), max(e.Term, other.Term))
 }
 
 // AddBackup stores the backup of clusterID that save passes to upload, which it may call again after a failure.
@@ -48,32 +65,33 @@ func (a *Archive) AddBackup(
 	if summary, err = a.readBackup(ctx, name, backup.Verify); err != nil {
 		return "", summary, err
 	}
-	if err := a.checkHistory(ctx, clusterID, new(summary.GetFoundingIndex())); err != nil {
+	added := catalogEntry{
+		ClusterID: clusterID, FoundingIndex: summary.GetFoundingIndex(), RaftIndex: summary.GetEnd().RaftIndex,
+		Term: summary.GetEnd().Term, LogIndex: summary.LogIndex, Checksum: summary.Checksum,
+	}
+	if err := a.checkHistory(ctx, clusterID, &added); err != nil {
 		return "", summary, fmt.Errorf("%w. The archive ignores the new object %s, which restore --from can read", err, name)
 	}
-	encoded, _ := json.Marshal(catalogEntry{ // no field can fail
-		ClusterID: clusterID, FoundingIndex: summary.GetFoundingIndex(),
-		RaftIndex: summary.GetEnd().RaftIndex, LogIndex: summary.LogIndex, Checksum: summary.Checksum,
-	})
+	encoded, _ := json.Marshal(added) // no field can fail
 	return name, summary, a.store.Create(ctx, id+catalogSuffix, encoded)
 }
 
-// checkHistory fails if the archive has the log or a backup of another cluster, or with another foundingIndex unless
-// that is nil. A succession keeps the cluster ID.
-func (a *Archive) checkHistory(ctx context.Context, clusterID identity.ClusterID, foundingIndex *uint64) error {
+// checkHistory fails if the archive has the log or a backup of another cluster, or of another history than added
+// unless that is nil. A succession keeps the cluster ID.
+func (a *Archive) checkHistory(ctx context.Context, clusterID identity.ClusterID, added *catalogEntry) error {
 	head, err := a.readHead(ctx)
 	if err != nil {
 		return err
 	}
 	entries, err := a.listBackups(ctx)
 	if head != nil {
-		entries = append(entries, catalogEntry{ClusterID: head.clusterID, FoundingIndex: head.foundingIndex})
+		entries = append(entries, *newCatalogEntryAt(head))
 	}
 	for _, entry := range entries {
 		if entry.ClusterID != clusterID {
 			return newOtherClusterError(entry.ClusterID, clusterID)
 		}
-		if foundingIndex != nil && entry.FoundingIndex != *foundingIndex {
+		if added != nil && entry.isOfOtherHistory(added) {
 			return fmt.Errorf("a recovery separates the archive's history from the cluster's; %w", errOtherOrigin)
 		}
 	}

@@ -1,9 +1,11 @@
 package archive
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -41,6 +43,12 @@ func (r EventReader) Watch(
 			return err
 		}
 	}
+	if request.SinceUnixMillis != 0 && start.latestUnixMillis == 0 { // the earlier writes, if any, have no time
+		isAtStartIndex := func(end position) bool { return end.logIndex >= request.StartIndex }
+		if start, err = segments.findStart(ctx, isAtStartIndex); err != nil {
+			return err
+		}
+	}
 	isComplete := func(end position) bool {
 		isAfterIndex := request.EndIndex != 0 && end.logIndex >= request.EndIndex
 		earliestLaterMillis := end.latestUnixMillis - latest.through.maxRegressionMillis
@@ -59,8 +67,8 @@ func (r EventReader) Watch(
 		})
 	})
 	switch {
-	case err != nil || isComplete(end):
-		return err
+	case err != nil || scan.untimedErr != nil || isComplete(end):
+		return cmp.Or(err, scan.untimedErr)
 	case request.EndIndex != 0 || request.StartIndex > end.getNextLogIndex():
 		return fmt.Errorf("the archive ends at %s, before index %d", end.format(), max(request.EndIndex, request.StartIndex))
 	default:
@@ -88,6 +96,8 @@ type eventScan struct {
 	// hasStarted makes a gap an error. It is set by a start in request, or else by the first whole entry.
 	hasStarted         bool
 	hasNotedEventsOnly bool
+	// untimedErr names a selected change with no time, until a later write is known to precede the start.
+	untimedErr error
 }
 
 func (s *eventScan) isAtStart(end position) bool {
@@ -101,7 +111,7 @@ func (s *eventScan) addStep(next *step) error {
 	// The times within a gap are unknown, so a gap matters unless a later write precedes the start.
 	if gap := next.findGap(); gap != nil && gap.NextIndex > s.request.StartIndex {
 		isBeforeSince := len(next.spans) > 0 && next.before.latestUnixMillis < s.request.SinceUnixMillis &&
-			next.spans[0].UnixMillis < s.request.SinceUnixMillis
+			next.spans[0].UnixMillis != 0 && next.spans[0].UnixMillis < s.request.SinceUnixMillis
 		switch {
 		case isBeforeSince:
 		case s.hasStarted:
@@ -109,6 +119,9 @@ func (s *eventScan) addStep(next *step) error {
 		default:
 			s.Note("the log indexes %d to %d precede the archive", gap.FirstIndex, gap.NextIndex-1)
 		}
+	}
+	if err := s.checkUntimed(next); err != nil {
+		return err
 	}
 	if next.batch.LastLogIndex == next.batch.BaseLogIndex || !s.isAtStart(next.after) {
 		return nil
@@ -125,6 +138,28 @@ func (s *eventScan) addStep(next *step) error {
 	}
 	s.hasStarted = s.hasStarted || !next.IsEventsOnly
 	return s.sendEvents(next)
+}
+
+// checkUntimed fails if a selected change of version 1, which has no time, may be at or after the start time.
+// All such changes precede the first write with a time.
+func (s *eventScan) checkUntimed(next *step) error {
+	if s.request.SinceUnixMillis == 0 || next.before.latestUnixMillis != 0 {
+		return nil
+	}
+	for index := range next.batch.Changes {
+		if change := &next.batch.Changes[index]; s.isSelected(change) && next.spans.Find(change.ModIndex).UnixMillis == 0 {
+			s.untimedErr = fmt.Errorf("log index %d has no time, because protocol version 1 wrote or copied it; "+
+				"start at an index, or at a later time", change.ModIndex)
+		}
+	}
+	firstTimed := slices.IndexFunc(next.spans, func(span record.Span) bool { return span.UnixMillis != 0 })
+	if firstTimed < 0 {
+		return nil
+	}
+	if next.spans[firstTimed].UnixMillis < s.request.SinceUnixMillis {
+		s.untimedErr = nil
+	}
+	return s.untimedErr
 }
 
 func (s *eventScan) sendEvents(next *step) error {

@@ -171,7 +171,8 @@ func (a *Archive) selectBackup(ctx context.Context, lastIndex uint64) (newest ca
 func replayLog(ctx context.Context, segments *view, destination *backup.Replica, lastIndex uint64) (position, error) {
 	base := destination.Store.Position()
 	otherHistoryErr := errors.New("the backup and the log are of different histories; pass the backup to --from instead")
-	if destination.Store.FoundingIndex() != segments.latest.foundingIndex {
+	loaded := catalogEntry{FoundingIndex: destination.Store.FoundingIndex(), RaftIndex: base.RaftIndex, Term: base.Term}
+	if loaded.isOfOtherHistory(newCatalogEntryAt(&segments.latest)) {
 		return position{}, otherHistoryErr
 	}
 	if base.RaftIndex > segments.latest.through.raftIndex {
