@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -365,5 +366,6 @@ func (d *DataDirectory) discard(name string) error {
 }
 
 func (d *DataDirectory) removeDiscarded() error {
-	return errors.Join(d.removeFromMounts(discardedName), d.fs.RemoveAll(d.join(discardedName)))
+	return errors.Join(
+		d.removeFromMounts(discardedName), disk.RemoveAllInSteps(context.Background(), d.fs, d.join(discardedName)))
 }

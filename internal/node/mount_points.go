@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"errors"
 	"os"
 	"strings"
@@ -133,7 +134,7 @@ func (d *DataDirectory) removeFromMounts(name string) error {
 		if _, err := d.fs.Stat(path); errors.Is(err, os.ErrNotExist) {
 			continue
 		}
-		if err := d.fs.RemoveAll(path); err != nil {
+		if err := disk.RemoveAllInSteps(context.Background(), d.fs, path); err != nil {
 			return err
 		}
 		if err := disk.SyncDirectory(d.fs, mountPoint); err != nil {

@@ -2,6 +2,7 @@ package store
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -157,7 +158,8 @@ func RemoveFormerState(fileSystem vfs.FS, directory string) error {
 	if !HasFormerState(fileSystem, directory) {
 		return nil
 	}
-	if err := fileSystem.RemoveAll(fileSystem.PathJoin(directory, FormerStateName)); err != nil {
+	path := fileSystem.PathJoin(directory, FormerStateName)
+	if err := disk.RemoveAllInSteps(context.Background(), fileSystem, path); err != nil {
 		return err
 	}
 	return disk.SyncDirectory(fileSystem, directory)
