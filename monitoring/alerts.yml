@@ -8,6 +8,11 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations: {summary: "No voter knows a leader, or none is up, so writes fail."}
+      - alert: PeerlogLeaderNotScraped
+        expr: max by (job) (peerlog_raft_has_leader) == 1 and max by (job) (peerlog_raft_is_leader) == 0
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: "The leader is no target, so the alerts on its metrics cannot fire; scrape every voter and standby."}
       - alert: PeerlogNoFailureTolerance
         expr: min by (job) (peerlog_raft_failure_tolerance <= 0)
         for: 2m
@@ -147,6 +152,12 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations: {summary: "{{ $value }} nodes with the role {{ $labels.role }} are connected but not current."}
+      # The sum keeps the alert while a node alternates between the three.
+      - alert: PeerlogNodesNotCatchingUp
+        expr: min by (job, role) (sum without (health) (peerlog_fleet_nodes{role=~"voter|follower", health=~"catching_up|not_ready|lagging"})) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} nodes with the role {{ $labels.role }} have been behind or not ready for half an hour."}
       - alert: PeerlogManyLeavesOffline
         expr: min by (job) (peerlog_fleet_nodes{role="leaf", health="offline"} / ignoring (health) sum without (health) (peerlog_fleet_nodes{role="leaf"})) > 0.5
         for: 10m

@@ -9,7 +9,7 @@ tests:
       - {series: 'peerlog_raft_has_leader{job="peerlog"}', values: 1+0x81}
       - {series: 'peerlog_raft_failure_tolerance{instance="leader"}', values: 1+0x40 0+0x40}
       - {series: 'peerlog_raft_failure_tolerance{instance="other"}', values: NaN+0x81}
-      - {series: 'peerlog_raft_is_leader{job="leader-not-scraped"}', values: 0+0x81}
+      - {series: 'peerlog_raft_is_leader{job="leader-not-scraped"}', values: 1+0x40 0+0x40}
       - {series: 'peerlog_raft_has_leader{job="leader-not-scraped"}', values: 1+0x81}
       - {series: peerlog_raft_is_leader, values: 1+0x81}
       - {series: peerlog_raft_unreachable_voters, values: 0+0x40 1+0x40}
@@ -49,7 +49,17 @@ tests:
       - {expr: ALERTS, eval_time: 40m, exp_samples: []}
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"}))
         eval_time: 80m
-        exp_samples: [{value: 21}]
+        exp_samples: [{value: 23}]
+  - name: a depot never catches up
+    interval: 1m
+    input_series:
+      - {series: 'peerlog_fleet_nodes{role="follower", health="catching_up"}', values: 0+0x9 1+0x9 0+0x9 1+0x19}
+      - {series: 'peerlog_fleet_nodes{role="follower", health="not_ready"}', values: 0+0x19 1+0x9 0+0x19}
+    promql_expr_test:
+      - {expr: 'ALERTS{alertname="PeerlogNodesNotCatchingUp"}', eval_time: 4m, exp_samples: []}
+      - expr: count(ALERTS{alertname="PeerlogNodesNotCatchingUp", alertstate="firing"})
+        eval_time: 45m
+        exp_samples: [{value: 1}]
   - name: an upgraded cluster has no retention floor
     interval: 5m
     input_series:

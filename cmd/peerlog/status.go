@@ -89,7 +89,7 @@ func printFleetStatus(ctx context.Context, in *invocation, isProblemsOnly, shows
 		printFleetSummary(in, view)
 		nodes := view.ListProblems()
 		if !isProblemsOnly {
-			nodes = append(nodes, slices.DeleteFunc(view.Nodes, func(n *fleet.Node) bool { return n.Health != fleet.HealthOK })...)
+			nodes = append(nodes, slices.DeleteFunc(view.Nodes, (*fleet.Node).HasProblem)...)
 		}
 		listed := nodes
 		if !showsAll {
@@ -145,6 +145,9 @@ func printFleetSummary(in *invocation, view *fleet.View) {
 		ratios = append(ratios, summary.FormatRatio()+" "+summary.FormatRole())
 	}
 	rows = append(rows, []string{"healthy", strings.Join(ratios, ", ")}, []string{"versions", view.FormatVersions()})
+	if count := view.CountWarnings(); count > 0 {
+		rows = append(rows, []string{"warnings", fmt.Sprintf("%d of those nodes; see NOTE", count)})
+	}
 	rows = append(rows, view.ListFeedLoads()...)
 	if view.IsRestricted {
 		rows = append(rows, []string{"hidden", "the other nodes; this client is not an admin and may not read every key"})

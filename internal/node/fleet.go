@@ -41,14 +41,23 @@ func (i *instance) recordPoll(poll feed.Poll) {
 
 func (i *instance) isLeader() bool { return i.consensus != nil && i.consensus.GetStatus().IsLeader }
 
+// formatFleetNote returns the node's note in peerlog status. That of a ready node starts with its warnings.
+func (s *Status) formatFleetNote() string {
+	joinNotes := func(notes ...string) string {
+		return strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
+	}
+	note, warnings := s.FormatNote(), joinNotes(append(s.ListWarnings(), s.BlockedRise)...)
+	isBackfillStalled := s.Backfill != nil && s.Backfill.GapCount > 0 && s.Backfill.Error != ""
+	if s.IsReady && (warnings != "" || isBackfillStalled) {
+		return fleet.WarningPrefix + joinNotes(warnings, note)
+	}
+	return cmp.Or(note, warnings, joinNotes(s.Replacement.FormatNote(s.Time), s.FormatHandover()))
+}
+
 func (i *instance) getReport() fleet.Report {
 	status := i.getReplicaStatus()
-	report := fleet.Report{Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.FormatNote()}
-	warnings := strings.Join(status.ListWarnings(), "; ")
-	report.Note = cmp.Or(report.Note, warnings, status.BlockedRise)
-	if report.Note == "" {
-		notes := []string{status.Replacement.FormatNote(status.Time), status.FormatHandover()}
-		report.Note = strings.Join(slices.DeleteFunc(notes, func(note string) bool { return note == "" }), "; ")
+	report := fleet.Report{
+		Key: status.Key, Version: status.Version, IsReady: status.IsReady, Note: status.formatFleetNote(),
 	}
 	if status.Role != membership.RoleRelay { // its index moves only with the member list
 		report.LogIndex = status.LogIndex

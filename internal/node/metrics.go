@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"math"
 	"net/http"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
@@ -30,11 +31,11 @@ func (p *process) newMetricsHandler() http.Handler {
 		Name: "peerlog_storage_failures_total", Help: "Times that the storage failed or did not open.",
 	}, func() float64 { return float64(p.storageFailureCount.Load()) })
 	// These outlive the instance, because a full disk stops it.
-	registerGauge(registry, "disk_free_bytes", "Available space on the file system of the data directory.", func() float64 {
+	registerGauge(registry, "disk_free_bytes", "Available space on the node's fullest file system.", func() float64 {
 		freeBytes, _ := p.getDiskSpace()
 		return freeBytes
 	})
-	registerGauge(registry, "disk_size_bytes", "Size of the file system of the data directory.", func() float64 {
+	registerGauge(registry, "disk_size_bytes", "Size of the node's fullest file system.", func() float64 {
 		_, sizeBytes := p.getDiskSpace()
 		return sizeBytes
 	})
@@ -47,12 +48,23 @@ func (p *process) newMetricsHandler() http.Handler {
 	})
 }
 
+// getDiskSpace describes the file system with the lowest free share, among the data directory and its volumes.
 func (p *process) getDiskSpace() (freeBytes, sizeBytes float64) {
-	usage, err := cmp.Or(p.options.FS, vfs.Default).GetDiskUsage(p.config.DataDirectory)
-	if err != nil {
-		return math.NaN(), math.NaN()
+	freeBytes, sizeBytes = math.NaN(), math.NaN()
+	replicaPath := filepath.Join(p.config.DataDirectory, replicaName)
+	for _, path := range []string{
+		p.config.DataDirectory, replicaPath, filepath.Join(replicaPath, logName), filepath.Join(replicaPath, stateName),
+	} {
+		usage, err := cmp.Or(p.options.FS, vfs.Default).GetDiskUsage(path)
+		if err != nil {
+			continue
+		}
+		if free, size := float64(usage.AvailBytes), float64(usage.TotalBytes); math.IsNaN(sizeBytes) ||
+			free/size < freeBytes/sizeBytes {
+			freeBytes, sizeBytes = free, size
+		}
 	}
-	return float64(usage.AvailBytes), float64(usage.TotalBytes)
+	return freeBytes, sizeBytes
 }
 
 // registerMetrics adds what no single package knows. No label names a peer, so

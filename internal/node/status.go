@@ -163,6 +163,11 @@ func (i *instance) getReplicaStatus() Status {
 		status.Feed = new(i.subscriber.GetStatus())
 		status.State = string(status.Feed.State)
 	}
+	if i.consensus != nil {
+		if state := i.consensus.GetStatus().State; state == consensus.StateCatchingUp || state == consensus.StateUnverified {
+			status.Feed = new(i.catchUp.GetStatus())
+		}
+	}
 	isReadable := i.replica.CheckReadable() == nil
 	position := i.store.Position()
 	status.Term, status.RaftIndex = position.Term, position.RaftIndex
@@ -213,9 +218,6 @@ func (i *instance) addConsensusStatus(status *Status) {
 		status.Voters = append(status.Voters, VoterStatus{
 			Key: peer.Key, LagBatches: raft.CommitIndex - min(peer.MatchIndex, raft.CommitIndex), IsActive: peer.IsActive, IsLearner: peer.IsLearner,
 		})
-	}
-	if raft.State == consensus.StateCatchingUp || raft.State == consensus.StateUnverified {
-		status.Feed = new(i.catchUp.GetStatus())
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -93,9 +94,28 @@ type Node struct {
 	HasFailed bool `json:"storage_failed,omitempty"`
 }
 
-// ListProblems returns the nodes that are not healthy, most urgent first.
+// WarningPrefix starts the note of a node that needs an operator although it may be ready and current. As part of
+// the text, it also passes through the nodes of earlier versions.
+const WarningPrefix = "warning: "
+
+// HasProblem reports whether the node is not healthy, or has a warning.
+func (n *Node) HasProblem() bool {
+	return n.Health != HealthOK || strings.HasPrefix(n.Note, WarningPrefix)
+}
+
+// CountWarnings returns the number of nodes that are ready and current, and have a warning.
+func (v *View) CountWarnings() (count int) {
+	for _, n := range v.Nodes {
+		if n.Health == HealthOK && n.HasProblem() {
+			count++
+		}
+	}
+	return count
+}
+
+// ListProblems returns the nodes that have a problem, most urgent first.
 func (v *View) ListProblems() []*Node {
-	problems := slices.DeleteFunc(slices.Clone(v.Nodes), func(n *Node) bool { return n.Health == HealthOK })
+	problems := slices.DeleteFunc(slices.Clone(v.Nodes), func(n *Node) bool { return !n.HasProblem() })
 	slices.SortStableFunc(problems, func(a, b *Node) int {
 		return cmp.Or(slices.Index(Roles, a.Role)-slices.Index(Roles, b.Role), slices.Index(Healths, a.Health)-slices.Index(Healths, b.Health))
 	})
