@@ -22,13 +22,14 @@ func TestReplaceFileIsAtomicAtEveryOperation(t *testing.T) {
 	oldContent, newContent := bytes.Repeat([]byte("old"), 500), bytes.Repeat([]byte("new"), 900)
 	for seed := range 200 {
 		remaining := -1
-		options := faultfs.Options{FS: vfs.NewMem(), Root: "/data", Seed: uint64(seed), BeforeOperation: func(faultfs.Operation, string) error {
+		options := faultfs.Options{FS: vfs.NewMem(), Root: "/data", Seed: uint64(seed)}
+		options.BeforeOperation = func(faultfs.Operation, string) error {
 			if remaining == 0 {
 				return errors.New("simulated crash")
 			}
 			remaining--
 			return nil
-		}}
+		}
 		fileSystem, err := faultfs.New(options)
 		require.NoError(t, err)
 		require.NoError(t, disk.CreateDirectory(fileSystem, "/data/a/b"))
@@ -39,7 +40,8 @@ func TestReplaceFileIsAtomicAtEveryOperation(t *testing.T) {
 		require.NoError(t, errors.Join(fileSystem.Close(), faultfs.ApplyPowerLoss(options)))
 		content, err := disk.ReadFile(options.FS, path)
 		require.NoError(t, err)
-		require.True(t, bytes.Equal(content, newContent) || (replaceError != nil && bytes.Equal(content, oldContent)), "seed %d", seed)
+		isOld := replaceError != nil && bytes.Equal(content, oldContent)
+		require.True(t, bytes.Equal(content, newContent) || isOld, "seed %d", seed)
 	}
 }
 
