@@ -498,6 +498,8 @@ An entry describes the code of its time, and names any later entry that has repl
 
 ### Backup, restore and undo
 
+- [One archive took the backups of two successors](bug-archive-mixes-two-successors.md)
+- [The archiver wrote below an absent mount](bug-archiver-writes-below-absent-mount.md)
 - [A backup during the repair of the longest log omitted events](bug-backup-during-repair.md)
 - [A backup during a salvage omitted events](bug-backup-during-salvage.md)
 - [A backup from a follower omitted events during an upgrade](bug-backup-during-upgrade.md)
@@ -550,6 +552,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`log read` omitted the member changes that a restore had kept](bug-restored-member-changes-omitted.md)
 - [A second restore refused a complete backup](bug-second-restore-refused.md)
 - [A restore from a survivor readmitted a revoked key](bug-survivor-readmits-revoked-key.md)
+- [Reads by time took an event of version 1 for a very old one](bug-time-selection-ignores-untimed-events.md)
 - [A restore wrote a log entry that no node could copy](bug-unbounded-restore-entry.md)
 - [`undo` lost a job that its caller had claimed under an earlier grant](bug-undo-after-narrowed-grant.md)
 - [After a restore, `undo` refused the only backup](bug-undo-after-restore.md)
@@ -646,6 +649,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`member update --file /dev/stdin` refused a complete entry](bug-member-file-read-twice.md)
 - [A repeated `member update --request-id` restored a revoked grant](bug-member-no-diff-request-id.md)
 - [A repeated `member update` printed a change that it had not made](bug-member-update-replay-count.md)
+- [The status and the alerts missed full disks, a leading standby and a stuck depot](bug-monitoring-hides-problems.md)
 - [The documented Prometheus setup failed, and paged for a healthy cluster](bug-prometheus-example.md)
 - [`--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back](bug-replace-data-moves-mount.md)
 - [`member update-seeds` as root made a config file unreadable](bug-replaced-file-changes-owner.md)
@@ -662,6 +666,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A power loss emptied new configuration files and the installed executable](bug-unsynced-configuration.md)
 - [`verify` caused a series of elections](bug-verify-causes-elections.md)
 - [`verify` and `wait` missed the nodes beyond a relay's circuit limit](bug-verify-exceeds-circuits.md)
+- [A voter that caught up understated its staleness](bug-voter-understates-staleness.md)
 - [`wait` never returned for a follower with a steady lag](bug-wait-for-lagging-follower.md)
 - [`wait` accepted a cut-off follower that lacked a lease](bug-wait-ignores-leases.md)
 - [`wait` returned before a node had a member change](bug-wait-ignores-member-changes.md)
