@@ -57,7 +57,7 @@ func (s *Server) resolveRequestID(ids []string) (string, error) {
 		return "", nil
 	case len(ids) > 1 || ids[0] == "":
 		return "", protocol.Errorf(protocol.CodeInvalidArgument,
-			"the request IDs are %q, expected one that is not empty", ids)
+			"the request-id values are %q, expected one that is not empty", ids)
 	}
 	self := s.service.Members().FindByKey(s.service.Self())
 	if self == nil || s.usesTLS() { // the ID of a caller with a certificate has that caller's scope
