@@ -8,6 +8,7 @@ import (
 	"iter"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -42,7 +43,8 @@ func (RequestID) isQueueOption() {}
 // discarded. The error of a full outbox is [ErrQuotaExceeded].
 //
 // An error matches [ErrNotApplied] if txn is not queued, and [ErrUnknownOutcome] if it may be. A write with a
-// [RequestID] can then be queued again, and applies once.
+// [RequestID] can then be queued again, and applies once. An ID with a window below 24 hours is refused, and a write
+// with a plain string is rejected as unknown after 18 hours offline. So use [NewTimedID] or [SequenceID].
 func (o Outbox) Queue(ctx context.Context, txn Txn, options ...QueueOption) (id string, err error) {
 	ids, err := o.queueWrites(ctx, []queued.Write{newQueuedWrite(txn, collectOptions(options).requestID)})
 	if err != nil {
@@ -66,6 +68,9 @@ func newQueuedWrite(txn Txn, requestID string) queued.Write {
 }
 
 func (o Outbox) queueWrites(ctx context.Context, writes []queued.Write) (ids []string, err error) {
+	if len(writes) > 0 {
+		writes[0].Fences = o.link.signer.SignFences(o.link.client.rpc.ListUnrecordedFences())
+	}
 	if err := queued.CheckSize(writes); err != nil {
 		return nil, convertError(err, true)
 	}
@@ -101,6 +106,9 @@ func (o Outbox) queueWrites(ctx context.Context, writes []queued.Write) (ids []s
 // requestPositions sends the unsigned batch, and sets the positions that the leaf assigns.
 func (o Outbox) requestPositions(stream *transport.Stream, batch *queued.Batch) error {
 	unsigned := batch.Append(nil)
+	if stream.Version() < version.V4 {
+		unsigned = new(batch.OmitLineages()).Append(nil)
+	}
 	reply, err := queued.ExchangeFrames(stream, queued.FrameQueue, unsigned, queued.FramePosition, outboxReplyTimeout)
 	if err != nil {
 		return err

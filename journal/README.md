@@ -245,6 +245,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A paused node applied a write again after the window of its request ID](bug-paused-node-repeats-window-id.md)
 - [Two payloads with one hash crashed every voter](bug-payload-hash-collision.md)
 - [A put could name another member's lease, or probe a key that it may not read](bug-put-bypasses-grants.md)
+- [An abandoned write overwrote a later queued one](bug-queued-write-has-no-fence.md)
 - [The garbage of range compares delayed other writes](bug-range-compare-garbage.md)
 - [The removal of a member crashed the leader](bug-removal-panics-leader.md)
 - [A failover reordered one goroutine's writes](bug-reordered-writes.md)
@@ -291,6 +292,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [etcd's `Status` reported an error on a healthy leaf](bug-etcd-status-hidden-on-leaf.md)
 - [etcd watches of the npm package and of clientv3 went silent](bug-etcd-watch-clients.md)
 - [A snapshot turned a committed etcd write into a timeout](bug-etcd-write-during-snapshot.md)
+- [`unsent-writes.jsonl` listed writes that had applied](bug-export-lists-applied-writes.md)
 - [A watch ended as compacted while the backfill added its start](bug-false-compaction-during-backfill.md)
 - [A distant client reported a minority while the majority was healthy](bug-false-minority.md)
 - [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
@@ -326,13 +328,18 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An offline `log read --local` hung after a restart](bug-offline-log-read-hangs.md)
 - [A client that lost its path to the leader could not write](bug-one-path-to-leader.md)
 - [A client's local reads went backwards on an online leaf](bug-online-leaf-read-backwards.md)
+- [An idle leaf confirmed queued writes after its directory was gone](bug-outbox-confirms-into-deleted-directory.md)
+- [The outbox overlooked missing segments, and stopped at an unreadable one](bug-outbox-overlooks-missing-segments.md)
+- [The outbox uploaded a retry after the window of its request ID](bug-outbox-uploads-after-id-window.md)
 - [Paused `Observe` clients of small values blocked the other watches of a leaf](bug-paused-observer-small-values.md)
 - [Paused `Observe` clients blocked the other watches of a leaf](bug-paused-observer.md)
 - [Previous values were omitted in silence](bug-previous-value-omitted.md)
 - [Large reads, slow readers and watchers exhausted a node's memory](bug-read-memory.md)
 - [A read used a whole core after its connection had ended](bug-read-spins-on-ended-connection.md)
+- [Rejected writes filled a leaf's disk](bug-rejections-fill-disk.md)
 - [Watches from an old index delayed live ones](bug-replays-delay-live-watches.md)
 - [A graceful restart of a voter dropped the replies to committed etcd writes](bug-restart-drops-etcd-replies.md)
+- [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
@@ -355,6 +362,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A delayed job ignored a confirmed put of its key](bug-delayed-job-ignores-put.md)
 - [A holder did not notice the deletion of its lock's key](bug-deleted-lock-key.md)
 - [`Unlock` and `Revoke` freed a lock before they closed `Done`](bug-done-after-release.md)
+- [The embargo's temporary refusal was final for a queued or a named write](bug-embargo-refusal-is-final.md)
 - [A claim that returned "no job" took one later, and its replay had no mark](bug-empty-claim-takes-job-later.md)
 - [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
 - [A failed `Complete` or `Retry` kept its job claimed for ever](bug-failed-completion-keeps-claim.md)

@@ -3,6 +3,7 @@
 # and starts or restarts the node under systemd. Run it as root.
 # It never deletes a key or data. It refuses another key or cluster than the installed one,
 # unless --replace-data moves the old key and data aside for those in DIRECTORY, if any.
+# A leaf's outbox then stays, because it has the only copy of the queued writes.
 # With --join, it first makes the keys and the directories of NAME on this machine; see peerlog join.
 # Exit code 3 means that everything was installed, but the node did not start.
 set -eu
@@ -63,15 +64,15 @@ find_data_entries() {
 		! -name 'old-*' ! -name .installing ! -name lost+found ! -name owner.json "$@"
 }
 
-# Moves the data directory $1 to $2. If $data is a mount point, it moves the entries. owner.json goes last:
-# until then a repeated command still finds the old owner, and a node refuses the new replica.
+# Moves the data directory $1 to $2. If $data is a mount point or keeps its outbox, it moves the entries.
+# owner.json goes last: until then a repeated command still finds the old owner, and a node refuses the new replica.
 move_data() {
-	if [ "$old_parent" != "$data" ]; then
+	if [ "$old_parent" != "$data" ] && [ -z "$kept_entry" ]; then
 		mv "$1" "$2"
 		return
 	fi
 	mkdir -p "$2"
-	find_data_entries "$1" -exec mv -t "$2" {} +
+	find_data_entries "$1" ! -name "$kept_entry" -exec mv -t "$2" {} +
 	sync --file-system "$2"
 	[ ! -e "$1/owner.json" ] || mv "$1/owner.json" "$2/"
 	[ "$1" = "$data" ] || rmdir "$1"
@@ -115,7 +116,7 @@ if [ -n "$replaces_data" ] && [ -z "$is_data_current" ] && [ -L "$data" ]; then
 	data=$(realpath -m "$data")
 	# A node does not create the target of a link, since a missing one may be on a disk that is not mounted.
 	if [ -e "$data" ] || [ -e "$data.installing" ]; then stages_data=yes; fi
-	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data")" ]; }; then
+	if [ -e "$data" ] && [ ! -e "$owner_file" ] && { [ ! -d "$data" ] || [ -n "$(find_data_entries "$data" ! -name outbox)" ]; }; then
 		refuse_install "data_dir is a symbolic link to $data, which is neither empty nor the data of a node."
 	fi
 fi
@@ -147,6 +148,8 @@ if [ -n "$replaces_data" ] && [ -n "$is_data_current" ]; then
 	echo "keeping $data, which already belongs to this cluster and key"
 	replaces_data=
 fi
+kept_entry=
+[ ! -e "$data/outbox" ] || [ -e "$directory/data/outbox" ] || kept_entry=outbox
 # A mount point cannot be renamed, so its old and new data stay inside it.
 old_parent=$(dirname "$data")
 staged=$data.installing

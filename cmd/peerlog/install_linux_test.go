@@ -219,3 +219,16 @@ func checkOwnerAfterInterruptedDeploy(t *testing.T, mountPattern string) {
 		PATH="$PWD/marking:$PATH" ./deploy.sh host restored/voter-1 --replace-data
 		test -k $STATE/../disk/data`)
 }
+
+func TestDeployOfARestoreKeepsTheOutbox(t *testing.T) {
+	w := startDeployedVoter(t)
+	w.run(`peerlog backup monday.backup
+		peerlog restore --from monday.backup --dir restored
+		for name in voter-1 admin; do cp -p cluster/$name/key.pem restored/$name/; done
+		mkdir $STATE/data/outbox
+		echo queued > $STATE/data/outbox/1.1.queue
+		./deploy.sh host restored/voter-1 --replace-data
+		test "$(cat $STATE/data/outbox/1.1.queue)" = queued
+		test "$(peerlog get job --config restored/admin/client.toml)" = first
+		peerlog restore --from-node $STATE/old-*/node.toml --dir rescued`)
+}

@@ -24,6 +24,7 @@ func (i *instance) startOutbox() error {
 	}
 	store, err := outbox.OpenStore(outbox.StoreOptions{
 		FS: i.directory.fs, Directory: i.directory.join(outboxName), LimitBytes: i.config.OutboxBytes, Logger: i.logger,
+		ExportPath:         i.directory.join(unsentWritesName),
 		RaiseFormatVersion: func() error { return i.directory.RaiseFormatVersion(version.V4) },
 	})
 	if err != nil {
@@ -32,18 +33,27 @@ func (i *instance) startOutbox() error {
 	i.outbox = outbox.Start(outbox.Config{
 		Store: store, Transport: i.transport, ClusterID: i.config.ClusterID, LeafKey: i.privateKey,
 		GetLogIndex: i.service.GetLogIndex, Logger: i.logger, Registerer: i.registry,
-		GetUpstream: i.selectUploadPeer,
+		GetUpstream: i.selectUploadPeer, ListFences: i.service.ListUnrecordedFences,
 	})
+	i.outboxStore = store
 	i.onStop(func() {
 		i.outbox.Close()
 		if err := store.Close(); err != nil {
 			i.logger.Warn("cannot save the progress of the outbox", "error", err)
 		}
-		if i.transport.CheckRemoval() != nil {
+		if i.transport.CheckRemoval() != nil && !i.isKeyReplaced {
 			i.exportOutbox(store)
 		}
 	})
 	return nil
+}
+
+// getOutboxFailure returns a channel that is closed if the outbox must be opened again, or nil without an outbox.
+func (i *instance) getOutboxFailure() <-chan struct{} {
+	if i.outboxStore == nil {
+		return nil
+	}
+	return i.outboxStore.Failed()
 }
 
 // selectUploadPeer lets a leaf upload while its feed waits for space, which may be the space of the outbox.

@@ -88,6 +88,8 @@ type Write struct {
 	// HasLineage is false for a write that a caller sends, or that a leaf of version 3 has stored or uploads.
 	// All writes of a batch have the same value.
 	HasLineage bool
+	// Fences is the output of Signer.SignFences. Version 3 has none.
+	Fences []byte
 }
 
 // NewWrite returns the unsigned write of a transaction.
@@ -97,7 +99,9 @@ func NewWrite(txn *protocol.Txn, requestName string, queuedUnixMillis int64) Wri
 }
 
 // GetSize is at least the size of the encoding of w.
-func (w *Write) GetSize() int { return len(w.Body) + len(w.RequestName) + writeOverheadBytes }
+func (w *Write) GetSize() int {
+	return len(w.Body) + len(w.RequestName) + len(w.Fences) + writeOverheadBytes
+}
 
 // DecodeRequest returns the request of w, which must be a transaction that can write. The error is a *protocol.Error.
 func (w *Write) DecodeRequest() (*protocol.Request, error) {
@@ -129,10 +133,11 @@ func CheckSize(writes []Write) error {
 
 // Batch has writes of one epoch with consecutive sequence numbers.
 //
-//	batch: cluster ID (16) | outbox | epoch number | nonce | first sequence | count | write... | [lineage...]
+//	batch: cluster ID (16) | outbox | epoch number | nonce | first sequence | count | write... |
+//	       [lineage... | [fences...]]
 //	write: is linked | [signer (32) | previous digest (32)] | time | request name | body | signature or nothing
 //
-// The lineages, one for each write, are of version 4. They are optional, so a batch must end its message.
+// The lineages and the fences, one for each write, are of version 4. They are optional, so a batch ends its message.
 type Batch struct {
 	Epoch         Epoch
 	FirstSequence uint64
@@ -175,9 +180,15 @@ func (b *Batch) Append(buffer []byte) []byte {
 		buffer = wire.AppendBytes(wire.AppendInt(buffer, write.QueuedUnixMillis), write.RequestName)
 		buffer = wire.AppendBytes(wire.AppendBytes(buffer, write.Body), write.Signature)
 	}
-	if b.HasLineages() {
+	hasFences := b.hasFences()
+	if b.HasLineages() || hasFences {
 		for index := range b.Writes {
 			buffer = wire.AppendUint(buffer, uint64(b.Writes[index].Lineage))
+		}
+	}
+	if hasFences {
+		for index := range b.Writes {
+			buffer = wire.AppendBytes(buffer, b.Writes[index].Fences)
 		}
 	}
 	return buffer
@@ -231,6 +242,13 @@ func readBatch(decoder *wire.Decoder) (batch Batch) {
 	if decoder.Len() > 0 {
 		for index := range batch.Writes {
 			batch.Writes[index].Lineage, batch.Writes[index].HasLineage = Lineage(decoder.ReadUint()), true
+		}
+	}
+	if decoder.Len() > 0 {
+		for index := range batch.Writes {
+			if fences := decoder.ReadBytes(); len(fences) > 0 {
+				batch.Writes[index].Fences = fences
+			}
 		}
 	}
 	return batch

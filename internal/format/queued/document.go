@@ -12,7 +12,7 @@ import (
 // Document is the JSON form of a queued write, in listings and in the file that a removed leaf leaves.
 type Document struct {
 	ID        string    `json:"id"`
-	State     string    `json:"state"` // "pending" or "rejected"
+	State     string    `json:"state"` // "pending", "rejected", or in an export "unknown"
 	Writer    string    `json:"writer"`
 	QueuedAt  time.Time `json:"queued_at,omitzero"`
 	RequestID string    `json:"request_id,omitempty"`

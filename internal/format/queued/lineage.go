@@ -35,12 +35,12 @@ func (b *Batch) SetLineages(first Lineage) (next Lineage) {
 // HasLineages reports whether the writes of b have lineages.
 func (b *Batch) HasLineages() bool { return len(b.Writes) > 0 && b.Writes[0].HasLineage }
 
-// OmitLineages returns b in the form that version 3 can decode.
+// OmitLineages returns b in the form that version 3 can decode, which has no fences either.
 func (b *Batch) OmitLineages() Batch {
 	result := *b
 	result.Writes = slices.Clone(b.Writes)
 	for index := range result.Writes {
-		result.Writes[index].Lineage, result.Writes[index].HasLineage = 0, false
+		result.Writes[index].Lineage, result.Writes[index].HasLineage, result.Writes[index].Fences = 0, false, nil
 	}
 	return result
 }

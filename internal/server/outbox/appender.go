@@ -46,8 +46,10 @@ type appender struct {
 	nextSequence uint64
 	lineage      queued.Lineage // before nextSequence
 	file         vfs.File       // of Store.active, or nil
+	fileInfo     vfs.FileInfo
 	offset       int64
 	confirmed    vfs.File // is open while file is
+	isClosed     bool
 }
 
 // Append syncs the writes of addition, all or none, and returns the position of the first. The error has
@@ -60,13 +62,17 @@ func (s *Store) Append(ctx context.Context, addition Addition) (queued.Position,
 	case <-ctx.Done():
 		return queued.Position{}, ctx.Err()
 	}
+	if a.isClosed {
+		return queued.Position{}, protocol.Errorf(protocol.CodeUnavailable, "the outbox is closed")
+	}
 	entry := queued.Entry{Writer: addition.Writer, Batch: queued.Batch{Writes: addition.Writes}}
 	if err := a.checkSpace(int64(entry.GetSize())); err != nil {
 		return queued.Position{}, err
 	}
 	if err := a.prepareSegment(&addition); err != nil {
 		a.endEpoch()
-		return queued.Position{}, protocol.Errorf(protocol.CodeStorageFailure, "prepare the outbox: %v", err)
+		return queued.Position{}, cmp.Or(
+			s.Err(), error(protocol.Errorf(protocol.CodeStorageFailure, "prepare the outbox: %v", err)))
 	}
 	entry.Epoch, entry.FirstSequence = a.epoch, a.nextSequence
 	if err := addition.Sign(&entry.Batch); err != nil {
@@ -89,13 +95,17 @@ func (a *appender) checkSpace(addedBytes int64) error {
 		}
 		status, _ = a.store.GetStatus()
 	}
+	return a.store.checkRoom(status, addedBytes)
+}
+
+// checkRoom refuses addedBytes that exceed the limit, or the free space above the reserve.
+func (s *Store) checkRoom(status queued.Status, addedBytes int64) error {
 	if status.UsedBytes+addedBytes > status.LimitBytes {
 		return protocol.Errorf(protocol.CodeQuotaExceeded,
 			"the outbox is full: %d pending and %d rejected writes take %d of %d bytes (outbox_bytes), and %d more "+
 				"do not fit", status.PendingCount, status.RejectedCount, status.UsedBytes, status.LimitBytes, addedBytes)
 	}
-	fileSystem := a.store.options.FS
-	usage, err := fileSystem.GetDiskUsage(fileSystem.PathDir(a.store.options.Directory))
+	usage, err := s.options.FS.GetDiskUsage(s.options.FS.PathDir(s.options.Directory))
 	if err == nil && usage.AvailBytes < uint64(addedBytes+freeSpaceReserveBytes) {
 		return protocol.Errorf(protocol.CodeQuotaExceeded,
 			"the outbox is full: its disk has %d free bytes, and it leaves %d", usage.AvailBytes, freeSpaceReserveBytes)
@@ -105,10 +115,16 @@ func (a *appender) checkSpace(addedBytes int64) error {
 
 // prepareSegment makes sure that there is an epoch, and a durable segment with room.
 func (a *appender) prepareSegment(addition *Addition) error {
+	if a.file != nil && a.checkAttached() != nil {
+		a.endEpoch()
+	}
 	if a.file != nil && a.offset < a.store.options.SegmentBytes && a.isEpochCurrent(addition.Outbox) {
-		return nil
+		return a.store.Err()
 	}
 	a.closeSegment()
+	if err := a.store.CheckDirectory(); err != nil {
+		return err
+	}
 	if !a.isEpochCurrent(addition.Outbox) {
 		// A resolved segment gets no seal, so a restart would upload its failed record after the new epoch's writes.
 		if err := a.store.Resolve(nil, 0); err != nil {
@@ -117,6 +133,11 @@ func (a *appender) prepareSegment(addition *Addition) error {
 		a.startEpoch(addition)
 	}
 	return a.createSegment()
+}
+
+// checkAttached fails if the path of the active segment no longer leads to the open file.
+func (a *appender) checkAttached() error {
+	return disk.CheckAttached(a.store.options.FS, a.store.getSegmentPath(a.store.active), a.fileInfo)
 }
 
 // isEpochCurrent is false once the cluster has reported a higher number, which shows that the disk is an old copy.
@@ -147,26 +168,30 @@ func (a *appender) createSegment() error {
 	if err := s.raiseFormatVersion(); err != nil {
 		return err
 	}
+	s.mutex.Lock() // so that no check of the directory finds a segment that it does not know
+	defer s.mutex.Unlock()
 	if a.nextSequence == 1 {
-		if err := disk.CreateDirectory(s.options.FS, s.options.Directory); err != nil {
+		if err := s.createDirectoryLocked(); err != nil {
 			return err
 		}
+		s.saveSentPositionLocked()
 	}
 	confirmed, err := s.options.FS.OpenReadWrite(s.getPath(confirmedName), vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	first := queued.Position{EpochNumber: a.epoch.Number, Sequence: a.nextSequence}
-	a.file, err = s.options.FS.Create(s.getPath(makeFileName(first, segmentSuffix)), vfs.WriteCategoryUnspecified)
+	created := &segment{
+		first: queued.Position{EpochNumber: a.epoch.Number, Sequence: a.nextSequence}, lastSequence: a.nextSequence - 1,
+	}
+	file, err := s.options.FS.Create(s.getSegmentPath(created), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		a.file = nil
 		return errors.Join(err, confirmed.Close())
 	}
-	a.offset, a.confirmed = 0, confirmed
-	s.mutex.Lock()
-	s.active = &segment{first: first, lastSequence: first.Sequence - 1}
-	s.segments = append(s.segments, s.active)
-	s.mutex.Unlock()
+	a.file, a.offset, a.confirmed = file, 0, confirmed
+	s.active, s.segments = created, append(s.segments, created)
+	if a.fileInfo, err = file.Stat(); err != nil {
+		return err
+	}
 	return disk.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
@@ -178,7 +203,7 @@ func (a *appender) writeRecord(entry *queued.Entry) error {
 		return err
 	}
 	// The record counts after an error too, because the confirmed file may name it, and a seal must then follow it.
-	err = writeConfirmed(a.confirmed, entry.GetPosition(len(entry.Writes)-1))
+	err = cmp.Or(writeConfirmed(a.confirmed, entry), a.checkAttached())
 	writeCount := uint64(len(entry.Writes))
 	a.offset += int64(len(record))
 	a.nextSequence, a.lineage = a.nextSequence+writeCount, nextLineage

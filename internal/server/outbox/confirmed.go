@@ -3,38 +3,47 @@ package outbox
 import (
 	"cmp"
 	"encoding/binary"
-	"errors"
-	"io/fs"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/queued"
-	"github.com/delvane/peerlog/internal/storage/disk"
 )
 
 // confirmedBytes is the size of the confirmed file, which never changes, so that an update needs no free space.
-const confirmedBytes = 8 + 8 + wire.ChecksumBytes
+const confirmedBytes = 8 + 8 + 8 + wire.ChecksumBytes
 
-// writeConfirmed records last after its record is synced, and before its caller is answered. So a missing record
-// through last is damaged, and one after it is torn. If this update is torn, the records are complete without it.
-func writeConfirmed(file vfs.File, last queued.Position) error {
-	encoded := binary.LittleEndian.AppendUint64(make([]byte, 0, confirmedBytes), last.EpochNumber)
-	_, err := file.WriteAt(wire.AppendChecksum(binary.LittleEndian.AppendUint64(encoded, last.Sequence), 0), 0)
+// confirmation is the content of the confirmed file. It is zero if that file is not intact.
+type confirmation struct {
+	last  queued.Position
+	nonce uint64 // of the epoch of last
+	// isLost is set if there is no such file, as in an outbox of version 3.
+	isLost bool
+}
+
+// writeConfirmed records the last write of entry after its record is synced, and before its caller is answered. So a
+// missing record through that write is damaged, and one after it is torn. If this update is torn, the records are
+// complete without it.
+func writeConfirmed(file vfs.File, entry *queued.Entry) error {
+	last, encoded := entry.GetPosition(len(entry.Writes)-1), make([]byte, 0, confirmedBytes)
+	for _, field := range []uint64{last.EpochNumber, last.Sequence, entry.Epoch.Nonce} {
+		encoded = binary.LittleEndian.AppendUint64(encoded, field)
+	}
+	_, err := file.WriteAt(wire.AppendChecksum(encoded, 0), 0)
 	return cmp.Or(err, file.SyncData())
 }
 
-// readConfirmed returns the zero position if the file is missing or not intact.
-func readConfirmed(fileSystem vfs.FS, path string) (queued.Position, error) {
-	content, err := disk.ReadFile(fileSystem, path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return queued.Position{}, nil
+func (s *Store) loadConfirmed(exists bool) (confirmation, error) {
+	if !exists {
+		return confirmation{isLost: true}, nil
 	}
+	content, err := s.readFileLocked(confirmedName)
 	encoded, isIntact := wire.StripChecksum(content)
 	if !isIntact || len(content) != confirmedBytes {
-		return queued.Position{}, err
+		return confirmation{}, err
 	}
-	return queued.Position{
+	last := queued.Position{
 		EpochNumber: binary.LittleEndian.Uint64(encoded), Sequence: binary.LittleEndian.Uint64(encoded[8:]),
-	}, err
+	}
+	return confirmation{last: last, nonce: binary.LittleEndian.Uint64(encoded[16:])}, err
 }

@@ -27,6 +27,8 @@ type Config struct {
 	LeafKey   identity.PrivateKey
 	// GetLogIndex returns the log index of the leaf's replica.
 	GetLogIndex func() uint64
+	// ListFences, if set, returns the fences of the abandoned writes that the leaf has forwarded.
+	ListFences func() []protocol.Fence
 	// GetUpstream returns a zero key while the leaf has no subscription.
 	GetUpstream func() identity.Key
 	Logger      *slog.Logger
@@ -45,7 +47,8 @@ type Outbox struct {
 func Start(config Config) *Outbox {
 	o := &Outbox{config: config, signer: queued.NewSigner(config.LeafKey), handlers: config.Transport.NewHandlerGroup()}
 	o.uploader = NewUploader(UploaderConfig{
-		Store: config.Store, LeafKey: config.LeafKey, GetName: o.getName, Logger: config.Logger,
+		Store: config.Store, ClusterID: config.ClusterID, LeafKey: config.LeafKey, GetName: o.getName,
+		Logger:   config.Logger,
 		IsOnline: func() bool { return !config.GetUpstream().IsZero() },
 		Upload:   newUploadFunc(config.Transport, config.GetUpstream),
 	})
@@ -90,6 +93,9 @@ func (o *Outbox) ListWarnings() (warnings []string) {
 // Queue queues txn for a caller that has the leaf's own key and grants. requestName may be empty.
 func (o *Outbox) Queue(ctx context.Context, txn *protocol.Txn, requestName string) (queued.Position, error) {
 	writes := []queued.Write{queued.NewWrite(txn, requestName, time.Now().UnixMilli())}
+	if o.config.ListFences != nil {
+		writes[0].Fences = o.signer.SignFences(o.config.ListFences())
+	}
 	return o.appendWrites(ctx, o.signer.GetKey(), writes, func(batch *queued.Batch) error {
 		o.signer.Sign(batch)
 		return nil
@@ -129,7 +135,7 @@ func checkWrites(access *kv.Access, writes []queued.Write) error {
 		if err := kv.Validate(request, protocol.DefaultMaxRequestBytes); err != nil {
 			return err
 		}
-		if _, err := protocol.ParseRequestName(request.ID.Name); err != nil {
+		if err := checkRequestName(request.ID.Name); err != nil {
 			return err
 		}
 		if err := access.Authorize(request); err != nil {
@@ -137,6 +143,18 @@ func checkWrites(access *kv.Access, writes []queued.Write) error {
 		}
 	}
 	return nil
+}
+
+// checkRequestName refuses a short window. The leaf may be offline for longer, and the cluster could then not tell a
+// first attempt from the repetition of a write that has applied.
+func checkRequestName(name string) error {
+	parsed, err := protocol.ParseRequestName(name)
+	if err == nil && parsed.Window != 0 && parsed.Window < protocol.MaxRequestWindow {
+		return protocol.Errorf(protocol.CodeInvalidArgument,
+			"request ID %q has a window of %v, which can end before a queued write is uploaded; "+
+				"give a write that may be queued a UUIDv7 or a sequence ID", name, parsed.Window)
+	}
+	return err
 }
 
 // Flush waits until each write that is queued now has applied or is rejected. It passes report the status meanwhile,
@@ -150,6 +168,7 @@ func (o *Outbox) Flush(ctx context.Context, report func(queued.Status) error) er
 	for {
 		_, changed := store.GetStatus()
 		if resolved, _ := store.GetPositions(); resolved.Compare(last) >= 0 {
+			_ = store.SaveProgress() // or after a crash, an export would list the flushed writes as unknown
 			return nil
 		}
 		select {

@@ -12,11 +12,13 @@ import (
 
 // The directory of an outbox holds these files, whose names begin with a position as queued.Position prints it:
 //
-//	EPOCH.SEQUENCE.queue     a segment: the records of one epoch, from that sequence on; an empty one seals the epoch
-//	EPOCH.SEQUENCE.rejected  one record, whose entry has one write and its refusal
-//	EPOCH.SEQUENCE.damaged   a segment that has lost a write; only an operator deletes it
-//	progress                 epoch number | sequence of the last resolved write | highest epoch number | CRC32C
-//	confirmed                epoch number (8) | sequence (8) of the last write that a caller may know as queued | CRC32C
+//	EPOCH.FIRST.queue            a segment: the records of one epoch, from that sequence on; an empty one seals it
+//	EPOCH.FIRST[-LAST].rejected  a record with one write and its refusal for each of those sequences
+//	EPOCH.FIRST[-LAST].foreign   a segment from another directory, whose writes are rejected as unknown
+//	*.damaged                    a segment that has lost a write; only an operator deletes it
+//	progress   epoch number | sequence of the last resolved write | highest epoch number | [log index | nonce] | CRC32C
+//	confirmed  epoch number (8) | sequence (8) | nonce (8) of the last write that a caller may know as queued | CRC32C
+//	sent       epoch number | sequence of the last write that was uploaded | CRC32C
 //
 //	record: magic (4) | length of the entry (4, little-endian) | entry | CRC32C of the record's offset and the entry
 //
@@ -25,12 +27,17 @@ import (
 const (
 	segmentSuffix  = ".queue"
 	rejectedSuffix = ".rejected"
+	foreignSuffix  = ".foreign"
 	damagedSuffix  = ".damaged"
 	progressName   = "progress"
 	confirmedName  = "confirmed"
+	sentName       = "sent"
 
 	recordMagic       = "PLQ\x01"
 	recordHeaderBytes = len(recordMagic) + 4
+
+	// maxListedWrites is above the writes of a segment, and bounds the memory for a missing range.
+	maxListedWrites = 4096
 )
 
 func makeFileName(position queued.Position, suffix string) string { return position.String() + suffix }
@@ -95,6 +102,14 @@ func decodeRecords(content []byte) (entries []queued.Entry, trailingBytes int) {
 	return entries, trailingBytes
 }
 
+// findLastSequence returns 0 if there is no entry.
+func findLastSequence(entries []queued.Entry) (sequence uint64) {
+	for _, entry := range entries {
+		sequence = max(sequence, entry.GetPosition(len(entry.Writes)-1).Sequence)
+	}
+	return sequence
+}
+
 // segment describes one file of pending writes.
 type segment struct {
 	first queued.Position
@@ -102,8 +117,17 @@ type segment struct {
 	lastSequence uint64
 	// sizeBytes covers only synced records, in the active segment.
 	sizeBytes int64
-	isDamaged bool
+	// isDamaged, which is valid if isRead is set, means that the file has other writes than those of the range.
+	isRead, isDamaged bool
+	// isMissing marks the first writes of an epoch if the start has found no file for them. nonce is then that of the
+	// epoch, or 0.
+	isMissing bool
+	nonce     uint64
 }
+
+func (s *segment) getName() string { return makeFileName(s.first, segmentSuffix) }
+
+func (s *segment) compareFirst(position queued.Position) int { return s.first.Compare(position) }
 
 func (s *segment) getLastPosition() queued.Position {
 	return queued.Position{EpochNumber: s.first.EpochNumber, Sequence: s.lastSequence}
@@ -126,33 +150,34 @@ func (s *segment) countWritesAfter(resolved queued.Position) uint64 {
 	return s.lastSequence + 1 - s.findSequenceAfter(resolved)
 }
 
-// listWrites returns one entry for each sequence from start through lastSequence, given the content of the file.
-// That of a write which content lacks is rejected.
-func (s *segment) listWrites(content []byte, start uint64) []queued.Entry {
+// listWrites returns one entry for each sequence from start through lastSequence, or the first maxListedWrites, given
+// the intact records of the file. That of a write which entries lack is rejected.
+func (s *segment) listWrites(entries []queued.Entry, start uint64) []queued.Entry {
 	var writes []queued.Entry
-	next := start
+	next, last := start, min(s.lastSequence, start+maxListedWrites-1)
 	addDamagedBefore := func(end uint64) {
 		for ; next < end; next++ {
 			writes = append(writes, newDamagedEntry(queued.Position{EpochNumber: s.first.EpochNumber, Sequence: next}))
 		}
 	}
-	entries, _ := decodeRecords(content)
 	for _, entry := range entries {
 		for index := range entry.Writes {
-			if sequence := entry.GetPosition(index).Sequence; sequence >= next && sequence <= s.lastSequence {
+			if sequence := entry.GetPosition(index).Sequence; sequence >= next && sequence <= last {
 				addDamagedBefore(sequence)
-				writes = append(writes, queued.Entry{Writer: entry.Writer, Batch: entry.Slice(index, index+1)})
+				write := entry
+				write.Batch = entry.Slice(index, index+1)
+				writes = append(writes, write)
 				next++
 			}
 		}
 	}
-	addDamagedBefore(s.lastSequence + 1)
+	addDamagedBefore(last + 1)
 	return writes
 }
 
 func newDamagedEntry(position queued.Position) queued.Entry {
 	return queued.Entry{
-		Refusal: newUnknownOutcome(fmt.Sprintf("write %s is damaged on the leaf's disk", position)),
+		Refusal: newUnknownOutcome(fmt.Sprintf("write %s is damaged or missing on the leaf's disk", position)),
 		Batch: queued.Batch{
 			Epoch: queued.Epoch{Number: position.EpochNumber}, FirstSequence: position.Sequence,
 			Writes: make([]queued.Write, 1),

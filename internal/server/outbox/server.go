@@ -40,6 +40,11 @@ func (o *Outbox) serveRequest(
 	if caller == nil {
 		return nil, protocol.Errorf(protocol.CodeUnavailable, "the leaf's member list lacks key %s", stream.Peer())
 	}
+	if frameType == queued.FrameList || frameType == queued.FrameFlush { // neither may overlook an added file
+		if err := o.config.Store.CheckDirectory(); err != nil {
+			return nil, err
+		}
+	}
 	switch frameType {
 	case queued.FrameQueue:
 		return nil, o.serveQueue(ctx, stream, payload)

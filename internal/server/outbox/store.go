@@ -35,6 +35,8 @@ type StoreOptions struct {
 	FS vfs.FS
 	// Directory is created by the first write.
 	Directory string
+	// ExportPath, if set, is the file of an earlier Export. It is deleted before its writes are uploaded.
+	ExportPath string
 	// LimitBytes defaults to DefaultLimitBytes.
 	LimitBytes int64
 	// SegmentBytes defaults to defaultSegmentBytes.
@@ -48,6 +50,8 @@ type StoreOptions struct {
 type progress struct {
 	// resolved is the last write that has applied or is rejected. So has every earlier one.
 	resolved queued.Position
+	// nonce is that of the epoch of resolved, or 0 if it is not known.
+	nonce uint64
 	// highestEpochNumber is the highest that this disk has used, or that the cluster has reported.
 	highestEpochNumber uint64
 	// logIndex covers every resolved write. It is saved before a rejection or the deletion of a segment, because no
@@ -64,11 +68,19 @@ type Store struct {
 	segments []*segment     // in ascending order
 	// active is the last segment while the appender may extend it, and otherwise nil.
 	active        *segment
-	rejected      map[queued.Position]int64 // the space of each file
+	rejections    []*rejection // in ascending order
+	rejectedCount uint64
+	// unlistedNames are the foreign segments that could not be renamed.
+	unlistedNames []string
+	directory     vfs.FileInfo // nil until it exists
+	sent          sentState
 	progress      progress
 	savedProgress progress
 	pendingCount  uint64
 	usedBytes     int64
+
+	failed  chan struct{}
+	failure error // is set before failed is closed
 
 	// published is read without the mutex, so that a disk which hangs delays no status.
 	published atomic.Pointer[publishedStatus]
@@ -83,7 +95,7 @@ type publishedStatus struct {
 func OpenStore(options StoreOptions) (*Store, error) {
 	options.LimitBytes = cmp.Or(options.LimitBytes, DefaultLimitBytes)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
-	s := &Store{options: options, rejected: map[queued.Position]int64{}}
+	s := &Store{options: options, failed: make(chan struct{})}
 	s.appender = appender{store: s, turn: make(chan struct{}, 1)}
 	if err := s.load(); err != nil && !errors.Is(err, errNoDirectory) {
 		return nil, fmt.Errorf("open the outbox in %s: %w", options.Directory, err)
@@ -92,89 +104,9 @@ func OpenStore(options StoreOptions) (*Store, error) {
 	return s, nil
 }
 
-var errNoDirectory = errors.New("the outbox has no directory")
-
 func (s *Store) getPath(name string) string { return s.options.FS.PathJoin(s.options.Directory, name) }
 
-func (s *Store) getSegmentPath(named *segment) string {
-	return s.getPath(makeFileName(named.first, segmentSuffix))
-}
-
-func (s *Store) load() error {
-	names, err := s.options.FS.List(s.options.Directory)
-	if errors.Is(err, fs.ErrNotExist) {
-		return errNoDirectory
-	}
-	// A killed process may have left a rejection whose directory entry is not durable.
-	if err = cmp.Or(err, disk.SyncDirectory(s.options.FS, s.options.Directory), s.loadProgress()); err != nil {
-		return err
-	}
-	for _, name := range names {
-		if err := s.loadFile(name); err != nil {
-			return err
-		}
-	}
-	slices.SortFunc(s.segments, func(a, b *segment) int { return a.first.Compare(b.first) })
-	confirmed, err := readConfirmed(s.options.FS, s.getPath(confirmedName))
-	if err != nil {
-		return err
-	}
-	for index, loaded := range s.segments {
-		if err := s.loadLastSequence(loaded, s.segments[index+1:], confirmed); err != nil {
-			return err
-		}
-		s.pendingCount += loaded.countWritesAfter(s.progress.resolved)
-		s.progress.highestEpochNumber = max(s.progress.highestEpochNumber, loaded.first.EpochNumber)
-	}
-	s.progress.highestEpochNumber = max(
-		s.progress.highestEpochNumber, s.progress.resolved.EpochNumber, confirmed.EpochNumber)
-	s.sealEpochsLocked()
-	return s.deleteResolvedSegmentsLocked()
-}
-
-func (s *Store) loadFile(name string) error {
-	first, isSegment := parseFileName(name, segmentSuffix)
-	position, isRejected := parseFileName(name, rejectedSuffix)
-	if !isSegment && !isRejected {
-		return nil
-	}
-	info, err := s.options.FS.Stat(s.getPath(name))
-	if err != nil {
-		return err
-	}
-	if isSegment {
-		s.segments = append(s.segments, &segment{first: first, sizeBytes: info.Size()})
-		s.usedBytes += info.Size()
-		return nil
-	}
-	s.addRejectedLocked(position, info.Size())
-	// Writes are resolved in order, so a rejection proves the progress that may not have been saved.
-	if position.Compare(s.progress.resolved) > 0 {
-		s.progress.resolved = position
-	}
-	return nil
-}
-
-// loadLastSequence reads only the end of an epoch with no seal, so that a long backlog does not delay the start.
-func (s *Store) loadLastSequence(loaded *segment, later []*segment, confirmed queued.Position) error {
-	if len(later) > 0 && later[0].first.EpochNumber == loaded.first.EpochNumber {
-		loaded.lastSequence = later[0].first.Sequence - 1
-		return nil
-	}
-	content, err := disk.ReadFile(s.options.FS, s.getSegmentPath(loaded))
-	entries, trailingBytes := decodeRecords(content)
-	loaded.lastSequence = loaded.first.Sequence - 1
-	for _, entry := range entries {
-		loaded.lastSequence = max(loaded.lastSequence, entry.GetPosition(len(entry.Writes)-1).Sequence)
-	}
-	if confirmed.EpochNumber == loaded.first.EpochNumber && confirmed.Sequence > loaded.lastSequence {
-		loaded.lastSequence = confirmed.Sequence // the upload rejects the damaged writes
-	} else if trailingBytes > 0 {
-		s.options.Logger.Warn("a segment of the outbox ends with an unconfirmed record, as after a power loss",
-			"file", s.getSegmentPath(loaded), "bytes", trailingBytes)
-	}
-	return err
-}
+func (s *Store) getSegmentPath(named *segment) string { return s.getPath(named.getName()) }
 
 // sealEpochsLocked ends each epoch that has pending writes with an empty segment. Its name records the last sequence,
 // so later damage to the last record is not taken for a torn write. No segment may be active.
@@ -197,14 +129,17 @@ func (s *Store) sealEpochsLocked() {
 
 // writeSeal syncs last first, because a killed process may have left a record that is not durable.
 func (s *Store) writeSeal(last, seal *segment) error {
-	file, err := s.options.FS.OpenReadWrite(s.getSegmentPath(last), vfs.WriteCategoryUnspecified)
+	if !last.isMissing {
+		file, err := s.options.FS.OpenReadWrite(s.getSegmentPath(last), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(file.SyncData(), file.Close()); err != nil {
+			return err
+		}
+	}
+	file, err := s.options.FS.Create(s.getSegmentPath(seal), vfs.WriteCategoryUnspecified)
 	if err != nil {
-		return err
-	}
-	if err := errors.Join(file.SyncData(), file.Close()); err != nil {
-		return err
-	}
-	if file, err = s.options.FS.Create(s.getSegmentPath(seal), vfs.WriteCategoryUnspecified); err != nil {
 		return err
 	}
 	return errors.Join(file.Close(), disk.SyncDirectory(s.options.FS, s.options.Directory))
@@ -223,8 +158,8 @@ func (s *Store) loadProgress() error {
 	decoder := wire.NewDecoder(encoded)
 	s.progress.resolved = queued.Position{EpochNumber: decoder.ReadUint(), Sequence: decoder.ReadUint()}
 	s.progress.highestEpochNumber = decoder.ReadUint()
-	if decoder.Len() > 0 { // version 3 stores no log index
-		s.progress.logIndex = decoder.ReadUint()
+	if decoder.Len() > 0 { // version 3 stores neither
+		s.progress.logIndex, s.progress.nonce = decoder.ReadUint(), decoder.ReadUint()
 	}
 	s.savedProgress = s.progress
 	return decoder.Finish()
@@ -234,6 +169,7 @@ func (s *Store) loadProgress() error {
 func (s *Store) SaveProgress() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	s.saveSentPositionLocked()
 	return s.saveProgressLocked()
 }
 
@@ -241,12 +177,15 @@ func (s *Store) saveProgressLocked() error {
 	if s.progress.resolved == s.savedProgress.resolved && s.progress.logIndex == s.savedProgress.logIndex {
 		return nil
 	}
+	if err := s.checkDirectoryLocked(); err != nil {
+		return err
+	}
 	if err := s.raiseFormatVersion(); err != nil {
 		return err
 	}
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
-	encoded = wire.AppendChecksum(encoded, 0)
+	encoded = wire.AppendChecksum(wire.AppendUint(encoded, s.progress.nonce), 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
 	}
@@ -276,13 +215,26 @@ func (s *Store) saveLogIndexLocked() error {
 	return s.saveProgressLocked()
 }
 
-// Close must follow the end of every other call.
+// Close waits for an Append in progress, and refuses later ones. It must follow the end of every other call.
 func (s *Store) Close() error {
+	s.appender.turn <- struct{}{}
+	defer func() { <-s.appender.turn }()
 	s.appender.closeSegment()
+	s.appender.isClosed = true
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	if s.directory == nil {
+		return nil
+	}
+	if err := s.checkDirectoryLocked(); err != nil {
+		return err
+	}
 	s.sealEpochsLocked()
-	return errors.Join(s.deleteResolvedSegmentsLocked(), s.saveProgressLocked())
+	err := errors.Join(s.deleteResolvedSegmentsLocked(), s.saveProgressLocked())
+	if s.pendingCount > 0 {
+		s.saveSentPositionLocked()
+	}
+	return err
 }
 
 // GetStatus sets the fields that describe the disk. The channel is closed when they next change.
@@ -291,11 +243,15 @@ func (s *Store) GetStatus() (_ queued.Status, changed <-chan struct{}) {
 	return published.Status, published.changed
 }
 
-func (s *Store) publishStatusLocked() {
-	status := queued.Status{
-		PendingCount: s.pendingCount, RejectedCount: uint64(len(s.rejected)),
+func (s *Store) getStatusLocked() queued.Status {
+	return queued.Status{
+		PendingCount: s.pendingCount, RejectedCount: s.rejectedCount,
 		UsedBytes: s.usedBytes, LimitBytes: s.options.LimitBytes, LogIndex: s.progress.logIndex,
 	}
+}
+
+func (s *Store) publishStatusLocked() {
+	status := s.getStatusLocked()
 	if previous := s.published.Swap(&publishedStatus{Status: status, changed: make(chan struct{})}); previous != nil {
 		close(previous.changed)
 	}
@@ -305,41 +261,76 @@ func (s *Store) publishStatusLocked() {
 func (s *Store) GetPositions() (resolved, last queued.Position) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.progress.resolved, s.getLastPositionLocked()
+}
+
+func (s *Store) getLastPositionLocked() queued.Position {
 	for _, candidate := range slices.Backward(s.segments) {
 		if candidate.countWritesAfter(s.progress.resolved) > 0 {
-			return s.progress.resolved, candidate.getLastPosition()
+			return candidate.getLastPosition()
 		}
 	}
-	return s.progress.resolved, s.progress.resolved
+	return s.progress.resolved
+}
+
+// findPendingSegmentLocked returns the first segment with a write after position, or nil.
+func (s *Store) findPendingSegmentLocked(position queued.Position) *segment {
+	for _, source := range s.segments {
+		if source.countWritesAfter(position) > 0 {
+			return source
+		}
+	}
+	return nil
 }
 
 // readPending returns the pending writes after position that the first segment with any holds, one in each entry.
 func (s *Store) readPending(position queued.Position) ([]queued.Entry, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	return s.readPendingLocked(position)
+}
+
+func (s *Store) readPendingLocked(position queued.Position) ([]queued.Entry, error) {
 	if position.Compare(s.progress.resolved) < 0 {
 		position = s.progress.resolved
 	}
-	for _, source := range s.segments {
-		if source.countWritesAfter(position) == 0 {
-			continue
-		}
-		content, err := disk.ReadFile(s.options.FS, s.getSegmentPath(source))
-		if err != nil {
-			return nil, fmt.Errorf("read the outbox: %w", err)
-		}
-		writes := source.listWrites(content, source.findSequenceAfter(position))
-		source.isDamaged = source.isDamaged || slices.ContainsFunc(writes, isRejected)
-		return writes, nil
+	source := s.findPendingSegmentLocked(position)
+	if source == nil {
+		return nil, nil
 	}
-	return nil, nil
+	entries, err := s.readSegmentLocked(source)
+	if err != nil {
+		return nil, err
+	}
+	return source.listWrites(entries, source.findSequenceAfter(position)), nil
 }
 
-func isRejected(entry queued.Entry) bool { return entry.IsRejected() }
+// readSegmentLocked returns the intact records of source, and finds out whether its file must be kept.
+func (s *Store) readSegmentLocked(source *segment) ([]queued.Entry, error) {
+	content, err := s.readFileLocked(source.getName())
+	if err != nil {
+		return nil, fmt.Errorf("read the outbox: %w", err)
+	}
+	entries, _ := decodeRecords(content)
+	var writeCount uint64
+	for _, entry := range entries {
+		if source != s.active || entry.FirstSequence <= source.lastSequence { // the appender may be ahead
+			writeCount += uint64(len(entry.Writes))
+		}
+	}
+	source.isRead = true
+	source.isDamaged = source.isDamaged || writeCount != source.countWritesAfter(queued.Position{})
+	return entries, nil
+}
 
 // ReadUpload returns the next pending writes of one epoch, one in each entry. It rejects the damaged ones before them.
+// It returns none if the next writes are a missing range.
 func (s *Store) ReadUpload() ([]queued.Entry, error) {
 	for {
+		// No write is resolved while a segment of an earlier epoch is left, which the next start would take for foreign.
+		if err := s.Resolve(nil, 0); err != nil || s.findMissingRange() != nil {
+			return nil, err
+		}
 		writes, err := s.readPending(queued.Position{})
 		if len(writes) == 0 {
 			return nil, err
@@ -347,8 +338,10 @@ func (s *Store) ReadUpload() ([]queued.Entry, error) {
 		if !writes[0].IsRejected() {
 			return writes[:countUploadWrites(writes)], nil
 		}
-		s.options.Logger.Error("a queued write is damaged; its segment is kept", "id", writes[0].GetPosition(0))
-		if err := s.Resolve(writes[:1], 0); err != nil {
+		damaged := writes[:countEqualOutcomes(writes)]
+		s.options.Logger.Error("queued writes are damaged; their segment is kept",
+			"first_id", damaged[0].GetPosition(0), "count", len(damaged))
+		if err := s.Resolve(damaged, 0); err != nil {
 			return nil, err
 		}
 	}
@@ -368,8 +361,10 @@ func countUploadWrites(writes []queued.Entry) (count int) {
 // highestEpochNumber is that of the cluster, or 0.
 func (s *Store) Resolve(writes []queued.Entry, highestEpochNumber uint64) error {
 	var err error
-	for index := 0; index < len(writes) && err == nil; index++ {
-		err = s.resolveWrite(&writes[index]) // callers can append between the syncs of two rejections
+	for len(writes) > 0 && err == nil {
+		count := countEqualOutcomes(writes)
+		err = s.resolveWrites(writes[:count]) // callers can append between the syncs of two rejections
+		writes = writes[count:]
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -380,25 +375,39 @@ func (s *Store) Resolve(writes []queued.Entry, highestEpochNumber uint64) error 
 	return errors.Join(err, s.deleteResolvedSegmentsLocked())
 }
 
-func (s *Store) resolveWrite(write *queued.Entry) error {
+// countEqualOutcomes returns how many of the first writes are all rejected, or all not.
+func countEqualOutcomes(writes []queued.Entry) (count int) {
+	for count < len(writes) && writes[count].IsRejected() == writes[0].IsRejected() {
+		count++
+	}
+	return count
+}
+
+func (s *Store) resolveWrites(writes []queued.Entry) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	position := write.GetPosition(0)
-	invariants.Assert(s.pendingCount > 0 && position.Compare(s.progress.resolved) > 0, "a write is resolved twice")
-	if write.IsRejected() {
-		if err := s.saveLogIndexLocked(); err != nil {
-			return fmt.Errorf("save the progress before the rejected write %s: %w", position, err)
-		}
-		record := encodeRecord(write, 0)
-		if err := disk.ReplaceFile(s.options.FS, s.getPath(makeFileName(position, rejectedSuffix)), record); err != nil {
-			return fmt.Errorf("keep the rejected write %s: %w", position, err)
-		}
-		s.addRejectedLocked(position, int64(len(record)))
-		defer s.publishStatusLocked() // before a flush can see the write resolved
+	if err := s.Err(); err != nil {
+		return err
 	}
-	s.progress.resolved = position
-	s.pendingCount--
+	first, last, writeCount := writes[0].GetPosition(0), writes[len(writes)-1].GetPosition(0), uint64(len(writes))
+	invariants.Assert(s.pendingCount >= writeCount && first.Compare(s.progress.resolved) > 0, "a write is resolved twice")
+	if writes[0].IsRejected() {
+		if err := s.storeRejectionLocked(first, last.Sequence, writes); err != nil {
+			return err
+		}
+		defer s.publishStatusLocked() // before a flush can see the writes resolved
+	}
+	s.advanceLocked(last, writes[0].Epoch.Nonce, writeCount)
 	return nil
+}
+
+// advanceLocked resolves writeCount pending writes through last. nonce is 0 if it is not known.
+func (s *Store) advanceLocked(last queued.Position, nonce, writeCount uint64) {
+	if nonce != 0 || last.EpochNumber != s.progress.resolved.EpochNumber {
+		s.progress.nonce = nonce
+	}
+	s.progress.resolved = last
+	s.pendingCount -= writeCount
 }
 
 // deleteResolvedSegmentsLocked needs no free space. It syncs each deletion, because a segment that returned without
@@ -406,24 +415,36 @@ func (s *Store) resolveWrite(write *queued.Entry) error {
 func (s *Store) deleteResolvedSegmentsLocked() error {
 	for len(s.segments) > 0 && s.segments[0] != s.active && s.segments[0].countWritesAfter(s.progress.resolved) == 0 {
 		oldest := s.segments[0]
-		path := s.getSegmentPath(oldest)
-		_ = s.saveLogIndexLocked() // a full disk must be freed anyway, and the uploader saves the progress later
-		var err error
-		if oldest.isDamaged {
-			err = s.options.FS.Rename(path, s.getPath(makeFileName(oldest.first, damagedSuffix)))
-		} else {
-			err = s.options.FS.Remove(path)
+		// A full disk must be freed anyway. The next start then finds a missing range, and asks the cluster about it.
+		if err := cmp.Or(s.Err(), s.saveProgressLocked()); err != nil && !disk.IsFull(err) {
+			return fmt.Errorf("save the progress of the outbox: %w", err)
 		}
-		if err == nil || errors.Is(err, fs.ErrNotExist) {
-			err = disk.SyncDirectory(s.options.FS, s.options.Directory)
-		}
-		if err != nil {
+		if err := s.deleteSegmentLocked(oldest); err != nil {
 			return fmt.Errorf("delete a segment of the outbox: %w", err)
 		}
 		s.segments = s.segments[1:]
-		s.usedBytes -= oldest.sizeBytes
+		if !oldest.isDamaged {
+			s.usedBytes -= oldest.sizeBytes
+		}
 	}
 	return nil
+}
+
+func (s *Store) deleteSegmentLocked(resolved *segment) (err error) {
+	if !resolved.isRead && resolved.sizeBytes > 0 { // an earlier start may have rejected its damaged writes
+		if _, err := s.readSegmentLocked(resolved); err != nil {
+			return err
+		}
+	}
+	if resolved.isDamaged {
+		err = s.keepAsDamaged(resolved.getName(), resolved.first.String())
+	} else {
+		err = s.options.FS.Remove(s.getSegmentPath(resolved))
+	}
+	if errors.Is(err, fs.ErrNotExist) {
+		resolved.isDamaged, err = false, s.checkDirectoryLocked()
+	}
+	return cmp.Or(err, disk.SyncDirectory(s.options.FS, s.options.Directory))
 }
 
 func newUnknownOutcome(reason string) queued.Refusal {

@@ -32,8 +32,9 @@ type UploadFunc func(ctx context.Context, upload []byte) (result []byte, err err
 
 // UploaderConfig configures an Uploader.
 type UploaderConfig struct {
-	Store   *Store
-	LeafKey identity.PrivateKey
+	Store     *Store
+	ClusterID identity.ClusterID
+	LeafKey   identity.PrivateKey
 	// GetName returns the leaf's member name, or "" while it has no member list.
 	GetName func() string
 	// IsOnline is false while Upload has no peer. The uploader then neither reads nor sends anything.
@@ -146,6 +147,9 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 	if u.GetStatus().Delay == errOffline.Error() { // this upload may wait for long at the upstream
 		u.recordDelay(nil)
 	}
+	if missing := u.config.Store.findMissingRange(); missing != nil {
+		return nil, queued.Result{}, u.checkMissingRange(ctx, name, missing)
+	}
 	if writes, err = u.config.Store.ReadUpload(); len(writes) == 0 {
 		return nil, queued.Result{}, err
 	}
@@ -157,6 +161,9 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 		batch.Writes = append(batch.Writes, writes[index].Writes[0])
 	}
 	u.replaceFormerSignatures(&batch)
+	if err := u.config.Store.recordUpload(batch.GetPosition(len(writes) - 1)); err != nil {
+		return nil, queued.Result{}, err
+	}
 	encoded, err := u.sendBatch(ctx, &batch)
 	if err != nil {
 		return nil, queued.Result{}, err

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/network/rpc"
 )
 
 const (
@@ -95,4 +96,15 @@ func (s *Service) forwardRenewal(
 		<-scanned
 		s.forward(ctx, caller, request, done)
 	}()
+}
+
+// ListUnrecordedFences returns the fences below which a write whose caller has left may still apply.
+func (s *Service) ListUnrecordedFences() []protocol.Fence {
+	if scanned := s.fence.requestScan(); scanned != nil {
+		<-scanned
+	}
+	if client, isRemote := s.forwarder.(*rpc.Client); isRemote {
+		return client.ListUnrecordedFences()
+	}
+	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -126,6 +127,11 @@ func makeOutcomeKey(scope identity.Key, name string) []byte {
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.
 func (n *namedRequests) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
+	// The caller of a queued write cannot bound its delay, so this applies the rule by which a client stops resending.
+	age := n.getWallTime().Sub(time.UnixMilli(write.queuedUnixMillis))
+	if write.queuedUnixMillis != 0 && age >= window-window/protocol.TransitDivisor {
+		return nil, newTooOldError(write, "is of a write that was queued "+age.Round(time.Second).String()+" ago")
+	}
 	owner := write.owner
 	if err := n.quotas.checkShareOfRequest(n.quotas.strings, owner, write); err != nil {
 		return nil, err
@@ -155,8 +161,9 @@ func (n *namedRequests) executeNamed(key []byte, write *Write, register func() e
 		return nil, err
 	}
 	response, err := n.execute(write)
-	// A full quota or disk passes, and the caller must then be able to use the same ID.
-	if !isFinal(err) || protocol.GetCode(err) == protocol.CodeQuotaExceeded {
+	// A full quota or disk and an embargo pass, and the caller must then be able to use the same ID.
+	refusal, isTyped := errors.AsType[*protocol.Error](err)
+	if !isFinal(err) || isTyped && (refusal.Code == protocol.CodeQuotaExceeded || refusal.IsEmbargo()) {
 		n.rollBack(start)
 		return nil, err
 	}

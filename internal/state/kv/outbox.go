@@ -30,6 +30,7 @@ type Upload struct {
 type uploadedWrite struct {
 	Write
 	isAuthentic bool
+	fences      []protocol.Fence // of the signer
 	// refusal, if not nil, is final whatever the state is.
 	refusal error
 }
@@ -46,7 +47,7 @@ func PrepareUpload(encoded []byte, clusterID identity.ClusterID, maxRequestBytes
 	}
 	for index, isAuthentic := range batch.Verify() {
 		write := &upload.writes[index]
-		write.isAuthentic = isAuthentic
+		write.isAuthentic, write.fences = isAuthentic, batch.Writes[index].VerifyFences()
 		write.refusal = write.prepare(&batch.Writes[index], maxRequestBytes, state)
 	}
 	return upload, nil
@@ -244,6 +245,10 @@ var errMayBeForgotten = protocol.Errorf(protocol.CodeUnknownOutcome,
 // evaluateWrite evaluates the write at index with the grants of its signer alone.
 func (u *uploadEvaluation) evaluateWrite(index int) (_ *protocol.Response, err error) {
 	write, source := &u.upload.writes[index], &u.upload.batch.Writes[index]
+	// The later writes of the caller may rely on these fences, so a refusal of this one does not skip them.
+	if err := u.evaluator.fences.raiseQueuedFences(source.Signer, write.fences); err != nil {
+		return nil, err
+	}
 	// An earlier outcome takes precedence over any refusal, which would claim that the write has not applied.
 	switch {
 	case u.state.mayBeForgotten(source.QueuedUnixMillis):
@@ -282,7 +287,7 @@ func classifyOutcome(response *protocol.Response, err error) (_ queued.Refusal, 
 		return describeEarlierRefusal(queued.CodeCompareFailed), nil
 	case err == nil:
 		return queued.Refusal{}, nil
-	case !isTyped || slices.Contains(delayCodes, typed.Code):
+	case !isTyped || slices.Contains(delayCodes, typed.Code) || typed.IsEmbargo():
 		return queued.Refusal{}, err
 	default:
 		return queued.Refusal{Code: typed.Code, Message: typed.Message}, nil

@@ -323,6 +323,7 @@ func TestConcurrentCallersKeepTheirOwnOrder(t *testing.T) {
 func TestRemovedLeafLeavesItsUnsentWritesInAFile(t *testing.T) {
 	runTruckScript(t, func(t *testing.T, k *truck) {
 		heal := k.goOffline()
+		time.Sleep(time.Minute) // an upload before the leaf has noticed the outage would have an unknown outcome
 		k.queueScans(2)
 		k.leaf.isLeaving.Store(true)
 		require.True(t, k.changeMembers("remove the leaf", client.MemberChange{Remove: []string{k.leaf.name}}))

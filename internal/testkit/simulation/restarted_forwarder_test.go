@@ -2,12 +2,17 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 
+	"github.com/delvane/peerlog/client"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/node"
 )
@@ -65,5 +70,53 @@ func TestAbandonedEtcdWriteCannotOverwriteOneAfterARestartOfItsNode(t *testing.T
 		restarted.replaceDisk(forwarder.copyDisk(), true)
 		restarted.restart()
 		c.requireEtcdRoute(restarted, "second")
+	})
+}
+
+func TestAbandonedEtcdWriteCannotOverwriteALaterQueuedOne(t *testing.T) {
+	requireLaterEtcdPutWins(t, membership.RoleLeaf, func(c *cluster, leaf, _ *machine) {
+		t := c.t
+		web := &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return leaf.simulated.Dial(ctx, c.network.getAddress(leaf.host)+etcdPort)
+		}}
+		defer web.CloseIdleConnections()
+		body := strings.NewReader(`{"then": [{"op": "put", "key": "app/route", "value": "second"}]}`)
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, "http://localhost/v1/enqueue", body)
+		require.NoError(t, err)
+		response, err := web.RoundTrip(request)
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, http.StatusAccepted, response.StatusCode)
+		c.requireWithin(time.Minute, "the queued put", func(ctx context.Context) error {
+			route, err := c.admin.Get(ctx, "app/route")
+			if err == nil && string(route.Value) != "second" {
+				err = fmt.Errorf("the value is %q", route.Value)
+			}
+			return err
+		})
+	})
+}
+
+func TestAbandonedWriteCannotOverwriteALaterQueuedOneOfItsClient(t *testing.T) {
+	runTruckScript(t, func(t *testing.T, k *truck) {
+		const key = leafPrefix + "state"
+		_, err := k.application.Put(t.Context(), key, nil)
+		require.NoError(t, err)
+		time.Sleep(3 * time.Second) // a new client can begin in a tunnel
+		oldLeader := k.getLeader()
+		heal := k.network.block([]*host{k.application.host}, getHosts(oldLeader))
+		ctx, cancel := context.WithTimeout(t.Context(), 50*time.Millisecond)
+		defer cancel()
+		_, err = k.application.Put(ctx, key, []byte("first"))
+		require.ErrorIs(t, err, client.ErrUnknownOutcome)
+		_, err = k.outbox.Queue(t.Context(), client.Txn{Then: []client.Op{client.OpPut(key, []byte("second"))}})
+		require.NoError(t, err)
+		require.Zero(t, k.flush().RejectedCount)
+		heal()
+		time.Sleep(3 * time.Second)
+
+		state, err := k.admin.Get(t.Context(), key)
+		require.NoError(t, err)
+		require.Equal(t, "second", string(state.Value))
 	})
 }
