@@ -60,6 +60,7 @@
 //     ErrUnavailable, whose OldestIndex is the node's next index.
 //   - If a voter has it, but node_only binds the watch to a node that lacks it, the error is ErrUnavailable, whose
 //     OldestIndex is the node's next index. If the missing range has no event for the watch, it continues.
+//   - If every voter has lost the next index before it expired, the error is ErrUnavailable with an OldestIndex too.
 //   - If the start is beyond the cluster's next index, the error is ErrFutureIndex. While the node cannot reach a
 //     quorum to tell, the watch yields nothing.
 //   - If the node is cut off or lags, and the watch cannot move, it continues. With WithProgress, its empty batches

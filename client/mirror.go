@@ -130,12 +130,16 @@ func (m *Mirror) follow(ctx context.Context) error {
 }
 
 func needsReload(err error) bool {
-	return isTemporary(err) || matchesAny(err, ErrCompacted, ErrTooLarge)
+	return isTemporary(err) || matchesAny(err, ErrCompacted, ErrTooLarge, ErrBehind)
 }
 
 // Only one goroutine at a time runs load or applyChanges, so they read logIndex without the mutex.
 func (m *Mirror) load(ctx context.Context) error {
-	page, err := m.client.List(ctx, m.keys, m.options...)
+	options := m.options
+	if m.logIndex != 0 { // with AllowOlder, any node may answer
+		options = append(slices.Clip(options), MinIndex(m.logIndex))
+	}
+	page, err := m.client.List(ctx, m.keys, options...)
 	if err != nil {
 		return err
 	}

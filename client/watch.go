@@ -87,6 +87,8 @@ type watchOptions struct {
 	cursor Cursor
 	// startsAtOldest moves StartIndex beyond the part of the log that is not retained.
 	startsAtOldest bool
+	// skipsGapsBefore is the argument of SkipGapsBefore.
+	skipsGapsBefore uint64
 	// hasEnd distinguishes ThroughIndex(0) from a watch with no end.
 	hasEnd bool
 	// yieldsPartial passes on the parts of a large transaction, instead of joining them.
@@ -122,11 +124,19 @@ func FromCursor(cursor Cursor) WatchOption {
 	}
 }
 
-// FromOldest starts at the oldest event that the log retains. A later gap is still [ErrCompacted].
+// FromOldest starts at the oldest event that the log retains, which is after any expired gap. A later gap is still
+// [ErrCompacted], also the one after the appended events that a restore has kept; see [SkipGapsBefore].
 func FromOldest() WatchOption {
 	return func(request *watchOptions) {
 		request.StartIndex, request.cursor, request.startsAtOldest = 1, Cursor{}, true
 	}
+}
+
+// SkipGapsBefore accepts the loss of the changes that the log lacks before logIndex, which is usually the
+// [Error.OldestIndex] of an [ErrCompacted]. The watch delivers what the log has before and after each such gap.
+// So a consumer continues from its stored cursor, and handles no event twice.
+func SkipGapsBefore(logIndex uint64) WatchOption {
+	return func(request *watchOptions) { request.skipsGapsBefore = logIndex }
 }
 
 // Match delivers only the keys that start with pattern, in which a * matches the rest of a segment, up to the next
@@ -259,6 +269,9 @@ func (c *Client) runWatch(ctx context.Context, request *watchOptions, yield func
 	watch := c.rpc.Watch
 	if !request.yieldsPartial {
 		watch = joinResponses(watch)
+	}
+	if request.skipsGapsBefore != 0 {
+		watch = cursor.SkipGapsBefore(watch, request.skipsGapsBefore)
 	}
 	if request.startsAtOldest {
 		watch = cursor.StartAtOldest(watch)

@@ -70,6 +70,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Voters that lag](lagging-voters.md)
 - [Late etcd calls are legal histories](late-etcd-calls.md)
 - [An outbox whose leaf is not trusted](outbox.md)
+- [The node states what kind of gap a reader has met](range-states.md)
 - [Memory and connections that one member can hold](read-memory.md)
 - [Client retries and leader following](retries.md)
 - [Only the log search concludes that a watch is compacted](watch-gaps.md)
@@ -279,6 +280,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A sole `ConsumeLog` reported another consumer](bug-consumer-conflicts-with-itself.md)
 - [`ConsumeLog` repeated the events before its start cursor](bug-consumer-forgets-start-cursor.md)
 - [After a failed commit, a handler read a value without the earlier effects](bug-consumer-reads-after-failed-commit.md)
+- [After a succession, the manual's remedy made a group repeat every effect](bug-consumer-repeats-effects-after-succession.md)
 - [A group handled events from before `Since`](bug-consumer-saves-cursor-before-since.md)
 - [A handler that read through a second client lost four of five updates](bug-consumer-second-client.md)
 - [A log consumer skipped the rest of a transaction](bug-consumer-skips-rest-of-transaction.md)
@@ -297,6 +299,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A distant client reported a minority while the majority was healthy](bug-false-minority.md)
 - [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
 - [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
+- [A start at the oldest event never reached the present](bug-from-oldest-never-reaches-present.md)
+- [A start at the oldest event omitted every restored event](bug-from-oldest-skips-restored-events.md)
 - [A node that lagged called a committed revision a future one](bug-future-revision-on-lagging-node.md)
 - [The JSON gateway made a call without its request ID](bug-gateway-drops-request-id.md)
 - [Members of a group exited on a short lack of space, or kept partitions that they could not serve](bug-group-member-stalls-or-exits.md)
@@ -323,6 +327,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`log read` stopped at a gap, and omitted the newer events](bug-log-read-stops-at-gap.md)
 - [`log read` omitted a range that it did not name](bug-log-read-unnamed-gap.md)
 - [A voter of the first release omitted member changes from a log read](bug-member-event-in-upgrade.md)
+- [A mirror with AllowOlder went back to an older state](bug-mirror-goes-back.md)
 - [A native local read missed an etcd write that its voter had answered](bug-native-read-misses-etcd-write.md)
 - [An offline truck's client could not read its own leaf](bug-offline-leaf-refused.md)
 - [An offline `log read --local` hung after a restart](bug-offline-log-read-hangs.md)
@@ -335,12 +340,14 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Paused `Observe` clients blocked the other watches of a leaf](bug-paused-observer.md)
 - [Previous values were omitted in silence](bug-previous-value-omitted.md)
 - [Large reads, slow readers and watchers exhausted a node's memory](bug-read-memory.md)
+- [A read of a lost range hung](bug-read-of-lost-range-hangs.md)
 - [A read used a whole core after its connection had ended](bug-read-spins-on-ended-connection.md)
 - [Rejected writes filled a leaf's disk](bug-rejections-fill-disk.md)
 - [Watches from an old index delayed live ones](bug-replays-delay-live-watches.md)
 - [A graceful restart of a voter dropped the replies to committed etcd writes](bug-restart-drops-etcd-replies.md)
 - [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
+- [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
@@ -392,6 +399,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A timed-out etcd Lock deleted the key of a waiting Election](bug-lock-withdraws-election-key.md)
 - [One long job key blocked its queue](bug-long-job-key-blocks-queue.md)
 - [A guarded delete in a nested transaction cancelled the claimed job](bug-nested-guard-cancels-job.md)
+- [Observe skipped leaders after an expiry](bug-observe-skips-expired-leaders.md)
 - [`Observe` skipped leaders across a snapshot install](bug-observe-skips-leaders.md)
 - [npm `etcd3`'s lock and `peerlog lock` had one holder each](bug-plain-key-lock.md)
 - [A put on a lock's key made the lock permanent](bug-put-drops-lease.md)

@@ -46,6 +46,8 @@ Without COMMAND, the events are printed, and some are repeated after a crash.`,
 	flags.DurationVar(&group.TTL, "ttl", 10*time.Second, "the time after which the others take over from this member")
 	fromIndex := flags.Uint64("from-index", 1, "the log `index` at which a new group starts")
 	startsAtOldest := flags.Bool("from-oldest", false, "start a new group at the oldest event that the log retains")
+	skipIndex := flags.Uint64("skip-gaps-before", 0,
+		"continue after the ranges that the log lacks before this `index`, which a compaction error names")
 	batchesCommits := flags.Bool("batch-commits", false, "pass later events to COMMAND while its replies commit")
 	command.MarkFlagsMutuallyExclusive("from-index", "from-oldest")
 	pattern, kinds := addPatternFlag(command), addKindFlag(command)
@@ -55,6 +57,7 @@ Without COMMAND, the events are printed, and some are repeated after a crash.`,
 			return err
 		}
 		options := []client.WatchOption{match, kinds.getOption(), client.FromIndex(*fromIndex)}
+		options = append(options, client.SkipGapsBefore(*skipIndex))
 		if *startsAtOldest {
 			options = append(options, client.FromOldest())
 		}

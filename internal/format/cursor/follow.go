@@ -2,10 +2,8 @@ package cursor
 
 import (
 	"context"
-	"errors"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
-	"github.com/delvane/peerlog/internal/format/record"
 )
 
 // WatchFunc runs a watch on a node or through a client.
@@ -65,28 +63,4 @@ func (c *counter) assignCursors(response *protocol.WatchResponse) Page {
 		}
 	}
 	return page
-}
-
-// StartAtOldest returns a watch that skips the compacted start of the log. Once it has passed a log index,
-// a gap is an error.
-func StartAtOldest(watch WatchFunc) WatchFunc {
-	return func(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
-		attempt := *request
-		for {
-			hasAdvanced := false
-			err := watch(ctx, &attempt, func(response *protocol.WatchResponse) error {
-				firstIndex := max(attempt.StartIndex, record.InitialLogIndex+1)
-				hasAdvanced = hasAdvanced || len(response.Events) > 0 || response.LogIndex >= firstIndex
-				return send(response)
-			})
-			refusal, isTyped := errors.AsType[*protocol.Error](err)
-			if hasAdvanced || !isTyped || refusal.Code != protocol.CodeCompacted || refusal.Index <= attempt.StartIndex {
-				return err
-			}
-			if attempt.EndIndex != 0 && attempt.EndIndex < refusal.Index {
-				return nil
-			}
-			attempt.StartIndex = refusal.Index
-		}
-	}
 }

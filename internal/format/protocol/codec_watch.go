@@ -33,6 +33,7 @@ const (
 	watchIgnoresMarks
 	watchFilter // version 3 from here on
 	watchClaimPrefix
+	watchStartsAtOldest // version 4 from here on
 	watchFieldsEnd
 )
 
@@ -51,7 +52,7 @@ func AppendWatchRequest(buffer []byte, request *WatchRequest) []byte {
 		bitIf(request.SinceUnixMillis != 0, watchSince)|
 		bitIf(request.IncludeMemberChanges, watchMemberChanges)|
 		bitIf(request.EndsAtOfflineGap, watchEndsAtOfflineGap)|
-		bitIf(request.IgnoresMarks, watchIgnoresMarks)|
+		bitIf(request.IgnoresMarks, watchIgnoresMarks)|bitIf(request.StartsAtOldest, watchStartsAtOldest)|
 		bitIf(!request.Filter.IsZero(), watchFilter)|bitIf(request.ClaimPrefix != "", watchClaimPrefix)|
 		bitIf(request.AllowsPartial, watchAllowsPartial))
 	buffer = wire.AppendBytes(buffer, request.Key)
@@ -87,6 +88,7 @@ func DecodeWatchRequest(encoded []byte) (*WatchRequest, error) {
 	request.IncludeMemberChanges = fields.has(watchMemberChanges)
 	request.EndsAtOfflineGap = fields.has(watchEndsAtOfflineGap)
 	request.IgnoresMarks = fields.has(watchIgnoresMarks)
+	request.StartsAtOldest = fields.has(watchStartsAtOldest)
 	if fields.has(watchSince) {
 		request.SinceUnixMillis = decoder.ReadInt()
 	}

@@ -233,6 +233,9 @@ type WatchRequest struct {
 	AllowsPartial bool
 	// EndsAtOfflineGap, of version 2, makes a node with no leader report a gap that it has yet to copy as compacted.
 	EndsAtOfflineGap bool
+	// StartsAtOldest, of version 4, makes the node refuse a start before an expired gap as compacted. While it cannot
+	// tell whether it will have the start, its responses have the log index 0.
+	StartsAtOldest bool
 	// IgnoresMarks, from version 3, means that IsStale and IsOffline matter only in the first response.
 	IgnoresMarks bool
 	// ProgressInterval, if positive, sends an empty response when idle for that long.

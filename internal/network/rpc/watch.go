@@ -244,6 +244,7 @@ func (w *watch) follow(ctx context.Context, route route, node identity.Key, retu
 
 func (w *watch) writeRequest(stream *transport.Stream, request *protocol.WatchRequest) error {
 	request.IgnoresMarks = w.progressInterval == 0 && stream.Version() >= version.V3
+	request.StartsAtOldest = request.StartsAtOldest && w.partialCount == 0 && stream.Version() >= version.V4
 	encoded := protocol.AppendWatchRequest(nil, request)
 	return errors.Join(stream.WriteFrame(protocol.FrameWatchRequest, encoded), stream.Flush())
 }
@@ -253,6 +254,8 @@ func (w *watch) decodeError(route route, node identity.Key, message []byte) erro
 	switch {
 	case err != nil:
 		return err
+	case decoded.refusal.Code == protocol.CodeUnavailable && decoded.refusal.Index != 0:
+		return decoded.refusal // every voter has denied the range
 	case decoded.refusal.Code.IsRetryable() || decoded.refusal.Code == protocol.CodeCompacted:
 		return interruption{decoded.refusal}
 	case w.client.isRefusedByFallback(route, node, decoded.refusal):
@@ -294,7 +297,7 @@ func (w *watch) deliver(node identity.Key, response *protocol.WatchResponse) err
 	response.Events, w.repeatCount = response.Events[repeatedCount:], w.repeatCount-repeatedCount
 	// A node that lags behind the previous one reports a lower index.
 	if response.LogIndex >= w.request.StartIndex {
-		w.request.StartIndex, w.partialCount = response.LogIndex+1, 0
+		w.request.StartIndex, w.request.StartsAtOldest, w.partialCount = response.LogIndex+1, false, 0
 	}
 	for index := len(response.Events) - 1; index >= 0 && response.Events[index].ModIndex > response.LogIndex; index-- {
 		w.partialCount++

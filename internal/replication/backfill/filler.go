@@ -170,6 +170,7 @@ func (f *Filler) fillGap(ctx context.Context, gap store.Gap) error {
 			return f.markUnavailable(planned)
 		}
 	}
+	f.config.Store.SetLost(gap, false)
 	if f.config.Store.ObeysFloor() && f.config.Store.GetHistoryBudget() == 0 {
 		return errNoSpace
 	}
@@ -261,6 +262,9 @@ func (f *Filler) markUnavailable(planned *plan) error {
 			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
 		return recordLostRange(f.config.Store, gap)
 	case f.config.Store.ObeysFloor():
+		// Until the policy is settled, the leader raises the floor above such a gap.
+		policy, _ := f.config.Store.GetRetentionPolicy()
+		f.config.Store.SetLost(gap, policy.IsSettled)
 		return planned.describeLoss()
 	case result == verdictUnavailable:
 		f.recheckedGaps[gap], f.recheckDelay = struct{}{}, minRecheckDelay
@@ -269,7 +273,11 @@ func (f *Filler) markUnavailable(planned *plan) error {
 		f.config.Logger.Warn("no peer offers a part of the log; reads of it fail as compacted",
 			"after_log_index", gap.After.LogIndex, "through_log_index", gap.Through.LogIndex)
 	}
-	f.config.Store.MarkUnavailable(gap.After.RaftIndex, gap.Through.RaftIndex)
+	if planned.isExpired() {
+		f.config.Store.MarkExpired(gap)
+	} else {
+		f.config.Store.MarkUnavailable(gap.After.RaftIndex, gap.Through.RaftIndex)
+	}
 	return nil
 }
 

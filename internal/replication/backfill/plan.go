@@ -185,6 +185,17 @@ func (p *plan) isDeniedByMajority() bool {
 	return denialCount > voterCount/2
 }
 
+// isExpired reports whether a complete voter lacks the start of the gap, even in a form that a leaf cannot copy.
+func (p *plan) isExpired() bool {
+	for source, reply := range p.answers {
+		hasStart := len(reply.pieces) > 0 && reply.pieces[0].afterIndex == p.gap.After.RaftIndex
+		if reply.err == nil && reply.isComplete && p.isVoter(source) && !hasStart {
+			return true
+		}
+	}
+	return false
+}
+
 func (p *plan) getVerdict() verdict {
 	switch denialCount, voterCount, hasComplete := p.countDenials(); {
 	case denialCount == voterCount && !hasComplete && !p.self.ObeysFloor():

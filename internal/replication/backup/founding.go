@@ -24,7 +24,7 @@ import (
 //
 // They hold all that a restore does, and they never enter a live log: the replica installs their result as a snapshot,
 // and keeps them as history behind an entry that counts as holding only events. So no node replays across the jump of
-// the log index, and each reader of the log finds a permanent gap there.
+// the log index, and a reader of the log finds a permanent gap there, unless no write is lost.
 type Founding struct {
 	Plan    *succession.Plan
 	Members *membership.List
@@ -142,7 +142,8 @@ func (r *Replica) stageFounding(ctx context.Context, founding *Founding) (_ []by
 		return nil, err
 	}
 	var encoded []byte
-	for _, part := range wal.EncodeEntries(append([]wal.Entry{separator}, staged.rebase.historyEntries...)) {
+	entries := append([]wal.Entry{founding.describeJump(separator, base)}, staged.rebase.historyEntries...)
+	for _, part := range wal.EncodeEntries(entries) {
 		encoded = append(encoded, part...)
 	}
 	return wire.AppendChecksum(encoded, 0), nil

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
@@ -22,7 +23,7 @@ import (
 func prepareFounding(t *testing.T, fileSystem vfs.FS, hasBackup bool) (founding Founding, events []string) {
 	members := makeSingleVoterList(t)
 	founding = Founding{
-		Plan:          &succession.Plan{Term: 5000, LogIndex: 9000},
+		Plan:          &succession.Plan{Term: 5000, LogIndex: 9000, MinLockEmbargo: time.Minute},
 		Members:       members.WithVersion(5000),
 		Base:          succession.EntryID{Term: 1, RaftIndex: 6},
 		WorkDirectory: "work",

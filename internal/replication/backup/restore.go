@@ -311,8 +311,11 @@ func (r *Replica) commitRebase(step rebaseStep, releases []record.Change) error 
 }
 
 // encodeRebaseForHistory returns batch as readers of the log see it: one log index, with the member changes.
+// It omits the puts, which only give leased keys new tokens, and which a consumer would take for new writes.
 func encodeRebaseForHistory(batch record.Batch, oldMembers *membership.List, span record.Span) []byte {
 	batch.BaseLogIndex = batch.LastLogIndex - 1
+	isPut := func(change record.Change) bool { return change.Kind == record.KindPut }
+	batch.Changes = slices.DeleteFunc(slices.Clone(batch.Changes), isPut)
 	if batch.Members != nil {
 		batch.Changes = slices.Concat(batch.Changes, record.ListMemberChanges(oldMembers, batch.Members, batch.LastLogIndex))
 	}

@@ -417,7 +417,9 @@ func (b boundService) Execute(ctx context.Context, request *protocol.Request) (*
 }
 
 func (b boundService) Watch(ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error) error {
-	if !lock.NeedsHistory(ctx) {
+	if lock.NeedsHistory(ctx) {
+		ctx = b.service.addGapSource(ctx)
+	} else {
 		// After a compaction error a lock reads its queue again, which is sooner than the backfill.
 		ctx = watch.WithoutBackfillWait(ctx)
 	}

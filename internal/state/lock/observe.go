@@ -48,7 +48,7 @@ type holderChange struct {
 }
 
 // Observe sends the holder of the lock name, each new value of that holder, and then the next holder, until ctx ends
-// or send fails. It omits a holder only if it needs events that the node's log lacks.
+// or send fails. It omits no holder: if it needs events that the log lacks, it fails with CodeCompacted.
 func Observe(
 	ctx context.Context, backend Backend, name []byte, send func(holder *record.KeyValue, logIndex uint64) error,
 ) error {
@@ -57,7 +57,7 @@ func Observe(
 	for {
 		var err error
 		change, err = observeHolder(ctx, backend, name, change, send)
-		if err != nil && protocol.GetCode(err) != protocol.CodeCompacted {
+		if err != nil {
 			return err
 		}
 	}

@@ -188,6 +188,9 @@ func (w *watcher) sendProgress() error { return w.sendResponse(nil) }
 func (w *watcher) sendResponse(events []protocol.WatchEvent) error {
 	// The cursor of a watch that starts in the future is ahead of the store, and is no progress.
 	w.sentIndex = min(w.cursor, w.hub.store.Position().LogIndex)
+	if w.isFindingOldest {
+		w.sentIndex = 0
+	}
 	err := w.send(&protocol.WatchResponse{LogIndex: w.sentIndex, Events: events})
 	if w.idleTimer != nil {
 		w.idleTimer.Reset(w.request.ProgressInterval)

@@ -31,7 +31,7 @@ func (w *watcher) findFillableGap(err error) (availableIndex uint64, isFillable 
 }
 
 // fillGap delivers the events after the cursor and before availableIndex from the gap source.
-func (w *watcher) fillGap(ctx context.Context, availableIndex uint64) error {
+func (w *watcher) fillGap(ctx context.Context, availableIndex uint64, startsAtOldest bool) error {
 	w.memory.Release() // a watcher that waits holds no memory
 	owner := getOwner(ctx)
 	if w.hub.gapSlots.Acquire(ctx, owner, 1) != nil {
@@ -41,7 +41,7 @@ func (w *watcher) fillGap(ctx context.Context, availableIndex uint64) error {
 	defer w.memory.Release()
 
 	request := *w.request
-	request.StartIndex = w.cursor + 1
+	request.StartIndex, request.StartsAtOldest = w.cursor+1, startsAtOldest
 	request.EndIndex = min(availableIndex-1, w.endIndex)
 	request.AllowsPartial = true // the source's limit for one log index may be above this node's memory
 	filler := gapFiller{watcher: w}

@@ -14,49 +14,82 @@ import (
 // CodeUnavailable, so that its client may try a node that has the index, or this one again.
 const gapTimeout = 5 * time.Second
 
-// needsKeys reports whether the watch selects changes that an events-only entry has lost.
-func (w *watcher) needsKeys() bool { return !w.request.OmitPuts || !w.request.OmitDeletes }
+// needsKeys reports whether request selects changes that an events-only entry has lost.
+func needsKeys(request *protocol.WatchRequest) bool { return !request.OmitPuts || !request.OmitDeletes }
 
-// findRaftIndex returns the Raft index from which the log continues the cursor.
-func (w *watcher) findRaftIndex(ctx context.Context) (raftIndex uint64, err error) {
-	find := w.hub.store.FindEventRaftIndex
-	if w.needsKeys() {
-		find = w.hub.store.FindRaftIndex
-	}
-	err = w.hub.runRead(ctx, func() error {
-		raftIndex, err = find(w.cursor + 1)
-		return err
-	})
-	return raftIndex, err
+// entryLocation says where the log has one log index.
+type entryLocation struct {
+	raftIndex uint64
+	// jumpEndIndex, unless 0, is the last log index of the lossless jump that the entry records.
+	jumpEndIndex uint64
 }
 
-// waitForRaftIndex is findRaftIndex that waits for the backfill. Its progress notices stay at the cursor.
-func (w *watcher) waitForRaftIndex(ctx context.Context) (uint64, error) {
+// locateEntry finds logIndex for request. Only a reader of the log passes a lossless jump: a watch of keys alone may
+// be that of a lock, whose token the jump has replaced.
+func locateEntry(state *store.Store, request *protocol.WatchRequest, logIndex uint64) (entryLocation, error) {
+	if !needsKeys(request) {
+		raftIndex, err := state.FindEventRaftIndex(logIndex)
+		return entryLocation{raftIndex: raftIndex}, err
+	}
+	raftIndex, err := state.FindRaftIndex(logIndex)
+	if err != nil && request.IncludeEvents {
+		if end, isFound := state.FindLosslessJump(logIndex); isFound {
+			return entryLocation{raftIndex: end.RaftIndex, jumpEndIndex: end.LogIndex}, nil
+		}
+	}
+	return entryLocation{raftIndex: raftIndex}, err
+}
+
+// findNextEntry returns the entry from which the log continues the cursor.
+func (w *watcher) findNextEntry(ctx context.Context) (next entryLocation, err error) {
+	err = w.hub.runRead(ctx, func() error {
+		var retainedIndex uint64
+		if w.isFindingOldest {
+			if retainedIndex, err = w.hub.store.FindRetainedStart(); err != nil {
+				return err
+			}
+		}
+		next, err = locateEntry(w.hub.store, w.request, max(w.cursor+1, retainedIndex))
+		if retainedIndex <= w.cursor+1 || protocol.GetCode(err) == protocol.CodeCompacted {
+			return err
+		}
+		return protocol.NewCompactedError(w.cursor+1, retainedIndex)
+	})
+	if gap, isGap := errors.AsType[store.PendingGapError](err); isGap && gap.IsLost && ctx.Value(gapKey{}) == nil {
+		refusal := protocol.Errorf(protocol.CodeUnavailable, "%v", gap)
+		refusal.Index = gap.LastIndex + 1
+		return entryLocation{}, refusal
+	}
+	return next, err
+}
+
+// waitForNextEntry is findNextEntry that waits for the backfill. Its progress notices stay at the cursor.
+func (w *watcher) waitForNextEntry(ctx context.Context) (entryLocation, error) {
 	timeout := time.NewTimer(gapTimeout)
 	defer timeout.Stop()
 	for {
 		changed := w.hub.store.HistoryChanged()
-		raftIndex, err := w.findRaftIndex(ctx)
+		next, err := w.findNextEntry(ctx)
 		if !errors.Is(err, store.ErrBackfillPending) {
-			return raftIndex, err
+			return next, err
 		}
 		if ctx.Value(gapKey{}) != nil {
-			return 0, protocol.NewCompactedError(w.cursor+1, w.hub.store.Position().LogIndex+1)
+			return entryLocation{}, protocol.NewCompactedError(w.cursor+1, w.hub.store.Position().LogIndex+1)
 		}
 		select {
 		case <-changed:
 		case <-w.idle:
 			if err := w.sendProgress(); err != nil {
-				return 0, err
+				return entryLocation{}, err
 			}
 		case <-timeout.C:
 			gap, hasBounds := errors.AsType[store.PendingGapError](err)
 			if hasLeader, isSet := ctx.Value(leaderCheckKey{}).(func() bool); hasBounds && isSet && !hasLeader() {
-				return 0, protocol.NewCompactedError(gap.FirstIndex, gap.LastIndex+1)
+				return entryLocation{}, protocol.NewCompactedError(gap.FirstIndex, gap.LastIndex+1)
 			}
-			return 0, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
+			return entryLocation{}, protocol.Errorf(protocol.CodeUnavailable, "%v", err)
 		case <-ctx.Done():
-			return 0, context.Cause(ctx)
+			return entryLocation{}, context.Cause(ctx)
 		}
 	}
 }
@@ -70,11 +103,15 @@ func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
 	w.hub.chunks.addUser()
 	defer w.hub.chunks.removeUser()
 	for w.cursor < targetIndex {
-		raftIndex, err := w.waitForRaftIndex(ctx)
-		if availableIndex, isFillable := w.findFillableGap(err); isFillable {
-			err = w.fillGap(ctx, availableIndex)
-		} else if err == nil {
-			err = w.replayRange(ctx, raftIndex, targetIndex)
+		next, err := w.waitForNextEntry(ctx)
+		switch availableIndex, isFillable := w.findFillableGap(err); {
+		case isFillable:
+			err = w.fillGap(ctx, availableIndex, false)
+		case err != nil:
+		case next.jumpEndIndex != 0:
+			err = w.deliver(ctx, nil, next.jumpEndIndex, false)
+		default:
+			err = w.replayRange(ctx, next.raftIndex, targetIndex)
 		}
 		if err != nil {
 			return err
@@ -90,7 +127,7 @@ func (w *watcher) replayRange(ctx context.Context, raftIndex, targetIndex uint64
 		if err != nil {
 			return err
 		}
-		if chunk == nil || chunk.baseLogIndex > w.cursor || (chunk.isEventsOnly && w.needsKeys()) {
+		if chunk == nil || chunk.baseLogIndex > w.cursor || (chunk.isEventsOnly && needsKeys(w.request)) {
 			return nil
 		}
 		events, err := chunk.selectEvents(w.request, w.cursor)

@@ -11,15 +11,30 @@ import (
 
 // FindStartIndex returns the lowest log index whose time may be at or after
 // request.SinceUnixMillis. If the node lacks that index, the search or a watch from it fails.
-//
-// Times ascend only within a clock run, so it visits the end of every run that the
-// node holds, and searches those that end late enough.
+// A result above request.EndIndex proves that the request selects nothing.
 func (h *Hub) FindStartIndex(ctx context.Context, request *protocol.WatchRequest) (uint64, error) {
 	search := timeSearch{hub: h, request: request}
 	lastIndex := h.store.Position().LogIndex
+	startIndex, err := search.findStartThrough(ctx, lastIndex)
+	if err != nil || request.EndIndex == 0 || startIndex <= request.EndIndex || startIndex > lastIndex {
+		return startIndex, err
+	}
+	// A missing index stands for its whole gap, which may begin at or before the end of the request.
+	start, err := search.probe(ctx, startIndex)
+	if err != nil || !start.isMissing {
+		return startIndex, err
+	}
+	return search.findStartThrough(ctx, request.EndIndex)
+}
+
+// findStartThrough searches the log through lastIndex. Its result is lastIndex+1, a held index, or any one of a gap.
+//
+// Times ascend only within a clock run, so it visits the end of every run that the
+// node holds, and searches those that end late enough.
+func (s timeSearch) findStartThrough(ctx context.Context, lastIndex uint64) (uint64, error) {
 	startIndex := lastIndex + 1
 	for lastIndex > record.InitialLogIndex {
-		end, err := search.probe(ctx, lastIndex)
+		end, err := s.probe(ctx, lastIndex)
 		// If the next index is not too early, nothing shows that this one is.
 		isUnbounded := startIndex == lastIndex+1
 		switch {
@@ -33,16 +48,16 @@ func (h *Hub) FindStartIndex(ctx context.Context, request *protocol.WatchRequest
 			if isUnbounded {
 				startIndex = lastIndex
 			}
-			lastIndex, err = search.findIndexBeforeGap(ctx, lastIndex, end.nextIndex)
+			lastIndex, err = s.findIndexBeforeGap(ctx, lastIndex, end.nextIndex)
 		case end.UnixMillis == 0 && isUnbounded:
 			return 0, newUnknownTimeError(lastIndex)
 		case end.UnixMillis == 0:
 			return startIndex, nil
 		default:
 			runBase := min(end.ClockRunBase, lastIndex-1)
-			if end.UnixMillis >= request.SinceUnixMillis {
+			if end.UnixMillis >= s.request.SinceUnixMillis {
 				startIndex, err = findFirstIndex(runBase, lastIndex, func(logIndex uint64) (bool, error) {
-					return search.mayBeSelected(ctx, logIndex)
+					return s.mayBeSelected(ctx, logIndex)
 				})
 			}
 			lastIndex = runBase
@@ -93,15 +108,11 @@ func (s timeSearch) probe(ctx context.Context, logIndex uint64) (result probeRes
 
 func (s timeSearch) readSpan(logIndex uint64) (record.Span, error) {
 	state := s.hub.store
-	findRaftIndex := state.FindRaftIndex
-	if s.request.OmitPuts && s.request.OmitDeletes {
-		findRaftIndex = state.FindEventRaftIndex
-	}
-	raftIndex, err := findRaftIndex(logIndex)
+	location, err := locateEntry(state, s.request, logIndex)
 	if err != nil {
 		return record.Span{}, err
 	}
-	for lastIndex := state.Position().RaftIndex; raftIndex <= lastIndex; {
+	for raftIndex, lastIndex := location.raftIndex, state.Position().RaftIndex; raftIndex <= lastIndex; {
 		entries, _, err := state.ReadHistory(raftIndex, lastIndex, 1)
 		if err != nil || len(entries) == 0 {
 			return record.Span{}, err

@@ -50,6 +50,8 @@ type watcher struct {
 	cursor    uint64 // every matching event through this log index has been sent
 	sentIndex uint64 // the LogIndex of the last response
 	endIndex  uint64
+	// isFindingOldest is set until a watch with StartsAtOldest knows whether the log has its start.
+	isFindingOldest bool
 
 	memory *share.Reservation // held from the conversion of events until send returns
 	// pinnedBytes is what the events being delivered count, and neededBytes is described at errMemoryShort.
@@ -121,7 +123,7 @@ func (h *Hub) Watch(
 func (w *watcher) confirmStart(ctx context.Context) error {
 	var err error
 	if w.request.StartIndex != 0 && w.cursor < w.hub.store.Position().LogIndex {
-		_, err = w.findRaftIndex(ctx)
+		err = w.checkStart(ctx)
 	}
 	availableIndex, isFillable := w.findFillableGap(err)
 	if err != nil && !isFillable && !errors.Is(err, store.ErrBackfillPending) {
@@ -131,7 +133,22 @@ func (w *watcher) confirmStart(ctx context.Context) error {
 		return err
 	}
 	// A replay would skip the gap for an unchanged key, and so hide that a restore has discarded revisions.
-	return w.fillGap(ctx, availableIndex)
+	return w.fillGap(ctx, availableIndex, w.request.StartsAtOldest)
+}
+
+// checkStart makes a watch with StartsAtOldest wait for a pending start, because its reader would save that position.
+func (w *watcher) checkStart(ctx context.Context) error {
+	w.isFindingOldest = w.request.StartsAtOldest
+	defer func() { w.isFindingOldest = false }()
+	_, err := w.findNextEntry(ctx)
+	if !w.isFindingOldest || !errors.Is(err, store.ErrBackfillPending) {
+		return err
+	}
+	if err := w.sendProgress(); err != nil {
+		return err
+	}
+	_, err = w.waitForNextEntry(ctx)
+	return err
 }
 
 // runSubscription delivers events until the end index or until the subscription is dropped.

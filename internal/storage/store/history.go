@@ -13,9 +13,16 @@ import (
 var ErrBackfillPending = errors.New("this node is still copying that part of the log")
 
 // PendingGapError wraps ErrBackfillPending, and names the log indexes from the requested one to the end of its gap.
-type PendingGapError struct{ FirstIndex, LastIndex uint64 }
+type PendingGapError struct {
+	FirstIndex, LastIndex uint64
+	// IsLost means that no voter has the gap, so only a disk that returns can fill it.
+	IsLost bool
+}
 
 func (e PendingGapError) Error() string {
+	if e.IsLost {
+		return fmt.Sprintf("no voter has the log indexes %d to %d; see `peerlog retention show`", e.FirstIndex, e.LastIndex)
+	}
 	return fmt.Sprintf("log indexes %d to %d are not readable yet: %v", e.FirstIndex, e.LastIndex, ErrBackfillPending)
 }
 
@@ -163,7 +170,8 @@ func (s *historyManager) searchRanges(
 		if policy := s.retention.floor.getBindingPolicy(); policy != nil && logIndex <= policy.Floor.LogIndex {
 			return 0, protocol.NewCompactedError(logIndex, min(policy.Floor.LogIndex, next.LogIndex)+1)
 		}
-		return 0, PendingGapError{FirstIndex: logIndex, LastIndex: next.LogIndex}
+		isLost := s.isLost(afterIndex, next.RaftIndex)
+		return 0, PendingGapError{FirstIndex: logIndex, LastIndex: next.LogIndex, IsLost: isLost}
 	}
 	return 0, protocol.NewCompactedError(logIndex, next.LogIndex+1)
 }

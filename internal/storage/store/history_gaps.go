@@ -43,7 +43,8 @@ type backfillState struct {
 	announcedLevel budgetLevel
 	// lowestLimit is the lowest retention limit since the last one that reopened the oldest gap, or 0.
 	lowestLimit int64
-	unavailable []Gap
+	// expired is a part of unavailable.
+	unavailable, expired, lost []Gap
 }
 
 // budgetLevel says which older history the unused part of the retention limit suffices to copy.
@@ -99,7 +100,7 @@ func (s *historyManager) MarkUnavailable(afterIndex, throughIndex uint64) {
 // ClearUnavailable undoes every MarkUnavailable.
 func (s *historyManager) ClearUnavailable() {
 	s.backfill.mutex.Lock()
-	s.backfill.unavailable = nil
+	s.backfill.unavailable, s.backfill.expired = nil, nil
 	s.backfill.mutex.Unlock()
 	s.log.NotifyHistoryChanged()
 }
