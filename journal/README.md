@@ -331,6 +331,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A native local read missed an etcd write that its voter had answered](bug-native-read-misses-etcd-write.md)
 - [An offline truck's client could not read its own leaf](bug-offline-leaf-refused.md)
 - [An offline `log read --local` hung after a restart](bug-offline-log-read-hangs.md)
+- [A client of an earlier version had no tunnel to the leader](bug-older-client-has-no-tunnel.md)
 - [A client that lost its path to the leader could not write](bug-one-path-to-leader.md)
 - [A client's local reads went backwards on an online leaf](bug-online-leaf-read-backwards.md)
 - [An idle leaf confirmed queued writes after its directory was gone](bug-outbox-confirms-into-deleted-directory.md)

@@ -7,11 +7,12 @@ Area: transport
 Each leaf then checked the client against its partial list, which lacks the client's own truck.
 
 **Fix.** A client that is named after a leaf which holds all that it may read gets no other leaf, in the projection and in `MayLocate`. That rule does not depend on any other leaf's prefixes.
-For other clients, a prefix is served if a rarer leaf covers the client's part of it, the first 16 holders are examined, and rarity counts the holders of overlapping prefixes too.
+For other clients, a prefix is served if a rarer leaf covers the client's part of it, the first 16 holders are examined, and the holders of overlapping prefixes break a tie in rarity.
 Without that last change, `maps/north/` was as rare as `truck/7/`, and every other application listed truck 7.
+The first fix added those holders to the count. An independent model tester showed that two depots with `truck/` then made `truck/1/` as common as `maps/`.
 
 **Limit.** An application with another name is told from a dispatcher only by rarity, which ties in a fleet of two trucks. The application of a removed truck has no leaf, and is still listed by every leaf with a shared prefix.
 
 **Cost.** An application that is named after its leaf can no longer read from a second leaf with `--node`. A client with another name can.
 
-**Test.** `TestApplicationOfATruckLearnsOfNoOtherTruck`.
+**Tests.** `TestApplicationOfATruckLearnsOfNoOtherTruck` and `TestDepotsThatHoldEveryTruckMakeNoSharedPrefixRare`.

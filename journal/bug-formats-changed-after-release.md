@@ -20,7 +20,7 @@ Area: operation
 - The leader stores lineages, accepts an archive, and gets `SentAfter` only at cluster version 4. A mark with no lineages is compared by sequence alone, as in version 3.
 - A leaf does not know the cluster version. It uploads with lineages, and repeats the upload without them if a leader of version 3 refuses it as malformed. It then omits them for a minute.
 - A leaf raises the format version of its data directory before it writes an outbox file, because version 3 would drop the new records silently.
-- A succession keeps the cluster version of its source, so that voters of version 3 can take part during an upgrade. A standby below the cluster version is not promoted.
+- A succession keeps the cluster version of its source, so that voters of version 3 can take part during an upgrade. A standby below the cluster version is not promoted, and the leader's row in `status` warns of it.
 - Backups have format 4.
 
 | Option for the leaf | Why not |

@@ -6,6 +6,8 @@ import (
 	"fmt"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/replacement"
 	"github.com/delvane/peerlog/internal/replication/retention"
 )
@@ -50,4 +52,20 @@ func (i *instance) queryCandidateReport(
 		return retention.Report{}, fmt.Errorf("the follower has version %d, which is below the cluster version", peerVersion)
 	}
 	return report, err
+}
+
+// listOutdatedCandidates returns a warning for each follower that queryCandidateReport refuses.
+func listOutdatedCandidates(
+	members *membership.List, clusterVersion version.Protocol, getVersion func(identity.Key) version.Protocol,
+) (warnings []string) {
+	for _, follower := range members.FilterByRole(membership.RoleFollower) {
+		if !follower.IsCandidate() {
+			continue
+		}
+		if peerVersion := getVersion(follower.Key); peerVersion != 0 && peerVersion < clusterVersion {
+			warnings = append(warnings, fmt.Sprintf("%s runs version %d, and gets no vote until it is upgraded",
+				follower.Name, peerVersion))
+		}
+	}
+	return warnings
 }

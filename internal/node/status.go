@@ -199,6 +199,10 @@ func (i *instance) getReplicaStatus() Status {
 	status.Succession = i.getSuccessionStatus()
 	status.LimitWarnings = i.limits.ListWarnings(i.getOwnerName)
 	status.ConfigWarnings = i.configWarnings.list()
+	if status.IsLeader {
+		status.ConfigWarnings = slices.Concat(status.ConfigWarnings,
+			listOutdatedCandidates(i.store.Members(), status.ClusterVersion, i.transport.GetPeerVersion))
+	}
 	i.addOutboxStatus(&status)
 	if status.Feed != nil {
 		status.Upstream = formatOptionalKey(status.Feed.Upstream)

@@ -7,6 +7,9 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/backfill"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -28,6 +31,19 @@ func TestWarningOfAReadyNodeIsAProblem(t *testing.T) {
 		require.Len(t, view.ListProblems(), test.problemCount, name)
 		require.Equal(t, test.problemCount, view.CountWarnings(), name)
 	}
+}
+
+func TestStandbyBelowTheClusterVersionCausesAWarning(t *testing.T) {
+	members, err := membership.NewList([]membership.Member{
+		{Name: "voter", Key: identity.Key{1}, Role: membership.RoleVoter},
+		{Name: "depot", Key: identity.Key{2}, Role: membership.RoleFollower},
+		{Name: "standby", Key: identity.Key{3}, Role: membership.RoleFollower, FeedServer: true, StandbyVoter: true},
+	})
+	require.NoError(t, err)
+	getVersion := func(identity.Key) version.Protocol { return version.V3 }
+	require.Empty(t, listOutdatedCandidates(members, version.V3, getVersion))
+	require.Equal(t, []string{"standby runs version 3, and gets no vote until it is upgraded"},
+		listOutdatedCandidates(members, version.V4, getVersion))
 }
 
 // fullVolumeFS has a small and nearly full file system at volumePath, and a large, empty one elsewhere.

@@ -14,17 +14,17 @@ const maxExaminedHolders = 16
 // prefixRelation relates clients to the leaves whose prefixes overlap theirs, with one exception. Every truck may hold
 // maps/ and every truck's application may read it, which would relate them all. So a client skips a prefix if a
 // leaf that it gets through a rarer one holds its part of that prefix too. It keeps the leaves that have no rarer
-// prefix. Rarity counts the holders of every overlapping prefix, so maps/north/ is as common as maps/.
+// prefix. Of two with equally many holders, the rarer one overlaps fewer leaves, as truck/7/ does beside maps/north/.
 type prefixRelation struct {
-	getPrefixes  func(*membership.Member) membership.Prefixes
-	holders      *membership.HolderIndex
-	groups       []prefixGroup // parallel to holders.Groups
-	holderCounts []int         // of the overlapping prefixes, also parallel
+	getPrefixes func(*membership.Member) membership.Prefixes
+	holders     *membership.HolderIndex
+	groups      []prefixGroup // parallel to holders.Groups
+	ranks       []int64       // also parallel; the rarest prefix has the lowest
 
 	// Scratch space of addClient.
 	overlapping []int
-	// servedCounts maps a prefix to the holder count of the rarest prefix that has led the client to a leaf with it.
-	servedCounts map[string]int
+	// servedCounts maps a prefix to the rank of the rarest prefix that has led the client to a leaf with it.
+	servedCounts map[string]int64
 }
 
 // prefixGroup is what belongs to one distinct prefix of the leaves.
@@ -40,23 +40,25 @@ func newPrefixRelation(
 ) *prefixRelation {
 	r := &prefixRelation{getPrefixes: getPrefixes, holders: membership.NewHolderIndex(leaves, getPrefixes)}
 	r.groups = make([]prefixGroup, len(r.holders.Groups))
-	r.holderCounts = r.holders.CountOverlappingHolders()
-	lowestCounts := make([]int, x.list.Len()) // by entry.listIndex
+	for index, overlapCount := range r.holders.CountOverlappingHolders() {
+		r.ranks = append(r.ranks, int64(len(r.holders.Groups[index].Leaves))<<32+int64(overlapCount))
+	}
+	lowestCounts := make([]int64, x.list.Len()) // by entry.listIndex
 	for index, holders := range r.holders.Groups {
 		group := &r.groups[index]
 		for _, member := range holders.Leaves {
 			leaf := x.entries[member.Key]
 			group.allLeaves.add(leaf)
 			leaf.related = append(leaf.related, &group.keepingClients)
-			if lowest := &lowestCounts[leaf.listIndex]; *lowest == 0 || r.holderCounts[index] < *lowest {
-				*lowest = r.holderCounts[index]
+			if lowest := &lowestCounts[leaf.listIndex]; *lowest == 0 || r.ranks[index] < *lowest {
+				*lowest = r.ranks[index]
 			}
 		}
 	}
 	for index := range r.groups {
 		group := &r.groups[index]
 		for _, leaf := range group.allLeaves.entries {
-			if lowestCounts[leaf.listIndex] == r.holderCounts[index] {
+			if lowestCounts[leaf.listIndex] == r.ranks[index] {
 				group.rarestLeaves.add(leaf)
 				leaf.related = append(leaf.related, &group.skippingClients)
 			}
@@ -67,12 +69,11 @@ func newPrefixRelation(
 
 // addClient adds client to the projections of its leaves, and returns those leaves.
 func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
-	countHolders := func(index int) int { return r.holderCounts[index] }
 	r.overlapping = slices.AppendSeq(r.overlapping[:0], r.holders.FindOverlapping(r.getPrefixes(client.member)))
-	slices.SortFunc(r.overlapping, func(a, b int) int { return cmp.Or(countHolders(a)-countHolders(b), a-b) })
+	slices.SortFunc(r.overlapping, func(a, b int) int { return cmp.Or(cmp.Compare(r.ranks[a], r.ranks[b]), a-b) })
 	r.overlapping = slices.Compact(r.overlapping)
 	if r.servedCounts == nil || len(r.servedCounts) > 8 { // clearing a map takes as long as its largest size
-		r.servedCounts = map[string]int{}
+		r.servedCounts = map[string]int64{}
 	}
 	clear(r.servedCounts)
 	for _, index := range r.overlapping {
@@ -87,7 +88,7 @@ func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
 		for _, leaf := range holders.Leaves[:min(len(holders.Leaves), maxExaminedHolders)] {
 			for _, prefix := range r.getPrefixes(leaf) {
 				if _, isServed := r.servedCounts[prefix]; !isServed && prefix != holders.Prefix {
-					r.servedCounts[prefix] = r.holderCounts[index]
+					r.servedCounts[prefix] = r.ranks[index]
 				}
 			}
 		}
@@ -99,7 +100,7 @@ func (r *prefixRelation) addClient(client *entry) (leafSets []*memberSet) {
 func (r *prefixRelation) isServed(granted membership.Prefixes, index int) bool {
 	isPartServed := func(part string) bool {
 		for length := range len(part) + 1 {
-			if count, isFound := r.servedCounts[part[:length]]; isFound && count < r.holderCounts[index] {
+			if count, isFound := r.servedCounts[part[:length]]; isFound && count < r.ranks[index] {
 				return true
 			}
 		}

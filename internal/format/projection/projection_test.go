@@ -218,3 +218,10 @@ func TestApplicationOfATruckLearnsOfNoOtherTruck(t *testing.T) {
 		}
 	}
 }
+
+func TestDepotsThatHoldEveryTruckMakeNoSharedPrefixRare(t *testing.T) {
+	list := newFleet(t, 3,
+		newMember("depot-1", membership.RoleLeaf, "truck/"), newMember("depot-2", membership.RoleLeaf, "truck/"))
+	expected := slices.Concat(commonNames, []string{"truck-1", "app-1", "depot-1", "depot-2"})
+	require.Equal(t, expected, listNames(Project(list, getKey("app-1"))))
+}

@@ -32,6 +32,8 @@ type doneFunc = func(*protocol.Response, error)
 // fakeCluster has real transports and front ends on a simulated network, and one
 // shared log in place of consensus. Nodes v0 to v2 are voters, and leaf is a leaf.
 type fakeCluster struct {
+	clientVersion version.Protocol // 0 for the current one
+
 	t         *testing.T
 	network   *simnet.Network
 	clusterID identity.ClusterID
@@ -145,7 +147,7 @@ func (c *fakeCluster) newSeededClient(config rpc.Config, nodes ...*fakeNode) *rp
 	}
 	keyed, err := transport.New(transport.Config{
 		PrivateKey: c.clientKey, ClusterID: c.clusterID, Role: membership.RoleClient, Network: clientNetwork{c.network.Host("client"), c},
-		Seeds: seeds,
+		Seeds: seeds, MaxVersion: c.clientVersion,
 	})
 	require.NoError(c.t, err)
 	require.NoError(c.t, keyed.Start())

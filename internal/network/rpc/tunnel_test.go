@@ -71,6 +71,24 @@ func TestLeaderSeesTheClientBehindATunnel(t *testing.T) {
 	})
 }
 
+func TestClientOfAnEarlierVersionWritesThroughATunnel(t *testing.T) {
+	for _, clientVersion := range []version.Protocol{version.V2, version.V3} {
+		synctest.Test(t, func(t *testing.T) {
+			c := startFakeCluster(t)
+			c.clientVersion = clientVersion
+			c.update(func() { c.clusterVersion = version.V4 })
+			client := c.newClient(rpc.Config{})
+			requireSuccess(t, client, newPut("first"))
+			c.network.Partition([]string{"client"}, []string{"v0"})
+			requireSuccess(t, client, newPut("second"))
+			var caller service.Caller
+			c.update(func() { caller = c.voters[0].lastCaller })
+			require.Equal(t, clientVersion == version.V2, caller.IsVersion2)
+			require.Equal(t, []string{"first", "second"}, c.listAppliedKeys())
+		})
+	}
+}
+
 func TestOnlyAVoterMaySpeakForAMember(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := startFakeCluster(t)

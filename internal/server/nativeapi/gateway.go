@@ -62,7 +62,7 @@ func (s *Server) serveLeaf(ctx context.Context, stream *transport.Stream) {
 		_ = errors.Join(stream.WriteFrame(protocol.FrameTunnel, nil), stream.Flush()) // the leaf retries anyway
 		return
 	}
-	s.gateway.serveRequests(ctx, stream, stream.Peer())
+	s.gateway.serveRequests(ctx, stream, stream.Peer(), stream.Version())
 }
 
 func (b *gatewayBackend) GetMemory() *service.Memory { return b.memory }

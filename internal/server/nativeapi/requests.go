@@ -70,6 +70,7 @@ func (r *reply) encode(buffer []byte, readerVersion version.Protocol) (frameType
 type requestStream struct {
 	server        *Server
 	stream        *transport.Stream
+	clientVersion version.Protocol // below that of stream at the exit of an older client's tunnel
 	caller        service.Caller
 	members       memberSender
 	disconnect    func()
@@ -95,16 +96,18 @@ type requestStream struct {
 	hasWritten     bool             // since the last heartbeat check
 }
 
-func (s *Server) serveRequests(ctx context.Context, stream *transport.Stream, client identity.Key) {
+func (s *Server) serveRequests(
+	ctx context.Context, stream *transport.Stream, client identity.Key, clientVersion version.Protocol,
+) {
 	ctx, cancel := context.WithCancel(ctx)
 	r := &requestStream{
 		server: s, stream: stream, wakeWriter: make(chan struct{}, 1), wakeReader: make(chan struct{}, 1),
-		cancels: map[uint64]context.CancelFunc{}, needsView: true,
+		cancels: map[uint64]context.CancelFunc{}, needsView: true, clientVersion: clientVersion,
 		disconnect: cancel, reservation: s.getMemory().NewStreamReservation(client),
 	}
 	defer r.releaseMemory()
 	r.caller = service.Caller{Key: client, Connection: s.lastStreamNumber.Add(1)}
-	r.caller.IsVersion2 = stream.Version() < version.V3
+	r.caller.IsVersion2 = clientVersion < version.V3
 	r.members = memberSender{backend: s.backend, client: client, isVersion2: r.caller.IsVersion2}
 	s.addStream(r)
 	defer s.removeStream(r)
@@ -192,7 +195,7 @@ func (r *requestStream) submitRequest(ctx context.Context, message []byte) error
 		r.addReply(reply{callID: callID}, requestBytes, false, nil, err)
 		return nil
 	}
-	if r.stream.Version() < version.V3 {
+	if r.clientVersion < version.V3 {
 		protocol.MarkPossibleCursor(request)
 	}
 	if r.allowsEarly && request.IsWrite() {
@@ -358,7 +361,7 @@ func (r *requestStream) writeReplies(ctx context.Context) error {
 		for index, next := range replies {
 			var frameType uint8
 			next.response = r.members.fitResponse(next.response)
-			frameType, buffer = next.encode(buffer[:0], r.stream.Version())
+			frameType, buffer = next.encode(buffer[:0], r.clientVersion)
 			if err := writer.Write(frameType, nil, buffer); err != nil {
 				return err
 			}

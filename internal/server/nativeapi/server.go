@@ -54,7 +54,7 @@ type Server struct {
 func Register(t *transport.Transport, backend Backend) *Server {
 	s := &Server{backend: backend, transport: t, handlers: t.NewHandlerGroup(), streams: map[*requestStream]struct{}{}}
 	s.handlers.Handle(transport.StreamRequest, func(ctx context.Context, stream *transport.Stream) {
-		s.serveRequests(ctx, stream, stream.Peer())
+		s.serveRequests(ctx, stream, stream.Peer(), stream.Version())
 	})
 	s.handlers.Handle(transport.StreamTunnel, s.serveTunnel)
 	s.handlers.Handle(transport.StreamTunnelExit, s.serveTunnelExit)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/suspend"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
@@ -19,13 +20,15 @@ import (
 // The leader serves it as if the client had connected itself, so grants, shares, order and outcomes are the same.
 //
 //	client --StreamTunnel: leader's key, frames--> voter --StreamTunnelExit: client's key, frames--> leader
+//
+// To a leader of version 4, the voter sends the client's version after its key, if that is lower.
 
 // tunnelOpenTimeout bounds the wait for the first frame of a tunnel, and for the voter's connection to the leader.
 const tunnelOpenTimeout = 5 * time.Second
 
 // serveTunnel copies frames between a client and the leader until either stream ends. The client retries the rest.
 func (s *Server) serveTunnel(ctx context.Context, entry *transport.Stream) {
-	leader, err := readTunnelKey(ctx, entry)
+	leader, _, err := readTunnelKey(ctx, entry)
 	if err == nil && leader == s.transport.Self() {
 		s.serveLeaf(ctx, entry)
 		return
@@ -40,12 +43,17 @@ func (s *Server) serveTunnel(ctx context.Context, entry *transport.Stream) {
 		return
 	}
 	defer exit.Close()
-	if exit.Version() != entry.Version() {
+	client := entry.Peer()
+	opening := client[:]
+	switch {
+	case exit.Version() >= version.V4 && entry.Version() < exit.Version():
+		opening = append(opening, byte(entry.Version()))
+	// The fields of version 4 depend on the cluster version, which a leader of version 3 keeps at 3.
+	case exit.Version() != entry.Version() && min(exit.Version(), entry.Version()) < version.V3:
 		return // each end would encode for the wrong reader
 	}
-	client := entry.Peer()
 	s.transport.LimitInput(exit, client)
-	if errors.Join(exit.WriteFrame(protocol.FrameTunnel, client[:]), exit.Flush()) != nil {
+	if errors.Join(exit.WriteFrame(protocol.FrameTunnel, opening), exit.Flush()) != nil {
 		return
 	}
 	group, ctx := errgroup.WithContext(ctx)
@@ -92,22 +100,28 @@ func (s *Server) serveTunnelExit(ctx context.Context, stream *transport.Stream) 
 	if sender == nil || sender.Role != membership.RoleVoter {
 		return
 	}
-	client, err := readTunnelKey(ctx, stream)
+	client, clientVersion, err := readTunnelKey(ctx, stream)
 	if err == nil && members.FindByKey(client) != nil {
 		s.transport.LimitInput(stream, client)
-		s.serveRequests(ctx, stream, client)
+		s.serveRequests(ctx, stream, client, clientVersion)
 	}
 }
 
-func readTunnelKey(ctx context.Context, stream *transport.Stream) (key identity.Key, err error) {
+// readTunnelKey also returns the version of the frames that follow, which is at most that of stream.
+func readTunnelKey(ctx context.Context, stream *transport.Stream) (key identity.Key, _ version.Protocol, _ error) {
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	_ = stream.SetReadDeadline(time.Now().Add(tunnelOpenTimeout))
 	frameType, payload, err := stream.ReadFrame()
 	if err != nil {
-		return key, err
+		return key, 0, err
+	}
+	frameVersion := stream.Version()
+	if len(payload) == len(key)+1 {
+		frameVersion = max(min(version.Protocol(payload[len(key)]), frameVersion), version.OldestPeer)
+		payload = payload[:len(key)]
 	}
 	if frameType != protocol.FrameTunnel || len(payload) != len(key) {
-		return key, fmt.Errorf("a tunnel starts with %d bytes of frame type %d, expected a key", len(payload), frameType)
+		return key, 0, fmt.Errorf("a tunnel starts with %d bytes of frame type %d, expected a key", len(payload), frameType)
 	}
-	return identity.Key(payload), stream.SetReadDeadline(time.Time{})
+	return identity.Key(payload), frameVersion, stream.SetReadDeadline(time.Time{})
 }

@@ -28,28 +28,39 @@ func TestOnlyAHolderChangesTheHoldersOfTheRecoverGrant(t *testing.T) {
 	f := newFixture(t)
 	holder := membership.Member{Name: "offline", Key: identity.Key{20}, Role: membership.RoleClient, Recover: true}
 	job := membership.Member{Name: "backup-job", Key: identity.Key{21}, Role: membership.RoleClient, Admin: true}
-	authorize := func(caller identity.Key, change protocol.MemberChange) protocol.Code {
-		return protocol.GetCode(f.getAccess(caller).Authorize(makeMemberChange(change)))
+	change := func(caller identity.Key, requestID string, change protocol.MemberChange) protocol.Code {
+		defer f.commit()
+		request := makeMemberChange(change)
+		request.ID.Name = requestID
+		err := f.getAccess(caller).Authorize(request)
+		if err == nil {
+			_, err = f.evaluateAs(caller, request)
+		}
+		return protocol.GetCode(err)
 	}
-	first := protocol.MemberChange{Add: []membership.Member{holder, job}}
-	require.Zero(t, authorize(adminKey, first), "any admin names the first holder")
-	f.mustEvaluate(makeMemberChange(first))
-	f.commit()
+	for range 2 {
+		first := protocol.MemberChange{Add: []membership.Member{holder, job}}
+		require.Zero(t, change(adminKey, "first", first), "any admin names the first holder, and may retry that")
+	}
 
-	granted, revoked, rotated, second := job, holder, holder, holder
-	granted.Recover, revoked.Recover, rotated.Key = true, false, identity.Key{22}
+	granted, revoked, rotated, widened, second := job, holder, holder, holder, holder
+	granted.Recover, revoked.Recover, rotated.Key, widened.Admin = true, false, identity.Key{22}, true
 	second.Name, second.Key = "second", identity.Key{23}
-	for name, change := range map[string]protocol.MemberChange{
+	for name, denied := range map[string]protocol.MemberChange{
 		"grant":   {Update: []membership.Member{granted}},
-		"revoke":  {Update: []membership.Member{revoked}},
 		"new key": {Update: []membership.Member{rotated}},
+		"widen":   {Update: []membership.Member{widened}},
 		"add":     {Add: []membership.Member{second}},
 		"remove":  {Remove: []string{holder.Name}},
 	} {
-		require.Equal(t, protocol.CodePermissionDenied, authorize(job.Key, change), name)
-		require.Zero(t, authorize(holder.Key, change), name)
+		require.Equal(t, protocol.CodePermissionDenied, change(job.Key, "", denied), name)
+		require.Equal(t, protocol.CodePermissionDenied, change(holder.Key, "", denied), "%s by no admin", name)
 	}
-	require.Zero(t, authorize(job.Key, protocol.MemberChange{Update: []membership.Member{holder, job}}), "unchanged")
-	mixed := protocol.MemberChange{Add: []membership.Member{second}, Remove: []string{job.Name}}
-	require.Equal(t, protocol.CodePermissionDenied, authorize(holder.Key, mixed), "the holder is no admin")
+	require.Zero(t, change(job.Key, "", protocol.MemberChange{Update: []membership.Member{holder, job}}), "unchanged")
+	revocation := protocol.MemberChange{Update: []membership.Member{revoked}}
+	require.Equal(t, protocol.CodePermissionDenied, change(job.Key, "", revocation))
+	require.Zero(t, change(holder.Key, "", revocation))
+
+	require.Zero(t, change(job.Key, "", protocol.MemberChange{Update: []membership.Member{granted}}))
+	require.Zero(t, change(job.Key, "", protocol.MemberChange{Add: []membership.Member{second}}), "an admin and holder")
 }
