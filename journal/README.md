@@ -488,6 +488,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A leader of the first release accepted the removal of the only voter with the older log](bug-removal-under-released-leader.md)
 - [Storage was reopened by path, unchecked](bug-reopened-storage.md)
 - [In four cases a repair still deleted the whole damaged log](bug-repair-deletes-whole-log.md)
+- [A repair kept a foreign log that the upstream could not compare](bug-repair-keeps-uncompared-log.md)
 - [A repair deleted the intact part of a damaged log](bug-repair-loses-intact-log.md)
 - [A leaf's repair deleted the intact entries of its log](bug-repair-of-leaf-log.md)
 - [A repair never ended on a disk that the log had filled](bug-repair-without-space.md)

@@ -115,12 +115,15 @@ func (d *DataDirectory) prepareRepair(logOptions wal.Options, lacksSpace bool) e
 		return err
 	}
 	for _, name := range names {
-		if name == logName || name == stateName || isUnmovedName(name) {
+		if name == logName || name == stateName || name == unidentifiedLogName || isUnmovedName(name) {
 			continue
 		}
 		if err := d.fs.RemoveAll(d.join(replicaName, name)); err != nil {
 			return err
 		}
+	}
+	if err := d.recordUnidentifiedLog(); err != nil {
+		return err
 	}
 	return disk.SyncDirectory(d.fs, d.join(replicaName))
 }

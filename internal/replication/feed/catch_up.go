@@ -22,6 +22,9 @@ type CatchUpConfig struct {
 	// Seeds are voters, which are trusted until the store has a member list.
 	Seeds  []identity.Key
 	Logger *slog.Logger
+	// CheckFormerLog, if not nil, precedes each install with the end of the former log of a repair, which the upstream
+	// has not contradicted, or with zero. It may drop that log.
+	CheckFormerLog func(context.Context, store.Position) error
 }
 
 // CatchUp lets a voter copy committed state from another voter, outside Raft.
@@ -30,7 +33,9 @@ type CatchUp struct{ receiver *receiver }
 // NewCatchUp returns a CatchUp that is idle until Run.
 func NewCatchUp(config CatchUpConfig) *CatchUp {
 	local := &replica{log: config.Log, store: config.Store}
-	return &CatchUp{newReceiver(config.Transport, membership.RoleVoter, config.Seeds, config.Logger, local)}
+	created := newReceiver(config.Transport, membership.RoleVoter, config.Seeds, config.Logger, local)
+	created.checkFormerLog = config.CheckFormerLog
+	return &CatchUp{receiver: created}
 }
 
 // CatchUpHooks let a voter keep its marker exact. Either may be nil, and an error ends Run.

@@ -39,7 +39,7 @@ func (i *importer) applyMessage(ctx context.Context, m message) error {
 	case m.messageType == messageChunk && i.isActive():
 		return i.addChunk(m.payload)
 	case m.messageType == messageSnapshotEnd && i.isActive() && i.staged.IsComplete():
-		return i.installSnapshot()
+		return i.installSnapshot(ctx)
 	}
 	return newUnexpectedMessageError(m.messageType)
 }
@@ -77,11 +77,20 @@ func (i *importer) addChunk(payload []byte) error {
 	return nil
 }
 
-func (i *importer) installSnapshot() error {
+func (i *importer) installSnapshot(ctx context.Context) error {
 	if isRequested, err := i.requestFormerLogComparison(); isRequested || err != nil {
 		return err
 	}
 	r := i.link.receiver
+	if r.checkFormerLog != nil {
+		position, err := i.staged.FindFormerPosition()
+		if err == nil {
+			err = r.checkFormerLog(ctx, position)
+		}
+		if err != nil {
+			return i.reportError(err)
+		}
+	}
 	i.progress.setPhase(phaseInstall)
 	if err := r.replica.installSnapshot(i.staged); err != nil {
 		return i.reportError(err)

@@ -17,6 +17,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 const (
@@ -91,6 +92,8 @@ type receiver struct {
 	hasFilledDisk    bool
 	checkFullDisk    func(context.Context) error
 	findLANUpstreams func(context.Context) []identity.Key
+	// See CatchUpConfig.
+	checkFormerLog func(context.Context, store.Position) error
 	// spaceRetryDelay is the last backoff of waitForSnapshotSpace.
 	spaceRetryDelay time.Duration
 
