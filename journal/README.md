@@ -541,6 +541,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backup by an older command lost the state that it did not know](bug-old-command-takes-backup.md)
 - [Three recoveries that ended with no working cluster](bug-recover-cannot-be-repeated.md)
 - [`recover --from` dropped events that a running node held](bug-recover-from-backup-drops-events.md)
+- [`recover --from` retired voters that could not read the backup](bug-recover-sends-backup-to-old-voter.md)
 - [`recover` retired a cluster that lacked the space to continue](bug-recover-without-space.md)
 - [The first release restores a backup that its voters cannot read](bug-restore-by-first-release.md)
 - [A restore took a conditional put for a lock](bug-restore-deletes-conditional-put.md)
@@ -559,6 +560,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`restore --from-node` failed without the client's key file](bug-restore-needs-unused-key.md)
 - [A removed voter is restored although a node of the first release has later writes](bug-restore-of-removed-voter.md)
 - [The generation of a volume does not follow its files](bug-restore-of-volume-files.md)
+- [`restore --from-node` omitted a survivor's last writes](bug-restore-omits-last-writes.md)
 - [A restore that was copied over old data left every voter waiting](bug-restore-over-old-data.md)
 - [`restore --from` readmitted a key whose revocation a running node held](bug-restore-overlooks-newer-members.md)
 - [`restore --from` overlooked a retired voter](bug-restore-overlooks-retired-voter.md)

@@ -19,6 +19,7 @@ import (
 	"github.com/delvane/peerlog/internal/replication/archive"
 	"github.com/delvane/peerlog/internal/replication/backup"
 	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 type restoreOptions struct {
@@ -282,6 +283,9 @@ func loadRestoreSource(
 			return loadDamagedSurvivor(ctx, options, destination, workDirectory, result, progress)
 		}
 		return useStoppedNode(options.nodeConfigPath, func(survivor *backup.Replica, config *node.Config) error {
+			if node.IsBehindMarker(config, survivor.Log) {
+				return fmt.Errorf("%w: the log ends before the entry in the node's marker", wal.ErrCorrupt)
+			}
 			return copySurvivor(ctx, options, destination, survivor, config, result, progress)
 		})
 	}
@@ -306,7 +310,7 @@ func copySurvivor(
 	}
 	if !options.ignoresOtherSurvivors {
 		progress.setStage("comparing the logs of the other survivors")
-		if result.Survivors, err = compareSurvivors(ctx, config, survivor); err != nil {
+		if result.Survivors, err = compareSurvivors(ctx, options, config, survivor); err != nil {
 			return err
 		}
 	}

@@ -56,6 +56,8 @@ func compareLogEnds(a, b logEnd) int {
 type survivorComparison struct {
 	Compared    []string `json:"compared"`
 	NotCompared []string `json:"not_compared"`
+	// LaterMembersVersion is set if the admin's client has seen a list that no compared node has.
+	LaterMembersVersion uint64 `json:"later_members_version,omitempty"`
 
 	// longest is the running node whose log reaches furthest back, or nil.
 	longest *logEnd
@@ -75,12 +77,19 @@ func (c *survivorComparison) formatReport() string {
 			"If one still has its data, start it with this release and restore again, because it may have more writes.\n",
 			strings.Join(c.NotCompared, ", "))
 	}
+	if c != nil && c.LaterMembersVersion > 0 {
+		fmt.Fprintf(&text, "This client has seen version %d of the member list, which the node lacks, so the writes "+
+			"since then may be lost.\nIf a follower was added meanwhile, add it to this client's seeds and restore again.\n",
+			c.LaterMembersVersion)
+	}
 	return text.String()
 }
 
 // compareSurvivors fails if a running voter or follower has a newer log than survivor.
 // It connects with the key of config, whose node must be stopped.
-func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup.Replica) (*survivorComparison, error) {
+func compareSurvivors(
+	ctx context.Context, options *restoreOptions, config *node.Config, survivor *backup.Replica,
+) (*survivorComparison, error) {
 	members, err := survivor.ReadNewestMembers()
 	if err != nil {
 		return nil, err
@@ -95,6 +104,7 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 		return nil, err
 	}
 	addKnownSeeds(&clientConfig, members)
+	seenVersion := addAdminSeeds(&clientConfig, options.clientConfigPath)
 	keyed, _, err := startClientTransport(clientConfig)
 	if err != nil {
 		return nil, err
@@ -119,6 +129,9 @@ func compareSurvivors(ctx context.Context, config *node.Config, survivor *backup
 	own.index, own.term = survivor.Log.Last()
 	newest := own
 	comparison := &survivorComparison{Compared: []string{}, NotCompared: []string{}}
+	if seenVersion > members.Version() {
+		comparison.LaterMembersVersion = seenVersion
+	}
 	for index, end := range ends {
 		if end != nil && compareLogEnds(*end, own) > 0 && compareLogEnds(*end, newest) > 0 {
 			newest = *end
@@ -239,6 +252,27 @@ func newLogEnd(name string, status *node.Status) *logEnd {
 		end.logIndex = status.LogIndex
 	}
 	return end
+}
+
+// addAdminSeeds adds the voters and followers of the admin's configuration, if there is one, to config. It returns the
+// newest version of the member list that the admin's client has seen, or 0.
+func addAdminSeeds(config *client.Config, adminConfigPath string) (seenVersion uint64) {
+	admin, err := loadClientConfig(adminConfigPath)
+	if err != nil || admin.ClusterID != config.ClusterID {
+		return 0
+	}
+	for _, seed := range admin.Seeds {
+		isKnown := slices.ContainsFunc(config.Seeds, func(known client.Seed) bool { return known.Key == seed.Key })
+		if !isKnown && seed.Role.IsFullReplica() {
+			config.Seeds = append(config.Seeds, seed)
+		}
+	}
+	keyed, _, err := startClientTransport(admin)
+	if err != nil { // its key may be absent on the survivor's machine
+		return 0
+	}
+	defer keyed.Close()
+	return keyed.GetListedVersion()
 }
 
 // queryRelayMembers returns the newest of known and the relays' lists, which name the nodes that were added while the

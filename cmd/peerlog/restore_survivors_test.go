@@ -213,7 +213,7 @@ func TestRestoreRefusesAGapThatBeginsBeforeTheLastRestore(t *testing.T) {
 	stopFollower()
 
 	checkSurvivor := func(survivor *backup.Replica, config *node.Config) error {
-		comparison, err := compareSurvivors(t.Context(), config, survivor)
+		comparison, err := compareSurvivors(t.Context(), &restoreOptions{}, config, survivor)
 		require.NoError(t, err)
 		checkRanges := func(ranges ...backup.IndexRange) error {
 			ranges = append(ranges, backup.IndexRange{First: result.LogIndex, Last: result.LogIndex})

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"path/filepath"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -218,8 +217,7 @@ func (p *process) loadIdentity() (err error) {
 		} else if err != nil {
 			return fmt.Errorf("create the default directory of marker_file: %w", err)
 		}
-		firstKey := p.privateKey.GetFirstKey()
-		config.MarkerFile = filepath.Join(directory, fmt.Sprintf("%s-%s.marker", config.ClusterID, firstKey))
+		config.MarkerFile = getDefaultMarkerPath(directory, config.ClusterID, p.privateKey.GetFirstKey())
 	}
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -63,7 +64,14 @@ type Summary struct {
 	members       *membership.List
 	foundingIndex uint64
 	// eventsOffset is the size of the file before its events section, or 0 if it has none.
-	eventsOffset int64
+	eventsOffset   int64
+	fileVersion    byte
+	clusterVersion version.Protocol
+}
+
+// GetVersions returns the lowest protocol version that reads the file, and the cluster version of its state.
+func (s Summary) GetVersions() (reader, cluster version.Protocol) {
+	return version.Protocol(s.fileVersion), s.clusterVersion
 }
 
 // GetStateBytes returns the part of Bytes that holds the state.
@@ -86,6 +94,7 @@ func (s *chunkSequence) add(chunk []byte) error {
 		return fmt.Errorf("%w: chunk %d covers only the prefixes %q", ErrInvalid, info.Number, info.Filter.Prefixes)
 	}
 	info.FoundingIndex = cmp.Or(info.FoundingIndex, s.last.FoundingIndex)
+	info.ClusterVersion = cmp.Or(info.ClusterVersion, s.last.ClusterVersion)
 	s.last = info
 	return nil
 }
@@ -120,7 +129,7 @@ func (c *fileContent) endChunks() error {
 
 func (c *fileContent) summarize(checksum []byte) (Summary, error) {
 	position, err := c.chunks.finish()
-	c.summary.CommittedLogIndex = position.LogIndex
+	c.summary.CommittedLogIndex, c.summary.clusterVersion = position.LogIndex, c.chunks.last.ClusterVersion
 	if err == nil && c.events != nil {
 		position = c.events.snapshot // the tail has advanced it
 		c.summary.Events, err = c.events.finish()
@@ -152,6 +161,7 @@ func newFileWriterWithFlags(
 	output io.Writer, clusterID identity.ClusterID, now time.Time, flags byte,
 ) (*fileWriter, error) {
 	summary := Summary{ClusterID: clusterID, CreationTime: time.Unix(now.Unix(), 0).UTC()}
+	summary.fileVersion = currentFileVersion
 	w := &fileWriter{fileContent: fileContent{digest: sha256.New(), summary: summary}, output: output}
 	header := append(append([]byte(fileMagic), currentFileVersion|flags), clusterID[:]...)
 	return w, w.write(binary.LittleEndian.AppendUint64(header, uint64(now.Unix())))
@@ -250,6 +260,7 @@ func (r *fileReader) readHeader() error {
 	case err != nil:
 		return err
 	}
+	r.summary.fileVersion = fields[0] &^ (omitsEventsFlag | hasTailFlag)
 	switch fields[0] {
 	case versionWithoutEvents, versionWithFlags | omitsEventsFlag, currentFileVersion | omitsEventsFlag:
 	case versionWithEvents, versionWithFlags, currentFileVersion:
@@ -258,7 +269,7 @@ func (r *fileReader) readHeader() error {
 		r.hasEvents, r.hasTail = true, true
 	default:
 		return fmt.Errorf("%w: the file has format version %d; this release reads versions 1 to %d",
-			ErrInvalid, fields[0]&^(omitsEventsFlag|hasTailFlag), currentFileVersion)
+			ErrInvalid, r.summary.fileVersion, currentFileVersion)
 	}
 	fields = fields[1+copy(r.summary.ClusterID[:], fields[1:]):]
 	r.summary.CreationTime = time.Unix(int64(binary.LittleEndian.Uint64(fields)), 0).UTC()

@@ -57,8 +57,8 @@ func decodeClusterVersion(value []byte) (clusterVersionRecord, error) {
 	return decoded, decoder.Err()
 }
 
-// findFoundingIndex returns 0 if c has no value of clusterVersionKey.
-func (c *chunk) findFoundingIndex() (uint64, error) {
+// findClusterVersion returns zero if c has no value of clusterVersionKey.
+func (c *chunk) findClusterVersion() (clusterVersionRecord, error) {
 	for index := range c.changes {
 		change := &c.changes[index]
 		if change.Kind != record.KindSystemPut || !bytes.Equal(change.Key, clusterVersionKey) || isValueOmitted(change) {
@@ -70,11 +70,11 @@ func (c *chunk) findFoundingIndex() (uint64, error) {
 			decoded, err = decodeClusterVersion(value)
 		}
 		if err != nil {
-			return 0, fmt.Errorf("%w: decode the cluster version: %w", ErrInvalidSnapshot, err)
+			return clusterVersionRecord{}, fmt.Errorf("%w: decode the cluster version: %w", ErrInvalidSnapshot, err)
 		}
-		return decoded.foundingIndex, nil
+		return decoded, nil
 	}
-	return 0, nil
+	return clusterVersionRecord{}, nil
 }
 
 func (s *Store) loadClusterVersion() error {

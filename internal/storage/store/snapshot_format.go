@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/record"
@@ -203,8 +204,9 @@ type ChunkInfo struct {
 	Members               *membership.List
 	Filter                Filter
 	DoneBytes, TotalBytes int64
-	// FoundingIndex is 0 unless this chunk sets the result of Store.FoundingIndex.
-	FoundingIndex uint64
+	// FoundingIndex and ClusterVersion are 0 unless this chunk sets the results of those methods of Store.
+	FoundingIndex  uint64
+	ClusterVersion version.Protocol
 }
 
 // InspectChunk verifies a chunk without a store, as for a backup.
@@ -214,10 +216,11 @@ func InspectChunk(data []byte) (ChunkInfo, error) {
 		return ChunkInfo{}, err
 	}
 	p := &c.progress
-	foundingIndex, err := c.findFoundingIndex()
+	stored, err := c.findClusterVersion()
 	return ChunkInfo{
 		Number: p.chunkCount, IsLast: p.phase == phaseComplete, Position: p.state.Position, Members: p.state.Members,
-		Filter: p.state.Filter, DoneBytes: p.doneBytes, TotalBytes: p.totalBytes, FoundingIndex: foundingIndex,
+		Filter: p.state.Filter, DoneBytes: p.doneBytes, TotalBytes: p.totalBytes,
+		FoundingIndex: stored.foundingIndex, ClusterVersion: stored.version,
 	}, err
 }
 

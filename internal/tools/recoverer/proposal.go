@@ -142,7 +142,11 @@ func (p *proposer) chooseSource() error {
 			return fmt.Errorf("the backup is of cluster %s, and the nodes are in %s",
 				summary.ClusterID, survey.ClusterID)
 		}
-		p.plan.Backup, p.plan.BackupHolder = summary.GetEnd(), p.chooseBackupHolder()
+		readers, err := p.listBackupReaders(summary.GetVersions())
+		if err != nil {
+			return err
+		}
+		p.plan.Backup, p.plan.BackupHolder = summary.GetEnd(), p.chooseBackupHolder(readers)
 		p.sourceKey, p.base = p.plan.BackupHolder, p.plan.Backup
 		p.OldLogIndex, p.CommittedLogIndex, p.MayLoseWrites = summary.LogIndex, summary.CommittedLogIndex, true
 		return nil
@@ -167,42 +171,6 @@ func (p *proposer) chooseSource() error {
 		return nil
 	}
 	return errors.New("no voter or follower that has answered holds data; pass a backup as --from")
-}
-
-// checkBackupSuccession fails if the backup is of a successor that the survey lacks. The plan would have that one's
-// parent, so none of its nodes and clients would adopt it. A backup names only the configured cluster ID, but
-// each succession raises the version of the member list by record.MinForcedTermSkip or more.
-func (p *proposer) checkBackupSuccession() error {
-	var knownVersion uint64
-	if last := p.survey.Chain.GetLast(); last != nil {
-		knownVersion = last.Term
-	}
-	for _, report := range p.survey.Reports {
-		knownVersion = max(knownVersion, report.MembersVersion)
-	}
-	if p.options.Backup == nil || p.options.Backup.GetMembers().Version() < knownVersion+record.MinForcedTermSkip {
-		return nil
-	}
-	return errors.New("the backup is of a successor cluster that neither this client nor any node that has answered " +
-		"knows, so its nodes and clients would not adopt the new one. Start one of them, or run any command of such " +
-		"a client against the voters, and run this command again. If none is left, use `peerlog restore`")
-}
-
-// chooseBackupHolder returns the participant with the most space. The holder moves its own replica aside, so one that
-// has none of the events which the backup lacks is preferred, if it has room.
-func (p *proposer) chooseBackupHolder() identity.Key {
-	isPreferred := func(key identity.Key) bool {
-		return !p.holdsMissingEvents(key) && p.checkFreeSpace(key, p.estimateBackupPeak()) == nil
-	}
-	candidates := slices.DeleteFunc(slices.Clone(p.plan.Participants), func(key identity.Key) bool {
-		return !isPreferred(key)
-	})
-	if len(candidates) == 0 {
-		candidates = p.plan.Participants
-	}
-	return slices.MaxFunc(candidates, func(a, b identity.Key) int {
-		return cmp.Compare(p.survey.Reports[a].FreeBytes, p.survey.Reports[b].FreeBytes)
-	})
 }
 
 // findCommittedLogIndex trusts each full replica whose log ends in no later term than source's, which then has every
