@@ -269,6 +269,7 @@ An entry describes the code of its time, and names any later entry that has repl
 ### Clients, reads and watches
 
 - [Cancelled etcd puts kept a node's `receive_bytes`](bug-abandoned-request-memory.md)
+- [One leader change failed writes of a backlog a minute later](bug-backlog-session-expires.md)
 - [Blocked watches delay another watch of the same member](bug-blocked-watches.md)
 - [One chunked JSON watch made a leaf refuse other calls](bug-chunked-body-reservation.md)
 - [A JSON stream kept every byte that it had sent reserved](bug-chunked-stream-reservation.md)
@@ -346,6 +347,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Rejected writes filled a leaf's disk](bug-rejections-fill-disk.md)
 - [Watches from an old index delayed live ones](bug-replays-delay-live-watches.md)
 - [A graceful restart of a voter dropped the replies to committed etcd writes](bug-restart-drops-etcd-replies.md)
+- [A restarted voter passed serializable reads to a voter that lagged](bug-restarted-voter-forwards-read.md)
 - [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
 - [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)

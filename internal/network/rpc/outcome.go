@@ -68,7 +68,7 @@ func (c *Client) handleResponseLocked(call *call, response *protocol.Response, r
 		c.floor.observeResultLocked(call, position{logIndex: response.LogIndex, raftIndex: response.RaftIndex})
 		link.recordSuccess(call)
 		if call.session != nil {
-			call.session.openingTime = 0
+			call.session.isOpenedByWrite = false
 		}
 		if call.effect == effectOnce {
 			c.writeSucceededAt = c.clock.now

@@ -2,12 +2,15 @@ package rpc_test
 
 import (
 	"context"
+	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/rpc"
 )
@@ -117,4 +120,63 @@ func TestUnknownOutcomeDoesNotHaveALaterRefusalAsItsCause(t *testing.T) {
 			require.Equal(t, expectedCode, rpc.GetCauseCode(err), "after refusal code %v", refusalCode)
 		})
 	}
+}
+
+// runBehindBacklog executes the first write of a session behind about 70 s of writes that use no session.
+// prepare returns the intercept for the writes of a session.
+func runBehindBacklog(t *testing.T, prepare func(*fakeCluster) func(*protocol.Request, doneFunc) bool) {
+	synctest.Test(t, func(t *testing.T) {
+		const writeCount = 1400
+		cluster := startFakeCluster(t)
+		cluster.update(func() { cluster.clusterVersion = version.V2 })
+		client, intercept := cluster.newClient(rpc.Config{}), prepare(cluster)
+		for _, voter := range cluster.voters {
+			cluster.network.SetBandwidth("client", voter.name, 200_000)
+			voter.setIntercept(func(request *protocol.Request, done doneFunc) bool {
+				if request.ID.Name != "" && voter.leader == voter.key {
+					done(&protocol.Response{}, nil)
+					return true
+				}
+				return request.ID.Sequence != 0 && intercept(request, done)
+			})
+		}
+		start, results := time.Now(), make(chan error, writeCount)
+		for key := range writeCount {
+			put := newPut(key, newIncompressibleValue(10_000)...)
+			put.ID.Name = strconv.Itoa(key)
+			client.Submit(t.Context(), put, func(_ *protocol.Response, err error) { results <- err })
+		}
+		requireSuccess(t, client, newPut("last", newIncompressibleValue(10_000)...))
+		require.Greater(t, time.Since(start), time.Minute)
+		for range writeCount {
+			require.NoError(t, <-results)
+		}
+	})
+}
+
+func TestSessionIsOpenedWithTheTimeOfItsFirstSend(t *testing.T) {
+	var skews []time.Duration
+	runBehindBacklog(t, func(*fakeCluster) func(*protocol.Request, doneFunc) bool {
+		return func(request *protocol.Request, _ doneFunc) bool {
+			skews = append(skews, time.Since(time.UnixMilli(int64(request.ID.SessionTime))))
+			return false
+		}
+	})
+	require.NotEmpty(t, skews)
+	require.Less(t, skews[0], 30*time.Second)
+}
+
+func TestQueuedWriteSurvivesAHandoverAndTheRefusalOfItsSession(t *testing.T) {
+	refusalCount := 0
+	runBehindBacklog(t, func(cluster *fakeCluster) func(*protocol.Request, doneFunc) bool {
+		time.AfterFunc(time.Second, func() { cluster.elect(cluster.voters[1], cluster.voters...) })
+		return func(request *protocol.Request, done doneFunc) bool {
+			if request.ID.SessionTime == 0 {
+				return false
+			}
+			refusalCount++
+			return refuseWith(protocol.CodeRequestIDExpired)(request, done)
+		}
+	})
+	require.NotZero(t, refusalCount)
 }

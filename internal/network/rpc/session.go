@@ -27,12 +27,25 @@ type session struct {
 	isFinished   []bool // of the sequences from firstPending on
 	// idleSince has no monotonic reading, because that clock can stop during sleep.
 	idleSince time.Time
-	// openingTime is RequestID.SessionTime, until a write has shown that the session is open.
-	openingTime uint64
+	// isOpenedByWrite is set for a session that the client has chosen, until a write has shown that it is open.
+	isOpenedByWrite bool
+	openingTime     uint64 // of the session's first send, or 0 before it
 }
 
 func newSession(id uint64) *session {
 	return &session{id: id, firstPending: 1, idleSince: time.Now().Round(0)}
+}
+
+// stampOpeningTime returns RequestID.SessionTime for an attempt that is being sent. A backlog can delay the first
+// attempt by more than the leader's skew limit. All attempts share the time, or a late one could reopen the session.
+func (s *session) stampOpeningTime() uint64 {
+	if !s.isOpenedByWrite {
+		return 0
+	}
+	if s.openingTime == 0 {
+		s.openingTime = uint64(time.Now().UnixMilli())
+	}
+	return s.openingTime
 }
 
 func (s *session) takeSequence() uint64 {
@@ -91,7 +104,7 @@ func (c *Client) joinSessionLocked(call *call, target *link) bool {
 	opensWithWrite := !slot.isOrdered && !slot.needsExplicitOpen && target.view.ClusterVersion >= version.V2
 	if slot.current == nil && opensWithWrite {
 		slot.current = newSession(rand.Uint64N(protocol.LeaderSessionBit-1) + 1)
-		slot.current.openingTime = uint64(time.Now().UnixMilli())
+		slot.current.isOpenedByWrite = true
 	}
 	if slot.current == nil {
 		c.openSessionLocked(slot)
@@ -114,7 +127,7 @@ func (call *call) leaveSession() {
 // a call that certainly did not apply may take a new ID.
 func (c *Client) replaceSessionLocked(call *call, refusal *protocol.Error) {
 	call.sessions.discard(call.session)
-	if call.session.openingTime != 0 {
+	if call.session.isOpenedByWrite {
 		call.sessions.needsExplicitOpen = true
 	}
 	if call.retry.isUnknown {
@@ -122,6 +135,7 @@ func (c *Client) replaceSessionLocked(call *call, refusal *protocol.Error) {
 		return
 	}
 	call.leaveSession()
+	call.retry.failingSince = c.getOutageStartLocked(call)
 	c.retryLocked(call, refusal)
 }
 

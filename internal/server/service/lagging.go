@@ -127,7 +127,11 @@ func (s *Service) shouldForwardRead(request *protocol.Request) bool {
 		// The other voter does not get HonorsCompaction. Only a local read may miss a Compact that this node lacks.
 		mustWait = request.Read.Local && s.isAheadOfStore(request.Txn)
 	}
-	return mustWait && s.isLagging() && !s.GetView().IsInMinority
+	if !mustWait || !s.isLagging() || s.GetView().IsInMinority {
+		return false
+	}
+	// GetPromisedIndex is 0 after a restart. Only a store that has caught up covers what this node showed before it.
+	return !request.Read.Local || s.checkReadable() == nil
 }
 
 func (s *Service) forwardRead(

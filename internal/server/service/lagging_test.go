@@ -2,6 +2,7 @@ package service
 
 import (
 	"context"
+	"errors"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,4 +45,39 @@ func TestLaggingVoterDoesNotReportTheCompactionOfAnotherVoter(t *testing.T) {
 	require.True(t, s.shouldForwardRead(request))
 	_, err := s.Execute(t.Context(), Caller{Key: voterKey, Forward: true}, request)
 	require.Equal(t, protocol.CodeBehind, protocol.GetCode(err), "%v", err)
+}
+
+// unreadableReplica is a voter that has not caught up since its start.
+type unreadableReplica struct{ manualReplica }
+
+func (unreadableReplica) CheckReadable() error { return errors.New("no leader") }
+
+// fixedIndexForwarder answers every request at logIndex.
+type fixedIndexForwarder struct {
+	Forwarder
+	logIndex uint64
+}
+
+func (f fixedIndexForwarder) Submit(_ context.Context, _ *protocol.Request, done func(*protocol.Response, error)) {
+	done(&protocol.Response{LogIndex: f.logIndex}, nil)
+}
+
+func TestRestartedVoterForwardsOnlyLinearizableReads(t *testing.T) {
+	config := newVoterConfig(t)
+	config.IsLagging = func() bool { return true }
+	config.GetLeader = func() (identity.Key, uint64) { return voterKey, 1 }
+	config.NewForwarder = func(*Service) Forwarder { return fixedIndexForwarder{logIndex: 100} }
+	config.Replica = unreadableReplica{}
+	s := New(config)
+	read := func(isLocal bool, atIndex uint64) error {
+		operation := protocol.Operation{Kind: protocol.OperationRange}
+		operation.Key, operation.Range = []byte("key"), &protocol.RangeOptions{AtIndex: atIndex}
+		request := &protocol.Request{Kind: protocol.KindTxn, Txn: &protocol.Txn{Then: []protocol.Operation{operation}}}
+		request.Read.Local = isLocal
+		_, err := s.Execute(t.Context(), Caller{Key: voterKey, Forward: true}, request)
+		return err
+	}
+	require.ErrorContains(t, read(true, 100), "node is not ready")
+	require.NoError(t, read(false, 0))
+	require.ErrorContains(t, read(true, 0), "node is not ready")
 }
