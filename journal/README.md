@@ -181,6 +181,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Founders of a grown cluster started a second history](bug-founder-starts-second-history.md)
 - [Founders with different member files acknowledged conflicting writes](bug-founders-with-different-members.md)
 - [A full uplink or a returning site stalled all writes](bug-full-uplink.md)
+- [The growth of a sole voter waited for a follower that nobody could reach](bug-growth-waits-for-follower.md)
 - [A voter that the quorum needed stayed on a source with a hung disk](bug-hung-copy-source.md)
 - [A leader whose disk hung in a read was never replaced](bug-hung-read-on-leader.md)
 - [An intact disk was taken for an old one](bug-intact-disk-taken-for-stale.md)

@@ -151,10 +151,14 @@ func (p *proposer) chooseSource() error {
 		p.OldLogIndex, p.CommittedLogIndex, p.MayLoseWrites = summary.LogIndex, summary.CommittedLogIndex, true
 		return nil
 	}
-	for _, key := range survey.listByAge() {
+	keys := survey.listByAge()
+	// While the voters have a leader, a follower is ahead of them only because it has answered later.
+	newestVoter := slices.IndexFunc(keys, p.plan.Participants.Contains)
+	isWorking := newestVoter >= 0 && survey.Reports[keys[newestVoter]].HasLeader
+	for _, key := range keys {
 		report := survey.Reports[key]
 		isParticipant := p.plan.Participants.Contains(key)
-		if !isParticipant && !p.isFollower(key) {
+		if !isParticipant && (isWorking || !p.isFollower(key)) {
 			continue
 		}
 		if report.LogEnd.RaftIndex == 0 {
