@@ -435,6 +435,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [After `recover --from`, a backfill never ended](bug-backfill-of-backup-range.md)
 - [After an etcd Compact, an upgrade took the log of old voters for lost](bug-compact-hides-withheld-log.md)
 - [A node ran on a copy below the mount point of its recorded volume](bug-copied-volume-label.md)
+- [Cleaning and snapshots enlarge compressible values](bug-copies-enlarge-values.md)
 - [One damaged byte cost a whole history segment](bug-damaged-history-segment.md)
 - [One flipped bit in `owner.json` stopped a node at every start](bug-damaged-owner-file.md)
 - [A dead voter blocked its own removal after a disk replacement and a raised retention](bug-dead-voter-after-new-disk.md)
@@ -497,6 +498,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A repair never ended on a disk that the log had filled](bug-repair-without-space.md)
 - [A replay outran cleaning, and the node never freed its log again](bug-replay-fills-disk.md)
 - [A restart during a salvage lost intact entries](bug-restart-during-salvage.md)
+- [A restart holds the whole log, and a burst then fills the disk](bug-restart-holds-whole-log.md)
 - [Retention drops the entries that a salvage has just copied](bug-retention-during-salvage.md)
 - [A huge `retention_bytes` disabled log holds](bug-retention-overflow.md)
 - [A rollback deleted appended events for good](bug-rollback-deletes-history.md)

@@ -27,6 +27,12 @@ const (
 // AppendBlock appends the block that holds content, with CompressionS2.
 func AppendBlock(buffer, content []byte) []byte { return CompressionS2.appendBlock(buffer, content) }
 
+// AppendValueBlock is AppendBlock with CompressionZstd, the log's densest codec. A copy of logged values with another
+// codec would exceed the space that it frees, and the estimates that come from the stored blocks.
+func AppendValueBlock(buffer, content []byte) []byte {
+	return CompressionZstd.appendBlock(buffer, content)
+}
+
 // appendBlock compresses only if that saves 1/16 or more, because every reader pays for decompression.
 func (c Compression) appendBlock(buffer, content []byte) []byte {
 	start := len(buffer)

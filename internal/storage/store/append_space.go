@@ -38,11 +38,13 @@ func (s *maintainer) WaitForAppendSpace(ctx context.Context, byteCount int64) er
 // unwrittenBytes are the earlier appends that have yet to reach the log.
 func (s *maintainer) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
 	space := s.space.GetDiskSpace()
-	// Cleaning writes nothing to a log's own file system.
-	if space.logSpace != nil || space.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
+	logSpace := space.getLogSpace()
+	// Cleaning frees a log on its own file system only while the state's has room for the copied values.
+	isCleaningBlocked := space.logSpace != nil && space.getOwnHeadroomBytes() < 0
+	if isCleaningBlocked || logSpace.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
 		return false
 	}
-	if unwrittenBytes > space.FreeBytes/freeToUnwrittenRatio {
+	if unwrittenBytes > logSpace.FreeBytes/freeToUnwrittenRatio {
 		return true // retention counts them only once they are written
 	}
 	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.

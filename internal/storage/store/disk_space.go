@@ -232,13 +232,14 @@ func (s *maintainer) reclaimSpace(ctx context.Context) error {
 		s.engine.TrimHistory(target)
 		target = s.retention.getDeletableIndex()
 	}
-	err := s.releaseLog(ctx, target)
-	fileBytes := s.engine.GetStatistics().FileBytes
-	if err == nil {
-		s.directory.NeedsSpace.Store(true)
-		err = s.engine.Maintain(ctx, 0)
-		s.directory.NeedsSpace.Store(false)
+	releaseErr := s.releaseLog(ctx, target)
+	if releaseErr != nil && !disk.IsFull(releaseErr) {
+		return releaseErr
 	}
+	fileBytes := s.engine.GetStatistics().FileBytes
+	s.directory.NeedsSpace.Store(true)
+	err := s.maintainEngine(ctx, 0)
+	s.directory.NeedsSpace.Store(false)
 	if err != nil {
 		return err
 	}
@@ -251,7 +252,7 @@ func (s *maintainer) reclaimSpace(ctx context.Context) error {
 	if !state.hasReclaimFreedSpace {
 		state.nextReclaimTime = state.nextReclaimTime.Add(minReclaimPause)
 	}
-	return nil
+	return releaseErr
 }
 
 func (s *spaceManager) allocateReserve(directory string, sizeBytes int64) error {

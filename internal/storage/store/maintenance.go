@@ -23,6 +23,9 @@ const (
 	fullDiskRetryDelay  = 5 * time.Second
 	// cleaningMonitorInterval rarely coincides with the other timers; see race.SerializeGoroutines.
 	cleaningMonitorInterval = 199 * time.Millisecond
+	passTrimInterval        = 97 * time.Millisecond
+	// retentionToHeldRatio is the retention divided by the expired log from which a start assumes that it was held.
+	retentionToHeldRatio = 16
 	// restartHoldTimeout is how long the log stays held after a restart, which forgets every hold.
 	restartHoldTimeout = 2 * time.Minute
 	// maxFreeReserveBytes caps the tenth of the disk that retention leaves free.
@@ -66,7 +69,7 @@ func (s *Store) StartMaintenance() {
 	if s.log.Size() < minLogBytesForReserve {
 		_ = s.growReserve() // a new store may close before its first round, which repeats this and reports the error
 	}
-	if s.log.Size() > s.getRetentionBytes() { // it was held before the restart
+	if s.wasLogHeld() {
 		baseIndex, _ := s.log.Base()
 		hold := s.log.Hold(baseIndex)
 		s.goroutines.Go(func() {
@@ -88,6 +91,20 @@ func (s *Store) StartMaintenance() {
 			}
 		}
 	})
+}
+
+// wasLogHeld reports whether only a hold before the start explains the size of the log. Under writes the log also
+// exceeds the retention while it waits for cleaning or for the floor.
+func (s *maintainer) wasLogHeld() bool {
+	segments, retentionBytes := s.log.Segments(), s.retention.getRetentionBytes()
+	through := min(findCut(segments, retentionBytes), s.getStatistics().ReleasedIndex, s.retention.getDeletableIndex())
+	var expiredBytes int64
+	for _, segment := range segments[:len(segments)-1] { // the newest one always stays
+		if segment.LastIndex <= through {
+			expiredBytes += segment.Bytes
+		}
+	}
+	return expiredBytes > retentionBytes/retentionToHeldRatio
 }
 
 // Maintain runs one round of checkpointing, cleaning and retention, which also
@@ -159,15 +176,12 @@ func (s *maintainer) runRound(ctx context.Context) error {
 	if err := s.freeSpace(ctx); err != nil {
 		return err
 	}
-	releaseTarget := s.getReleaseTarget()
-	if space.logSpace == nil && space.isLow() {
-		// The floor follows a lower retention in a later entry. Until then, copied values would only use up the reserve.
-		releaseTarget = min(releaseTarget, s.retention.getDeletableIndex())
-	}
-	if err := s.releaseLog(ctx, max(releaseTarget, s.getEarlyReleaseTarget())); err != nil {
+	err := s.releaseLog(ctx, max(s.getReleaseTarget(), s.getEarlyReleaseTarget()))
+	if err != nil && !disk.IsFull(err) {
 		return err
 	}
-	return s.reclaimSpace(ctx)
+	// The value files that deletes have emptied may hold the space that the release lacks.
+	return cmp.Or(s.reclaimSpace(ctx), err)
 }
 
 // limitSegmentSize keeps new segments small against the disk, and against the cluster's retention.
@@ -206,8 +220,7 @@ func (s *maintainer) discardFiles(files []datafile.File) {
 	s.maintenance.garbage = append(s.maintenance.garbage, files...)
 }
 
-// freeSpace removes garbage files, the history that is beyond retention, and then
-// the log segments that are both beyond retention and released by the engine. Neither passes the floor.
+// freeSpace removes garbage files, and trims the log.
 func (s *maintainer) freeSpace(ctx context.Context) error {
 	s.maintenance.mutex.Lock()
 	garbage := s.maintenance.garbage
@@ -219,6 +232,12 @@ func (s *maintainer) freeSpace(ctx context.Context) error {
 			return err
 		}
 	}
+	return s.trimLog()
+}
+
+// trimLog removes the history that is beyond retention, and then the log segments
+// that are both beyond retention and released by the engine. Neither passes the floor.
+func (s *maintainer) trimLog() error {
 	limit, heldLimit := s.retention.getRetentionLimits()
 	if err := s.history.trimHistory(limit, heldLimit); err != nil {
 		return err
@@ -282,14 +301,19 @@ func (s *maintainer) findIndexAfterBytes(startIndex uint64, byteCount int64) uin
 // until it ends, and all of its values may be live, so it covers only a share of the free space.
 func (s *maintainer) releaseLog(ctx context.Context, target uint64) error {
 	const freeToPassRatio = 4
-	if target != 0 {
-		s.engine.TrimHistory(target) // otherwise a pass copies values that are replaced before target
-	}
-	for {
+	for isFirstPass := true; ; isFirstPass = false {
 		if err := s.space.waitForSegmentRemoval(ctx); err != nil {
 			return err
 		}
 		space, releasedIndex := s.space.GetDiskSpace(), s.engine.GetStatistics().ReleasedIndex
+		s.directory.IsSpaceLow.Store(space.isLow())
+		if space.logSpace == nil && space.isLow() {
+			// The log above the floor stays, so a copy of its values would only use up the working space.
+			target = min(target, s.retention.getDeletableIndex())
+		}
+		if isFirstPass && target != 0 {
+			s.engine.TrimHistory(target) // otherwise a pass copies values that are replaced before target
+		}
 		passBytes := space.FreeBytes / freeToPassRatio
 		var affordable uint64
 		switch {
@@ -308,13 +332,30 @@ func (s *maintainer) releaseLog(ctx context.Context, target uint64) error {
 			}
 		}
 		through := min(target, cmp.Or(affordable, target))
-		if err := s.engine.Maintain(ctx, through); err != nil {
+		if err := s.maintainEngine(ctx, through); err != nil {
 			return err
 		}
 		if err := s.freeSpace(ctx); err != nil || through == target {
 			return err
 		}
 	}
+}
+
+// maintainEngine runs one pass of the engine, which can take minutes. Meanwhile the released segments expire and the
+// holds keep their bound, as between two passes.
+func (s *maintainer) maintainEngine(ctx context.Context, releaseThrough uint64) error {
+	passCtx, endPass := context.WithCancel(ctx)
+	var trimming sync.WaitGroup
+	var trimErr error
+	trimming.Go(func() {
+		for trimErr == nil && syncutil.Sleep(passCtx, passTrimInterval) == nil {
+			trimErr = s.trimLog()
+		}
+	})
+	err := s.engine.Maintain(ctx, releaseThrough)
+	endPass()
+	trimming.Wait()
+	return cmp.Or(err, trimErr)
 }
 
 // findPassEnd returns the last index of the oldest segments after releasedIndex that fit in maxBytes,

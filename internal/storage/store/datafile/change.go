@@ -127,26 +127,49 @@ func readUint32(decoder *wire.Decoder) uint32 {
 // PackValues appends blocks that hold the nonempty values of changes, and sets
 // the locations of those changes relative to the start of blocks.
 func PackValues(blocks []byte, changes []Change) []byte {
+	return packRuns(blocks, changes, func(index int) []Change { return changes[index : index+1] })
+}
+
+// RepackValues is PackValues for changes that are sorted by their stored locations. It keeps the values of one stored
+// block together, so that they compress as well as before. Its blocks can be twice as large, and as slow to read.
+func RepackValues(blocks []byte, changes []Change) []byte {
+	return packRuns(blocks, changes, func(index int) []Change {
+		end := index + 1
+		for end < len(changes) && CompareBlocks(&changes[index].Location, &changes[end].Location) == 0 {
+			end++
+		}
+		return changes[index:end]
+	})
+}
+
+// packRuns divides no run between two blocks. getRun returns the run that starts with changes[index].
+func packRuns(blocks []byte, changes []Change, getRun func(index int) []Change) []byte {
 	var content []byte
 	var pending []*Location
 	flush := func() {
 		offset := len(blocks)
-		blocks = record.AppendBlock(blocks, content)
+		blocks = record.AppendValueBlock(blocks, content)
 		for _, location := range pending {
 			location.BlockOffset, location.BlockLength = uint32(offset), uint32(len(blocks)-offset)
 		}
 		content, pending = content[:0], pending[:0]
 	}
-	for index := range changes {
-		change := &changes[index]
-		if len(change.Value) == 0 {
-			continue
+	for start := 0; start < len(changes); {
+		run, runBytes := getRun(start), 0
+		start += len(run)
+		for index := range run {
+			runBytes += len(run[index].Value)
 		}
-		if len(content) > 0 && len(content)+len(change.Value) > targetBlockBytes {
+		if len(content) > 0 && runBytes > 0 && len(content)+runBytes > targetBlockBytes {
 			flush()
 		}
-		change.Location = Location{ValueLocation: record.ValueLocation{Offset: uint32(len(content)), Length: uint32(len(change.Value))}}
-		content, pending = append(content, change.Value...), append(pending, &change.Location)
+		for index := range run {
+			if change := &run[index]; len(change.Value) > 0 {
+				location := record.ValueLocation{Offset: uint32(len(content)), Length: uint32(len(change.Value))}
+				change.Location = Location{ValueLocation: location}
+				content, pending = append(content, change.Value...), append(pending, &change.Location)
+			}
+		}
 	}
 	if len(content) > 0 {
 		flush()

@@ -76,6 +76,8 @@ type Directory struct {
 	TargetFileBytes int64
 	// NeedsSpace asks the engine to free all that it can in its next round, even at a high cost.
 	NeedsSpace atomic.Bool
+	// IsSpaceLow forbids a copy of values that takes more space than their stored blocks.
+	IsSpaceLow atomic.Bool
 	lastNumber atomic.Uint64
 	initial    []File
 }
