@@ -610,6 +610,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backfill made no progress on short-lived connections](bug-backfill-on-flapping-link.md)
 - [A follower left a fast source for one that it had measured as slow](bug-backlog-returns-to-slow-source.md)
 - [A dead voter blocked backups and its own removal after a joint restart](bug-denied-gap-after-restart.md)
+- [A depot that moved to a depot with a small uplink stayed there for 14 s](bug-depot-moves-to-slow-depot.md)
 - [A backfill never ended on a link below twice the write rate](bug-endless-backfill.md)
 - [The first batch of a watch had events](bug-first-batch-had-events.md)
 - [Each local read on a cut-off follower took 3 s](bug-lagging-follower-delays-reads.md)

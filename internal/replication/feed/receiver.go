@@ -134,6 +134,7 @@ func (r *receiver) run(ctx context.Context) error {
 	var next *attachment
 	var previous *previousUpstream
 	var failureDelay time.Duration
+	isOptionalMove := false
 	if err := r.waitForStartSpace(ctx); err != nil {
 		return err
 	}
@@ -146,8 +147,11 @@ func (r *receiver) run(ctx context.Context) error {
 			}
 		}
 		s, startTime := newSubscription(next), time.Now()
+		if isOptionalMove {
+			s.trialEndTime = startTime.Add(upstreamTrialDuration)
+		}
 		end := s.run(ctx)
-		next = end.successor
+		next, isOptionalMove = end.successor, end.isOptionalMove
 		if isFatal(end.err) || ctx.Err() != nil {
 			if next != nil {
 				next.close()

@@ -7,7 +7,11 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 )
 
-const slowUpstreamMemory = 10 * time.Minute
+const (
+	slowUpstreamMemory = 10 * time.Minute
+	// A follower that falls behind within upstreamTrialDuration of an optional move takes its new upstream for slow.
+	upstreamTrialDuration = 10 * time.Second
+)
 
 // slowUpstream remembers the last follower that delivered the log more slowly than it grew. No node knows the
 // capacity of an uplink before it has filled it, so its children must find that out. The zero value has none.

@@ -42,12 +42,18 @@ type subscription struct {
 	costChanged chan struct{}
 	silence     *time.Timer // reset by each message
 	stall       stallDetector
+	// trialEndTime is zero unless the node has left a working upstream for this one. See isUpstreamTooSlow.
+	trialEndTime time.Time
+	// hasFailedTrial belongs to readMessages.
+	hasFailedTrial bool
 }
 
 // subscriptionEnd tells why a subscription ended.
 type subscriptionEnd struct {
 	err       error
 	successor *attachment // nil unless a better upstream has accepted the node
+	// isOptionalMove means that the node was live, and that its successor is only nearer or less crowded.
+	isOptionalMove bool
 	// isDataRejected means that the node could not apply what it received.
 	isDataRejected bool
 }
@@ -107,6 +113,7 @@ func (s *subscription) run(ctx context.Context) (end subscriptionEnd) {
 	goroutines.Go(func() { cancel(s.writeMessages(ctx, kindSubscription, alive.sendIfDue)) })
 	goroutines.Go(func() {
 		if end.successor = s.findSuccessor(ctx); end.successor != nil {
+			end.isOptionalMove = s.currentCost.Load() < costFallback && r.getStatus().State == StateLive
 			cancel(errMoved)
 		}
 	})
@@ -205,7 +212,13 @@ func (s *subscription) isUpstreamTooSlow() bool {
 	r := s.receiver
 	upstream, status := r.getMembers().FindByKey(s.getKey()), r.getStatus()
 	isDepot := upstream != nil && upstream.Role == membership.RoleFollower && !upstream.FeedServer
-	return isDepot && r.role == membership.RoleFollower && status.State == StateCatchingUp && status.CatchUp.IsTooSlow
+	if !isDepot || r.role != membership.RoleFollower {
+		return false
+	}
+	// The meter needs 10 s. A node that was live until its move needs no more proof than that it now falls behind.
+	isBehind := status.State == StateCatchingUp
+	s.hasFailedTrial = s.hasFailedTrial || isBehind && time.Now().Before(s.trialEndTime)
+	return s.hasFailedTrial || isBehind && status.CatchUp.IsTooSlow
 }
 
 // findSuccessor looks for a better upstream whenever the cost or a stall calls for it.
