@@ -256,6 +256,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A truck shared its request IDs with every etcd caller](bug-request-id-scope-of-leaves.md)
 - [A restarted node did not exclude its abandoned writes](bug-restarted-node-forgets-fence.md)
 - [A request ID applied twice when its retry moved between a leaf and a voter](bug-retry-across-leaf-scope.md)
+- [A retry through another leaf applied twice below cluster version 3](bug-retry-between-leaves-during-upgrade.md)
 - [A second handover failed every write that was pending at the first](bug-retry-timeout-of-a-backlog.md)
 - [A range in a write transaction stopped all writes](bug-scan-in-write.md)
 - [Another process of the same key starves a write](bug-shared-fence-starves-write.md)
@@ -336,7 +337,9 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A client of an earlier version had no tunnel to the leader](bug-older-client-has-no-tunnel.md)
 - [A client that lost its path to the leader could not write](bug-one-path-to-leader.md)
 - [A client's local reads went backwards on an online leaf](bug-online-leaf-read-backwards.md)
+- [`key rotate` skipped a listed leaf, and `txn` refused a listed range](bug-outbox-commands-miss-leaf-and-range.md)
 - [An idle leaf confirmed queued writes after its directory was gone](bug-outbox-confirms-into-deleted-directory.md)
+- [An outbox stopped for good on a flapping link, or with an empty replica](bug-outbox-never-completes-upload.md)
 - [The outbox overlooked missing segments, and stopped at an unreadable one](bug-outbox-overlooks-missing-segments.md)
 - [The outbox uploaded a retry after the window of its request ID](bug-outbox-uploads-after-id-window.md)
 - [Paused `Observe` clients of small values blocked the other watches of a leaf](bug-paused-observer-small-values.md)
@@ -354,6 +357,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
+- [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
 - [A new node refused a watch from its current revision](bug-watch-at-snapshot-index.md)

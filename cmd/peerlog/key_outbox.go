@@ -32,10 +32,11 @@ func flushBeforeRotation(ctx context.Context, configFlag string, notes io.Writer
 	return nil
 }
 
-// listOwnLeaves returns the selected node, and the leaves that a generated file names as local.
+// listOwnLeaves returns the selected node, and each leaf that is local or listed under [nodes].
 func listOwnLeaves(config *client.Config) (names []string) {
-	for entryName := range config.Nodes {
-		if name, isLocal := strings.CutPrefix(entryName, client.LocalNodePrefix); isLocal {
+	for entryName, entry := range config.Nodes {
+		name, isLocal := strings.CutPrefix(entryName, client.LocalNodePrefix)
+		if (isLocal || entry.Role == client.RoleLeaf) && !slices.Contains(names, name) {
 			names = append(names, name)
 		}
 	}

@@ -24,7 +24,7 @@ func (i *instance) startOutbox() error {
 	}
 	store, err := outbox.OpenStore(outbox.StoreOptions{
 		FS: i.directory.fs, Directory: i.directory.join(outboxName), LimitBytes: i.config.OutboxBytes, Logger: i.logger,
-		ExportPath:         i.directory.join(unsentWritesName),
+		ExportPath: i.directory.join(unsentWritesName), SuccessionNumber: i.transport.GetSuccessions().GetNumber(),
 		RaiseFormatVersion: func() error { return i.directory.RaiseFormatVersion(version.V4) },
 	})
 	if err != nil {
@@ -62,11 +62,17 @@ func (i *instance) selectUploadPeer() identity.Key {
 	if status.State != feed.StateDiskFull {
 		return status.Upstream
 	}
-	voters := i.store.Members().FilterByRole(membership.RoleVoter)
-	if len(voters) == 0 {
+	var peers []identity.Key
+	for _, voter := range i.store.Members().FilterByRole(membership.RoleVoter) {
+		peers = append(peers, voter.Key)
+	}
+	if len(peers) == 0 { // the member list comes with the snapshot, which does not fit
+		peers = i.listReplicaSeeds()
+	}
+	if len(peers) == 0 {
 		return identity.Key{}
 	}
-	return voters[rand.N(len(voters))].Key
+	return peers[rand.N(len(peers))]
 }
 
 func (i *instance) addOutboxStatus(status *Status) {

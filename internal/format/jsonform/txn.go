@@ -24,6 +24,7 @@ type Txn struct {
 // Compare is a condition of a Txn.
 type Compare struct {
 	KeyField
+	RangeField
 	Relation string `json:"relation"`
 	ValueField
 	Version     *uint64  `json:"version"`
@@ -32,12 +33,37 @@ type Compare struct {
 	Lease       *LeaseID `json:"lease"`
 }
 
+// RangeField extends a key to the keys with that prefix, or to those before an end, as a listed queued write does.
+type RangeField struct {
+	Prefix    bool    `json:"prefix"`
+	End       *string `json:"end"`
+	EndBase64 []byte  `json:"end_base64"`
+}
+
+func (f *RangeField) hasEnd() bool { return f.End != nil || f.EndBase64 != nil }
+
+func (f *RangeField) decodeRange(key []byte) (protocol.KeyRange, error) {
+	switch {
+	case f.Prefix && f.hasEnd():
+		return protocol.KeyRange{}, errors.New(`"prefix" and "end" exclude each other`)
+	case f.Prefix:
+		return protocol.NewPrefixRange(key), nil
+	case !f.hasEnd():
+		return protocol.KeyRange{Key: key}, nil
+	}
+	end, err := joinText("end", f.End, f.EndBase64)
+	if err == nil && len(end) == 0 {
+		err = errors.New(`"end" is empty`)
+	}
+	return protocol.KeyRange{Key: key, End: end}, err
+}
+
 // Operation is a step of a Txn.
 type Operation struct {
 	Op string `json:"op"`
 	KeyField
 	ValueField
-	Prefix    bool    `json:"prefix"`
+	RangeField
 	Lease     LeaseID `json:"lease"`
 	KeepLease bool    `json:"keep_lease"`
 	Previous  bool    `json:"previous"`
@@ -128,6 +154,9 @@ func (c *Compare) convert() (compare protocol.Compare, err error) {
 	if compare.Key, err = c.DecodeKey(); err != nil {
 		return compare, err
 	}
+	if compare.KeyRange, err = c.decodeRange(compare.Key); err != nil {
+		return compare, err
+	}
 	operandCount := 0
 	for _, isSet := range []bool{c.hasValue(), c.Version != nil, c.CreateIndex != nil, c.ModIndex != nil, c.Lease != nil} {
 		if isSet {
@@ -158,15 +187,15 @@ func (c *Compare) convert() (compare protocol.Compare, err error) {
 // checkFields refuses a field that the operation would ignore.
 func (o *Operation) checkFields() error {
 	allowed, isKnown := map[string][]string{
-		"get": {"key", "prefix"}, "put": {"key", "value", "lease", "keep_lease", "previous"},
-		"del":    {"key", "prefix", "previous"},
+		"get": {"key", "prefix", "end"}, "put": {"key", "value", "lease", "keep_lease", "previous"},
+		"del":    {"key", "prefix", "end", "previous"},
 		"append": {"key", "value"}, "txn": {"txn"},
 	}[o.Op]
 	if !isKnown {
 		return fmt.Errorf("unknown op %q, expected get, put, del, append or txn", o.Op)
 	}
 	for name, isSet := range map[string]bool{
-		"key": o.Key != nil || o.KeyBase64 != nil, "value": o.hasValue(), "prefix": o.Prefix,
+		"key": o.Key != nil || o.KeyBase64 != nil, "value": o.hasValue(), "prefix": o.Prefix, "end": o.hasEnd(),
 		"lease":      o.Lease != 0,
 		"keep_lease": o.KeepLease, "previous": o.Previous, "txn": o.Txn != nil,
 	} {
@@ -193,15 +222,15 @@ func (o *Operation) convert() (operation protocol.Operation, err error) {
 		return operation, err
 	}
 	operation = protocol.Operation{Lease: int64(o.Lease), KeepLease: o.KeepLease, PreviousValue: o.Previous}
-	if operation.Key = key; o.Prefix {
-		operation.KeyRange = protocol.NewPrefixRange(key)
+	if operation.KeyRange, err = o.decodeRange(key); err != nil {
+		return operation, err
 	}
 	switch o.Op {
 	case "get":
 		operation.Kind = protocol.OperationRange
 	case "del":
 		operation.Kind = protocol.OperationDelete
-		if len(key) == 0 && o.Prefix { // an unset shell variable must not empty the store
+		if len(key) == 0 && (o.Prefix || o.hasEnd()) { // an unset shell variable must not empty the store
 			err = errors.New(`an empty prefix deletes every key; to do that, run: peerlog del --prefix '' --all`)
 		}
 	case "put":

@@ -18,6 +18,9 @@ import (
 //	  FrameDismiss (ID)           -> FrameDone
 //	leaf to upstream, on a StreamUpload:
 //	  FrameUpload (upload)        -> FrameProgress..., FrameDone (Result)
+//	  from version 4 on, for a large upload:
+//	  FrameUploadStart (SHA-256)  -> FrameUploadOffset (bytes that the upstream has)
+//	  FrameUploadPart..., FrameUpload (empty) -> FrameProgress..., FrameDone (Result)
 //
 // The leaf refuses a write, if at all, before FramePosition. The caller has then signed nothing, so that refusal
 // holds even if the leaf is not honest.
@@ -34,6 +37,9 @@ const (
 	FrameProgress
 	FrameDismiss
 	FrameUpload
+	FrameUploadStart
+	FrameUploadOffset
+	FrameUploadPart
 )
 
 // Stream is the part of a transport's stream that a conversation needs.

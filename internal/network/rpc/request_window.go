@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/suspend"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
@@ -27,4 +28,19 @@ func (call *call) checkRequestWindow() error {
 		"an attempt got no result %v ago, and the cluster remembers request ID %q for only %v",
 		age.Round(time.Second), call.id.Name, window)
 	return &localError{typed: unknown, causeCode: protocol.CodeRequestIDExpired}
+}
+
+// checkScopeOfLeaf refuses the unscoped name of a leaf's etcd caller, as the leader does from cluster version 3 on.
+// Below it the leader would give that name the scope of this leaf, and a retry through another would apply again.
+func (c *Client) checkScopeOfLeaf(write *call, clusterVersion version.Protocol) *protocol.Error {
+	name := write.id.Name
+	if !c.config.IsOnLeaf || !write.origin.Forwarded || name == "" || clusterVersion >= version.V3 {
+		return nil
+	}
+	if _, _, hasScope := protocol.CutRequestScope(name); hasScope {
+		return nil
+	}
+	return protocol.Errorf(protocol.CodeInvalidArgument,
+		"request ID %q has no scope; give each write through this leaf a request-id of the form %q",
+		name, protocol.FormatScopedName("ID", "LEAF"))
 }

@@ -95,6 +95,9 @@ func (a *appender) checkSpace(addedBytes int64) error {
 		}
 		status, _ = a.store.GetStatus()
 	}
+	if err := a.store.freeRetained(addedBytes); err != nil {
+		return protocol.Errorf(protocol.CodeStorageFailure, "%v", err)
+	}
 	return a.store.checkRoom(status, addedBytes)
 }
 

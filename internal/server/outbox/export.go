@@ -91,9 +91,10 @@ func (s *Store) deleteFile(path string) error {
 	return disk.SyncDirectory(s.options.FS, s.options.FS.PathDir(path))
 }
 
-// Export replaces the file at path by one line of JSON for each rejected and each pending write. It leaves the outbox
-// as it is, and returns the number of writes. Without any, it deletes that file. No upload may run meanwhile.
+// Export replaces the file at path by one line of JSON for each rejected and each pending write. It keeps those,
+// deletes the retained ones, and returns the number of lines. Without any, it deletes that file. No upload may run.
 func (s *Store) Export(path string) (writeCount uint64, err error) {
+	_ = s.freeRetained(s.options.LimitBytes) // they are of no use to a removed leaf
 	status, _ := s.GetStatus()
 	if writeCount = status.PendingCount + status.RejectedCount; writeCount == 0 {
 		return 0, s.deleteFile(path)

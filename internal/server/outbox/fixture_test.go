@@ -46,14 +46,15 @@ type fixture struct {
 	// applied has the value of each event that the cluster has committed.
 	applied []string
 
-	content      vfs.FS
-	disk         *faultfs.FS
-	diskSeed     uint64
-	limitBytes   int64
-	store        *Store
-	uploader     *Uploader
-	signer       *queued.Signer
-	nowUnixMilli int64
+	content          vfs.FS
+	disk             *faultfs.FS
+	diskSeed         uint64
+	limitBytes       int64
+	successionNumber uint64
+	store            *Store
+	uploader         *Uploader
+	signer           *queued.Signer
+	nowUnixMilli     int64
 	// failsAfter, if positive, counts down the disk's operations. From the last on, each one fails.
 	failsAfter int
 	isFailing  bool
@@ -111,11 +112,12 @@ func (f *fixture) restart() {
 	var err error
 	f.store, err = OpenStore(StoreOptions{
 		FS: f.disk, Directory: outboxDirectory, SegmentBytes: 1000, LimitBytes: f.limitBytes, Logger: logger,
+		SuccessionNumber: f.successionNumber,
 	})
 	require.NoError(f.t, err)
 	f.uploader = NewUploader(UploaderConfig{
 		Store: f.store, LeafKey: leafKey, GetName: func() string { return "truck" }, Upload: f.upload, Logger: logger,
-		IsOnline: func() bool { return true },
+		IsOnline: func() bool { return true }, ClusterID: clusterID,
 	})
 }
 

@@ -32,6 +32,7 @@ func (s *Store) load() error {
 		}
 	}
 	slices.SortFunc(s.segments, func(a, b *segment) int { return a.compareFirst(b.first) })
+	slices.SortFunc(s.retained, func(a, b *rejection) int { return a.compareFirst(b.first) })
 	confirmed, err := s.loadConfirmed(slices.Contains(names, confirmedName))
 	if err != nil {
 		return err
@@ -65,6 +66,10 @@ func (s *Store) loadFile(name string) error {
 	switch {
 	case err != nil:
 		return err
+	case isRejected && rejected.suffix == retainedSuffix:
+		rejected.sizeBytes = info.Size()
+		s.retained = append(s.retained, rejected)
+		return nil
 	case isRejected:
 		rejected.sizeBytes = info.Size()
 		s.addRejectionLocked(rejected)

@@ -39,31 +39,50 @@ func (s *Store) resolveMissingRange(missing *segment, isResolved bool) error {
 	return s.deleteResolvedSegmentsLocked()
 }
 
-// checkMissingRange uploads an unsigned write at the last position of missing. The cluster repeats the outcome of that
-// position if its mark has passed it, and otherwise refuses the write.
+// checkMissingRange asks for the outcome of the last write of missing. name is empty if the leaf does not know its own.
 func (u *Uploader) checkMissingRange(ctx context.Context, name string, missing *segment) error {
-	if missing.nonce == 0 { // no mark can be found without it
+	if name == "" {
+		name = u.config.Store.findOutboxName(missing.getLastPosition())
+	}
+	switch {
+	case missing.nonce == 0: // no mark can be found without it
 		return u.config.Store.resolveMissingRange(missing, false)
+	case name == "":
+		return errOffline
 	}
-	query := queued.Batch{
-		Epoch: queued.Epoch{
-			ClusterID: u.config.ClusterID, Outbox: name, Number: missing.first.EpochNumber, Nonce: missing.nonce,
-		},
-		FirstSequence: missing.lastSequence, Writes: make([]queued.Write, 1),
+	epoch := queued.Epoch{
+		ClusterID: u.config.ClusterID, Outbox: name, Number: missing.first.EpochNumber, Nonce: missing.nonce,
 	}
-	encoded, err := u.sendBatch(ctx, &query)
+	result, err := u.queryPosition(ctx, epoch, missing.lastSequence, false)
 	if err != nil {
 		return err
-	}
-	result, err := queued.DecodeResult(encoded, 1)
-	if err != nil {
-		return err
-	}
-	// The leaf stores a refusal before it deletes the segment, so a refusal that it lacks is news to its callers.
-	isResolved := result.ResolvedCount == 1 && len(result.Refusals) == 0
-	if result.ResolvedCount == 0 {
-		return protocol.Errorf(protocol.CodeUnavailable, "the check of missing writes has no result: %s", result.Delay)
 	}
 	u.config.Store.setLogIndex(result.LogIndex)
-	return u.config.Store.resolveMissingRange(missing, isResolved)
+	// The leaf stores a refusal before it deletes the segment, so its callers have not seen one that it lacks.
+	return u.config.Store.resolveMissingRange(missing, len(result.Refusals) == 0)
+}
+
+// findOutboxName returns the name under which the write after position was queued, or "".
+func (s *Store) findOutboxName(position queued.Position) string {
+	if writes, _ := s.readPending(position); len(writes) > 0 { // the upload reports an error
+		return writes[0].Epoch.Outbox
+	}
+	return ""
+}
+
+// queryPosition uploads an unsigned write. The cluster repeats the outcome of that position if its mark has passed it,
+// and otherwise refuses the write. With needsFrontier the result has the mark, if that has passed it and has lineages.
+func (u *Uploader) queryPosition(
+	ctx context.Context, epoch queued.Epoch, sequence uint64, needsFrontier bool,
+) (queued.Result, error) {
+	query := queued.Batch{Epoch: epoch, FirstSequence: sequence, Writes: []queued.Write{{HasLineage: needsFrontier}}}
+	encoded, err := u.sendBatch(ctx, &query)
+	if err != nil {
+		return queued.Result{}, err
+	}
+	result, err := queued.DecodeResult(encoded, 1)
+	if err == nil && result.ResolvedCount == 0 {
+		err = protocol.Errorf(protocol.CodeUnavailable, "the query of a mark has no result: %s", result.Delay)
+	}
+	return result, err
 }

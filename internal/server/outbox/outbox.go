@@ -167,7 +167,7 @@ func (o *Outbox) Flush(ctx context.Context, report func(queued.Status) error) er
 	defer ticker.Stop()
 	for {
 		_, changed := store.GetStatus()
-		if resolved, _ := store.GetPositions(); resolved.Compare(last) >= 0 {
+		if resolved, _ := store.GetPositions(); resolved.Compare(last) >= 0 && !store.needsSuccessionCheck() {
 			_ = store.SaveProgress() // or after a crash, an export would list the flushed writes as unknown
 			return nil
 		}

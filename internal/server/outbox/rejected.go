@@ -20,8 +20,9 @@ const maxUncheckedRejections = 1024
 // rejection is one file of consecutive rejected writes. Its content may also have writes that are dismissed.
 type rejection struct {
 	segment
-	name   string
-	suffix string // rejectedSuffix or foreignSuffix
+	name string
+	// suffix is rejectedSuffix unless the file is a whole segment. With retainedSuffix its writes are not rejected.
+	suffix string
 }
 
 func (r *rejection) makeName() string {
@@ -32,7 +33,7 @@ func (r *rejection) makeName() string {
 }
 
 func parseRejectionName(name string) (_ *rejection, isMatch bool) {
-	for _, suffix := range []string{rejectedSuffix, foreignSuffix} {
+	for _, suffix := range []string{rejectedSuffix, foreignSuffix, lostSuffix, retainedSuffix} {
 		firstText, lastText, isRange := strings.Cut(strings.TrimSuffix(name, suffix), "-")
 		first, isMatch := parseFileName(firstText, "")
 		parsed := &rejection{segment: segment{first: first, lastSequence: first.Sequence}, name: name, suffix: suffix}
@@ -69,7 +70,7 @@ func (s *Store) removeRejectionLocked(removed *rejection) {
 func (s *Store) loadRejections() error {
 	var last *rejection
 	for _, loaded := range slices.Clone(s.rejections) {
-		if loaded.suffix == foreignSuffix {
+		if loaded.suffix != rejectedSuffix {
 			continue
 		}
 		if last != nil && last.getLastPosition().Compare(loaded.first) >= 0 {
@@ -131,9 +132,13 @@ func (s *Store) readRejectionLocked(source *rejection, start uint64) ([]queued.E
 	}
 	entries, _ := decodeRecords(content)
 	writes := source.listWrites(entries, start)
+	refusal := newUnknownOutcome("the write was added to an outbox that had uploaded later ones")
+	if source.suffix == lostSuffix {
+		refusal = newUnknownOutcome("the write was uploaded before a succession that has no record of it")
+	}
 	for index := range writes {
 		if !writes[index].IsRejected() {
-			writes[index].Refusal = newUnknownOutcome("the write was added to an outbox that had uploaded later ones")
+			writes[index].Refusal = refusal
 		}
 	}
 	return writes, nil
@@ -208,17 +213,17 @@ func (s *Store) Dismiss(position queued.Position) error {
 	return disk.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
-// readNextWrites returns the first rejected or pending writes after position that one file has, among the foreign
-// files or among the others.
-func (s *Store) readNextWrites(position queued.Position, isForeign bool) ([]queued.Entry, error) {
+// readNextWrites returns the first rejected or pending writes after position that one file has, among the files
+// with suffix. The pending writes follow those of rejectedSuffix.
+func (s *Store) readNextWrites(position queued.Position, suffix string) ([]queued.Entry, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, source := range s.rejections {
-		if (source.suffix == foreignSuffix) == isForeign && source.countWritesAfter(position) > 0 {
+		if source.suffix == suffix && source.countWritesAfter(position) > 0 {
 			return s.readRejectionLocked(source, source.findSequenceAfter(position))
 		}
 	}
-	if isForeign {
+	if suffix != rejectedSuffix {
 		return nil, nil
 	}
 	return s.readPendingLocked(position)
@@ -227,10 +232,10 @@ func (s *Store) readNextWrites(position queued.Position, isForeign bool) ([]queu
 // VisitWrites calls visit for each rejected and each pending write, in order, and returns its first error.
 // It omits no write that is rejected meanwhile.
 func (s *Store) VisitWrites(visit func(*queued.Entry) error) error {
-	for _, isForeign := range []bool{true, false} { // the positions of another directory can equal those of this one
+	for _, suffix := range []string{foreignSuffix, lostSuffix, rejectedSuffix} { // their positions can be equal
 		var visited queued.Position
 		for {
-			writes, err := s.readNextWrites(visited, isForeign)
+			writes, err := s.readNextWrites(visited, suffix)
 			if err != nil {
 				return err
 			}

@@ -15,8 +15,11 @@ import (
 //	EPOCH.FIRST.queue            a segment: the records of one epoch, from that sequence on; an empty one seals it
 //	EPOCH.FIRST[-LAST].rejected  a record with one write and its refusal for each of those sequences
 //	EPOCH.FIRST[-LAST].foreign   a segment from another directory, whose writes are rejected as unknown
+//	EPOCH.FIRST[-LAST].uploaded  a resolved segment that is retained
+//	EPOCH.FIRST[-LAST].lost      a resolved segment whose writes in that range a succession has lost
 //	*.damaged                    a segment that has lost a write; only an operator deletes it
-//	progress   epoch number | sequence of the last resolved write | highest epoch number | [log index | nonce] | CRC32C
+//	progress   epoch number | sequence of the last resolved write | highest epoch number |
+//	           [log index | nonce | succession number] | CRC32C
 //	confirmed  epoch number (8) | sequence (8) | nonce (8) of the last write that a caller may know as queued | CRC32C
 //	sent       epoch number | sequence of the last write that was uploaded | CRC32C
 //
@@ -28,6 +31,8 @@ const (
 	segmentSuffix  = ".queue"
 	rejectedSuffix = ".rejected"
 	foreignSuffix  = ".foreign"
+	retainedSuffix = ".uploaded"
+	lostSuffix     = ".lost"
 	damagedSuffix  = ".damaged"
 	progressName   = "progress"
 	confirmedName  = "confirmed"

@@ -37,6 +37,8 @@ type StoreOptions struct {
 	Directory string
 	// ExportPath, if set, is the file of an earlier Export. It is deleted before its writes are uploaded.
 	ExportPath string
+	// SuccessionNumber is that of the leaf's cluster.
+	SuccessionNumber uint64
 	// LimitBytes defaults to DefaultLimitBytes.
 	LimitBytes int64
 	// SegmentBytes defaults to defaultSegmentBytes.
@@ -57,6 +59,8 @@ type progress struct {
 	// logIndex covers every resolved write. It is saved before a rejection or the deletion of a segment, because no
 	// later start uploads such a write again, and so none would learn its index.
 	logIndex uint64
+	// successionNumber is that of the cluster which is known to have the resolved writes that are not rejected.
+	successionNumber uint64
 }
 
 // Store has the files of one outbox. It is safe for concurrent use, but only one goroutine may resolve writes.
@@ -67,8 +71,10 @@ type Store struct {
 	mutex    syncutil.Mutex // guards the fields below, and is held while files are read or deleted
 	segments []*segment     // in ascending order
 	// active is the last segment while the appender may extend it, and otherwise nil.
-	active        *segment
-	rejections    []*rejection // in ascending order
+	active     *segment
+	rejections []*rejection // in ascending order
+	// retained are the last resolved segments, in ascending order. They give way to new writes, and are not in usedBytes.
+	retained      []*rejection
 	rejectedCount uint64
 	// unlistedNames are the foreign segments that could not be renamed.
 	unlistedNames []string
@@ -96,6 +102,8 @@ func OpenStore(options StoreOptions) (*Store, error) {
 	options.LimitBytes = cmp.Or(options.LimitBytes, DefaultLimitBytes)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	s := &Store{options: options, failed: make(chan struct{})}
+	s.progress.successionNumber = options.SuccessionNumber
+	s.savedProgress = s.progress
 	s.appender = appender{store: s, turn: make(chan struct{}, 1)}
 	if err := s.load(); err != nil && !errors.Is(err, errNoDirectory) {
 		return nil, fmt.Errorf("open the outbox in %s: %w", options.Directory, err)
@@ -161,6 +169,9 @@ func (s *Store) loadProgress() error {
 	if decoder.Len() > 0 { // version 3 stores neither
 		s.progress.logIndex, s.progress.nonce = decoder.ReadUint(), decoder.ReadUint()
 	}
+	if decoder.Len() > 0 { // a restored cluster starts again at 0
+		s.progress.successionNumber = min(decoder.ReadUint(), s.options.SuccessionNumber)
+	}
 	s.savedProgress = s.progress
 	return decoder.Finish()
 }
@@ -174,7 +185,9 @@ func (s *Store) SaveProgress() error {
 }
 
 func (s *Store) saveProgressLocked() error {
-	if s.progress.resolved == s.savedProgress.resolved && s.progress.logIndex == s.savedProgress.logIndex {
+	compared := s.progress
+	compared.highestEpochNumber = s.savedProgress.highestEpochNumber // which the names of the segments have too
+	if compared == s.savedProgress {
 		return nil
 	}
 	if err := s.checkDirectoryLocked(); err != nil {
@@ -185,7 +198,8 @@ func (s *Store) saveProgressLocked() error {
 	}
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
-	encoded = wire.AppendChecksum(wire.AppendUint(encoded, s.progress.nonce), 0)
+	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.nonce), s.progress.successionNumber)
+	encoded = wire.AppendChecksum(encoded, 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
 	}
@@ -436,9 +450,12 @@ func (s *Store) deleteSegmentLocked(resolved *segment) (err error) {
 			return err
 		}
 	}
-	if resolved.isDamaged {
+	switch {
+	case resolved.isDamaged:
 		err = s.keepAsDamaged(resolved.getName(), resolved.first.String())
-	} else {
+	case resolved.sizeBytes > 0:
+		err = s.retainSegmentLocked(resolved)
+	default:
 		err = s.options.FS.Remove(s.getSegmentPath(resolved))
 	}
 	if errors.Is(err, fs.ErrNotExist) {

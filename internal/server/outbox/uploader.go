@@ -35,7 +35,8 @@ type UploaderConfig struct {
 	Store     *Store
 	ClusterID identity.ClusterID
 	LeafKey   identity.PrivateKey
-	// GetName returns the leaf's member name, or "" while it has no member list.
+	// GetName returns the leaf's member name, or "" while it has no member list. The leader then checks the name
+	// under which each write was queued.
 	GetName func() string
 	// IsOnline is false while Upload has no peer. The uploader then neither reads nor sends anything.
 	IsOnline func() bool
@@ -87,7 +88,7 @@ func (u *Uploader) Run(ctx context.Context) {
 	for ctx.Err() == nil {
 		status, changed := u.config.Store.GetStatus()
 		var retry <-chan time.Time
-		if status.PendingCount > 0 {
+		if status.PendingCount > 0 || u.config.Store.needsSuccessionCheck() {
 			resolvedCount, err := u.UploadNext(ctx)
 			if resolvedCount > 0 && progressDue == nil {
 				progressDue = time.After(progressInterval)
@@ -141,11 +142,14 @@ func (u *Uploader) UploadNext(ctx context.Context) (resolvedCount int, err error
 
 func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _ queued.Result, err error) {
 	name := u.config.GetName()
-	if name == "" || !u.config.IsOnline() {
+	if !u.config.IsOnline() {
 		return nil, queued.Result{}, errOffline
 	}
 	if u.GetStatus().Delay == errOffline.Error() { // this upload may wait for long at the upstream
 		u.recordDelay(nil)
+	}
+	if u.config.Store.needsSuccessionCheck() {
+		return nil, queued.Result{}, u.checkSuccession(ctx, name)
 	}
 	if missing := u.config.Store.findMissingRange(); missing != nil {
 		return nil, queued.Result{}, u.checkMissingRange(ctx, name, missing)
@@ -154,7 +158,7 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 		return nil, queued.Result{}, err
 	}
 	batch := queued.Batch{Epoch: writes[0].Epoch, FirstSequence: writes[0].FirstSequence}
-	if batch.Epoch.Outbox != name {
+	if name != "" && batch.Epoch.Outbox != name {
 		return writes, rejectRenamed(batch.Epoch.Outbox, len(writes)), nil
 	}
 	for index := range writes {

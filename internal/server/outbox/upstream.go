@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
@@ -49,6 +50,9 @@ func newUploadFunc(keyed *transport.Transport, getUpstream func() identity.Key) 
 		}
 		// An upstream of version 2 passes no upload on.
 		voters := keyed.Members().FilterByRole(membership.RoleVoter)
+		if len(voters) == 0 {
+			return nil, err
+		}
 		return sendUpload(ctx, keyed, voters[rand.N(len(voters))].Key, upload, true)
 	}
 }
@@ -64,7 +68,12 @@ func sendUpload(
 	}
 	defer stream.Close()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	result, err := queued.ExchangeFrames(stream, queued.FrameUpload, upload, queued.FrameDone, uploadTimeout)
+	var result []byte
+	if len(upload) > maxUploadBytes && stream.Version() >= version.V4 {
+		result, err = exchangeParts(stream, upload)
+	} else {
+		result, err = queued.ExchangeFrames(stream, queued.FrameUpload, upload, queued.FrameDone, uploadTimeout)
+	}
 	if releasesConnection { // an idle connection would cost the leaf its pings
 		stream.ReleaseConnection()
 	}
@@ -80,6 +89,7 @@ type Forwarder struct {
 	submit    UploadFunc
 	handlers  *transport.HandlerGroup
 	inFlight  *semaphore.Weighted
+	partial   partialUploads
 
 	mutex sync.Mutex
 	// latest has the one stream that each leaf may keep open, which bounds its memory and its share.
@@ -92,6 +102,7 @@ func RegisterForwarder(keyed *transport.Transport, submit UploadFunc) *Forwarder
 		transport: keyed, submit: submit, handlers: keyed.NewHandlerGroup(),
 		inFlight: semaphore.NewWeighted(maxForwardedBytes), latest: map[identity.Key]*transport.Stream{},
 	}
+	f.partial.byLeaf = map[identity.Key]*partialUpload{}
 	f.handlers.Handle(transport.StreamUpload, f.serveUpload)
 	return f
 }
@@ -107,12 +118,21 @@ func (f *Forwarder) serveUpload(ctx context.Context, stream *transport.Stream) {
 	defer f.replaceStream(stream)()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
 	frameType, upload, err := queued.ReceiveFrame(stream, uploadTimeout)
-	if err != nil || frameType != queued.FrameUpload {
+	switch {
+	case err == nil && frameType == queued.FrameUploadStart:
+		if upload, err = f.partial.receiveParts(stream, stream.Peer(), upload); err != nil {
+			queued.SendOutcome(stream, nil, err)
+			return
+		}
+	case err != nil || frameType != queued.FrameUpload:
 		return
 	}
 	ctx, cancel := watchStream(ctx, stream)
 	defer cancel()
 	result, err := f.forwardUpload(ctx, stream, upload)
+	if err == nil {
+		f.partial.deleteUpload(stream.Peer())
+	}
 	queued.SendOutcome(stream, result, err)
 }
 
