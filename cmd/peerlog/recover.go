@@ -2,6 +2,7 @@ package main
 
 import (
 	"bufio"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -343,7 +344,10 @@ func formatProposal(proposal *recoverer.Proposal) string {
 	if !proposal.HasEveryParentWrite() {
 		fmt.Fprintf(&text,
 			"ANY ACKNOWLEDGED WRITE AFTER LOG INDEX %d MAY BE LOST, and so may any later revocation of a key.\n",
-			proposal.CommittedLogIndex)
+			cmp.Or(proposal.CommittedLogIndex, proposal.OldLogIndex))
+		if proposal.CommittedLogIndex == 0 {
+			text.WriteString("So may the last writes before it, because version 3 does not report which have committed.\n")
+		}
 	}
 	for _, id := range proposal.Superseded {
 		fmt.Fprintf(&text, "EVERY WRITE THAT SUCCESSOR %s HAS ACKNOWLEDGED IS LOST, and so is each of its revocations "+

@@ -77,7 +77,7 @@ func TestRecoverCancelsAPlanOnceTheAbsentVotersHaveReturned(t *testing.T) {
 	c.interruptRecovery()
 	c.startNodes("voter-1", "voter-2", "voter-3")
 	c.run(0, "wait", "voter-1", "voter-2", "voter-3")
-	c.requireFailure(1, "has retired these nodes: voter-4", "recover") // voter-5 may have retired too
+	c.waitForOutput("has retired these nodes: voter-4", "recover") // voter-5 may have retired too
 
 	c.startNodes("voter-5")
 	c.run(0, "wait", "voter-5")

@@ -344,6 +344,10 @@ func useNodeConfig(configPath string, use func(*node.Config, identity.Key) error
 	if err != nil {
 		return identity.ClusterID{}, err
 	}
+	if config.Role == membership.RoleLeaf {
+		return identity.ClusterID{}, fmt.Errorf("%s configures a leaf, expected a voter or a follower; "+
+			"docs/recovery.md says how to read the diverged replica of a leaf", configPath)
+	}
 	if !config.Role.IsFullReplica() {
 		return identity.ClusterID{}, fmt.Errorf("%s configures a %s, expected a voter or a follower", configPath, config.Role)
 	}

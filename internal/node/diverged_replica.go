@@ -56,6 +56,21 @@ func (d *DataDirectory) listDivergedNames() ([]string, error) {
 	return names, err
 }
 
+// listDivergedPaths is listDivergedNames with the directories on the replica's volumes, which hold that volume's files.
+// The paths are relative to the data directory.
+func (d *DataDirectory) listDivergedPaths() (paths []string) {
+	for _, parent := range [][]string{nil, {replicaName}, {replicaName, logName}, {replicaName, stateName}} {
+		names, _ := d.fs.List(d.join(parent...)) // the opening of the replica has reported any failure
+		slices.Sort(names)
+		for _, name := range names {
+			if strings.HasPrefix(name, divergedPrefix) {
+				paths = append(paths, d.fs.PathJoin(append(slices.Clip(parent), name)...))
+			}
+		}
+	}
+	return paths
+}
+
 // SuccessionStatus describes the successor cluster that a node has adopted.
 type SuccessionStatus struct {
 	Number uint64 `json:"number"`

@@ -279,7 +279,7 @@ func (i *instance) startRecovery() {
 		node.GetRaftStatus = i.consensus.GetStatus
 	}
 	i.lastSuccession = i.successions.Adopted.GetLast()
-	i.divergedNames, _ = i.directory.listDivergedNames() // loadSuccessions has just listed the directory
+	i.divergedNames = i.directory.listDivergedPaths()
 	i.recovery = recovery.Register(node)
 	i.onStop(i.recovery.Close)
 }

@@ -15,12 +15,18 @@ import (
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/backup"
+	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
 
-// probeTimeout bounds the connection attempts for Query.Peers, which run concurrently.
-const probeTimeout = 3 * time.Second
+// These are below the command's timeout, after which a node counts as absent.
+const (
+	// probeTimeout bounds the connection attempts for Query.Peers, which run concurrently.
+	probeTimeout = 3 * time.Second
+	// measureTimeout bounds the scan for Storage.LeasedBytes.
+	measureTimeout = 2 * time.Second
+)
 
 // Query selects the parts of a Report that take time. A node of protocol version 3 ignores it.
 type Query struct {
@@ -42,7 +48,7 @@ type Storage struct {
 	DataVolume  Volume `json:"data_volume"`
 	StateVolume Volume `json:"state_volume"`
 	LogVolume   Volume `json:"log_volume"`
-	// LeasedBytes is the result of kv.MeasureLeasedBytes.
+	// LeasedBytes is the result of kv.MeasureLeasedBytes, or else the size of all keys.
 	LeasedBytes int64     `json:"leased_bytes"`
 	Segments    []Segment `json:"segments"`
 	// HoldsMissingEvents is set if the log has any index of Query.MissingEvents above the retention floor.
@@ -74,7 +80,7 @@ func measureVolume(fileSystem vfs.FS, path string) Volume {
 	return volume
 }
 
-func (n *Node) measureStorage(missingEvents []backup.IndexRange) (_ *Storage, err error) {
+func (n *Node) measureStorage(ctx context.Context, missingEvents []backup.IndexRange) (_ *Storage, err error) {
 	log, fileSystem := n.Replica.Log, n.Directory.FS
 	storage := &Storage{
 		DataVolume:  measureVolume(fileSystem, n.Directory.Path),
@@ -87,8 +93,10 @@ func (n *Node) measureStorage(missingEvents []backup.IndexRange) (_ *Storage, er
 			storage.Segments = append(storage.Segments, Segment{IndexRange: indexes, Bytes: segment.Bytes})
 		}
 	}
-	if storage.LeasedBytes, err = kv.MeasureLeasedBytes(n.Replica.Store); err != nil {
-		return nil, fmt.Errorf("measure the leased keys: %w", err)
+	ctx, cancel := context.WithTimeout(ctx, measureTimeout)
+	defer cancel()
+	if storage.LeasedBytes, err = kv.MeasureLeasedBytes(ctx, n.Replica.Store); err != nil {
+		storage.LeasedBytes = n.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
 	}
 	for _, missing := range missingEvents {
 		isHeld, err := holdsAnyLogIndex(n.Replica.Store, missing)

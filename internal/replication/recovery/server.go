@@ -145,7 +145,7 @@ func (s *Server) answerQuery(ctx context.Context, payload []byte, report Report)
 		return json.Marshal(report)
 	}
 	if query.IncludesStorage {
-		if report.Storage, err = s.node.measureStorage(query.MissingEvents); err != nil {
+		if report.Storage, err = s.node.measureStorage(ctx, query.MissingEvents); err != nil {
 			return nil, err
 		}
 	}

@@ -2,6 +2,7 @@ package kv
 
 import (
 	"cmp"
+	"context"
 
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
@@ -9,7 +10,7 @@ import (
 
 // MeasureLeasedBytes returns the size of the leased keys with their values, which a succession logs again.
 // It reads no value.
-func MeasureLeasedBytes(state State) (totalBytes int64, err error) {
+func MeasureLeasedBytes(ctx context.Context, state State) (totalBytes int64, err error) {
 	const metadataBytes = 32
 	var valueBytes int
 	var getErr error
@@ -19,7 +20,7 @@ func MeasureLeasedBytes(state State) (totalBytes int64, err error) {
 		valueBytes = 0
 		_, _, getErr = state.Get(key, query)
 		totalBytes += int64(len(key) + valueBytes + metadataBytes)
-		return getErr == nil
+		return getErr == nil && ctx.Err() == nil
 	})
-	return totalBytes, cmp.Or(err, getErr)
+	return totalBytes, cmp.Or(err, getErr, ctx.Err())
 }

@@ -13,7 +13,7 @@ func TestLeasedBytesCountOnlyLeasedKeys(t *testing.T) {
 	leased.Lease = f.grantWithKeys(adminKey)
 	f.mustEvaluate(makeTxn(leased, makePut("permanent", value)))
 	f.commit()
-	leasedBytes, err := MeasureLeasedBytes(f.replica.Store)
+	leasedBytes, err := MeasureLeasedBytes(t.Context(), f.replica.Store)
 	require.NoError(t, err)
 	require.InDelta(t, len(value), leasedBytes, 100)
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/recovery"
@@ -28,9 +29,9 @@ type resumption struct {
 	plan             *succession.Plan
 }
 
-// ProposeCancellation returns nil unless the cluster has both a leader and a retired node.
+// ProposeCancellation returns nil unless the cluster has both a working majority and a retired node.
 func ProposeCancellation(survey *Survey) (*Cancellation, error) {
-	if !survey.hasLeader() {
+	if !survey.hasWorkingMajority() {
 		return nil, nil
 	}
 	cancellation := &Cancellation{survey: survey}
@@ -57,6 +58,18 @@ func ProposeCancellation(survey *Survey) (*Cancellation, error) {
 	default:
 		return cancellation, nil
 	}
+}
+
+// hasWorkingMajority reports whether most voters follow a leader. One report of a leader is not enough for the advice to
+// erase a node, because a follower still sees one for a few seconds after every voter has retired.
+func (s *Survey) hasWorkingMajority() bool {
+	voters, workingCount := s.listQuorumVoters(), 0
+	for _, voter := range voters {
+		if report := s.Reports[voter.Key]; report != nil && report.Role == membership.RoleVoter && report.HasLeader {
+			workingCount++
+		}
+	}
+	return 2*workingCount > len(voters)
 }
 
 func (s *Survey) findResumption(retired identity.Key) (_ resumption, isFound bool) {

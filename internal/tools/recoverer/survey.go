@@ -130,6 +130,7 @@ func TakeSurvey(ctx context.Context, config transport.Config, summary *backup.Su
 	viewCtx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
 	survey.View, _ = fleet.Collect(viewCtx, t, slices.Collect(maps.Keys(survey.Reports))) // retired nodes serve none
+	survey.inferAppliedLogIndexes()
 	survey.KnownVoters, survey.knownMembers = t.GetVoterList(), t.Members()
 	for _, seed := range config.Seeds {
 		if seed.Role == membership.RoleVoter && !slices.Contains(survey.SeedVoters, seed.Key) {
@@ -268,6 +269,21 @@ func (s *Survey) findSupplier(suppliers []identity.Key, node identity.Key) ident
 		}
 	}
 	return identity.Key{}
+}
+
+// inferAppliedLogIndexes completes the reports of protocol version 3, which have no AppliedLogIndex.
+// It stays 0 for a voter with unapplied entries that is not readable.
+func (s *Survey) inferAppliedLogIndexes() {
+	viewedLogIndexes := s.getCurrentLogIndexes()
+	for key, report := range s.Reports {
+		switch {
+		case report.AppliedLogIndex > 0 || !report.Role.IsFullReplica():
+		case findEndIndex(report.HeldRanges) == report.LogEnd.RaftIndex: // those ranges end at the applied entry
+			report.AppliedLogIndex = report.LogIndex
+		default:
+			report.AppliedLogIndex = min(viewedLogIndexes[key], report.LogIndex)
+		}
+	}
 }
 
 func (s *Survey) hasLeader() bool {

@@ -108,3 +108,18 @@ func TestNewVoterOfAnInterruptedGrowthIsAddedOnce(t *testing.T) {
 	_, err = Propose(survey, options)
 	require.ErrorContains(t, err, "the new voter voter-4 is a voter already, and does not answer")
 }
+
+func TestRetiredVoterIsNamedForErasureOnlyBesideAWorkingMajority(t *testing.T) {
+	survey, _ := newSurvey(t, 7)
+	survey.Reports[identity.Key{1}].RetiredNumber = 1
+	survey.Reports[depotKey] = &recovery.Report{Role: membership.RoleFollower, HasLeader: true}
+	cancellation, err := ProposeCancellation(survey)
+	require.NoError(t, err)
+	require.Nil(t, cancellation)
+
+	for number := range byte(4) {
+		survey.Reports[identity.Key{number + 2}].HasLeader = true
+	}
+	_, err = ProposeCancellation(survey)
+	require.ErrorContains(t, err, "has retired these nodes: voter-1.")
+}

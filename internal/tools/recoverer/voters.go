@@ -123,8 +123,12 @@ func (p *proposer) isFollower(node identity.Key) bool {
 	if report == nil || member == nil || p.isListedAsVoter(node) {
 		return false
 	}
+	if member.Role == membership.RoleVoter { // see listOtherMembers
+		member = p.newestMembers.FindByKey(node)
+		return member != nil && member.IsCandidate() && report.Role.IsFullReplica()
+	}
 	if report.Role == membership.RoleFollower {
-		return member.Role.IsFullReplica()
+		return member.Role == membership.RoleFollower
 	}
 	// Only a candidate continues as a follower if it has last run as a voter.
 	return report.Role == membership.RoleVoter && member.IsCandidate()
