@@ -33,6 +33,8 @@ const (
 	// adoptionDelay lets this process and the nodes adopt a succession that a handshake has revealed.
 	adoptionDelay    = 3 * time.Second
 	maxAdoptionWaits = 2
+	// maxRestartWaits covers the restart that follows an adoption, during which a node refuses connections.
+	maxRestartWaits = 20
 )
 
 // Survey is what the reachable voters, followers and relays have said.
@@ -105,15 +107,11 @@ func TakeSurvey(ctx context.Context, config transport.Config, summary *backup.Su
 	}
 	defer t.Close()
 	var survey *Survey
+	adopters := map[identity.Key]bool{}
 	for waitCount := 0; ; waitCount++ {
 		survey = queryNodes(ctx, t, config.Seeds, query)
-		isChanging := func(err error) bool { return errors.Is(err, transport.ErrOtherSuccession) }
-		hasChanged := survey.ClusterID != t.GetClusterID()
-		if !hasChanged && !slices.ContainsFunc(slices.Collect(maps.Values(survey.Failures)), isChanging) {
+		if survey.ClusterID == t.GetClusterID() && !survey.awaitsAdoption(adopters, waitCount) {
 			break
-		}
-		if waitCount >= maxAdoptionWaits && !hasChanged {
-			break // those nodes are in a successor that conflicts
 		}
 		if err := syncutil.Sleep(ctx, adoptionDelay); err != nil {
 			return nil, err
@@ -141,6 +139,20 @@ func TakeSurvey(ctx context.Context, config transport.Config, summary *backup.Su
 		survey.queryLeaves(ctx, t)
 	}
 	return survey, ctx.Err()
+}
+
+// awaitsAdoption reports whether a node may yet answer once it has adopted a succession. It adds the nodes that are in
+// another one to adopters. A node that stays there for maxAdoptionWaits is in a successor that conflicts.
+func (s *Survey) awaitsAdoption(adopters map[identity.Key]bool, waitCount int) (isAwaited bool) {
+	for key, failure := range s.Failures {
+		if errors.Is(failure, transport.ErrOtherSuccession) {
+			adopters[key] = true
+			isAwaited = isAwaited || waitCount < maxAdoptionWaits
+		} else if adopters[key] && !s.isRunning(key) && !s.Chain.HasRetired(key) { // a retired voter exits instead
+			isAwaited = isAwaited || waitCount < maxRestartWaits
+		}
+	}
+	return isAwaited
 }
 
 // queryNodes repeats its queries while they lead to a newer member list, which may name further nodes.

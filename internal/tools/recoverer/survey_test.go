@@ -6,6 +6,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/recovery"
 	"github.com/delvane/peerlog/internal/server/fleet"
 )
@@ -20,4 +21,16 @@ func TestAppliedLogIndexOfVersion3IsInferred(t *testing.T) {
 	for number, expected := range []uint64{50, 48, 0} {
 		require.Equal(t, expected, survey.Reports[identity.Key{byte(number + 1)}].AppliedLogIndex)
 	}
+}
+
+func TestSurveyWaitsForANodeThatRestartsAfterAnAdoption(t *testing.T) {
+	survey, _ := newSurvey(t, 3)
+	adopters := map[identity.Key]bool{}
+	require.False(t, survey.awaitsAdoption(adopters, 0))
+	survey.Failures[identity.Key{4}] = transport.ErrOtherSuccession
+	require.True(t, survey.awaitsAdoption(adopters, 0))
+	require.False(t, survey.awaitsAdoption(adopters, maxAdoptionWaits))
+	survey.Failures[identity.Key{4}] = transport.ErrUnreachable
+	require.True(t, survey.awaitsAdoption(adopters, maxAdoptionWaits))
+	require.False(t, survey.awaitsAdoption(adopters, maxRestartWaits))
 }
