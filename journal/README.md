@@ -20,6 +20,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A step in latency, and BBR](latency-step.md)
 - [The leader's CPU time](leader-cpu.md)
 - [Leader placement](leader-placement.md)
+- [Three faults of recovery that remain](limits-of-recovery.md)
 - [Keeping one copy for each site](one-copy-per-site.md)
 - [Checking recovery and voter changes](recovery-checks.md)
 - [Recovery from old, empty and damaged disks](recovery.md)
@@ -203,9 +204,11 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A partly repaired disk counted as data after a reboot](bug-partly-repaired-disk.md)
 - [`peerlog recover` assumed that only an admin changes the voters](bug-recover-after-replacement.md)
 - [`recover` chose the wrong voters to declare lost](bug-recover-declares-wrong-voters.md)
+- [Two new refusals of `recover` gave wrong advice](bug-recover-false-advice.md)
 - [`recover` did not ask about voters that only the client knew](bug-recover-ignores-newer-voters.md)
 - [`recover` overlooked running nodes with newer data](bug-recover-overlooks-newer-survivors.md)
 - [`recover --members-from` made a removed key a voter again](bug-recover-readmits-removed-voter.md)
+- [`recover` stated a loss from log index 0 for survivors of version 3](bug-recover-states-loss-from-zero.md)
 - [Recovery waited for ever for a best log that could not win](bug-recovery-waits-for-best-log.md)
 - [A removed voter ran on, and a member exited as removed](bug-removed-voter-runs-on.md)
 - [A repeated handover was refused while the first one went on](bug-repeated-handover.md)
@@ -221,6 +224,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Voter changes counted voters with stalled storage](bug-stalled-voter-in-quorum.md)
 - [A starved leader took its links for full](bug-starvation-taken-for-congestion.md)
 - [`recover --supersede` said that no write was lost](bug-supersede-denies-loss.md)
+- [`recover` took a node that was adopting a succession for an absent one](bug-survey-misses-adopting-node.md)
 - [Two old disks and a partition lose writes](bug-two-old-disks.md)
 - [A voter change was refused just after the voters had started](bug-voter-change-refused-after-start.md)
 - [A majority does not resume if its last voter returns over 128 kbit/s](bug-voter-on-truck-link.md)
@@ -538,6 +542,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The summary of an overtaken backup did not show that its newest events were missing](bug-backup-summary-hides-last-gap.md)
 - [An empty voter made every backup fail](bug-backup-waits-for-empty-voter.md)
 - [A survivor with one damaged byte cannot be restored from](bug-damaged-survivor.md)
+- [The documented steps could not read some diverged replicas](bug-diverged-replica-unreadable.md)
 - [`--events-from` could not merge two logs that each lacked a part](bug-events-from-cannot-merge.md)
 - [A restore misjudged which events a file adds](bug-events-from-coverage.md)
 - [`restore --events-from` dropped events that the survivor held](bug-events-from-drops-events.md)

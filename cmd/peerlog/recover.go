@@ -142,8 +142,6 @@ func runRecover(command *cobra.Command, options *recoverOptions) error {
 		if declaration := recoverer.ProposeDeclaration(survey); declaration != nil {
 			return runDeclaration(command, options, declaration)
 		}
-	}
-	if options.newVotersPath == "" && len(options.Superseded) == 0 {
 		if cancellation, err := recoverer.ProposeCancellation(survey); err != nil {
 			return err
 		} else if cancellation != nil {
@@ -156,16 +154,22 @@ func runRecover(command *cobra.Command, options *recoverOptions) error {
 func runCancellation(
 	command *cobra.Command, options *recoverOptions, config transport.Config, cancellation *recoverer.Cancellation,
 ) error {
-	verb := "can return"
-	if !options.isDryRun {
-		if err := cancellation.Run(command.Context(), config); err != nil {
+	output, names := command.OutOrStdout(), recoverer.FormatNames(cancellation.ResumedNodes)
+	text := fmt.Sprintf("The cluster has a leader, so the recovery that has retired %s can be cancelled.\n", names)
+	if options.isDryRun {
+		return printSummary(output, options.isJSON, cancellation, "%s", text)
+	}
+	fmt.Fprint(command.ErrOrStderr(), text)
+	if !options.isConfirmed {
+		if err := askForConfirmation(command); err != nil {
 			return err
 		}
-		verb = "have returned"
 	}
-	return printSummary(command.OutOrStdout(), options.isJSON, cancellation,
-		"the cluster has a leader, so these nodes %s from an interrupted recovery: %s\n",
-		verb, recoverer.FormatNames(cancellation.ResumedNodes))
+	if err := cancellation.Run(command.Context(), config); err != nil {
+		return err
+	}
+	return printSummary(output, options.isJSON, cancellation,
+		"these nodes have returned from an interrupted recovery: %s\n", names)
 }
 
 func runDeclaration(command *cobra.Command, options *recoverOptions, declaration *recoverer.Declaration) error {

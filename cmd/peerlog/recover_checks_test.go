@@ -81,7 +81,8 @@ func TestRecoverCancelsAPlanOnceTheAbsentVotersHaveReturned(t *testing.T) {
 
 	c.startNodes("voter-5")
 	c.run(0, "wait", "voter-5")
-	c.waitForOutput("have returned from an interrupted recovery: voter-4", "recover")
+	c.waitForOutput("nothing was changed", "recover")
+	c.waitForOutput("have returned from an interrupted recovery: voter-4", "recover", "--yes")
 	c.run(0, "wait", "voter-4")
 	c.requireOutput("Turin\n", "get", "route", "--node", "voter-4")
 }

@@ -53,6 +53,8 @@ type Storage struct {
 	Segments    []Segment `json:"segments"`
 	// HoldsMissingEvents is set if the log has any index of Query.MissingEvents above the retention floor.
 	HoldsMissingEvents bool `json:"holds_missing_events"`
+	// OldestLogIndex is the lowest one whose events the log has, or 0 if that is unknown.
+	OldestLogIndex uint64 `json:"oldest_log_index"`
 }
 
 // Volume is a file system. Directories on the same one have the same ID. FreeBytes is -1 if it is unknown.
@@ -97,6 +99,9 @@ func (n *Node) measureStorage(ctx context.Context, missingEvents []backup.IndexR
 	defer cancel()
 	if storage.LeasedBytes, err = kv.MeasureLeasedBytes(ctx, n.Replica.Store); err != nil {
 		storage.LeasedBytes = n.Replica.Store.EstimateSnapshotBytes(0, snapshot.Everything)
+	}
+	if oldestIndex, err := n.Replica.Store.GetOldestLogIndex(); err == nil {
+		storage.OldestLogIndex = oldestIndex
 	}
 	for _, missing := range missingEvents {
 		isHeld, err := holdsAnyLogIndex(n.Replica.Store, missing)

@@ -27,3 +27,21 @@ func TestBackupGoesOnlyToVotersOfItsVersion(t *testing.T) {
 	_, err = p.listBackupReaders(version.V4, version.V4)
 	require.ErrorContains(t, err, "which these voters cannot run: voter-1.")
 }
+
+func TestEntriesWithoutWritesAreNoLossOfEvents(t *testing.T) {
+	check := func(holderOldestLogIndex uint64) error {
+		survey, options := newSurvey(t, 1)
+		voter := survey.Reports[identity.Key{1}]
+		voter.HeldRanges = []recovery.IndexRange{{ThroughIndex: 10}}
+		voter.Storage = &recovery.Storage{HoldsMissingEvents: true, OldestLogIndex: 2}
+		survey.Reports[depotKey] = &recovery.Report{
+			LogIndex: 50, AppliedLogIndex: 50, HeldRanges: []recovery.IndexRange{{AfterIndex: 2, ThroughIndex: 9}},
+			Storage: &recovery.Storage{HoldsMissingEvents: true, OldestLogIndex: holderOldestLogIndex},
+		}
+		p := &proposer{Proposal: &Proposal{survey: survey}, options: options}
+		unsupplied := p.addHistoryHolders([]identity.Key{depotKey}, []recovery.IndexRange{{ThroughIndex: 12}})
+		return p.checkNoOlderEvents(unsupplied)
+	}
+	require.NoError(t, check(2))
+	require.ErrorContains(t, check(3), "cannot copy from these nodes: voter-1.")
+}

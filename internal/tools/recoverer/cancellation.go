@@ -60,7 +60,7 @@ func ProposeCancellation(survey *Survey) (*Cancellation, error) {
 	}
 }
 
-// hasWorkingMajority reports whether most voters follow a leader. One report of a leader is not enough for the advice to
+// hasWorkingMajority reports whether most voters follow a leader. One such report is not enough for the advice to
 // erase a node, because a follower still sees one for a few seconds after every voter has retired.
 func (s *Survey) hasWorkingMajority() bool {
 	voters, workingCount := s.listQuorumVoters(), 0

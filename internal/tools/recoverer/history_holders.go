@@ -2,6 +2,7 @@ package recoverer
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
@@ -67,8 +68,10 @@ func (p *proposer) addHistoryHolders(candidates []identity.Key, missing []recove
 // checkNoOlderEvents finds the nodes with events that the backup lacks, within the ranges that no holder supplies.
 func (p *proposer) checkNoOlderEvents(unsupplied []recovery.IndexRange) error {
 	for _, key := range p.survey.listByAge() {
-		remaining := recovery.SubtractRanges(unsupplied, p.survey.Reports[key].HeldRanges)
-		if p.holdsMissingEvents(key) && countEntries(remaining) < countEntries(unsupplied) {
+		report := p.survey.Reports[key]
+		compared := p.omitRangesWithoutWrites(unsupplied, report)
+		remaining := recovery.SubtractRanges(compared, report.HeldRanges)
+		if p.holdsMissingEvents(key) && countEntries(remaining) < countEntries(compared) {
 			p.OlderEventNodes = append(p.OlderEventNodes, p.survey.getName(key))
 		}
 	}
@@ -78,6 +81,27 @@ func (p *proposer) checkNoOlderEvents(unsupplied []recovery.IndexRange) error {
 	return fmt.Errorf("the backup lacks retained events that the successor cannot copy from these nodes: %s. "+
 		"Omit --from, or pass --ignore-other-survivors to continue without those events",
 		FormatNames(p.OlderEventNodes))
+}
+
+// omitRangesWithoutWrites removes from ranges the entries before and after a holder's log in which the node of report
+// has no log index. For example, a follower begins with a snapshot, and so lacks the entries of the first election.
+func (p *proposer) omitRangesWithoutWrites(
+	ranges []recovery.IndexRange, report *recovery.Report,
+) []recovery.IndexRange {
+	for _, key := range p.plan.HistoryHolders {
+		holder := p.survey.Reports[key]
+		if holder.Storage == nil || report.Storage == nil {
+			continue
+		}
+		if oldestIndex := holder.Storage.OldestLogIndex; oldestIndex > 0 && oldestIndex <= report.Storage.OldestLogIndex {
+			ranges = recovery.SubtractRanges(ranges, []recovery.IndexRange{{ThroughIndex: holder.HeldRanges[0].AfterIndex}})
+		}
+		if holder.AppliedLogIndex >= report.LogIndex {
+			after := recovery.IndexRange{AfterIndex: findEndIndex(holder.HeldRanges), ThroughIndex: math.MaxUint64}
+			ranges = recovery.SubtractRanges(ranges, []recovery.IndexRange{after})
+		}
+	}
+	return ranges
 }
 
 // holdsMissingEvents reports whether node has retained events that the backup lacks.
