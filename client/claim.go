@@ -130,7 +130,10 @@ func convertClaimError(err error) error {
 	}
 	converted.IsReplay = failure.IsReplay
 	if failure.HasMovedJobs && errors.Is(converted.outcome, ErrNotApplied) {
-		converted.outcome = nil
+		converted.outcome = ErrUnknownOutcome
+		if errors.Is(converted, ErrKeyNotFound) { // the result is known, and part of the call has applied
+			converted.outcome = nil
+		}
 	}
 	return converted
 }

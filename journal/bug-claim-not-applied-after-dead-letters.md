@@ -7,6 +7,8 @@ Area: locks
 
 **Fix.** The error of such a call names the move, and does not match `ErrNotApplied`. An HTTP error has `may_have_applied`. An empty queue is still `ErrKeyNotFound`, exit code 3 and status 204.
 
-**Cost.** This is the one error of a write that matches neither outcome. `ErrUnknownOutcome` would have changed the exit code of an empty queue.
+Any other failure of such a call is an unknown outcome. The first fix gave it no outcome, which the history checker reported.
+
+**Cost.** That empty queue is the one error of a write that matches neither outcome. `ErrUnknownOutcome` would have changed the exit code of an empty queue.
 
 **Test.** `TestClaimThatHasMovedADeadLetterIsNotReportedAsNotApplied`.

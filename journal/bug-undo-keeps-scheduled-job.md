@@ -11,3 +11,6 @@ The error for a cancelled delay no longer advises an `undo` that has no event to
 **Cost.** One more read of the log. A member that may not read `peerlog-delayed/` cannot tell a delay from a claim, and keeps the job.
 
 **Test.** `TestUndoRemovesOnlyTheJobsThatTheSelectionHasScheduled`.
+
+**The first fix lost a job,** as an independent model tester showed. If the schedule had superseded a claimed job, `undo` deleted the key instead of restoring that job. A schedule records no such claim.
+So `undo` now refuses the key, unless the whole earlier log has no claim of it. `TestUndoRefusesAScheduleThatMayHaveSupersededAClaim` shows that.

@@ -21,8 +21,7 @@ func newClaimCommand() *cobra.Command {
 		Long: `Move the first key with QUEUE_PREFIX to CLAIM_PREFIX, under a lease, in one write.
 
 It prints the new key, its guard for the --guard flag of a write, its lease and its value, each on a line.
-Delete the new key to complete the job, which also ends a new lease that has no other key.
-If the lease ends first, the job returns to the queue.
+Delete the new key to complete the job. If the lease ends first, the job returns to the queue.
 The command does not renew the lease; use "peerlog lease renew". The exit code is 3 if the queue is empty.
 With --json it also prints the attempt, which counts the claims of the job.`,
 		Example: `  peerlog claim jobs/ running/ --ttl 1m --json

@@ -41,3 +41,19 @@ func TestUndoRemovesOnlyTheJobsThatTheSelectionHasScheduled(t *testing.T) {
 	deletion := commitOperations(t, opened, client.OpDelete("peerlog-delayed/job/5"))
 	c.requireFailure(exitNotApplied, "schedule it again", "undo", "peerlog-delayed/job/5", "--index", deletion)
 }
+
+func TestUndoRefusesAScheduleThatMayHaveSupersededAClaim(t *testing.T) {
+	c, opened := startWithShortHistory(t)
+	commitOperations(t, opened, client.OpPut("job/1", []byte("good")))
+	claim, err := opened.Claim(t.Context(), "job/", "running/", time.Hour)
+	require.NoError(t, err)
+	mistake, err := opened.PutDelayed(t.Context(), "job/1", []byte("bad"), time.Hour)
+	require.NoError(t, err)
+	require.NoError(t, claim.GetLease().Revoke(t.Context()))
+	holder, err := opened.Get(t.Context(), "peerlog-delayed/job/1")
+	require.NoError(t, err)
+	require.NoError(t, opened.RevokeLease(t.Context(), holder.Lease)) // like the end of the delay
+
+	c.run(exitNotApplied, "undo", "--prefix", "job/", "--from-index", fmt.Sprint(mistake.LogIndex))
+	c.requireOutput("bad\n", "get", "job/1")
+}

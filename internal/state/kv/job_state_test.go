@@ -1,14 +1,12 @@
 package kv
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/storage/store"
 )
@@ -51,7 +49,7 @@ func TestPutChangesADelayedJobButNotARetriedOne(t *testing.T) {
 	}
 	f.mustEvaluate(makeTxn(makeDelete(makeKey(protocol.DelayedJobPrefix + "job/3"))))
 	f.advanceClock(time.Second)
-	require.Len(t, f.listLeases(), 2, "the cancelled delay has no bytes left, so its lease has ended")
+	require.Len(t, f.listLeases(), 3, "the cancelled delay has no bytes left, so its lease has ended")
 	require.False(t, f.mustEvaluate(makeDelay("job/1", "duplicate", time.Minute)).Txn.Succeeded)
 	f.changeLeader()
 	f.advanceClock(2 * time.Minute)
@@ -134,41 +132,4 @@ func TestDelayDoesNotLengthenTheEmbargo(t *testing.T) {
 	f.commit()
 	f.restore(newSuccession(time.Minute), f.replica.Members())
 	f.requireEmbargoEnd(time.Hour)
-}
-
-func TestLeaseThatAClaimHasGrantedEndsWithThatClaim(t *testing.T) {
-	completion := makeDelete(makeKey("run/1"))
-	complete := func(int64, uint64) *protocol.Request { return makeTxn(completion) }
-	for name, testCase := range map[string]struct {
-		clusterVersion version.Protocol
-		isLeaseNamed   bool
-		endClaim       func(id int64, token uint64) *protocol.Request
-		isLeaseKept    bool
-	}{
-		"completion":        {clusterVersion: version.V4, endClaim: complete},
-		"named lease":       {clusterVersion: version.V4, endClaim: complete, isLeaseNamed: true, isLeaseKept: true},
-		"cluster version 3": {clusterVersion: version.V3, endClaim: complete, isLeaseKept: true},
-		"retry": {clusterVersion: version.V4, endClaim: func(_ int64, token uint64) *protocol.Request {
-			return makeRetry("run/1", token, time.Hour)
-		}},
-		"another key": {clusterVersion: version.V4, isLeaseKept: true, endClaim: func(id int64, _ uint64) *protocol.Request {
-			return makeTxn(completion, makeLeasedPut("result", id))
-		}},
-	} {
-		f := newFixtureAtVersion(t, testCase.clusterVersion)
-		f.mustEvaluate(makeTxn(makePut("job/1", "")))
-		f.failJob()
-		request := makeClaim("job/", "run/", 0, time.Hour)
-		if testCase.isLeaseNamed {
-			request = makeClaim("job/", "run/", f.grantWithTTL(time.Hour), 0)
-		}
-		result := f.mustEvaluate(request).Txn.Results[0]
-		require.EqualValues(t, 2, result.Count, name)
-		claimed := result.KeyValues[0]
-		f.commit()
-		f.changeLeader()
-		f.mustEvaluate(testCase.endClaim(claimed.Lease, claimed.CreateIndex))
-		f.advanceClock(time.Second)
-		require.Equal(t, testCase.isLeaseKept, slices.Contains(f.listLeases(), claimed.Lease), name)
-	}
 }

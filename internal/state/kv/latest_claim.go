@@ -1,23 +1,19 @@
 package kv
 
 import (
-	"bytes"
-
 	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/record"
 )
 
-// The value of a makeLatestClaimKey has up to four parts. No system key starts with any of the tags.
+// The value of a makeLatestClaimKey has up to three parts. No system key starts with either tag.
 //
-//	[ownLeaseTag] [attemptsTag | attempt count * 2 + is delayed (8 bytes)] [supersededTag | log index (8 bytes)]
-//	[record key]
+//	[attemptsTag | attempt count * 2 + is delayed (8 bytes)] [supersededTag | log index (8 bytes)] [record key]
 //
-// The first needs cluster version 4. The second is omitted for a first attempt, and below cluster version 3.
+// The first is omitted for a first attempt, and below cluster version 3.
 const (
 	supersededTag = 0
 	attemptsTag   = 1
-	ownLeaseTag   = 2
 )
 
 // latestClaim is the newest claim of a job's key. It outlasts that claim while the returned job is in its queue.
@@ -29,8 +25,6 @@ type latestClaim struct {
 	attemptCount uint64
 	// isDelayed means that no worker has the job, and that the lease of recordKey only measures its delay.
 	isDelayed bool
-	// ownsLease means that the claim has granted the lease of recordKey, which then ends with the claim.
-	ownsLease bool
 }
 
 // isReturned reports whether the record describes the job that is in the queue.
@@ -41,7 +35,6 @@ func decodeLatestClaim(value []byte) (latest latestClaim) {
 		return latest
 	}
 	latest.attemptCount = 1
-	value, latest.ownsLease = bytes.CutPrefix(value, []byte{ownLeaseTag})
 	if len(value) >= taggedKeyBytes && value[0] == attemptsTag {
 		number := getKeyNumber(value)
 		latest.attemptCount, latest.isDelayed = number/2, number%2 == 1
@@ -69,10 +62,6 @@ func (c *claimTable) putLatestClaim(jobKey []byte, latest latestClaim) {
 			number++
 		}
 		value = makeSystemKey(attemptsTag, number, value)
-	}
-	if latest.ownsLease {
-		invariants.Assert(c.ClusterVersion() >= version.V4, "a leader of version 3 cannot read ownLeaseTag")
-		value = append([]byte{ownLeaseTag}, value...)
 	}
 	c.putSystem(makeLatestClaimKey(jobKey), value)
 	c.mayHaveClaims = new(true)

@@ -119,9 +119,7 @@ func (t *txnExecution) claim(request *protocol.Request, id int64) (*protocol.Res
 	response.Txn.Results[0].Count = attemptCount + 1
 	t.evaluator.attributor.annotate(job.Key, record.Annotation{Purpose: record.PurposeDequeue})
 	t.evaluator.attributor.annotate(claimedKey, record.Annotation{Purpose: record.PurposeClaim})
-	latest := latestClaim{attemptCount: attemptCount + 1}
-	latest.ownsLease = request.Lease == 0 && t.evaluator.ClusterVersion() >= version.V4
-	return response, t.evaluator.claims.recordClaim(id, claimedKey, job, latest)
+	return response, t.evaluator.claims.recordClaim(id, claimedKey, job, latestClaim{attemptCount: attemptCount + 1})
 }
 
 // findFirstJob skips a job that was enqueued again while it is claimed, because its claim would replace that one.
@@ -191,8 +189,6 @@ type claimTable struct {
 	leases *leaseTable
 
 	mayHaveClaims *bool // nil until known; false saves a lookup for each new key
-	// releasedLeases were granted by the claims that the current transaction has ended or moved.
-	releasedLeases []int64
 }
 
 // recordClaim makes claimedKey the latest claim of job, with the other fields of latest.
@@ -250,34 +246,11 @@ func (c *claimTable) moveClaim(holder *lease, key []byte, targetID int64) error 
 	if latest.isDelayed && holder.attachedBytes == 0 { // a cancelled delay would use its quota, possibly for years
 		c.moveDeadlineToNow(holder)
 	}
-	if latest.ownsLease {
-		c.releasedLeases = append(c.releasedLeases, holder.id)
-	}
 	if err != nil || latest.recordKey == nil || targetID == 0 {
 		return err
 	}
-	latest.isDelayed, latest.ownsLease = false, false
+	latest.isDelayed = false
 	return c.recordClaim(targetID, key, job, latest)
-}
-
-// endReleasedLeases follows the last operation of a transaction, which may have given such a lease another key.
-// Left to expire, the leases of finished jobs would use up their owner's quota.
-func (c *claimTable) endReleasedLeases() error {
-	if len(c.releasedLeases) == 0 {
-		return nil
-	}
-	defer c.overlay.work.suspendBudget()() // the limits on changes bound these reads
-	for _, id := range c.releasedLeases {
-		holder, err := loadLease(c.overlay, id, nil)
-		if err != nil {
-			return err
-		}
-		if holder.attachedBytes == 0 {
-			c.moveDeadlineToNow(holder)
-			c.leases.putLease(holder)
-		}
-	}
-	return nil
 }
 
 // returnJobs puts the jobs that the lease id has claimed back into their queues, at the current log index.

@@ -54,7 +54,6 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	if t.evaluator != nil {
 		t.evaluator.overlay.work.startBudget()
 		defer t.evaluator.overlay.work.endBudget()
-		t.evaluator.claims.releasedLeases = nil
 	}
 	response := protocol.NewTxnResponse()
 	result := response.Txn
@@ -82,9 +81,6 @@ func (t *txnExecution) run(txn *protocol.Txn) (*protocol.Response, error) {
 	}
 	if err == nil && t.evaluator != nil {
 		err = t.evaluator.claims.reinstateClaims(txn, result)
-	}
-	if err == nil && t.evaluator != nil {
-		err = t.evaluator.claims.endReleasedLeases()
 	}
 	if err == nil && t.evaluator != nil && result.Succeeded {
 		if cursorKey := protocol.DecodeCursorMarker(txn); cursorKey != nil {

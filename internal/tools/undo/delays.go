@@ -69,6 +69,8 @@ func (r *claimResolver) readDelays(ctx context.Context, keys client.Range, steps
 func (r *claimResolver) revertDelay(ctx context.Context, step *Step, put *client.Event) error {
 	step.Earlier, step.firstPurpose = nil, client.PurposePlain
 	if put.Version == 1 {
+		// A schedule does not record whether it has superseded a claimed job, so the earlier log must rule that out.
+		step.firstPurpose = client.PurposeUnknown
 		return nil
 	}
 	step.IsUnresolved = true
