@@ -20,15 +20,36 @@ type Page struct {
 func Follow(
 	ctx context.Context, watch WatchFunc, request *protocol.WatchRequest, start Cursor, send func(Page) error,
 ) error {
-	selection := hashSelection(request)
-	if start.skipCount > 0 && start.selection != selection {
-		return protocol.Errorf(protocol.CodeInvalidArgument,
-			"cursor %v is within a transaction, and is from a watch of other keys or other types of event", start)
+	eventsOnly := *request
+	eventsOnly.OmitPuts = true
+	selection, eventsOnlySelection := hashSelection(request), hashSelection(&eventsOnly)
+	if start.skipCount > 0 && start.selection != selection && start.selection != eventsOnlySelection {
+		return newOtherSelectionError(start)
 	}
-	positions := counter{start: start, last: Cursor{selection: selection}}
+	positions := counter{start: start}
 	return watch(ctx, request, func(response *protocol.WatchResponse) error {
-		return send(positions.assignCursors(response))
+		positions.last.selection = selection
+		if response.IsEventsOnly {
+			positions.last.selection = eventsOnlySelection
+		}
+		// A count of other types of event would skip the wrong ones.
+		hasStartIndex := len(response.Events) > 0 && response.Events[0].ModIndex == start.logIndex
+		switch {
+		case !hasStartIndex || start.skipCount == 0 || start.selection == positions.last.selection:
+			return send(positions.assignCursors(response))
+		case response.IsEventsOnly:
+			return protocol.Errorf(protocol.CodeInvalidArgument,
+				"cursor %v is within a transaction of which a restore has kept only the appended events; "+
+					"set it to %d to get all of those, or to %d to omit them", start, start.logIndex, start.logIndex+1)
+		default:
+			return newOtherSelectionError(start)
+		}
 	})
+}
+
+func newOtherSelectionError(start Cursor) error {
+	return protocol.Errorf(protocol.CodeInvalidArgument,
+		"cursor %v is within a transaction, and is from a watch of other keys or other types of event", start)
 }
 
 // counter assigns the cursors of one watch.

@@ -114,6 +114,7 @@ func sendAppendedEvents(
 					return err
 				}
 			}
+			response.IsEventsOnly = true
 			return send(response)
 		})
 		if request.StartIndex = getAvailableIndex(err); request.StartIndex <= nextIndex {

@@ -91,6 +91,8 @@ type WatchResponse struct {
 	IsStale bool
 	// IsOffline, which implies IsStale, means that the node is not in contact with a leader.
 	IsOffline bool
+	// IsEventsOnly is not sent. A reader sets it if it has left out the puts and deletes that a restore has not kept.
+	IsEventsOnly bool
 }
 
 // IsPartial reports whether the last event is at LogIndex+1, and the next response has more events of that index.
