@@ -293,6 +293,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A log consumer skipped the rest of a transaction](bug-consumer-skips-rest-of-transaction.md)
 - [A handler with no operations that sometimes failed never advanced](bug-consumer-without-operations-stalls.md)
 - [Two consumers with one cursor lost updates, or both ended](bug-consumers-share-cursor.md)
+- [After a restore, a cursor within a transaction skipped an appended event](bug-cursor-skips-restored-event.md)
 - [A range delete of long keys was refused below its limit](bug-delete-spends-read-budget.md)
 - [A cancelled etcd read sometimes kept the memory of its response](bug-dropped-response-memory.md)
 - [`/v1/enqueue` ignored the scope of a request ID](bug-enqueue-ignores-scope.md)
@@ -375,7 +376,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A cancelled etcd lock call joined the queue again after a partition](bug-cancelled-lock-rejoins.md)
 - [A claim reported "not applied" after it had moved dead letters](bug-claim-not-applied-after-dead-letters.md)
 - [A claimed key on another lease lost its job](bug-claim-on-another-lease.md)
-- [`/v1/complete` kept the lease of each finished job](bug-completed-job-keeps-lease.md)
+- [`/v1/complete` keeps the lease of each finished job](bug-completed-job-keeps-lease.md)
 - [A new dead letter destroyed an earlier one that was claimed or delayed](bug-dead-letter-replaces-held-one.md)
 - [One delayed job made `recover` refuse every lock and claim for the whole delay](bug-delay-lengthens-embargo.md)
 - [A delayed job ignored a confirmed put of its key](bug-delayed-job-ignores-put.md)

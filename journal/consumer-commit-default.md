@@ -28,3 +28,6 @@ The four cases ran alternately, on 32 cores with a load average of 260 to 410 fr
 | A group of three members with 16 partitions | 341, 332, 250 | 21,600, 17,100, 16,600 |
 
 The default is bound by one commit for each event and partition, as in the release before the pipeline, which reached 43 events/s.
+
+The scenario `groups-and-jobs` failed with the new default: at 1,000 events a second, half of them for one key, only 6,249 of 8,791 were handled within its minute.
+It now passes `WithBatchedCommits`, as such an application must, with the same load, faults and limits. The new scenario `unbatched-groups` runs the default at 100 events a second.

@@ -167,6 +167,7 @@
 //   - groups-and-jobs: A consumer group feeds a job queue. A member and its workers are cut off beyond their TTL,
 //     another crashes, a third joins, and the leader is killed. Each event has its effect once. Each job is completed
 //     once or is a dead letter.
+//   - unbatched-groups: The same with a commit for each event, at 100 events a second.
 //   - watches: Leader failures, roaming and restarts. Watchers stop reading through a compaction. A voter, a follower
 //     and a leaf install a snapshot under their watches. No compaction error from a node that has the log. Every
 //     watcher catches up.

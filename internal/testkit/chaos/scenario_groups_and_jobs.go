@@ -18,7 +18,12 @@ func init() {
 	register(Scenario{
 		Name:        "groups-and-jobs",
 		Description: "a consumer group feeds a job queue while members are cut off, crash and join, and the leader is killed",
-		Run:         runGroupsAndJobs,
+		Run:         func(r *Run) { runGroupsAndJobs(r, r.Size.WriteRate/5, client.WithBatchedCommits()) },
+	})
+	register(Scenario{
+		Name:        "unbatched-groups",
+		Description: "groups-and-jobs with a commit for each event, at a rate that its busiest partition can take",
+		Run:         func(r *Run) { runGroupsAndJobs(r, unbatchedEventsPerSecond) },
 	})
 }
 
@@ -29,26 +34,29 @@ const (
 	poisonInterval = 20 * jobInterval
 	maxJobAttempts = 3
 	workerCount    = 16
+	// One truck has half of the deliveries, and each of its unbatched commits takes a round trip.
+	unbatchedEventsPerSecond = 100
 )
 
 // billingApplication puts "billed/N" for each delivery N. Some also get a job, which ends as "sent/N" or "dead/N".
 // So the version of each of those keys counts how often its effect has applied.
 type billingApplication struct {
 	*Run
+	consumerOptions          []client.WatchOption
 	handledCount, claimCount atomic.Int64
 }
 
-func runGroupsAndJobs(r *Run) {
+func runGroupsAndJobs(r *Run, eventsPerSecond int, consumerOptions ...client.WatchOption) {
 	r.StartCluster(ClusterOptions{})
 	r.StartLoad(r.Size.WriteRate / 5)
-	app := &billingApplication{Run: r}
+	app := &billingApplication{Run: r, consumerOptions: append(consumerOptions, client.Match("deliveries/*/done"))}
 	var clients []*client.Client
 	var hosts []*netproxy.Host
 	for _, site := range devcluster.Sites {
 		opened, host := app.startProcess("billing-"+site, site)
 		clients, hosts = append(clients, opened), append(hosts, host)
 	}
-	stopDeliveries := app.startDeliveries(r.Size.WriteRate / 5)
+	stopDeliveries := app.startDeliveries(eventsPerSecond)
 	r.Sleep(applicationTTL)
 	r.RunPhase(Phase{Name: "cut off a member and its workers beyond their TTL"}, func() {
 		heal := r.Isolate(netproxy.Hosts(hosts[1]))
@@ -108,7 +116,7 @@ func (a *billingApplication) consumeDeliveries(ctx context.Context, member *clie
 			effects = append(effects, client.OpPut(fmt.Sprint("jobs/", number), event.Value))
 		}
 		return effects, err
-	}, client.Match("deliveries/*/done"))
+	}, a.consumerOptions...)
 }
 
 func (a *billingApplication) runJob(ctx context.Context, worker *client.Client) error {
