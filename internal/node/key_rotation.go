@@ -101,18 +101,19 @@ func replaceFormerKeys(path string, privateKey identity.PrivateKey) (isUpdated b
 	return err == nil, err
 }
 
-// checkRotated reports whether the key file holds a successor of current, which the cluster refuses as removed.
-// It first finishes a rotation whose verdict was lost, and tries until it has one or ctx ends.
-func (r *KeyRotator) checkRotated(ctx context.Context, current identity.Key) (isRotated bool, err error) {
+// isRotated reports whether the key file holds a successor of current.
+func (r *KeyRotator) isRotated(current identity.Key) bool {
+	stored, err := identity.LoadPrivateKey(r.config.KeyFile)
+	return err == nil && slices.Contains(stored.GetFormerKeys(), current)
+}
+
+// resumeRotation finishes a rotation of current whose verdict was lost, if there is one.
+func (r *KeyRotator) resumeRotation(ctx context.Context, current identity.Key) error {
 	rotation, err := identity.FindKeyRotation(r.config.KeyFile)
-	if rotation != nil && rotation.Current.Public() == current {
-		err = r.finishRotation(ctx, rotation)
+	if rotation == nil || rotation.Current.Public() != current {
+		return err
 	}
-	stored, loadErr := identity.LoadPrivateKey(r.config.KeyFile)
-	if loadErr == nil && slices.Contains(stored.GetFormerKeys(), current) {
-		return true, nil
-	}
-	return false, err
+	return r.finishRotation(ctx, rotation)
 }
 
 // keyRotatedError ends a process that must start again with the new content of its key file.
@@ -122,26 +123,19 @@ type keyRotatedError struct {
 
 func (keyRotatedError) Error() string { return "the key was rotated" }
 
-// followKeyRotation precedes handleRemoval. isHandled is false if the node really is removed.
-func (i *instance) followKeyRotation(ctx context.Context) (isHandled bool, err error) {
+func (i *instance) newKeyRotator() *KeyRotator {
 	rotator := NewNodeKeyRotator(i.config)
 	rotator.network = i.getNetwork()
-	isRotated, err := rotator.checkRotated(ctx, i.privateKey.Public())
-	switch {
-	case isRotated:
-		i.isKeyReplaced = true
-		i.logger.Info("restarting with the rotated key")
-		if _, err := rotator.UpdateApplicationConfigs(); err != nil {
-			i.logger.Warn("an application's config file still has the former key of this leaf", "error", err)
-		}
-		return true, keyRotatedError{advertiseAddresses: i.config.AdvertiseAddresses}
-	case errors.Is(err, enrolclient.ErrNoVerdict): // the node is stopping, and its next start asks again
-		i.isKeyReplaced = true
-		return true, nil
-	case err != nil:
-		i.logger.Warn("cannot finish the rotation of the key", "error", err)
+	return rotator
+}
+
+func (i *instance) restartWithRotatedKey() error {
+	i.isKeyReplaced = true
+	i.logger.Info("restarting with the rotated key")
+	if _, err := i.newKeyRotator().UpdateApplicationConfigs(); err != nil {
+		i.logger.Warn("an application's config file still has the former key of this leaf", "error", err)
 	}
-	return false, nil
+	return keyRotatedError{advertiseAddresses: i.config.AdvertiseAddresses}
 }
 
 // runWithCurrentKey repeats runProcess after each rotation.

@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/network/enrolclient"
 	"github.com/delvane/peerlog/internal/state/kv"
 	"github.com/delvane/peerlog/internal/storage/disk"
 )
@@ -23,21 +25,28 @@ func (i *instance) findLeafRemoval(leaf identity.Key) (membersVersion uint64, er
 }
 
 // handleRemoval returns the error that ends an instance whose transport is refused as removed.
+// Such a refusal also follows a rotation, so the node waits for the verdict on an unfinished one.
 func (i *instance) handleRemoval(ctx context.Context) error {
-	if isHandled, err := i.followKeyRotation(ctx); isHandled {
-		return err
+	rotator := i.newKeyRotator()
+	for !i.isRemovalProven.Load() {
+		isRotated, err := i.explainRefusal(ctx, rotator)
+		switch {
+		case isRotated:
+			return i.restartWithRotatedKey()
+		case i.isRemovalProven.Load():
+		case !errors.Is(err, enrolclient.ErrNoVerdict):
+			return i.transport.CheckRemoval()
+		case syncutil.Sleep(ctx, keyCheckInterval) != nil: // the node is stopping, and its next start asks again
+			i.isKeyReplaced = true
+			return nil
+		}
 	}
-	err := i.transport.CheckRemoval()
-	if i.config.Role != membership.RoleLeaf || !i.transport.ProveLeafRemoval(ctx) {
-		return err
-	}
-	i.isRemovalProven = true
 	i.logger.Warn("erasing the replica, because the voters confirm that an admin has removed this leaf")
 	// A full disk must not prevent the erasure, which needs no free space.
 	if writeErr := disk.ReplaceFile(i.directory.fs, i.directory.join(erasureName), nil); writeErr != nil {
 		i.logger.Warn("cannot record the erasure, so a crash would leave it unfinished", "error", writeErr)
 	}
-	return err
+	return i.transport.CheckRemoval()
 }
 
 // persistRemoval runs at each stop, after the log and the store have closed and before the marker does.
@@ -48,7 +57,7 @@ func (i *instance) persistRemoval() {
 	}
 	// The marker would verify the replica after a restart, and trust_disk_offline after a reboot.
 	err := errors.Join(i.marker.Clear(), i.directory.getUnverifiedFlag().Set())
-	if i.isRemovalProven {
+	if i.isRemovalProven.Load() {
 		err = i.eraseReplica()
 	}
 	if err != nil {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -34,8 +35,11 @@ type removalDetector struct {
 	listedVersion uint64 // see memberState
 	// refusalTimes holds when each peer first said that a list newer than listedVersion lacks the key.
 	refusalTimes map[identity.Key]time.Time
-	removed      chan struct{}
-	err          error // set when removed is closed
+	// unlistedRefusalTimes holds when each peer first refused the key while listedVersion was 0, as after a rotation.
+	// Such a peer may only have missed the key's addition, so it is no evidence, but a reason to ask the voters.
+	unlistedRefusalTimes map[identity.Key]time.Time
+	removed              chan struct{}
+	err                  error // set when removed is closed
 }
 
 // updateListedVersionLocked follows a change of the member list or the chain.
@@ -53,6 +57,7 @@ func (d *removalDetector) updateListedVersionLocked() {
 	if listedVersion > d.listedVersion {
 		d.listedVersion = listedVersion
 		clear(d.refusalTimes)
+		clear(d.unlistedRefusalTimes)
 	}
 }
 
@@ -60,10 +65,14 @@ func (d *removalDetector) updateListedVersionLocked() {
 func (d *removalDetector) recordAdmission(peer identity.Key, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	if err == nil {
+	switch role := d.getRoleLocked(peer); {
+	case err == nil:
 		delete(d.refusalTimes, peer)
-	} else if errors.Is(err, ErrRemoved) {
+		delete(d.unlistedRefusalTimes, peer)
+	case errors.Is(err, ErrRemoved):
 		d.recordRefusalLocked(peer)
+	case errors.Is(err, ErrNotMember) && d.listedVersion == 0 && (role.IsFullReplica() || role == membership.RoleRelay):
+		d.unlistedRefusalTimes[peer] = cmp.Or(d.unlistedRefusalTimes[peer], time.Now())
 	}
 }
 
@@ -79,6 +88,30 @@ func (t *Transport) IsRefusedAsRemoved() bool {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	return len(t.removal.refusalTimes) > 0
+}
+
+// HasLastingRefusal reports whether a peer has refused this key for removalDelay, possibly because it was removed.
+func (t *Transport) HasLastingRefusal() bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	for _, times := range []map[identity.Key]time.Time{t.removal.refusalTimes, t.removal.unlistedRefusalTimes} {
+		for _, refusalTime := range times {
+			if time.Since(refusalTime) >= removalDelay {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// MarkRemoved closes Removed, for a leaf for which ProveLeafRemoval has succeeded.
+func (t *Transport) MarkRemoved() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.removal.err == nil {
+		t.removal.err = fmt.Errorf("%w: a majority of the voters has logged the removal of this leaf", ErrRemoved)
+		close(t.removal.removed)
+	}
 }
 
 // Removed is closed once this node is known to be removed from the cluster, and may stop.

@@ -16,6 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/succession"
 	"github.com/delvane/peerlog/internal/format/voterchain"
 )
 
@@ -27,6 +28,7 @@ import (
 //	proof query (nonce)    ->   queryRemovalStatement (leaf key, nonce)  ->
 //	                       <-   links, statements                        <-   removalStatement
 //
+// From version 4 on, the successions precede the reply, because the voters sign with the ID of the last successor.
 // The nonce keeps a relay from replaying the statements after the key has been added again.
 // See journal/leaf-erasure.md.
 const (
@@ -87,6 +89,15 @@ type removalTally struct {
 	listedVersion uint64
 	// signers have confirmed the removal. They need not be voters.
 	signers map[identity.Key]bool
+	// isProvenBySuccessor is set once a majority of the voters of a successor cluster has confirmed the removal.
+	isProvenBySuccessor bool
+}
+
+// proofReply is what one source has collected.
+type proofReply struct {
+	successions succession.Chain // that the source has adopted
+	links       []voterchain.Link
+	statements  []string
 }
 
 // addStatement ignores a statement that is malformed or answers another question.
@@ -109,7 +120,7 @@ func (t *removalTally) isProven(voters voterchain.Keys) bool {
 			signerCount++
 		}
 	}
-	return signerCount > len(voters)/2
+	return signerCount > len(voters)/2 || t.isProvenBySuccessor
 }
 
 // removalProver runs both ends of the proof query.
@@ -154,7 +165,8 @@ func (p removalProver) listSources() (sources []proofSource) {
 	t := p.transport
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	keys := slices.Concat(t.voters, t.relays, slices.Collect(maps.Keys(t.removal.refusalTimes)))
+	keys := slices.AppendSeq(slices.Concat(t.voters, t.relays), maps.Keys(t.removal.refusalTimes))
+	keys = slices.AppendSeq(keys, maps.Keys(t.removal.unlistedRefusalTimes))
 	slices.SortFunc(keys, identity.Key.Compare)
 	for _, key := range slices.Compact(keys) {
 		if t.config.RelayOnly && t.getRoleLocked(key) != membership.RoleRelay {
@@ -171,8 +183,8 @@ func (p removalProver) listSources() (sources []proofSource) {
 // A wrong source can only delay or prevent the proof, so one denial ends the retries, but not the round.
 func (p removalProver) runRound(ctx context.Context, tally *removalTally) (mayRetry bool) {
 	type result struct {
-		statements []string
-		err        error
+		reply proofReply
+		err   error
 	}
 	var requests sync.WaitGroup
 	defer requests.Wait()
@@ -182,8 +194,8 @@ func (p removalProver) runRound(ctx context.Context, tally *removalTally) (mayRe
 	results := make(chan result, len(sources))
 	for _, source := range sources {
 		requests.Go(func() {
-			statements, err := p.requestStatements(ctx, source, tally.question.nonce)
-			results <- result{statements: statements, err: err}
+			reply, err := p.requestStatements(ctx, source, tally.question.nonce)
+			results <- result{reply: reply, err: err}
 		})
 	}
 	isDenied, hasCurrentSource, hasOlderSource := false, false, false
@@ -197,9 +209,10 @@ func (p removalProver) runRound(ctx context.Context, tally *removalTally) (mayRe
 		case received.err == nil || errors.Is(received.err, ErrUnreachable):
 			hasCurrentSource = true
 		}
-		for _, statement := range received.statements {
+		for _, statement := range received.reply.statements {
 			tally.addStatement([]byte(statement))
 		}
+		tally.isProvenBySuccessor = p.isProvenBySuccessor(tally, received.reply)
 		if tally.isProven(p.transport.GetVoterList().Keys) {
 			break
 		}
@@ -207,47 +220,85 @@ func (p removalProver) runRound(ctx context.Context, tally *removalTally) (mayRe
 	return !isDenied && (hasCurrentSource || !hasOlderSource)
 }
 
+// isProvenBySuccessor reports whether reply has the statements of a majority of the voters of a successor that the
+// leaf would adopt. The leaf does not adopt it, because a key that is no member gets no verdict from the old voters.
+func (p removalProver) isProvenBySuccessor(own *removalTally, reply proofReply) bool {
+	steps := reply.successions.ListAfter(own.question.clusterID)
+	if len(steps) == 0 || p.transport.successions.getKnowledge().Authorize(steps) != nil {
+		return false
+	}
+	if slices.ContainsFunc(steps, func(next *succession.Succession) bool { return next.VerifySignatures() != nil }) {
+		return false
+	}
+	last := steps.GetLast()
+	founders := voterchain.VoterList{Version: last.Term, Keys: last.ListKeys(membership.RoleVoter)}
+	chain, err := voterchain.New(last.ID()).WithBase(founders).Extend(reply.links, voterchain.Source{})
+	tally := removalTally{question: own.question, listedVersion: own.listedVersion, signers: map[identity.Key]bool{}}
+	tally.question.clusterID = last.ID()
+	for _, statement := range reply.statements {
+		tally.addStatement([]byte(statement))
+	}
+	return err == nil && tally.isProven(chain.GetHead().Keys)
+}
+
 func (p removalProver) requestStatements(
 	ctx context.Context, source proofSource, nonce removalNonce,
-) ([]string, error) {
+) (proofReply, error) {
 	t := p.transport
 	raw, err := t.sockets.dialAddress(ctx, source.address)
 	if err != nil {
-		return nil, err
+		return proofReply{}, err
 	}
 	link, err := t.tls.authenticate(ctx, raw, nil, source.key)
 	if err != nil {
-		return nil, err
+		return proofReply{}, err
 	}
 	defer link.Close()
 	defer context.AfterFunc(ctx, func() { link.Close() })()
 	if link.getVersion() < version.V3 {
-		return nil, fmt.Errorf("%w: a proof query needs version %d", ErrVersion, version.V3)
+		return proofReply{}, fmt.Errorf("%w: a proof query needs version %d", ErrVersion, version.V3)
 	}
 	t.mutex.Lock()
 	state := t.removal.getMemberStateLocked()
 	t.mutex.Unlock()
+	// A source collects nothing for version 0. A rotation has listed the key, in a version that the leaf may not know.
+	if len(t.config.PrivateKey.GetFormerKeys()) > 0 {
+		state.listedVersion = max(state.listedVersion, 1)
+	}
 	if err := writeFrame(link, frameProofQuery, appendMemberState(nonce[:], state)); err != nil {
-		return nil, err
+		return proofReply{}, err
 	}
-	frameType, payload, err := wire.NewFrameReader(link, maxLinkFrameBytes).ReadFrame()
-	reply, err := decodeReply(frameType, payload, err)
-	if err != nil {
-		return nil, err
+	reply, err := readProofReply(link)
+	if err != nil || len(reply.successions.ListAfter(t.GetClusterID())) > 0 { // those links are of the successor
+		return reply, err
 	}
-	decoder := wire.NewDecoder(reply)
-	links, statements := voterchain.ReadLinks(decoder), decoder.ReadStrings()
+	return reply, t.links.learnLinks(reply.links, link.peerKey)
+}
+
+func readProofReply(link *link) (reply proofReply, err error) {
+	frameType, payload, err := wire.NewFrameReader(link, max(maxLinkFrameBytes, succession.MaxChainBytes)).ReadFrame()
+	if err == nil && frameType == frameSuccessions {
+		if reply.successions, err = wire.Decode(payload, succession.ReadChain); err != nil {
+			return proofReply{}, fmt.Errorf("decode successions: %w", err)
+		}
+		frameType, payload, err = wire.NewFrameReader(link, maxLinkFrameBytes).ReadFrame()
+	}
+	if payload, err = decodeReply(frameType, payload, err); err != nil {
+		return proofReply{}, err
+	}
+	decoder := wire.NewDecoder(payload)
+	reply.links, reply.statements = voterchain.ReadLinks(decoder), decoder.ReadStrings()
 	if err := decoder.Finish(); err != nil {
-		return nil, fmt.Errorf("decode removal proof: %w", err)
+		return proofReply{}, fmt.Errorf("decode removal proof: %w", err)
 	}
-	if len(statements) > membership.MaxVoters {
-		return nil, fmt.Errorf("%w: a removal proof has %d statements", wire.ErrMalformed, len(statements))
+	if len(reply.statements) > membership.MaxVoters {
+		return proofReply{}, fmt.Errorf("%w: a removal proof has %d statements", wire.ErrMalformed, len(reply.statements))
 	}
-	return statements, t.links.learnLinks(links, link.peerKey)
+	return reply, nil
 }
 
 // serveQuery answers a frameProofQuery. Only a leaf with a logged removal gets the statements, which name the voters,
-// and the links that lead to those voters from the ones that it knows. Any other key gets a refusal.
+// and the successions and links that lead to those voters from the ones that it knows. Any other key gets a refusal.
 func (p removalProver) serveQuery(link *link, payload []byte) error {
 	t := p.transport
 	question := removalQuestion{clusterID: t.GetClusterID(), leaf: link.peerKey}
@@ -270,6 +321,11 @@ func (p removalProver) serveQuery(link *link, payload []byte) error {
 	}
 	switch {
 	case isLogged:
+		if chain := t.GetSuccessions(); len(chain) > 0 && link.getVersion() >= version.V4 {
+			if err := writeFrame(link, frameSuccessions, chain.Append(nil)); err != nil {
+				return err
+			}
+		}
 		links := voterchain.AppendLinks(nil, dialer.summary.ListMissing(t.getChain().GetLinks()))
 		return writeReply(link, wire.AppendStrings(links, encoded), nil)
 	case len(statements) > len(t.GetVoterList().Keys)/2:

@@ -87,3 +87,47 @@ func TestLeafRemovalIsProvenByVotersThatTheLeafHasMissed(t *testing.T) {
 		require.True(t, leaf.ProveLeafRemoval(t.Context()))
 	})
 }
+
+func TestRefusalByARelayAloneLeadsToTheRemovalProof(t *testing.T) {
+	t.Parallel()
+	runCluster(t, "voter1 voter2 voter3 relay1 leaf1", func(t *testing.T, c *cluster) {
+		c.nodes["leaf1"].config.RelayOnly = true
+		c.startAll()
+		outdated := c.members
+		c.nodes["leaf1"].shutDown()
+		c.changeMembers(removeMember("leaf1"))
+		removalVersion := c.members.Version()
+		for oldName, newName := range map[string]string{"voter1": "voter4", "voter2": "voter5", "voter3": "voter6"} {
+			c.addNode(newName).config.Seeds = c.nodes[oldName].config.Seeds
+			c.setLoggedRemoval(newName, removalVersion)
+			c.start(newName)
+			c.changeVoters(addMember(c.nodes[newName]))
+			c.nodes[oldName].shutDown()
+			c.changeVoters(removeMember(oldName))
+		}
+		leaf := c.startWithMembers("leaf1", outdated)
+		require.NoError(t, leaf.checkRemovalAfterDials())
+		require.True(t, leaf.HasLastingRefusal())
+		require.True(t, leaf.ProveLeafRemoval(t.Context()))
+	})
+}
+
+func TestLeafRemovalIsProvenOnlyByAnAuthorizedSuccessor(t *testing.T) {
+	t.Parallel()
+	for grantee, isProven := range map[string]bool{"client1": true, "client2": false} {
+		t.Run("recover grant for "+grantee, func(t *testing.T) {
+			t.Parallel()
+			runCluster(t, "voter1 leaf1 client1 client2", func(t *testing.T, c *cluster) {
+				c.changeMembers(grantRecovery(grantee))
+				outdated := c.members
+				c.changeMembers(removeMember("leaf1"))
+				c.setLoggedRemoval("voter1", c.members.Version())
+				c.members = c.members.WithVersion(outdated.Version()) // a later version would make voter1 a witness
+				c.startSuccessor("voter1")
+				leaf := c.startWithMembers("leaf1", outdated)
+				require.ErrorIs(t, leaf.checkRemovalAfterDials(), transport.ErrRemoved)
+				require.Equal(t, isProven, leaf.ProveLeafRemoval(t.Context()))
+			})
+		})
+	}
+}

@@ -7,8 +7,10 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/delvane/peerlog/internal/format/consumergroup"
 	"github.com/delvane/peerlog/internal/format/enrolment"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
@@ -19,7 +21,7 @@ type namespace struct {
 	removedNames map[string]bool
 	// clientStems has each name that the name of a client extends.
 	clientStems map[string]bool
-	// prefixes are those of the members, of the removed members, and the parts of the tokens' before the name.
+	// prefixes are those that any member has held, peerlog's own, and the parts of the tokens' before the name.
 	prefixes btree.Set[string]
 }
 
@@ -29,6 +31,7 @@ func loadNamespace(state kv.State, members *membership.List, now time.Time) (*na
 		removedNames: map[string]bool{},
 		clientStems:  map[string]bool{},
 	}
+	n.addPrefixes(membership.Prefixes{protocol.DelayedJobPrefix, protocol.ImportProgressPrefix, consumergroup.RootPrefix})
 	for member := range members.All() {
 		n.addMember(member)
 	}
@@ -77,7 +80,7 @@ func (n *namespace) reserveMembers(members []membership.Member, exclusive []enro
 	}
 	for _, prefix := range exclusive {
 		if n.hasConflict(prefix) {
-			return enrolment.Refusef("the prefix %q overlaps one of a current or removed member, or a shared one; "+
+			return enrolment.Refusef("the prefix %q overlaps a shared or reserved one, or one that a member has held; "+
 				"choose another name, or make a token that declares it shared", prefix.Prefix)
 		}
 	}

@@ -61,8 +61,14 @@ func Start(config Config) *Outbox {
 // Close returns once nothing but a call of Queue uses the store, which stays open.
 func (o *Outbox) Close() { o.handlers.Close() }
 
+// selectListedKey returns the key that members has for the leaf, which is a former one until it has the last rotation.
+func (o *Outbox) selectListedKey(members *membership.List) identity.Key {
+	return members.SelectListedKey(o.config.Transport.Self(), o.config.LeafKey.GetFormerKeys())
+}
+
 func (o *Outbox) getName() string {
-	if self := o.config.Transport.Members().FindByKey(o.config.Transport.Self()); self != nil {
+	members := o.config.Transport.Members()
+	if self := members.FindByKey(o.selectListedKey(members)); self != nil {
 		return self.Name
 	}
 	return ""
@@ -109,6 +115,9 @@ func (o *Outbox) appendWrites(
 	members, name := o.config.Transport.Members(), o.getName()
 	if name == "" {
 		return queued.Position{}, protocol.Errorf(protocol.CodeUnavailable, "the leaf has not received the member list yet")
+	}
+	if caller == o.config.Transport.Self() {
+		caller = o.selectListedKey(members)
 	}
 	access, err := kv.NewAccess(members, caller, protocol.Origin{})
 	if err != nil {

@@ -25,7 +25,7 @@ func (s *Service) listTokens() ([]byte, error) {
 // listMembers puts the members that caller may learn of into response.
 func (s *Service) listMembers(caller Caller, request *protocol.Request, response *protocol.Response) error {
 	members := s.Members()
-	self, requester := members.FindByKey(s.config.Self), members.FindByKey(caller.Key)
+	self, requester := members.FindByKey(s.selectListedKey(members, s.config.Self)), members.FindByKey(caller.Key)
 	holdsWholeList := self == nil || self.GetsWholeList()
 	expectsWholeList := requester != nil && requester.GetsWholeList()
 	switch {

@@ -63,12 +63,13 @@ type Forwarder interface {
 
 // Config holds the parts of a node that the service uses.
 type Config struct {
-	Self      identity.Key
-	ClusterID identity.ClusterID // as configured, which a succession keeps
-	Store     *store.Store
-	Log       *wal.Log
-	Replica   Replica
-	Consensus *consensus.Node // nil unless the node is a voter
+	Self       identity.Key
+	FormerKeys []identity.Key     // of Self
+	ClusterID  identity.ClusterID // as configured, which a succession keeps
+	Store      *store.Store
+	Log        *wal.Log
+	Replica    Replica
+	Consensus  *consensus.Node // nil unless the node is a voter
 	// Subscriber is nil on a voter.
 	Subscriber *feed.Subscriber
 	// NewForwarder gets the service because the leader may be this node.
@@ -189,8 +190,16 @@ func (s *Service) Close() {
 	s.blocking.Wait()
 }
 
-// Self returns this node's key.
-func (s *Service) Self() identity.Key { return s.config.Self }
+// Self returns the key of this node in its member list, which is a former key until the list has the last rotation.
+func (s *Service) Self() identity.Key { return s.selectListedKey(s.Members(), s.config.Self) }
+
+// selectListedKey returns the key that members has for this node if key is its current one, and otherwise key.
+func (s *Service) selectListedKey(members *membership.List, key identity.Key) identity.Key {
+	if key != s.config.Self {
+		return key
+	}
+	return members.SelectListedKey(key, s.config.FormerKeys)
+}
 
 // Members returns the applied member list, or nil if the node has none yet.
 func (s *Service) Members() *membership.List { return s.config.Store.Members() }
@@ -218,7 +227,7 @@ func (s *Service) HasLeader() bool { return s.config.HasLeader() }
 // submitStatus answers with the status, or with CodeCompacted if logIndex is not 0 and the log lacks its events.
 // A restore asks that of a node which has no quorum, and therefore serves no watch.
 func (s *Service) submitStatus(caller Caller, logIndex uint64, done func(*protocol.Response, error)) {
-	caller.Key = cmp.Or(caller.Key, s.config.Self) // an etcd caller without TLS has the grants of the node
+	caller.Key = cmp.Or(caller.Key, s.Self()) // an etcd caller without TLS has the grants of the node
 	response := &protocol.Response{LogIndex: s.GetLogIndex(), Status: s.config.GetStatus(caller)}
 	if logIndex == 0 {
 		done(response, nil)
@@ -386,9 +395,9 @@ func (s *Service) resolveAccess(caller Caller, origin protocol.Origin) (kv.Acces
 		return kv.Access{}, protocol.Errorf(protocol.CodeUnavailable, "node has not received the member list yet")
 	}
 	if caller.Forward {
-		return kv.NewListenerAccess(members, s.config.Self, caller.Key)
+		return kv.NewListenerAccess(members, s.selectListedKey(members, s.config.Self), caller.Key)
 	}
-	return kv.NewAccess(members, caller.Key, origin)
+	return kv.NewAccess(members, s.selectListedKey(members, caller.Key), origin)
 }
 
 func (s *Service) authorize(caller Caller, request *protocol.Request) (kv.Access, error) {

@@ -100,7 +100,9 @@ func (e *Evaluator) updateOwners(previous *membership.List, request *protocol.Re
 	}
 	e.logLeafRemovals(previous, request.MemberChange.Remove)
 	if change := request.MemberChange; change.Enrolment == nil && e.ClusterVersion() >= version.V3 {
-		e.recordRemovedMembers(previous, e.members)
+		if err := e.recordRemovedMembers(previous, e.members); err != nil {
+			return err
+		}
 		if _, err := (tokenTable{evaluator: e}).deleteInvalidTokens(previous); err != nil {
 			return err
 		}

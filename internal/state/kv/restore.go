@@ -81,7 +81,9 @@ func (e *Evaluator) finishRestore(members *membership.List, logIndex uint64) ([]
 	if _, err := (tokenTable{evaluator: e}).deleteTokens(func(*enrolment.Record) bool { return true }); err != nil {
 		return nil, err
 	}
-	e.recordRemovedMembers(previous, members)
+	if err := e.recordRemovedMembers(previous, members); err != nil {
+		return nil, err
+	}
 	if err := e.deleteVoterLinks(); err != nil {
 		return nil, err
 	}

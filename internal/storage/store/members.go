@@ -14,7 +14,7 @@ func (s *Store) NarrowMembers(members *membership.List) *membership.List {
 	if s.leafKey.IsZero() {
 		return members
 	}
-	return projection.Project(members, s.leafKey)
+	return projection.Project(members, members.SelectListedKey(s.leafKey, s.formerLeafKeys))
 }
 
 // selectMembers returns the list to publish after current, which may be nil. A leaf's list can be ahead of its

@@ -68,6 +68,8 @@ type Options struct {
 	InitialMembers *membership.List
 	// LeafKey is the node's key if it is a leaf, and otherwise zero. See NarrowMembers.
 	LeafKey identity.Key
+	// FormerLeafKeys find the leaf in a list from before a rotation.
+	FormerLeafKeys []identity.Key
 	// InitialVersion is the cluster version that goes with InitialMembers. The default is version.Current.
 	InitialVersion version.Protocol
 	// RetentionBytes is the size above which the oldest log segments are removed.
@@ -138,6 +140,7 @@ type Store struct {
 	creationOrder  creationOrder
 	projections    projection.Tracker
 	leafKey        identity.Key
+	formerLeafKeys []identity.Key
 
 	goroutines sync.WaitGroup
 	closeOnce  sync.Once
@@ -173,7 +176,7 @@ func Open(options Options) (*Store, error) {
 			logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 			failed: make(chan struct{}),
 		},
-		leafKey: options.LeafKey,
+		leafKey: options.LeafKey, formerLeafKeys: options.FormerLeafKeys,
 	}
 	s.createParts()
 	s.configuredBytes = cmp.Or(options.RetentionBytes, DefaultRetentionBytes)

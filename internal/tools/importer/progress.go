@@ -8,10 +8,11 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/delvane/peerlog/client"
+	"github.com/delvane/peerlog/internal/format/protocol"
 )
 
 // DefaultProgressPrefix precedes the digest of the first record in the default progress key.
-const DefaultProgressPrefix = "peerlog-import/"
+const DefaultProgressPrefix = protocol.ImportProgressPrefix
 
 // ErrTakenOver means that a second import uses the same progress key.
 var ErrTakenOver = fmt.Errorf("%w: another import has changed the progress key", client.ErrCompareFailed)

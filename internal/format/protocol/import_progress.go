@@ -1,0 +1,4 @@
+package protocol
+
+// ImportProgressPrefix starts the default progress key of an import.
+const ImportProgressPrefix = "peerlog-import/"

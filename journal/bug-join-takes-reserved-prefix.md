@@ -1,0 +1,13 @@
+# A device chose a name that gave it a prefix of peerlog, or of a removed member
+Area: operation
+
+**Found by** two independent model testers. With a token for `{name}/`, the device `peerlog-delayed` read and deleted another queue's delayed job. The device `7` read the keys of a truck that had been removed twice.
+
+**Cause.** A join avoided only the prefixes of members and tokens, and the last prefixes of each removed name. An update recorded nothing.
+
+**Fix.** The prefixes of delayed jobs, consumer groups and imports are reserved. The record of a name is written once, and each prefix that a later removal or an update takes gets a record of its own.
+One growing list for each name would have been rewritten by every update.
+
+**Cost.** One system key for each distinct prefix, which never expires. A prefix that a member lost under an earlier release is not known.
+
+**Tests.** `TestJoinGetsNoPrefixOfPeerlog` and `TestJoinGetsNoPrefixThatAMemberHasHeld`.
