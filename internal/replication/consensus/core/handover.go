@@ -121,7 +121,7 @@ func (h *handoverTracker) advance() {
 	switch {
 	case h.local.mode != modeRaft || h.now >= request.deadlineTick:
 		timeout := h.config.convertTicks(handoverTicks)
-		h.finish(newUnavailableError("no voter took over the leadership within %v", timeout))
+		h.abort(newUnavailableError("no voter took over the leadership within %v", timeout))
 	case !h.local.isLeader():
 		leader := h.findPeer(r.leader)
 		switch {
@@ -143,12 +143,22 @@ func (h *handoverTracker) advance() {
 			request.successor = h.chooseSuccessor()
 		}
 		if request.successor == nil {
-			h.finish(newUnavailableError("no other voter is able to lead"))
+			h.abort(newUnavailableError("no other voter is able to lead"))
 			return
 		}
 		r.raft.TransferLeader(request.successor.id)
 		h.driver.processReady()
 	}
+}
+
+// abort is finish for a handover that the library may still pursue. The library has its own timeout, and would tell
+// the successor to campaign once that has caught up. Only a leader that stops lets it.
+func (h *handoverTracker) abort(err error) {
+	if h.local.isLeader() && !h.local.isStopping {
+		h.local.replica.raft.TransferLeader(h.self.id) // a transfer to the leader cancels the one in progress
+		h.driver.processReady()
+	}
+	h.finish(err)
 }
 
 // describe tells the successor, in the request to campaign, who has chosen it and why.
