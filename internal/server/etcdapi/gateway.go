@@ -54,6 +54,7 @@ func newGateway(server *Server, address net.Addr) (*gateway, error) {
 			UnmarshalOptions: protojson.UnmarshalOptions{DiscardUnknown: true},
 		}}),
 		runtime.WithForwardResponseOption(g.holdResponse),
+		runtime.WithForwardResponseOption(prepareStreamHeaders),
 		runtime.WithErrorHandler(handleCallError),
 		runtime.WithIncomingHeaderMatcher(matchGatewayHeader),
 		runtime.WithMetadata(convertRequestIDHeaders),
@@ -169,6 +170,19 @@ func (g *gateway) holdResponse(ctx context.Context, _ http.ResponseWriter, messa
 	byteCount := gatewayCopyCount * int64(proto.Size(message))
 	client.replaceHold(g.server.service.GetMemory().HoldBytes(client.caller, byteCount, client.conn.disconnect))
 	return nil
+}
+
+// prepareStreamHeaders relies on the library, which starts only a stream with a nil message.
+func prepareStreamHeaders(_ context.Context, writer http.ResponseWriter, message proto.Message) error {
+	if message == nil {
+		disableProxyBuffering(writer)
+	}
+	return nil
+}
+
+// disableProxyBuffering keeps nginx from holding the messages of a stream until its buffer is full.
+func disableProxyBuffering(writer http.ResponseWriter) {
+	writer.Header().Set("X-Accel-Buffering", "no")
 }
 
 func serveVersion(writer http.ResponseWriter, _ *http.Request) {

@@ -143,6 +143,7 @@ func (s *eventStream) writeMessage(fields string, data any) error {
 	if s.writtenAt.IsZero() {
 		s.writer.Header().Set("Content-Type", "text/event-stream")
 		s.writer.Header().Set("Cache-Control", "no-store")
+		disableProxyBuffering(s.writer)
 		fields = fmt.Sprintf("retry: %d\n%s", reconnectDelay.Milliseconds(), fields)
 	}
 	s.writtenAt = time.Now()
