@@ -183,6 +183,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Founders with different member files acknowledged conflicting writes](bug-founders-with-different-members.md)
 - [A full uplink or a returning site stalled all writes](bug-full-uplink.md)
 - [The growth of a sole voter waited for a follower that nobody could reach](bug-growth-waits-for-follower.md)
+- [The leadership moved after `move-leader` had reported "not applied"](bug-handover-after-its-refusal.md)
 - [A voter that the quorum needed stayed on a source with a hung disk](bug-hung-copy-source.md)
 - [A leader whose disk hung in a read was never replaced](bug-hung-read-on-leader.md)
 - [An intact disk was taken for an old one](bug-intact-disk-taken-for-stale.md)
@@ -350,6 +351,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Paused `Observe` clients of small values blocked the other watches of a leaf](bug-paused-observer-small-values.md)
 - [Paused `Observe` clients blocked the other watches of a leaf](bug-paused-observer.md)
 - [Previous values were omitted in silence](bug-previous-value-omitted.md)
+- [`/v1/events` delivered nothing through nginx](bug-proxy-buffers-events.md)
 - [Large reads, slow readers and watchers exhausted a node's memory](bug-read-memory.md)
 - [A read of a lost range hung](bug-read-of-lost-range-hangs.md)
 - [A read used a whole core after its connection had ended](bug-read-spins-on-ended-connection.md)
@@ -629,6 +631,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A leaf kept a stale upstream, and followers got none](bug-no-usable-upstream.md)
 - [One outdated node's denial was taken as final](bug-outdated-denial.md)
 - [A paused feed server could pass on an attempt after the request ID was forgotten](bug-paused-gateway.md)
+- [A removed leaf kept its replica after a rotation, a succession or the replacement of its voters](bug-removed-leaf-keeps-replica.md)
 - [A read never ended if its value was replaced between broken connections](bug-replaced-value-never-arrives.md)
 - [A revocation applied twice between a leaf and a voter](bug-revocation-between-leaf-and-voter.md)
 - [A leaf with megabytes of prefixes could not resume a snapshot](bug-snapshot-cursor-size.md)
@@ -679,6 +682,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [With the generated files, a truck's application could not read its leaf offline](bug-generated-truck-offline.md)
 - [The HTTP listener answered to any name](bug-http-host.md)
 - [A repeated deploy left data that root owned](bug-interrupted-deploy-owner.md)
+- [A device chose a name that gave it a prefix of peerlog, or of a removed member](bug-join-takes-reserved-prefix.md)
 - [The last admin could remove itself](bug-last-admin-removed.md)
 - [A `localhost` address listened on every interface](bug-localhost-listener.md)
 - [`member update --file` removed the grants that an entry omitted](bug-member-file-drops-grants.md)
@@ -689,6 +693,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [The documented Prometheus setup failed, and paged for a healthy cluster](bug-prometheus-example.md)
 - [`--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back](bug-replace-data-moves-mount.md)
 - [`member update-seeds` as root made a config file unreadable](bug-replaced-file-changes-owner.md)
+- [A node did not recognise itself after a key rotation](bug-rotated-node-is-stranded.md)
 - [Two nodes could share one `marker_file`](bug-shared-marker.md)
 - [`status` showed a leaf as offline just after `wait` had succeeded](bug-status-after-wait.md)
 - [A cut-off leaf's own page showed a lag of 0](bug-status-lag-of-cut-off-node.md)

@@ -135,7 +135,8 @@ func TestLeafFollowsASecondRotationBeforeItHasConnected(t *testing.T) {
 
 func TestJoinGetsNoPrefixOfPeerlog(t *testing.T) {
 	runEnrolmentTest(t, func(_ *testing.T, e *enrolmentTest) {
-		policy := client.TokenPolicy{Role: client.RoleLeaf, Read: client.Prefixes{"{name}/"}, UseCount: 5, Lifetime: time.Hour}
+		policy := client.TokenPolicy{Role: client.RoleLeaf, UseCount: 5, Lifetime: time.Hour}
+		policy.Read = client.Prefixes{"{name}/"}
 		token := e.createToken(e.admin, policy)
 		for _, name := range []string{"peerlog-delayed", "peerlog-group", "peerlog-import"} {
 			e.requireRefusal("overlaps", token, name)

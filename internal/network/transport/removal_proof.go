@@ -291,8 +291,8 @@ func readProofReply(link *link) (reply proofReply, err error) {
 	if err := decoder.Finish(); err != nil {
 		return proofReply{}, fmt.Errorf("decode removal proof: %w", err)
 	}
-	if len(reply.statements) > membership.MaxVoters {
-		return proofReply{}, fmt.Errorf("%w: a removal proof has %d statements", wire.ErrMalformed, len(reply.statements))
+	if count := len(reply.statements); count > membership.MaxVoters {
+		return proofReply{}, fmt.Errorf("%w: a removal proof has %d statements", wire.ErrMalformed, count)
 	}
 	return reply, nil
 }

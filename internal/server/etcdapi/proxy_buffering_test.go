@@ -17,7 +17,8 @@ func TestStreamsDisableTheBufferingOfAProxy(t *testing.T) {
 		{method: http.MethodGet, path: "/v1/events?prefix=a"},
 		{method: http.MethodPost, path: "/v3/watch", body: `{"create_request": {"key": "YQ=="}}`},
 	} {
-		request, err := http.NewRequestWithContext(newContext(t), call.method, baseURL+call.path, strings.NewReader(call.body))
+		body := strings.NewReader(call.body)
+		request, err := http.NewRequestWithContext(newContext(t), call.method, baseURL+call.path, body)
 		require.NoError(t, err)
 		response, err := new(http.Transport).RoundTrip(request)
 		require.NoError(t, err)
