@@ -70,6 +70,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An HTTP API beside the etcd gateway](http-api.md)
 - [Voters that lag](lagging-voters.md)
 - [Late etcd calls are legal histories](late-etcd-calls.md)
+- [Three faults of the outbox that stay](outbox-open-faults.md)
 - [An outbox whose leaf is not trusted](outbox.md)
 - [The node states what kind of gap a reader has met](range-states.md)
 - [Memory and connections that one member can hold](read-memory.md)

@@ -10,4 +10,6 @@ Writes that are already queued with no suffix still apply, and still find the ou
 
 **Cost.** A caller of `/v1/enqueue` that sends IDs with no suffix now gets 400, as it does from `/v1/append`.
 
-**Tests.** `TestEachFormOfRequestIDAppliesOnceThroughEachPairOfInterfaces` and `TestGatewayRefusesARequestIDThatItCannotUse`.
+**The first version applied a write twice during an upgrade,** as a second model tester showed: a leader of version 3 does not look for the timed outcome. Below cluster version 4 the leader only replays that one, and stores a new outcome under the whole name.
+
+**Tests.** `TestLeaderOfVersion3FindsTheOutcomeOfAnEnqueuedUUID`, `TestEachFormOfRequestIDAppliesOnceThroughEachPairOfInterfaces` and `TestGatewayRefusesARequestIDThatItCannotUse`.

@@ -13,6 +13,9 @@ This needs no new message, so it works with a leader of version 3. Rejecting eve
 A segment is compared with its range before it is deleted, and kept if they differ. After a failed read the store probes the disk, as [the replica](bug-unreadable-sector.md) does, and then reads the file by sectors.
 An outbox of version 3 has no record of its last confirmed write, so a damaged end there becomes one rejection.
 
+A second model tester found two faults in the first version. A missing segment that was put back was deleted unread, and a list showed a missing range as rejected before the cluster had been asked.
+Such a file now makes the leaf open its outbox again, or is listed with its content if its writes are already rejected. A missing range is listed as pending. `TestMissingSegmentThatReturnsIsUploadedOrListed` shows the first.
+
 **Cost.** After a full disk and a crash, the resolved writes count as pending until the leaf is online. If all files of an earlier epoch are gone, with its seal, nothing shows that it existed.
 
 **Tests.** `TestMissingFirstSegmentsAreRejected`, `TestFlushAfterAFullDiskAndACrashCoversTheDeletedSegments`, `TestDamagedSegmentIsKeptAcrossARestart`, `TestDamagedEndOfAnOutboxOfVersion3IsRejected` and `TestUnreadableSegmentIsDamagedOnlyIfTheDiskWorks`.

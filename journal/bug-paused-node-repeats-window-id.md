@@ -17,6 +17,8 @@ It neither forwards nor evaluates a write whose ID allows less delay, which is a
 
 The earlier entry rejected this, because the age of the bytes in a socket is unknown. The length of the pause bounds it.
 
+The first version checked a forwarded write only when it was sent. A second model tester made the node reconnect more than 3 s after its pause, and the write applied again. A write is now checked when it is read too, and keeps its age while it waits.
+
 **Cost.** For 3 s after such a pause, a live caller's write with a short window is refused as not applied. A delay in the network, or a pause that stops the monotonic clock too, is not detected.
 
 **Tests.** `TestPausedNodeRefusesTheWriteThatItsSocketHasHeld` pauses a process. `pause_test.go` in `rpc` has the forwarder and the tunnel, and that in `suspend` has repeated pauses.

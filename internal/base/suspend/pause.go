@@ -27,9 +27,11 @@ type PauseMonitor struct {
 // pauseState has times since PauseMonitor.startTime.
 type pauseState struct {
 	lastHeartbeat time.Duration
-	// pauseStart is the last heartbeat before the pause. It is valid while remainingStepCount is above 0.
+	// pauseStart is the last heartbeat before the last pause.
 	pauseStart         time.Duration
 	remainingStepCount int
+	// drainEnd is the heartbeat that ended the steps of the last pause.
+	drainEnd time.Duration
 }
 
 // NewPauseMonitor returns a monitor for which the process is paused until Run.
@@ -55,6 +57,9 @@ func (m *PauseMonitor) Run(ctx context.Context) {
 
 func (m *PauseMonitor) recordHeartbeat() (nextDelay time.Duration) {
 	next, now := *m.state.Load(), time.Since(m.startTime)
+	if next.remainingStepCount > 0 {
+		next.drainEnd = now
+	}
 	switch {
 	case now-next.lastHeartbeat < minPause:
 		next.remainingStepCount = max(next.remainingStepCount-1, 0)
@@ -85,4 +90,16 @@ func (m *PauseMonitor) GetInputAge() time.Duration {
 	default:
 		return 0
 	}
+}
+
+// GetAgeOfInput is GetInputAge for input that the process has read at readTime, and has kept since.
+func (m *PauseMonitor) GetAgeOfInput(readTime time.Time) time.Duration {
+	if m == nil {
+		return 0
+	}
+	age, state := m.GetInputAge(), m.state.Load()
+	if sinceStart := readTime.Sub(m.startTime); sinceStart < state.drainEnd {
+		return max(age, time.Since(m.startTime)-min(sinceStart, state.pauseStart))
+	}
+	return age
 }

@@ -50,3 +50,20 @@ func TestPausedVoterCopiesNoFrameOfATunnel(t *testing.T) {
 		require.NoError(t, <-result, "the tunnels work again once the voters have read their sockets")
 	})
 }
+
+func TestWriteFromBeforeAPauseIsRefusedAfterASlowReconnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster, pauses := startFakeCluster(t), suspend.NewPauseMonitor()
+		client := cluster.newClient(rpc.Config{Pauses: pauses, RetryTimeout: time.Minute})
+		cluster.network.Isolate("client")
+		put, result := newPut("held"), make(chan error, 1)
+		put.ID.Name = "peerlog:window:30s:a"
+		client.Submit(t.Context(), put, func(_ *protocol.Response, err error) { result <- err })
+		time.Sleep(10 * time.Second) // with no heartbeat
+		go pauses.Run(t.Context())
+		time.Sleep(4 * time.Second)
+		require.Zero(t, pauses.GetInputAge())
+		cluster.network.Rejoin("client")
+		require.ErrorContains(t, <-result, "the node was paused")
+	})
+}

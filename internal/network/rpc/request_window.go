@@ -41,6 +41,7 @@ func (c *Client) checkScopeOfLeaf(write *call, clusterVersion version.Protocol) 
 		return nil
 	}
 	return protocol.Errorf(protocol.CodeInvalidArgument,
-		"request ID %q has no scope; give each write through this leaf a request-id of the form %q",
+		"request ID %q has no scope; an earlier call with it may have applied, so do not repeat that under another ID; "+
+			"give each new write through this leaf a request-id of the form %q",
 		name, protocol.FormatScopedName("ID", "LEAF"))
 }

@@ -75,7 +75,8 @@ func (s *Store) findAddedSegmentLocked(names []string) (_ string, isFound bool) 
 		if !isSegment || slices.Contains(s.unlistedNames, name) {
 			continue
 		}
-		if _, isKnown := slices.BinarySearchFunc(s.segments, first, (*segment).compareFirst); isKnown {
+		index, isKnown := slices.BinarySearchFunc(s.segments, first, (*segment).compareFirst)
+		if isKnown && !s.segments[index].isMissing {
 			continue
 		}
 		if info, err := s.options.FS.Stat(s.getPath(name)); err == nil && info.Size() > 0 {

@@ -151,6 +151,33 @@ func TestMissingFirstSegmentsAreRejected(t *testing.T) {
 	}
 }
 
+func TestMissingSegmentThatReturnsIsUploadedOrListed(t *testing.T) {
+	for _, isRejected := range []bool{false, true} {
+		f := newFixture(t)
+		values := f.queueLarge(3)
+		content := f.readFile("1.1.queue")
+		require.NoError(t, f.disk.Remove(outboxDirectory+"/1.1.queue"))
+		f.restart()
+		if isRejected {
+			f.drain()
+		}
+		f.writeFile("1.1.queue", content)
+		if !isRejected {
+			_, err := f.uploader.UploadNext(t.Context())
+			require.ErrorContains(t, err, "opened again")
+		}
+		f.restart()
+		f.drain()
+		if isRejected {
+			require.Subset(t, f.listRefusals(), map[string]protocol.Code{
+				values[0]: protocol.CodeUnknownOutcome, values[1]: protocol.CodeUnknownOutcome,
+			})
+			values = values[2:]
+		}
+		require.Equal(t, values, f.applied)
+	}
+}
+
 func TestFlushAfterAFullDiskAndACrashCoversTheDeletedSegments(t *testing.T) {
 	f := newFixture(t)
 	f.queueLarge(4)
@@ -164,6 +191,7 @@ func TestFlushAfterAFullDiskAndACrashCoversTheDeletedSegments(t *testing.T) {
 	require.Empty(t, f.listFiles(segmentSuffix))
 	expected := f.getStatus().LogIndex
 	f.reboot()
+	require.Equal(t, map[string]protocol.Code{"": 0}, f.listRefusals(), "the missing writes are only pending")
 	f.drain()
 	require.Equal(t, expected, f.getStatus().LogIndex)
 	f.requireUnknown()

@@ -105,7 +105,7 @@ func (s *Store) Export(path string) (writeCount uint64, err error) {
 		encoder.SetEscapeHTML(false)
 		err := s.VisitWrites(func(entry *queued.Entry) error {
 			document := entry.NewDocument()
-			if !entry.IsRejected() && entry.GetPosition(0).Compare(s.sent.last) <= 0 {
+			if !entry.IsRejected() && (document.Txn == nil || entry.GetPosition(0).Compare(s.sent.last) <= 0) {
 				document.State, document.Error = "unknown", "the write may have been uploaded, and may have applied"
 			}
 			return encoder.Encode(document)

@@ -140,7 +140,8 @@ func (s *Store) loadLastSequence(loaded *segment, later []*segment, confirmed co
 
 // setAsideIfForeign turns loaded into a rejection if the progress has passed it, and is not that of its epoch. The
 // store deletes the segments of an epoch before it resolves a write of the next, so loaded is from another directory.
-// It cannot be uploaded, because it would apply after writes that were queued later.
+// It cannot be uploaded, because it would apply after writes that were queued later. The same holds for a segment that
+// has returned after its writes were rejected as missing.
 func (s *Store) setAsideIfForeign(loaded *segment) (isForeign bool, _ error) {
 	resolved := s.progress.resolved
 	if loaded.first.Compare(resolved) > 0 || loaded.sizeBytes == 0 {
@@ -156,7 +157,13 @@ func (s *Store) setAsideIfForeign(loaded *segment) (isForeign bool, _ error) {
 	}
 	hasNonce := s.progress.nonce == 0 || s.progress.nonce == entries[0].Epoch.Nonce
 	if loaded.first.EpochNumber == resolved.EpochNumber && hasNonce {
-		return false, nil
+		if loaded.isDamaged, err = s.isRejectedAsMissing(entries); !loaded.isDamaged || err != nil {
+			return false, err
+		}
+		if loaded.countWritesAfter(resolved) > 0 {
+			return false, nil // it is kept as damaged
+		}
+		loaded.lastSequence = findLastSequence(entries)
 	}
 	foreign := &rejection{segment: *loaded, suffix: foreignSuffix}
 	foreign.lastSequence = max(foreign.lastSequence, findLastSequence(entries))
@@ -176,6 +183,22 @@ func (s *Store) setAsideIfForeign(loaded *segment) (isForeign bool, _ error) {
 	s.usedBytes -= loaded.sizeBytes
 	s.addRejectionLocked(foreign)
 	return true, nil
+}
+
+// isRejectedAsMissing reports whether entries have a write whose rejection lacks its content.
+func (s *Store) isRejectedAsMissing(entries []queued.Entry) (bool, error) {
+	for _, entry := range entries {
+		position := entry.GetPosition(0)
+		source, err := s.findRejectionLocked(position)
+		if err != nil { // the write is not rejected
+			continue
+		}
+		writes, err := s.readRejectionLocked(source, position.Sequence)
+		if err != nil || len(writes[0].Writes[0].Body) == 0 {
+			return err == nil, err
+		}
+	}
+	return false, nil
 }
 
 // findMissingBefore returns the unresolved range of the epoch of next, if any, that precedes next and has no file.

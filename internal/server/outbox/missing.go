@@ -25,6 +25,9 @@ func (s *Store) resolveMissingRange(missing *segment, isResolved bool) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.publishStatusLocked()
+	if err := s.checkDirectoryLocked(); err != nil {
+		return err
+	}
 	if err := s.deleteResolvedSegmentsLocked(); err != nil {
 		return err
 	}
@@ -41,6 +44,9 @@ func (s *Store) resolveMissingRange(missing *segment, isResolved bool) error {
 
 // checkMissingRange asks for the outcome of the last write of missing. name is empty if the leaf does not know its own.
 func (u *Uploader) checkMissingRange(ctx context.Context, name string, missing *segment) error {
+	if err := u.config.Store.CheckDirectory(); err != nil { // the file may have returned, and the query uses up a position
+		return err
+	}
 	if name == "" {
 		name = u.config.Store.findOutboxName(missing.getLastPosition())
 	}

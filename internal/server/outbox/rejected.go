@@ -226,7 +226,17 @@ func (s *Store) readNextWrites(position queued.Position, suffix string) ([]queue
 	if suffix != rejectedSuffix {
 		return nil, nil
 	}
-	return s.readPendingLocked(position)
+	writes, err := s.readPendingLocked(position)
+	if len(writes) > 0 {
+		before := writes[0].GetPosition(0)
+		before.Sequence--
+		if s.findPendingSegmentLocked(before).isMissing { // the cluster may yet report these writes as applied
+			for index := range writes {
+				writes[index].Refusal = queued.Refusal{}
+			}
+		}
+	}
+	return writes, err
 }
 
 // VisitWrites calls visit for each rejected and each pending write, in order, and returns its first error.

@@ -445,6 +445,9 @@ func (s *Store) deleteResolvedSegmentsLocked() error {
 }
 
 func (s *Store) deleteSegmentLocked(resolved *segment) (err error) {
+	if resolved.isMissing { // a file with its name has returned since, and is not resolved
+		return nil
+	}
 	if !resolved.isRead && resolved.sizeBytes > 0 { // an earlier start may have rejected its damaged writes
 		if _, err := s.readSegmentLocked(resolved); err != nil {
 			return err

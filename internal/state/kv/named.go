@@ -62,6 +62,8 @@ type namedRequests struct {
 	execute func(*Write) (*protocol.Response, error)
 
 	movedRetries movedRetryChecker
+	// limitsQueuedAge is set for each queued write. It is false for one of version 3, whose caller knew of no limit.
+	limitsQueuedAge bool
 }
 
 // evaluateNamed applies write unless its name has an outcome, or may have had one.
@@ -108,7 +110,12 @@ func (n *namedRequests) evaluateNamed(write *Write) (*protocol.Response, error) 
 		return n.evaluateSequenced(write, parsed)
 	}
 	if id, uuidMillis := parseTimedID(resolved.timedName); uuidMillis != 0 {
-		return n.evaluateTimed(write, id, uuidMillis)
+		if !resolved.isStoredAsString {
+			return n.evaluateTimed(write, id, uuidMillis)
+		}
+		if response, isFound, err := n.replayNamed(makeTimedKey(write.scope, id[:]), write); isFound || err != nil {
+			return response, err
+		}
 	}
 	return n.executeString(key, write, cmp.Or(parsed.Window, namedRetention))
 }
@@ -129,7 +136,7 @@ func makeOutcomeKey(scope identity.Key, name string) []byte {
 func (n *namedRequests) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
 	// The caller of a queued write cannot bound its delay, so this applies the rule by which a client stops resending.
 	age := n.getWallTime().Sub(time.UnixMilli(write.queuedUnixMillis))
-	if write.queuedUnixMillis != 0 && age >= window-window/protocol.TransitDivisor {
+	if write.queuedUnixMillis != 0 && n.limitsQueuedAge && age >= window-window/protocol.TransitDivisor {
 		return nil, newTooOldError(write, "is of a write that was queued "+age.Round(time.Second).String()+" ago")
 	}
 	owner := write.owner

@@ -26,6 +26,8 @@ type scopedName struct {
 	name  string
 	// timedName is the part of name that may be a UUIDv7.
 	timedName string
+	// isStoredAsString means that a UUIDv7 only replays its timed outcome, and otherwise counts as a string.
+	isStoredAsString bool
 	// lacksScope is set if a leaf has forwarded a name of the shared scope. Such a request must not execute. It only
 	// gets the outcome that an attempt below cluster version 3 has left in the leaf's scope.
 	lacksScope bool
@@ -38,7 +40,8 @@ func (n *namedRequests) resolveName(write *Write, keys *firstKeys) (scopedName, 
 		resolved.scope = keys.getFirstKey(write.Access.Caller)
 		unscoped, leafName, _ := protocol.CutRequestScope(name)
 		if caller := write.Access.Principal; caller.Role == membership.RoleLeaf && caller.Name == leafName {
-			resolved.timedName = unscoped
+			// A leader of version 3 finds the outcome of such a write only under the whole name.
+			resolved.timedName, resolved.isStoredAsString = unscoped, n.ClusterVersion() < version.V4
 		}
 		return resolved, nil
 	}

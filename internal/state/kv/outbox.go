@@ -264,6 +264,7 @@ func (u *uploadEvaluation) evaluateWrite(index int) (_ *protocol.Response, err e
 	if err := write.Access.Authorize(write.Request); err != nil {
 		return nil, err
 	}
+	u.evaluator.names.limitsQueuedAge = source.HasLineage
 	return u.evaluator.Evaluate(&write.Write)
 }
 

@@ -1,12 +1,15 @@
 package kv
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
+	"github.com/google/uuid"
 	"github.com/stretchr/testify/require"
 
 	"github.com/delvane/peerlog/internal/base/version"
+	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
 )
@@ -36,6 +39,22 @@ func TestQueuedStringIDIsRejectedOnceItsOutcomeMayBeForgotten(t *testing.T) {
 	require.Equal(t, []protocol.Code{0}, f.upload(f.signNamedPut(5, "van/c", "peerlog:sequence:1:scanner")))
 	require.Equal(t, []protocol.Code{0}, f.upload(f.signNamedPut(6, "van/d", "")))
 	require.EqualValues(t, 1, f.countPuts("van/a"))
+	ofVersion3 := f.signNamedPut(7, "van/e", "first attempt")
+	require.Equal(t, []protocol.Code{0}, f.upload(ofVersion3.OmitLineages()))
+}
+
+func TestLeaderOfVersion3FindsTheOutcomeOfAnEnqueuedUUID(t *testing.T) {
+	f := newOutboxFixture(t, version.V3)
+	leaf := f.describeLeaf()
+	leaf.Write = leaf.Read
+	f.applyMemberChange(protocol.MemberChange{Remove: []string{leaf.Name}})
+	f.applyMemberChange(protocol.MemberChange{Add: []membership.Member{leaf}})
+	f.signer = queued.NewSigner(f.leafKey)
+	name := protocol.FormatScopedName(uuid.Must(uuid.NewV7()).String(), leaf.Name)
+	require.Equal(t, []protocol.Code{0}, f.upload(f.signNamedPut(1, "van/a", name)))
+	_, exists, err := f.evaluator.overlay.Get(makeDigestKey(tagNamed, leaf.Key, name, namedDigestBytes), systemKeysQuery)
+	require.NoError(t, err)
+	require.True(t, exists)
 }
 
 func TestEmbargoUsesUpNoRequestIDAndDelaysAQueuedWrite(t *testing.T) {
@@ -65,4 +84,20 @@ func TestQueuedWriteRaisesOnlyTheFencesThatItsSignerHasSigned(t *testing.T) {
 	require.Equal(t, []protocol.Code{0, 0, 0}, f.upload(batch))
 	require.Equal(t, protocol.CodeUnavailable, protocol.GetCode(evaluateDirect(5)))
 	require.NoError(t, evaluateDirect(7))
+}
+
+// The forgotten times are ranges, so they also cover the first use of an ID that was created between two evicted ones.
+func TestKnownIssueQueuedUUIDIsRejectedAsTooOld(t *testing.T) {
+	f := newOutboxFixture(t, version.Current)
+	startTime := time.Now().Add(-2 * namedRetention)
+	uploadWithID := func(sequence uint64, offset time.Duration) []protocol.Code {
+		id := uuid.Must(uuid.NewV7())
+		copy(id[:], binary.BigEndian.AppendUint64(nil, uint64(startTime.Add(offset).UnixMilli()))[2:])
+		return f.upload(f.signNamedPut(sequence, "van/a", id.String()))
+	}
+	require.Equal(t, []protocol.Code{0}, uploadWithID(1, 0))
+	require.Equal(t, []protocol.Code{0}, uploadWithID(2, 30*time.Second))
+	f.advanceClock(2 * timedExpiryInterval)
+	require.Equal(t, []protocol.Code{protocol.CodeRequestIDExpired}, uploadWithID(3, 7*time.Second),
+		"the first attempt applies, so this issue is fixed")
 }

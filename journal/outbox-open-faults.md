@@ -1,0 +1,14 @@
+# Three faults of the outbox that stay
+Area: clients
+
+None of these fixes was built. Each argument is from reading the code.
+
+**A queued UUIDv7 can be rejected as too old on its first attempt.** The cluster forgets an ID that is older than 24 hours within a minute, and keeps only ranges of the forgotten times. A first attempt within such a range equals a retry.
+That takes two trucks with one client key, or a clock that restarts at one date. Keeping each ID for 24 hours from its first use would only require the two uploads to be a day apart, and no bounded record is exact for every delay.
+The write stays listed. A sequence ID, or no ID, is not affected. `TestKnownIssueQueuedUUIDIsRejectedAsTooOld` shows it.
+
+**A second restore of one backup rejects the writes that were queued for the first.** Their signatures name a cluster of which the backup knows nothing. The leaf knows that it has never uploaded them, but it is not trusted:
+a stolen leaf could then replay the writes of any cluster with the same keys. A fix needs the operator to name the first restored cluster. The writes stay listed.
+
+**A faulty or stolen follower can report a false result,** after which the leaf drops the write once it has left the retained segments. The leader would have to sign each result.
+The leaf would also have to know that its cluster has version 4, or the follower could strip that signature, and a leaf does not learn the cluster version.
