@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/delvane/peerlog/internal/format/record"
+	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
 
 // These keep a mass expiry from delaying writes.
@@ -15,16 +15,37 @@ const (
 	maxExpiredChanges = 4000
 )
 
-// Expire adds the expiry of leases, sessions and named requests whose deadline is
-// below limit to the current batch. It reports whether more of them are due.
-// Once none is, it adds one step of the sweep for the leases of removed members, and of migrateCounts.
+// Expire adds the expiry of leases, sessions and named requests whose deadline is below limit to the current batch.
+// It reports whether more of them are due. It also adds one step of the sweep for the leases of removed members, and
+// of the migrations.
 func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
-	var due [][]byte
 	endKey := makeSystemKey(tagExpiry, uint64(limit), nil)
-	err = e.overlay.Scan([]byte{tagExpiry}, endKey, systemKeysQuery, func(keyValue record.KeyValue) bool {
-		due = append(due, keyValue.Key)
-		return len(due) < maxExpiriesPerCall
-	})
+	hadBacklog := e.leases.backlog != nil
+	if hadBacklog {
+		if err := cmp.Or(e.addSweepStep(), e.expireAhead(endKey)); err != nil {
+			e.leases.backlog = nil
+			return false, err
+		}
+	}
+	hasMore, err = e.expireOldest(endKey)
+	switch {
+	case !hasMore:
+		e.leases.backlog = nil
+	case !hadBacklog:
+		e.leases.backlog = newExpiryBacklog()
+	}
+	if hasMore || hadBacklog || err != nil {
+		return hasMore, err
+	}
+	return false, e.addSweepStep()
+}
+
+func (e *Evaluator) expireOldest(endKey []byte) (hasMore bool, err error) {
+	minPriority := e.quotas.space.minPriority
+	if e.leases.postponed.nextKey == nil || minPriority < e.leases.postponed.minPriority {
+		e.leases.postponed = postponedExpiries{nextKey: []byte{tagExpiry}}
+	}
+	due, err := e.listSystemKeys(e.leases.postponed.nextKey, endKey, maxExpiriesPerCall)
 	if err != nil {
 		return false, err
 	}
@@ -32,22 +53,50 @@ func (e *Evaluator) Expire(limit time.Duration) (hasMore bool, err error) {
 		if e.IsBatchFull() {
 			return true, nil
 		}
-		start := e.createSavepoint()
-		if err := e.expireKey(expiryKey[taggedKeyBytes:], time.Duration(getKeyNumber(expiryKey))); err != nil {
-			e.rollBack(start)
+		isPostponed, err := e.expireQueuedKey(expiryKey)
+		if err != nil {
 			return false, err
 		}
+		if isPostponed {
+			e.leases.postponed = postponedExpiries{nextKey: engine.GetNextKey(expiryKey), minPriority: minPriority}
+		}
 	}
-	if len(due) == maxExpiriesPerCall || e.IsBatchFull() {
-		return len(due) == maxExpiriesPerCall, nil
+	return len(due) == maxExpiriesPerCall, nil
+}
+
+// postponedExpiries lets Expire skip the leases before nextKey, for whose jobs the disks have no space at minPriority.
+type postponedExpiries struct {
+	nextKey     []byte
+	minPriority SpacePriority
+}
+
+// expireQueuedKey ends the system key that expiryKey names, unless that needs more space than the disks have.
+// After an error the batch is unchanged.
+func (e *Evaluator) expireQueuedKey(expiryKey []byte) (isPostponed bool, err error) {
+	key := expiryKey[taggedKeyBytes:]
+	if key[0] == tagLease {
+		if isPostponed, err = e.leases.lacksSpaceToEnd(int64(getKeyNumber(key))); isPostponed || err != nil {
+			return isPostponed, err
+		}
 	}
 	start := e.createSavepoint()
-	if err := cmp.Or(e.leases.sweepLeases(), e.quotas.migrateCounts(), e.leases.buildLeaseIndex()); err != nil {
+	if err = e.expireKey(key, time.Duration(getKeyNumber(expiryKey))); err != nil {
+		e.rollBack(start)
+	}
+	return false, err
+}
+
+func (e *Evaluator) addSweepStep() error {
+	if e.IsBatchFull() {
+		return nil
+	}
+	start := e.createSavepoint()
+	err := cmp.Or(e.leases.sweepLeases(), e.quotas.migrateCounts(), e.leases.buildLeaseIndex())
+	if err != nil {
 		e.rollBack(start)
 		e.leases.discardQueues()
-		return false, err
 	}
-	return false, nil
+	return err
 }
 
 func (e *Evaluator) expireKey(key []byte, deadline time.Duration) error {

@@ -1,6 +1,7 @@
 package kv
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 func makeKeyDeletion(key string, returnsValue bool) *protocol.Request {
@@ -76,4 +78,30 @@ func TestOrderedWriteFollowsOneThatWasRefusedForSpace(t *testing.T) {
 	f.mustEvaluate(withID(makeID(2), makeKeyDeletion("key", false)))
 	f.evaluator.RefuseGrowth(nil)
 	f.requireRefusal(protocol.CodeRequestIDExpired, put)
+}
+
+func TestLeaseThatWouldReturnLargeJobsEndsOnlyOnceThereIsSpace(t *testing.T) {
+	f := newFixture(t)
+	largeValue := string(make([]byte, 2*maxStoredResultBytes))
+	ids := append(f.grantMany(adminKey, 1, 2, time.Minute), f.grantMany(truckKey, 3, 1, time.Hour)...)
+	for index, value := range []string{largeValue, "small", largeValue} {
+		f.mustEvaluate(makeTxn(makePut(fmt.Sprint("job/", index), value)))
+		f.mustEvaluate(makeClaim("job/", "run/", ids[index], 0))
+	}
+	f.grantMany(adminKey, 4, 1, time.Minute+time.Second)
+
+	refusal := protocol.NewDiskFullError("voter1")
+	f.evaluator.RefuseBelow(PriorityCleanup, refusal)
+	f.requireRefusal(protocol.CodeQuotaExceeded, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: ids[0]})
+	f.commitMemberChange(protocol.MemberChange{Remove: []string{"truck"}})
+	f.advanceClock(2 * time.Minute)
+	require.Equal(t, ids, f.listLeases())
+
+	f.evaluator.RefuseBelow(PriorityNeutral, refusal)
+	f.advanceClock(2 * time.Minute)
+	require.Equal(t, []string{"job/1", "run/0", "run/2"}, f.listKeys(store.SpaceUser))
+
+	f.evaluator.RefuseGrowth(nil)
+	f.advanceClock(2 * time.Minute)
+	require.Equal(t, []string{"job/0", "job/1", "job/2"}, f.listKeys(store.SpaceUser))
 }

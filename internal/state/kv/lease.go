@@ -74,6 +74,9 @@ type leaseTable struct {
 	restoreTime *time.Duration // nil until getRestoreTime has read it
 	// sweepQueue is the rest of the leaseSweep, once a step has used the index.
 	sweepQueue ownerQueue
+	// backlog is nil unless the last call of Expire has left due keys.
+	backlog   *expiryBacklog
+	postponed postponedExpiries
 }
 
 func (lt *leaseTable) putLease(l *lease) {
