@@ -51,10 +51,19 @@ func (f *KeyFilter) Validate(keys KeyRange) error {
 
 // Matches reports whether the filter selects key.
 func (f *KeyFilter) Matches(key []byte) bool {
+	partition, isMatch := f.FindPartition(key)
+	return isMatch && partition == f.Partition
+}
+
+// FindPartition reports whether key matches the pattern, and returns its partition, which is 0 if there are none.
+func (f *KeyFilter) FindPartition(key []byte) (partition uint64, isMatch bool) {
 	if f.Pattern != "" && !matchesPattern(f.Pattern, key) {
-		return false
+		return 0, false
 	}
-	return f.PartitionCount == 0 || f.computePartition(key) == f.Partition
+	if f.PartitionCount == 0 {
+		return 0, true
+	}
+	return f.computePartition(key), true
 }
 
 func matchesPattern(pattern string, key []byte) bool {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"net/http"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,9 @@ import (
 
 const (
 	discardTimeout = 5 * time.Second
+	// A caller that has sent minPausedBytes of a message, which hold memory, may pause for bodyPauseTimeout.
+	minPausedBytes   = 64 << 10
+	bodyPauseTimeout = keepaliveTimeout
 	// openStreamDiscardTimeout is short because the client of a chunked stream may never end its body.
 	openStreamDiscardTimeout = 100 * time.Millisecond
 )
@@ -49,6 +53,8 @@ type reservedBody struct {
 	isStreaming, hasSentMessage atomic.Bool
 	// isMalformed is set once a request has failed to decode. No later one is read.
 	isMalformed atomic.Bool
+	// partialBytes have been read since the last complete message.
+	partialBytes atomic.Int64
 
 	mutex       sync.Mutex         // a streaming call reads in a goroutine that can outlive its handler
 	reservation *share.Reservation // nil once released
@@ -57,7 +63,7 @@ type reservedBody struct {
 }
 
 func (b *reservedBody) Read(buffer []byte) (int, error) {
-	byteCount, err := b.ReadCloser.Read(buffer)
+	byteCount, err := b.readWithinTimeout(buffer)
 	if err == io.EOF {
 		b.hasReachedEOF.Store(true)
 	}
@@ -67,6 +73,21 @@ func (b *reservedBody) Read(buffer []byte) (int, error) {
 		}
 		return 0, refusal
 	}
+	return byteCount, err
+}
+
+func (b *reservedBody) readWithinTimeout(buffer []byte) (byteCount int, err error) {
+	if b.partialBytes.Load() < minPausedBytes {
+		byteCount, err = b.ReadCloser.Read(buffer)
+	} else {
+		controller := http.NewResponseController(b.writer) // its calls fail only if the client has left
+		_ = controller.SetReadDeadline(time.Now().Add(bodyPauseTimeout))
+		// After the timeout the deadline stays, so that nothing waits for the rest of the body.
+		if byteCount, err = b.ReadCloser.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+			_ = controller.SetReadDeadline(time.Time{})
+		}
+	}
+	b.partialBytes.Add(int64(byteCount))
 	return byteCount, err
 }
 
@@ -117,6 +138,7 @@ func (b *reservedBody) finishMessage() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.readBytes = b.lastReadBytes
+	b.partialBytes.Store(0)
 }
 
 type reservedBodyKey struct{}

@@ -10,6 +10,7 @@ import (
 	"github.com/delvane/peerlog/internal/format/jsonform"
 	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/server/service"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 )
 
 // The HTTP API under /v1/ has what etcd's lacks: appended events, jobs and the outbox. It shares the connections of
@@ -82,6 +83,12 @@ func bindPost[Body any, Pointer interface {
 			return protocol.Errorf(protocol.CodeTooLarge, "request body is above the limit of %d bytes", tooLarge.Limit)
 		} else if err != nil {
 			return protocol.Errorf(protocol.CodeOverloaded, "read the request body: %v", err)
+		}
+		// DecodeObject stops at the same syntax errors, and describes them.
+		if errors.Is(checkJSONTxnSize(document), rpctypes.ErrTooManyOps) {
+			return protocol.Errorf(protocol.CodeTooManyOperations,
+				"transaction is above the limit of %d compares and operations or %d levels",
+				protocol.MaxTxnOperations, protocol.MaxTxnDepth)
 		}
 		body := Pointer(new(Body))
 		if err := jsonform.DecodeObject(document, body); err != nil {

@@ -70,7 +70,7 @@ func checkProtobufTxnSize(encoded []byte) error {
 	return nil
 }
 
-// checkJSONTxnSize counts every object in an array as an element.
+// checkJSONTxnSize counts every value in an array as an element.
 func checkJSONTxnSize(encoded []byte) error {
 	const containersPerLevel = 3 // the transaction, its array and the element
 	decoder := jsontext.NewDecoder(bytes.NewBuffer(encoded), jsontext.AllowDuplicateNames(true))
@@ -84,7 +84,7 @@ func checkJSONTxnSize(encoded []byte) error {
 		if err != nil {
 			return err
 		}
-		if token.Kind() == '{' && parentKind == '[' {
+		if token.Kind() != ']' && parentKind == '[' {
 			size.addElement(decoder.StackDepth() / containersPerLevel)
 		}
 	}

@@ -60,6 +60,15 @@ func TestTxnSizeIsCheckedBeforeDecoding(t *testing.T) {
 			require.Contains(t, sendJSON(t, httpClient, "POST", url, body), `"`+rpctypes.ErrTooManyOps.Error())
 		}), uint64(compareCount*maxBytesPerCompare))
 	})
+	t.Run("HTTP API memory", func(t *testing.T) {
+		for _, element := range []string{"{}", "null"} {
+			body := `{"then":[` + strings.Repeat(element+",", compareCount) + "{}]}"
+			require.Less(t, measureAllocatedBytes(t, voter, func() {
+				response := sendJSON(t, httpClient, "POST", "http://"+voter.EtcdAddress+"/v1/complete", body)
+				require.Contains(t, response, "transaction is above the limit")
+			}), uint64(compareCount*maxBytesPerCompare))
+		}
+	})
 	t.Run("at both limits", func(t *testing.T) {
 		const outerCount = protocol.MaxTxnDepth - 1
 		read := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: &pb.RangeRequest{Key: []byte("a")}}}

@@ -67,6 +67,10 @@ type queue struct {
 	changed   chan struct{}
 	cancel    context.CancelFunc
 	running   sync.WaitGroup
+
+	// The fields below belong to offerJobs.
+	hasSkippedJob  bool               // in the last scan, because an earlier claim of its key exists
+	stopClaimWatch context.CancelFunc // nil unless the claims are watched
 }
 
 // Wait returns nil once the caller should claim a job of prefixes, and otherwise the cause of ctx.
@@ -93,11 +97,8 @@ func (d *Dispatcher) Wait(ctx context.Context, prefixes Prefixes) error {
 func (d *Dispatcher) startQueue(prefixes Prefixes) *queue {
 	ctx, cancel := context.WithCancel(context.Background())
 	q := &queue{Dispatcher: d, Prefixes: prefixes, changed: make(chan struct{}, 1), cancel: cancel}
-	// A job becomes available by its put, or by the delete of an earlier claim of its key.
 	puts := protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(prefixes.Queue)), OmitDeletes: true}
-	deletes := protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(prefixes.Claims)), OmitPuts: true}
 	q.running.Go(func() { q.reportChanges(ctx, puts) })
-	q.running.Go(func() { q.reportChanges(ctx, deletes) })
 	q.running.Go(func() { q.offerJobs(ctx) })
 	return q
 }
@@ -146,16 +147,33 @@ func (q *queue) offerJobs(ctx context.Context) {
 			return
 		}
 		maps.DeleteFunc(offerTimes, func(_ jobID, offeredAt time.Time) bool { return time.Since(offeredAt) >= offerTimeout })
+		q.hasSkippedJob = false
 		nextKey, err := q.offerAvailableJobs([]byte(q.Queue), offerTimes)
 		for nextKey != nil && syncutil.Sleep(ctx, scanPause) == nil {
 			nextKey, err = q.offerAvailableJobs(nextKey, offerTimes)
 		}
+		q.updateClaimWatch(ctx)
 		if len(offerTimes) > 0 || err != nil {
 			recheck.Reset(offerTimeout / 4)
 		} else {
 			recheck.Reset(idleScanInterval)
 		}
 		_ = syncutil.Sleep(ctx, scanPause) // the select checks ctx
+	}
+}
+
+// updateClaimWatch follows the deletes of claims only while one of them can make a job available.
+// Many queues can share a claim prefix, and each completion would otherwise make all of them scan.
+func (q *queue) updateClaimWatch(ctx context.Context) {
+	switch {
+	case q.hasSkippedJob && q.stopClaimWatch == nil:
+		deletes := protocol.WatchRequest{KeyRange: protocol.NewPrefixRange([]byte(q.Claims)), OmitPuts: true}
+		watchCtx, cancel := context.WithCancel(ctx)
+		q.stopClaimWatch = cancel
+		q.running.Go(func() { q.reportChanges(watchCtx, deletes) })
+	case !q.hasSkippedJob && q.stopClaimWatch != nil:
+		q.stopClaimWatch()
+		q.stopClaimWatch = nil
 	}
 }
 
@@ -178,6 +196,7 @@ func (q *queue) offerAvailableJobs(start []byte, offerTimes map[jobID]time.Time)
 		_, isClaimed, visitErr = q.state.Get(slices.Concat([]byte(q.Claims), job.Key[len(q.Queue):]), query)
 		if isClaimed || visitErr != nil {
 			skippedCount++
+			q.hasSkippedJob = true
 			return visitErr == nil
 		}
 		if !q.wakeOldestWaiter() {

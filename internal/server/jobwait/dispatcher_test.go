@@ -78,3 +78,52 @@ func TestEachJobWakesOneWaiterUntilItsOfferTimesOut(t *testing.T) {
 		require.Empty(t, dispatcher.queues)
 	})
 }
+
+// claimedQueue has jobs whose keys are claimed until isClaimed is cleared.
+type claimedQueue struct {
+	fakeQueue
+	isClaimed       atomic.Bool
+	claimDeletes    chan struct{}
+	claimWatchCount atomic.Int64
+}
+
+func (c *claimedQueue) Get([]byte, store.Query) (record.KeyValue, bool, error) {
+	return record.KeyValue{}, c.isClaimed.Load(), nil
+}
+
+func (c *claimedQueue) watch(
+	ctx context.Context, request *protocol.WatchRequest, send func(*protocol.WatchResponse) error,
+) error {
+	if !request.OmitPuts {
+		return c.fakeQueue.watch(ctx, request, send)
+	}
+	c.claimWatchCount.Add(1)
+	defer c.claimWatchCount.Add(-1)
+	return (&fakeQueue{puts: c.claimDeletes}).watch(ctx, request, send)
+}
+
+func TestQueueWatchesItsClaimsOnlyWhileOneBlocksAJob(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		state := &claimedQueue{fakeQueue: fakeQueue{puts: make(chan struct{})}, claimDeletes: make(chan struct{})}
+		dispatcher, results := NewDispatcher(state, state.watch), make(chan error, 2)
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		for range cap(results) {
+			go func() { results <- dispatcher.Wait(ctx, Prefixes{Queue: "jobs/", Claims: "running/"}) }()
+		}
+		time.Sleep(offerTimeout / 10)
+		require.Zero(t, state.claimWatchCount.Load())
+
+		state.isClaimed.Store(true)
+		state.jobCount.Add(1)
+		state.puts <- struct{}{}
+		time.Sleep(offerTimeout / 10)
+		require.Empty(t, results)
+
+		state.isClaimed.Store(false)
+		state.claimDeletes <- struct{}{}
+		time.Sleep(offerTimeout / 10)
+		require.Len(t, results, 1)
+		require.Zero(t, state.claimWatchCount.Load())
+	})
+}

@@ -48,7 +48,9 @@ func BenchmarkDispatch(b *testing.B) {
 				batch, err := record.Decode(entries[index].Data)
 				require.NoError(b, err)
 				for _, change := range batch.Changes {
-					hub.ranges.visitContaining(change.Key, func(target *subscription) { matches[index] = append(matches[index], target) })
+					hub.index.visitSelecting(change.Kind, change.Key, func(target *subscription) {
+						matches[index] = append(matches[index], target)
+					})
 				}
 			}
 			hub.mutex.Lock()

@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -70,6 +71,32 @@ func TestCompactionOfTheGapSourceNamesTheLowerAvailableIndex(t *testing.T) {
 			w, _ := r.startWatch(WithGapSource(t.Context(), refuse), &protocol.WatchRequest{KeyRange: allKeys, StartIndex: 8})
 			require.Empty(t, w.collect(22))
 			require.Equal(t, protocol.NewCompactedError(8, expectedIndex), w.err)
+		}
+	})
+}
+
+func TestBlockedReceiversPassTheirGapSlotsOn(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := newSourceReplica(t)
+		for range 10 {
+			source.commit(newPut("a", strings.Repeat("v", chunkBytes)))
+		}
+		r := newReplicaWithGap(t, source, defaultMemoryBytes)
+		ctx, endIndex := WithGapSource(t.Context(), source.hub.Watch), source.Position().LogIndex
+		request := &protocol.WatchRequest{KeyRange: allKeys, StartIndex: 8, EndIndex: endIndex}
+		var blocked []*receiver
+		for range 2 * gapSlotCount {
+			w, _ := r.startWatch(ctx, request)
+			blocked = append(blocked, w)
+		}
+		synctest.Wait()
+
+		timeoutCtx, cancel := context.WithTimeout(ctx, time.Minute)
+		defer cancel()
+		w, _ := r.startWatch(timeoutCtx, request)
+		require.Equal(t, len(source.listExpected(request)), len(w.collect(endIndex)))
+		for _, w := range blocked {
+			require.Equal(t, source.listExpected(request), w.collect(endIndex))
 		}
 	})
 }

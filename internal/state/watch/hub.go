@@ -72,6 +72,7 @@ type Hub struct {
 	// for previous values and searches, which thus never wait for a replay.
 	replaySlots, lookupSlots       *share.Pool
 	gapSlots                       *share.Pool  // see gapSlotCount
+	gapWaiterCount                 atomic.Int64 // of the watchers that wait for one of gapSlots
 	readMutex                      sync.RWMutex // read-locked in a slot, so that Close can join the readers
 	memory                         *share.Pool
 	chunks                         chunkCache
@@ -84,7 +85,7 @@ type Hub struct {
 	raftIndex     uint64     // the last entry dispatched
 	advanced      chan struct{}
 	subscriptions map[*subscription]struct{}
-	ranges        intervalTree[*subscription]
+	index         subscriptionIndex
 	epoch         uint64
 	queuedBytes   int // in this epoch
 	decoder       batchDecoder
@@ -192,8 +193,8 @@ func (h *Hub) dispatchEntryLocked(entry wal.Entry) error {
 			continue
 		}
 		var shared *event
-		h.ranges.visitContaining(change.Key, func(target *subscription) {
-			if err != nil || !isSelected(target.request, change.Kind, change.Key) {
+		h.index.visitSelecting(change.Kind, change.Key, func(target *subscription) {
+			if err != nil {
 				return
 			}
 			if shared == nil {
@@ -250,7 +251,7 @@ func (h *Hub) subscribe(request *protocol.WatchRequest) *subscription {
 		syncutil.Notify(h.wake)
 	}
 	added := &subscription{request: request, baseIndex: h.logIndex.Load(), ready: make(chan struct{}, 1)}
-	added.interval = h.ranges.insert(request.Key, request.GetUpperBound(), added)
+	h.index.add(added)
 	h.subscriptions[added] = struct{}{}
 	return added
 }
@@ -264,7 +265,7 @@ func (h *Hub) unsubscribe(removed *subscription) {
 func (h *Hub) dropLocked(dropped *subscription) {
 	if _, ok := h.subscriptions[dropped]; ok {
 		delete(h.subscriptions, dropped)
-		h.ranges.remove(dropped.interval)
+		h.index.remove(dropped)
 		dropped.drop(h.logIndex.Load())
 	}
 }

@@ -14,8 +14,9 @@ type subscription struct {
 	ready     chan struct{} // signalled after each enqueue and at the drop
 
 	// Guarded by Hub.mutex.
-	interval *interval[*subscription]
-	staged   []*event // the matches in the entry being dispatched
+	filterID         filterID
+	indexInPartition int      // of its filterGroup
+	staged           []*event // the matches in the entry being dispatched
 
 	mutex      sync.Mutex // guards the fields below
 	queue      []queuedBatch
