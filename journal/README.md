@@ -316,6 +316,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Members of a group exited on a short lack of space, or kept partitions that they could not serve](bug-group-member-stalls-or-exits.md)
 - [A handler's call overtook the effect of an earlier event](bug-handler-call-overtakes-effect.md)
 - [A huge `history_changes` passed validation, and the node never started](bug-history-changes-hangs-node.md)
+- [Bodies of the HTTP API take 80 times their reserved memory](bug-http-bodies-exceed-memory.md)
 - [An idle JSON watch kept the memory of its last event](bug-idle-json-watch-memory.md)
 - [Decoding a JSON call took about 45 times the reserved memory](bug-json-decoding-memory.md)
 - [A JSON stream ignored a malformed request and all that followed it](bug-json-malformed-later-request.md)
@@ -363,6 +364,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
 - [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)
+- [Slow readers and paused uploads keep what other callers need](bug-slow-callers-hold-shared-slots.md)
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
 - [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
@@ -372,6 +374,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A watch from a future index reported false progress](bug-watch-from-future-index.md)
 - [A watch missed a write that followed the call](bug-watch-misses-next-write.md)
 - [One watch and one range delete exhausted every voter's memory](bug-watch-of-large-delete.md)
+- [One member's consumer groups or idle workers delay every watch of a node](bug-watches-of-one-member-delay-all.md)
 
 ### Locks, leases and jobs
 
@@ -414,6 +417,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Ctrl-C aborted the cleanup of a `peerlog lock` command, and Ctrl-Z hung the terminal](bug-lock-terminal-signals.md)
 - [A timed-out etcd Lock deleted the key of a waiting Election](bug-lock-withdraws-election-key.md)
 - [One long job key blocked its queue](bug-long-job-key-blocks-queue.md)
+- [A mass expiry keeps another member's abandoned lock](bug-mass-expiry-keeps-other-locks.md)
 - [A guarded delete in a nested transaction cancelled the claimed job](bug-nested-guard-cancels-job.md)
 - [Observe skipped leaders after an expiry](bug-observe-skips-expired-leaders.md)
 - [`Observe` skipped leaders across a snapshot install](bug-observe-skips-leaders.md)
@@ -455,6 +459,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Voters acknowledged writes into deleted files](bug-deleted-data-directory.md)
 - [A deleted history manifest dropped the older log beside its intact copy](bug-deleted-history-manifest.md)
 - [Dropped appends sent a voter with a full disk to a snapshot](bug-dropped-appends-need-snapshot.md)
+- [Jobs that become due fill the voters' disks](bug-due-jobs-fill-disks.md)
 - [Voters ran on an earlier volume without a warning](bug-earlier-volume.md)
 - [An erased node with a log mount did not start](bug-empty-log-mount.md)
 - [A watch was told that events were gone which reachable voters held](bug-false-compaction.md)

@@ -64,7 +64,7 @@ type reservedBody struct {
 
 func (b *reservedBody) Read(buffer []byte) (int, error) {
 	byteCount, err := b.readWithinTimeout(buffer)
-	if err == io.EOF {
+	if errors.Is(err, io.EOF) {
 		b.hasReachedEOF.Store(true)
 	}
 	if refusal := b.reserveBytes(byteCount); refusal != nil {
