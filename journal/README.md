@@ -370,6 +370,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
+- [Waiting uploads count against no memory limit](bug-waiting-uploads-exceed-memory.md)
 - [A new node refused a watch from its current revision](bug-watch-at-snapshot-index.md)
 - [A watch from a future index reported false progress](bug-watch-from-future-index.md)
 - [A watch missed a write that followed the call](bug-watch-misses-next-write.md)

@@ -19,7 +19,7 @@ const (
 // startOutbox starts the outbox of a leaf, or the forwarding of uploads on a voter or follower.
 func (i *instance) startOutbox() error {
 	if i.config.Role != membership.RoleLeaf {
-		i.onStop(outbox.RegisterForwarder(i.transport, i.service.SubmitUpload).Close)
+		i.onStop(outbox.RegisterForwarder(i.transport, i.service.SubmitUpload, i.config.getMemoryBytes()/10).Close)
 		return nil
 	}
 	store, err := outbox.OpenStore(outbox.StoreOptions{

@@ -1,6 +1,7 @@
 package outbox
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -58,6 +59,7 @@ type partialUploads struct {
 	mutex     sync.Mutex
 	byLeaf    map[identity.Key]*partialUpload
 	usedBytes int
+	maxBytes  int // 0 is maxPartialBytes
 }
 
 // addPart appends part to the upload of leaf with digest, if that has offset bytes. It returns what is kept of that
@@ -75,7 +77,7 @@ func (p *partialUploads) addPart(leaf identity.Key, digest string, offset int, p
 		kept.content = append(kept.content, part...)
 		p.usedBytes += len(part)
 	}
-	for p.usedBytes > maxPartialBytes {
+	for p.usedBytes > cmp.Or(p.maxBytes, maxPartialBytes) {
 		p.deleteLocked(p.findOldestLocked())
 	}
 	return slices.Clip(kept.content)

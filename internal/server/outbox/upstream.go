@@ -89,7 +89,9 @@ type Forwarder struct {
 	submit    UploadFunc
 	handlers  *transport.HandlerGroup
 	inFlight  *semaphore.Weighted
-	partial   partialUploads
+	// memory covers the uploads that are being received, wait or are in flight.
+	memory  *semaphore.Weighted
+	partial partialUploads
 
 	mutex sync.Mutex
 	// latest has the one stream that each leaf may keep open, which bounds its memory and its share.
@@ -97,12 +99,15 @@ type Forwarder struct {
 }
 
 // RegisterForwarder serves the upload streams of keyed. submit takes an upload to the leader.
-func RegisterForwarder(keyed *transport.Transport, submit UploadFunc) *Forwarder {
+// The uploads take at most memoryBytes, unless a single one is larger.
+func RegisterForwarder(keyed *transport.Transport, submit UploadFunc, memoryBytes int64) *Forwarder {
 	f := &Forwarder{
 		transport: keyed, submit: submit, handlers: keyed.NewHandlerGroup(),
 		inFlight: semaphore.NewWeighted(maxForwardedBytes), latest: map[identity.Key]*transport.Stream{},
 	}
 	f.partial.byLeaf = map[identity.Key]*partialUpload{}
+	memoryBytes = max(memoryBytes, maxUploadFrameBytes)
+	f.memory, f.partial.maxBytes = semaphore.NewWeighted(memoryBytes), int(min(memoryBytes, maxPartialBytes))
 	f.handlers.Handle(transport.StreamUpload, f.serveUpload)
 	return f
 }
@@ -117,10 +122,15 @@ func (f *Forwarder) serveUpload(ctx context.Context, stream *transport.Stream) {
 	}
 	defer f.replaceStream(stream)()
 	defer context.AfterFunc(ctx, func() { stream.Close() })()
-	frameType, upload, err := queued.ReceiveFrame(stream, uploadTimeout)
+	reserving := &reservingStream{Stream: stream, memory: f.memory}
+	defer reserving.releaseMemory()
+	frameType, upload, err := queued.ReceiveFrame(reserving, uploadTimeout)
 	switch {
+	case errors.Is(err, errUploadMemoryUsed):
+		queued.SendOutcome(stream, nil, err)
+		return
 	case err == nil && frameType == queued.FrameUploadStart:
-		if upload, err = f.partial.receiveParts(stream, stream.Peer(), upload); err != nil {
+		if upload, err = f.partial.receiveParts(reserving, stream.Peer(), upload); err != nil {
 			queued.SendOutcome(stream, nil, err)
 			return
 		}

@@ -1,0 +1,34 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
+)
+
+// endlessUpload delivers parts of an upload without end.
+type endlessUpload struct{ replyPipe }
+
+func (endlessUpload) ReadFrameWithin(time.Duration) (frameType uint8, payload []byte, err error) {
+	return queued.FrameUploadPart, make([]byte, partBytes), nil
+}
+
+func TestUpstreamRefusesUploadsBeyondItsMemory(t *testing.T) {
+	memory := semaphore.NewWeighted(2 * partBytes)
+	first := &reservingStream{Stream: endlessUpload{}, memory: memory}
+	second := &reservingStream{Stream: endlessUpload{}, memory: memory}
+	receivePart := func(stream queued.Stream) error {
+		_, _, err := queued.ReceiveFrame(stream, uploadTimeout)
+		return err
+	}
+	require.NoError(t, receivePart(first))
+	require.NoError(t, receivePart(second))
+	require.Equal(t, protocol.CodeOverloaded, protocol.GetCode(receivePart(second)))
+	second.releaseMemory()
+	require.NoError(t, receivePart(first))
+}
