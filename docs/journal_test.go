@@ -21,7 +21,7 @@ Each decision records the problem, the options with their numbers, and what fail
 how it showed, its cause, the fix and the test. The testers and reviewers are models.
 
 An entry describes the code of its time, and names any later entry that has replaced a part of it.
-[The manual](../README.md#documentation) describes today's code, and lists the [open bugs](../docs/known-issues.md).
+[The manual](../README.md#documentation) describes today's code, and lists the [open bugs](../README.md#known-issues).
 
 ` + "`go test ./docs -update` generates this index from each entry's title, and from its line such as `Area: feed`.\n"
 

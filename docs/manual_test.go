@@ -114,6 +114,7 @@ func TestManualStaysShort(t *testing.T) {
 		}
 		return wordCount
 	}
-	assert.LessOrEqual(t, countWords("README.md"), 900, "words in README.md")
+	introduction, _, _ := strings.Cut(readFile(t, repository, "README.md"), "\n## Known issues\n") // a line for each bug
+	assert.LessOrEqual(t, len(strings.Fields(introduction)), 900, "words in README.md before the known issues")
 	assert.LessOrEqual(t, countWords("CHANGELOG.md", "docs/*.md"), 30_000, "words in the manual and the changelog")
 }

@@ -35,7 +35,7 @@ address changes, voter changes, narrowed grants and overload.
 | `recover` said that only writes after an index were lost, and 11 acknowledged writes below it were lost too. | The newest surviving log ended with the uncommitted tail of a leader that had been cut off. The lost majority had acknowledged other writes at those indexes. The command now prints the last index that a survivor knows to have committed (6f6b17e2). |
 | `Outbox.Flush` returned the log index 0, so a read with that `MinIndex` could miss the writes. | The leaf kept the index only in memory, and had restarted. It now saves the index with its progress, and before a rejection or a deletion that ends a write's uploads (602a3089). If a full disk refuses that and the leaf then crashes, the index can still be too low. |
 | `ConsumeGroup` ended with `ErrLeaseNotFound`. | The member's new lease had expired before the result of its grant was handled. It now joins again (79b21bc7). |
-| An erased leaf that reached only relays never rejoined after two successions. | Its seeds had all joined after the first, and it does not take a relay's word. That is an open [known issue](../docs/known-issues.md), and runs with `recover` no longer erase that leaf. A seed voter's signature of the successor's ID, passed on by the relay, would be proof enough. |
+| An erased leaf that reached only relays never rejoined after two successions. | Its seeds had all joined after the first, and it does not take a relay's word. That is an open [known issue](../README.md#known-issues), and runs with `recover` no longer erase that leaf. A seed voter's signature of the successor's ID, passed on by the relay, would be proof enough. |
 
 `recover` also refused once with "relay-2 sees a leader", because it had asked that relay 2 s after the leader's end. The message now says to run it again.
 With dead voters whose addresses drop packets, its survey took 12 to over 29 s.

@@ -34,7 +34,7 @@ func (f *Fault) restartLeaf() {
 		keepsOutbox: f.random.IntN(2) == 0}
 	leaf := f.chooseLeaf()
 	if leaf.isRelayOnly && disk == diskEmpty && f.cluster.options.hasFeature("recover") {
-		return // it may be unable to verify a succession; see docs/known-issues.md
+		return // it may be unable to verify a succession; see the README's known issues
 	}
 	f.restartNode(leaf, options)
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/delvane/peerlog/internal/testkit/race"
 )
 
-// Each TestKnownIssue shows an entry of docs/known-issues.md, and then that added space ends it with no loss.
+// Each TestKnownIssue shows a known issue of the README, and then that added space ends it with no loss.
 const knownIssueFixed = "the known issue no longer shows; remove its entry, and make this an ordinary test"
 
 const (
