@@ -40,6 +40,15 @@ func (r *receiver) getNeighborRule(slot int) neighborRule {
 	return neighborRule{allowsVoters: true, allowsFollowers: true, needsSmallFleet: true}
 }
 
+// prefersSite reports whether the slot of self should be filled from site. A neighbor in another site must outlast the
+// loss of the site of upstream, which may be nil, and that of the node's own, to which its subscription returns.
+func (r neighborRule) prefersSite(site string, self, upstream *membership.Member) bool {
+	if !r.prefersOtherSite {
+		return site == self.Site
+	}
+	return site != self.Site && (upstream == nil || site != upstream.Site)
+}
+
 // allows returns false for a nil member.
 func (r neighborRule) allows(member *membership.Member) bool {
 	switch {

@@ -154,6 +154,7 @@ func (n *neighborSet) drawNeighbor(slot int) (key identity.Key, isFound bool) {
 	rule := r.getNeighborRule(slot)
 	candidates := rule.listCandidates(members)
 	avoided := []identity.Key{self.Key, r.getLeader(), status.Upstream}
+	upstream := members.FindByKey(status.Upstream)
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	maps.DeleteFunc(n.exclusions, func(_ identity.Key, endTime time.Time) bool {
@@ -168,7 +169,7 @@ func (n *neighborSet) drawNeighbor(slot int) (key identity.Key, isFound bool) {
 			continue
 		}
 		key, isFound = candidate.Key, true
-		if isRemote := candidate.Site != self.Site; isRemote == rule.prefersOtherSite {
+		if rule.prefersSite(candidate.Site, self, upstream) {
 			break
 		}
 	}

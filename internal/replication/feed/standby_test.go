@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/record"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
@@ -188,5 +189,26 @@ func TestStandbyAnnouncesOnlyOwnChanges(t *testing.T) {
 		require.Zero(t, truck.subscriber.GetStatus().PullCount)
 		c.checkConverges(time.Second, truck)
 		c.checkEachChangeOnce(truck)
+	})
+}
+
+func TestLeafOnARemoteFeedServerDrawsItsStandbyFromAThirdSite(t *testing.T) {
+	runTest(t, func(t *testing.T, c *testCluster) {
+		c.addNodes(3, voter, testSites...)
+		servers := c.addFeedServers(6)
+		truck := c.addNodes(1, leaf, testSites...)[0]
+		c.useFastDisks()
+		c.start(slices.DeleteFunc(slices.Clone(servers), func(server *testNode) bool { return server.Site != truck.Site })...)
+		c.waitUntil(time.Minute, "the leaf is live on a feed server", func() bool {
+			upstream := truck.findUpstream()
+			return upstream != nil && upstream.FeedServer && truck.subscriber.GetStatus().State == StateLive
+		})
+		receiver := truck.subscriber.receiver
+		for range 100 {
+			neighbors := &neighborSet{receiver: receiver, exclusions: map[identity.Key]time.Time{}}
+			key, isFound := neighbors.drawNeighbor(0)
+			require.True(t, isFound)
+			require.NotContains(t, []string{truck.Site, truck.findUpstream().Site}, receiver.getMembers().FindByKey(key).Site)
+		}
 	})
 }
