@@ -394,6 +394,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An etcd client lost its leases through a healthy node](bug-etcd-renewals-refused.md)
 - [A failed `Complete` or `Retry` kept its job claimed for ever](bug-failed-completion-keeps-claim.md)
 - [An upload through a leaf cost its etcd callers their leases](bug-forwarded-renewal-behind-upload.md)
+- [Full disks keep an abandoned lease with all its keys](bug-full-disks-keep-abandoned-lease.md)
 - [Under a leader of version 2, valid job calls were refused as invalid](bug-job-calls-invalid-on-older-leader.md)
 - [A node's reads missed the claim, retry or delayed put that it had just answered](bug-job-writes-not-visible.md)
 - [A replayed JSON `Lock` looked like a new hold](bug-json-lock-replay-unmarked.md)
@@ -633,6 +634,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backfill never ended on a link below twice the write rate](bug-endless-backfill.md)
 - [The first batch of a watch had events](bug-first-batch-had-events.md)
 - [Each local read on a cut-off follower took 3 s](bug-lagging-follower-delays-reads.md)
+- [A busy leaf sometimes lags when a feed server fails](bug-leaf-lags-despite-standby.md)
 - [A returning leaf ran the voters out of memory](bug-leaf-replay-memory.md)
 - [A bare quorum never resumed after the source of its last voter's snapshot had crashed](bug-lost-snapshot-source.md)
 - [A leaf kept a stale upstream, and followers got none](bug-no-usable-upstream.md)
