@@ -9,6 +9,8 @@ When they became due, they used the working space and the reserve, and no comman
 **Fix.** The end of a lease has the priority of what it returns: that of a put above 4 KiB, that of a failed compare below, and the highest with no job. A revocation below the limit gets the space error.
 An expiry waits, and the leader continues with the later deadlines. Such a lease of a removed member becomes due, and waits in the same way.
 
-**Cost.** While puts are refused, a delayed job arrives late, and a crashed worker's lease outlasts its TTL, with its other keys. Nobody could claim those jobs meanwhile.
+**Cost.** While puts are refused, a delayed job arrives late, and so does a crashed worker's. Nobody could claim those jobs meanwhile.
 
-**Test.** `TestLeaseThatWouldReturnLargeJobsEndsOnlyOnceThereIsSpace`.
+Postponing the whole lease was [a bug too](bug-full-disks-keep-abandoned-lease.md), so now only its jobs wait.
+
+**Test.** `TestLeaseEndsOnFullDisksAndItsJobsReturnOnceThereIsSpace`.

@@ -15,7 +15,7 @@ and even a batch with no change was proposed so that its replies had a commit to
 | An eighth of it is used | Whatever else frees nothing: failed compares, deletes of missing keys, grants |
 | Half of it is used, and they have logged a quarter of the rest since | Deletes, renewals, new sessions and fences, and the entries of the clock |
 | They have logged twice that | An admin's deletes |
-| Never | Member changes, the retention, the floor, the end of [a lease with no job](bug-due-jobs-fill-disks.md), and an admin's session and fence |
+| Never | Member changes, the retention, the floor, the end of [a lease](bug-full-disks-keep-abandoned-lease.md), and an admin's session and fence |
 
 A refused write leaves nothing in the batch, not even its session or fence. A batch with no change is not proposed. Its replies wait for the batches in flight and for
 a read round, because a later leader may have applied their IDs. A refused write gets the space error and never its own result: a failed compare without a stored outcome

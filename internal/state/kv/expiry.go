@@ -75,7 +75,7 @@ type postponedExpiries struct {
 func (e *Evaluator) expireQueuedKey(expiryKey []byte) (isPostponed bool, err error) {
 	key := expiryKey[taggedKeyBytes:]
 	if key[0] == tagLease {
-		if isPostponed, err = e.leases.lacksSpaceToEnd(int64(getKeyNumber(key))); isPostponed || err != nil {
+		if isPostponed, err = e.leases.isWaitingForSpace(int64(getKeyNumber(key))); isPostponed || err != nil {
 			return isPostponed, err
 		}
 	}

@@ -21,7 +21,7 @@ const (
 	// PriorityAdminCleanup is that of an admin's delete of an existing key.
 	PriorityAdminCleanup
 	// PriorityControl is that of a change of the members or the retention, and of the end of a session or of a
-	// lease with no job. Such a write is never refused for space.
+	// lease. Such a write is never refused for space.
 	PriorityControl
 )
 
@@ -90,13 +90,7 @@ func getSpacePriority(write *Write, changes []*overlayEntry) SpacePriority {
 		if len(changes) == 0 {
 			return PriorityNeutral
 		}
-		var returnedBytes uint64
-		for _, change := range changes {
-			if change.Kind == record.KindPut {
-				returnedBytes += uint64(getSize(&change.KeyValue))
-			}
-		}
-		return getRevocationPriority(returnedBytes)
+		return PriorityControl // revokeLease returns no job that lacks space
 	case protocol.KindRenewLease, protocol.KindReportArchive:
 		return PriorityCleanup
 	case protocol.KindOpenSession:
@@ -112,33 +106,6 @@ func getSpacePriority(write *Write, changes []*overlayEntry) SpacePriority {
 		}
 	}
 	return priority
-}
-
-// getRevocationPriority returns the priority of the end of a lease, which logs returnedBytes of its jobs again.
-func getRevocationPriority(returnedBytes uint64) SpacePriority {
-	switch {
-	case returnedBytes == 0:
-		return PriorityControl
-	case returnedBytes <= maxStoredResultBytes:
-		return PriorityNeutral
-	default:
-		return PriorityGrowth
-	}
-}
-
-// lacksSpaceToEnd reports whether the leader must postpone the end of the lease id, which would return its jobs.
-func (lt *leaseTable) lacksSpaceToEnd(id int64) (bool, error) {
-	if lt.quotas.space.minPriority == PriorityGrowth {
-		return false, nil
-	}
-	if hasJob, err := hasSystemPrefix(lt.overlay, makeClaimKey(id, nil)...); !hasJob || err != nil {
-		return false, err
-	}
-	holder, err := loadLease(lt.overlay, id, nil)
-	if err != nil {
-		return false, err
-	}
-	return getRevocationPriority(holder.attachedBytes) < lt.quotas.space.minPriority, nil
 }
 
 // getSessionPriority returns the priority of a new session or fence, which is that of the writes that may need it.

@@ -2,6 +2,8 @@ package kv
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -80,28 +82,69 @@ func TestOrderedWriteFollowsOneThatWasRefusedForSpace(t *testing.T) {
 	f.requireRefusal(protocol.CodeRequestIDExpired, put)
 }
 
-func TestLeaseThatWouldReturnLargeJobsEndsOnlyOnceThereIsSpace(t *testing.T) {
+func TestLeaseEndsOnFullDisksAndItsJobsReturnOnceThereIsSpace(t *testing.T) {
 	f := newFixture(t)
 	largeValue := string(make([]byte, 2*maxStoredResultBytes))
-	ids := append(f.grantMany(adminKey, 1, 2, time.Minute), f.grantMany(truckKey, 3, 1, time.Hour)...)
+	revoked, expired, removed := f.grantMany(adminKey, 1, 1, time.Hour), f.grantMany(adminKey, 2, 1, time.Minute),
+		f.grantMany(truckKey, 3, 1, time.Hour)
+	ids := slices.Concat(revoked, expired, removed)
 	for index, value := range []string{largeValue, "small", largeValue} {
 		f.mustEvaluate(makeTxn(makePut(fmt.Sprint("job/", index), value)))
 		f.mustEvaluate(makeClaim("job/", "run/", ids[index], 0))
+		presence := makePut(fmt.Sprint("online/", index, strings.Repeat("x", maxStoredResultBytes/2)), "")
+		presence.Lease = ids[index]
+		f.mustEvaluate(makeTxn(presence))
 	}
 	f.grantMany(adminKey, 4, 1, time.Minute+time.Second)
 
 	refusal := protocol.NewDiskFullError("voter1")
 	f.evaluator.RefuseBelow(PriorityCleanup, refusal)
-	f.requireRefusal(protocol.CodeQuotaExceeded, &protocol.Request{Kind: protocol.KindRevokeLease, Lease: ids[0]})
+	f.mustEvaluate(&protocol.Request{Kind: protocol.KindRevokeLease, Lease: revoked[0]})
 	f.commitMemberChange(protocol.MemberChange{Remove: []string{"truck"}})
 	f.advanceClock(2 * time.Minute)
-	require.Equal(t, ids, f.listLeases())
+	f.advanceClock(3 * time.Minute)
+	require.Equal(t, []string{"run/0", "run/1", "run/2"}, f.listKeys(store.SpaceUser))
+	require.Empty(t, f.listLeases())
 
 	f.evaluator.RefuseBelow(PriorityNeutral, refusal)
-	f.advanceClock(2 * time.Minute)
+	for _, id := range ids {
+		f.requireRefusal(protocol.CodeLeaseNotFound, &protocol.Request{Kind: protocol.KindRenewLease, Lease: id})
+		f.requireRefusal(protocol.CodeQuotaExceeded,
+			&protocol.Request{Kind: protocol.KindGrantLease, Lease: id, TTL: time.Hour})
+	}
+	f.advanceClock(4 * time.Minute)
 	require.Equal(t, []string{"job/1", "run/0", "run/2"}, f.listKeys(store.SpaceUser))
 
+	f.changeLeader()
 	f.evaluator.RefuseGrowth(nil)
-	f.advanceClock(2 * time.Minute)
+	f.advanceClock(5 * time.Minute)
 	require.Equal(t, []string{"job/0", "job/1", "job/2"}, f.listKeys(store.SpaceUser))
+	hasLeases, err := f.evaluator.HasLeases()
+	require.NoError(t, err)
+	require.False(t, hasLeases)
+}
+
+func TestPostponedLeaseIsDeletedWithItsJob(t *testing.T) {
+	largeValue := string(make([]byte, 2*maxStoredResultBytes))
+	for _, key := range []string{"run/a", protocol.DelayedJobPrefix + "job/a"} {
+		f := newFixture(t)
+		if key == "run/a" {
+			f.mustEvaluate(makeTxn(makePut("job/a", largeValue)))
+			f.mustEvaluate(makeClaim("job/", "run/", f.grantMany(adminKey, 1, 1, time.Minute)[0], 0))
+		} else {
+			delay := makeTxn(makePut(key, largeValue))
+			delay.Kind, delay.Name, delay.TTL = protocol.KindDelayJob, "job/a", time.Minute
+			f.mustEvaluate(delay)
+		}
+		f.evaluator.RefuseGrowth(protocol.NewDiskFullError("voter1"))
+		f.advanceClock(2 * time.Minute)
+		f.advanceClock(3 * time.Minute)
+		require.Equal(t, []string{key}, f.listKeys(store.SpaceUser))
+
+		f.mustEvaluate(makeKeyDeletion(key, false))
+		f.advanceClock(4 * time.Minute)
+		hasLeases, err := f.evaluator.HasLeases()
+		require.NoError(t, err)
+		require.False(t, hasLeases, key)
+	}
 }

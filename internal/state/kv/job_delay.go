@@ -192,9 +192,10 @@ func (c *claimTable) expireDelay(id int64) error {
 	return err
 }
 
-// moveDeadlineToNow leaves it to the caller to store holder.
+// moveDeadlineToNow leaves it to the caller to store holder. It also raises an earlier deadline, which Expire may have
+// passed while the jobs of holder lacked space.
 func (c *claimTable) moveDeadlineToNow(holder *lease) {
 	c.cancelExpiry(makeLeaseKey(holder.id), holder.deadline)
-	holder.deadline = min(holder.deadline, max(c.now, 1))
+	holder.deadline = max(c.now, 1)
 	c.scheduleExpiry(makeLeaseKey(holder.id), holder.deadline)
 }

@@ -96,6 +96,8 @@ func loadLease(source view, id int64, access *Access) (*lease, error) {
 		return nil, newLeaseNotFoundError(id)
 	case access == nil:
 		return loaded, nil
+	case loaded.hasEnded():
+		return nil, newLeaseNotFoundError(id)
 	case loaded.owner == importedOwner:
 		// Another member's key on the lease would keep its holder from renewing it.
 		return loaded, access.checkLeaseKeys(source, loaded)
@@ -122,9 +124,10 @@ func (lt *leaseTable) grantLease(id int64, ttl time.Duration, access *Access) (*
 	// A random ID cannot collide with one that an earlier leader or history handed out.
 	id = cmp.Or(id, rand.Int64()|protocol.MinRandomLeaseID)
 	granted := &lease{id: id, owner: access.Principal.Key, ttl: max(ttl, protocol.MinLeaseTTL)}
-	_, exists, err := lt.overlay.Get(makeLeaseKey(granted.id), systemKeysQuery)
-	if exists {
-		err = protocol.Errorf(protocol.CodeLeaseExists, "lease %x already exists", granted.id)
+	existing := lease{id: id}
+	exists, err := readSystemValue(lt.overlay, makeLeaseKey(id), existing.decode)
+	if exists && err == nil {
+		err = lt.newLeaseIDInUseError(&existing)
 	}
 	if err != nil {
 		return nil, err
@@ -159,7 +162,8 @@ func (lt *leaseTable) extendLease(l *lease, start time.Duration) {
 	lt.scheduleExpiry(makeLeaseKey(l.id), l.deadline)
 }
 
-// revokeLease deletes a lease and, at one log index, its keys. Its claimed jobs return to their queues.
+// revokeLease deletes a lease and, at one log index, its keys. Its claimed jobs return to their queues,
+// or once there is space for them.
 func (lt *leaseTable) revokeLease(id int64, access *Access) error {
 	revoked, err := lt.loadLeaseToControl(id, access)
 	if err != nil {
@@ -169,6 +173,9 @@ func (lt *leaseTable) revokeLease(id int64, access *Access) error {
 	if err != nil {
 		return err
 	}
+	if lt.lacksSpaceForJobs(revoked, keys) {
+		return lt.endWithoutJobs(revoked, keys)
+	}
 	if len(keys) > 0 {
 		lt.logIndex++
 		if err := lt.claims.returnJobs(id); err != nil {
@@ -176,8 +183,7 @@ func (lt *leaseTable) revokeLease(id int64, access *Access) error {
 		}
 	}
 	for _, key := range keys {
-		lt.addChange(record.KindDelete, record.KeyValue{Key: key, ModIndex: lt.logIndex})
-		lt.deleteSystem(makeAttachmentKey(id, key))
+		lt.deleteAttachedKey(id, key)
 	}
 	lt.deleteSystem(makeLeaseKey(id))
 	lt.cancelExpiry(makeLeaseKey(id), revoked.deadline)

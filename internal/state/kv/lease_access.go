@@ -18,6 +18,9 @@ func (a *Access) mayWriteEveryKey() bool { return a.findDenied(mayWriteEveryKey)
 
 // mayUseLease takes the rotations of an unfinished leaseTransfer.
 func (a *Access) mayUseLease(owner identity.Key, rotations keyRotations) bool {
+	if owner == endedOwner {
+		return false
+	}
 	owner = rotations.getCurrentKey(owner, a.members)
 	if owner == a.Principal.Key || a.mayWriteEveryKey() {
 		return true

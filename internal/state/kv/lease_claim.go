@@ -243,7 +243,8 @@ func (c *claimTable) moveClaim(holder *lease, key []byte, targetID int64) error 
 	}
 	holder.attachedBytes -= getReturnBytes(key, stored.Value)
 	job, latest, err := c.deleteClaim(stored)
-	if latest.isDelayed && holder.attachedBytes == 0 { // a cancelled delay would use its quota, possibly for years
+	// A cancelled delay would use its quota, possibly for years.
+	if holder.hasEnded() || latest.isDelayed && holder.attachedBytes == 0 {
 		c.moveDeadlineToNow(holder)
 	}
 	if err != nil || latest.recordKey == nil || targetID == 0 {

@@ -38,6 +38,9 @@ func GetLease(source LeaseSource, id int64, includeKeys bool, access *Access) (*
 	if err := decodeSystemValue(results[0][0], found.decode); err != nil {
 		return nil, err
 	}
+	if found.hasEnded() {
+		return nil, newLeaseNotFoundError(id)
+	}
 	rotations, err := decodeRotations(results[1])
 	if err != nil {
 		return nil, err
@@ -69,16 +72,24 @@ func ListLeases(source LeaseSource, access *Access) (*protocol.Response, error) 
 	if err != nil {
 		return nil, err
 	}
-	results, position, err := source.ReadSystem(ranges...)
+	endedRange := store.SystemRange{Prefix: makeOwnerPrefix(endedOwner), KeysOnly: true}
+	results, position, err := source.ReadSystem(append(ranges, endedRange)...)
 	if err != nil {
 		return nil, err
 	}
+	hasEnded := map[int64]bool{}
+	for _, ended := range results[len(ranges)] {
+		_, id := parseOwnerKey(ended.Key)
+		hasEnded[id] = true
+	}
 	response := &protocol.Response{LogIndex: position.LogIndex}
-	for _, listed := range results {
+	for _, listed := range results[:len(ranges)] {
 		response.Leases = slices.Grow(response.Leases, len(listed))
 		for index := range listed {
 			key := listed[index].Key // either kind ends with the ID
-			response.Leases = append(response.Leases, int64(binary.BigEndian.Uint64(key[len(key)-8:])))
+			if id := int64(binary.BigEndian.Uint64(key[len(key)-8:])); !hasEnded[id] {
+				response.Leases = append(response.Leases, id)
+			}
 		}
 	}
 	slices.SortFunc(response.Leases, func(a, b int64) int { return cmp.Compare(uint64(a), uint64(b)) })

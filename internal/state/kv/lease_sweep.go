@@ -152,13 +152,6 @@ func (lt *leaseTable) endRemovedLease(id int64) error {
 	if isDelay, err := lt.claims.isDelayLease(id); isDelay || err != nil {
 		return err
 	}
-	lacksSpace, err := lt.lacksSpaceToEnd(id)
-	if err != nil {
-		return err
-	}
-	if lacksSpace {
-		return lt.claims.expireDelay(id) // it is then due, and ends once there is space
-	}
 	return lt.revokeLease(id, nil)
 }
 
