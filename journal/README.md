@@ -653,6 +653,7 @@ An entry describes the code of its time, and names any later entry that has repl
 
 - [One truck's application listed and reached the other trucks](bug-application-lists-other-trucks.md)
 - [A transfer fails on a slow link that is alive](bug-burst-on-slow-link.md)
+- [A node that had missed 128 voter changes reported a conflict of voter lists](bug-false-voter-list-conflict.md)
 - [Jitter kept a follower from catching up](bug-jitter-starves-catch-up.md)
 - [A leaf's key could track other trucks](bug-leaf-locates-other-leaves.md)
 - [A message never arrived if every connection broke before its end](bug-message-outlasts-connection.md)

@@ -36,6 +36,9 @@ type Source struct {
 	IsTrusted bool
 	// Seeds are the configured voters. Until a list is known, the signature of one stands for its word.
 	Seeds Keys
+	// HasGap is the result of Summary.HasGapBefore for the sender. The links that it has dropped may lead from the
+	// process's head to any earlier list, so a newer link from such a list shows no fork.
+	HasGap bool
 }
 
 // New returns a chain that knows no list.
@@ -148,7 +151,8 @@ func (c Chain) Extend(offered []Link, source Source) (Chain, error) {
 		earlier, later := extended.links[index-1], extended.links[index]
 		_, isEarlierHeld := c.FindLink(earlier.Version)
 		_, isLaterHeld := c.FindLink(later.Version)
-		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) {
+		isAcrossGap := source.HasGap && isEarlierHeld
+		if earlier.Previous.Equal(later.Previous) && (!isEarlierHeld || !isLaterHeld) && !isAcrossGap {
 			return c, newConflictError(later)
 		}
 	}
@@ -198,10 +202,12 @@ func (c Chain) relateLink(link Link, source Source) relation {
 		return relationFollows
 	case isNewer || isVersionTaken || link.Version == c.pending.Version:
 		// Anyone can sign for a list of their own, so only the voters of a known list can cause a conflict.
-		if c.hasList(link.Previous) {
+		isAfterGap := isNewer && source.HasGap
+		if c.hasList(link.Previous) && !isAfterGap {
 			return relationContradicts
 		}
-		// A change at cluster version 1 has no link. Half of the known voters can bridge that gap.
+		// A change at cluster version 1 has no link, and a sender keeps only MaxLinks.
+		// Half of the known voters can bridge either gap.
 		if isNewer && 2*link.countSigners(head.Keys) >= len(head.Keys) {
 			return relationFollows
 		}

@@ -23,6 +23,13 @@ func Summarize(links []Link) (summary Summary) {
 	return summary
 }
 
+// HasGapBefore reports whether the process with the summary other may have dropped links that s has missed:
+// it holds MaxLinks or more, and none of them is in s.
+func (s Summary) HasGapBefore(other Summary) bool {
+	isShared := func(fingerprint uint64) bool { return slices.Contains(other, fingerprint) }
+	return len(other) >= MaxLinks && !slices.ContainsFunc(s, isShared)
+}
+
 // ListShared returns the complete links, and the pending one if it is the newest.
 func (c Chain) ListShared() []Link {
 	if c.pending.Version <= c.GetLastLink().Version {

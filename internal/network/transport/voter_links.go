@@ -87,9 +87,15 @@ func (x *chainExchange) updateChain(update func(voterchain.Chain) (voterchain.Ch
 }
 
 // learnLinks extends the chain by links from the process with the key sender, which need not be a member.
+// links must be all that the sender has to offer.
 func (x *chainExchange) learnLinks(links []voterchain.Link, sender identity.Key) error {
+	return x.learnLinkChunk(links, sender, x.getChain().summary.HasGapBefore(voterchain.Summarize(links)))
+}
+
+// learnLinkChunk is learnLinks for any part of an offer. hasGap is voterchain.Source.HasGap.
+func (x *chainExchange) learnLinkChunk(links []voterchain.Link, sender identity.Key, hasGap bool) error {
 	x.mutex.Lock()
-	source := voterchain.Source{IsTrusted: x.getRoleLocked(sender).IsFullReplica()}
+	source := voterchain.Source{IsTrusted: x.getRoleLocked(sender).IsFullReplica(), HasGap: hasGap}
 	x.mutex.Unlock()
 	for _, seed := range x.config.Seeds {
 		if seed.Role == membership.RoleVoter {
@@ -142,7 +148,7 @@ func (x *chainExchange) handleLinks(conn *connection, body []byte) error {
 	if err := decoder.Finish(); err != nil {
 		return fmt.Errorf("decode voter links: %w", err)
 	}
-	if err := x.learnLinks(links, conn.peer.id.key); err != nil || len(links) == 0 {
+	if err := x.learnLinkChunk(links, conn.peer.id.key, conn.hasLinkGap); err != nil || len(links) == 0 {
 		return err
 	}
 	// A voter that still collects signatures has ignored the complete link, if that came before it could follow it.
