@@ -54,7 +54,8 @@ Each line has the log index, the type, the key, the value, the leader's time and
 
 With no start it prints all that is retained, and says on standard error where the log starts. A missing range
 after that is an error that names the next available index. If --node lacks a range, a read with no start and
-no --local gets it from the voters. --since fails if the log does not reach back that far.`,
+no --local gets it from the voters. --since fails if the log does not reach back that far.
+--until waits for the earlier writes that have yet to commit, except in a local read or with --max-staleness.`,
 		Example: `  peerlog log read truck/7/ --from-index 18
   peerlog log read truck/7/ --since 10m
   peerlog log read truck/7/ --since 7d --until 6d
@@ -73,6 +74,14 @@ no --local gets it from the voters. --since fails if the log does not reach back
 			return err
 		}
 		events.selection = []client.WatchOption{match}
+		if in.hasFlag("until") {
+			events.endTime = until.resolveForRead(ctx, in, "until")
+		}
+		if mayLag := in.isLocal || in.hasFlag("max-staleness"); in.hasFlag("until") && !mayLag {
+			if err := waitForWritesBefore(ctx, in, events.endTime); err != nil {
+				return err
+			}
+		}
 		currentIndex, err := in.client.GetLogIndex(ctx, getConsistency[client.ConsistencyOption](in)...)
 		if err != nil {
 			return err
@@ -84,9 +93,6 @@ no --local gets it from the voters. --since fails if the log does not reach back
 			events.throughIndex = currentIndex
 		}
 		events.endsWithinLog = true
-		if in.hasFlag("until") {
-			events.endTime = until.resolveForRead(ctx, in, "until")
-		}
 		if in.hasFlag("from-index") || in.hasFlag("cursor") || in.hasFlag("since") {
 			return events.print(ctx, in, keys, kinds.getOption())
 		}
