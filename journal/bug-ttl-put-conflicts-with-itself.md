@@ -7,6 +7,6 @@ Area: writes
 
 **Fix.** The leader leaves that lease out of the payload's hash, and chooses another. The client still derives one for an older leader.
 
-**Cost.** Such a put gets a conflict if it applies under a leader below version 4 and is repeated under a newer one. No released client sends it.
+**Cost.** The first fix gave [a conflict across an upgrade](bug-ttl-put-conflicts-after-upgrade.md).
 
 **Test.** `TestLeaseOfATTLPutIsNoPartOfItsRequest`.

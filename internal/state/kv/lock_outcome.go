@@ -39,7 +39,7 @@ func (n *namedRequests) replayLockOutcome(write *Write) (_ *protocol.Response, i
 		if err != nil {
 			return nil, false, err
 		}
-		if isFound && first.hasPayload(&write.PayloadHash) {
+		if isFound && first.hasPayload(write) {
 			response, err := n.replayStored(&first, write)
 			return response, true, err
 		}

@@ -174,7 +174,7 @@ func (c *movedRetryChecker) findEqualOutcome(write *Write, scope identity.Key) (
 	overlay.work.total += namedWork
 	var stored namedRequest
 	isFound, err := readSystemValue(overlay, makeOutcomeKey(scope, write.Request.ID.Name), stored.decode)
-	if err != nil || !isFound || !stored.hasPayload(&write.PayloadHash) {
+	if err != nil || !isFound || !stored.hasPayload(write) {
 		return nil, err
 	}
 	return stored.outcome, nil

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/protocol"
 )
@@ -43,7 +44,12 @@ func (n *namedRequest) decode(decoder *wire.Decoder) {
 	}
 }
 
-func (n *namedRequest) hasPayload(digest *PayloadDigest) bool {
+// hasPayload reports whether n is the outcome of write, at whichever cluster version it was stored.
+func (n *namedRequest) hasPayload(write *Write) bool {
+	return n.hasDigest(&write.PayloadHash) || isTTLPut(write.Request) && n.hasDigest(new(hashWithLease(write.Request)))
+}
+
+func (n *namedRequest) hasDigest(digest *PayloadDigest) bool {
 	return n.payloadHash == digest.getShortDigest() &&
 		(n.digestRest == nil || bytes.Equal(n.digestRest, digest[shortDigestBytes:]))
 }
@@ -178,9 +184,13 @@ func (n *namedRequests) executeNamed(key []byte, write *Write, register func() e
 		n.rollBack(start)
 		return response, err
 	}
-	header := wire.AppendUint(make([]byte, 0, 80), write.PayloadHash.getShortDigest())
+	digest := write.PayloadHash
+	if isTTLPut(write.Request) && n.ClusterVersion() < version.V4 { // a leader of version 3 may get the retry
+		digest = hashWithLease(write.Request)
+	}
+	header := wire.AppendUint(make([]byte, 0, 80), digest.getShortDigest())
 	header = wire.AppendUint(header, 0) // only cluster version 1 stored a UUIDv7 time here
-	header = append(append(header, outcomeOfCall), write.PayloadHash[shortDigestBytes:]...)
+	header = append(append(header, outcomeOfCall), digest[shortDigestBytes:]...)
 	header = binary.BigEndian.AppendUint64(header, write.Request.ID.Call)
 	n.putSystem(key, n.appendOutcome(header, response, err))
 	return response, err
@@ -215,7 +225,7 @@ func (n *namedRequests) replayNamed(key []byte, write *Write) (_ *protocol.Respo
 func (n *namedRequests) replayStored(first *namedRequest, write *Write) (*protocol.Response, error) {
 	n.overlay.work.total += replayWork
 	id := write.Request.ID
-	if !first.hasPayload(&write.PayloadHash) {
+	if !first.hasPayload(write) {
 		return nil, newConflictError(id.Name)
 	}
 	response, err := n.replayOutcome(first.outcome)

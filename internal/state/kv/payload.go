@@ -18,6 +18,14 @@ func (d *PayloadDigest) getShortDigest() uint64 { return binary.BigEndian.Uint64
 
 // HashPayload is cryptographic, because a collision would acknowledge a write with the outcome of another.
 func HashPayload(request *protocol.Request) PayloadDigest {
+	if isTTLPut(request) { // the leader chooses its lease
+		request = replaceLeaseOfPut(request, 0)
+	}
+	return hashWithLease(request)
+}
+
+// hashWithLease is HashPayload as a leader below version 4 computes it.
+func hashWithLease(request *protocol.Request) PayloadDigest {
 	if request.Kind == protocol.KindChangeMembers { // a caller that repeats an update has read its members again
 		unconditional := *request
 		unconditional.Index = 0
@@ -25,9 +33,6 @@ func HashPayload(request *protocol.Request) PayloadDigest {
 			unconditional = protocol.Request{Kind: request.Kind, Name: request.Name}
 		}
 		request = &unconditional
-	}
-	if isTTLPut(request) { // the leader chooses its lease
-		request = replaceLeaseOfPut(request, 0)
 	}
 	if request.IsClaimStep() {
 		first := *request
