@@ -270,6 +270,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [SIGHUP ended a write without its fence](bug-sighup-leaves-no-fence.md)
 - [An error of `DeleteInSteps` lacked an outcome](bug-stepwise-delete-errors.md)
 - [A delete in steps dropped its guard, and could not be undone by the runbook](bug-stepwise-delete.md)
+- [A put with a TTL conflicted with its retry across an upgrade](bug-ttl-put-conflicts-after-upgrade.md)
 - [A put with a TTL and a request ID conflicted with its own repetition](bug-ttl-put-conflicts-with-itself.md)
 - [A command repeated a write that may have applied](bug-unknown-outcome-taken-for-refusal.md)
 - [The client resent a write after the window of its request ID](bug-window-id-resent.md)
@@ -370,6 +371,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
+- [`log read --until` omitted a write in flight](bug-until-omits-write-in-flight.md)
 - [Waiting uploads count against no memory limit](bug-waiting-uploads-exceed-memory.md)
 - [A new node refused a watch from its current revision](bug-watch-at-snapshot-index.md)
 - [A watch from a future index reported false progress](bug-watch-from-future-index.md)
@@ -432,6 +434,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An import on a busy machine cost its client a lock](bug-renewal-waits-for-backlog.md)
 - [Repeated renewals made a shortage of CPU worse, and leases ended](bug-renewals-amplify-overload.md)
 - [A repeated etcd `Unlock` frees its lease's later hold](bug-repeated-unlock.md)
+- [A follower that restarted missed a claim that it had answered](bug-restart-forgets-answered-claim.md)
 - [Two processes on one lease held one lock with one token](bug-resumed-lease-shares-lock.md)
 - [SIGTERM sent a node's etcd lock waiters to the back of the queue](bug-shutdown-reorders-lock-waiters.md)
 - [1,024 skipped jobs blocked a queue](bug-skipped-jobs-block-queue.md)

@@ -7,6 +7,6 @@ Area: locks
 
 **Fix.** It waits after every write that changes a key. After a claim it waits for at most 250 ms, and then answers and makes its later reads wait instead, as a lagging voter does.
 
-**Cost.** Those calls take the feed's delay longer. A follower or leaf that is cut off before it has applied such a claim fails its etcd reads until it has, and forgets that promise if it restarts.
+**Cost.** Those calls take the feed's delay longer. The exception for claims [is gone](bug-restart-forgets-answered-claim.md).
 
 **Test.** `TestNodeReadsTheJobWritesThatItHasAnswered`.

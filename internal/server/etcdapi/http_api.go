@@ -141,8 +141,8 @@ func (c *apiCall) makeVisible(ctx context.Context, request *protocol.Request, re
 	switch {
 	case request.Kind == protocol.KindRenewLease: // it changes no key, and a wait would use up its TTL
 	case request.Kind == protocol.KindClaim && !hasJob:
-	case request.Kind == protocol.KindClaim || request.Kind == protocol.KindMoveDeadJobs:
-		c.server.service.MakeClaimVisible(ctx, response.LogIndex)
+	case request.Kind == protocol.KindClaim && len(response.Txn.Results[0].KeyValues) > 0:
+		return c.makeClaimVisible(ctx, response.LogIndex, response.Txn.Results[0].KeyValues[0].Lease)
 	default:
 		return c.server.makeVisible(ctx, response.LogIndex)
 	}

@@ -88,7 +88,6 @@ type Service interface {
 	GetMemory() *service.Memory
 	GetLogIndex() uint64
 	MakeVisible(ctx context.Context, logIndex uint64) error
-	MakeClaimVisible(ctx context.Context, logIndex uint64)
 	GetPromisedIndex() uint64
 	Members() *membership.List
 	Self() identity.Key

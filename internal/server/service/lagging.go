@@ -17,9 +17,6 @@ import (
 // applyTimeout is how long a reply waits for the apply on a voter that is not known to lag.
 const applyTimeout = 50 * time.Millisecond
 
-// claimApplyTimeout is how long the reply to a claim waits for the apply on a follower or leaf.
-const claimApplyTimeout = 250 * time.Millisecond
-
 // feedStallTimeout is how long a reply waits on a follower or leaf that has an upstream, but applies nothing.
 const feedStallTimeout = 2 * time.Minute
 
@@ -41,16 +38,6 @@ func (s *Service) MakeVisible(ctx context.Context, logIndex uint64) error {
 	}
 	raiseIndex(&s.answeredIndex, logIndex)
 	return nil
-}
-
-// MakeClaimVisible is MakeVisible for a claim, whose TTL a long wait would use up. If a follower or leaf does not apply
-// it in time, the reads of its forwarding callers wait for logIndex, like those of a voter.
-func (s *Service) MakeClaimVisible(ctx context.Context, logIndex uint64) {
-	ctx, cancel := context.WithTimeout(ctx, claimApplyTimeout)
-	defer cancel()
-	if s.MakeVisible(ctx, logIndex) != nil {
-		raiseIndex(&s.answeredIndex, logIndex)
-	}
 }
 
 // waitForFeed waits for logIndex while the feed can be expected to deliver it. Its error hides the result of a
