@@ -349,6 +349,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`key rotate` skipped a listed leaf, and `txn` refused a listed range](bug-outbox-commands-miss-leaf-and-range.md)
 - [An idle leaf confirmed queued writes after its directory was gone](bug-outbox-confirms-into-deleted-directory.md)
 - [An outbox stopped for good on a flapping link, or with an empty replica](bug-outbox-never-completes-upload.md)
+- [The outbox overlooked an earlier epoch whose files were all gone](bug-outbox-overlooks-missing-epoch.md)
 - [The outbox overlooked missing segments, and stopped at an unreadable one](bug-outbox-overlooks-missing-segments.md)
 - [The outbox uploaded a retry after the window of its request ID](bug-outbox-uploads-after-id-window.md)
 - [Paused `Observe` clients of small values blocked the other watches of a leaf](bug-paused-observer-small-values.md)
@@ -362,6 +363,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [Watches from an old index delayed live ones](bug-replays-delay-live-watches.md)
 - [A graceful restart of a voter dropped the replies to committed etcd writes](bug-restart-drops-etcd-replies.md)
 - [A restarted voter passed serializable reads to a voter that lagged](bug-restarted-voter-forwards-read.md)
+- [A truck did not report the uploaded writes that a restore had lost](bug-restore-drops-uploaded-write.md)
 - [A restore left the outbox behind, and a leaf deleted one that was moved in](bug-restore-strands-outbox.md)
 - [A read by time skipped events during a backfill](bug-since-during-backfill.md)
 - [A read with a start time reported a missing range as empty](bug-since-hides-missing-range.md)
@@ -369,6 +371,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A local read could show a lease that the client had seen end](bug-spare-result-not-in-floor.md)
 - [A watch's progress on a node that was cut off looked normal](bug-stale-watch-progress.md)
 - [A truck did not report an uploaded write that a succession had lost](bug-succession-drops-uploaded-write.md)
+- [Below cluster version 4, a succession made a truck list applied writes as unknown](bug-succession-lists-applied-writes.md)
 - [A little more free space after a restart made backups fail and `log read` hang](bug-unannounced-oldest-gap.md)
 - [A voter that had given up on silent voters counted as complete](bug-unavailable-gap-counts-as-complete.md)
 - [`log read --until` omitted a write in flight](bug-until-omits-write-in-flight.md)

@@ -16,6 +16,6 @@ An outbox of version 3 has no record of its last confirmed write, so a damaged e
 A second model tester found two faults in the first version. A missing segment that was put back was deleted unread, and a list showed a missing range as rejected before the cluster had been asked.
 Such a file now makes the leaf open its outbox again, or is listed with its content if its writes are already rejected. A missing range is listed as pending. `TestMissingSegmentThatReturnsIsUploadedOrListed` shows the first.
 
-**Cost.** After a full disk and a crash, the resolved writes count as pending until the leaf is online. If all files of an earlier epoch are gone, with its seal, nothing shows that it existed.
+**Cost.** After a full disk and a crash, the resolved writes count as pending until the leaf is online. [A later fix](bug-outbox-overlooks-missing-epoch.md) covers an earlier epoch whose files are all gone.
 
 **Tests.** `TestMissingFirstSegmentsAreRejected`, `TestFlushAfterAFullDiskAndACrashCoversTheDeletedSegments`, `TestDamagedSegmentIsKeptAcrossARestart`, `TestDamagedEndOfAnOutboxOfVersion3IsRejected` and `TestUnreadableSegmentIsDamagedOnlyIfTheDiskWorks`.

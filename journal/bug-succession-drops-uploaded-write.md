@@ -11,6 +11,6 @@ Area: clients
 | Compare log indexes | A succession names the Raft index that it continues, and the leaf knows only log indexes. |
 | Query the mark with an unsigned write | Chosen. It needs no new message. |
 
-**Cost.** Up to 4 MiB on each leaf, and one or two small uploads for each retained epoch after a succession. A write that was rejected before can be listed twice. Older writes, and those that a restore loses, are not reported.
+**Cost.** Up to 4 MiB on each leaf, and one or two small uploads for each retained epoch after a succession. A write that was rejected before can be listed twice. [A later fix](bug-restore-drops-uploaded-write.md) covers older writes, and those that a restore loses.
 
 **Test.** `TestWritesThatASuccessionHasLostAreRejected`.

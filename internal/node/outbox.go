@@ -25,6 +25,7 @@ func (i *instance) startOutbox() error {
 	store, err := outbox.OpenStore(outbox.StoreOptions{
 		FS: i.directory.fs, Directory: i.directory.join(outboxName), LimitBytes: i.config.OutboxBytes, Logger: i.logger,
 		ExportPath: i.directory.join(unsentWritesName), SuccessionNumber: i.transport.GetSuccessions().GetNumber(),
+		ClusterID:          i.config.ClusterID,
 		RaiseFormatVersion: func() error { return i.directory.RaiseFormatVersion(version.V4) },
 	})
 	if err != nil {

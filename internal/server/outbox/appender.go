@@ -177,6 +177,9 @@ func (a *appender) createSegment() error {
 		if err := s.createDirectoryLocked(); err != nil {
 			return err
 		}
+		if err := s.saveEpochEndsLocked(); err != nil {
+			return err
+		}
 		s.saveSentPositionLocked()
 	}
 	confirmed, err := s.options.FS.OpenReadWrite(s.getPath(confirmedName), vfs.WriteCategoryUnspecified)

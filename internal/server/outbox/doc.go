@@ -10,8 +10,8 @@
 //
 // An old copy of the leaf's disk makes no write apply twice. If the leaf has since uploaded from more than 64 starts,
 // the copy's old writes are rejected as unknown. So are its new ones, if the truck is offline and its clock is behind
-// those uploads. A write that had applied before a succession or a restore lost it is not uploaded again. After a
-// succession it is rejected as unknown, if it is among the last 4 MiB.
+// those uploads. A write that had applied before a succession or a restore lost it is not uploaded again. It is
+// rejected as unknown if it is of the last 32 epochs, and its content is listed if it is among the last 4 MiB.
 //
 // The writes of a damaged, unreadable or missing file are rejected as unknown, and what is left of it is kept as
 // *.damaged. So are those of a segment that is added after later writes were resolved, which is kept as *.foreign.

@@ -50,6 +50,7 @@ type fixture struct {
 	disk             *faultfs.FS
 	diskSeed         uint64
 	limitBytes       int64
+	clusterID        identity.ClusterID
 	successionNumber uint64
 	store            *Store
 	uploader         *Uploader
@@ -63,7 +64,9 @@ type fixture struct {
 	uploads    [][]byte
 }
 
-func newFixture(t *testing.T) *fixture {
+func newFixture(t *testing.T) *fixture { return newFixtureWithVersion(t, version.Current) }
+
+func newFixtureWithVersion(t *testing.T, clusterVersion version.Protocol) *fixture {
 	members, err := membership.NewList([]membership.Member{
 		{Name: "voter", Key: voterKey, Role: membership.RoleVoter},
 		{Name: "truck", Key: leafKey.Public(), Role: membership.RoleLeaf, Read: []string{"truck/"}},
@@ -74,7 +77,8 @@ func newFixture(t *testing.T) *fixture {
 	})
 	require.NoError(t, err)
 	f := &fixture{t: t, content: vfs.NewMem(), signer: queued.NewSigner(callerKey), nowUnixMilli: 1_800_000_000_000}
-	f.replica = storetest.NewReplica(t, store.Options{InitialMembers: members, InitialVersion: version.Current})
+	f.clusterID = clusterID
+	f.replica = storetest.NewReplica(t, store.Options{InitialMembers: members, InitialVersion: clusterVersion})
 	require.NoError(t, f.content.MkdirAll(diskRoot, 0o700))
 	f.changeLeader()
 	f.reboot()
@@ -112,12 +116,12 @@ func (f *fixture) restart() {
 	var err error
 	f.store, err = OpenStore(StoreOptions{
 		FS: f.disk, Directory: outboxDirectory, SegmentBytes: 1000, LimitBytes: f.limitBytes, Logger: logger,
-		SuccessionNumber: f.successionNumber,
+		ClusterID: f.clusterID, SuccessionNumber: f.successionNumber,
 	})
 	require.NoError(f.t, err)
 	f.uploader = NewUploader(UploaderConfig{
 		Store: f.store, LeafKey: leafKey, GetName: func() string { return "truck" }, Upload: f.upload, Logger: logger,
-		IsOnline: func() bool { return true }, ClusterID: clusterID,
+		IsOnline: func() bool { return true }, ClusterID: f.clusterID,
 	})
 }
 
@@ -143,7 +147,7 @@ func (f *fixture) upload(_ context.Context, upload []byte) ([]byte, error) {
 }
 
 func (f *fixture) commitUpload(encoded []byte) (result []byte) {
-	upload, err := kv.PrepareUpload(encoded, clusterID, protocol.DefaultMaxRequestBytes, f.replica.Store)
+	upload, err := kv.PrepareUpload(encoded, f.clusterID, protocol.DefaultMaxRequestBytes, f.replica.Store)
 	require.NoError(f.t, err)
 	access, err := kv.NewAccess(f.replica.Members(), voterKey, protocol.Origin{})
 	require.NoError(f.t, err)
@@ -179,7 +183,7 @@ func makeFailingAppend(value string) *protocol.Txn {
 }
 
 func (f *fixture) queue(txns ...*protocol.Txn) error {
-	addition := Addition{ClusterID: clusterID, Outbox: "truck", Writer: "truck-app"}
+	addition := Addition{ClusterID: f.clusterID, Outbox: "truck", Writer: "truck-app"}
 	for _, txn := range txns {
 		f.nowUnixMilli++
 		addition.Writes = append(addition.Writes, queued.NewWrite(txn, "", f.nowUnixMilli))

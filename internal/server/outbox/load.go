@@ -37,6 +37,9 @@ func (s *Store) load() error {
 	if err != nil {
 		return err
 	}
+	if err := s.loadEpochEnds(slices.Contains(names, epochsName)); err != nil {
+		return err
+	}
 	if err := s.loadRejections(); err != nil {
 		return err
 	}
@@ -85,7 +88,8 @@ func (s *Store) loadFile(name string) error {
 func (s *Store) loadSegments(confirmed confirmation) error {
 	var own []*segment
 	for index, loaded := range s.segments {
-		if err := s.loadLastSequence(loaded, s.segments[index+1:], confirmed); err != nil {
+		end := s.selectConfirmation(loaded.first.EpochNumber, confirmed)
+		if err := s.loadLastSequence(loaded, s.segments[index+1:], end); err != nil {
 			return err
 		}
 		if isForeign, err := s.setAsideIfForeign(loaded); err != nil {
@@ -94,7 +98,7 @@ func (s *Store) loadSegments(confirmed confirmation) error {
 			continue
 		}
 		if len(own) == 0 || own[len(own)-1].first.EpochNumber != loaded.first.EpochNumber {
-			missing, err := s.findMissingBefore(loaded, confirmed)
+			missing, err := s.findMissingBefore(loaded, end)
 			if err != nil {
 				return err
 			}
@@ -102,19 +106,31 @@ func (s *Store) loadSegments(confirmed confirmation) error {
 		}
 		own = append(own, loaded)
 	}
-	hasLastEpoch := func(loaded *segment) bool { return loaded.first.EpochNumber == confirmed.last.EpochNumber }
-	if !slices.ContainsFunc(own, hasLastEpoch) {
-		end := &segment{first: confirmed.last}
-		end.first.Sequence++
-		missing, err := s.findMissingBefore(end, confirmed)
+	for _, end := range slices.Concat([]confirmation{confirmed}, s.epochEnds) {
+		hasEpoch := func(loaded *segment) bool { return loaded.first.EpochNumber == end.last.EpochNumber }
+		if slices.ContainsFunc(own, hasEpoch) {
+			continue
+		}
+		end = s.selectConfirmation(end.last.EpochNumber, confirmed)
+		next := &segment{first: end.last}
+		next.first.Sequence++
+		missing, err := s.findMissingBefore(next, end)
 		if err != nil {
 			return err
 		}
-		index, _ := slices.BinarySearchFunc(own, end.first, (*segment).compareFirst)
+		index, _ := slices.BinarySearchFunc(own, next.first, (*segment).compareFirst)
 		own = slices.Insert(own, index, missing...)
 	}
 	s.segments = own
 	return nil
+}
+
+// selectConfirmation returns the end of the epoch with epochNumber if the epochs file has it, and otherwise latest.
+func (s *Store) selectConfirmation(epochNumber uint64, latest confirmation) confirmation {
+	if end, isFound := s.findEpochEnd(epochNumber); isFound {
+		return end
+	}
+	return latest
 }
 
 // loadLastSequence reads only the end of an epoch with no seal, so that a long backlog does not delay the start.
@@ -217,12 +233,7 @@ func (s *Store) findMissingBefore(next *segment, confirmed confirmation) ([]*seg
 	if confirmed.last.EpochNumber == next.first.EpochNumber {
 		missing.nonce = confirmed.nonce
 	}
-	if next.sizeBytes == 0 {
-		return []*segment{missing}, nil
-	}
-	content, err := s.readFileLocked(next.getName())
-	if entries, _ := decodeRecords(content); len(entries) > 0 {
-		missing.nonce = entries[0].Epoch.Nonce
-	}
+	nonce, err := s.readNonceLocked(next)
+	missing.nonce = cmp.Or(nonce, missing.nonce)
 	return []*segment{missing}, err
 }

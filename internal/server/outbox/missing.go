@@ -20,8 +20,9 @@ func (s *Store) findMissingRange() *segment {
 	return nil
 }
 
-// resolveMissingRange ends the writes of missing, and lists them as rejected unless the cluster has resolved them.
-func (s *Store) resolveMissingRange(missing *segment, isResolved bool) error {
+// resolveMissingRange ends the writes of missing. appliedEpoch is theirs if the cluster has applied the last of them.
+// With nil they are listed as rejected.
+func (s *Store) resolveMissingRange(missing *segment, appliedEpoch *queued.Epoch) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	defer s.publishStatusLocked()
@@ -31,7 +32,9 @@ func (s *Store) resolveMissingRange(missing *segment, isResolved bool) error {
 	if err := s.deleteResolvedSegmentsLocked(); err != nil {
 		return err
 	}
-	if !isResolved {
+	if appliedEpoch != nil {
+		s.progress.applied.add(appliedEpoch, missing.first.Sequence, missing.lastSequence)
+	} else {
 		s.options.Logger.Error("a file of the outbox is missing, so its writes are rejected as unknown",
 			"first_id", missing.first, "last_id", missing.getLastPosition())
 		if err := s.storeRejectionLocked(missing.first, missing.lastSequence, nil); err != nil {
@@ -52,20 +55,23 @@ func (u *Uploader) checkMissingRange(ctx context.Context, name string, missing *
 	}
 	switch {
 	case missing.nonce == 0: // no mark can be found without it
-		return u.config.Store.resolveMissingRange(missing, false)
+		return u.config.Store.resolveMissingRange(missing, nil)
 	case name == "":
 		return errOffline
 	}
 	epoch := queued.Epoch{
 		ClusterID: u.config.ClusterID, Outbox: name, Number: missing.first.EpochNumber, Nonce: missing.nonce,
 	}
-	result, err := u.queryPosition(ctx, epoch, missing.lastSequence, false)
+	result, err := u.queryPositions(ctx, epoch, missing.lastSequence, make([]queued.Write, 1))
 	if err != nil {
 		return err
 	}
 	u.config.Store.setLogIndex(result.LogIndex)
 	// The leaf stores a refusal before it deletes the segment, so its callers have not seen one that it lacks.
-	return u.config.Store.resolveMissingRange(missing, len(result.Refusals) == 0)
+	if len(result.Refusals) > 0 {
+		return u.config.Store.resolveMissingRange(missing, nil)
+	}
+	return u.config.Store.resolveMissingRange(missing, &epoch)
 }
 
 // findOutboxName returns the name under which the write after position was queued, or "".
@@ -76,17 +82,17 @@ func (s *Store) findOutboxName(position queued.Position) string {
 	return ""
 }
 
-// queryPosition uploads an unsigned write. The cluster repeats the outcome of that position if its mark has passed it,
-// and otherwise refuses the write. With needsFrontier the result has the mark, if that has passed it and has lineages.
-func (u *Uploader) queryPosition(
-	ctx context.Context, epoch queued.Epoch, sequence uint64, needsFrontier bool,
+// queryPositions uploads the unsigned writes in queries. The cluster repeats the outcome of a position if its mark has
+// passed it, and otherwise refuses the write. The result has a frontier if both queries and that mark have lineages.
+func (u *Uploader) queryPositions(
+	ctx context.Context, epoch queued.Epoch, firstSequence uint64, queries []queued.Write,
 ) (queued.Result, error) {
-	query := queued.Batch{Epoch: epoch, FirstSequence: sequence, Writes: []queued.Write{{HasLineage: needsFrontier}}}
+	query := queued.Batch{Epoch: epoch, FirstSequence: firstSequence, Writes: queries}
 	encoded, err := u.sendBatch(ctx, &query)
 	if err != nil {
 		return queued.Result{}, err
 	}
-	result, err := queued.DecodeResult(encoded, 1)
+	result, err := queued.DecodeResult(encoded, len(queries))
 	if err == nil && result.ResolvedCount == 0 {
 		err = protocol.Errorf(protocol.CodeUnavailable, "the query of a mark has no result: %s", result.Delay)
 	}

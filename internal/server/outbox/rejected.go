@@ -111,7 +111,7 @@ func (s *Store) storeRejectionLocked(first queued.Position, lastSequence uint64,
 			return fmt.Errorf("write %s is rejected, and cannot be kept until others are dismissed: %w", first, err)
 		}
 	}
-	if err := s.saveLogIndexLocked(); err != nil {
+	if err := s.saveAppliedLocked(); err != nil {
 		return fmt.Errorf("save the progress before the rejected write %s: %w", first, err)
 	}
 	if err := s.raiseFormatVersion(); err != nil {
@@ -134,10 +134,10 @@ func (s *Store) readRejectionLocked(source *rejection, start uint64) ([]queued.E
 	writes := source.listWrites(entries, start)
 	refusal := newUnknownOutcome("the write was added to an outbox that had uploaded later ones")
 	if source.suffix == lostSuffix {
-		refusal = newUnknownOutcome("the write was uploaded before a succession that has no record of it")
+		refusal = newUnknownOutcome("the write was uploaded before a succession or a restore that has no record of it")
 	}
 	for index := range writes {
-		if !writes[index].IsRejected() {
+		if !writes[index].IsRejected() || source.suffix == lostSuffix {
 			writes[index].Refusal = refusal
 		}
 	}
@@ -146,7 +146,7 @@ func (s *Store) readRejectionLocked(source *rejection, start uint64) ([]queued.E
 
 func (s *Store) findRejectionLocked(position queued.Position) (*rejection, error) {
 	for _, candidate := range s.rejections {
-		if candidate.first.Compare(position) <= 0 && position.Compare(candidate.getLastPosition()) <= 0 {
+		if candidate.contains(position) {
 			return candidate, nil
 		}
 	}

@@ -9,7 +9,7 @@ import (
 
 // startSuccessor replaces the cluster by one that has only the first uploadCount uploads.
 func (f *fixture) startSuccessor(uploadCount int) {
-	successor := newFixture(f.t)
+	successor := newFixtureWithVersion(f.t, f.replica.ClusterVersion())
 	for _, upload := range f.uploads[:uploadCount] {
 		successor.commitUpload(upload)
 	}

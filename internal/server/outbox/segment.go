@@ -16,11 +16,12 @@ import (
 //	EPOCH.FIRST[-LAST].rejected  a record with one write and its refusal for each of those sequences
 //	EPOCH.FIRST[-LAST].foreign   a segment from another directory, whose writes are rejected as unknown
 //	EPOCH.FIRST[-LAST].uploaded  a resolved segment that is retained
-//	EPOCH.FIRST[-LAST].lost      a resolved segment whose writes in that range a succession has lost
+//	EPOCH.FIRST[-LAST].lost      writes that a succession or a restore has lost: a copy of their segment, or empty
 //	*.damaged                    a segment that has lost a write; only an operator deletes it
 //	progress   epoch number | sequence of the last resolved write | highest epoch number |
-//	           [log index | nonce | succession number] | CRC32C
+//	           [log index | nonce | succession number | cluster ID | applied ranges] | CRC32C
 //	confirmed  epoch number (8) | sequence (8) | nonce (8) of the last write that a caller may know as queued | CRC32C
+//	epochs     (epoch number | last sequence | nonce)... of the earlier epochs with pending writes | CRC32C
 //	sent       epoch number | sequence of the last write that was uploaded | CRC32C
 //
 //	record: magic (4) | length of the entry (4, little-endian) | entry | CRC32C of the record's offset and the entry
@@ -36,6 +37,7 @@ const (
 	damagedSuffix  = ".damaged"
 	progressName   = "progress"
 	confirmedName  = "confirmed"
+	epochsName     = "epochs"
 	sentName       = "sent"
 
 	recordMagic       = "PLQ\x01"
@@ -136,6 +138,10 @@ func (s *segment) compareFirst(position queued.Position) int { return s.first.Co
 
 func (s *segment) getLastPosition() queued.Position {
 	return queued.Position{EpochNumber: s.first.EpochNumber, Sequence: s.lastSequence}
+}
+
+func (s *segment) contains(position queued.Position) bool {
+	return s.first.Compare(position) <= 0 && position.Compare(s.getLastPosition()) <= 0
 }
 
 // findSequenceAfter returns the first sequence of the segment's epoch that follows resolved and is not below first.

@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/invariants"
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
@@ -37,7 +38,8 @@ type StoreOptions struct {
 	Directory string
 	// ExportPath, if set, is the file of an earlier Export. It is deleted before its writes are uploaded.
 	ExportPath string
-	// SuccessionNumber is that of the leaf's cluster.
+	// ClusterID and SuccessionNumber are those of the leaf's cluster.
+	ClusterID        identity.ClusterID
 	SuccessionNumber uint64
 	// LimitBytes defaults to DefaultLimitBytes.
 	LimitBytes int64
@@ -59,8 +61,10 @@ type progress struct {
 	// logIndex covers every resolved write. It is saved before a rejection or the deletion of a segment, because no
 	// later start uploads such a write again, and so none would learn its index.
 	logIndex uint64
-	// successionNumber is that of the cluster which is known to have the resolved writes that are not rejected.
+	// clusterID and successionNumber are those of the cluster which is known to have the writes of applied.
+	clusterID        identity.ClusterID
 	successionNumber uint64
+	applied          appliedRanges
 }
 
 // Store has the files of one outbox. It is safe for concurrent use, but only one goroutine may resolve writes.
@@ -76,6 +80,8 @@ type Store struct {
 	// retained are the last resolved segments, in ascending order. They give way to new writes, and are not in usedBytes.
 	retained      []*rejection
 	rejectedCount uint64
+	// epochEnds is the content of the epochs file.
+	epochEnds []confirmation
 	// unlistedNames are the foreign segments that could not be renamed.
 	unlistedNames []string
 	directory     vfs.FileInfo // nil until it exists
@@ -102,7 +108,7 @@ func OpenStore(options StoreOptions) (*Store, error) {
 	options.LimitBytes = cmp.Or(options.LimitBytes, DefaultLimitBytes)
 	options.SegmentBytes = cmp.Or(options.SegmentBytes, defaultSegmentBytes)
 	s := &Store{options: options, failed: make(chan struct{})}
-	s.progress.successionNumber = options.SuccessionNumber
+	s.progress.clusterID, s.progress.successionNumber = options.ClusterID, options.SuccessionNumber
 	s.savedProgress = s.progress
 	s.appender = appender{store: s, turn: make(chan struct{}, 1)}
 	if err := s.load(); err != nil && !errors.Is(err, errNoDirectory) {
@@ -172,6 +178,13 @@ func (s *Store) loadProgress() error {
 	if decoder.Len() > 0 { // a restored cluster starts again at 0
 		s.progress.successionNumber = min(decoder.ReadUint(), s.options.SuccessionNumber)
 	}
+	if decoder.Len() > 0 {
+		decoder.ReadFixed(s.progress.clusterID[:])
+		s.progress.applied = readAppliedRanges(decoder)
+	}
+	if s.progress.applied.count == 0 { // nothing can be lost, so no flush must wait for a check
+		s.progress.clusterID, s.progress.successionNumber = s.options.ClusterID, s.options.SuccessionNumber
+	}
 	s.savedProgress = s.progress
 	return decoder.Finish()
 }
@@ -199,6 +212,7 @@ func (s *Store) saveProgressLocked() error {
 	encoded := wire.AppendUint(wire.AppendUint(nil, s.progress.resolved.EpochNumber), s.progress.resolved.Sequence)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.nonce), s.progress.successionNumber)
+	encoded = s.progress.applied.append(append(encoded, s.progress.clusterID[:]...))
 	encoded = wire.AppendChecksum(encoded, 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
@@ -222,8 +236,9 @@ func (s *Store) setLogIndex(logIndex uint64) {
 	s.publishStatusLocked() // before a flush can see those writes resolved
 }
 
-func (s *Store) saveLogIndexLocked() error {
-	if s.progress.logIndex == s.savedProgress.logIndex {
+// saveAppliedLocked saves what a start cannot derive from a later rejection.
+func (s *Store) saveAppliedLocked() error {
+	if s.progress.logIndex == s.savedProgress.logIndex && s.progress.applied == s.savedProgress.applied {
 		return nil
 	}
 	return s.saveProgressLocked()
@@ -410,6 +425,8 @@ func (s *Store) resolveWrites(writes []queued.Entry) error {
 			return err
 		}
 		defer s.publishStatusLocked() // before a flush can see the writes resolved
+	} else {
+		s.progress.applied.add(&writes[0].Epoch, first.Sequence, last.Sequence)
 	}
 	s.advanceLocked(last, writes[0].Epoch.Nonce, writeCount)
 	return nil
