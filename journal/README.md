@@ -323,6 +323,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A JSON stream ignored a malformed request and all that followed it](bug-json-malformed-later-request.md)
 - [Refused JSON calls got a closed connection instead of their error](bug-json-refusals.md)
 - [A JSON call failed after an error on the same connection](bug-json-unread-body.md)
+- [A watch of one key passed a succession that had lost its last put](bug-key-watch-passes-succession.md)
 - [A lagging voter does not mark the progress of a watch as stale](bug-lagging-voter-not-stale.md)
 - [Concurrent large puts take a leaf beyond its memory limit](bug-large-puts-on-leaf.md)
 - [A timed-out etcd call applies after its client's next call through another node](bug-late-etcd-calls.md)

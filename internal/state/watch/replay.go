@@ -96,7 +96,7 @@ func (w *watcher) waitForNextEntry(ctx context.Context) (entryLocation, error) {
 
 // replay delivers the events through targetIndex from the history and the live log.
 func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
-	if w.cursor >= targetIndex || w.isKeyUnchanged(ctx) {
+	if w.cursor >= targetIndex || w.isKeyUnchanged(ctx) && w.isInFirstHistory() {
 		w.cursor = max(w.cursor, targetIndex)
 		return nil
 	}
@@ -110,6 +110,8 @@ func (w *watcher) replay(ctx context.Context, targetIndex uint64) error {
 		case err != nil:
 		case next.jumpEndIndex != 0:
 			err = w.deliver(ctx, nil, next.jumpEndIndex, false)
+		case w.isKeyUnchanged(ctx) && w.isInLastRange(next.raftIndex):
+			w.cursor = targetIndex
 		default:
 			err = w.replayRange(ctx, next.raftIndex, targetIndex)
 		}
@@ -157,6 +159,19 @@ func (w *watcher) isKeyUnchanged(ctx context.Context) bool {
 		return err
 	})
 	return err == nil && exists && current.ModIndex <= w.cursor
+}
+
+// isInFirstHistory reports whether the cluster has had no restore or recovery. Either may have discarded a later
+// version of an unchanged key, which the receiver has seen.
+func (w *watcher) isInFirstHistory() bool {
+	return w.hub.store.FoundingIndex() == 0 && w.hub.store.Position().Term < record.MinForcedTermSkip
+}
+
+// isInLastRange reports whether the log is whole from raftIndex on, so that no restore or succession follows.
+func (w *watcher) isInLastRange(raftIndex uint64) bool {
+	ranges := w.hub.store.ListRanges()
+	last := ranges[len(ranges)-1]
+	return raftIndex > last.AfterIndex && !last.IsEventsOnly
 }
 
 // getChunk returns the chunk that covers raftIndex, or nil if the log has no entry from there on.

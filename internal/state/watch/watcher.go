@@ -132,7 +132,6 @@ func (w *watcher) confirmStart(ctx context.Context) error {
 	if err := w.sendProgress(); err != nil || !isFillable {
 		return err
 	}
-	// A replay would skip the gap for an unchanged key, and so hide that a restore has discarded revisions.
 	return w.fillGap(ctx, availableIndex, w.request.StartsAtOldest)
 }
 
