@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -226,6 +227,15 @@ type HistoryPart struct {
 	AfterIndex   uint64
 	IsEventsOnly bool
 	Entries      []wal.Entry
+}
+
+// Truncate removes the entries after the one that covers the Raft index throughIndex, and reports whether p has that one.
+func (p *HistoryPart) Truncate(throughIndex uint64) (hasIndex bool) {
+	position := slices.IndexFunc(p.Entries, func(entry wal.Entry) bool { return entry.Index >= throughIndex })
+	if position >= 0 {
+		p.Entries = p.Entries[:position+1]
+	}
+	return position >= 0
 }
 
 // ExportHistory passes the entries in (afterIndex, throughIndex] that the replica holds to send, in order.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -234,9 +235,10 @@ func (n *Node) copyHistory(ctx context.Context, peer identity.Key) error {
 	return n.fillGaps(ctx, peer)
 }
 
-// copyRange adds the entries of missing that peer holds.
+// copyRange adds the entries of missing that peer holds. The request has no end, because an events-only entry after
+// missing.ThroughIndex may hold events of that range.
 func (n *Node) copyRange(ctx context.Context, peer identity.Key, missing IndexRange) error {
-	request := wire.AppendUint(wire.AppendUint(nil, missing.AfterIndex), missing.ThroughIndex)
+	request := wire.AppendUint(wire.AppendUint(nil, missing.AfterIndex), math.MaxUint64)
 	e, err := n.openCopy(ctx, peer, messageHistory, request)
 	if err != nil {
 		return err
@@ -256,7 +258,11 @@ func (n *Node) copyRange(ctx context.Context, peer identity.Key, missing IndexRa
 		if err := decoder.Finish(); err != nil || messageType != messageData {
 			return errors.Join(newUnexpectedMessageError(messageType), err)
 		}
-		if err := n.Replica.AddHistory(ctx, part); err != nil {
+		if part.AfterIndex >= missing.ThroughIndex {
+			return nil
+		}
+		isLast := part.Truncate(missing.ThroughIndex)
+		if err := n.Replica.AddHistory(ctx, part); err != nil || isLast {
 			return err
 		}
 	}
