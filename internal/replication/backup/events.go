@@ -41,11 +41,15 @@ type eventExport struct {
 	sentAt                time.Time
 }
 
+func (e *eventExport) begin() {
+	e.filter = leaffilter.Batch{Prefixes: membership.AllPrefixes, IsEventsOnly: true}
+	e.addedIndex, e.sentIndex, e.sentAt = e.startIndex, e.startIndex, time.Now()
+}
+
 // run passes the events that source holds after startIndex and through position to send. The last entry has the
 // Raft index of position. A part of the log that source lacks becomes a skip of log indexes between two entries.
 func (e *eventExport) run(ctx context.Context, source *store.Store, position store.Position) error {
-	e.filter = leaffilter.Batch{Prefixes: membership.AllPrefixes, IsEventsOnly: true}
-	e.addedIndex, e.sentIndex, e.sentAt = e.startIndex, e.startIndex, time.Now()
+	e.begin()
 	for from := e.startIndex + 1; ; {
 		if first, _ := findNextRange(source, from, position.RaftIndex); first > from {
 			// The gap may be a damaged segment with intact entries, for whose copy a full disk has no space.

@@ -54,10 +54,16 @@ func (r *Replica) CopyWithOlderEvents(
 		}
 	default:
 		err = r.copySnapshotAndEvents(ctx, source, func(add func(wal.Entry) error) error {
+			var tail []wal.Entry
+			file.visitTail = func(entry wal.Entry) { tail = append(tail, entry) }
 			if err := merge(file.readEvents)(add); err != nil {
 				return err
 			}
-			return source.exportEvents(ctx, end.RaftIndex, position, add)
+			tailIndex, err := source.exportConfirmedTail(tail, add)
+			if err != nil {
+				return err
+			}
+			return source.exportEvents(ctx, max(end.RaftIndex, tailIndex), position, add)
 		})
 	}
 	if err != nil {

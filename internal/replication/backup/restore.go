@@ -71,7 +71,7 @@ func OpenReplica(fileSystem vfs.FS, logDirectory, stateDirectory string) (*Repli
 		return nil, errors.Join(err, log.Close())
 	}
 	replica := &Replica{Log: log, Store: state}
-	if err := state.RecoverUnreadableHistory(); err != nil {
+	if err := cmp.Or(state.RecoverUnreadableHistory(), state.ConfirmSuffixes()); err != nil {
 		return nil, errors.Join(err, replica.Close())
 	}
 	return replica, nil

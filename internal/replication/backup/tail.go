@@ -13,7 +13,7 @@ import (
 
 // The tail of a backup is the entries of a stopped node that it did not know to be committed. Nothing on one disk
 // tells an acknowledged tail from one that a later leader has replaced. So a restore, which has no better source,
-// applies the tail, and whatever combines the file with another history ignores it.
+// applies the tail, and a combination with another history takes only the part that this history confirms.
 
 // maxTailRecordBytes holds a batch of 32 MiB.
 const maxTailRecordBytes = 40 << 20
@@ -76,6 +76,21 @@ func (r *Replica) saveTail(writer *fileWriter) error {
 		}
 	}
 	return nil
+}
+
+// exportConfirmedTail passes add the events of those entries of tail that the replica's history proves to be committed.
+// It returns the Raft index of the last of them, or 0.
+func (r *Replica) exportConfirmedTail(tail []wal.Entry, add func(wal.Entry) error) (uint64, error) {
+	confirmedIndex, err := r.Store.FindConfirmedIndex(tail)
+	if err != nil || confirmedIndex == 0 {
+		return 0, err
+	}
+	export := eventExport{send: add, startIndex: tail[0].Index - 1}
+	export.begin()
+	if err := export.addEntries(tail[:confirmedIndex-export.startIndex]); err != nil {
+		return 0, err
+	}
+	return confirmedIndex, export.flush()
 }
 
 // ReplayEntries applies entries, which must directly follow the replica's state and be of its history.

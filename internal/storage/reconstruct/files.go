@@ -39,6 +39,10 @@ func linkReplica(ctx context.Context, fileSystem vfs.FS, source, target Director
 			return err
 		}
 	}
+	isUnconfirmed := func(name string) bool { return name == store.UnconfirmedName }
+	if err := linkFiles(ctx, fileSystem, source.State, target.State, isUnconfirmed); err != nil {
+		return err
+	}
 	if err := linkFiles(ctx, fileSystem, source.Log, scratchDirectory, wal.IsLogFile); err != nil {
 		return err
 	}

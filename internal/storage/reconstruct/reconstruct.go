@@ -73,7 +73,7 @@ func Copy(
 	}
 	checkpoint.State.Filter = store.Filter{Prefixes: membership.AllPrefixes, IncludeSystem: true}
 	logOptions := wal.Options{FS: fileSystem, Directory: target.Log}
-	if err := wal.BeginRepair(logOptions, checkpoint.State.Filter.Append(nil)); err != nil {
+	if err := wal.BeginRepair(logOptions, checkpoint.State.Filter.Append(nil), nil); err != nil {
 		return nil, err
 	}
 	log, err := wal.Open(logOptions)

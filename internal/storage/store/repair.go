@@ -20,7 +20,8 @@ import (
 
 // A repair is an install in place. BeginRepair makes the store and its log empty, and deletes nothing. The install
 // of the next snapshot then makes the former log the history, as it does with the log of an intact store, and deletes
-// the former state. No value of that state is used again.
+// the former state. No value of that state is used again. The entries above the commit index become unconfirmed
+// suffixes.
 
 // FormerStateName is the subdirectory that holds the state from BeginRepair until the install.
 // Until then, it may be the last copy of some writes.
@@ -38,7 +39,9 @@ func BeginRepair(directory string, logOptions wal.Options) error {
 	if logOptions.Sparse {
 		filter = readLogFilter(&datafile.Directory{FS: fileSystem, Path: formerPath})
 	}
-	return wal.BeginRepair(logOptions, filter)
+	return wal.BeginRepair(logOptions, filter, func(runs [][]wal.Entry) error {
+		return saveDamagedSuffixes(&datafile.Directory{FS: fileSystem, Path: directory}, runs)
+	})
 }
 
 // moveStateFiles deletes the files instead if formerPath exists, because no snapshot has been installed since.
@@ -83,7 +86,7 @@ func moveStateFiles(fileSystem vfs.FS, directory, formerPath string) error {
 }
 
 func isStateFile(name string) bool {
-	isManifest := name == indexstore.ManifestName || name == importManifestName || name == unconfirmedManifestName
+	isManifest := name == indexstore.ManifestName || name == importManifestName
 	return isManifest || datafile.IsDataFile(name)
 }
 
@@ -141,8 +144,11 @@ func DecodeTimedPosition(entry wal.Entry) Position {
 	}
 }
 
-// DropFormerLog durably deletes the whole former log.
+// DropFormerLog durably deletes the whole former log, with the unconfirmed entries that followed it.
 func (s *Store) DropFormerLog() error {
+	if err := s.DropSuffixes(); err != nil {
+		return err
+	}
 	_, err := s.log.CutFormerLog(func(uint64, uint64) bool { return true })
 	return err
 }

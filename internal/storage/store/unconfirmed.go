@@ -5,21 +5,26 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"syscall"
 
 	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/base/wire"
+	"github.com/delvane/peerlog/internal/storage/disk"
+	"github.com/delvane/peerlog/internal/storage/store/datafile"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // A voter learns of a commit after the client does, so the entries above its commit index may be the last copy of
-// acknowledged events. An install therefore saves them as an unconfirmed suffix, which no reader or peer sees.
+// acknowledged events. An install or a repair saves them as an unconfirmed suffix, which no reader or peer sees.
 //
 // One leader wrote all entries of a term. So an entry of the suffix is committed, with all before it, once a committed
 // entry of the same term is known at the same or a higher index. The suffix stays on the disk until the history has
 // its whole range, or retention has passed it.
+
+// UnconfirmedName is the manifest of the unconfirmed suffixes:
 //
-//	manifest: count | (term of the entry before the suffix | count | wal.Entry...)...
-const unconfirmedManifestName = "UNCONFIRMED"
+//	count | (term of the entry before the suffix | count | wal.Entry...)...
+const UnconfirmedName = "UNCONFIRMED"
 
 // unconfirmedSuffix has at least one entry, and consecutive indexes.
 type unconfirmedSuffix struct {
@@ -42,9 +47,9 @@ func (u unconfirmedSuffix) findConfirmedIndex(committed []HistoryBound) uint64 {
 	return 0
 }
 
-// isNeeded reports whether ranges lack an entry of u that retention has not passed.
-func (u unconfirmedSuffix) isNeeded(ranges []wal.Range) bool {
-	afterIndex := max(u.getAfterIndex(), ranges[0].AfterIndex)
+// isNeeded reports whether ranges lack an entry of u above expiredIndex.
+func (u unconfirmedSuffix) isNeeded(ranges []wal.Range, expiredIndex uint64) bool {
+	afterIndex := max(u.getAfterIndex(), expiredIndex)
 	for _, held := range ranges {
 		if !held.IsEventsOnly && held.AfterIndex <= afterIndex {
 			afterIndex = max(afterIndex, held.ThroughIndex)
@@ -60,12 +65,8 @@ type unconfirmedState struct {
 	suffixes []unconfirmedSuffix
 }
 
-func (s *historyManager) loadSuffixesLocked() error {
-	if s.unconfirmed.isLoaded {
-		return nil
-	}
-	var suffixes []unconfirmedSuffix
-	err := s.directory.ReadManifest(unconfirmedManifestName, func(decoder *wire.Decoder) {
+func readSuffixes(directory *datafile.Directory) (suffixes []unconfirmedSuffix, err error) {
+	err = directory.ReadManifest(UnconfirmedName, func(decoder *wire.Decoder) {
 		for range decoder.ReadCount(wal.MinEncodedEntryBytes) {
 			suffix := unconfirmedSuffix{afterTerm: decoder.ReadUint(), entries: wal.ReadEntries(decoder)}
 			if len(suffix.entries) == 0 {
@@ -74,31 +75,84 @@ func (s *historyManager) loadSuffixesLocked() error {
 			suffixes = append(suffixes, suffix)
 		}
 	})
+	if err != nil {
+		return nil, err
+	}
+	return suffixes, nil
+}
+
+func writeSuffixes(directory *datafile.Directory, suffixes []unconfirmedSuffix) error {
+	if len(suffixes) == 0 {
+		return directory.RemoveManifest(UnconfirmedName)
+	}
+	payload := wire.AppendUint(nil, uint64(len(suffixes)))
+	for _, suffix := range suffixes {
+		payload = wire.AppendUint(wire.AppendUint(payload, suffix.afterTerm), uint64(len(suffix.entries)))
+		for _, entry := range suffix.entries {
+			payload = entry.Append(payload)
+		}
+	}
+	return directory.WriteManifest(UnconfirmedName, payload)
+}
+
+// saveDamagedSuffixes adds runs, the uncommitted entries of a damaged log, to the manifest of a closed store.
+// It is idempotent.
+func saveDamagedSuffixes(directory *datafile.Directory, runs [][]wal.Entry) error {
+	suffixes, err := readSuffixes(directory)
+	if err != nil && !errors.Is(err, ErrCorrupt) && !errors.Is(err, syscall.EIO) {
+		return err
+	}
+	for _, run := range runs {
+		added, last := unconfirmedSuffix{entries: run}, run[len(run)-1]
+		isSaved := func(saved unconfirmedSuffix) bool {
+			isSameEnd := saved.getLastIndex() == last.Index && saved.entries[len(saved.entries)-1].Term == last.Term
+			return isSameEnd && saved.getAfterIndex() <= added.getAfterIndex()
+		}
+		if !slices.ContainsFunc(suffixes, isSaved) {
+			suffixes = append(suffixes, added)
+		}
+	}
+	if err := disk.CreateDirectory(directory.FS, directory.Path); err != nil {
+		return err
+	}
+	return writeSuffixes(directory, suffixes)
+}
+
+func (s *historyManager) loadSuffixesLocked() error {
+	if s.unconfirmed.isLoaded {
+		return nil
+	}
+	suffixes, err := readSuffixes(s.directory)
 	if errors.Is(err, ErrCorrupt) {
 		s.logger.Warn("dropping the unconfirmed log entries, because their file is damaged", "error", err)
-		suffixes, err = nil, s.directory.RemoveManifest(unconfirmedManifestName)
+		err = s.directory.RemoveManifest(UnconfirmedName)
 	}
 	s.unconfirmed.suffixes, s.unconfirmed.isLoaded = suffixes, err == nil
 	return err
 }
 
-func (s *historyManager) writeSuffixesLocked(suffixes []unconfirmedSuffix) (err error) {
-	if len(suffixes) == 0 {
-		err = s.directory.RemoveManifest(unconfirmedManifestName)
-	} else {
-		payload := wire.AppendUint(nil, uint64(len(suffixes)))
-		for _, suffix := range suffixes {
-			payload = wire.AppendUint(wire.AppendUint(payload, suffix.afterTerm), uint64(len(suffix.entries)))
-			for _, entry := range suffix.entries {
-				payload = entry.Append(payload)
-			}
-		}
-		err = s.directory.WriteManifest(unconfirmedManifestName, payload)
+func (s *historyManager) writeSuffixesLocked(suffixes []unconfirmedSuffix) error {
+	if err := writeSuffixes(s.directory, suffixes); err != nil {
+		return err
 	}
-	if err == nil {
-		s.unconfirmed.suffixes = suffixes
+	s.unconfirmed.suffixes, s.unconfirmed.isLoaded = suffixes, true
+	return nil
+}
+
+// DropSuffixes durably deletes the unconfirmed suffixes. Those of another history could have this cluster's terms.
+func (s *historyManager) DropSuffixes() error {
+	s.unconfirmed.mutex.Lock()
+	defer s.unconfirmed.mutex.Unlock()
+	return s.writeSuffixesLocked(nil)
+}
+
+// getExpiredIndex returns the Raft index through which no suffix is needed. A repair can leave a log that begins above
+// the floor, so the start of ranges alone does not show what retention has passed.
+func (s *historyManager) getExpiredIndex(ranges []wal.Range) uint64 {
+	if policy := s.retention.floor.policy.Load(); policy != nil {
+		return min(policy.Floor.RaftIndex, ranges[0].AfterIndex)
 	}
-	return err
+	return ranges[0].AfterIndex
 }
 
 // saveUnconfirmedSuffix precedes an install at snapshotIndex that resets the log. Nothing appends to the log meanwhile.
@@ -123,9 +177,11 @@ func (s *historyManager) saveUnconfirmedSuffix(snapshotIndex uint64) error {
 	if err := s.loadSuffixesLocked(); err != nil {
 		return err
 	}
-	// A suffix above the base is from an install that has failed, and the log has or has replaced its entries.
+	// The log has or has replaced the entries of such a suffix, which is from a repair or from a failed install.
 	baseIndex, _ := s.log.Base()
-	isInLiveLog := func(suffix unconfirmedSuffix) bool { return suffix.getAfterIndex() >= baseIndex }
+	isInLiveLog := func(suffix unconfirmedSuffix) bool {
+		return suffix.getAfterIndex() >= baseIndex && suffix.getLastIndex() <= lastIndex
+	}
 	return s.writeSuffixesLocked(append(slices.DeleteFunc(slices.Clone(s.unconfirmed.suffixes), isInLiveLog), saved))
 }
 
@@ -144,17 +200,22 @@ func (s *historyManager) ConfirmSuffixes(committed ...HistoryBound) error {
 		}
 	}
 	ranges := s.ListRanges()
-	isObsolete := func(suffix unconfirmedSuffix) bool { return !suffix.isNeeded(ranges) }
+	isObsolete := func(suffix unconfirmedSuffix) bool { return !suffix.isNeeded(ranges, s.getExpiredIndex(ranges)) }
 	if !slices.ContainsFunc(s.unconfirmed.suffixes, isObsolete) {
 		return nil
 	}
 	return s.writeSuffixesLocked(slices.DeleteFunc(slices.Clone(s.unconfirmed.suffixes), isObsolete))
 }
 
-func (s *historyManager) confirmSuffix(suffix unconfirmedSuffix, committed []HistoryBound) error {
-	ranges := s.ListRanges()
+// FindConfirmedIndex returns the highest index of entries that the store's own ranges, or the Raft indexes and terms in
+// committed, prove to be committed, or 0. entries are consecutive, and from one log of this cluster.
+func (s *historyManager) FindConfirmedIndex(entries []wal.Entry, committed ...HistoryBound) (uint64, error) {
+	if len(entries) == 0 {
+		return 0, nil
+	}
+	suffix := unconfirmedSuffix{entries: entries}
 	committed = slices.Clip(committed)
-	for _, held := range ranges {
+	for _, held := range s.ListRanges() {
 		if held.IsEventsOnly || held.AfterIndex < suffix.getAfterIndex() {
 			continue // a restore or a lost range gives an events-only entry any term
 		}
@@ -162,15 +223,25 @@ func (s *historyManager) confirmSuffix(suffix unconfirmedSuffix, committed []His
 		if held.AfterIndex < held.ThroughIndex {
 			firstTerm, err := s.GetHistoryTerm(held.AfterIndex + 1)
 			if err != nil {
-				return err
+				return 0, err
 			}
 			committed = append(committed, HistoryBound{RaftIndex: held.AfterIndex + 1, Term: firstTerm})
 		}
 	}
-	confirmedIndex := suffix.findConfirmedIndex(committed)
-	for position, held := range ranges[1:] {
-		afterIndex := max(ranges[position].ThroughIndex, suffix.getAfterIndex())
+	return suffix.findConfirmedIndex(committed), nil
+}
+
+func (s *historyManager) confirmSuffix(suffix unconfirmedSuffix, committed []HistoryBound) error {
+	confirmedIndex, err := s.FindConfirmedIndex(suffix.entries, committed...)
+	if err != nil {
+		return err
+	}
+	ranges := s.ListRanges()
+	gapStartIndex := s.getExpiredIndex(ranges)
+	for _, held := range ranges {
+		afterIndex := max(gapStartIndex, suffix.getAfterIndex())
 		throughIndex := min(held.AfterIndex, confirmedIndex)
+		gapStartIndex = held.ThroughIndex
 		if afterIndex >= throughIndex {
 			continue
 		}

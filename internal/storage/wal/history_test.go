@@ -359,7 +359,7 @@ func TestEarlierReleasesCanReadTheManifestOnlyAfterARepair(t *testing.T) {
 	}
 	lastIndex, lastTerm := log.Last()
 	require.NoError(t, log.Close())
-	require.NoError(t, BeginRepair(options, testFilter))
+	require.NoError(t, BeginRepair(options, testFilter, nil))
 	requireFormatVersion(formerFormatVersion)
 
 	log, err := Open(options)

@@ -15,18 +15,21 @@ import (
 // former log. It copies no entry. The log keeps its ID, because that seeds the checksums of those entries.
 // defaultFilter describes them if the log has recorded no filter. After a crash or an error, the caller must
 // repeat the call before Open. A repetition keeps the former log of the first call.
-func BeginRepair(options Options, defaultFilter []byte) error {
+//
+// saveUncommitted, if not nil, gets the later entries of a dense log while they are still on the disk, in runs of
+// consecutive indexes. It is not called if there is none.
+func BeginRepair(options Options, defaultFilter []byte, saveUncommitted func(runs [][]Entry) error) error {
 	l, err := newLog(options)
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(l.beginRepair(defaultFilter), l.releaseResources()); err != nil {
+	if err := errors.Join(l.beginRepair(defaultFilter, saveUncommitted), l.releaseResources()); err != nil {
 		return fmt.Errorf("begin the repair of log %s: %w", options.Directory, err)
 	}
 	return nil
 }
 
-func (l *Log) beginRepair(defaultFilter []byte) error {
+func (l *Log) beginRepair(defaultFilter []byte, saveUncommitted func([][]Entry) error) error {
 	if err := disk.CreateDirectory(l.options.FS, l.options.Directory); err != nil {
 		return err
 	}
@@ -41,7 +44,12 @@ func (l *Log) beginRepair(defaultFilter []byte) error {
 	if len(former.filter) == 0 {
 		former.filter = defaultFilter
 	}
-	found, err := l.findCommittedRanges(sequences, start)
+	known := *cmp.Or(start, &manifest{})
+	liveSequences := slices.DeleteFunc(slices.Clone(sequences), func(sequence uint64) bool {
+		_, err := l.options.FS.Stat(l.segments.newSegment(sequence, 0).path)
+		return sequence < known.FirstSequence || sequence&copiedSequenceBit != 0 || errors.Is(err, fs.ErrNotExist)
+	})
+	found, err := l.findCommittedRanges(liveSequences, known)
 	if err != nil {
 		return err
 	}
@@ -53,8 +61,19 @@ func (l *Log) beginRepair(defaultFilter []byte) error {
 	}
 	// A new segment must not take the name of one that is listed and missing.
 	var lastSequence uint64
+	committedIndex := known.BaseIndex
 	for _, listed := range former.listAllSegments() {
 		sequences = append(sequences, listed.sequence)
+		committedIndex = max(committedIndex, listed.last.index)
+	}
+	if saveUncommitted != nil && !l.options.Sparse {
+		runs, err := l.findUncommittedRuns(liveSequences, committedIndex)
+		if err == nil && len(runs) > 0 {
+			err = saveUncommitted(runs)
+		}
+		if err != nil {
+			return fmt.Errorf("keep the entries above index %d: %w", committedIndex, err)
+		}
 	}
 	for _, sequence := range sequences {
 		if sequence&copiedSequenceBit == 0 {
@@ -136,12 +155,7 @@ type rangeFinder struct {
 }
 
 // findCommittedRanges returns the live segments that hold committed entries, with only their ranges set.
-func (l *Log) findCommittedRanges(sequences []uint64, start *manifest) ([]historySegment, error) {
-	known := *cmp.Or(start, &manifest{})
-	sequences = slices.DeleteFunc(slices.Clone(sequences), func(sequence uint64) bool {
-		_, err := l.options.FS.Stat(l.segments.newSegment(sequence, 0).path)
-		return sequence < known.FirstSequence || sequence&copiedSequenceBit != 0 || errors.Is(err, fs.ErrNotExist)
-	})
+func (l *Log) findCommittedRanges(sequences []uint64, known manifest) ([]historySegment, error) {
 	if err := l.sealActiveSegment(sequences); err != nil {
 		return nil, err
 	}
