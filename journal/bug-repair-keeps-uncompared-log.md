@@ -14,7 +14,16 @@ In the second case a gap follows the log that nobody can fill, so the first floo
 
 **Cost.** One query to each voter, only in the repair of a log of an earlier release. Such a voter's own log goes too if it has only expired entries.
 
-**Limits.** The log stays if no voter has its end, one is silent or incomplete, and no settled floor proves it expired, because it may then be the last copy of retained events.
-A follower or leaf keeps it too, because its log may reach back further than that of every voter.
+**The first fix was partial.** It kept the log whenever the loss was not proven harmless, and left out followers and leaves, because their logs may reach back further than that of every voter.
+Both still served foreign entries. Now no node keeps an unidentified log that it has not compared:
 
-**Test.** `TestRepairKeepsNoForeignLogThatEndsBeforeTheLogsOfTheVoters`.
+- A follower or leaf makes the same comparison, with its upstream and then the voters. A log that no voter can compare ends before their logs begin, so the far reach only protected expired entries with a gap after them.
+- A leaf then drops the log, since no node copies from it. A follower drops it once one complete voter denies the entry.
+- Otherwise the node waits, and its status says why. That takes a silent voter and no settled floor. The operator can declare the log to be the node's own by deleting the file `unidentified-log`.
+- A follower or leaf whose whole replica is foreign needed no repair, so its install kept that log. It now repairs itself if files that name no owner have a member list without its key.
+
+**Further cost.** A repair in that rare state waits for the silent voter, or for its removal. A damaged follower or leaf of an earlier release loses a log of its own that has only expired entries.
+
+**Limit.** A whole replica of an earlier release from another cluster with the same keys names nothing that differs. It is detected only if the upstream still has its last entry.
+
+**Tests.** `TestRepairKeepsNoForeignLogThatEndsBeforeTheLogsOfTheVoters`, `TestReadOnlyNodeKeepsAnUnidentifiedLogOnlyIfItIsCompared` and `TestVoterServesNoUncomparedLogWhileAnotherVoterIsSilent`.

@@ -36,6 +36,9 @@ func (i *instance) openStore(ctx context.Context, options store.Options) error {
 	if storeErr == nil && isUnconfirmed {
 		storeErr = confirmation.CheckState(i.store, i.privateKey.Public())
 	}
+	if storeErr == nil {
+		storeErr = i.checkMemberOfState()
+	}
 	if errors.Is(storeErr, confirmation.ErrForeignState) {
 		storeErr = fmt.Errorf("%w: %w", parts.ErrLost, storeErr)
 	}

@@ -17,3 +17,7 @@ func (d *DataDirectory) getDiskStatusRecord() consensus.DiskStatusRecord {
 func (d *DataDirectory) getUnverifiedFlag() feed.UnverifiedFlag {
 	return feed.UnverifiedFlag{FS: d.fs, Path: d.join(replicaName, "unverified")}
 }
+
+func (d *DataDirectory) getUnsyncedFlag() feed.UnverifiedFlag {
+	return feed.UnverifiedFlag{FS: d.fs, Path: d.join(replicaName, "unsynced")}
+}

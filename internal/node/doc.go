@@ -16,6 +16,8 @@
 //     incomplete log.
 //   - replica/unverified: On a follower or leaf whose copy no quorum has confirmed yet, or that has exited as removed,
 //     and which trust_disk_offline therefore does not trust.
+//   - replica/unsynced: On a leaf without trust_disk_offline, from the first log index that it does not sync until it
+//     stops. A later start with that setting does not trust the replica either.
 //   - replica/log/owner.json, replica/state/owner.json: The cluster, the node and the log that this part belongs to.
 //   - replica.json: The ID of the log that the node has last used. A voter adds that log's synced commit index every 2
 //     s, and when it stops.

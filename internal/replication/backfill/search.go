@@ -7,44 +7,42 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/network/transport"
-	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/wal"
 )
 
 // EntrySearch is the result of SearchEntry.
 type EntrySearch struct {
-	// IsFound means that a voter has sent the entry. Position is then the result of store.DecodeTimedPosition.
+	// IsFound means that a source has sent the entry. Position is then the result of store.DecodeTimedPosition.
 	IsFound  bool
 	Position store.Position
-	// IsDeniedByAll means that every voter has answered, has nothing left to copy, and lacks the entry.
-	IsDeniedByAll bool
+	// DenialCount is the number of sources that have nothing left to copy, and lack the entry.
+	DenialCount int
 }
 
-// SearchEntry asks voters for the entry at raftIndex, with its puts and deletes. The caller must be a full replica.
-// The error is that of a voter which has the entry, if none has sent it.
+// SearchEntry asks sources for the entry at raftIndex, with its puts and deletes. filter is the caller's grant.
+// The error is that of a source which has the entry, if none has sent it.
 func SearchEntry(
-	ctx context.Context, t *transport.Transport, voters []identity.Key, raftIndex uint64,
+	ctx context.Context, t *transport.Transport, sources []identity.Key, raftIndex uint64, filter store.Filter,
 ) (search EntrySearch, err error) {
 	requested := piece{span: span{afterIndex: raftIndex - 1, throughIndex: raftIndex}}
-	denialCount := 0
-	for reply := range queryAllSourceRanges(ctx, t, voters, rangeQuery{span: requested.span}) {
+	for reply := range queryAllSourceRanges(ctx, t, sources, rangeQuery{span: requested.span}) {
 		switch {
 		case reply.err != nil:
 		case len(reply.pieces) == 1 && reply.pieces[0] == requested:
 			var entry wal.Entry
-			if entry, err = fetchEntry(ctx, t, reply.source, requested); err == nil {
+			if entry, err = fetchEntry(ctx, t, reply.source, fetch{piece: requested, filter: filter}); err == nil {
 				return EntrySearch{IsFound: true, Position: store.DecodeTimedPosition(entry)}, nil
 			}
 		case reply.isComplete:
-			denialCount++
+			search.DenialCount++
 		}
 	}
-	return EntrySearch{IsDeniedByAll: denialCount > 0 && denialCount == len(voters)}, errors.Join(err, ctx.Err())
+	return search, errors.Join(err, ctx.Err())
 }
 
-func fetchEntry(ctx context.Context, t *transport.Transport, source identity.Key, requested piece) (wal.Entry, error) {
-	started, err := startCall(ctx, t, source, messageFetch, fetch{piece: requested, filter: snapshot.Everything}.encode())
+func fetchEntry(ctx context.Context, t *transport.Transport, source identity.Key, requested fetch) (wal.Entry, error) {
+	started, err := startCall(ctx, t, source, messageFetch, requested.encode())
 	if err != nil {
 		return wal.Entry{}, err
 	}

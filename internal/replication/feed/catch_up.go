@@ -22,9 +22,8 @@ type CatchUpConfig struct {
 	// Seeds are voters, which are trusted until the store has a member list.
 	Seeds  []identity.Key
 	Logger *slog.Logger
-	// CheckFormerLog, if not nil, precedes each install with the end of the former log of a repair, which the upstream
-	// has not contradicted, or with zero. It may drop that log.
-	CheckFormerLog func(context.Context, store.Position) error
+	// CheckFormerLog may be nil.
+	CheckFormerLog CheckFormerLogFunc
 }
 
 // CatchUp lets a voter copy committed state from another voter, outside Raft.

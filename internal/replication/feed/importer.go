@@ -9,12 +9,25 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/wire"
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
 	"github.com/delvane/peerlog/internal/storage/store"
 	"github.com/delvane/peerlog/internal/storage/store/engine"
 )
+
+// FormerLog describes what the install of a snapshot would keep of the log from before a repair.
+type FormerLog struct {
+	// End is its last position, which Upstream has not contradicted. It is zero if nothing remains.
+	End      store.Position
+	Upstream identity.Key
+	// Filter is that of the snapshot.
+	Filter store.Filter
+}
+
+// CheckFormerLogFunc precedes each install, and may drop the former log. After an error the install is repeated.
+type CheckFormerLogFunc func(context.Context, FormerLog) error
 
 // importer stages and installs the snapshots of one subscription. Only the applier calls it.
 type importer struct {
@@ -85,7 +98,7 @@ func (i *importer) installSnapshot(ctx context.Context) error {
 	if r.checkFormerLog != nil {
 		position, err := i.staged.FindFormerPosition()
 		if err == nil {
-			err = r.checkFormerLog(ctx, position)
+			err = r.checkFormerLog(ctx, FormerLog{End: position, Upstream: i.link.getKey(), Filter: i.offeredFilter})
 		}
 		if err != nil {
 			return i.reportError(err)

@@ -17,7 +17,6 @@ import (
 	"github.com/delvane/peerlog/internal/format/membership"
 	"github.com/delvane/peerlog/internal/network/transport"
 	"github.com/delvane/peerlog/internal/replication/snapshot"
-	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 const (
@@ -93,7 +92,7 @@ type receiver struct {
 	checkFullDisk    func(context.Context) error
 	findLANUpstreams func(context.Context) []identity.Key
 	// See CatchUpConfig.
-	checkFormerLog func(context.Context, store.Position) error
+	checkFormerLog CheckFormerLogFunc
 	// spaceRetryDelay is the last backoff of waitForSnapshotSpace.
 	spaceRetryDelay time.Duration
 

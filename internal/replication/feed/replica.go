@@ -47,6 +47,8 @@ type replica struct {
 	// syncsOnlyChanges applies an entry that only moves the position without a sync.
 	// The page cache lasts as long as the marker, and without the marker a quorum must verify the replica.
 	syncsOnlyChanges bool
+	// hasSetUnsyncedFlag is guarded by commitMutex.
+	hasSetUnsyncedFlag bool
 	// changeCommitCount counts the commits that did more than move the position.
 	changeCommitCount atomic.Uint64
 	// onChange, if not nil, is called for each of those commits.
@@ -59,6 +61,7 @@ type replica struct {
 	marker         wal.Marker // the cluster ID and the key
 	isVerified     atomic.Bool
 	unverifiedFlag UnverifiedFlag
+	unsyncedFlag   UnverifiedFlag
 
 	// isPipelined lets a large commit be applied while the next one is written.
 	isPipelined bool
@@ -94,8 +97,29 @@ func (r *replica) tryVerifyLocked() error {
 	if err := r.unverifiedFlag.store(false); err != nil {
 		return markFatal(err)
 	}
+	if !r.syncsOnlyChanges { // the opening of the log has synced what an earlier process left in the page cache
+		if err := r.unsyncedFlag.store(false); err != nil {
+			return markFatal(err)
+		}
+	}
 	r.isVerified.Store(true)
 	return nil
+}
+
+// maySkipSyncLocked reports whether an entry that only moves the position needs no sync. A later process with
+// TrustDiskOffline must know of such entries, so they are synced if the flag cannot be written.
+func (r *replica) maySkipSyncLocked() bool {
+	if r.syncsOnlyChanges && !r.hasSetUnsyncedFlag {
+		r.hasSetUnsyncedFlag = r.unsyncedFlag.Set() == nil
+	}
+	return r.hasSetUnsyncedFlag
+}
+
+// syncPosition follows the last commit. A flag that it fails to clear only makes the next start wait for an upstream.
+func (r *replica) syncPosition() {
+	if r.syncsOnlyChanges && r.isVerified.Load() && r.log.Sync() == nil {
+		_ = r.unsyncedFlag.store(false)
+	}
 }
 
 func (r *replica) writeMarker(raftIndex, term uint64) error {
@@ -204,7 +228,7 @@ func (r *replica) writeEntries(entries []wal.Entry) error {
 	if isChange && r.onChange != nil {
 		r.onChange()
 	}
-	if isChange || !r.syncsOnlyChanges {
+	if isChange || !r.maySkipSyncLocked() {
 		return markFatal(r.log.Sync())
 	}
 	return nil

@@ -51,12 +51,16 @@ type SubscriberConfig struct {
 	// journal/feed-tree.md.
 	TrustDiskOffline bool
 	UnverifiedFlag   UnverifiedFlag
+	// UnsyncedFlag is set while a leaf may have shown a position that it has not synced, and so would lose with the power.
+	UnsyncedFlag UnverifiedFlag
 	// HasFilledDisk means that a full disk has closed the previous store.
 	HasFilledDisk bool
 	// CheckFullDisk, if not nil, is called regularly in StateDiskFull. Its error stops the Subscriber.
 	CheckFullDisk func(context.Context) error
-	Logger        *slog.Logger
-	Registerer    prometheus.Registerer
+	// CheckFormerLog may be nil.
+	CheckFormerLog CheckFormerLogFunc
+	Logger         *slog.Logger
+	Registerer     prometheus.Registerer
 }
 
 // Subscriber keeps the store of a follower, a leaf or a relay up to date.
@@ -65,8 +69,8 @@ type Subscriber struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	// lacksOnlyTrust means that TrustDiskOffline would have made the store readable. It is set during the start.
-	lacksOnlyTrust bool
+	// offlineAdvice says what would have made the store readable with no contact, or is empty. It is set during the start.
+	offlineAdvice string
 
 	failOnce sync.Once
 	failed   chan struct{}
@@ -83,10 +87,10 @@ func StartSubscriber(config SubscriberConfig) *Subscriber {
 		syncsOnlyChanges: config.Role == membership.RoleLeaf && !config.TrustDiskOffline,
 	}
 	if config.Role != membership.RoleRelay {
-		local.markerFile, local.unverifiedFlag = config.Marker, config.UnverifiedFlag
+		local.markerFile, local.unverifiedFlag, local.unsyncedFlag = config.Marker, config.UnverifiedFlag, config.UnsyncedFlag
 	}
 	s := &Subscriber{receiver: newReceiver(config.Transport, config.Role, config.Seeds, config.Logger, local), failed: make(chan struct{})}
-	s.receiver.pinnedName = config.PinnedUpstream
+	s.receiver.pinnedName, s.receiver.checkFormerLog = config.PinnedUpstream, config.CheckFormerLog
 	s.receiver.idle.isMetered, local.onChange = config.IsMetered, s.receiver.idle.recordActivity
 	s.receiver.hasFilledDisk, s.receiver.checkFullDisk = config.HasFilledDisk, config.CheckFullDisk
 	if config.Role == membership.RoleLeaf {
@@ -137,11 +141,26 @@ func (s *Subscriber) recoverReplica(ctx context.Context, trustDisk bool) error {
 	if raftIndex == 0 {
 		return local.unverifiedFlag.store(true) // the first copy may come from an upstream that is cut off
 	}
-	if isUnverified, err := local.unverifiedFlag.isSet(); err != nil || isUnverified || !trustDisk {
-		s.lacksOnlyTrust = err == nil && !isUnverified
+	if isUnverified, err := local.unverifiedFlag.isSet(); err != nil || isUnverified {
 		return err
 	}
-	return local.lowerVerifiedIndex(raftIndex)
+	isUnsynced, err := local.unsyncedFlag.isSet()
+	switch {
+	case err != nil:
+		return err
+	case !trustDisk:
+		s.offlineAdvice = "; with trust_disk_offline = true it would serve its data after a reboot"
+		if isUnsynced {
+			s.offlineAdvice += " that follows its next contact"
+		}
+		return nil
+	case isUnsynced:
+		s.offlineAdvice = fmt.Sprintf("; it did not sync its log index before trust_disk_offline was set, so, only to "+
+			"serve the same values at a log index that may be lower, delete %s and restart it", local.unsyncedFlag.Path)
+		return nil
+	default:
+		return local.lowerVerifiedIndex(raftIndex)
+	}
 }
 
 // verifyReplica obtains one ReadIndex, which bounds whatever this node has shown before.
@@ -197,10 +216,8 @@ func (s *Subscriber) CheckReadable() error {
 	}
 	status := s.GetStatus()
 	cause := cmp.Or(status.Error, fmt.Sprintf("the feed state is %s", status.State))
-	if s.lacksOnlyTrust {
-		cause += "; with trust_disk_offline = true it would serve its data after a reboot"
-	}
-	return protocol.Errorf(protocol.CodeUnavailable, "the node has not caught up since its start: %s", cause)
+	return protocol.Errorf(protocol.CodeUnavailable, "the node has not caught up since its start: %s%s",
+		cause, s.offlineAdvice)
 }
 
 // GetStaleness returns a duration such that the store reflects every write to
@@ -230,4 +247,5 @@ func (s *Subscriber) Close() {
 	if err := s.receiver.replica.waitForApply(); err != nil {
 		s.fail(err)
 	}
+	s.receiver.replica.syncPosition()
 }
