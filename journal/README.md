@@ -182,6 +182,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`--force-recovery` ended too late or too early](bug-force-flag-lifetime.md)
 - [Founders of a grown cluster started a second history](bug-founder-starts-second-history.md)
 - [Founders with different member files acknowledged conflicting writes](bug-founders-with-different-members.md)
+- [A succession skipped the restored events of an entry that straddled a gap](bug-founding-copy-skips-coalesced-entry.md)
 - [A full uplink or a returning site stalled all writes](bug-full-uplink.md)
 - [The growth of a sole voter waited for a follower that nobody could reach](bug-growth-waits-for-follower.md)
 - [The leadership moved after `move-leader` had reported "not applied"](bug-handover-after-its-refusal.md)
@@ -518,6 +519,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A leader of the first release accepted the removal of the only voter with the older log](bug-removal-under-released-leader.md)
 - [Storage was reopened by path, unchecked](bug-reopened-storage.md)
 - [In four cases a repair still deleted the whole damaged log](bug-repair-deletes-whole-log.md)
+- [A repair and an offline backup omitted the entries above the commit index](bug-repair-drops-last-copy.md)
 - [A repair kept a foreign log that the upstream could not compare](bug-repair-keeps-uncompared-log.md)
 - [A repair deleted the intact part of a damaged log](bug-repair-loses-intact-log.md)
 - [A leaf's repair deleted the intact entries of its log](bug-repair-of-leaf-log.md)
@@ -641,6 +643,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backfill never ended on a link below twice the write rate](bug-endless-backfill.md)
 - [The first batch of a watch had events](bug-first-batch-had-events.md)
 - [Each local read on a cut-off follower took 3 s](bug-lagging-follower-delays-reads.md)
+- [A leaf reported a lower log index at its first start with `trust_disk_offline`](bug-leaf-index-falls-with-trusted-disk.md)
 - [A busy leaf sometimes lags when a feed server fails](bug-leaf-lags-despite-standby.md)
 - [A returning leaf ran the voters out of memory](bug-leaf-replay-memory.md)
 - [A bare quorum never resumed after the source of its last voter's snapshot had crashed](bug-lost-snapshot-source.md)

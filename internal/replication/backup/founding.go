@@ -229,7 +229,7 @@ type HistoryPart struct {
 	Entries      []wal.Entry
 }
 
-// Truncate removes the entries after the one that covers the Raft index throughIndex, and reports whether p has that one.
+// Truncate removes the entries after the one that covers the Raft index throughIndex, and reports whether p has it.
 func (p *HistoryPart) Truncate(throughIndex uint64) (hasIndex bool) {
 	position := slices.IndexFunc(p.Entries, func(entry wal.Entry) bool { return entry.Index >= throughIndex })
 	if position >= 0 {

@@ -11,7 +11,7 @@ type runCollector struct {
 	hasMissedRecords bool
 }
 
-// findUncommittedRuns returns the intact entries above afterIndex in the live segments with sequences, oldest run first.
+// findUncommittedRuns returns the intact entries above afterIndex in the live segments with sequences.
 func (l *Log) findUncommittedRuns(sequences []uint64, afterIndex uint64) ([][]Entry, error) {
 	collector := runCollector{afterIndex: afterIndex}
 	for position, sequence := range sequences {
