@@ -70,7 +70,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [An HTTP API beside the etcd gateway](http-api.md)
 - [Voters that lag](lagging-voters.md)
 - [Late etcd calls are legal histories](late-etcd-calls.md)
-- [Three faults of the outbox that stay](outbox-open-faults.md)
+- [Two faults of the outbox that stay](outbox-open-faults.md)
 - [An outbox whose leaf is not trusted](outbox.md)
 - [The node states what kind of gap a reader has met](range-states.md)
 - [Memory and connections that one member can hold](read-memory.md)
@@ -309,6 +309,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [`unsent-writes.jsonl` listed writes that had applied](bug-export-lists-applied-writes.md)
 - [A watch ended as compacted while the backfill added its start](bug-false-compaction-during-backfill.md)
 - [A distant client reported a minority while the majority was healthy](bug-false-minority.md)
+- [A follower's false result made a leaf delete its only copy of a write](bug-follower-reports-false-upload-result.md)
 - [A lagging voter reported another voter's compaction](bug-forwarded-read-compacted.md)
 - [A lagging voter served an etcd read at a compacted revision](bug-forwarded-read-ignores-compact.md)
 - [A start at the oldest event never reached the present](bug-from-oldest-never-reaches-present.md)
@@ -345,6 +346,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A native local read missed an etcd write that its voter had answered](bug-native-read-misses-etcd-write.md)
 - [An offline truck's client could not read its own leaf](bug-offline-leaf-refused.md)
 - [An offline `log read --local` hung after a restart](bug-offline-log-read-hangs.md)
+- [Below cluster version 4, a queued retry applied again after its window](bug-old-queued-id-applies-below-version-4.md)
 - [A client of an earlier version had no tunnel to the leader](bug-older-client-has-no-tunnel.md)
 - [A client that lost its path to the leader could not write](bug-one-path-to-leader.md)
 - [A client's local reads went backwards on an online leaf](bug-online-leaf-read-backwards.md)

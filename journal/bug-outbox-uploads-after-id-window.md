@@ -10,6 +10,6 @@ The leader rejects a string with no stored outcome as unknown once three quarter
 
 **Cost.** A first attempt with a plain string is rejected too after 18 hours offline, or if the truck's clock is that far behind. It stays listed. A clock that is ahead lengthens the limit.
 
-**The first version also rejected what a leaf of version 3 had queued,** whose caller knew of no such limit, as a second model tester showed. The limit now holds only for the writes of a leaf of version 4, from cluster version 4 on. A retry that an earlier leaf has queued can still apply twice.
+**The first version also rejected what a leaf of version 3 had queued,** whose caller knew of no such limit, as a second model tester showed. The limit now holds only for the writes of a leaf of version 4, [at any cluster version](bug-old-queued-id-applies-below-version-4.md). A retry that an earlier leaf has queued can still apply twice.
 
 **Tests.** `TestShortWindowCannotBeQueued` and `TestQueuedStringIDIsRejectedOnceItsOutcomeMayBeForgotten`.

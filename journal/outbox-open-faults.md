@@ -1,4 +1,4 @@
-# Three faults of the outbox that stay
+# Two faults of the outbox that stay
 Area: clients
 
 None of these fixes was built. Each argument is from reading the code.
@@ -9,6 +9,3 @@ The write stays listed. A sequence ID, or no ID, is not affected. `TestKnownIssu
 
 **A second restore of one backup rejects the writes that were queued for the first.** Their signatures name a cluster of which the backup knows nothing. The leaf knows that it has never uploaded them, but it is not trusted:
 a stolen leaf could then replay the writes of any cluster with the same keys. A fix needs the operator to name the first restored cluster. The writes stay listed.
-
-**A faulty or stolen follower can report a false result,** after which the leaf drops the write once it has left the retained segments. The leader would have to sign each result.
-The leaf would also have to know that its cluster has version 4, or the follower could strip that signature, and a leaf does not learn the cluster version.

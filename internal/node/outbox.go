@@ -6,6 +6,7 @@ import (
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/version"
 	"github.com/delvane/peerlog/internal/format/membership"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/replication/feed"
 	"github.com/delvane/peerlog/internal/server/outbox"
 )
@@ -19,6 +20,9 @@ const (
 // startOutbox starts the outbox of a leaf, or the forwarding of uploads on a voter or follower.
 func (i *instance) startOutbox() error {
 	if i.config.Role != membership.RoleLeaf {
+		i.service.SetResultSigner(func(upload, result []byte) []byte {
+			return queued.SignResult(upload, result, i.transport.GetClusterID(), i.store.ClusterVersion(), i.privateKey)
+		})
 		i.onStop(outbox.RegisterForwarder(i.transport, i.service.SubmitUpload, i.config.getMemoryBytes()/10).Close)
 		return nil
 	}

@@ -1,6 +1,7 @@
 package queued
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/sha256"
 
@@ -15,10 +16,15 @@ import (
 //	result:  log index | highest epoch number | resolved count | count | (index | refusal)... | delay | [frontier]
 //	refusal: code | message
 
-// EncodeUpload returns the upload of batch, which has no links.
+// EncodeUpload returns the upload of batch, which has no links. Its result is not signed.
 func EncodeUpload(batch *Batch, leafKey identity.PrivateKey) []byte {
+	return encodeUpload(nil, batch, leafKey)
+}
+
+func encodeUpload(marker []byte, batch *Batch, leafKey identity.PrivateKey) []byte {
 	publicKey, linked := leafKey.Public(), batch.link()
-	encoded := linked.Append(append(make([]byte, 0, batch.GetSize()+256), publicKey[:]...))
+	encoded := append(make([]byte, 0, batch.GetSize()+256), publicKey[:]...)
+	encoded = linked.Append(append(encoded, marker...))
 	digest := Digest(sha256.Sum256(encoded))
 	return append(encoded, leafKey.Sign(digest.makeMessage(uploadContext))...)
 }
@@ -34,7 +40,7 @@ func DecodeUpload(encoded []byte) (leaf identity.Key, batch Batch, err error) {
 	if !leaf.Verify(digest.makeMessage(uploadContext), encoded[signedBytes:]) {
 		return leaf, batch, protocol.Errorf(protocol.CodePermissionDenied, "key %s has not signed the upload", leaf)
 	}
-	batch, err = DecodeBatch(encoded[len(leaf):signedBytes])
+	batch, err = DecodeBatch(bytes.TrimPrefix(encoded[len(leaf):signedBytes], version4Marker))
 	if err == nil && (len(batch.Writes) == 0 || batch.FirstSequence == 0) {
 		err = protocol.Errorf(protocol.CodeInvalidArgument,
 			"an upload has %d writes from sequence %d, expected at least 1 for both",

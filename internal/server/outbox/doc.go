@@ -3,6 +3,7 @@
 // Promises:
 //   - A write is synced before its caller is answered.
 //   - A write leaves the disk only after the cluster has applied it, or after a caller has dismissed its rejection.
+//   - Once a leader has signed a result at cluster version 4, only a voter's signature resolves a write.
 //   - Writes are uploaded in the order of their positions. A refusal is synced before any later upload.
 //   - An outbox with no pending write sends nothing, and writes nothing once it has saved its progress.
 //

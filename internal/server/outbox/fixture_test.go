@@ -31,7 +31,8 @@ const (
 var (
 	leafKey   = identity.GeneratePrivateKey()
 	callerKey = identity.GeneratePrivateKey()
-	voterKey  = identity.Key{1}
+	leaderKey = identity.GeneratePrivateKey()
+	voterKey  = leaderKey.Public()
 	clusterID = identity.ClusterID{7}
 
 	errInjected = errors.New("injected failure")
@@ -122,6 +123,8 @@ func (f *fixture) restart() {
 	f.uploader = NewUploader(UploaderConfig{
 		Store: f.store, LeafKey: leafKey, GetName: func() string { return "truck" }, Upload: f.upload, Logger: logger,
 		IsOnline: func() bool { return true }, ClusterID: f.clusterID,
+		GetCurrentClusterID: func() identity.ClusterID { return f.clusterID },
+		IsVoter:             func(key identity.Key) bool { return key == voterKey },
 	})
 }
 
@@ -142,6 +145,9 @@ func (f *fixture) upload(_ context.Context, upload []byte) ([]byte, error) {
 	result := f.commitUpload(upload)
 	if f.losesReply {
 		return nil, errInjected
+	}
+	if queued.NeedsSignedResult(upload) {
+		result = queued.SignResult(upload, result, f.clusterID, f.replica.ClusterVersion(), leaderKey)
 	}
 	return result, nil
 }

@@ -88,11 +88,7 @@ func (u *Uploader) queryPositions(
 	ctx context.Context, epoch queued.Epoch, firstSequence uint64, queries []queued.Write,
 ) (queued.Result, error) {
 	query := queued.Batch{Epoch: epoch, FirstSequence: firstSequence, Writes: queries}
-	encoded, err := u.sendBatch(ctx, &query)
-	if err != nil {
-		return queued.Result{}, err
-	}
-	result, err := queued.DecodeResult(encoded, len(queries))
+	result, err := u.sendBatch(ctx, &query)
 	if err == nil && result.ResolvedCount == 0 {
 		err = protocol.Errorf(protocol.CodeUnavailable, "the query of a mark has no result: %s", result.Delay)
 	}

@@ -48,7 +48,7 @@ func Start(config Config) *Outbox {
 	o := &Outbox{config: config, signer: queued.NewSigner(config.LeafKey), handlers: config.Transport.NewHandlerGroup()}
 	o.uploader = NewUploader(UploaderConfig{
 		Store: config.Store, ClusterID: config.ClusterID, LeafKey: config.LeafKey, GetName: o.getName,
-		Logger:   config.Logger,
+		Logger: config.Logger, GetCurrentClusterID: config.Transport.GetClusterID, IsVoter: o.isVoter,
 		IsOnline: func() bool { return !config.GetUpstream().IsZero() },
 		Upload:   newUploadFunc(config.Transport, config.GetUpstream),
 	})
@@ -72,6 +72,12 @@ func (o *Outbox) getName() string {
 		return self.Name
 	}
 	return ""
+}
+
+// isVoter admits every key while the leaf knows no voter, because its outbox may take the space for the member list.
+func (o *Outbox) isVoter(key identity.Key) bool {
+	voters, member := o.config.Transport.GetVoterList().Keys, o.config.Transport.Members().FindByKey(key)
+	return len(voters) == 0 || voters.Contains(key) || member != nil && member.Role == membership.RoleVoter
 }
 
 // GetStatus describes the outbox.

@@ -19,7 +19,7 @@ import (
 //	EPOCH.FIRST[-LAST].lost      writes that a succession or a restore has lost: a copy of their segment, or empty
 //	*.damaged                    a segment that has lost a write; only an operator deletes it
 //	progress   epoch number | sequence of the last resolved write | highest epoch number |
-//	           [log index | nonce | succession number | cluster ID | applied ranges] | CRC32C
+//	           [log index | nonce | succession number | cluster ID | applied ranges | has seen version 4] | CRC32C
 //	confirmed  epoch number (8) | sequence (8) | nonce (8) of the last write that a caller may know as queued | CRC32C
 //	epochs     (epoch number | last sequence | nonce)... of the earlier epochs with pending writes | CRC32C
 //	sent       epoch number | sequence of the last write that was uploaded | CRC32C

@@ -65,6 +65,8 @@ type progress struct {
 	clusterID        identity.ClusterID
 	successionNumber uint64
 	applied          appliedRanges
+	// hasSeenVersion4 means that a leader has signed a result at cluster version 4, so that each later one can too.
+	hasSeenVersion4 bool
 }
 
 // Store has the files of one outbox. It is safe for concurrent use, but only one goroutine may resolve writes.
@@ -182,6 +184,11 @@ func (s *Store) loadProgress() error {
 		decoder.ReadFixed(s.progress.clusterID[:])
 		s.progress.applied = readAppliedRanges(decoder)
 	}
+	if decoder.Len() > 0 {
+		isSameCluster := s.progress.clusterID == s.options.ClusterID &&
+			s.progress.successionNumber == s.options.SuccessionNumber
+		s.progress.hasSeenVersion4 = decoder.ReadBool() && isSameCluster
+	}
 	if s.progress.applied.count == 0 { // nothing can be lost, so no flush must wait for a check
 		s.progress.clusterID, s.progress.successionNumber = s.options.ClusterID, s.options.SuccessionNumber
 	}
@@ -213,7 +220,7 @@ func (s *Store) saveProgressLocked() error {
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.highestEpochNumber), s.progress.logIndex)
 	encoded = wire.AppendUint(wire.AppendUint(encoded, s.progress.nonce), s.progress.successionNumber)
 	encoded = s.progress.applied.append(append(encoded, s.progress.clusterID[:]...))
-	encoded = wire.AppendChecksum(encoded, 0)
+	encoded = wire.AppendChecksum(wire.AppendBool(encoded, s.progress.hasSeenVersion4), 0)
 	if err := disk.ReplaceFile(s.options.FS, s.getPath(progressName), encoded); err != nil {
 		return err
 	}

@@ -12,7 +12,6 @@ import (
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/base/syncutil"
-	"github.com/delvane/peerlog/internal/format/protocol"
 	"github.com/delvane/peerlog/internal/format/queued"
 )
 
@@ -38,6 +37,10 @@ type UploaderConfig struct {
 	// GetName returns the leaf's member name, or "" while it has no member list. The leader then checks the name
 	// under which each write was queued.
 	GetName func() string
+	// GetCurrentClusterID returns the ID of the last successor, or ClusterID.
+	GetCurrentClusterID func() identity.ClusterID
+	// IsVoter reports whether a key may sign a result.
+	IsVoter func(identity.Key) bool
 	// IsOnline is false while Upload has no peer. The uploader then neither reads nor sends anything.
 	IsOnline func() bool
 	Upload   UploadFunc
@@ -51,16 +54,13 @@ type UploaderStatus struct {
 	Delay string
 }
 
-// lineageRetryInterval limits the uploads that a leaf sends twice during an upgrade from version 3.
-const lineageRetryInterval = time.Minute
-
 // Uploader sends one upload at a time. Only the outcome of a single write is final: after any failure of a whole
 // upload, the same writes are sent again.
 type Uploader struct {
 	config UploaderConfig
 	wake   chan struct{}
-	// lineageRefusalTime is when a leader of version 3 last refused an upload. Only UploadNext uses it.
-	lineageRefusalTime time.Time
+	// version3Time is when a leader of version 3 last refused an upload. Only UploadNext uses it.
+	version3Time time.Time
 
 	mutex  sync.Mutex
 	status UploaderStatus
@@ -168,28 +168,11 @@ func (u *Uploader) exchangeUpload(ctx context.Context) (writes []queued.Entry, _
 	if err := u.config.Store.recordUpload(batch.GetPosition(len(writes) - 1)); err != nil {
 		return nil, queued.Result{}, err
 	}
-	encoded, err := u.sendBatch(ctx, &batch)
-	if err != nil {
-		return nil, queued.Result{}, err
-	}
-	result, err := queued.DecodeResult(encoded, len(writes))
+	result, err := u.sendBatch(ctx, &batch)
 	if err != nil {
 		return nil, queued.Result{}, err
 	}
 	return writes, result, nil
-}
-
-// sendBatch returns the encoded result of batch. A leaf does not know the cluster version, and a leader of version 3
-// refuses an upload with lineages as malformed, without evaluating it.
-func (u *Uploader) sendBatch(ctx context.Context, batch *queued.Batch) ([]byte, error) {
-	if batch.HasLineages() && time.Since(u.lineageRefusalTime) >= lineageRetryInterval {
-		encoded, err := u.config.Upload(ctx, queued.EncodeUpload(batch, u.config.LeafKey))
-		if protocol.GetCode(err) != protocol.CodeInvalidArgument {
-			return encoded, err
-		}
-		u.lineageRefusalTime = time.Now()
-	}
-	return u.config.Upload(ctx, queued.EncodeUpload(new(batch.OmitLineages()), u.config.LeafKey))
 }
 
 // replaceFormerSignatures signs again what the leaf itself has signed before a rotation of its key. The positions

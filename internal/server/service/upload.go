@@ -3,10 +3,12 @@ package service
 import (
 	"context"
 	"runtime"
+	"sync/atomic"
 
 	"golang.org/x/sync/semaphore"
 
 	"github.com/delvane/peerlog/internal/format/protocol"
+	"github.com/delvane/peerlog/internal/format/queued"
 	"github.com/delvane/peerlog/internal/state/kv"
 )
 
@@ -23,7 +25,14 @@ type uploadLimits struct {
 	// verifiers leaves three quarters of the cores to the other writes, whatever the signatures cost.
 	verifiers *semaphore.Weighted
 	window    *semaphore.Weighted
+	signer    atomic.Pointer[ResultSigner]
 }
+
+// ResultSigner returns the signed form of the committed result of upload.
+type ResultSigner func(upload, result []byte) []byte
+
+// SetResultSigner lets the leader take the uploads that need a signed result.
+func (s *Service) SetResultSigner(signer ResultSigner) { s.uploads.signer.Store(&signer) }
 
 func newUploadLimits() uploadLimits {
 	return uploadLimits{
@@ -35,6 +44,15 @@ func newUploadLimits() uploadLimits {
 // enqueueUpload verifies the signatures of write on a goroutine of its own, and then passes it to the evaluator.
 // The memory limit of the sender's stream bounds those goroutines.
 func (s *Service) enqueueUpload(write queuedWrite) {
+	if upload := write.Request.Upload; queued.NeedsSignedResult(upload) {
+		signer := s.uploads.signer.Load()
+		if signer == nil {
+			write.done(nil, protocol.Errorf(protocol.CodeUnavailable, "the node is starting"))
+			return
+		}
+		// An early outcome may never commit, and its confirmation could not carry the signature.
+		write.early, write.done = nil, signer.wrapDone(upload, write.done)
+	}
 	ctx, finish, err := s.registerBlocking(write.ctx)
 	if err != nil {
 		write.done(nil, err)
@@ -58,6 +76,22 @@ func (s *Service) enqueueUpload(write queuedWrite) {
 		}
 		s.proposer.enqueue(write)
 	}()
+}
+
+// wrapDone returns a function that passes done a signed result. It signs on a goroutine of its own, so that
+// the replies to other writes do not wait.
+func (sign ResultSigner) wrapDone(upload []byte, done func(*protocol.Response, error)) func(*protocol.Response, error) {
+	return func(response *protocol.Response, err error) {
+		if err != nil {
+			done(response, err)
+			return
+		}
+		go func() {
+			signed := *response
+			signed.Status = sign(upload, response.Status)
+			done(&signed, nil)
+		}()
+	}
 }
 
 func (s *Service) prepareUpload(ctx context.Context, request *protocol.Request) (*kv.Upload, error) {

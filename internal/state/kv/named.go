@@ -122,6 +122,10 @@ func (n *namedRequests) evaluateNamed(write *Write) (*protocol.Response, error) 
 		if response, isFound, err := n.replayNamed(makeTimedKey(write.scope, id[:]), write); isFound || err != nil {
 			return response, err
 		}
+	} else if write.queuedUnixMillis != 0 && n.limitsQueuedAge {
+		if err := checkQueuedStringAge(write.Request.ID.Name, parsed, write.queuedUnixMillis, n.getWallTime()); err != nil {
+			return nil, err
+		}
 	}
 	return n.executeString(key, write, cmp.Or(parsed.Window, namedRetention))
 }
@@ -140,11 +144,6 @@ func makeOutcomeKey(scope identity.Key, name string) []byte {
 
 // executeString remembers the outcome of write for all of window, because nothing could refuse it afterwards.
 func (n *namedRequests) executeString(key []byte, write *Write, window time.Duration) (*protocol.Response, error) {
-	// The caller of a queued write cannot bound its delay, so this applies the rule by which a client stops resending.
-	age := n.getWallTime().Sub(time.UnixMilli(write.queuedUnixMillis))
-	if write.queuedUnixMillis != 0 && n.limitsQueuedAge && age >= window-window/protocol.TransitDivisor {
-		return nil, newTooOldError(write, "is of a write that was queued "+age.Round(time.Second).String()+" ago")
-	}
 	owner := write.owner
 	if err := n.quotas.checkShareOfRequest(n.quotas.strings, owner, write); err != nil {
 		return nil, err
@@ -241,9 +240,10 @@ func newTooOldError(write *Write, reason string) error {
 	if write.Request.ID.IsOrdered {
 		code = protocol.CodeRequestNameExpired
 	}
-	return protocol.Errorf(code, "request ID %s %s, too old to check against earlier attempts, which may have applied",
-		write.Request.ID.Name, reason)
+	return protocol.Errorf(code, tooOldFormat, write.Request.ID.Name, reason)
 }
+
+const tooOldFormat = "request ID %s %s, too old to check against earlier attempts, which may have applied"
 
 func (n *namedRequests) expireNamed(key []byte, deadline time.Duration) error {
 	expiry, _, err := n.overlay.Get(makeSystemKey(tagExpiry, uint64(deadline), key), systemQuery)

@@ -30,7 +30,9 @@ type Upload struct {
 type uploadedWrite struct {
 	Write
 	isAuthentic bool
-	fences      []protocol.Fence // of the signer
+	// hasLineage is that of the write as uploaded, before cluster version 3 omits it.
+	hasLineage bool
+	fences     []protocol.Fence // of the signer
 	// refusal, if not nil, is final whatever the state is.
 	refusal error
 }
@@ -63,7 +65,7 @@ func (w *uploadedWrite) prepare(source *queued.Write, maxRequestBytes int, state
 	if err := Validate(w.Request, maxRequestBytes); err != nil {
 		return err
 	}
-	w.queuedUnixMillis = source.QueuedUnixMillis
+	w.queuedUnixMillis, w.hasLineage = source.QueuedUnixMillis, source.HasLineage
 	if source.RequestName != "" {
 		w.PayloadHash = HashPayload(w.Request)
 	}
@@ -264,7 +266,7 @@ func (u *uploadEvaluation) evaluateWrite(index int) (_ *protocol.Response, err e
 	if err := write.Access.Authorize(write.Request); err != nil {
 		return nil, err
 	}
-	u.evaluator.names.limitsQueuedAge = source.HasLineage
+	u.evaluator.names.limitsQueuedAge = write.hasLineage
 	return u.evaluator.Evaluate(&write.Write)
 }
 
