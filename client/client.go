@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/delvane/peerlog/internal/base/identity"
 	"github.com/delvane/peerlog/internal/format/membership"
@@ -32,6 +33,8 @@ type Client struct {
 	// discardedLeases has each *Lease whose revocation discard has started, until that ends.
 	discardedLeases sync.Map
 	committers      committerSet
+	// expectsAdmission is set while a repetition of the key's rotation is pending or has succeeded.
+	expectsAdmission atomic.Bool
 }
 
 // Open returns a client for the configuration file at path.
@@ -53,6 +56,7 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	transportConfig := transport.Config{PrivateKey: privateKey, ClusterID: config.ClusterID, Role: membership.RoleClient, Logger: config.Logger}
+	transportConfig.FollowsRotations = true
 	var fences *fenceFiles
 	if config.PeerCacheFile != "" || config.KeyFile != "" {
 		cache := transport.NewClientCache(config.PeerCacheFile, config.KeyFile, config.ClusterID)
@@ -93,13 +97,18 @@ func New(config Config) (*Client, error) {
 		return nil, err
 	}
 	rpcConfig.Transport, rpcConfig.OnMembers = keyed, keyed.SetMembers
-	c := &Client{transport: keyed, rpc: rpc.New(rpcConfig), fenceFiles: fences}
+	c := &Client{transport: keyed, fenceFiles: fences}
+	rpcConfig.ExpectsAdmission = c.expectsAdmission.Load
+	c.rpc = rpc.New(rpcConfig)
 	if fences != nil {
 		fences.own.path = fences.getProcessFencePath(c.rpc.GetFence().ID)
 	}
 	c.spare = rpc.NewSpare(c.rpc)
 	c.outbox = newOutboxLink(c, &config, privateKey)
 	c.ctx, c.cancel = context.WithCancelCause(context.Background())
+	if len(privateKey.GetRotationProof()) > 0 {
+		c.startGoroutine(func() { c.repeatRotations(privateKey, transportConfig.Network) })
+	}
 	return c, nil
 }
 

@@ -154,6 +154,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A new key is the same member](key-rotation.md)
 - [A short manual, ordered by reader](manual.md)
 - [Deployment and settings](operation.md)
+- [A rotated key carries the signature of the former one](rotation-proofs.md)
 
 ### Tests and measurements
 
@@ -679,6 +680,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A slow link was taken for a dead one](bug-slow-link-taken-for-dead.md)
 - [A catch-up through heavy jitter sometimes starts slowly (open)](bug-slow-start-through-jitter.md)
 - [Lease holders use twice as many relay circuits](bug-spare-uses-circuits.md)
+- [The rotation of a depot's key cut off its trucks](bug-upstream-rotation-strands-leaves.md)
 - [A brief fault of the only holder made a watch report a compaction](bug-voter-search-gives-up.md)
 
 ### Operation
@@ -713,6 +715,8 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A repeated `member update` printed a change that it had not made](bug-member-update-replay-count.md)
 - [The status and the alerts missed full disks, a leading standby and a stuck depot](bug-monitoring-hides-problems.md)
 - [The documented Prometheus setup failed, and paged for a healthy cluster](bug-prometheus-example.md)
+- [A recovery made a former key valid again, and locked the device out](bug-recovery-undoes-key-rotation.md)
+- [A follower that was removed just after its rotation kept running](bug-removed-rotated-follower-keeps-running.md)
 - [`--replace-data` moved a mount point aside, and a reboot brought the old cluster's files back](bug-replace-data-moves-mount.md)
 - [`member update-seeds` as root made a config file unreadable](bug-replaced-file-changes-owner.md)
 - [A node did not recognise itself after a key rotation](bug-rotated-node-is-stranded.md)

@@ -64,4 +64,4 @@ That needs the devices on another machine.
 - The limit on rotations is in the leader's memory, so a leader change resets it.
 - Names that were removed below cluster version 3 are not recorded. The records of later removals are never deleted.
 - A refused join leaves its unused keys in `DIR/NAME`.
-- A `recover` or `restore` to a state from before a rotation has the former key, which the device no longer has. An admin then runs `member update --key`.
+- A `recover` or `restore` to a state from before a rotation has the former key, until the device [repeats the rotation](rotation-proofs.md).

@@ -52,8 +52,12 @@ func (i *instance) waitForRotation(ctx context.Context, rotator *KeyRotator) boo
 		if !i.transport.HasLastingRefusal() {
 			queryDelay, nextQueryTime = keyCheckInterval, time.Now()
 		} else if !time.Now().Before(nextQueryTime) {
-			if isRotated, _ := i.explainRefusal(ctx, rotator); isRotated {
+			isRotated, err := i.explainRefusal(ctx, rotator)
+			if isRotated {
 				return true
+			}
+			if !errors.Is(err, enrolclient.ErrNoVerdict) {
+				i.repeatRotation(ctx)
 			}
 			queryDelay = min(2*queryDelay, maxRefusalQueryDelay)
 			nextQueryTime = time.Now().Add(queryDelay)
@@ -74,7 +78,7 @@ func (i *instance) explainRefusal(ctx context.Context, rotator *KeyRotator) (isR
 		len(i.privateKey.GetFormerKeys()) > 0
 	if rotator.config.Role == membership.RoleLeaf && wasListed && i.transport.ProveLeafRemoval(ctx) {
 		i.isRemovalProven.Store(true)
-		i.transport.MarkRemoved()
+		i.transport.MarkRemoved("a majority of the voters has logged the removal of this leaf")
 		return false, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, rotationTimeout)
@@ -84,4 +88,24 @@ func (i *instance) explainRefusal(ctx context.Context, rotator *KeyRotator) (isR
 		i.logger.Warn("cannot finish the rotation of the key", "error", err)
 	}
 	return rotator.isRotated(current), err
+}
+
+// repeatRotation follows a refusal that explainRefusal has not explained, and reports whether a voter confirms that the
+// rotated key is a member now. If the voter denies that, it closes Transport.Removed.
+func (i *instance) repeatRotation(ctx context.Context) (isMember bool) {
+	formerKeys := i.privateKey.GetFormerKeys()
+	if len(formerKeys) == 0 || i.isRemovalProven.Load() || enrolment.CheckRotatable(i.role) != nil {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(ctx, rotationTimeout)
+	defer cancel()
+	cluster := enrolclient.Client{Network: i.getNetwork(), Seeds: i.transport.ListKnownSeeds()}
+	err := cluster.RepeatRotation(ctx, i.privateKey)
+	// A node that has no list with any of its keys may be about to be added.
+	members := i.transport.Members()
+	wasListed := members.FindByKey(members.SelectListedKey(i.privateKey.Public(), formerKeys)) != nil
+	if errors.Is(err, enrolclient.ErrUnlisted) && wasListed {
+		i.transport.MarkRemoved("a voter confirms that the rotated key of this node is not a member")
+	}
+	return err == nil
 }

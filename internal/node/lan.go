@@ -37,7 +37,10 @@ func (i *instance) startLANResponder() {
 		return
 	}
 	var responder sync.WaitGroup
-	responder.Go(func() { lan.AnswerQueries(socket, i.config.ClusterID, i.transport.Self(), listener.Port()) })
+	formerKeys, _ := i.privateKey.GetRotationProof().Verify(i.transport.Self()) // a leaf would refuse an invalid proof
+	responder.Go(func() {
+		lan.AnswerQueries(socket, i.config.ClusterID, i.transport.Self(), listener.Port(), formerKeys...)
+	})
 	i.onStop(func() {
 		socket.Close()
 		responder.Wait()

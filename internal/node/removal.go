@@ -26,6 +26,7 @@ func (i *instance) findLeafRemoval(leaf identity.Key) (membersVersion uint64, er
 
 // handleRemoval returns the error that ends an instance whose transport is refused as removed.
 // Such a refusal also follows a rotation, so the node waits for the verdict on an unfinished one.
+// It also follows a recovery that has undone a rotation, which the node then repeats.
 func (i *instance) handleRemoval(ctx context.Context) error {
 	rotator := i.newKeyRotator()
 	for !i.isRemovalProven.Load() {
@@ -35,6 +36,9 @@ func (i *instance) handleRemoval(ctx context.Context) error {
 			return i.restartWithRotatedKey()
 		case i.isRemovalProven.Load():
 		case !errors.Is(err, enrolclient.ErrNoVerdict):
+			if i.repeatRotation(ctx) {
+				return i.restartWithRotatedKey()
+			}
 			return i.transport.CheckRemoval()
 		case syncutil.Sleep(ctx, keyCheckInterval) != nil: // the node is stopping, and its next start asks again
 			i.isKeyReplaced = true

@@ -45,6 +45,7 @@ func BeginKeyRotation(path string) (*KeyRotation, error) {
 	if len(next.formerKeys) > maxFormerKeys {
 		next.formerKeys = slices.Delete(next.formerKeys, 1, 2)
 	}
+	next.rotationProof = rotation.Current.signRotation(next.Public())
 	rotation.Next, err = loadOrCreateKey(rotation.nextPath, next, rotation.path)
 	return rotation, err
 }

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 
 	"github.com/delvane/peerlog/internal/base/configfile"
 )
@@ -19,12 +20,15 @@ const (
 	pemBlockType = "PRIVATE KEY"
 	// formerKeysBlockType follows the private key in the file of a rotated one, and holds public keys.
 	formerKeysBlockType = "PEERLOG FORMER KEYS"
+	// rotationProofBlockType follows the former keys, and holds a RotationProof.
+	rotationProofBlockType = "PEERLOG ROTATION PROOF"
 )
 
 // PrivateKey is an Ed25519 private key. Its file form is PKCS #8 in PEM.
 type PrivateKey struct {
-	signer     ed25519.PrivateKey
-	formerKeys []Key
+	signer        ed25519.PrivateKey
+	formerKeys    []Key
+	rotationProof RotationProof
 }
 
 // NewPrivateKey returns the key with the seed of signer.
@@ -58,18 +62,23 @@ func (k PrivateKey) encode() ([]byte, error) {
 	for _, key := range k.formerKeys {
 		block.Bytes = append(block.Bytes, key[:]...)
 	}
-	return append(content, pem.EncodeToMemory(block)...), nil
+	proofBlock := &pem.Block{Type: rotationProofBlockType, Bytes: k.rotationProof}
+	return slices.Concat(content, pem.EncodeToMemory(block), pem.EncodeToMemory(proofBlock)), nil
 }
 
-func decodeFormerKeys(content []byte) (keys []Key) {
-	block, _ := pem.Decode(content)
+// decodeRotations reads the blocks that follow the private key.
+func decodeRotations(content []byte) (formerKeys []Key, proof RotationProof) {
+	block, content := pem.Decode(content)
 	if block == nil || block.Type != formerKeysBlockType {
-		return nil
+		return nil, nil
 	}
 	for rest := block.Bytes; len(rest) >= len(Key{}); rest = rest[len(Key{}):] {
-		keys = append(keys, Key(rest))
+		formerKeys = append(formerKeys, Key(rest))
 	}
-	return keys
+	if block, _ = pem.Decode(content); block != nil && block.Type == rotationProofBlockType {
+		proof = block.Bytes
+	}
+	return formerKeys, proof
 }
 
 // Save writes k to a new file that only its owner can read. It never overwrites a file.
@@ -107,7 +116,8 @@ func LoadPrivateKey(path string) (PrivateKey, error) {
 	if err := checkPermissions(path); err != nil {
 		return PrivateKey{}, err
 	}
-	return PrivateKey{signer: signer, formerKeys: decodeFormerKeys(rest)}, nil
+	formerKeys, proof := decodeRotations(rest)
+	return PrivateKey{signer: signer, formerKeys: formerKeys, rotationProof: proof}, nil
 }
 
 // checkPermissions permits group read access, which mounted container secrets need.

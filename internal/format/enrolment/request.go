@@ -27,7 +27,7 @@ const (
 //
 //	authority (32) | name | count | new key (32)... | nonce (16) | voter keys | a signature (64) of each key
 type Request struct {
-	// Authority is the key of the token, or the key that a rotation replaces.
+	// Authority is the key of the token, or the key that a rotation replaces. It is zero in a repetition.
 	Authority identity.Key
 	// Name is empty in a rotation.
 	Name    string
@@ -35,7 +35,9 @@ type Request struct {
 	// Voters are the keys whose verdict the device accepts.
 	Voters voterchain.Keys
 
-	encoded []byte
+	// formerKeys, in a decoded repetition, are those that its new key has replaced, newest first.
+	formerKeys []identity.Key
+	encoded    []byte
 }
 
 // NewRequest returns a signed request. Its nonce keeps the verdict on an earlier request from answering it.
@@ -65,27 +67,41 @@ func OpenRequest(encoded []byte) (*Request, error) {
 	request := &Request{encoded: slices.Clone(encoded)}
 	decoder := wire.NewDecoder(encoded)
 	decoder.ReadFixed(request.Authority[:])
-	request.Name = decoder.ReadString()
+	read := request.readJoinOrRotation
+	if request.IsRepetition() {
+		read = request.readRepetition
+	}
+	if err := read(decoder); err != nil {
+		return nil, fmt.Errorf("decode enrolment request: %w", err)
+	}
+	return request, nil
+}
+
+// readJoinOrRotation continues OpenRequest after the authority.
+func (r *Request) readJoinOrRotation(decoder *wire.Decoder) error {
+	r.Name = decoder.ReadString()
 	keyCount := decoder.ReadCount(len(identity.Key{}))
-	if keyCount == 0 || keyCount > maxRequestKeys || keyCount > 1 && request.IsRotation() {
-		return nil, fmt.Errorf("%w: an enrolment request has %d new keys", wire.ErrMalformed, keyCount)
+	if keyCount == 0 || keyCount > maxRequestKeys || keyCount > 1 && r.IsRotation() {
+		return fmt.Errorf("%w: it has %d new keys", wire.ErrMalformed, keyCount)
 	}
-	request.NewKeys = make([]identity.Key, keyCount)
-	for index := range request.NewKeys {
-		decoder.ReadFixed(request.NewKeys[index][:])
+	r.NewKeys = make([]identity.Key, keyCount)
+	for index := range r.NewKeys {
+		decoder.ReadFixed(r.NewKeys[index][:])
 	}
+	return r.readSignedTail(decoder, slices.Concat([]identity.Key{r.Authority}, r.NewKeys))
+}
+
+// readSignedTail reads the nonce and the voters, and verifies a signature of each of signers.
+func (r *Request) readSignedTail(decoder *wire.Decoder, signers []identity.Key) error {
 	decoder.ReadRaw(16)
-	request.Voters = voterchain.ReadKeys(decoder)
-	message := slices.Concat([]byte(requestContext), encoded[:len(encoded)-decoder.Len()])
-	for _, signer := range slices.Concat([]identity.Key{request.Authority}, request.NewKeys) {
+	r.Voters = voterchain.ReadKeys(decoder)
+	message := slices.Concat([]byte(requestContext), r.encoded[:len(r.encoded)-decoder.Len()])
+	for _, signer := range signers {
 		if signature := decoder.ReadRaw(ed25519.SignatureSize); decoder.Err() == nil && !signer.Verify(message, signature) {
 			decoder.Failf("the signature of key %s is invalid", signer.ShortString())
 		}
 	}
-	if err := decoder.Finish(); err != nil {
-		return nil, fmt.Errorf("decode enrolment request: %w", err)
-	}
-	return request, nil
+	return decoder.Finish()
 }
 
 // Encode returns the signed form of r, which the caller must not modify.

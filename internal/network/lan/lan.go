@@ -1,7 +1,7 @@
 // Package lan lets a leaf find the followers on its own network, by an IPv4 broadcast, while it can reach no relay.
 //
 // An answer is only a hint: the transport's handshake proves the key. Neither datagram shows the cluster ID or a key,
-// and a follower answers only a sender that knows the cluster ID, with no more bytes than it has received.
+// and a follower answers only a sender that knows the cluster ID, with fewer bytes than the query for each of its keys.
 //
 //	query:  "PLLQ" | nonce (16) | tag (16) of the magic and the nonce
 //	answer: "PLLA" | TCP port (2) | tag (16) of the magic, the nonce, the port and the follower's key
@@ -65,7 +65,11 @@ func Listen(port int) (*net.UDPConn, error) {
 }
 
 // AnswerQueries tells the leaves of clusterID that follower listens on tcpPort, until socket is closed.
-func AnswerQueries(socket *net.UDPConn, clusterID identity.ClusterID, follower identity.Key, tcpPort uint16) {
+// It also answers under each of formerKeys, for the leaves that have missed a rotation.
+func AnswerQueries(
+	socket *net.UDPConn, clusterID identity.ClusterID, follower identity.Key, tcpPort uint16, formerKeys ...identity.Key,
+) {
+	keys := append([]identity.Key{follower}, formerKeys...)
 	buffer := make([]byte, queryBytes+1)
 	for {
 		count, sender, err := socket.ReadFromUDPAddrPort(buffer)
@@ -73,8 +77,11 @@ func AnswerQueries(socket *net.UDPConn, clusterID identity.ClusterID, follower i
 			return
 		}
 		nonce := buffer[len(queryMagic):][:nonceBytes]
-		if err == nil && hmac.Equal(buffer[:count], encodeQuery(clusterID, nonce)) {
-			_, _ = socket.WriteToUDPAddrPort(encodeAnswer(clusterID, nonce, follower, tcpPort), sender) // the leaf repeats
+		if err != nil || !hmac.Equal(buffer[:count], encodeQuery(clusterID, nonce)) {
+			continue
+		}
+		for _, key := range keys {
+			_, _ = socket.WriteToUDPAddrPort(encodeAnswer(clusterID, nonce, key, tcpPort), sender) // the leaf repeats
 		}
 	}
 }

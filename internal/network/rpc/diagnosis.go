@@ -101,6 +101,9 @@ func (d *failureDetector) isRejectedLocked() bool {
 // isNeverAdmittedLocked reports whether no seed has ever admitted this client and all
 // of them refuse its key or cluster ID, which a longer retry is unlikely to change.
 func (d *failureDetector) isNeverAdmittedLocked() bool {
+	if d.config.ExpectsAdmission != nil && d.config.ExpectsAdmission() {
+		return false
+	}
 	for _, link := range d.links {
 		if !isRejection(link.dial.lastError) {
 			return false

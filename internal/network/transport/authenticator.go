@@ -21,7 +21,7 @@ type authenticator struct {
 
 // newTLSConfig replaces chain verification with the key pin. Without session
 // tickets, every handshake proves possession of the key afresh.
-func (a *authenticator) newTLSConfig(checkKey func(identity.Key) error) *tls.Config {
+func (a *authenticator) newTLSConfig(checkKey func(identity.Key, tls.ConnectionState) error) *tls.Config {
 	return &tls.Config{
 		MinVersion:                  tls.VersionTLS13,
 		Certificates:                []tls.Certificate{a.certificate},
@@ -35,7 +35,7 @@ func (a *authenticator) newTLSConfig(checkKey func(identity.Key) error) *tls.Con
 			if err != nil {
 				return err
 			}
-			return checkKey(key)
+			return checkKey(key, state)
 		},
 	}
 }
@@ -56,8 +56,8 @@ func (a *authenticator) authenticate(
 	}
 	pipelined := &pipelinedConn{Conn: raw, preambles: append(prefix, opening.encode()...)}
 	carrier := &socket{Conn: pipelined}
-	client := tls.Client(carrier, a.newTLSConfig(func(found identity.Key) error {
-		if found != expected {
+	client := tls.Client(carrier, a.newTLSConfig(func(found identity.Key, state tls.ConnectionState) error {
+		if found != expected && !a.acceptRotatedPeer(state, expected) {
 			return &wrongKeyError{expected: expected, found: found}
 		}
 		return nil

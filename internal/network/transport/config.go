@@ -40,6 +40,9 @@ type Config struct {
 	// RelayOnly disables the listener and every direct dial except to relays.
 	RelayOnly bool
 	Seeds     []Seed
+	// FollowsRotations makes a client accept a rotated follower under a former key, as every node does.
+	// A survey leaves it unset, because it would count one follower twice.
+	FollowsRotations bool
 	// OfflineNode, on a client, is a seed that stays dialable if a member list lacks it, until DropOfflineNode.
 	OfflineNode identity.Key
 	// IsListCurrent, if not nil, reports whether the node follows a quorum, and so has the newest member list.

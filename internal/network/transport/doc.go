@@ -3,6 +3,7 @@
 // Promises:
 //   - A stream or message comes from the holder of the key that it names, and
 //     that key was in the member list, a linked voter list or the seeds when it arrived.
+//     A follower that this process has dialed may instead hold a key to which that one has rotated; see rotation.go.
 //   - An address is only a hint. Callers never see one.
 //   - Control traffic has its own connection, so it never waits behind data.
 //   - Crossed dials leave one connection per lane and path, never none.

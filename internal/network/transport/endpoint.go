@@ -43,6 +43,8 @@ type endpoint struct {
 	listener  net.Listener
 	peers     map[peerID]*peer
 	clock     runClock
+	// rotatedSeeds have been reached through a rotation proof. The next start may need them, so none counts as removed.
+	rotatedSeeds []identity.Key
 	roster
 }
 

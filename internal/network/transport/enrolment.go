@@ -53,7 +53,9 @@ func (h *handshaker) serveEnrolmentQuery(link *link, query []byte) error {
 func QueryEnrolment(
 	ctx context.Context, network Network, key identity.Key, address string, query []byte,
 ) ([]byte, error) {
-	t, err := New(Config{PrivateKey: identity.GeneratePrivateKey(), Role: membership.RoleClient, Network: network})
+	t, err := New(Config{
+		PrivateKey: identity.GeneratePrivateKey(), Role: membership.RoleClient, Network: network, FollowsRotations: true,
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -35,7 +35,7 @@ func (t *Transport) createDiscoveryParts() {
 	}
 	t.removal = removalDetector{
 		endpoint: shared, streams: &t.streams, refusalTimes: map[identity.Key]time.Time{},
-		unlistedRefusalTimes: map[identity.Key]time.Time{}, removed: make(chan struct{}),
+		unlistedRefusalTimes: map[identity.Key]time.Time{}, removed: make(chan struct{}), refused: make(chan struct{}, 1),
 	}
 	t.versions = versionGuard{endpoint: shared}
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/delvane/peerlog/internal/base/identity"
+	"github.com/delvane/peerlog/internal/base/syncutil"
 	"github.com/delvane/peerlog/internal/format/membership"
 )
 
@@ -38,6 +39,7 @@ type removalDetector struct {
 	// unlistedRefusalTimes holds when each peer first refused the key while listedVersion was 0, as after a rotation.
 	// Such a peer may only have missed the key's addition, so it is no evidence, but a reason to ask the voters.
 	unlistedRefusalTimes map[identity.Key]time.Time
+	refused              chan struct{} // see Transport.Refused
 	removed              chan struct{}
 	err                  error // set when removed is closed
 }
@@ -65,13 +67,18 @@ func (d *removalDetector) updateListedVersionLocked() {
 func (d *removalDetector) recordAdmission(peer identity.Key, err error) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	switch role := d.getRoleLocked(peer); {
+	role := d.getRoleLocked(peer)
+	isRefusal := errors.Is(err, ErrNotMember) && (role.IsFullReplica() || role == membership.RoleRelay)
+	if isRefusal {
+		syncutil.Notify(d.refused)
+	}
+	switch {
 	case err == nil:
 		delete(d.refusalTimes, peer)
 		delete(d.unlistedRefusalTimes, peer)
 	case errors.Is(err, ErrRemoved):
 		d.recordRefusalLocked(peer)
-	case errors.Is(err, ErrNotMember) && d.listedVersion == 0 && (role.IsFullReplica() || role == membership.RoleRelay):
+	case isRefusal && d.listedVersion == 0:
 		d.unlistedRefusalTimes[peer] = cmp.Or(d.unlistedRefusalTimes[peer], time.Now())
 	}
 }
@@ -104,12 +111,12 @@ func (t *Transport) HasLastingRefusal() bool {
 	return false
 }
 
-// MarkRemoved closes Removed, for a leaf for which ProveLeafRemoval has succeeded.
-func (t *Transport) MarkRemoved() {
+// MarkRemoved closes Removed, for a node that has other evidence than the refusals. reason names it.
+func (t *Transport) MarkRemoved(reason string) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.removal.err == nil {
-		t.removal.err = fmt.Errorf("%w: a majority of the voters has logged the removal of this leaf", ErrRemoved)
+		t.removal.err = fmt.Errorf("%w: %s", ErrRemoved, reason)
 		close(t.removal.removed)
 	}
 }

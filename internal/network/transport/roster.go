@@ -46,6 +46,7 @@ func (t *Transport) SetMembers(list *membership.List) {
 		t.cache.knownRelays = voterchain.ListKeys(list.FilterByRole(membership.RoleRelay))
 	}
 	t.seedSearch.isStranded = false
+	t.inheritAddressesLocked(list)
 	t.updateRosterLocked(list)
 	t.mutex.Unlock()
 	t.circuitServer.closeRemovedCircuits()

@@ -84,7 +84,8 @@ func (s *seedSearch) updateRemovedSeedsLocked(list *membership.List) {
 	removed := slices.Clone(s.removedSeeds)
 	for _, seed := range s.config.Seeds {
 		wasCached := s.cache.knownRelays.Contains(seed.Key) || s.getChain().GetBase().Keys.Contains(seed.Key)
-		if wasCached || s.members.FindByKey(seed.Key) != nil {
+		wasListed := s.members.FindByKey(seed.Key) != nil && !slices.Contains(s.rotatedSeeds, seed.Key)
+		if wasCached || wasListed {
 			removed = append(removed, seed.Key)
 		}
 	}

@@ -67,10 +67,26 @@ func (p *plan) addRequest(request *enrolment.Request) error {
 	return p.addJoin(request)
 }
 
+// checkRepeatable refuses a repetition unless this history lacks the rotation of the key of member, which may be nil.
+// Otherwise an admin has given the member that key again, and the device that replaced it has no claim to it.
+func checkRepeatable(state kv.State, member *membership.Member) error {
+	if member != nil {
+		if wasReplaced, err := kv.WasKeyReplaced(state, member.Key); err != nil || !wasReplaced {
+			return err
+		}
+	}
+	return enrolment.Refusef("%s", enrolment.ReasonUnlisted)
+}
+
 func findRotatingMember(
-	findByKey func(identity.Key) *membership.Member, request *enrolment.Request,
+	state kv.State, findByKey func(identity.Key) *membership.Member, request *enrolment.Request,
 ) (*membership.Member, error) {
-	member := findByKey(request.Authority)
+	member := request.FindReplacedMember(findByKey)
+	if request.IsRepetition() {
+		if err := checkRepeatable(state, member); err != nil {
+			return nil, err
+		}
+	}
 	if member == nil {
 		return nil, enrolment.Refusef("key %s is not a member", request.Authority.ShortString())
 	}
@@ -85,12 +101,12 @@ func findRotatingMember(
 }
 
 func (p *plan) addRotation(request *enrolment.Request) error {
-	member, err := findRotatingMember(p.findByKey, request)
+	member, err := findRotatingMember(p.state, p.findByKey, request)
 	if err != nil {
 		return err
 	}
-	if p.members.FindByKey(request.Authority) == nil { // one change cannot update a name twice
-		return enrolment.Refusef("key %s is not a member yet", request.Authority.ShortString())
+	if p.members.FindByKey(member.Key) == nil { // one change cannot update a name twice
+		return enrolment.Refusef("key %s is not a member yet", member.Key.ShortString())
 	}
 	if delay := p.rotations.getDelay(member.Name, p.now); delay > 0 {
 		return enrolment.Refusef("%s has replaced its key %d times in a row; try again in %v",
@@ -99,7 +115,7 @@ func (p *plan) addRotation(request *enrolment.Request) error {
 	rotated := *member
 	rotated.Key = request.NewKeys[0]
 	p.change.Update = append(p.change.Update, rotated)
-	p.changedKeys[request.Authority], p.changedKeys[rotated.Key] = nil, &rotated
+	p.changedKeys[member.Key], p.changedKeys[rotated.Key] = nil, &rotated
 	return nil
 }
 

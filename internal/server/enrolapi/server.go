@@ -204,7 +204,7 @@ func (s *Server) checkAuthority(request *enrolment.Request) error {
 	}
 	var err error
 	if request.IsRotation() {
-		_, err = findRotatingMember(state.Members().FindByKey, request)
+		_, err = findRotatingMember(state, state.Members().FindByKey, request)
 	} else {
 		_, err = findValidToken(state, request.Authority, time.Now())
 	}

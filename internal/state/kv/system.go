@@ -47,6 +47,7 @@ import (
 //	'e'                        next lease ID | count | key of a removed member...
 //	'E'                        next lease ID | count | (former key | current key of a member)...
 //	'O' member key             the first key of that member, which remains the scope and owner of its request IDs
+//	'K' former key             1: a rotation or an update has replaced that key of a member
 //	'D' leaf key               the version of the member list in which an admin removed that leaf
 //	'i' token key              the record of an enrolment token, as package enrolment encodes it
 //	'X' member name            the read and write prefixes of a member that was removed
@@ -85,6 +86,7 @@ const (
 
 	tagLeaseTransfer = 'E'
 	tagFirstKey      = 'O'
+	tagReplacedKey   = 'K'
 	tagLeafRemoval   = 'D'
 	tagToken         = 'i'
 	tagRemovedMember = 'X'
