@@ -462,6 +462,7 @@ An entry describes the code of its time, and names any later entry that has repl
 
 - [Raft appends filled the disk of a voter that does not lead](bug-appends-fill-voter-disk.md)
 - [After `recover --from`, a backfill never ended](bug-backfill-of-backup-range.md)
+- [A burst that outruns cleaning gets the error of a full disk](bug-burst-outruns-cleaning.md)
 - [After an etcd Compact, an upgrade took the log of old voters for lost](bug-compact-hides-withheld-log.md)
 - [A node ran on a copy below the mount point of its recorded volume](bug-copied-volume-label.md)
 - [Cleaning and snapshots enlarge compressible values](bug-copies-enlarge-values.md)
@@ -471,6 +472,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A dead voter on an equal disk blocks backups once the live data grows](bug-dead-voter-on-equal-disk.md)
 - [Voters acknowledged writes into deleted files](bug-deleted-data-directory.md)
 - [A deleted history manifest dropped the older log beside its intact copy](bug-deleted-history-manifest.md)
+- [The limit disk_bytes jumps to full with no warning](bug-disk-limit-gives-no-warning.md)
 - [Dropped appends sent a voter with a full disk to a snapshot](bug-dropped-appends-need-snapshot.md)
 - [Jobs that become due fill the voters' disks](bug-due-jobs-fill-disks.md)
 - [Voters ran on an earlier volume without a warning](bug-earlier-volume.md)
@@ -539,6 +541,7 @@ An entry describes the code of its time, and names any later entry that has repl
 - [A backup omitted the events that only a stopped voter held](bug-silent-holder-of-the-log.md)
 - [A disk below 640 MiB filled with log for good](bug-small-disk-fills-with-log.md)
 - [A snapshot filled a disk that was mostly old log](bug-snapshot-fills-disk.md)
+- [A damaged standby never frees its log for the repair](bug-standby-repair-never-frees-log.md)
 - [One start on an empty mount made a repair delete the recorded volume](bug-start-on-empty-mount.md)
 - [`--from-node` omitted the events of a node that stopped during a repair](bug-stop-during-salvage.md)
 - [A disk that was full for a moment stopped a snapshot for 15 minutes](bug-transient-full-disk.md)

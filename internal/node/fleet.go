@@ -87,11 +87,11 @@ func (i *instance) getReport() fleet.Report {
 }
 
 func (i *instance) getVoterReport(sampler *fleet.WriteSampler) fleet.VoterReport {
-	status := i.consensus.GetStatus()
+	status, headroom := i.consensus.GetStatus(), i.store.GetDiskHeadroom()
 	report := fleet.VoterReport{
 		RaftState: status.State, Term: status.Term, IsLeader: status.IsLeader,
 		ContactAges: map[identity.Key]time.Duration{}, Writes: sampler.ListSamples(),
-		DiskHeadroomBytes: i.store.GetDiskSpace().GetHeadroomBytes(),
+		DiskHeadroomBytes: headroom.Bytes, IsFreeingLog: headroom.IsFreeingLog,
 	}
 	for _, voter := range i.transport.Members().FilterByRole(membership.RoleVoter) {
 		if peer, _ := i.transport.GetPeer(voter.Key); !peer.LastContact.IsZero() {

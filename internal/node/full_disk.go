@@ -52,8 +52,9 @@ func (d *DataDirectory) releaseReserves() error {
 	return errors.Join(store.ReleaseReserve(d.fs, d.GetStatePath()), store.ReleaseReserve(d.fs, d.GetLogPath()))
 }
 
-func (i *instance) queryDiskHeadroom(ctx context.Context, voter identity.Key) (int64, error) {
-	return fleet.QueryDiskHeadroom(ctx, i.transport, voter)
+func (i *instance) queryDiskHeadroom(ctx context.Context, voter identity.Key) (store.DiskHeadroom, error) {
+	headroomBytes, isFreeingLog, err := fleet.QueryDiskHeadroom(ctx, i.transport, voter)
+	return store.DiskHeadroom{Bytes: headroomBytes, IsFreeingLog: isFreeingLog}, err
 }
 
 func (i *instance) estimateReplicaBytes(member *membership.Member) int64 {

@@ -145,6 +145,7 @@ type repairSpaceMonitor struct {
 	transport            *transport.Transport
 	logger               *slog.Logger
 	seeds                []identity.Key
+	obeysFloor           bool
 	catchUp              *feed.CatchUp    // nil except on a voter
 	subscriber           *feed.Subscriber // nil on a voter
 	queryRetentionReport func(
@@ -156,19 +157,19 @@ type repairSpaceMonitor struct {
 
 func (i *instance) newRepairSpaceMonitor() *repairSpaceMonitor {
 	return &repairSpaceMonitor{
-		store: i.store, transport: i.transport, logger: i.logger, seeds: i.listReplicaSeeds(),
+		store: i.store, transport: i.transport, logger: i.logger, seeds: i.listReplicaSeeds(), obeysFloor: i.obeysFloor,
 		catchUp: i.catchUp, subscriber: i.subscriber, queryRetentionReport: i.queryRetentionReport,
 	}
 }
 
-// freeSpace deletes one part of the damaged replica if its replacement does not fit beside it. A voter
-// waits for a leader, which has every acknowledged write; until then the damaged replica may be the last copy.
+// freeSpace deletes one part of the damaged replica if its replacement does not fit beside it. A node that
+// obeys the floor waits for a leader, which has every acknowledged write; until then it may have the last copy.
 func (m *repairSpaceMonitor) freeSpace(ctx context.Context) error {
 	if time.Now().Before(m.nextLeaderQueryTime) || !m.store.IsRepairing() || !m.lacksSpace() {
 		return nil
 	}
 	isLogReplicated := false
-	if m.catchUp != nil {
+	if m.obeysFloor {
 		// A voter that is catching up takes no part in Raft, so it must ask.
 		ctx, cancel := context.WithTimeout(ctx, leaderQueryTimeout)
 		defer cancel()

@@ -11,13 +11,15 @@ import (
 	"github.com/delvane/peerlog/internal/network/transport"
 )
 
-// QueryDiskHeadroom asks voter for its VoterReport.DiskHeadroomBytes.
-func QueryDiskHeadroom(ctx context.Context, t *transport.Transport, voter identity.Key) (int64, error) {
+// QueryDiskHeadroom asks voter for its VoterReport.DiskHeadroomBytes and VoterReport.IsFreeingLog.
+func QueryDiskHeadroom(
+	ctx context.Context, t *transport.Transport, voter identity.Key,
+) (headroomBytes int64, isFreeingLog bool, err error) {
 	result := queryNode(ctx, t, voter, query{})
 	if result.err != nil {
-		return 0, result.err
+		return 0, false, result.err
 	}
-	return result.reply.voter.DiskHeadroomBytes, nil
+	return result.reply.voter.DiskHeadroomBytes, result.reply.voter.IsFreeingLog, nil
 }
 
 // ReplicaSize is a voter's estimate of what a leaf holds at LogIndex.

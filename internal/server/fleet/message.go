@@ -197,6 +197,9 @@ func (r *queryReply) encode(protocolVersion version.Protocol) []byte {
 		buffer = appendDuration(appendDuration(buffer, sample.CommitP50), sample.CommitP99)
 	}
 	buffer = wire.AppendInt(appendDuration(buffer, r.tableAge), r.voter.DiskHeadroomBytes)
+	if protocolVersion >= version.V4 {
+		buffer = wire.AppendBool(buffer, r.voter.IsFreeingLog)
+	}
 	return appendReports(buffer, protocolVersion, r.reports)
 }
 
@@ -213,6 +216,7 @@ func readQueryReply(d *wire.Decoder, protocolVersion version.Protocol, sender id
 	}
 	r.tableAge = readDuration(d)
 	r.voter.DiskHeadroomBytes = d.ReadInt()
+	r.voter.IsFreeingLog = protocolVersion >= version.V4 && d.ReadBool()
 	r.reports = readReports(d, protocolVersion, sender)
 	return r
 }

@@ -53,6 +53,9 @@ type VoterReport struct {
 	Writes []WriteSample
 	// DiskHeadroomBytes is how much the store may still grow. It may be negative.
 	DiskHeadroomBytes int64
+	// IsFreeingLog means that the store has no headroom only until its cleaning has deleted expired log.
+	// It is false below protocol version 4.
+	IsFreeingLog bool
 }
 
 // WriteSample describes the leader's writes during one second.

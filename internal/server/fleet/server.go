@@ -172,7 +172,7 @@ func (s *Server) buildReply(request query, members *membership.List, requester *
 		reply.voter.ContactAges, reply.voter.Writes = nil, nil
 	}
 	if !reply.isPermitted {
-		reply.voter.DiskHeadroomBytes = 0
+		reply.voter.DiskHeadroomBytes, reply.voter.IsFreeingLog = 0, false
 	}
 	return reply
 }

@@ -37,10 +37,14 @@ const (
 var errDiskUnmeasured = protocol.Errorf(protocol.CodeOverloaded,
 	"the voters' disks are nearly full, and the leader waits for their next measurement")
 
+var errCleaningBehind = protocol.Errorf(protocol.CodeOverloaded,
+	"writes have outrun the cleaning of the voters' logs, which is about to free disk space")
+
 // diskMeasurement is the room of one voter.
 type diskMeasurement struct {
 	name          string
 	headroomBytes int64
+	isFreeingLog  bool
 	// limitBytes is the value of diskGuard.appliedBytes at which that room is certainly not yet used up.
 	limitBytes int64
 	time       time.Time
@@ -112,11 +116,10 @@ func (g *diskGuard) run(ctx context.Context, config *Config) {
 	g.measurements, g.isQuerying = map[identity.Key]diskMeasurement{}, map[identity.Key]bool{}
 	var queries sync.WaitGroup
 	defer queries.Wait()
-	query := func(ctx context.Context, voter identity.Key) (int64, error) {
+	query := func(ctx context.Context, voter identity.Key) (store.DiskHeadroom, error) {
 		if voter == config.Self {
-			space := config.Store.GetDiskSpace()
-			g.workingBytes.Store(space.EstimatePeerWorkingBytes())
-			return space.GetHeadroomBytes(), nil
+			g.workingBytes.Store(config.Store.GetDiskSpace().EstimatePeerWorkingBytes())
+			return config.Store.GetDiskHeadroom(), nil
 		}
 		return config.QueryDiskHeadroom(ctx, voter)
 	}
@@ -157,19 +160,20 @@ func (g *diskGuard) startQuery(voter identity.Key) (isDue bool) {
 
 func (g *diskGuard) measure(
 	ctx context.Context, voter *membership.Member, voters []*membership.Member,
-	query func(context.Context, identity.Key) (int64, error),
+	query func(context.Context, identity.Key) (store.DiskHeadroom, error),
 ) {
 	ctx, cancel := context.WithTimeout(ctx, diskQueryTimeout)
 	defer cancel()
 	appliedBytes := g.appliedBytes.Load()
-	headroomBytes, err := query(ctx, voter.Key)
+	headroom, err := query(ctx, voter.Key)
 	if err != nil {
 		<-ctx.Done() // a voter that is down is asked once in diskQueryTimeout
 		g.finishQuery(voter.Key, nil, voters)
 		return
 	}
 	measured := diskMeasurement{
-		name: voter.Name, headroomBytes: headroomBytes, limitBytes: appliedBytes + headroomBytes, time: time.Now(),
+		name: voter.Name, headroomBytes: headroom.Bytes, isFreeingLog: headroom.IsFreeingLog,
+		limitBytes: appliedBytes + headroom.Bytes, time: time.Now(),
 	}
 	g.finishQuery(voter.Key, &measured, voters)
 }
@@ -202,8 +206,15 @@ func computeGrowthLimit(known []diskMeasurement, voterCount int) *growthLimit {
 	limit := &growthLimit{
 		limitBytes: deciding.limitBytes, headroomBytes: deciding.headroomBytes, refusal: errDiskUnmeasured,
 	}
-	if deciding.headroomBytes <= 0 && len(known) >= majority {
-		limit.refusal = protocol.NewDiskFullError(deciding.name)
+	if deciding.headroomBytes > 0 || len(known) < majority {
+		return limit
+	}
+	// The refusal is final only if the voters that have room, or are about to, are no majority.
+	full := slices.DeleteFunc(known, func(m diskMeasurement) bool { return m.headroomBytes > 0 || m.isFreeingLog })
+	if len(known)-len(full) >= majority {
+		limit.refusal = errCleaningBehind
+	} else {
+		limit.refusal = protocol.NewDiskFullError(full[0].name)
 	}
 	return limit
 }

@@ -3,7 +3,6 @@ package service
 import (
 	"github.com/delvane/peerlog/internal/base/share"
 	"github.com/delvane/peerlog/internal/state/kv"
-	"github.com/delvane/peerlog/internal/storage/store"
 )
 
 // reportQuotas reports the limits that a leader enforces. Every voter does, so the figures survive a leader change.
@@ -12,9 +11,11 @@ func (p *proposer) reportQuotas() {
 	kv.ReportQuotas(config.Limits, config.Store, config.MaxNamedRequests, &p.quotaRefusals)
 	kv.ReportSessionOutcomes(config.Limits, &p.quotaRefusals, func() bool { return config.Consensus.GetStatus().IsLeader })
 	config.Limits.Add("disk_bytes", func() share.Usage {
-		usage := getDiskUsage(config.Store)
-		usage.RefusalCount = p.quotaRefusals.GetGrowthCount()
-		return usage
+		usedBytes, capacityBytes := config.Store.GetDiskUsage()
+		return share.Usage{
+			Limit: share.Limit{Name: "disk_bytes", Capacity: capacityBytes},
+			Used:  usedBytes, RefusalCount: p.quotaRefusals.GetGrowthCount(),
+		}
 	})
 	config.Limits.Add("key_index_bytes", func() share.Usage {
 		statistics := config.Store.GetStatistics()
@@ -23,15 +24,4 @@ func (p *proposer) reportQuotas() {
 			Used:  statistics.IndexSlotBytes, RefusalCount: p.quotaRefusals.GetFullIndexCount(),
 		}
 	})
-}
-
-// getDiskUsage counts only the live data while there is room, because the log yields its space.
-func getDiskUsage(local *store.Store) share.Usage {
-	space := local.GetDiskSpace()
-	usage := share.Usage{Limit: share.Limit{Name: "disk_bytes", Capacity: max(space.CapacityBytes-space.WorkingBytes, 1)}}
-	usage.Used = usage.Capacity
-	if space.GetHeadroomBytes() > 0 {
-		usage.Used = min(local.EstimateSnapshotBytes(0, local.Filter()), usage.Capacity-space.GetHeadroomBytes())
-	}
-	return usage
 }

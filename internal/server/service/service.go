@@ -87,7 +87,7 @@ type Config struct {
 	// FindVoterLink is described at kv.VoterHealth. A voter needs it for every voter change but the first.
 	FindVoterLink func(membersVersion uint64) (voterchain.Link, bool)
 	// QueryDiskHeadroom returns how much another voter's store may grow. Without it no write is refused for space.
-	QueryDiskHeadroom func(ctx context.Context, voter identity.Key) (int64, error)
+	QueryDiskHeadroom func(ctx context.Context, voter identity.Key) (store.DiskHeadroom, error)
 	// QueryNodeVersion connects to a node, and returns the protocol version of that connection. A voter needs it.
 	QueryNodeVersion func(ctx context.Context, node identity.Key) (version.Protocol, error)
 	// Retention is needed on a voter.

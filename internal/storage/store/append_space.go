@@ -39,15 +39,23 @@ func (s *maintainer) WaitForAppendSpace(ctx context.Context, byteCount int64) er
 func (s *maintainer) MustDelayAppend(byteCount, unwrittenBytes int64) bool {
 	space := s.space.GetDiskSpace()
 	logSpace := space.getLogSpace()
-	// Cleaning frees a log on its own file system only while the state's has room for the copied values.
-	isCleaningBlocked := space.logSpace != nil && space.getOwnHeadroomBytes() < 0
-	if isCleaningBlocked || logSpace.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
+	if !space.canCleaningFreeLog() || logSpace.getOwnHeadroomBytes() >= unwrittenBytes+byteCount {
 		return false
 	}
 	if unwrittenBytes > logSpace.FreeBytes/freeToUnwrittenRatio {
 		return true // retention counts them only once they are written
 	}
 	// If maintenance frees nothing, the append must proceed to its error, which reports the full disk.
+	return s.isFreeingLog()
+}
+
+// canCleaningFreeLog is false if the log has its own file system, and the state's has no room for the copied values.
+func (d DiskSpace) canCleaningFreeLog() bool {
+	return d.logSpace == nil || d.getOwnHeadroomBytes() >= 0
+}
+
+// isFreeingLog reports whether maintenance works, and has log to delete for the sake of free space.
+func (s *maintainer) isFreeingLog() bool {
 	return !s.maintenance.hasFailed.Load() && s.retention.hasOverdueLog()
 }
 
